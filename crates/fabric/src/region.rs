@@ -1,0 +1,247 @@
+//! Registered memory, and the line atomicity (R2) that everything above relies on.
+//!
+//! No processor promises that a 64-byte copy is atomic, so every line is guarded by a sequence
+//! lock. The locks are striped: one per line would add to every record, and one per region would
+//! make all threads queue. All access is through atomic words, so there is no data race even when a
+//! reader has to try again. This file holds the project's only `unsafe` code.
+#![allow(unsafe_code)]
+
+use crate::rules::Rule;
+use memmap2::{Advice, MmapOptions, MmapRaw, UncheckedAdvice};
+use std::io;
+use std::ops::Range;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicU32, AtomicU64, fence};
+
+/// The unit that is read and written whole.
+pub const LINE_BYTES: u64 = 64;
+/// Words in a line.
+pub const LINE_WORDS: usize = 8;
+/// The content of one line.
+pub type Line = [u64; LINE_WORDS];
+
+const PAGE_BYTES: u64 = 4096;
+/// Smaller regions would only waste a huge page.
+const HUGE_PAGES_FROM_BYTES: u64 = 8 << 20;
+const STRIPE_COUNT: usize = 1 << 16;
+
+/// Odd while a line of the stripe is being changed.
+static STRIPES: [AtomicU32; STRIPE_COUNT] = [const { AtomicU32::new(0) }; STRIPE_COUNT];
+
+type SharedLine = [AtomicU64; LINE_WORDS];
+
+/// A span of zeroed memory that many threads read and write by lines.
+///
+/// Offsets are in bytes. Offsets and lengths are multiples of 8, and the methods panic on one that
+/// is outside the region: the agent checks what comes from the network first.
+#[derive(Debug)]
+pub struct Region {
+    map: MmapRaw,
+    bytes: u64,
+}
+
+impl Region {
+    /// Reserves address space. Memory is spent only on the parts that are written or touched.
+    pub fn new(bytes: u64) -> io::Result<Region> {
+        let bytes = bytes.max(1).checked_next_multiple_of(LINE_BYTES).ok_or(io::ErrorKind::OutOfMemory)?;
+        let map = MmapRaw::from(MmapOptions::new().len(bytes as usize).no_reserve_swap().map_anon()?);
+        if bytes >= HUGE_PAGES_FROM_BYTES {
+            // Only a hint: where huge pages are off, the region works the same.
+            let _ = map.advise(Advice::HugePage);
+        }
+        Ok(Region { map, bytes })
+    }
+
+    /// The region's size.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    #[inline]
+    fn lines(&self) -> &[SharedLine] {
+        // SAFETY: the mapping is page-aligned, `bytes` long, readable and writable, and lives as long
+        // as `self`. It starts zeroed, and is only ever reached through these atomics.
+        unsafe { std::slice::from_raw_parts(self.map.as_ptr().cast(), (self.bytes / LINE_BYTES) as usize) }
+    }
+
+    #[inline]
+    fn line(&self, offset: u64) -> &SharedLine {
+        &self.lines()[(offset / LINE_BYTES) as usize]
+    }
+
+    /// Reads the whole line that holds `offset`.
+    #[inline]
+    pub fn read_line(&self, offset: u64) -> Line {
+        let line = self.line(offset);
+        let stripe = stripe(line);
+        let mut tries = 0;
+        loop {
+            let before = stripe.load(Acquire);
+            let content = std::array::from_fn(|word| line[word].load(Relaxed));
+            // Orders the loads above before the one below. It pairs with the fence in `guarded`: a
+            // reader that saw any new word also sees the stripe odd, or moved on.
+            fence(Acquire);
+            if (before.is_multiple_of(2) && stripe.load(Relaxed) == before) || !Rule::R2.holds() {
+                return content;
+            }
+            relax(&mut tries);
+        }
+    }
+
+    /// Writes words that lie within one line, all at once.
+    #[inline]
+    pub fn write_words(&self, offset: u64, words: &[u64]) {
+        let line = self.line(offset);
+        let targets = &line[word_in_line(offset)..][..words.len()];
+        guarded(line, || targets.iter().zip(words).for_each(|(target, &word)| target.store(word, Relaxed)));
+    }
+
+    /// Changes the line that holds `offset` in one step, with no CAS landing in between.
+    #[inline]
+    pub fn change_line(&self, offset: u64, change: impl FnOnce(&mut Line)) {
+        let line = self.line(offset);
+        guarded(line, || {
+            let mut content = std::array::from_fn(|word| line[word].load(Relaxed));
+            change(&mut content);
+            line.iter().zip(content).for_each(|(target, word)| target.store(word, Relaxed));
+        });
+    }
+
+    /// Reads one word.
+    #[inline]
+    pub fn load(&self, offset: u64) -> u64 {
+        self.read_line(offset)[word_in_line(offset)]
+    }
+
+    /// Writes one word.
+    #[inline]
+    pub fn store(&self, offset: u64, word: u64) {
+        self.write_words(offset, &[word]);
+    }
+
+    /// Replaces a word if it equals `expected`, and returns what it was.
+    #[inline]
+    pub fn compare_and_swap(&self, offset: u64, expected: u64, new: u64) -> u64 {
+        let line = self.line(offset);
+        let word = &line[word_in_line(offset)];
+        guarded(line, || {
+            let found = word.load(Relaxed);
+            if found == expected {
+                word.store(new, Relaxed);
+            }
+            found
+        })
+    }
+
+    /// Fills `words` from `offset` on. Each line is read whole, but not all at one instant.
+    #[inline]
+    pub fn read(&self, mut offset: u64, mut words: &mut [u64]) {
+        while !words.is_empty() {
+            let first = word_in_line(offset);
+            let (part, rest) = words.split_at_mut(words.len().min(LINE_WORDS - first));
+            match <&mut Line>::try_from(&mut *part) {
+                Ok(whole) => *whole = self.read_line(offset),
+                Err(_) => part.copy_from_slice(&self.read_line(offset)[first..first + part.len()]),
+            }
+            offset += 8 * part.len() as u64;
+            words = rest;
+        }
+    }
+
+    /// Writes `words` from `offset` on, a line at a time.
+    #[inline]
+    pub fn write(&self, mut offset: u64, mut words: &[u64]) {
+        while !words.is_empty() {
+            let (part, rest) = words.split_at(words.len().min(LINE_WORDS - word_in_line(offset)));
+            self.write_words(offset, part);
+            offset += 8 * part.len() as u64;
+            words = rest;
+        }
+    }
+
+    /// Starts fetching the line that holds `offset`, and its lock, into the processor's cache.
+    #[inline]
+    pub fn prefetch(&self, offset: u64) {
+        if let Some(line) = self.lines().get((offset / LINE_BYTES) as usize) {
+            prefetch(line);
+            prefetch(stripe(line));
+        }
+    }
+
+    /// Backs a range with real memory now, so that its first use does not wait for the kernel.
+    pub fn touch(&self, range: Range<u64>) {
+        let start = range.start / PAGE_BYTES * PAGE_BYTES;
+        let end = range.end.min(self.bytes);
+        if start < end
+            && self.map.advise_range(Advice::PopulateWrite, start as usize, (end - start) as usize).is_err()
+        {
+            // Kernels before 5.14 lack that advice.
+            (start..end).step_by(PAGE_BYTES as usize).for_each(|page| self.change_line(page, |_| {}));
+        }
+    }
+
+    /// Zeroes a range of whole lines and gives its pages back. Nobody may be relying on its content.
+    pub fn discard(&self, range: Range<u64>) {
+        assert!(range.start <= range.end && range.end <= self.bytes);
+        let start = range.start.next_multiple_of(PAGE_BYTES).min(range.end);
+        let end = (range.end / PAGE_BYTES * PAGE_BYTES).max(start);
+        // SAFETY: the range is inside this private anonymous mapping, where the advice acts as a
+        // store of zeros. The words are atomics, so no reference assumes that they stay the same.
+        let advised = unsafe {
+            self.map.unchecked_advise_range(UncheckedAdvice::DontNeed, start as usize, (end - start) as usize)
+        };
+        let by_hand = if advised.is_ok() { [range.start..start, end..range.end] } else { [range, 0..0] };
+        for offset in by_hand.into_iter().flat_map(|part| part.step_by(LINE_BYTES as usize)) {
+            self.write_words(offset, &[0; LINE_WORDS]);
+        }
+    }
+}
+
+#[inline]
+fn word_in_line(offset: u64) -> usize {
+    (offset % LINE_BYTES / 8) as usize
+}
+
+/// Neighbouring pairs of lines share a stripe, so that a two-line slot costs one more cache line.
+#[inline]
+fn stripe(line: &SharedLine) -> &'static AtomicU32 {
+    &STRIPES[(std::ptr::from_ref(line).addr() >> 7) % STRIPE_COUNT]
+}
+
+/// Runs `change` as the only writer of the line's stripe.
+#[inline]
+fn guarded<T>(line: &SharedLine, change: impl FnOnce() -> T) -> T {
+    let stripe = stripe(line);
+    let mut tries = 0;
+    let even = loop {
+        let seen = stripe.fetch_or(1, Acquire);
+        if seen.is_multiple_of(2) {
+            break seen;
+        }
+        relax(&mut tries);
+    };
+    // Orders the stripe's turning odd before the stores in `change`.
+    fence(Release);
+    let result = change();
+    stripe.store(even.wrapping_add(2), Release);
+    result
+}
+
+/// Spins briefly, and then lets a writer that lost its core have this one.
+#[cold]
+fn relax(tries: &mut u32) {
+    *tries += 1;
+    if *tries < 64 { std::hint::spin_loop() } else { std::thread::yield_now() }
+}
+
+#[inline]
+fn prefetch<T>(target: &T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch has no effect that a program can see, and every x86-64 processor has it.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(target).cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = target;
+}
