@@ -1,0 +1,64 @@
+//! What can go wrong in finding a cluster.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use crate::SECRET_FILE_VARIABLE;
+
+/// A failure to parse a cluster's name, to get its secret or to use its register.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The text names no cluster.
+    #[error("{name:?} is not a cluster's name (a directory, or etcd://host:port,.../name): {reason}")]
+    BadName {
+        /// The text as it was given.
+        name: String,
+        /// What is wrong with it.
+        reason: String,
+    },
+    /// The cluster's directory was never made, or has been removed.
+    #[error("there is no cluster at {0}; `farline up --cluster {0}` starts one")]
+    NoCluster(PathBuf),
+    /// A file could not be used.
+    #[error("{path}: {cause}")]
+    File {
+        /// The file or directory.
+        path: PathBuf,
+        /// What the system said.
+        cause: io::Error,
+    },
+    /// No endpoint of etcd gave a usable answer.
+    #[error("no answer from etcd: {0}")]
+    Etcd(String),
+    /// The secret's file is missing.
+    #[error(
+        "the cluster's secret is not at {0}; for an etcd cluster, make it once with `farline secret` and \
+         copy it to every machine ({SECRET_FILE_VARIABLE} names another place)"
+    )]
+    NoSecret(PathBuf),
+    /// There is no default place for the secret.
+    #[error("there is no home directory to keep the cluster's secret in; set {SECRET_FILE_VARIABLE}")]
+    NoHome,
+    /// Someone other than its owner could read or replace the secret.
+    #[error(
+        "the cluster's secret at {path} is open to other users (mode {mode:03o}); run `chmod 600 {path}`"
+    )]
+    ExposedSecret {
+        /// The secret's file.
+        path: PathBuf,
+        /// Its permission bits.
+        mode: u32,
+    },
+    /// The secret's file holds something else.
+    #[error("{0} does not hold a cluster's secret, which is 64 hexadecimal digits")]
+    BadSecret(PathBuf),
+    /// A secret is never replaced, since that would lock out the running cluster.
+    #[error("there is already a secret at {0}")]
+    SecretExists(PathBuf),
+}
+
+impl Error {
+    pub(crate) fn file(path: &Path, cause: io::Error) -> Self {
+        Self::File { path: path.to_owned(), cause }
+    }
+}

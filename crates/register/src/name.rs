@@ -1,0 +1,74 @@
+//! A cluster's name: a directory, or a key in etcd.
+
+use std::fmt;
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use crate::directory::Directory;
+use crate::etcd::Etcd;
+use crate::{Backend, Error, Register};
+
+/// Where a cluster keeps its map.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ClusterName {
+    /// A cluster on one machine.
+    Directory(PathBuf),
+    /// A cluster on many machines, written `etcd://host:port,.../name`.
+    Etcd {
+        /// Members of the etcd cluster, each as `host:port`.
+        endpoints: Vec<String>,
+        /// Tells this cluster from others in the same etcd.
+        name: String,
+    },
+}
+
+impl ClusterName {
+    /// The cluster's register. Nothing is touched until it is used.
+    pub fn register(&self) -> Register {
+        Register(match self {
+            Self::Directory(path) => Backend::Directory(Directory::new(path)),
+            Self::Etcd { endpoints, name } => Backend::Etcd(Etcd::new(endpoints, name)),
+        })
+    }
+
+    fn parse(text: &str) -> Result<Self, String> {
+        match text.split_once("://") {
+            // Absolute, so that the name means the same to a child process and after a change of directory.
+            None => std::path::absolute(text).map(Self::Directory).map_err(|error| error.to_string()),
+            Some(("etcd", rest)) => {
+                let (endpoints, name) = rest.split_once('/').unwrap_or((rest, ""));
+                let allowed = |letter: char| letter.is_ascii_alphanumeric() || "-_.".contains(letter);
+                if name.is_empty() || !name.chars().all(allowed) {
+                    return Err("it must end in a name of letters, digits, '-', '_' and '.'".into());
+                }
+                let endpoints = endpoints.split(',').map(parse_endpoint).collect::<Result<_, _>>()?;
+                Ok(Self::Etcd { endpoints, name: name.into() })
+            }
+            Some((scheme, _)) => Err(format!("{scheme}:// is unknown")),
+        }
+    }
+}
+
+fn parse_endpoint(endpoint: &str) -> Result<String, String> {
+    match endpoint.rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(endpoint.into()),
+        _ => Err(format!("{endpoint:?} is not host:port")),
+    }
+}
+
+impl FromStr for ClusterName {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        Self::parse(text).map_err(|reason| Error::BadName { name: text.into(), reason })
+    }
+}
+
+impl fmt::Display for ClusterName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Directory(path) => path.display().fmt(formatter),
+            Self::Etcd { endpoints, name } => write!(formatter, "etcd://{}/{name}", endpoints.join(",")),
+        }
+    }
+}

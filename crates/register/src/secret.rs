@@ -1,0 +1,74 @@
+//! The cluster's secret: 32 random bytes, in hexadecimal, in a file that only its owner can read.
+//!
+//! It never goes into etcd, which is often open to the whole network.
+
+use std::fs::{DirBuilder, File};
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use crate::{ClusterName, Error};
+
+/// The environment variable that names the secret's file for an etcd cluster.
+pub const SECRET_FILE_VARIABLE: &str = "FARLINE_SECRET_FILE";
+
+/// More than a secret with any likely white space, so that a wrong path to a huge file costs nothing.
+const LONGEST_FILE_BYTES: u64 = 256;
+
+impl ClusterName {
+    /// Where this machine keeps the cluster's secret.
+    pub fn secret_path(&self) -> Result<PathBuf, Error> {
+        match (self, std::env::var_os(SECRET_FILE_VARIABLE)) {
+            (Self::Directory(directory), _) => Ok(directory.join("secret")),
+            (Self::Etcd { .. }, Some(path)) => {
+                std::path::absolute(&path).map_err(|cause| Error::file(path.as_ref(), cause))
+            }
+            (Self::Etcd { name, .. }, None) => {
+                Ok(std::env::home_dir().ok_or(Error::NoHome)?.join(format!(".config/farline/{name}.secret")))
+            }
+        }
+    }
+
+    /// Reads the secret. A file that is open to other users is refused.
+    pub fn secret(&self) -> Result<[u8; 32], Error> {
+        let path = self.secret_path()?;
+        let failed = |cause| Error::file(&path, cause);
+        let file = File::open(&path).map_err(|cause| match (cause.kind(), self) {
+            (ErrorKind::NotFound, Self::Directory(directory)) => Error::NoCluster(directory.clone()),
+            (ErrorKind::NotFound, Self::Etcd { .. }) => Error::NoSecret(path.clone()),
+            _ => failed(cause),
+        })?;
+        let mode = file.metadata().map_err(failed)?.permissions().mode() & 0o777;
+        if mode & 0o077 != 0 {
+            return Err(Error::ExposedSecret { path, mode });
+        }
+        let mut text = Vec::new();
+        file.take(LONGEST_FILE_BYTES).read_to_end(&mut text).map_err(failed)?;
+        hex::FromHex::from_hex(text.trim_ascii()).map_err(|_| Error::BadSecret(path))
+    }
+
+    /// Makes a new secret and returns it. One that exists is never replaced. A directory cluster's
+    /// directory must exist already.
+    pub fn create_secret(&self) -> Result<[u8; 32], Error> {
+        let path = self.secret_path()?;
+        let parent = path.parent().unwrap_or(&path);
+        if matches!(self, Self::Etcd { .. }) {
+            let made = DirBuilder::new().recursive(true).mode(0o700).create(parent);
+            made.map_err(|cause| Error::file(parent, cause))?;
+        }
+        write_new_secret(parent, &path).map_err(|cause| match cause.kind() {
+            ErrorKind::AlreadyExists => Error::SecretExists(path.clone()),
+            _ => Error::file(&path, cause),
+        })
+    }
+}
+
+fn write_new_secret(parent: &Path, path: &Path) -> io::Result<[u8; 32]> {
+    let mut secret = [0; 32];
+    getrandom::fill(&mut secret).map_err(|error| io::Error::other(error.to_string()))?;
+    // A temporary file is born with mode 0600, and gets its name only when it is whole.
+    let mut file = tempfile::Builder::new().prefix("secret.").tempfile_in(parent)?;
+    writeln!(file, "{}", hex::encode(secret))?;
+    file.persist_noclobber(path)?;
+    Ok(secret)
+}
