@@ -1,0 +1,59 @@
+//! How a subcommand is told which cluster to use, and the temporary cluster that it gets otherwise.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use farline_register::ClusterName;
+
+use crate::local::{LocalCluster, Plan};
+
+#[derive(clap::Args, Clone, Debug)]
+pub struct ClusterArguments {
+    /// The cluster: a directory, or etcd://host:port,.../name
+    #[arg(long, env = "FARLINE_CLUSTER")]
+    cluster: Option<ClusterName>,
+}
+
+impl ClusterArguments {
+    /// The cluster that was named.
+    pub fn required(&self) -> Result<&ClusterName> {
+        self.cluster.as_ref().context("name a cluster with --cluster or FARLINE_CLUSTER")
+    }
+
+    /// The directory that was named, for subcommands that act on this machine's processes.
+    pub fn directory(&self) -> Result<&Path> {
+        match self.required()? {
+            ClusterName::Directory(path) => Ok(path),
+            other => bail!("{other} is not a directory; its nodes are run one by one, with `farline node`"),
+        }
+    }
+
+    /// The cluster that was named, or else a new one on this machine.
+    pub fn open_or_temporary(&self) -> Result<Session> {
+        if let Some(name) = &self.cluster {
+            return Ok(Session { name: name.to_string(), _temporary: None });
+        }
+        let plan = Plan::default();
+        eprintln!("no cluster is named, so starting a temporary one of {} nodes", plan.nodes);
+        let temporary = LocalCluster::temporary(&this_program()?, plan)?;
+        Ok(Session { name: temporary.name().to_owned(), _temporary: Some(temporary) })
+    }
+}
+
+/// A cluster in use. A temporary one is removed when this is dropped, or when the process dies.
+pub struct Session {
+    name: String,
+    _temporary: Option<LocalCluster>,
+}
+
+impl Session {
+    /// What to give to `Client::connect`.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+}
+
+/// The running `farline` program, which a local cluster runs as its nodes.
+pub fn this_program() -> Result<PathBuf> {
+    std::env::current_exe().context("cannot find the running program")
+}

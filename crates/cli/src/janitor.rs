@@ -1,0 +1,14 @@
+//! `farline janitor`, hidden: the process that removes a local cluster if its owner dies.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    directory: PathBuf,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    crate::local::serve_as_janitor(&arguments.directory)
+}

@@ -1,0 +1,144 @@
+//! A cluster of separate processes on this machine, which leaves nothing behind.
+
+mod directory;
+mod janitor;
+mod process;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::Pid;
+
+pub use self::directory::ClusterDirectory;
+use self::janitor::Janitor;
+pub use self::janitor::serve_as_janitor;
+
+/// How much of a failed node's log goes into the error.
+const LOG_TAIL_LINES: usize = 5;
+
+/// What kind of local cluster to run.
+#[derive(Clone, Copy, Debug)]
+pub struct Plan {
+    /// How many nodes found it. Each counts as a machine.
+    pub nodes: usize,
+    /// Each node's budget for tables. By default the nodes share what one node would take.
+    pub memory_bytes: Option<u64>,
+}
+
+impl Default for Plan {
+    fn default() -> Self {
+        Self { nodes: 5, memory_bytes: None }
+    }
+}
+
+/// A running cluster. Its processes and files are removed when this is dropped or this process dies,
+/// unless it has been [detached](Self::detach).
+#[derive(Debug)]
+pub struct LocalCluster {
+    program: PathBuf,
+    plan: Plan,
+    name: String,
+    directory: ClusterDirectory,
+    /// The nodes that this process started, each with the number of its log.
+    nodes: Vec<(usize, Child)>,
+    /// Present while the cluster is ours to remove.
+    janitor: Option<Janitor>,
+}
+
+impl LocalCluster {
+    /// Starts a cluster in a new temporary directory. `program` is the `farline` command.
+    pub fn temporary(program: &Path, plan: Plan) -> Result<Self> {
+        let directory = std::env::temp_dir().join(format!("farline-{:016x}", fastrand::u64(..)));
+        Self::start(program, &directory, plan)
+    }
+
+    /// Starts a cluster in a directory that is missing or empty, and returns once it serves.
+    pub fn start(program: &Path, directory: &Path, plan: Plan) -> Result<Self> {
+        ensure!(plan.nodes >= 3, "a cluster needs 3 nodes to hold an update, not {}", plan.nodes);
+        let mut cluster = Self::attach(program, directory, plan)?;
+        cluster.janitor = Some(Janitor::start(program, Path::new(&cluster.name))?);
+        for _ in 0..plan.nodes {
+            cluster.add_node()?;
+        }
+        Ok(cluster)
+    }
+
+    /// A handle for adding nodes to a cluster that someone else started, and will remove.
+    pub fn attach(program: &Path, directory: &Path, plan: Plan) -> Result<Self> {
+        let path = std::path::absolute(directory)?;
+        let name = path.to_str().with_context(|| format!("{} is not UTF-8", path.display()))?.to_owned();
+        let directory = ClusterDirectory::new(&path);
+        Ok(Self { program: program.to_owned(), plan, name, directory, nodes: Vec::new(), janitor: None })
+    }
+
+    /// The cluster's name, which is its directory.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// The processes started through this handle, oldest first. An id stays reserved, even after its
+    /// process has ended, until the handle is dropped; so it is safe to signal.
+    pub fn pids(&self) -> Vec<u32> {
+        self.nodes.iter().map(|(_, child)| child.id()).collect()
+    }
+
+    /// Starts one more node, as a machine of its own, and returns its process id without waiting for it
+    /// to join.
+    pub fn add_node(&mut self) -> Result<u32> {
+        let Plan { nodes, memory_bytes } = self.plan;
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let (number, log) = self.directory.create_log()?;
+        let child = Command::new(&self.program)
+            .args(["node", "--detach", "--cluster", &self.name])
+            .args(["--nodes", &nodes.to_string()])
+            .args(["--machine", &format!("local-{number}")])
+            .args(memory_bytes.map(|bytes| format!("--memory={bytes}")))
+            // Half of the cores are left for the workers.
+            .args(["--agent-threads", &(cores / (2 * nodes)).max(1).to_string()])
+            .stdin(Stdio::null())
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            .spawn()
+            .with_context(|| format!("cannot start {}", self.program.display()))?;
+        let pid = Pid::from_child(&child);
+        self.nodes.push((number, child));
+        // The node enrols itself as well, but might be stopped before it gets that far.
+        self.directory.enrol(pid).with_context(|| self.failure_of(number))?;
+        Ok(pid.as_raw_pid().unsigned_abs())
+    }
+
+    /// Leaves the cluster running, for `farline down` to remove.
+    pub fn detach(mut self) {
+        self.janitor = None;
+    }
+
+    /// Quotes the log, since it is about to be removed.
+    fn failure_of(&self, number: usize) -> String {
+        let log = fs::read_to_string(self.directory.log_path(number)).unwrap_or_default();
+        let lines: Vec<&str> = log.lines().collect();
+        let tail = lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n");
+        format!("node {number} did not start; its log ends:\n{tail}")
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        if self.janitor.is_none() {
+            for (_, child) in &mut self.nodes {
+                let _ = child.try_wait();
+            }
+            return;
+        }
+        for (_, child) in &mut self.nodes {
+            let _ = child.kill();
+        }
+        if let Err(error) = self.directory.tear_down() {
+            eprintln!("farline: {error:#}");
+        }
+        for (_, child) in &mut self.nodes {
+            let _ = child.wait();
+        }
+    }
+}

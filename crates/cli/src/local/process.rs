@@ -1,0 +1,58 @@
+//! Names for processes that stay right after a process id has been given to someone else.
+
+use std::fmt;
+use std::fs;
+use std::io;
+
+use rustix::process::{Pid, Signal, kill_process};
+
+/// One process: no other has the same id, start and boot.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct Process {
+    pid: Pid,
+    start_ticks: u64,
+    boot: String,
+}
+
+impl Process {
+    /// The process that now has this id, or `None` if there is none or only its exit status is left.
+    pub(super) fn running(pid: Pid) -> Option<Self> {
+        let stat = fs::read_to_string(format!("/proc/{}/stat", pid.as_raw_pid())).ok()?;
+        // The program's name, in brackets, may hold anything. Fields are numbered as in proc(5).
+        let fields: Vec<&str> = stat.rsplit_once(')')?.1.split_whitespace().collect();
+        let field = |number: usize| fields.get(number - 3).copied();
+        let (state, threads, start_ticks) = (field(3)?, field(20)?.parse::<u32>().ok()?, field(22)?);
+        if matches!(state, "Z" | "X") && threads <= 1 {
+            return None;
+        }
+        let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+        Some(Self { pid, start_ticks: start_ticks.parse().ok()?, boot: boot.trim().to_owned() })
+    }
+
+    /// The reverse of `Display`.
+    pub(super) fn parse(text: &str) -> Option<Self> {
+        let (pid, rest) = text.split_once('.')?;
+        let (start_ticks, boot) = rest.split_once('.')?;
+        let pid = Pid::from_raw(pid.parse().ok().filter(|&pid| pid > 0)?)?;
+        Some(Self { pid, start_ticks: start_ticks.parse().ok()?, boot: boot.to_owned() })
+    }
+
+    /// A stopped process counts as running.
+    pub(super) fn is_running(&self) -> bool {
+        Self::running(self.pid).as_ref() == Some(self)
+    }
+
+    /// Sends SIGKILL, which also ends a stopped process. A node has nothing to save.
+    pub(super) fn kill(&self) -> io::Result<()> {
+        match self.is_running().then(|| kill_process(self.pid, Signal::KILL)) {
+            Some(Err(error)) if error != rustix::io::Errno::SRCH => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl fmt::Display for Process {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}.{}.{}", self.pid.as_raw_pid(), self.start_ticks, self.boot)
+    }
+}

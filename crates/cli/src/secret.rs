@@ -1,0 +1,26 @@
+//! `farline secret`: makes the secret of a cluster whose nodes are started by hand.
+
+use anyhow::Result;
+use farline_register::ClusterName;
+
+use crate::cluster::ClusterArguments;
+use crate::local::ClusterDirectory;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let name = arguments.cluster.required()?;
+    match name {
+        ClusterName::Directory(path) => drop(ClusterDirectory::new(path).create()?),
+        ClusterName::Etcd { .. } => {
+            name.create_secret()?;
+            eprintln!("copy this file, with its mode, to every machine that runs a node or a client:");
+        }
+    }
+    println!("{}", name.secret_path()?.display());
+    Ok(())
+}
