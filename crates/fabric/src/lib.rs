@@ -11,12 +11,30 @@
 //! - On one queue, WRITEs and CASes land in the order posted, and a READ sees those posted before
 //!   it. A READ may be overtaken by any later operation that does not carry the *fence* flag.
 //! - A key is checked when memory is touched, not when the request arrives (R1).
+//!
+//! A node starts an [`Agent`] on its [`Memory`]. Others fill an [`Outbox`], and an [`Endpoint`]
+//! carries it out. All that one endpoint sends to one agent is a *queue*. A queue travels on a
+//! *link* of its own, or shares one with the other endpoints of its machine through a *relay*.
 
+mod agent;
+mod connection;
+mod disorder;
+mod endpoint;
+mod frame;
+mod handshake;
+mod link;
 mod memory;
 mod region;
+mod relay;
 pub mod rules;
 pub mod verbs;
+mod waker;
 
+pub use agent::{Agent, AgentCounters, AgentOptions, Call};
+pub use disorder::Disorder;
+pub use endpoint::Endpoint;
+pub use handshake::Secret;
 pub use memory::{Key, Memory, RegionId, Registry};
 pub use region::{LINE_BYTES, LINE_WORDS, Line, Region};
 pub use verbs::{Fault, Outbox, Peer, Request, Tag};
+pub use waker::Waker;

@@ -109,6 +109,17 @@ impl Outbox {
         self.addresses[usize::from(peer.0)]
     }
 
+    /// Where each peer listens, in the order of their numbers.
+    pub(crate) fn addresses(&self) -> &[SocketAddr] {
+        &self.addresses
+    }
+
+    /// Posts a frame taken from another outbox with the same numbering.
+    pub(crate) fn repeat(&mut self, header: Header, body: &[u64]) {
+        self.frames.extend(header.words());
+        self.frames.extend_from_slice(body);
+    }
+
     /// Starts a request. Its answer is the answers of its verbs, one after another.
     pub fn request(&mut self, peer: Peer, key: Key, tag: Tag) -> Request<'_> {
         self.start(Header::REQUEST, peer, key, tag)
@@ -254,6 +265,17 @@ pub enum Action<'a> {
         new: u64,
         offsets: &'a [u64],
     },
+}
+
+impl Action<'_> {
+    /// How many words it adds to the request's answer.
+    pub fn answer_words(&self) -> usize {
+        match *self {
+            Action::Read { words, offsets } => words.saturating_mul(offsets.len()),
+            Action::Write { .. } => 0,
+            Action::CompareAndSwap { offsets, .. } => offsets.len(),
+        }
+    }
 }
 
 /// Parses the body of a request, which may be garbage. It ends after the first error.

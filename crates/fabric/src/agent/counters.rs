@@ -1,0 +1,79 @@
+//! What an agent counts.
+
+use crate::Fault;
+use std::ops::AddAssign;
+
+/// Totals since an agent started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct AgentCounters {
+    /// Requests answered, faults included.
+    pub requests: u64,
+    /// Calls received.
+    pub calls: u64,
+    /// Lines fetched by READs.
+    pub lines_read: u64,
+    /// Lines landed by WRITEs.
+    pub lines_written: u64,
+    /// CASes, whether or not they swapped.
+    pub compare_and_swaps: u64,
+    /// READs of several lines, each of which fetched them in a random order.
+    pub reads_shuffled: u64,
+    /// READs that left lines to be fetched late, and WRITEs that paused between lines.
+    pub gaps_opened: u64,
+    /// Gaps that were stretched by a pause.
+    pub gaps_stretched: u64,
+    /// WRITEs held back.
+    pub writes_held: u64,
+    /// Requests and held-back WRITEs stopped because their key was not granted.
+    pub keys_rejected: u64,
+    /// Requests and held-back WRITEs stopped because their queue had a successor.
+    pub superseded: u64,
+    /// Requests and frames refused as malformed or out of bounds.
+    pub invalid: u64,
+    /// Connections that proved that they know the secret.
+    pub links_accepted: u64,
+    /// Connections that did not.
+    pub links_denied: u64,
+    /// Bytes received and sent on served links. A relayed request counts only where it is served.
+    pub wire_bytes: u64,
+    /// Requests that the relay forwarded.
+    pub relayed_requests: u64,
+    /// The writes in which they left.
+    pub uplink_writes: u64,
+    /// The writes in which their answers went back to local endpoints.
+    pub relay_answer_writes: u64,
+}
+
+impl AgentCounters {
+    pub(super) fn count_fault(&mut self, fault: &Fault) {
+        match fault {
+            Fault::KeyRejected => self.keys_rejected += 1,
+            Fault::Invalid(_) => self.invalid += 1,
+            Fault::Denied(_) => self.links_denied += 1,
+            Fault::Broken(_) => self.superseded += 1,
+        }
+    }
+}
+
+impl AddAssign for AgentCounters {
+    fn add_assign(&mut self, more: AgentCounters) {
+        self.requests += more.requests;
+        self.calls += more.calls;
+        self.lines_read += more.lines_read;
+        self.lines_written += more.lines_written;
+        self.compare_and_swaps += more.compare_and_swaps;
+        self.reads_shuffled += more.reads_shuffled;
+        self.gaps_opened += more.gaps_opened;
+        self.gaps_stretched += more.gaps_stretched;
+        self.writes_held += more.writes_held;
+        self.keys_rejected += more.keys_rejected;
+        self.superseded += more.superseded;
+        self.invalid += more.invalid;
+        self.links_accepted += more.links_accepted;
+        self.links_denied += more.links_denied;
+        self.wire_bytes += more.wire_bytes;
+        self.relayed_requests += more.relayed_requests;
+        self.uplink_writes += more.uplink_writes;
+        self.relay_answer_writes += more.relay_answer_writes;
+    }
+}

@@ -1,0 +1,275 @@
+//! A serving thread: it reads frames from its links, carries them out and writes the answers.
+
+use super::execute::Executor;
+use super::held::Held;
+use super::pass::{Claim, Origin};
+use super::{AgentCounters, Call, Shared};
+use crate::connection::Connection;
+use crate::frame::{self, QueueName};
+use crate::verbs::Header;
+use crate::waker::{Mailbox, lock};
+use crate::{Fault, Key};
+use foldhash::HashMap;
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Token};
+use std::io;
+use std::net::TcpStream;
+use std::os::fd::AsRawFd;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+const MAILBOX: Token = Token(0);
+const EVENTS_PER_WAIT: usize = 256;
+/// With this much unsent, a link is neither served nor read until its endpoint takes some. It also
+/// ends a link's turn, while the answers are still in the processor's cache.
+const UNSENT_BYTES_MAX: usize = 512 << 10;
+/// Calls that the node has not yet taken.
+const CALLS_MAX: usize = 4096;
+
+/// What other threads send to a serving thread.
+#[derive(Debug)]
+pub enum Mail {
+    Link(TcpStream),
+    CallAnswer { link: usize, header: Header, outcome: Result<Vec<u64>, Fault> },
+}
+
+/// A serving thread, as others see it.
+#[derive(Debug)]
+pub struct ServerHandle {
+    pub mailbox: Mailbox<Mail>,
+    pub counters: Mutex<AgentCounters>,
+    link_count: AtomicUsize,
+}
+
+impl ServerHandle {
+    pub fn new() -> io::Result<ServerHandle> {
+        Ok(ServerHandle {
+            mailbox: Mailbox::new()?,
+            counters: Mutex::default(),
+            link_count: AtomicUsize::new(0),
+        })
+    }
+
+    pub fn load(&self) -> usize {
+        self.link_count.load(Relaxed)
+    }
+
+    pub fn adopt(&self, stream: TcpStream) {
+        self.link_count.fetch_add(1, Relaxed);
+        self.mailbox.send(Mail::Link(stream));
+    }
+}
+
+struct ServedLink {
+    connection: Connection,
+    /// The queue that the next request belongs to. A relay's uplink carries many.
+    origin: Origin,
+    held: Held,
+    /// Events come only on a change, so it is up to us to remember that there is more to read.
+    readable: bool,
+    /// The other side has closed, so even after a short read there is the end still to be read.
+    ending: bool,
+    /// Whole frames may be waiting in the buffer.
+    backlog: bool,
+}
+
+pub struct Server {
+    poll: Poll,
+    links: HashMap<usize, ServedLink>,
+    links_adopted: usize,
+    /// Links that are owed a turn.
+    ready: Vec<usize>,
+    /// Links that may be holding WRITEs.
+    holding: Vec<usize>,
+    worker: Worker,
+}
+
+/// The part of a serving thread that works on one link at a time.
+struct Worker {
+    shared: Arc<Shared>,
+    handle: Arc<ServerHandle>,
+    executor: Executor,
+}
+
+impl Server {
+    pub fn new(shared: Arc<Shared>, handle: Arc<ServerHandle>) -> io::Result<Server> {
+        let poll = Poll::new()?;
+        let waker = handle.mailbox.waker.descriptor().as_raw_fd();
+        poll.registry().register(&mut SourceFd(&waker), MAILBOX, Interest::READABLE)?;
+        let worker = Worker { executor: Executor::new(shared.options.disorder), shared, handle };
+        Ok(Server {
+            poll,
+            links: HashMap::default(),
+            links_adopted: 0,
+            ready: Vec::new(),
+            holding: Vec::new(),
+            worker,
+        })
+    }
+
+    pub fn run(mut self) {
+        let mut events = Events::with_capacity(EVENTS_PER_WAIT);
+        let mut turns = Vec::new();
+        loop {
+            let until_due = self.land_due_writes();
+            self.worker.report();
+            let timeout = if self.ready.is_empty() { until_due } else { Some(Duration::ZERO) };
+            if let Err(error) = self.poll.poll(&mut events, timeout) {
+                assert_eq!(error.kind(), io::ErrorKind::Interrupted, "waiting for links failed: {error}");
+                continue;
+            }
+            for event in &events {
+                if event.token() == MAILBOX {
+                    let Some(mail) = self.worker.handle.mailbox.take() else { return };
+                    mail.into_iter().for_each(|mail| self.open(mail));
+                } else if let Some(link) = self.links.get_mut(&event.token().0) {
+                    link.ending |= event.is_read_closed() || event.is_error();
+                    link.readable |= event.is_readable() || link.ending;
+                    link.connection.blocked &= !(event.is_writable() || link.ending);
+                    self.ready.push(event.token().0);
+                }
+            }
+            std::mem::swap(&mut turns, &mut self.ready);
+            turns.sort_unstable();
+            turns.dedup();
+            turns.drain(..).for_each(|token| self.turn(token));
+        }
+    }
+
+    fn open(&mut self, mail: Mail) {
+        match mail {
+            Mail::Link(stream) => self.adopt(stream),
+            Mail::CallAnswer { link: token, header, outcome } => {
+                let Some(link) = self.links.get_mut(&token) else { return };
+                match outcome {
+                    Ok(answer) => link.connection.outbound.push(header, &answer),
+                    Err(fault) => link.connection.outbound.push_fault(header, &fault),
+                }
+                self.ready.push(token);
+            }
+        }
+    }
+
+    fn adopt(&mut self, stream: TcpStream) {
+        // Tokens never repeat, so a late answer to a call cannot reach the wrong link.
+        self.links_adopted += 1;
+        let token = self.links_adopted;
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        let registered =
+            self.poll.registry().register(&mut SourceFd(&stream.as_raw_fd()), Token(token), interest);
+        let (origin, held) = Default::default();
+        let connection = Connection::new(stream);
+        self.links.insert(
+            token,
+            ServedLink { connection, origin, held, readable: false, ending: false, backlog: false },
+        );
+        if registered.is_err() {
+            self.close(token);
+        }
+    }
+
+    /// The link's held-back WRITEs go with it.
+    fn close(&mut self, token: usize) {
+        self.links.remove(&token);
+        self.worker.handle.link_count.fetch_sub(1, Relaxed);
+    }
+
+    fn turn(&mut self, token: usize) {
+        let Some(link) = self.links.get_mut(&token) else { return };
+        let turned = self.worker.turn(token, link);
+        self.worker.executor.lines.counters.wire_bytes += link.connection.take_wire_bytes();
+        if turned.is_err() {
+            return self.close(token);
+        }
+        if (link.readable || link.backlog) && link.connection.outbound.unsent_bytes() < UNSENT_BYTES_MAX {
+            self.ready.push(token);
+        }
+        if link.held.due().is_some() && !self.holding.contains(&token) {
+            self.holding.push(token);
+        }
+    }
+
+    /// Returns how long it is until more are due.
+    fn land_due_writes(&mut self) -> Option<Duration> {
+        let mut until_due = None;
+        self.holding.retain(|token| {
+            let Some(ServedLink { held, .. }) = self.links.get_mut(token) else { return false };
+            let Some(left) = held.due().and_then(|due| due.checked_duration_since(Instant::now())) else {
+                held.land(&self.worker.shared.memory, &mut self.worker.executor.lines);
+                return false;
+            };
+            until_due = Some(left.min(until_due.unwrap_or(left)));
+            true
+        });
+        until_due
+    }
+}
+
+impl Worker {
+    /// One read, the frames that it completes, and one write.
+    fn turn(&mut self, token: usize, link: &mut ServedLink) -> io::Result<()> {
+        if link.readable && !link.backlog {
+            link.readable = link.connection.receive()? || link.ending;
+        }
+        let served = self.serve_frames(token, link);
+        // Before the answers leave, so that whoever has an answer finds it counted.
+        self.report();
+        match served {
+            Ok(()) if link.connection.blocked => Ok(()),
+            Ok(()) => link.connection.send().map(drop),
+            Err(fault) => {
+                self.executor.lines.counters.count_fault(&fault);
+                link.connection.send_closing(&fault);
+                Err(io::ErrorKind::InvalidData.into())
+            }
+        }
+    }
+
+    fn serve_frames(&mut self, token: usize, link: &mut ServedLink) -> Result<(), Fault> {
+        let Connection { inbound, outbound, .. } = &mut link.connection;
+        link.backlog = true;
+        while outbound.unsent_bytes() < UNSENT_BYTES_MAX {
+            let Some((header, body)) = inbound.next_frame()? else {
+                link.backlog = false;
+                break;
+            };
+            match header.kind {
+                Header::REQUEST => {
+                    let claim =
+                        Claim { memory: &self.shared.memory, origin: &link.origin, key: Key(header.key) };
+                    self.executor.serve(claim, header, body, &mut link.held, outbound);
+                }
+                Header::CALL => {
+                    let header = frame::header(frame::CALL_ANSWER, header.peer, header.tag);
+                    if let Err(fault) = self.pass_on_call(token, header, body) {
+                        outbound.push_fault(header, &fault);
+                    }
+                }
+                frame::QUEUE => link.origin = self.shared.lineages.origin(QueueName::from_header(header)),
+                _ => return Err(frame::unexpected(header)),
+            }
+        }
+        Ok(())
+    }
+
+    fn pass_on_call(&mut self, token: usize, header: Header, message: &[u64]) -> Result<(), Fault> {
+        self.executor.lines.counters.calls += 1;
+        let mut calls = lock(&self.shared.calls);
+        if calls.len() >= CALLS_MAX {
+            return Err(Fault::Broken(format!("the node has {CALLS_MAX} calls waiting already")));
+        }
+        calls.push_back(Call::new(message, self.handle.clone(), token, header));
+        self.executor.lines.doorbell_due = true;
+        Ok(())
+    }
+
+    /// Lets the node know what has happened.
+    fn report(&mut self) {
+        *lock(&self.handle.counters) = self.executor.lines.counters;
+        if std::mem::take(&mut self.executor.lines.doorbell_due) {
+            self.shared.node_waker.wake();
+        }
+    }
+}

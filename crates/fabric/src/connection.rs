@@ -1,0 +1,205 @@
+//! A non-blocking socket with a buffer of frames each way.
+//!
+//! The buffers hold words and are seen as bytes only by the kernel, so frames are parsed and answers
+//! are built where they lie. A buffer is zeroed only when it grows.
+
+use crate::verbs::{BODY_WORDS_MAX, HEADER_WORDS, Header};
+use crate::{Fault, frame};
+use rustix::event::{PollFd, PollFlags};
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::TcpStream;
+use zerocopy::IntoBytes;
+
+const INBOUND_FIRST_WORDS: usize = 2 << 10;
+/// A buffer that reads keep filling doubles up to this. Only a longer frame takes it further.
+const INBOUND_AMPLE_WORDS: usize = 64 << 10;
+
+#[derive(Debug)]
+pub struct Connection {
+    pub stream: TcpStream,
+    pub inbound: Inbound,
+    pub outbound: Outbound,
+    /// The socket took less than it was offered, and has not been writable since.
+    pub blocked: bool,
+    wire_bytes: u64,
+}
+
+impl Connection {
+    pub fn new(stream: TcpStream) -> Connection {
+        let (inbound, outbound) = Default::default();
+        Connection { stream, inbound, outbound, blocked: false, wire_bytes: 0 }
+    }
+
+    /// Reads once, and says whether the socket may hold more. Whole frames must have been taken.
+    pub fn receive(&mut self) -> io::Result<bool> {
+        let (bytes, filled) = self.inbound.fill(&self.stream)?;
+        self.wire_bytes += bytes as u64;
+        Ok(filled)
+    }
+
+    /// Offers the socket everything unsent in one write, and returns how many bytes it took.
+    pub fn send(&mut self) -> io::Result<usize> {
+        if self.outbound.unsent_bytes() == 0 {
+            return Ok(0);
+        }
+        let bytes = unless_blocked(|| self.stream.write(self.outbound.unsent()))?.unwrap_or(0);
+        self.outbound.advance(bytes);
+        self.blocked = self.outbound.unsent_bytes() > 0;
+        self.wire_bytes += bytes as u64;
+        Ok(bytes)
+    }
+
+    /// Tells the other side why the connection is about to be dropped, if the socket has room.
+    pub fn send_closing(&mut self, fault: &Fault) {
+        self.outbound.push_fault(frame::header(frame::CLOSING, 0, 0), fault);
+        let _ = self.send();
+    }
+
+    /// The bytes received and sent since the last call.
+    pub fn take_wire_bytes(&mut self) -> u64 {
+        std::mem::take(&mut self.wire_bytes)
+    }
+
+    pub fn interest(&self) -> PollFd<'_> {
+        PollFd::new(&self.stream, if self.blocked { PollFlags::IN | PollFlags::OUT } else { PollFlags::IN })
+    }
+}
+
+/// The result of a system call, or `None` if it would have blocked.
+pub fn unless_blocked<T>(mut call: impl FnMut() -> io::Result<T>) -> io::Result<Option<T>> {
+    loop {
+        match call() {
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(None),
+            result => return result.map(Some),
+        }
+    }
+}
+
+/// Reads what is there, which may be nothing. The end of the stream is an error.
+pub fn read_some(mut source: impl Read, room: &mut [u8]) -> io::Result<usize> {
+    match unless_blocked(|| source.read(room))? {
+        Some(0) => Err(io::Error::new(ErrorKind::UnexpectedEof, "closed by the other side")),
+        bytes => Ok(bytes.unwrap_or(0)),
+    }
+}
+
+/// Bytes that have arrived and are not yet taken as frames.
+#[derive(Debug, Default)]
+pub struct Inbound {
+    words: Vec<u64>,
+    start_words: usize,
+    end_bytes: usize,
+    frames_taken: u64,
+}
+
+impl Inbound {
+    /// Reads once. Returns how many bytes came, and whether they filled the buffer.
+    fn fill(&mut self, source: impl Read) -> io::Result<(usize, bool)> {
+        let was_filled = self.end_bytes == 8 * self.words.len();
+        if self.start_words > 0 {
+            self.words.copy_within(self.start_words..self.end_bytes.div_ceil(8), 0);
+            self.end_bytes -= 8 * std::mem::take(&mut self.start_words);
+        }
+        // Growing only with what has come means that a length alone cannot claim memory.
+        let is_full = self.end_bytes == 8 * self.words.len();
+        if is_full || (was_filled && self.words.len() < INBOUND_AMPLE_WORDS) {
+            self.words.resize((2 * self.words.len()).max(INBOUND_FIRST_WORDS), 0);
+        }
+        let room = &mut self.words.as_mut_bytes()[self.end_bytes..];
+        let bytes = read_some(source, room)?;
+        self.end_bytes += bytes;
+        Ok((bytes, bytes == room.len()))
+    }
+
+    /// Takes the next frame, if all of it has arrived.
+    pub fn next_frame(&mut self) -> Result<Option<(Header, &[u64])>, Fault> {
+        let arrived = &self.words[self.start_words..self.end_bytes / 8];
+        let Some(header) = Header::parse(arrived) else { return Ok(None) };
+        let body_words = header.body_words as usize;
+        if body_words > BODY_WORDS_MAX {
+            return Err(Fault::Invalid(format!(
+                "frame {} of the link has {body_words} words, and the most is {BODY_WORDS_MAX}",
+                self.frames_taken + 1
+            )));
+        }
+        let Some(body) = arrived[HEADER_WORDS..].get(..body_words) else { return Ok(None) };
+        self.start_words += HEADER_WORDS + body_words;
+        self.frames_taken += 1;
+        Ok(Some((header, body)))
+    }
+
+    pub fn waiting_bytes(&self) -> usize {
+        self.end_bytes - 8 * self.start_words
+    }
+}
+
+/// Frames that the socket has not yet taken.
+#[derive(Debug, Default)]
+pub struct Outbound {
+    words: Vec<u64>,
+    sent_bytes: usize,
+    end_words: usize,
+}
+
+impl Outbound {
+    /// Queues a frame whose body `fill` writes in place. If that fails, nothing is queued.
+    pub fn push_with<E>(
+        &mut self,
+        header: Header,
+        body_words: usize,
+        fill: impl FnOnce(&mut [u64]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let (heading, body) = self.room(HEADER_WORDS + body_words).split_at_mut(HEADER_WORDS);
+        heading.copy_from_slice(&Header { body_words: body_words as u32, ..header }.words());
+        fill(body)?;
+        self.end_words += HEADER_WORDS + body_words;
+        Ok(())
+    }
+
+    pub fn push(&mut self, header: Header, body: &[u64]) {
+        self.push_words(&Header { body_words: body.len() as u32, ..header }.words());
+        self.push_words(body);
+    }
+
+    pub fn push_fault(&mut self, header: Header, fault: &Fault) {
+        let (status, body) = frame::encode_fault(fault);
+        self.push(Header { key: status, ..header }, &body);
+    }
+
+    pub fn push_words(&mut self, words: &[u64]) {
+        self.room(words.len()).copy_from_slice(words);
+        self.end_words += words.len();
+    }
+
+    /// Replaces the first words, before anything has been sent.
+    pub fn replace_start(&mut self, words: &[u64]) {
+        self.words[..words.len()].copy_from_slice(words);
+    }
+
+    pub fn unsent_bytes(&self) -> usize {
+        8 * self.end_words - self.sent_bytes
+    }
+
+    fn unsent(&self) -> &[u8] {
+        &self.words[..self.end_words].as_bytes()[self.sent_bytes..]
+    }
+
+    fn room(&mut self, words: usize) -> &mut [u64] {
+        if self.words.len() < self.end_words + words {
+            self.words.resize(self.end_words + words, 0);
+        }
+        &mut self.words[self.end_words..][..words]
+    }
+
+    fn advance(&mut self, bytes: usize) {
+        self.sent_bytes += bytes;
+        // Moving the rest down only once it is the smaller part keeps the copying linear.
+        if self.sent_bytes >= self.unsent_bytes() {
+            let sent_words = self.sent_bytes / 8;
+            self.words.copy_within(sent_words..self.end_words, 0);
+            self.end_words -= sent_words;
+            self.sent_bytes %= 8;
+        }
+    }
+}

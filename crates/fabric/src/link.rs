@@ -1,0 +1,207 @@
+//! The calling end of a link: it connects, shakes hands and notices silence, and never blocks.
+
+use crate::connection::{Connection, Outbound, unless_blocked};
+use crate::handshake::{HANDSHAKE_LIMIT, Hello, PROOF_WORDS, Purpose};
+use crate::verbs::Header;
+use crate::waker::Readiness;
+use crate::{Fault, Secret, frame};
+use rustix::event::PollFd;
+use std::fmt::Display;
+use std::io::{self, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::time::{Duration, Instant};
+use zerocopy::IntoBytes;
+
+/// A link that owes an answer and says nothing for this long is broken.
+const SILENCE_LIMIT: Duration = Duration::from_secs(3);
+/// How often the owner of a link that owes an answer should call [`Link::watch`].
+pub const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// Keeps one busy link from holding up the others.
+const READS_PER_TURN_MAX: usize = 16;
+
+#[derive(Debug)]
+pub struct Link {
+    address: SocketAddr,
+    connection: Connection,
+    handshake: Option<Handshake>,
+    /// Since when the next move has been the other side's.
+    silent_since: Option<Instant>,
+    /// Reported only once all has been read, because the other side may have said why it closed.
+    send_error: Option<io::Error>,
+}
+
+#[derive(Debug)]
+struct Handshake {
+    secret: Secret,
+    hello: Hello,
+    hello_sent: bool,
+    started: Instant,
+}
+
+impl Link {
+    /// Starts to connect. Frames can be queued at once.
+    pub fn open(address: SocketAddr, secret: &Secret, purpose: Purpose) -> Result<Link, Fault> {
+        let mut connection = Connection::new(connect(address)?);
+        // The proof goes here, to leave in the same write as the first frames.
+        connection.outbound.push_words(&[0; PROOF_WORDS]);
+        let handshake = Handshake {
+            secret: secret.clone(),
+            hello: Hello::new(purpose),
+            hello_sent: false,
+            started: Instant::now(),
+        };
+        Ok(Link { address, connection, handshake: Some(handshake), silent_since: None, send_error: None })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    pub fn outbound(&mut self) -> &mut Outbound {
+        &mut self.connection.outbound
+    }
+
+    pub fn interest(&self) -> PollFd<'_> {
+        self.connection.interest()
+    }
+
+    pub fn take_wire_bytes(&mut self) -> u64 {
+        self.connection.take_wire_bytes()
+    }
+
+    /// Whether [`send`](Self::send) would write anything.
+    pub fn can_send(&self) -> bool {
+        let has_more = match &self.handshake {
+            Some(handshake) => !handshake.hello_sent,
+            None => self.connection.outbound.unsent_bytes() > 0,
+        };
+        has_more && !self.connection.blocked && self.send_error.is_none()
+    }
+
+    /// Sends all that is queued in one write, as far as the socket takes it.
+    pub fn send(&mut self) {
+        if self.can_send() {
+            self.write();
+        }
+    }
+
+    /// Says whether the socket took anything.
+    fn write(&mut self) -> bool {
+        let written = match &mut self.handshake {
+            None => self.connection.send().map(|bytes| bytes > 0),
+            // A socket that has just connected takes so few bytes whole.
+            Some(handshake) => unless_blocked(|| self.connection.stream.write(handshake.hello.0.as_bytes()))
+                .map(|bytes| bytes.is_some())
+                .inspect(|&sent| (handshake.hello_sent, self.connection.blocked) = (sent, !sent)),
+        };
+        written.unwrap_or_else(|error| {
+            self.send_error.get_or_insert(error);
+            false
+        })
+    }
+
+    /// Acts on what a wait found, and passes on every frame that has arrived.
+    pub fn turn(
+        &mut self,
+        readiness: Readiness,
+        mut on_frame: impl FnMut(Header, &[u64]) -> Result<(), Fault>,
+    ) -> Result<(), Fault> {
+        if let Some(handshake) = &mut self.handshake
+            && handshake.started.elapsed() > HANDSHAKE_LIMIT - SILENCE_LIMIT
+        {
+            // This process was away, and the agent may have given up on it. No frame has left yet.
+            (handshake.started, handshake.hello_sent) = (Instant::now(), false);
+            (self.connection.stream, self.connection.blocked) = (connect(self.address)?, false);
+            (self.connection.inbound, self.silent_since, self.send_error) = Default::default();
+            return Ok(());
+        }
+        if readiness.writable && self.write() {
+            // The other side made room, and may be waiting for the rest of a frame.
+            self.silent_since = None;
+        }
+        if readiness.readable {
+            for _ in 0..READS_PER_TURN_MAX {
+                if !self.receive(&mut on_frame)? {
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads once, and says whether there may be more.
+    fn receive(
+        &mut self,
+        on_frame: &mut impl FnMut(Header, &[u64]) -> Result<(), Fault>,
+    ) -> Result<bool, Fault> {
+        let address = self.address;
+        let waiting_bytes = self.connection.inbound.waiting_bytes();
+        let more = self
+            .connection
+            .receive()
+            .map_err(|error| broken(address, self.send_error.take().unwrap_or(error)))?;
+        if self.connection.inbound.waiting_bytes() > waiting_bytes {
+            self.silent_since = None;
+        }
+        self.take_frames(on_frame).map_err(|fault| match fault {
+            Fault::Denied(why) => Fault::Denied(format!("{address}: {why}")),
+            Fault::Broken(why) => broken(address, why),
+            // Other requests on the link may have been carried out, which only `Broken` allows for.
+            other => broken(address, other),
+        })?;
+        Ok(more)
+    }
+
+    fn take_frames(
+        &mut self,
+        on_frame: &mut impl FnMut(Header, &[u64]) -> Result<(), Fault>,
+    ) -> Result<(), Fault> {
+        if let Some(handshake) = &self.handshake {
+            let proof = match self.connection.inbound.next_frame() {
+                Ok(None) => return Ok(()),
+                Ok(Some((header, body))) if header.kind == frame::CHALLENGE => {
+                    handshake.hello.respond(&handshake.secret, body)?
+                }
+                Ok(Some((header, body))) if header.kind == frame::CLOSING => {
+                    return Err(frame::decode_fault(header, body));
+                }
+                _ => return Err(Fault::Denied("what listens there is not a farline agent".into())),
+            };
+            self.connection.outbound.replace_start(&proof);
+            self.handshake = None;
+            self.send();
+        }
+        while let Some((header, body)) = self.connection.inbound.next_frame()? {
+            if header.kind == frame::CLOSING {
+                return Err(frame::decode_fault(header, body));
+            }
+            on_frame(header, body)?;
+        }
+        Ok(())
+    }
+
+    /// Fails if the link has been silent for too long. `looked` is a time before the socket was last
+    /// found empty, so a process that was itself paused does not blame the link.
+    pub fn watch(&mut self, owes_answer: bool, looked: Instant) -> Result<(), Fault> {
+        match self.silent_since {
+            _ if !owes_answer => self.silent_since = None,
+            None if !self.can_send() => self.silent_since = Some(Instant::now()),
+            Some(since) if looked.saturating_duration_since(since) > SILENCE_LIMIT => {
+                return Err(broken(self.address, format_args!("silent for {SILENCE_LIMIT:?}")));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+fn connect(address: SocketAddr) -> Result<TcpStream, Fault> {
+    let connecting = mio::net::TcpStream::connect(address).map(TcpStream::from);
+    connecting
+        .and_then(|stream| stream.set_nodelay(true).map(|()| stream))
+        .map_err(|error| broken(address, error))
+}
+
+pub fn broken(address: SocketAddr, why: impl Display) -> Fault {
+    Fault::Broken(format!("{address}: {why}"))
+}

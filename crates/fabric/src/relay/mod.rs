@@ -1,0 +1,281 @@
+//! The relay: lets the endpoints of one machine share one *uplink* to each other agent.
+//!
+//! It forwards requests unread, each behind the name of its queue, so the agent at the far end can
+//! tell when a queue has a successor (R1). An uplink's answers come in the order of its requests,
+//! which is how they find their way back. When an uplink breaks, so does every queue on it: their
+//! endpoints are told, and whatever they sent before they heard is dropped.
+
+mod pacing;
+
+use crate::connection::Connection;
+use crate::frame::{self, QueueName};
+use crate::handshake::Purpose;
+use crate::link::{Link, WATCH_INTERVAL, broken};
+use crate::verbs::Header;
+use crate::waker::{Mailbox, Readiness, lock, wait_for};
+use crate::{AgentCounters, Fault, Secret};
+use foldhash::HashMap;
+use pacing::{ANSWER_WRITES_PER_SECOND, LastWrite, Pacer, UPLINK_WRITES_PER_SECOND};
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+use std::net::{SocketAddr, TcpStream};
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+/// A client or uplink with this much unsent is dropped. To stop reading instead would let one paused
+/// process hold up all who share a link with it.
+const UNSENT_BYTES_MAX: usize = 128 << 20;
+/// A client that waits hears from the relay this often, so that it blames only the silent peer.
+const ALIVE_INTERVAL: Duration = Duration::from_millis(500);
+
+pub struct Relay {
+    clients: HashMap<ClientId, Client>,
+    clients_adopted: u64,
+    uplinks: Uplinks,
+    uplink_pacer: Pacer,
+    answer_pacer: Pacer,
+    counters: AgentCounters,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct ClientId(u64);
+
+/// A local endpoint.
+struct Client {
+    connection: Connection,
+    /// Its unbroken queues, by its own numbers for their peers.
+    queues: HashMap<u16, (QueueName, SocketAddr)>,
+    outstanding: usize,
+    last_write: LastWrite,
+    last_told: Instant,
+}
+
+struct Uplinks {
+    secret: Secret,
+    open: HashMap<SocketAddr, Uplink>,
+    /// Uplinks that have failed, whose clients are yet to be told.
+    failed: Vec<(SocketAddr, Fault)>,
+}
+
+struct Uplink {
+    link: Link,
+    /// Who asked each outstanding request.
+    askers: VecDeque<ClientId>,
+    /// The queue that the last request belonged to.
+    queue: Option<QueueName>,
+    last_write: LastWrite,
+}
+
+impl Relay {
+    pub fn new(secret: Secret) -> Relay {
+        Relay {
+            clients: HashMap::default(),
+            clients_adopted: 0,
+            uplinks: Uplinks { secret, open: HashMap::default(), failed: Vec::new() },
+            uplink_pacer: Pacer::new(UPLINK_WRITES_PER_SECOND, Instant::now()),
+            answer_pacer: Pacer::new(ANSWER_WRITES_PER_SECOND, Instant::now()),
+            counters: AgentCounters::default(),
+        }
+    }
+
+    /// Serves the clients that come through `mailbox` until it is closed.
+    pub fn run(mut self, mailbox: &Mailbox<TcpStream>, totals: &Mutex<AgentCounters>) {
+        let mut timeout = Duration::MAX;
+        loop {
+            let looked = Instant::now();
+            let uplinks = self.uplinks.open.values().map(|uplink| uplink.link.interest());
+            let clients = self.clients.values().map(|client| client.connection.interest());
+            // The maps stay as they are until they have been walked again, so the order is the same.
+            let mut found = wait_for(uplinks.chain(clients).chain([mailbox.waker.interest()]), timeout);
+            let mut next = || found.next().unwrap_or_default();
+            for (&address, uplink) in &mut self.uplinks.open {
+                if let Err(fault) = uplink.turn(next(), looked, &mut self.clients) {
+                    self.uplinks.failed.push((address, fault));
+                }
+            }
+            self.break_failed_queues();
+            self.clients.retain(|&id, client| {
+                let turned = client.turn(id, next(), &mut self.uplinks, &mut self.counters);
+                turned.inspect_err(|fault| client.connection.send_closing(fault)).is_ok()
+            });
+            self.break_failed_queues();
+            if next().readable {
+                let Some(streams) = mailbox.take() else { return };
+                streams.into_iter().for_each(|stream| self.adopt(stream));
+            }
+            timeout = self.send_requests().min(self.send_answers());
+            *lock(totals) += std::mem::take(&mut self.counters);
+        }
+    }
+
+    fn adopt(&mut self, stream: TcpStream) {
+        self.clients_adopted += 1;
+        let client = Client {
+            connection: Connection::new(stream),
+            queues: HashMap::default(),
+            outstanding: 0,
+            last_write: LastWrite::default(),
+            last_told: Instant::now(),
+        };
+        self.clients.insert(ClientId(self.clients_adopted), client);
+    }
+
+    fn break_failed_queues(&mut self) {
+        for (address, fault) in self.uplinks.failed.drain(..) {
+            for asker in self.uplinks.open.remove(&address).into_iter().flat_map(|uplink| uplink.askers) {
+                self.clients.entry(asker).and_modify(|client| client.outstanding -= 1);
+            }
+            for client in self.clients.values_mut() {
+                for (peer, (name, _)) in client.queues.extract_if(|_, queue| queue.1 == address) {
+                    let header = frame::header(frame::QUEUE_BROKEN, peer, name.generation);
+                    client.connection.outbound.push_fault(header, &fault);
+                }
+            }
+        }
+    }
+
+    /// Writes the uplinks whose time has come, and returns how long the relay may then wait.
+    fn send_requests(&mut self) -> Duration {
+        let now = Instant::now();
+        let mut timeout = Duration::MAX;
+        for Uplink { link, last_write, .. } in self.uplinks.open.values_mut() {
+            timeout = timeout.min(WATCH_INTERVAL);
+            if !link.can_send() {
+                continue;
+            }
+            match self.uplink_pacer.delay(last_write, link.outbound().unsent_bytes(), now) {
+                Duration::ZERO => {
+                    link.send();
+                    self.uplink_pacer.record(last_write, now);
+                    self.counters.uplink_writes += 1;
+                }
+                delay => timeout = timeout.min(delay),
+            }
+        }
+        timeout
+    }
+
+    /// As [`send_requests`](Self::send_requests), for the clients.
+    fn send_answers(&mut self) -> Duration {
+        let now = Instant::now();
+        let mut timeout = Duration::MAX;
+        for client in self.clients.values_mut().filter(|client| !client.connection.blocked) {
+            let outbound = &mut client.connection.outbound;
+            if client.outstanding > 0 && now >= client.last_told + ALIVE_INTERVAL {
+                outbound.push(frame::header(frame::ALIVE, 0, 0), &[]);
+                client.last_told = now;
+            }
+            if outbound.unsent_bytes() == 0 {
+                continue;
+            }
+            let delay = self.answer_pacer.delay(&client.last_write, outbound.unsent_bytes(), now);
+            if delay.is_zero() || client.outstanding == 0 {
+                // A socket that fails here fails its next read too, which drops the client.
+                let _ = client.connection.send();
+                self.answer_pacer.record(&mut client.last_write, now);
+                self.counters.relay_answer_writes += 1;
+            } else {
+                timeout = timeout.min(delay);
+            }
+        }
+        timeout
+    }
+}
+
+impl Client {
+    /// Forwards what the client has sent. An error drops the client.
+    fn turn(
+        &mut self,
+        id: ClientId,
+        readiness: Readiness,
+        uplinks: &mut Uplinks,
+        counters: &mut AgentCounters,
+    ) -> Result<(), Fault> {
+        let lost = |error: std::io::Error| Fault::Broken(error.to_string());
+        if readiness.writable {
+            self.connection.send().map_err(lost)?;
+        }
+        if self.connection.outbound.unsent_bytes() > UNSENT_BYTES_MAX {
+            return Err(Fault::Broken(format!("over {UNSENT_BYTES_MAX} bytes of answers were not taken")));
+        }
+        if readiness.readable {
+            self.connection.receive().map_err(lost)?;
+        }
+        while let Some((header, body)) = self.connection.inbound.next_frame()? {
+            match (header.kind, self.queues.get(&header.peer)) {
+                (Header::REQUEST, Some(&(name, address))) => {
+                    if let Some(uplink) = uplinks.to(address) {
+                        uplink.forward(id, name, header, body);
+                        self.outstanding += 1;
+                        counters.relayed_requests += 1;
+                    }
+                }
+                // The queue broke, and the client fails this request itself when it hears of that.
+                (Header::REQUEST, None) => {}
+                (frame::QUEUE, _) => {
+                    let text = frame::decode_text(body);
+                    let address = text.parse().map_err(|_| {
+                        Fault::Invalid(format!("`{text:.80}` is not an address for peer {}", header.peer))
+                    })?;
+                    self.queues.insert(header.peer, (QueueName::from_header(header), address));
+                }
+                _ => return Err(frame::unexpected(header)),
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Uplinks {
+    /// The uplink to `address`, opened if need be, unless that has just failed.
+    fn to(&mut self, address: SocketAddr) -> Option<&mut Uplink> {
+        match self.open.entry(address) {
+            Entry::Occupied(entry) => Some(entry.into_mut()),
+            Entry::Vacant(_) if self.failed.iter().any(|failure| failure.0 == address) => None,
+            Entry::Vacant(entry) => {
+                let opened = Link::open(address, &self.secret, Purpose::Serve);
+                let link = opened.map_err(|fault| self.failed.push((address, fault))).ok()?;
+                Some(entry.insert(Uplink {
+                    link,
+                    askers: VecDeque::new(),
+                    queue: None,
+                    last_write: LastWrite::default(),
+                }))
+            }
+        }
+    }
+}
+
+impl Uplink {
+    fn forward(&mut self, asker: ClientId, queue: QueueName, header: Header, body: &[u64]) {
+        if self.queue.replace(queue) != Some(queue) {
+            self.link.outbound().push(queue.header(header.peer), &[]);
+        }
+        self.link.outbound().push(header, body);
+        self.askers.push_back(asker);
+    }
+
+    /// Passes answers back. An error breaks the uplink.
+    fn turn(
+        &mut self,
+        readiness: Readiness,
+        looked: Instant,
+        clients: &mut HashMap<ClientId, Client>,
+    ) -> Result<(), Fault> {
+        self.link.turn(readiness, |header, body| {
+            let asker = self.askers.pop_front_if(|_| header.kind == frame::ANSWER);
+            if let Some(client) = clients.get_mut(&asker.ok_or_else(|| frame::unexpected(header))?) {
+                client.connection.outbound.push(header, body);
+                client.outstanding -= 1;
+            }
+            Ok(())
+        })?;
+        if self.link.outbound().unsent_bytes() > UNSENT_BYTES_MAX {
+            return Err(broken(
+                self.link.address(),
+                format_args!("over {UNSENT_BYTES_MAX} bytes were not taken"),
+            ));
+        }
+        self.link.watch(!self.askers.is_empty(), looked)
+    }
+}

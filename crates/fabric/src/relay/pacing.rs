@@ -1,0 +1,73 @@
+//! When the relay writes. All its tuning is here.
+//!
+//! A machine manages only so many messages a second, however small. While the relay stays within its
+//! budget, everything leaves at once. Beyond that, each active socket gets an equal share of the
+//! budget, and what arrives between two of its writes leaves together.
+
+use std::time::{Duration, Instant};
+
+/// For all uplinks together. A machine was measured to manage about 20,000 requests and answers a
+/// second, and it also has to answer as many as it sends.
+pub const UPLINK_WRITES_PER_SECOND: u32 = 16_000;
+/// For all local endpoints together. An endpoint's last outstanding answer never waits.
+pub const ANSWER_WRITES_PER_SECOND: u32 = 8_000;
+/// How far a relay that has been quiet may run ahead of its budget: two rounds to 64 machines.
+const BURST_WRITES: u32 = 128;
+/// With this much waiting, gathering more would save nothing.
+const AMPLE_BYTES: usize = 256 << 10;
+/// A socket counts as active if it was written in the last period of this length.
+const CENSUS_PERIOD: Duration = Duration::from_millis(50);
+
+/// Shares one budget of writes among several sockets.
+#[derive(Debug)]
+pub struct Pacer {
+    /// The time that one write uses up.
+    cost: Duration,
+    /// The time up to which the budget has been spent. It is never far in the past, nor in the future.
+    spent_until: Instant,
+    census_started: Instant,
+    active_in_this_census: u32,
+    active_in_last_census: u32,
+}
+
+/// When one socket was last written.
+#[derive(Debug, Default)]
+pub struct LastWrite(Option<Instant>);
+
+impl Pacer {
+    pub fn new(writes_per_second: u32, now: Instant) -> Pacer {
+        Pacer {
+            cost: Duration::from_secs(1) / writes_per_second,
+            spent_until: now,
+            census_started: now,
+            active_in_this_census: 0,
+            active_in_last_census: 0,
+        }
+    }
+
+    /// How much longer a socket with `waiting_bytes` should wait. Zero means that it should be written.
+    pub fn delay(&self, last: &LastWrite, waiting_bytes: usize, now: Instant) -> Duration {
+        // Half a burst in hand tells a light load from a heavy one that has just paused for breath.
+        let is_light = now >= self.spent_until + self.cost * (BURST_WRITES / 2);
+        match last.0 {
+            Some(last) if !is_light && waiting_bytes < AMPLE_BYTES => {
+                let gap = self.cost * self.active_in_this_census.max(self.active_in_last_census);
+                (last + gap).saturating_duration_since(now)
+            }
+            _ => Duration::ZERO,
+        }
+    }
+
+    /// Charges a write to the budget.
+    pub fn record(&mut self, last: &mut LastWrite, now: Instant) {
+        let unspent = now.saturating_duration_since(self.spent_until).min(self.cost * BURST_WRITES);
+        self.spent_until = now - unspent.saturating_sub(self.cost);
+        if now >= self.census_started + CENSUS_PERIOD {
+            self.active_in_last_census = std::mem::take(&mut self.active_in_this_census);
+            self.census_started = now;
+        }
+        if last.0.replace(now).is_none_or(|before| before < self.census_started) {
+            self.active_in_this_census += 1;
+        }
+    }
+}
