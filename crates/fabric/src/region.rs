@@ -43,12 +43,19 @@ pub struct Region {
 impl Region {
     /// Reserves address space. Memory is spent only on the parts that are written or touched.
     pub fn new(bytes: u64) -> io::Result<Region> {
+        Region::reserve(bytes, if bytes >= HUGE_PAGES_FROM_BYTES { Advice::HugePage } else { Advice::Normal })
+    }
+
+    /// As [`new`](Self::new), for a region of which only small, scattered parts will be used.
+    pub fn sparse(bytes: u64) -> io::Result<Region> {
+        Region::reserve(bytes, Advice::NoHugePage)
+    }
+
+    fn reserve(bytes: u64, pages: Advice) -> io::Result<Region> {
         let bytes = bytes.max(1).checked_next_multiple_of(LINE_BYTES).ok_or(io::ErrorKind::OutOfMemory)?;
         let map = MmapRaw::from(MmapOptions::new().len(bytes as usize).no_reserve_swap().map_anon()?);
-        if bytes >= HUGE_PAGES_FROM_BYTES {
-            // Only a hint: where huge pages are off, the region works the same.
-            let _ = map.advise(Advice::HugePage);
-        }
+        // Only a hint: where huge pages are off, the region works the same.
+        let _ = map.advise(pages);
         Ok(Region { map, bytes })
     }
 

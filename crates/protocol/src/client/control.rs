@@ -1,0 +1,120 @@
+//! A client's calls: keeping its view of the cluster fresh, and putting questions to nodes.
+
+use super::{Done, Failure, Shared, Token, View};
+use crate::Time;
+use crate::message::{self, Answer, Description, Question};
+use crate::tags::{self, Label};
+use farline_fabric::{Fault, Outbox};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+pub const DESCRIBE: u8 = 1;
+pub const ASK: u8 = 2;
+
+/// The least time between two tries of a call.
+pub const RETRY_INTERVAL: Duration = Duration::from_millis(25);
+
+#[derive(Debug)]
+struct Asking {
+    token: Token,
+    deadline: Time,
+    /// `None` is the sequencer.
+    node: Option<SocketAddr>,
+    message: Vec<u64>,
+    /// The call that is under way.
+    serial: Option<u32>,
+    next_try: Time,
+    sent: bool,
+}
+
+#[derive(Debug, Default)]
+pub struct Control {
+    addresses: Vec<SocketAddr>,
+    next_describe: Time,
+    learnt: Option<Description>,
+    asking: Vec<Asking>,
+}
+
+/// The answer in a call's result, or the reason to try again.
+pub fn parse(result: Result<&[u64], Fault>) -> Result<Answer, String> {
+    match message::decode(result.map_err(|fault| fault.to_string())?)? {
+        Answer::NotNow(reason) => Err(reason),
+        answer => Ok(answer),
+    }
+}
+
+impl Control {
+    pub fn introduce(&mut self, addresses: Vec<SocketAddr>) {
+        self.addresses = addresses;
+    }
+
+    pub fn submit(&mut self, token: Token, deadline: Time, node: Option<SocketAddr>, question: &Question) {
+        let message = message::encode(question);
+        self.asking.push(Asking { token, deadline, node, message, serial: None, next_try: Time::ZERO, sent: false });
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.asking.is_empty()
+    }
+
+    pub fn learn(&mut self, description: Description) {
+        if self.learnt.as_ref().is_none_or(|known| known.cut <= description.cut) {
+            self.learnt = Some(description);
+        }
+    }
+
+    pub fn take_learnt(&mut self) -> Option<Description> {
+        self.learnt.take()
+    }
+
+    pub fn answer(&mut self, shared: &mut Shared, label: Label, result: Result<&[u64], Fault>) {
+        if let Err(Fault::Denied(reason)) = &result {
+            let denied = |asking: Asking| Done::Asked(asking.token, Err(Failure::Denied(reason.clone())));
+            shared.done.extend(self.asking.drain(..).map(denied));
+        }
+        let answer = parse(result);
+        match &answer {
+            Ok(Answer::Described(description)) => self.learn(description.clone()),
+            Err(reason) => shared.trouble.clone_from(reason),
+            Ok(_) => {}
+        }
+        let Some(index) = self.asking.iter().position(|asking| asking.serial == Some(label.serial)) else { return };
+        if answer.is_err() && self.asking[index].node.is_none() {
+            self.asking[index].serial = None;
+            shared.doubt = true;
+        } else {
+            let token = self.asking.remove(index).token;
+            shared.done.push_back(Done::Asked(token, answer.map(Box::new).map_err(Failure::TimedOut)));
+        }
+    }
+
+    pub fn expire(&mut self, shared: &mut Shared) {
+        for asking in self.asking.extract_if(.., |asking| asking.deadline <= shared.now) {
+            let failure = if asking.sent { Failure::Unknown } else { Failure::TimedOut };
+            shared.done.push_back(Done::Asked(asking.token, Err(failure(shared.trouble.clone()))));
+        }
+    }
+
+    pub fn drive(&mut self, shared: &mut Shared, view: Option<&View>, outbox: &mut Outbox) {
+        for asking in self.asking.iter_mut().filter(|asking| asking.serial.is_none()) {
+            let sequencer = view.map(|view| view.peer(view.map().sequencer()));
+            let Some(peer) = asking.node.map(|address| outbox.peer(address)).or(sequencer) else {
+                shared.doubt = true;
+                continue;
+            };
+            if shared.is_due(asking.next_try) {
+                let serial = shared.serials.take();
+                outbox.call(peer, tags::tag(ASK, serial, 0), &asking.message);
+                (asking.serial, asking.next_try, asking.sent) = (Some(serial), shared.now + RETRY_INTERVAL, true);
+            }
+        }
+        if shared.doubt && shared.is_due(self.next_describe) {
+            shared.doubt = false;
+            self.next_describe = shared.now + RETRY_INTERVAL;
+            if let Some(&address) = shared.random.choice(&self.addresses) {
+                let peer = outbox.peer(address);
+                outbox.call(peer, tags::tag(DESCRIBE, shared.serials.take(), 0), &message::encode(&Question::Describe));
+            }
+        }
+    }
+}

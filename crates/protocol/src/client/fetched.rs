@@ -1,0 +1,79 @@
+//! The records that a read returns. All the reads of one round share one buffer.
+
+use crate::ids::TableId;
+use crate::table::Place;
+use std::ops::Range;
+use std::sync::Arc;
+use zerocopy::IntoBytes;
+
+/// The most that one read returns.
+pub const READ_WORDS_MAX: usize = 1 << 30;
+
+/// Where one record of one read is in the buffer.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Entry {
+    pub start: u32,
+    pub table: TableId,
+    pub record_bytes: u16,
+}
+
+impl Entry {
+    #[inline]
+    pub fn new(place: Place, start: u32) -> Entry {
+        Entry { start, table: place.table, record_bytes: place.record_bytes }
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Buffer {
+    pub words: Vec<u64>,
+    pub entries: Vec<Entry>,
+}
+
+/// The records of one read, in the order asked for.
+#[derive(Clone, Debug)]
+pub struct Fetched {
+    buffer: Arc<Buffer>,
+    entries: Range<usize>,
+}
+
+impl Fetched {
+    pub(super) fn new(buffer: Arc<Buffer>, entries: Range<usize>) -> Fetched {
+        Fetched { buffer, entries }
+    }
+
+    /// How many records there are.
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    #[inline]
+    fn entry(&self, index: usize) -> Entry {
+        self.buffer.entries[self.entries.clone()][index]
+    }
+
+    /// The table of the record at `index`.
+    #[inline]
+    pub fn table(&self, index: usize) -> TableId {
+        self.entry(index).table
+    }
+
+    /// The record at `index`, padded with zeros to whole words.
+    #[inline]
+    pub fn words(&self, index: usize) -> &[u64] {
+        let entry = self.entry(index);
+        &self.buffer.words[entry.start as usize..][..usize::from(entry.record_bytes).div_ceil(8)]
+    }
+
+    /// The record at `index`.
+    #[inline]
+    pub fn bytes(&self, index: usize) -> &[u8] {
+        &self.words(index).as_bytes()[..self.entry(index).record_bytes.into()]
+    }
+}

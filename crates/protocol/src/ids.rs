@@ -1,0 +1,51 @@
+//! Numbers of different kinds, as different types.
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! ids {
+    ($($(#[$doc:meta])* $name:ident($number:ty);)*) => {$(
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub $number);
+
+        impl $name {
+            /// The number after this one.
+            #[must_use]
+            pub fn next(self) -> Self {
+                Self(self.0 + 1)
+            }
+
+            /// The number, for indexing.
+            pub fn index(self) -> usize {
+                self.0 as usize
+            }
+        }
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                self.0.fmt(formatter)
+            }
+        }
+    )*};
+}
+
+ids! {
+    /// Numbers the maps.
+    Epoch(u32);
+    /// Numbers the cuts. The count runs on from one epoch to the next.
+    CutNumber(u64);
+    /// One life of one node process, drawn at random.
+    NodeId(u64);
+    /// A node's position in one map's list of members.
+    MemberIndex(u16);
+    /// A part of every table, which has its own replicas.
+    ShardId(u16);
+    /// A table. A cluster never uses an id twice.
+    TableId(u32);
+    /// One stay of one writer, from joining to eviction. A cluster never uses a number twice.
+    Incarnation(u64);
+    /// The memory that every node sets aside for a writer during one incarnation.
+    Seat(u16);
+    /// Numbers an incarnation's batches, from 1.
+    BatchNumber(u64);
+}

@@ -1,0 +1,142 @@
+//! The calls that a node answers. They concern tables and membership, and never carry a record.
+
+use crate::ids::{CutNumber, Incarnation, Seat, TableId};
+use crate::ledger::{Departure, Ledger};
+use crate::map::Map;
+use crate::table::{TableEntry, TableSpec};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use zerocopy::IntoBytes;
+
+/// What a node can be asked.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Question {
+    /// Any node: what it last knew of the cluster.
+    Describe,
+    /// Any node: its [`Report`].
+    Report,
+    /// The sequencer: something that takes effect in a cut, and is answered when the cut closes.
+    Order(Order),
+}
+
+/// What the sequencer can be asked. Asking twice does no harm.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Order {
+    /// Nothing, but the answer is no older than the question.
+    Describe,
+    /// Create a table.
+    Create(TableSpec),
+    /// Drop a table, if it exists.
+    Drop(TableId),
+    /// Give this writer a seat.
+    Join {
+        /// Its last incarnation, which is evicted first.
+        previous: Option<Incarnation>,
+        /// The one before that, whose departure it has learnt.
+        forget: Option<Incarnation>,
+    },
+}
+
+/// What a node answers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Answer {
+    /// The cluster, after whatever was ordered.
+    Described(Description),
+    /// The writer has a seat.
+    Joined {
+        /// The cluster.
+        description: Description,
+        /// Its seat.
+        seat: Seat,
+        /// Its new incarnation.
+        incarnation: Incarnation,
+        /// What became of the previous one, unless that is too long ago.
+        departure: Option<Departure>,
+    },
+    /// The node's own state.
+    Reported(Report),
+    /// The order will never be carried out.
+    Rejected(Rejection),
+    /// This node cannot answer now, for the given reason. Look at the map, and ask again.
+    NotNow(String),
+}
+
+/// Why an order was turned down.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Rejection {
+    /// The name is taken.
+    #[error("table {0:?} already exists")]
+    TableExists(String),
+    /// Some node has no room.
+    #[error("{0}")]
+    TooLarge(String),
+    /// The question makes no sense.
+    #[error("{0}")]
+    Invalid(String),
+}
+
+/// What a client needs to know of the cluster.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Description {
+    /// The map.
+    pub map: Arc<Map>,
+    /// The cut as of which the rest is told.
+    pub cut: CutNumber,
+    /// The tables, by rising id.
+    pub tables: Vec<Arc<TableEntry>>,
+    /// The writers whose locks stand.
+    pub writers: Vec<Incarnation>,
+    /// Writers from this one on joined later.
+    pub next_incarnation: Incarnation,
+}
+
+impl Description {
+    pub(crate) fn new(map: &Arc<Map>, ledger: &Ledger) -> Description {
+        Description {
+            map: Arc::clone(map),
+            cut: ledger.cut,
+            tables: ledger.tables.values().cloned().collect(),
+            writers: ledger.seats.values().map(|seated| seated.incarnation).collect(),
+            next_incarnation: ledger.next_incarnation,
+        }
+    }
+
+    /// The table with this id.
+    #[inline]
+    pub fn table(&self, table: TableId) -> Option<&Arc<TableEntry>> {
+        self.tables.binary_search_by_key(&table, |entry| entry.shape.table).ok().map(|index| &self.tables[index])
+    }
+}
+
+/// What the process around a node says of itself.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// Its process id.
+    pub pid: u32,
+    /// The processor time that all its threads have used.
+    pub cpu_seconds: f64,
+    /// The bytes that its agent has received and sent.
+    pub wire_bytes: u64,
+    /// Memory that it has yet to touch for the first time.
+    pub untouched_bytes: u64,
+    /// Gaps that its agent has opened between the lines of an operation.
+    pub gaps_opened: u64,
+    /// WRITEs that its agent has held back.
+    pub writes_held: u64,
+    /// Requests that its agent has rejected for their key.
+    pub keys_rejected: u64,
+}
+
+/// Encodes a message as words.
+pub fn encode(message: &impl Serialize) -> Vec<u64> {
+    let bytes = postcard::to_stdvec(message).expect("messages are plain data");
+    let mut words = vec![0u64; bytes.len().div_ceil(8)];
+    words.as_mut_bytes()[..bytes.len()].copy_from_slice(&bytes);
+    words
+}
+
+/// Decodes what [`encode`] wrote, or says why it cannot.
+pub fn decode<T: DeserializeOwned>(words: &[u64]) -> Result<T, String> {
+    postcard::from_bytes(words.as_bytes()).map_err(|error| format!("a message of {} words is malformed: {error}", words.len()))
+}

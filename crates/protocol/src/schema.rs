@@ -1,0 +1,134 @@
+//! The fields of a record, and where each lies.
+
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+/// The largest record.
+pub const RECORD_BYTES_MAX: usize = 4096;
+/// The longest name of a table or field.
+pub const NAME_BYTES_MAX: usize = 255;
+
+/// What a field holds. Numbers are little-endian.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Type {
+    U8,
+    U16,
+    U32,
+    U64,
+    I8,
+    I16,
+    I32,
+    I64,
+    F32,
+    F64,
+    /// So many bytes, which compare as a dictionary orders words.
+    Bytes(u16),
+}
+
+impl Type {
+    /// The size of a value.
+    pub fn bytes(self) -> usize {
+        match self {
+            Type::U8 | Type::I8 => 1,
+            Type::U16 | Type::I16 => 2,
+            Type::U32 | Type::I32 | Type::F32 => 4,
+            Type::U64 | Type::I64 | Type::F64 => 8,
+            Type::Bytes(bytes) => bytes.into(),
+        }
+    }
+
+    fn alignment(self) -> usize {
+        if matches!(self, Type::Bytes(_)) { 1 } else { self.bytes() }
+    }
+}
+
+impl fmt::Display for Type {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&format!("{self:?}").to_lowercase())
+    }
+}
+
+/// One field of a schema.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FieldSpec {
+    /// Unique within the schema.
+    pub name: String,
+    /// What it holds.
+    pub kind: Type,
+    /// Whether it is a counter, and not plain.
+    pub counter: bool,
+}
+
+/// The fields of a table's records, laid out in order as a C compiler would.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Schema {
+    fields: Vec<FieldSpec>,
+}
+
+impl Schema {
+    /// A schema with no field yet.
+    pub fn new() -> Schema {
+        Schema::default()
+    }
+
+    /// Adds a field that the record's lock guards, and that conditions may test.
+    #[must_use]
+    pub fn plain(self, name: impl Into<String>, kind: Type) -> Schema {
+        self.with(FieldSpec { name: name.into(), kind, counter: false })
+    }
+
+    /// Adds a number that can be read, added to and overwritten, but not tested by a condition.
+    #[must_use]
+    pub fn counter(self, name: impl Into<String>, kind: Type) -> Schema {
+        self.with(FieldSpec { name: name.into(), kind, counter: true })
+    }
+
+    fn with(mut self, field: FieldSpec) -> Schema {
+        self.fields.push(field);
+        self
+    }
+
+    /// Each field, with its offset in bytes.
+    pub fn fields(&self) -> impl Iterator<Item = (&FieldSpec, usize)> {
+        self.fields.iter().scan(0, |end: &mut usize, field| {
+            let offset = end.next_multiple_of(field.kind.alignment());
+            *end = offset + field.kind.bytes();
+            Some((field, offset))
+        })
+    }
+
+    /// The size of a record, padding included.
+    pub fn record_bytes(&self) -> usize {
+        let alignment = self.fields.iter().map(|field| field.kind.alignment()).max().unwrap_or(1);
+        self.fields().last().map_or(0, |(field, offset)| offset + field.kind.bytes()).next_multiple_of(alignment)
+    }
+
+    /// Says what is wrong with the schema, if anything.
+    pub fn check(&self) -> Result<(), String> {
+        let bytes = self.record_bytes();
+        if !(1..=RECORD_BYTES_MAX).contains(&bytes) {
+            return Err(format!("a record of {bytes} bytes: the size must be from 1 to {RECORD_BYTES_MAX}"));
+        }
+        for (index, FieldSpec { name, kind, counter }) in self.fields.iter().enumerate() {
+            check_name("field", name)?;
+            if self.fields[..index].iter().any(|earlier| earlier.name == *name) {
+                return Err(format!("field {name:?} is declared twice"));
+            }
+            match kind {
+                Type::Bytes(0) => return Err(format!("field {name:?} has no bytes")),
+                Type::Bytes(_) if *counter => return Err(format!("counter {name:?} is not a number")),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Says what is wrong with the name of a table or field, if anything.
+pub fn check_name(what: &str, name: &str) -> Result<(), String> {
+    if name.is_empty() || name.len() > NAME_BYTES_MAX || name.chars().any(char::is_control) {
+        return Err(format!("{what} name {name:?} must be 1 to {NAME_BYTES_MAX} bytes of printable text"));
+    }
+    Ok(())
+}

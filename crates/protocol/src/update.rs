@@ -1,0 +1,231 @@
+//! What an update is made of: steps that each test or edit part of one word of one record.
+//!
+//! Working on words keeps the commit path free of schemas. A number is one step. A run of bytes is
+//! a step for each word that it overlaps.
+
+use crate::slot;
+use crate::table::Place;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use std::cmp::Ordering;
+
+/// The most steps in one update, and in one batch.
+pub const STEPS_MAX: usize = 1 << 17;
+
+/// The steps of one update. Its conditions all see the state before it.
+pub type Steps = SmallVec<[Step; 10]>;
+
+/// How an update ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[must_use = "an update may have been refused"]
+pub enum Outcome {
+    /// All of it happened, and is in memory on three machines.
+    Committed,
+    /// None of it happened.
+    Refused {
+        /// A condition that did not hold, counting from 0 in the order they were given.
+        condition: usize,
+    },
+}
+
+/// What a condition requires of a field, against a given value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Comparison {
+    Equal,
+    Unequal,
+    Less,
+    LessOrEqual,
+    Greater,
+    GreaterOrEqual,
+}
+
+impl Comparison {
+    /// `None` is the order of a float that is not a number.
+    fn accepts(self, order: Option<Ordering>) -> bool {
+        match self {
+            Comparison::Equal => order.is_some_and(Ordering::is_eq),
+            Comparison::Unequal => !order.is_some_and(Ordering::is_eq),
+            Comparison::Less => order.is_some_and(Ordering::is_lt),
+            Comparison::LessOrEqual => order.is_some_and(Ordering::is_le),
+            Comparison::Greater => order.is_some_and(Ordering::is_gt),
+            Comparison::GreaterOrEqual => order.is_some_and(Ordering::is_ge),
+        }
+    }
+}
+
+/// How the bits of a value are ordered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Order {
+    Unsigned,
+    Signed,
+    Float,
+    /// The first byte counts most.
+    Bytes,
+}
+
+/// Some neighbouring bytes within one word of a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span(pub(crate) u16);
+
+impl Span {
+    /// The `bytes` bytes from `offset` in the record, which must not cross into the next word.
+    #[inline]
+    pub fn new(offset: usize, bytes: usize) -> Span {
+        debug_assert!(offset < 4096 && bytes > 0 && offset % 8 + bytes <= 8);
+        Span((offset << 3 | (bytes - 1)) as u16)
+    }
+
+    /// Which word of the record it is in.
+    #[inline]
+    pub(crate) fn word(self) -> usize {
+        usize::from(self.0 >> 6)
+    }
+
+    #[inline]
+    pub(crate) fn bytes(self) -> usize {
+        usize::from(self.0 & 7) + 1
+    }
+
+    #[inline]
+    fn shift(self) -> u32 {
+        u32::from(self.0 & 0o70)
+    }
+
+    #[inline]
+    fn mask(self) -> u64 {
+        u64::MAX >> (64 - 8 * self.bytes()) << self.shift()
+    }
+
+    /// The span's bytes, moved to the low end of a word.
+    #[inline]
+    pub(crate) fn get(self, slot: &[u64]) -> u64 {
+        (slot[slot::position(self.word())] & self.mask()) >> self.shift()
+    }
+
+    #[inline]
+    fn set(self, slot: &mut [u64], value: u64) {
+        let word = &mut slot[slot::position(self.word())];
+        *word = *word & !self.mask() | value << self.shift() & self.mask();
+    }
+
+    /// Extends the sign of a value of this width.
+    #[inline]
+    pub(crate) fn signed(self, value: u64) -> i64 {
+        let unused = 64 - 8 * self.bytes();
+        (value << unused) as i64 >> unused
+    }
+
+    fn float(self, value: u64) -> f64 {
+        if self.bytes() == 4 { f32::from_bits(value as u32).into() } else { f64::from_bits(value) }
+    }
+}
+
+/// A way of changing a span.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// Overwrite it.
+    Set,
+    /// Add an integer, wrapping around.
+    AddInteger,
+    /// Add a float of the span's width.
+    AddFloat,
+}
+
+impl Change {
+    /// What a span that holds `old` holds afterwards.
+    #[inline]
+    pub(crate) fn result(self, span: Span, old: u64, operand: u64) -> u64 {
+        match self {
+            Change::Set => operand,
+            Change::AddInteger => old.wrapping_add(operand),
+            Change::AddFloat => {
+                let sum = span.float(old) + span.float(operand);
+                // Processors differ in which NaN they produce, and replicas must not.
+                let sum = if sum.is_nan() { f64::NAN } else { sum };
+                if span.bytes() == 4 { (sum as f32).to_bits().into() } else { sum.to_bits() }
+            }
+        }
+    }
+
+    /// Carries the change out on a copy of a slot.
+    #[inline]
+    pub(crate) fn apply(self, span: Span, operand: u64, slot: &mut [u64]) {
+        span.set(slot, self.result(span, span.get(slot), operand));
+    }
+}
+
+/// What a step does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    /// Part of a condition on bytes. If the span equals the operand, the next step decides.
+    TestPrefix,
+    /// A condition, or the last part of one.
+    Test(Comparison, Order),
+    /// Changes a plain field.
+    Plain(Change),
+    /// Changes a counter.
+    Counter(Change),
+}
+
+/// One test or edit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Step {
+    /// The record.
+    pub place: Place,
+    /// The value to compare with, set or add, at the low end of the word.
+    pub operand: u64,
+    /// The bytes of the record.
+    pub span: Span,
+    /// What to do with them.
+    pub action: Action,
+}
+
+const _: () = assert!(size_of::<Step>() == 32);
+
+impl Step {
+    /// The change that the step makes, unless it is a test.
+    #[inline]
+    pub fn change(&self) -> Option<Change> {
+        match self.action {
+            Action::Plain(change) | Action::Counter(change) => Some(change),
+            Action::TestPrefix | Action::Test(..) => None,
+        }
+    }
+
+    #[inline]
+    fn compare(&self, order: Order, slot: &[u64]) -> Option<Ordering> {
+        let (span, found) = (self.span, self.span.get(slot));
+        match order {
+            Order::Unsigned => Some(found.cmp(&self.operand)),
+            Order::Signed => Some(span.signed(found).cmp(&span.signed(self.operand))),
+            Order::Float => span.float(found).partial_cmp(&span.float(self.operand)),
+            Order::Bytes => Some(found.swap_bytes().cmp(&self.operand.swap_bytes())),
+        }
+    }
+}
+
+/// The first condition among `steps` that is false. `slot_of` gives the slot for the step at an
+/// index; a condition whose slot it does not know is passed over.
+#[inline]
+pub fn failed_condition<'a>(steps: &[Step], mut slot_of: impl FnMut(usize) -> Option<&'a [u64]>) -> Option<usize> {
+    let mut condition = 0;
+    let mut decided = None;
+    for (index, step) in steps.iter().enumerate() {
+        match step.action {
+            Action::TestPrefix if decided.is_none() => {
+                decided = slot_of(index).and_then(|slot| step.compare(Order::Bytes, slot)).filter(|order| order.is_ne());
+            }
+            Action::Test(comparison, order) => {
+                let by_prefix = decided.take();
+                if slot_of(index).is_some_and(|slot| !comparison.accepts(by_prefix.or_else(|| step.compare(order, slot)))) {
+                    return Some(condition);
+                }
+                condition += 1;
+            }
+            _ => {}
+        }
+    }
+    None
+}
