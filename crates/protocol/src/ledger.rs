@@ -96,7 +96,9 @@ impl Ledger {
                 assert!(before.is_none(), "seat {seat} was given twice");
                 self.next_incarnation = incarnation.next();
             }
-            Event::Evict(seat) => self.seats.get_mut(seat).expect("only a seated writer is evicted").evicted = true,
+            Event::Evict(seat) => {
+                self.seats.get_mut(seat).expect("only a seated writer is evicted").evicted = true
+            }
             Event::Repaired(seat, committed) => {
                 let seated = self.seats.remove(seat).expect("only a seated writer is repaired");
                 self.departed.insert(seated.incarnation, Departure { committed: committed.clone() });

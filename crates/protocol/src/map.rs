@@ -49,8 +49,12 @@ impl Map {
             let mut replicas = Replicas::new();
             random.shuffle(&mut order);
             for _ in 0..COPIES {
-                let apart = |&node: &usize| replicas.iter().all(|other| members[other.index()].machine != members[node].machine);
-                let Some(node) = order.iter().copied().filter(apart).min_by_key(|&node| held[node]) else { break };
+                let apart = |&node: &usize| {
+                    replicas.iter().all(|other| members[other.index()].machine != members[node].machine)
+                };
+                let Some(node) = order.iter().copied().filter(apart).min_by_key(|&node| held[node]) else {
+                    break;
+                };
                 held[node] += 1;
                 replicas.push(MemberIndex(node as u16));
             }
@@ -90,7 +94,11 @@ impl Map {
 
     /// The shards that `member` holds.
     pub fn shards_of(&self, member: MemberIndex) -> impl Iterator<Item = ShardId> {
-        (0..).map(ShardId).zip(&self.shards).filter(move |(_, replicas)| replicas.contains(&member)).map(|(shard, _)| shard)
+        (0..)
+            .map(ShardId)
+            .zip(&self.shards)
+            .filter(move |(_, replicas)| replicas.contains(&member))
+            .map(|(shard, _)| shard)
     }
 
     /// The number of shards with fewer than three whole replicas.

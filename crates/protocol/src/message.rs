@@ -105,7 +105,10 @@ impl Description {
     /// The table with this id.
     #[inline]
     pub fn table(&self, table: TableId) -> Option<&Arc<TableEntry>> {
-        self.tables.binary_search_by_key(&table, |entry| entry.shape.table).ok().map(|index| &self.tables[index])
+        self.tables
+            .binary_search_by_key(&table, |entry| entry.shape.table)
+            .ok()
+            .map(|index| &self.tables[index])
     }
 }
 
@@ -138,5 +141,6 @@ pub fn encode(message: &impl Serialize) -> Vec<u64> {
 
 /// Decodes what [`encode`] wrote, or says why it cannot.
 pub fn decode<T: DeserializeOwned>(words: &[u64]) -> Result<T, String> {
-    postcard::from_bytes(words.as_bytes()).map_err(|error| format!("a message of {} words is malformed: {error}", words.len()))
+    postcard::from_bytes(words.as_bytes())
+        .map_err(|error| format!("a message of {} words is malformed: {error}", words.len()))
 }

@@ -101,7 +101,10 @@ impl Schema {
     /// The size of a record, padding included.
     pub fn record_bytes(&self) -> usize {
         let alignment = self.fields.iter().map(|field| field.kind.alignment()).max().unwrap_or(1);
-        self.fields().last().map_or(0, |(field, offset)| offset + field.kind.bytes()).next_multiple_of(alignment)
+        self.fields()
+            .last()
+            .map_or(0, |(field, offset)| offset + field.kind.bytes())
+            .next_multiple_of(alignment)
     }
 
     /// Says what is wrong with the schema, if anything.

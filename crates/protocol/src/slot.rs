@@ -29,7 +29,8 @@ const RECORD_WORDS_PER_LINE: usize = LINE_WORDS - HEADING_WORDS;
 #[inline]
 pub const fn words(record_words: usize) -> usize {
     // Exactly one line's worth leaves no room for the link to the older version.
-    let lines = if record_words == RECORD_WORDS_PER_LINE { 2 } else { record_words.div_ceil(RECORD_WORDS_PER_LINE) };
+    let lines =
+        if record_words == RECORD_WORDS_PER_LINE { 2 } else { record_words.div_ceil(RECORD_WORDS_PER_LINE) };
     lines * LINE_WORDS
 }
 

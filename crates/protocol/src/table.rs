@@ -113,8 +113,9 @@ impl Place {
         (self.record_bytes == 0).then_some(self.offset)
     }
 
+    /// The size of the record.
     #[inline]
-    pub(crate) fn record_words(self) -> usize {
+    pub fn record_words(self) -> usize {
         usize::from(self.record_bytes).div_ceil(8)
     }
 

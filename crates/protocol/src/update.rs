@@ -209,17 +209,24 @@ impl Step {
 /// The first condition among `steps` that is false. `slot_of` gives the slot for the step at an
 /// index; a condition whose slot it does not know is passed over.
 #[inline]
-pub fn failed_condition<'a>(steps: &[Step], mut slot_of: impl FnMut(usize) -> Option<&'a [u64]>) -> Option<usize> {
+pub fn failed_condition<'a>(
+    steps: &[Step],
+    mut slot_of: impl FnMut(usize) -> Option<&'a [u64]>,
+) -> Option<usize> {
     let mut condition = 0;
     let mut decided = None;
     for (index, step) in steps.iter().enumerate() {
         match step.action {
             Action::TestPrefix if decided.is_none() => {
-                decided = slot_of(index).and_then(|slot| step.compare(Order::Bytes, slot)).filter(|order| order.is_ne());
+                decided = slot_of(index)
+                    .and_then(|slot| step.compare(Order::Bytes, slot))
+                    .filter(|order| order.is_ne());
             }
             Action::Test(comparison, order) => {
                 let by_prefix = decided.take();
-                if slot_of(index).is_some_and(|slot| !comparison.accepts(by_prefix.or_else(|| step.compare(order, slot)))) {
+                if slot_of(index)
+                    .is_some_and(|slot| !comparison.accepts(by_prefix.or_else(|| step.compare(order, slot))))
+                {
                     return Some(condition);
                 }
                 condition += 1;

@@ -50,7 +50,15 @@ impl Control {
 
     pub fn submit(&mut self, token: Token, deadline: Time, node: Option<SocketAddr>, question: &Question) {
         let message = message::encode(question);
-        self.asking.push(Asking { token, deadline, node, message, serial: None, next_try: Time::ZERO, sent: false });
+        self.asking.push(Asking {
+            token,
+            deadline,
+            node,
+            message,
+            serial: None,
+            next_try: Time::ZERO,
+            sent: false,
+        });
     }
 
     pub fn is_idle(&self) -> bool {
@@ -78,7 +86,9 @@ impl Control {
             Err(reason) => shared.trouble.clone_from(reason),
             Ok(_) => {}
         }
-        let Some(index) = self.asking.iter().position(|asking| asking.serial == Some(label.serial)) else { return };
+        let Some(index) = self.asking.iter().position(|asking| asking.serial == Some(label.serial)) else {
+            return;
+        };
         if answer.is_err() && self.asking[index].node.is_none() {
             self.asking[index].serial = None;
             shared.doubt = true;
@@ -105,7 +115,8 @@ impl Control {
             if shared.is_due(asking.next_try) {
                 let serial = shared.serials.take();
                 outbox.call(peer, tags::tag(ASK, serial, 0), &asking.message);
-                (asking.serial, asking.next_try, asking.sent) = (Some(serial), shared.now + RETRY_INTERVAL, true);
+                (asking.serial, asking.next_try, asking.sent) =
+                    (Some(serial), shared.now + RETRY_INTERVAL, true);
             }
         }
         if shared.doubt && shared.is_due(self.next_describe) {
@@ -113,7 +124,11 @@ impl Control {
             self.next_describe = shared.now + RETRY_INTERVAL;
             if let Some(&address) = shared.random.choice(&self.addresses) {
                 let peer = outbox.peer(address);
-                outbox.call(peer, tags::tag(DESCRIBE, shared.serials.take(), 0), &message::encode(&Question::Describe));
+                outbox.call(
+                    peer,
+                    tags::tag(DESCRIBE, shared.serials.take(), 0),
+                    &message::encode(&Question::Describe),
+                );
             }
         }
     }

@@ -262,7 +262,8 @@ impl Session {
         if old.is_some_and(|old| old.cut > description.cut) {
             return;
         }
-        let dropped = old.is_some_and(|old| old.tables.iter().any(|entry| description.table(entry.shape.table).is_none()));
+        let dropped = old
+            .is_some_and(|old| old.tables.iter().any(|entry| description.table(entry.shape.table).is_none()));
         let peers = description.map.members.iter().map(|member| outbox.peer(member.address)).collect();
         let view = self.view.insert(View { description, peers });
         if dropped {

@@ -71,7 +71,13 @@ pub struct Reader {
 
 impl Reader {
     pub fn submit(&mut self, token: Token, deadline: Time, places: &[Place]) {
-        self.waiting.push_back(Read { token, deadline, places: places.into(), losses: 0, not_before: Time::ZERO });
+        self.waiting.push_back(Read {
+            token,
+            deadline,
+            places: places.into(),
+            losses: 0,
+            not_before: Time::ZERO,
+        });
     }
 
     pub fn is_idle(&self) -> bool {
@@ -109,7 +115,10 @@ impl Reader {
             if !round.validating {
                 wanted.stamp = slot::stamp(slot);
                 shared.counters.torn_reads += u64::from(wanted.stamp.is_none());
-                slot::unpack(slot, &mut round.buffer.words[wanted.start as usize..][..wanted.record_words as usize]);
+                slot::unpack(
+                    slot,
+                    &mut round.buffer.words[wanted.start as usize..][..wanted.record_words as usize],
+                );
             } else if wanted.stamp != Some(slot[STAMP_WORD]) || !view.is_open(Lock(slot[LOCK_WORD])) {
                 wanted.stamp = None;
             }
@@ -152,7 +161,11 @@ impl Reader {
             for &place in &read.places {
                 let item = *self.distinct.entry(place).or_insert_with(|| {
                     let item = round.wanted.len() as u32;
-                    round.wanted.push(Wanted { start: words, record_words: place.record_words() as u32, stamp: None });
+                    round.wanted.push(Wanted {
+                        start: words,
+                        record_words: place.record_words() as u32,
+                        stamp: None,
+                    });
                     round.fanout.push(view.map().primary(place.shard), place, place.offset, item);
                     words += place.record_words() as u32;
                     item
@@ -176,7 +189,10 @@ impl Reader {
                 continue;
             }
             read.losses += 1;
-            if read.losses >= LOSSES_BEFORE_LOCKING && read.places.len() <= LOCKING_RECORDS_MAX && !round.broken {
+            if read.losses >= LOSSES_BEFORE_LOCKING
+                && read.places.len() <= LOCKING_RECORDS_MAX
+                && !round.broken
+            {
                 writer.submit_locking_read(read.token, read.deadline, read.places.to_vec());
             } else {
                 // The lock that it keeps meeting may be void by now.
@@ -191,9 +207,14 @@ impl Reader {
 impl Round {
     fn post(&mut self, view: &View, outbox: &mut Outbox) {
         for (index, part) in self.fanout.parts().iter().enumerate() {
-            let (purpose, words) = if self.validating { (VALIDATE, HEADING_WORDS) } else { (FETCH, part.slot_words) };
+            let (purpose, words) =
+                if self.validating { (VALIDATE, HEADING_WORDS) } else { (FETCH, part.slot_words) };
             outbox
-                .request(view.peer(part.member), view.map().reader_key(), tags::tag(purpose, self.serial, index))
+                .request(
+                    view.peer(part.member),
+                    view.map().reader_key(),
+                    tags::tag(purpose, self.serial, index),
+                )
                 .read(layout::table_region(part.table), words, part.offsets.iter().copied());
         }
         self.unanswered = self.fanout.parts().len();

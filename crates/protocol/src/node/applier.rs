@@ -64,7 +64,9 @@ impl Applier {
     fn apply(&mut self, shared: &mut Shared, post: &Post, event: &Event) -> io::Result<()> {
         match event {
             &Event::Join(_, incarnation) => self.memory.grant(post.map.writer_key(incarnation)),
-            Event::Evict(seat) => self.memory.revoke(post.map.writer_key(self.ledger.seats[seat].incarnation)),
+            Event::Evict(seat) => {
+                self.memory.revoke(post.map.writer_key(self.ledger.seats[seat].incarnation))
+            }
             Event::Create(entry) => {
                 let region = Arc::new(Region::new(entry.shape.region_bytes())?);
                 let touch = |shard| Effect::Touch(Arc::clone(&region), entry.shape.shard_range(shard));

@@ -29,7 +29,8 @@ impl Founding {
                 registered.founders.retain(|founder| founder.address != self.me.address);
                 registered.founders.push(self.me.clone());
                 if registered.founders.len() >= self.founders {
-                    registered.opened = Some(Map::first(shared.random.u64(..), std::mem::take(&mut registered.founders)));
+                    registered.opened =
+                        Some(Map::first(shared.random.u64(..), std::mem::take(&mut registered.founders)));
                 }
                 shared.effects.push_back(Effect::SwapRegister(Box::new(registered)));
             }
@@ -42,7 +43,9 @@ impl Founding {
             shared.effects.push_back(Effect::ReadRegister);
         }
         let Some(map) = self.map.take() else { return Ok(None) };
-        let me = map.index_of(self.me.id).ok_or_else(|| io::Error::other("the cluster was founded without this node"))?;
+        let me = map
+            .index_of(self.me.id)
+            .ok_or_else(|| io::Error::other("the cluster was founded without this node"))?;
         Ok(Some((map, me)))
     }
 }

@@ -18,7 +18,9 @@ pub fn admit_table(map: &Map, ledger: &Ledger, spec: TableSpec) -> Result<Option
         return if entry.spec == spec { Ok(None) } else { Err(Rejection::TableExists(spec.name)) };
     }
     if ledger.tables.len() >= TABLES_MAX {
-        return Err(Rejection::TooLarge(format!("table {name:?}: the cluster has {TABLES_MAX} tables already")));
+        return Err(Rejection::TooLarge(format!(
+            "table {name:?}: the cluster has {TABLES_MAX} tables already"
+        )));
     }
     let shape = Shape {
         table: ledger.next_table,

@@ -58,7 +58,14 @@ impl Repair {
         }
     }
 
-    pub fn drive(&mut self, shared: &mut Shared, post: &Post, outbox: &mut Outbox, seat: Seat, ledger: &Ledger) {
+    pub fn drive(
+        &mut self,
+        shared: &mut Shared,
+        post: &Post,
+        outbox: &mut Outbox,
+        seat: Seat,
+        ledger: &Ledger,
+    ) {
         if self.failed && self.unanswered == 0 {
             *self = Repair { not_before: shared.now + REPOST_INTERVAL, ..Repair::default() };
         }
@@ -67,20 +74,29 @@ impl Repair {
             let answers = std::mem::take(&mut self.answers);
             let (serial, mut posted) = (self.serial, 0);
             let mut request = |member, fill: &dyn Fn(&mut Request)| {
-                fill(&mut outbox.request(post.peer(member), post.map.member_key(), tags::tag(REPAIR, serial, posted)));
+                fill(&mut outbox.request(
+                    post.peer(member),
+                    post.map.member_key(),
+                    tags::tag(REPAIR, serial, posted),
+                ));
                 posted += 1;
             };
             let members = layout::log_members(&post.map, seat);
             self.stage = match self.stage {
                 Stage::Start => {
-                    let offsets = (0..BATCHES_IN_FLIGHT as u64).map(|batch| layout::batch_offset(seat, BatchNumber(batch)));
-                    members.iter().for_each(|&member| request(member, &|request| _ = request.read(LOGS, HEADING_WORDS, offsets.clone())));
+                    let offsets = (0..BATCHES_IN_FLIGHT as u64)
+                        .map(|batch| layout::batch_offset(seat, BatchNumber(batch)));
+                    members.iter().for_each(|&member| {
+                        request(member, &|request| _ = request.read(LOGS, HEADING_WORDS, offsets.clone()))
+                    });
                     Stage::ReadingHeadings
                 }
                 Stage::ReadingHeadings => {
                     self.note_whole(members, &answers, ledger.seats[&seat].incarnation);
                     for (&batch, &(member, words)) in &self.whole {
-                        request(member, &|request| _ = request.read(LOGS, words, [layout::batch_offset(seat, batch) + LINE_BYTES]));
+                        request(member, &|request| {
+                            _ = request.read(LOGS, words, [layout::batch_offset(seat, batch) + LINE_BYTES])
+                        });
                     }
                     Stage::ReadingLogs
                 }
@@ -88,15 +104,24 @@ impl Repair {
                     let exists = |(place, _): &(Place, _)| ledger.tables.contains_key(&place.table);
                     self.slots = answers.iter().flat_map(|log| entries(log)).filter(exists).collect();
                     for (place, _) in &self.slots {
-                        let (region, offset) = (layout::table_region(place.table), place.offset + LOCK_OFFSET);
-                        request(post.map.primary(place.shard), &|request| _ = request.read(region, 1, [offset]));
+                        let (region, offset) =
+                            (layout::table_region(place.table), place.offset + LOCK_OFFSET);
+                        request(post.map.primary(place.shard), &|request| {
+                            _ = request.read(region, 1, [offset])
+                        });
                     }
                     Stage::ReadingLocks
                 }
                 Stage::ReadingLocks => {
-                    for ((place, slot), _) in self.slots.iter().zip(answers).filter(|((_, slot), lock)| lock[0] == slot[LOCK_WORD]) {
+                    for ((place, slot), _) in
+                        self.slots.iter().zip(answers).filter(|((_, slot), lock)| lock[0] == slot[LOCK_WORD])
+                    {
                         for &member in &post.map.shards[place.shard.index()] {
-                            request(member, &|request| _ = request.write(layout::table_region(place.table), place.offset, slot).flush(BOARD));
+                            request(member, &|request| {
+                                _ = request
+                                    .write(layout::table_region(place.table), place.offset, slot)
+                                    .flush(BOARD)
+                            });
                         }
                     }
                     Stage::Installing
@@ -121,7 +146,12 @@ impl Repair {
 fn entries(mut log: &[u64]) -> impl Iterator<Item = (Place, Vec<u64>)> {
     std::iter::from_fn(move || {
         let (&[offset, word], rest) = log.split_first_chunk()?;
-        let place = Place { offset, table: TableId((word >> 32) as u32), shard: ShardId((word >> 16) as u16), record_bytes: word as u16 };
+        let place = Place {
+            offset,
+            table: TableId((word >> 32) as u32),
+            shard: ShardId((word >> 16) as u16),
+            record_bytes: word as u16,
+        };
         let slot;
         (slot, log) = rest.split_at_checked(place.slot_words())?;
         Some((place, slot.to_vec()))

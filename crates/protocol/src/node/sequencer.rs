@@ -3,12 +3,12 @@
 use super::applier::{Applier, REPOST_INTERVAL};
 use super::repair::Repair;
 use super::{CallId, Post, Shared, orders};
+use crate::Time;
 use crate::ids::{Incarnation, MemberIndex, Seat};
 use crate::layout::{BOARD, CUT, SEATS, board};
 use crate::ledger::{Cut, Event, Ledger};
 use crate::message::{self, Answer, Description, Order};
 use crate::tags::{self, Label};
-use crate::Time;
 use farline_fabric::{Fault, Outbox, Region};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -109,7 +109,8 @@ impl Sequencer {
             let answer = match owed {
                 Owed::Description => Answer::Described(description),
                 Owed::Seat { seat, incarnation, previous } => {
-                    let departure = previous.and_then(|previous| self.ledger.departed.get(&previous).cloned());
+                    let departure =
+                        previous.and_then(|previous| self.ledger.departed.get(&previous).cloned());
                     Answer::Joined { description, seat, incarnation, departure }
                 }
             };
@@ -135,7 +136,9 @@ impl Sequencer {
         self.evict_the_silent(shared, &mut cut);
         let mut owed = Vec::new();
         for _ in 0..self.orders.len() {
-            let Some((call, order)) = self.orders.pop_front_if(|_| owed.len() < ORDERS_PER_CUT) else { break };
+            let Some((call, order)) = self.orders.pop_front_if(|_| owed.len() < ORDERS_PER_CUT) else {
+                break;
+            };
             match self.carry_out(shared, post, &mut cut, &order) {
                 Ok(Some(debt)) => owed.push((call, debt)),
                 Ok(None) => self.orders.push_back((call, order)),
@@ -176,11 +179,19 @@ impl Sequencer {
     }
 
     /// `Ok(None)` means that the order must wait for a later cut.
-    fn carry_out(&mut self, shared: &Shared, post: &Post, cut: &mut Cut, order: &Order) -> Result<Option<Owed>, Box<Answer>> {
+    fn carry_out(
+        &mut self,
+        shared: &Shared,
+        post: &Post,
+        cut: &mut Cut,
+        order: &Order,
+    ) -> Result<Option<Owed>, Box<Answer>> {
         match *order {
             Order::Describe => {}
             Order::Create(ref spec) => {
-                if let Some(entry) = orders::admit_table(&post.map, &self.ledger, spec.clone()).map_err(Answer::Rejected)? {
+                if let Some(entry) =
+                    orders::admit_table(&post.map, &self.ledger, spec.clone()).map_err(Answer::Rejected)?
+                {
                     self.record(cut, Event::Create(Arc::new(entry)));
                 }
             }
@@ -191,7 +202,8 @@ impl Sequencer {
                     return Ok(None);
                 }
                 let free = (0..SEATS as u16).map(Seat).find(|seat| !self.ledger.seats.contains_key(seat));
-                let seat = free.ok_or_else(|| Answer::NotNow(format!("the cluster has {SEATS} writers already")))?;
+                let seat =
+                    free.ok_or_else(|| Answer::NotNow(format!("the cluster has {SEATS} writers already")))?;
                 let incarnation = self.ledger.next_incarnation;
                 forget.into_iter().for_each(|known| self.record(cut, Event::Forget(known)));
                 self.record(cut, Event::Join(seat, incarnation));

@@ -108,7 +108,11 @@ impl Batch {
     }
 
     /// Posts one request for each part of the fanout.
-    fn post(&mut self, context: &mut Context, mut fill: impl FnMut(&Batch, &crate::fanout::Part, &mut Request)) {
+    fn post(
+        &mut self,
+        context: &mut Context,
+        mut fill: impl FnMut(&Batch, &crate::fanout::Part, &mut Request),
+    ) {
         let key = context.view.map().writer_key(context.stay.incarnation);
         for (index, part) in self.fanout.parts().iter().enumerate() {
             let tag = tags::tag(STEP, self.serial, index);
@@ -120,7 +124,12 @@ impl Batch {
     fn aim_at_primaries(&mut self, view: &View, chosen: impl Fn(&Record) -> bool) {
         self.fanout.clear();
         for (index, record) in (0..).zip(&self.records).filter(|(_, record)| chosen(record)) {
-            self.fanout.push(view.map().primary(record.place.shard), record.place, record.place.offset, index);
+            self.fanout.push(
+                view.map().primary(record.place.shard),
+                record.place,
+                record.place.offset,
+                index,
+            );
         }
     }
 
@@ -130,14 +139,23 @@ impl Batch {
         self.aim_at_primaries(context.view, |_| true);
         self.post(context, |_, part, request| {
             let region = layout::table_region(part.table);
-            request.compare_and_swap(region, Lock::FREE.0, lock, part.offsets.iter().map(|offset| offset + LOCK_OFFSET));
+            request.compare_and_swap(
+                region,
+                Lock::FREE.0,
+                lock,
+                part.offsets.iter().map(|offset| offset + LOCK_OFFSET),
+            );
             request.read(region, part.slot_words, part.offsets.iter().copied());
         });
         // The sequencer evicts a writer whose batch number stands still.
         let (map, stay) = (context.view.map(), context.stay);
         context
             .outbox
-            .request(context.view.peer(map.sequencer()), map.writer_key(stay.incarnation), tags::tag(PULSE, 0, 0))
+            .request(
+                context.view.peer(map.sequencer()),
+                map.writer_key(stay.incarnation),
+                tags::tag(PULSE, 0, 0),
+            )
             .write(BOARD, board::ready(stay.seat), &[stay.incarnation.0, self.number.0]);
         self
     }
@@ -149,7 +167,8 @@ impl Batch {
         }
         let part = &self.fanout.parts()[part];
         let (found, slots) = words.split_at(part.items.len());
-        for ((&index, &found), slot) in part.items.iter().zip(found).zip(slots.chunks_exact(part.slot_words)) {
+        for ((&index, &found), slot) in part.items.iter().zip(found).zip(slots.chunks_exact(part.slot_words))
+        {
             let record = &mut self.records[index as usize];
             record.held = Lock(found) == Lock::FREE;
             record.obstacle = (!record.held).then_some(Lock(found));
@@ -233,7 +252,12 @@ impl Batch {
                 context
                     .outbox
                     .request(view.peer(view.map().primary(place.shard)), key, tags::tag(STEP, self.serial, 0))
-                    .compare_and_swap(layout::table_region(place.table), void.0, Lock::FREE.0, [place.offset + LOCK_OFFSET]);
+                    .compare_and_swap(
+                        layout::table_region(place.table),
+                        void.0,
+                        Lock::FREE.0,
+                        [place.offset + LOCK_OFFSET],
+                    );
                 self.unanswered += 1;
             }
         }
@@ -246,7 +270,10 @@ impl Batch {
             let Place { offset, table, shard, record_bytes } = record.place;
             let slot = &mut self.slots[record.start..][..record.place.slot_words()];
             slot::set_stamp(slot, slot[STAMP_WORD] + 1);
-            entries.extend([offset, u64::from(table.0) << 32 | u64::from(shard.0) << 16 | u64::from(record_bytes)]);
+            entries.extend([
+                offset,
+                u64::from(table.0) << 32 | u64::from(shard.0) << 16 | u64::from(record_bytes),
+            ]);
             entries.extend_from_slice(slot);
         }
         if entries.is_empty() {
@@ -257,7 +284,11 @@ impl Batch {
         for &member in layout::log_members(map, stay.seat) {
             context
                 .outbox
-                .request(context.view.peer(member), map.writer_key(stay.incarnation), tags::tag(STEP, self.serial, 0))
+                .request(
+                    context.view.peer(member),
+                    map.writer_key(stay.incarnation),
+                    tags::tag(STEP, self.serial, 0),
+                )
                 .write(LOGS, offset, &[0; 3])
                 .write(LOGS, offset + LINE_BYTES, &entries)
                 .write(LOGS, offset, &[stay.incarnation.0, self.number.0, entries.len() as u64])
@@ -314,7 +345,9 @@ impl Batch {
     pub fn settle(mut self, shared: &mut Shared, committed: Option<bool>, waiting: &mut VecDeque<Operation>) {
         match committed {
             Some(true) => self.report(shared),
-            None if self.step != CommitStep::Lock => self.admitted.drain(..).for_each(|admitted| admitted.give_up(shared)),
+            None if self.step != CommitStep::Lock => {
+                self.admitted.drain(..).for_each(|admitted| admitted.give_up(shared))
+            }
             _ => self.admitted.into_iter().rev().for_each(|admitted| waiting.push_front(admitted.operation)),
         }
     }

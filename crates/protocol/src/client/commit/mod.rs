@@ -152,7 +152,8 @@ impl Writer {
     }
 
     pub fn answer(&mut self, shared: &mut Shared, label: Label, result: Result<&[u64], Fault>) {
-        shared.counters.late_writes_rejected += u64::from(result == Err(Fault::KeyRejected) && label.purpose == STEP);
+        shared.counters.late_writes_rejected +=
+            u64::from(result == Err(Fault::KeyRejected) && label.purpose == STEP);
         let Some(batch) = self.batches.iter_mut().find(|batch| batch.serial == label.serial) else { return };
         match result {
             Ok(words) => batch.answer(label.part, words),
@@ -162,7 +163,12 @@ impl Writer {
         }
     }
 
-    pub fn answer_join(&mut self, shared: &mut Shared, label: Label, result: Result<&[u64], Fault>) -> Option<Description> {
+    pub fn answer_join(
+        &mut self,
+        shared: &mut Shared,
+        label: Label,
+        result: Result<&[u64], Fault>,
+    ) -> Option<Description> {
         self.joining.take_if(|serial| *serial == label.serial)?;
         let answer = control::parse(result).inspect_err(|reason| shared.trouble.clone_from(reason));
         let Ok(Answer::Joined { description, seat, incarnation, departure }) = answer else {
@@ -193,7 +199,14 @@ impl Writer {
             }
             return;
         };
-        let mut context = batch::Context { shared, view, outbox, stay, claimed: &mut self.claimed, waiting: &mut self.waiting };
+        let mut context = batch::Context {
+            shared,
+            view,
+            outbox,
+            stay,
+            claimed: &mut self.claimed,
+            waiting: &mut self.waiting,
+        };
         self.batches.retain_mut(|batch| {
             while batch.is_answered() {
                 let Some(step) = batch.advance(&mut context) else { return false };
@@ -206,7 +219,10 @@ impl Writer {
             return;
         }
         // A batch's place in the log is free once the batch that had it before is over.
-        while self.batches.front().is_none_or(|oldest| self.last_batch.0 + 1 - oldest.number.0 < BATCHES_IN_FLIGHT as u64)
+        while self
+            .batches
+            .front()
+            .is_none_or(|oldest| self.last_batch.0 + 1 - oldest.number.0 < BATCHES_IN_FLIGHT as u64)
             && let Some(batch) = form(self.last_batch.next(), &mut context)
         {
             self.last_batch = batch.number;

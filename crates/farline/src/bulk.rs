@@ -1,0 +1,80 @@
+//! Loading and exporting whole tables.
+
+use crate::{Client, Error, Result, Table, Update};
+use std::collections::VecDeque;
+use std::io;
+
+/// About how much one update of a load carries.
+const LOAD_STEP_BYTES: usize = 128 << 10;
+const LOADS_IN_FLIGHT: usize = 4;
+/// About how much an export hands to its sink at a time.
+const EXPORT_STEP_BYTES: usize = 1 << 20;
+
+impl Client {
+    /// Overwrites consecutive records from `first_id` on with `bytes`, which holds them whole.
+    ///
+    /// Each record changes as one step, but the load as a whole does not. If it fails after a part of
+    /// it has happened, the error is [`Error::Unknown`], and loading again does no harm.
+    pub fn load(&mut self, table: &Table, first_id: u64, bytes: &[u8]) -> Result<()> {
+        let (name, record_bytes) = (table.name(), table.record_bytes());
+        let count = (bytes.len() / record_bytes) as u64;
+        if !bytes.len().is_multiple_of(record_bytes) {
+            let length = bytes.len();
+            return Err(Error::Invalid(format!(
+                "{length} bytes are not whole records of table {name:?}, which take {record_bytes} each"
+            )));
+        }
+        if first_id.checked_add(count).is_none_or(|end| end > table.record_count()) {
+            let limit = table.record_count();
+            return Err(Error::Invalid(format!(
+                "{count} records from id {first_id} are out of range: table {name:?} has {limit}"
+            )));
+        }
+        let step_records = LOAD_STEP_BYTES / record_bytes.max(64);
+        let mut steps = bytes.chunks(step_records * record_bytes).zip((first_id..).step_by(step_records));
+        let (mut in_flight, mut loaded, mut failure) = (VecDeque::new(), false, None);
+        loop {
+            while failure.is_none()
+                && in_flight.len() < LOADS_IN_FLIGHT
+                && let Some((records, first)) = steps.next()
+            {
+                let (token, mut update) = (self.awaited_token(), Update::new());
+                records
+                    .chunks(record_bytes)
+                    .zip(first..)
+                    .for_each(|(record, id)| _ = update.set_record(table, id, record));
+                match self.start_update(token, update) {
+                    Ok(()) => in_flight.push_back(token),
+                    Err(error) => failure = Some(error),
+                }
+            }
+            let Some(token) = in_flight.pop_front() else { break };
+            let result = self.await_update(token);
+            loaded |= result.as_ref().err().is_none_or(Error::may_have_happened);
+            failure = failure.or(result.err());
+        }
+        match failure {
+            Some(Error::TimedOut(trouble)) if loaded => Err(Error::Unknown(trouble)),
+            failure => failure.map_or(Ok(()), Err),
+        }
+    }
+
+    /// Hands `sink` the whole table from one committed state, in pieces: the first id of each, and
+    /// its records.
+    pub fn export(
+        &mut self,
+        table: &Table,
+        mut sink: impl FnMut(u64, &[u8]) -> io::Result<()>,
+    ) -> Result<()> {
+        let records = self.read_set((0..table.record_count()).map(|id| table.record(id)))?;
+        let step_records = EXPORT_STEP_BYTES / table.record_bytes();
+        let mut piece = Vec::new();
+        for first in (0..records.len()).step_by(step_records) {
+            piece.clear();
+            (first..records.len().min(first + step_records))
+                .for_each(|index| piece.extend_from_slice(records.bytes(index)));
+            sink(first as u64, &piece)?;
+        }
+        Ok(())
+    }
+}

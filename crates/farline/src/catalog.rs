@@ -1,0 +1,97 @@
+//! Creating, opening, listing and dropping tables.
+
+use crate::{Client, Error, Result, Schema, Table};
+use farline_protocol::client::{Done, Token};
+use farline_protocol::ids::TableId;
+use farline_protocol::message::{Answer, Description, Order, Question};
+use farline_protocol::table::TableSpec;
+use std::time::{Duration, Instant};
+
+impl Client {
+    /// Creates a table of `record_count` records, all zeros.
+    ///
+    /// It returns when the nodes have touched the table's memory, which takes them a second or two
+    /// for each GiB, or else at the deadline. Either way the table is there.
+    pub fn create_table(&mut self, name: &str, schema: &Schema, record_count: u64) -> Result<Table> {
+        let started = Instant::now();
+        let spec =
+            TableSpec { name: name.into(), schema: schema.clone(), record_count, nonce: fastrand::u64(..) };
+        let table = find(self.order(Order::Create(spec))?, name)?;
+        let mut pause = Duration::from_millis(1);
+        while started.elapsed() < self.connection.options.timeout && self.is_touching_memory() {
+            self.poll(Duration::ZERO);
+            std::thread::sleep(pause);
+            pause = (2 * pause).min(Duration::from_millis(100));
+        }
+        Ok(table)
+    }
+
+    /// Opens the table called `name`.
+    pub fn open_table(&mut self, name: &str) -> Result<Table> {
+        find(self.tables()?, name)
+    }
+
+    /// All the tables, oldest first.
+    pub fn tables(&mut self) -> Result<Vec<Table>> {
+        self.order(Order::Describe).map_err(|error| match error {
+            Error::Unknown(trouble) => Error::TimedOut(trouble),
+            other => other,
+        })
+    }
+
+    /// Drops a table and frees its memory. A table that is gone already is no error.
+    pub fn drop_table(&mut self, table: &Table) -> Result<()> {
+        self.order(Order::Drop(table.shape().table)).map(drop)
+    }
+
+    /// Has the sequencer carry out an order, and returns the tables that there are afterwards.
+    fn order(&mut self, order: Order) -> Result<Vec<Table>> {
+        let (token, deadline) = (self.awaited_token(), self.connection.deadline());
+        self.connection.session.ask(token, deadline, None, &Question::Order(order));
+        match self.await_answer(token)? {
+            Answer::Described(description) => {
+                let tables: Vec<_> = description.tables.into_iter().map(Table).collect();
+                self.known_tables.extend(tables.iter().map(|table| (table.shape().table, table.clone())));
+                Ok(tables)
+            }
+            Answer::Rejected(rejection) => Err(rejection.into()),
+            other => Err(Error::Invalid(format!("the sequencer answered out of turn: {other:?}"))),
+        }
+    }
+
+    pub(crate) fn await_answer(&mut self, token: Token) -> Result<Answer> {
+        let Done::Asked(_, result) = self.await_done(token) else {
+            unreachable!("the token is a question's")
+        };
+        self.explain(result).map(|answer| *answer)
+    }
+
+    #[inline]
+    pub(crate) fn description(&self) -> &Description {
+        self.connection.session.description().expect("a client is described the cluster as it connects")
+    }
+
+    #[inline]
+    pub(crate) fn is_live(&self, table: TableId) -> bool {
+        self.description().table(table).is_some()
+    }
+
+    /// The table with this id. One that another client opened may be news to this one.
+    #[cold]
+    pub(crate) fn live_table(&mut self, table: TableId) -> Result<Table> {
+        if !self.is_live(table) {
+            self.tables()?;
+        }
+        self.description().table(table).cloned().map(Table).ok_or_else(|| self.no_such_table(table))
+    }
+
+    pub(crate) fn no_such_table(&self, table: TableId) -> Error {
+        Error::NoSuchTable(
+            self.known_tables.get(&table).map_or_else(|| format!("#{table}"), |known| known.name().into()),
+        )
+    }
+}
+
+fn find(tables: Vec<Table>, name: &str) -> Result<Table> {
+    tables.into_iter().find(|table| table.name() == name).ok_or_else(|| Error::NoSuchTable(name.into()))
+}

@@ -1,0 +1,291 @@
+//! Reads and updates, pipelined and blocking.
+
+use crate::connection::Connection;
+use crate::{CLUSTER_VARIABLE, Error, Options, Outcome, RecordId, Records, Result, Table, Update};
+use farline_protocol::client::{Done, Failure, READ_WORDS_MAX, Token};
+use farline_protocol::ids::TableId;
+use farline_protocol::table::Place;
+use farline_protocol::update::STEPS_MAX;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+/// The most operations that may be submitted and not yet taken as completions.
+const IN_FLIGHT_MAX: usize = 1 << 20;
+/// Set in the serial of an operation that a blocking call waits for.
+const AWAITED: u64 = 1 << 63;
+
+/// A connection to a cluster, for one thread.
+///
+/// It has no thread of its own: operations move only while one of its methods runs. A client that
+/// stays away for a second with updates in flight is evicted, so that it holds nobody up, and
+/// carries on by itself when it is next polled.
+pub struct Client {
+    pub(crate) connection: Connection,
+    /// Every table that this client has heard of, dropped ones too, so that errors can name them.
+    pub(crate) known_tables: BTreeMap<TableId, Table>,
+    last_serial: u64,
+    in_flight: usize,
+    /// Completions that came while a blocking call was waiting.
+    set_aside: VecDeque<Done>,
+    /// Results for blocking calls, which came while the caller was waiting for another.
+    awaited: BTreeMap<u64, Done>,
+    places: Vec<Place>,
+}
+
+/// A submitted operation that is over.
+#[derive(Debug)]
+pub enum Completion {
+    /// See [`Client::submit_read`].
+    Read {
+        /// As submitted.
+        tag: u64,
+        /// The records.
+        result: Result<Records>,
+    },
+    /// See [`Client::submit_update`].
+    Update {
+        /// As submitted.
+        tag: u64,
+        /// Whether it was committed or refused.
+        result: Result<Outcome>,
+    },
+}
+
+/// What a client has seen so far.
+#[derive(Clone, Copy, Debug, Default)]
+#[non_exhaustive]
+pub struct Counters {
+    /// Records that arrived torn, and were fetched again.
+    pub torn_reads: u64,
+    /// Times that an update found a lock taken.
+    pub lock_conflicts: u64,
+    /// Times that this client had to join again with updates in flight.
+    pub evictions: u64,
+    /// Requests that a node rejected because this client had been evicted.
+    pub late_writes_rejected: u64,
+    /// Bytes sent and received.
+    pub wire_bytes: u64,
+}
+
+impl Client {
+    /// Connects to a cluster: a directory, or `etcd://host:port,.../name`. It waits until that serves.
+    pub fn connect(cluster: &str) -> Result<Client> {
+        Client::connect_with(cluster, Options::default())
+    }
+
+    /// Connects to the cluster that `FARLINE_CLUSTER` names.
+    pub fn from_environment() -> Result<Client> {
+        let unset = |_| Error::Invalid(format!("{CLUSTER_VARIABLE} must name a cluster"));
+        Client::connect(&std::env::var(CLUSTER_VARIABLE).map_err(unset)?)
+    }
+
+    /// As [`connect`](Self::connect), with other options than the defaults.
+    pub fn connect_with(cluster: &str, options: Options) -> Result<Client> {
+        let mut client = Client {
+            connection: Connection::open(cluster, options)?,
+            known_tables: BTreeMap::new(),
+            last_serial: 0,
+            in_flight: 0,
+            set_aside: VecDeque::new(),
+            awaited: BTreeMap::new(),
+            places: Vec::new(),
+        };
+        match client.tables() {
+            Err(Error::TimedOut(reason)) => Err(Error::Connect { cluster: cluster.into(), reason }),
+            other => other.map(|_| client),
+        }
+    }
+
+    /// Sets how long the operations submitted from now on may take.
+    pub fn set_timeout(&mut self, timeout: Duration) {
+        self.connection.options.timeout = timeout;
+    }
+
+    /// What this client has seen so far.
+    pub fn counters(&self) -> Counters {
+        let session = self.connection.session.counters();
+        Counters {
+            torn_reads: session.torn_reads,
+            lock_conflicts: session.lock_conflicts,
+            evictions: session.evictions,
+            late_writes_rejected: session.late_writes_rejected,
+            wire_bytes: self.connection.endpoint.wire_bytes(),
+        }
+    }
+
+    /// Reads records of one table from one committed state.
+    pub fn read(&mut self, table: &Table, ids: &[u64]) -> Result<Records> {
+        self.read_set(ids.iter().map(|&id| table.record(id)))
+    }
+
+    /// Reads records of any tables from one committed state.
+    pub fn read_set(&mut self, records: impl IntoIterator<Item = RecordId>) -> Result<Records> {
+        let token = self.awaited_token();
+        self.start_read(token, records)?;
+        self.await_read(token)
+    }
+
+    /// Carries out an update as one step, and waits for its outcome.
+    pub fn update(&mut self, update: Update) -> Result<Outcome> {
+        let token = self.awaited_token();
+        self.start_update(token, update)?;
+        self.await_update(token)
+    }
+
+    /// Queues a read. Unless this fails, one [`Completion`] with `tag` will follow.
+    ///
+    /// Operations that are in flight together may take effect in any order.
+    pub fn submit_read(&mut self, tag: u64, records: impl IntoIterator<Item = RecordId>) -> Result<()> {
+        let token = self.token(tag)?;
+        self.start_read(token, records).map(|()| self.in_flight += 1)
+    }
+
+    /// Queues an update. Unless this fails, one [`Completion`] with `tag` will follow.
+    #[inline]
+    pub fn submit_update(&mut self, tag: u64, update: Update) -> Result<()> {
+        let token = self.token(tag)?;
+        self.start_update(token, update).map(|()| self.in_flight += 1)
+    }
+
+    /// Sends all that is queued, and receives. It returns once a completion is waiting, or after `wait`.
+    pub fn poll(&mut self, wait: Duration) {
+        self.connection.poll(if self.set_aside.is_empty() { wait } else { Duration::ZERO });
+    }
+
+    /// The next operation that is over, without waiting.
+    #[inline]
+    pub fn next_completion(&mut self) -> Option<Completion> {
+        let done = self.set_aside.pop_front().or_else(|| self.connection.session.next_done())?;
+        self.in_flight -= 1;
+        Some(match done {
+            Done::Read(Token { tag, .. }, result) => {
+                Completion::Read { tag, result: self.explain(result).map(Records) }
+            }
+            Done::Update(Token { tag, .. }, result) => {
+                Completion::Update { tag, result: self.explain(result) }
+            }
+            Done::Asked(..) => unreachable!("questions are always awaited"),
+        })
+    }
+
+    /// How many submitted operations have not been taken as completions.
+    pub fn in_flight(&self) -> usize {
+        self.in_flight
+    }
+
+    #[inline]
+    fn token(&mut self, tag: u64) -> Result<Token> {
+        self.last_serial += 1;
+        if self.in_flight < IN_FLIGHT_MAX {
+            Ok(Token { serial: self.last_serial, tag })
+        } else {
+            Err(Error::Busy)
+        }
+    }
+
+    /// A token for an operation that must be passed to [`await_done`](Self::await_done) once started.
+    pub(crate) fn awaited_token(&mut self) -> Token {
+        self.last_serial += 1;
+        Token { serial: self.last_serial | AWAITED, tag: 0 }
+    }
+
+    pub(crate) fn start_read(
+        &mut self,
+        token: Token,
+        records: impl IntoIterator<Item = RecordId>,
+    ) -> Result<()> {
+        let mut places = std::mem::take(&mut self.places);
+        places.clear();
+        places.extend(records.into_iter().map(|record| record.0));
+        self.check_places(places.iter().copied())?;
+        if places.iter().map(|place| place.record_words()).sum::<usize>() > READ_WORDS_MAX {
+            return Err(Error::Invalid(format!("one read returns at most {} GiB", READ_WORDS_MAX >> 27)));
+        }
+        let deadline = self.connection.deadline();
+        self.connection.session.read(token, deadline, &places);
+        self.places = places;
+        Ok(())
+    }
+
+    #[inline]
+    pub(crate) fn start_update(&mut self, token: Token, update: Update) -> Result<()> {
+        if let Some(mistake) = &update.mistake {
+            let field = self.live_table(mistake.table)?.describe_field(mistake.field_offset);
+            return Err(Error::Invalid(format!("{field} {}", mistake.complaint)));
+        }
+        if update.steps.len() > STEPS_MAX {
+            return Err(Error::Invalid(format!(
+                "one update tests and changes at most {STEPS_MAX} numbers or words"
+            )));
+        }
+        self.check_places(update.steps.iter().map(|step| step.place))?;
+        let deadline = self.connection.deadline();
+        self.connection.session.update(token, deadline, update.steps);
+        Ok(())
+    }
+
+    #[inline]
+    fn check_places(&mut self, places: impl Iterator<Item = Place>) -> Result<()> {
+        let mut checked = None;
+        for place in places {
+            if checked.replace(place.table()) != Some(place.table()) && !self.is_live(place.table()) {
+                self.live_table(place.table())?;
+            }
+            if let Some(id) = place.id_out_of_range() {
+                let table = self.live_table(place.table())?;
+                let (name, count) = (table.name(), table.record_count());
+                return Err(Error::Invalid(format!(
+                    "id {id} is out of range: table {name:?} has {count} records"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn await_read(&mut self, token: Token) -> Result<Records> {
+        let Done::Read(_, result) = self.await_done(token) else { unreachable!("the token is a read's") };
+        self.explain(result).map(Records)
+    }
+
+    pub(crate) fn await_update(&mut self, token: Token) -> Result<Outcome> {
+        let Done::Update(_, result) = self.await_done(token) else {
+            unreachable!("the token is an update's")
+        };
+        self.explain(result)
+    }
+
+    /// Every operation has a deadline, so this ends.
+    pub(crate) fn await_done(&mut self, token: Token) -> Done {
+        loop {
+            if let Some(done) = self.awaited.remove(&token.serial) {
+                return done;
+            }
+            self.connection.poll(Duration::MAX);
+            while let Some(done) = self.connection.session.next_done() {
+                let (Done::Read(finished, _) | Done::Update(finished, _) | Done::Asked(finished, _)) = done;
+                if finished.serial & AWAITED == 0 {
+                    self.set_aside.push_back(done);
+                } else {
+                    self.awaited.insert(finished.serial, done);
+                }
+            }
+        }
+    }
+
+    #[inline]
+    pub(crate) fn explain<T>(&self, result: Result<T, Failure>) -> Result<T> {
+        let or_silence = |trouble: String| if trouble.is_empty() { "no answer came".into() } else { trouble };
+        result.map_err(|failure| match failure {
+            Failure::TimedOut(trouble) => Error::TimedOut(or_silence(trouble)),
+            Failure::Unknown(trouble) => Error::Unknown(or_silence(trouble)),
+            Failure::NoSuchTable(table) => self.no_such_table(table),
+            Failure::Denied(reason) => Error::Connect { cluster: self.connection.name.to_string(), reason },
+        })
+    }
+}
+
+impl std::fmt::Debug for Client {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Client").field("cluster", &self.connection.name).finish_non_exhaustive()
+    }
+}

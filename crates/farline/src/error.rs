@@ -1,0 +1,61 @@
+//! What can go wrong, and whether anything changed.
+
+use farline_protocol::message::Rejection;
+
+/// A result with farline's [`Error`].
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Every error but [`Unknown`](Error::Unknown) means that nothing has changed, and nothing will.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    /// The call makes no sense: an id out of range, a wrong field or type, a set that is too large.
+    #[error("{0}")]
+    Invalid(String),
+    /// There is no such table, or it has been dropped.
+    #[error("there is no table {0:?}")]
+    NoSuchTable(String),
+    /// The name is taken.
+    #[error("table {0:?} already exists")]
+    TableExists(String),
+    /// The table does not fit in the nodes' memory.
+    #[error("{0}")]
+    TooLarge(String),
+    /// Too many operations are in flight. Poll, and take some completions first.
+    #[error("too many operations are in flight")]
+    Busy,
+    /// The cluster was not found, or does not accept this client's secret or version.
+    #[error("cannot connect to {cluster}: {reason}")]
+    Connect {
+        /// Its name.
+        cluster: String,
+        /// What stood in the way.
+        reason: String,
+    },
+    /// The deadline passed, and the operation did not happen.
+    #[error("timed out, and nothing was changed: {0}")]
+    TimedOut(String),
+    /// The deadline passed while the cluster could not be reached. The change happened whole or not at all.
+    #[error("timed out, and the change may or may not have happened: {0}")]
+    Unknown(String),
+    /// The caller's sink failed during an export.
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+}
+
+impl Error {
+    /// Whether the change that was asked for may have happened.
+    pub fn may_have_happened(&self) -> bool {
+        matches!(self, Error::Unknown(_))
+    }
+}
+
+impl From<Rejection> for Error {
+    fn from(rejection: Rejection) -> Error {
+        match rejection {
+            Rejection::TableExists(name) => Error::TableExists(name),
+            Rejection::TooLarge(reason) => Error::TooLarge(reason),
+            Rejection::Invalid(reason) => Error::Invalid(reason),
+        }
+    }
+}

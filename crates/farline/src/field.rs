@@ -1,0 +1,121 @@
+//! Typed handles on fields.
+
+use farline_protocol::schema::Type;
+use farline_protocol::table::Shape;
+use farline_protocol::update::{Change, Order};
+use std::marker::PhantomData;
+
+/// One field of one table, whose type has been checked. Get it from [`Table::field`](crate::Table::field).
+#[derive(Debug)]
+pub struct Field<T> {
+    pub(crate) shape: Shape,
+    pub(crate) offset: u16,
+    pub(crate) bytes: u16,
+    pub(crate) counter: bool,
+    pub(crate) kind: PhantomData<T>,
+}
+
+impl<T> Clone for Field<T> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<T> Copy for Field<T> {}
+
+impl<T> Field<T> {
+    /// The same bytes of the record, seen as nothing more than that.
+    pub(crate) fn raw(self) -> Field<Bytes> {
+        Field {
+            shape: self.shape,
+            offset: self.offset,
+            bytes: self.bytes,
+            counter: self.counter,
+            kind: PhantomData,
+        }
+    }
+
+    pub(crate) fn range(self) -> std::ops::Range<usize> {
+        self.offset.into()..usize::from(self.offset + self.bytes)
+    }
+}
+
+/// The type of a [`Field`] that was declared as [`Type::Bytes`]. Its values are `&[u8]`.
+#[derive(Clone, Copy, Debug)]
+pub enum Bytes {}
+
+mod sealed {
+    pub trait Sealed {}
+}
+
+/// The Rust types that stand for a field's [`Type`].
+pub trait FieldType: sealed::Sealed + Sized {
+    /// What is read from and written to such a field.
+    type Value<'a>: Copy;
+    #[doc(hidden)]
+    const ORDER: Order;
+    #[doc(hidden)]
+    fn fits(kind: Type) -> bool;
+    #[doc(hidden)]
+    fn decode(bytes: &[u8]) -> Self::Value<'_>;
+    #[doc(hidden)]
+    fn encode<R>(value: Self::Value<'_>, then: impl FnOnce(&[u8]) -> R) -> R;
+}
+
+/// The field types that can be added to.
+pub trait Number: Copy + for<'a> FieldType<Value<'a> = Self> {
+    #[doc(hidden)]
+    const ADDITION: Change;
+}
+
+macro_rules! numbers {
+    ($order:ident, $addition:ident: $($number:ty = $kind:ident),*) => {$(
+        impl sealed::Sealed for $number {}
+
+        impl FieldType for $number {
+            type Value<'a> = $number;
+            const ORDER: Order = Order::$order;
+
+            fn fits(kind: Type) -> bool {
+                kind == Type::$kind
+            }
+
+            #[inline]
+            fn decode(bytes: &[u8]) -> $number {
+                <$number>::from_le_bytes(bytes.try_into().expect("the field has this type"))
+            }
+
+            #[inline]
+            fn encode<R>(value: $number, then: impl FnOnce(&[u8]) -> R) -> R {
+                then(&value.to_le_bytes())
+            }
+        }
+
+        impl Number for $number {
+            const ADDITION: Change = Change::$addition;
+        }
+    )*};
+}
+
+numbers!(Unsigned, AddInteger: u8 = U8, u16 = U16, u32 = U32, u64 = U64);
+numbers!(Signed, AddInteger: i8 = I8, i16 = I16, i32 = I32, i64 = I64);
+numbers!(Float, AddFloat: f32 = F32, f64 = F64);
+
+impl sealed::Sealed for Bytes {}
+
+impl FieldType for Bytes {
+    type Value<'a> = &'a [u8];
+    const ORDER: Order = Order::Bytes;
+
+    fn fits(kind: Type) -> bool {
+        matches!(kind, Type::Bytes(_))
+    }
+
+    fn decode(bytes: &[u8]) -> &[u8] {
+        bytes
+    }
+
+    fn encode<R>(value: &[u8], then: impl FnOnce(&[u8]) -> R) -> R {
+        then(value)
+    }
+}

@@ -1,0 +1,50 @@
+//! The client of farline, a remote-memory record store.
+//!
+//! A program reads any set of records from one committed state, and updates several records on other
+//! machines as one atomic step, which is acknowledged once three machines hold it.
+//!
+//! ```no_run
+//! use farline::{Client, Comparison::Equal, Schema, Type, Update};
+//!
+//! let mut client = Client::from_environment()?;
+//! let schema = Schema::new().plain("label", Type::U64).plain("weight", Type::I64).counter("total", Type::I64);
+//! let graph = client.create_table("graph", &schema, 1_000_000)?;
+//! let (label, weight) = (graph.field::<u64>("label")?, graph.field::<i64>("weight")?);
+//! let total = graph.field::<i64>("total")?;
+//!
+//! // Move vertex 7 to community 42.
+//! let vertex = client.read(&graph, &[7])?;
+//! let (old, amount) = (vertex.get(0, label), vertex.get(0, weight));
+//! let mut update = Update::new();
+//! update.require(7, label, Equal, old).set(7, label, 42).add(old, total, -amount).add(42, total, amount);
+//! let outcome = client.update(update)?;
+//! # Ok::<(), farline::Error>(())
+//! ```
+//!
+//! The blocking calls wait for one operation. For speed, keep thousands in flight with
+//! [`Client::submit_read`], [`Client::submit_update`] and [`Client::poll`].
+
+mod bulk;
+mod catalog;
+mod client;
+mod connection;
+mod error;
+mod field;
+mod records;
+mod status;
+mod table;
+mod transaction;
+mod update;
+
+pub use client::{Client, Completion, Counters};
+pub use connection::{CLUSTER_VARIABLE, Options, Route};
+pub use error::{Error, Result};
+pub use farline_protocol::client::CommitStep;
+pub use farline_protocol::schema::{FieldSpec, Schema, Type};
+pub use farline_protocol::update::{Comparison, Outcome};
+pub use field::{Bytes, Field, FieldType, Number};
+pub use records::Records;
+pub use status::{NodeStatus, Status};
+pub use table::{RecordId, Table};
+pub use transaction::Transaction;
+pub use update::Update;

@@ -1,0 +1,42 @@
+//! What a read returns.
+
+use crate::{Field, FieldType};
+use farline_protocol::client::Fetched;
+
+/// Records from one committed state, in the order they were asked for.
+///
+/// The methods panic if `index` is not below [`len`](Self::len).
+#[derive(Clone, Debug)]
+pub struct Records(pub(crate) Fetched);
+
+impl Records {
+    /// How many there are.
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// One field of the record at `index`. It panics if the field belongs to another table.
+    #[inline]
+    pub fn get<T: FieldType>(&self, index: usize, field: Field<T>) -> T::Value<'_> {
+        assert!(self.0.table(index) == field.shape.table, "record {index} is not in the table of this field");
+        T::decode(&self.bytes(index)[field.range()])
+    }
+
+    /// The whole record at `index`.
+    #[inline]
+    pub fn bytes(&self, index: usize) -> &[u8] {
+        self.0.bytes(index)
+    }
+
+    /// The whole record at `index`, padded with zeros to a multiple of 8 bytes.
+    #[inline]
+    pub fn words(&self, index: usize) -> &[u64] {
+        self.0.words(index)
+    }
+}

@@ -1,0 +1,94 @@
+//! What the cluster says of itself.
+
+use crate::{Client, Result};
+use farline_protocol::map::Member;
+use farline_protocol::message::{Answer, Question, Report};
+use serde::Serialize;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+/// A node that takes longer to report is shown as not answering.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The state of a cluster.
+#[derive(Clone, Debug, Serialize)]
+pub struct Status {
+    /// The number of the map in force.
+    pub epoch: u64,
+    /// How many shards have fewer than three whole replicas.
+    pub short_shards: usize,
+    /// The members, the sequencer first.
+    pub nodes: Vec<NodeStatus>,
+}
+
+/// The state of one member. Its figures are zero if it did not answer.
+#[derive(Clone, Debug, Serialize)]
+pub struct NodeStatus {
+    /// Where its agent listens.
+    pub address: SocketAddr,
+    /// The machine that it is on.
+    pub machine: String,
+    /// Whether it answered.
+    pub answering: bool,
+    /// Its process id, on its machine.
+    pub pid: u32,
+    /// The processor time that it has used.
+    pub cpu_seconds: f64,
+    /// The bytes that its agent has received and sent.
+    pub wire_bytes: u64,
+    /// Gaps that its agent has opened between the lines of an operation.
+    pub gaps_opened: u64,
+    /// WRITEs that its agent has held back.
+    pub writes_held: u64,
+    /// Requests that its agent has rejected for their key.
+    pub keys_rejected: u64,
+}
+
+impl Client {
+    /// Asks the cluster how it is.
+    pub fn status(&mut self) -> Result<Status> {
+        self.tables()?;
+        let map = self.description().map.clone();
+        let mut nodes: Vec<_> = map.members.iter().zip(self.reports(&map.members)).map(node_status).collect();
+        nodes[..=map.sequencer().index()].rotate_right(1);
+        Ok(Status { epoch: map.epoch.0.into(), short_shards: map.short_shards(), nodes })
+    }
+
+    pub(crate) fn is_touching_memory(&mut self) -> bool {
+        let map = self.description().map.clone();
+        self.reports(&map.members).into_iter().flatten().any(|report| report.untouched_bytes > 0)
+    }
+
+    fn reports(&mut self, members: &[Member]) -> Vec<Option<Report>> {
+        let deadline = self.connection.deadline().min(self.connection.now() + REPORT_TIMEOUT);
+        let ask = |member: &Member| {
+            let token = self.awaited_token();
+            self.connection.session.ask(token, deadline, Some(member.address), &Question::Report);
+            token
+        };
+        let tokens: Vec<_> = members.iter().map(ask).collect();
+        let report = |token| match self.await_answer(token) {
+            Ok(Answer::Reported(report)) => Some(report),
+            _ => None,
+        };
+        tokens.into_iter().map(report).collect()
+    }
+}
+
+fn node_status((member, report): (&Member, Option<Report>)) -> NodeStatus {
+    let answering = report.is_some();
+    let Report { pid, cpu_seconds, wire_bytes, gaps_opened, writes_held, keys_rejected, .. } =
+        report.unwrap_or_default();
+    let (address, machine) = (member.address, member.machine.clone());
+    NodeStatus {
+        address,
+        machine,
+        answering,
+        pid,
+        cpu_seconds,
+        wire_bytes,
+        gaps_opened,
+        writes_held,
+        keys_rejected,
+    }
+}

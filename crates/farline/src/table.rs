@@ -1,0 +1,74 @@
+//! Handles on tables and records.
+
+use crate::{Error, Field, FieldType, Result, Schema};
+use farline_protocol::table::{Place, Shape, TableEntry};
+use std::marker::PhantomData;
+use std::sync::Arc;
+
+/// A table of fixed-size records with dense ids. Any client of the same cluster may use the handle.
+#[derive(Clone, Debug)]
+pub struct Table(pub(crate) Arc<TableEntry>);
+
+/// One record of one table. Get it from [`Table::record`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct RecordId(pub(crate) Place);
+
+impl Table {
+    /// Its name.
+    pub fn name(&self) -> &str {
+        &self.0.spec.name
+    }
+
+    /// The fields of its records.
+    pub fn schema(&self) -> &Schema {
+        &self.0.spec.schema
+    }
+
+    /// Ids run from 0 to one below this.
+    pub fn record_count(&self) -> u64 {
+        self.shape().record_count
+    }
+
+    /// The size of a record.
+    pub fn record_bytes(&self) -> usize {
+        self.shape().record_bytes.into()
+    }
+
+    /// Names record `id`. An id that is out of range is an error when it is used.
+    #[inline]
+    pub fn record(&self, id: u64) -> RecordId {
+        RecordId(self.shape().place(id))
+    }
+
+    /// The field called `name`, which must have type `T`.
+    pub fn field<T: FieldType>(&self, name: &str) -> Result<Field<T>> {
+        let table = self.name();
+        let Some((spec, offset)) = self.schema().fields().find(|(spec, _)| spec.name == name) else {
+            let names: Vec<_> = self.schema().fields().map(|(spec, _)| spec.name.as_str()).collect();
+            return Err(Error::Invalid(format!(
+                "table {table:?} has no field {name:?}, only {}",
+                names.join(", ")
+            )));
+        };
+        if !T::fits(spec.kind) {
+            let asked = std::any::type_name::<T>().rsplit("::").next().unwrap_or_default().to_lowercase();
+            return Err(Error::Invalid(format!(
+                "field {name:?} of table {table:?} is {}, not {asked}",
+                spec.kind
+            )));
+        }
+        let (offset, bytes) = (offset as u16, spec.kind.bytes() as u16);
+        Ok(Field { shape: self.shape(), offset, bytes, counter: spec.counter, kind: PhantomData })
+    }
+
+    #[inline]
+    pub(crate) fn shape(&self) -> Shape {
+        self.0.shape
+    }
+
+    /// How an error names the field at `offset`.
+    pub(crate) fn describe_field(&self, offset: u16) -> String {
+        let field = self.schema().fields().find(|&(_, start)| start == usize::from(offset));
+        format!("field {:?} of table {:?}", field.map_or("", |(spec, _)| &spec.name), self.name())
+    }
+}

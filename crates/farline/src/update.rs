@@ -1,0 +1,132 @@
+//! Building an update.
+
+use crate::{Comparison, Field, FieldType, Number, Table};
+use farline_protocol::ids::TableId;
+use farline_protocol::table::Place;
+use farline_protocol::update::{Action, Change, Span, Step, Steps};
+
+/// Conditions and changes on any records of any tables, to be carried out as one step.
+///
+/// Every condition sees the state before the update. The changes take effect in the order given.
+/// A mistake, such as an id out of range, is reported when the update is submitted.
+#[derive(Clone, Debug, Default)]
+pub struct Update {
+    pub(crate) steps: Steps,
+    pub(crate) mistake: Option<Box<Mistake>>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Mistake {
+    pub table: TableId,
+    pub field_offset: u16,
+    pub complaint: String,
+}
+
+impl Update {
+    /// An update that does nothing yet.
+    #[inline]
+    pub fn new() -> Update {
+        Update::default()
+    }
+
+    /// Refuses the update unless `field` of record `id` compares with `value` as given.
+    #[inline]
+    pub fn require<T: FieldType>(
+        &mut self,
+        id: u64,
+        field: Field<T>,
+        comparison: Comparison,
+        value: T::Value<'_>,
+    ) -> &mut Self {
+        if field.counter {
+            return self
+                .complain(field, "is a counter, so no condition can test it; declare it plain".into());
+        }
+        self.push(id, field, value, |last| {
+            if last { Action::Test(comparison, T::ORDER) } else { Action::TestPrefix }
+        })
+    }
+
+    /// Overwrites `field` of record `id`.
+    #[inline]
+    pub fn set<T: FieldType>(&mut self, id: u64, field: Field<T>, value: T::Value<'_>) -> &mut Self {
+        self.push(id, field, value, |_| action(field, Change::Set))
+    }
+
+    /// Adds to `field` of record `id`. Integers wrap around.
+    #[inline]
+    pub fn add<T: Number>(&mut self, id: u64, field: Field<T>, amount: T) -> &mut Self {
+        self.push(id, field, amount, |_| action(field, T::ADDITION))
+    }
+
+    /// Overwrites the whole of record `id`.
+    pub fn set_record(&mut self, table: &Table, id: u64, record: &[u8]) -> &mut Self {
+        if record.len() != table.record_bytes() {
+            let complaint =
+                format!("starts a record of {} bytes, not {}", table.record_bytes(), record.len());
+            self.mistake.get_or_insert(Box::new(Mistake {
+                table: table.shape().table,
+                field_offset: 0,
+                complaint,
+            }));
+            return self;
+        }
+        self.push_bytes(table.shape().place(id), 0, record, |_| Action::Plain(Change::Set))
+    }
+
+    #[inline]
+    fn push<T: FieldType>(
+        &mut self,
+        id: u64,
+        field: Field<T>,
+        value: T::Value<'_>,
+        action: impl Fn(bool) -> Action,
+    ) -> &mut Self {
+        T::encode(value, |bytes| {
+            if bytes.len() != usize::from(field.bytes) {
+                return self.complain(field, format!("holds {} bytes, not {}", field.bytes, bytes.len()));
+            }
+            self.push_bytes(field.shape.place(id), field.offset.into(), bytes, action)
+        })
+    }
+
+    /// Adds a step for each word that the bytes overlap. `action` is told whether it is the last.
+    #[inline]
+    fn push_bytes(
+        &mut self,
+        place: Place,
+        mut offset: usize,
+        mut bytes: &[u8],
+        action: impl Fn(bool) -> Action,
+    ) -> &mut Self {
+        while bytes.len() > 8 - offset % 8 {
+            let (part, rest) = bytes.split_at(8 - offset % 8);
+            self.steps.push(step(place, offset, part, action(false)));
+            (offset, bytes) = (offset + part.len(), rest);
+        }
+        self.steps.push(step(place, offset, bytes, action(true)));
+        self
+    }
+
+    #[cold]
+    fn complain<T>(&mut self, field: Field<T>, complaint: String) -> &mut Self {
+        self.mistake.get_or_insert(Box::new(Mistake {
+            table: field.shape.table,
+            field_offset: field.offset,
+            complaint,
+        }));
+        self
+    }
+}
+
+#[inline]
+fn action<T>(field: Field<T>, change: Change) -> Action {
+    if field.counter { Action::Counter(change) } else { Action::Plain(change) }
+}
+
+#[inline]
+fn step(place: Place, offset: usize, bytes: &[u8], action: Action) -> Step {
+    let mut operand = [0; 8];
+    operand[..bytes.len()].copy_from_slice(bytes);
+    Step { place, operand: u64::from_le_bytes(operand), span: Span::new(offset, bytes.len()), action }
+}

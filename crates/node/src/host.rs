@@ -1,0 +1,139 @@
+//! The node's own thread: it feeds the state machine, and carries out what that asks for.
+
+use crate::machine;
+use crate::registrar::Registrar;
+use crate::toucher::Toucher;
+use anyhow::{Context, ensure};
+use farline_fabric::{Agent, AgentOptions, Call, Disorder, Endpoint, Memory, Outbox, Secret, Waker};
+use farline_protocol::ids::NodeId;
+use farline_protocol::layout::MEMBERS_MAX;
+use farline_protocol::map::Member;
+use farline_protocol::message::{self, Answer, Report};
+use farline_protocol::node::{CallId, Effect, Node};
+use farline_register::ClusterName;
+use std::collections::HashMap;
+use std::net::{SocketAddr, TcpListener};
+use std::time::{Duration, Instant};
+
+/// Beyond this many unanswered calls, further ones are turned away.
+const CALLS_MAX: usize = 1 << 14;
+
+/// How to run a node.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The cluster to found or join.
+    pub cluster: ClusterName,
+    /// Where the agent listens.
+    pub listen: SocketAddr,
+    /// Where others reach it, if not there.
+    pub advertise: Option<SocketAddr>,
+    /// How many nodes the first map waits for.
+    pub founders: usize,
+    /// The name of its machine. The default is the host name.
+    pub machine: Option<String>,
+    /// What it may spend on tables. The default is nearly all of the machine's memory.
+    pub memory_bytes: Option<u64>,
+    /// How many threads the agent serves on. The default is a third of the cores.
+    pub agent_threads: Option<usize>,
+    /// How freely the agent reorders and holds back.
+    pub disorder: Disorder,
+}
+
+/// Runs a node. It returns only with an error.
+pub fn run(options: Options) -> anyhow::Result<()> {
+    ensure!((1..=MEMBERS_MAX).contains(&options.founders), "a cluster has from 1 to {MEMBERS_MAX} nodes");
+    let secret = Secret::from_bytes(options.cluster.secret()?);
+    let listener =
+        TcpListener::bind(options.listen).with_context(|| format!("cannot listen on {}", options.listen))?;
+    let address = options.advertise.unwrap_or(listener.local_addr()?);
+    ensure!(!address.ip().is_unspecified(), "others cannot reach {address}: say which address to advertise");
+    let me = Member {
+        id: NodeId(getrandom::u64().map_err(anyhow::Error::msg)?),
+        address,
+        machine: options.machine.unwrap_or_else(machine::name),
+        memory_bytes: options.memory_bytes.unwrap_or_else(machine::memory_for_tables_bytes),
+    };
+    tracing::info!(%address, machine = me.machine, memory_mib = me.memory_bytes >> 20, "starting");
+
+    machine::allow_many_links();
+    let (memory, waker) = (Memory::default(), Waker::new()?);
+    let threads = options.agent_threads.unwrap_or_else(|| machine::cores().div_ceil(3));
+    let agent_options = AgentOptions { secret: secret.clone(), threads, disorder: options.disorder };
+    let mut endpoint = Endpoint::new(secret);
+    endpoint.set_waker(waker.clone());
+    let host = Host {
+        agent: Agent::start(listener, agent_options, memory.clone(), waker.clone())?,
+        node: Node::new(me, options.founders, memory),
+        registrar: Registrar::start(options.cluster.register(), waker)?,
+        toucher: Toucher::start()?,
+        endpoint,
+        calls: HashMap::new(),
+        last_call: 0,
+    };
+    host.serve()
+}
+
+struct Host {
+    node: Node,
+    agent: Agent,
+    endpoint: Endpoint,
+    registrar: Registrar,
+    toucher: Toucher,
+    calls: HashMap<CallId, Call>,
+    last_call: u64,
+}
+
+impl Host {
+    fn serve(mut self) -> anyhow::Result<()> {
+        let (origin, mut outbox) = (Instant::now(), Outbox::default());
+        loop {
+            self.take_calls();
+            while let Some(registered) = self.registrar.next_answer() {
+                self.node.register_holds(registered);
+            }
+            let wake = self.node.drive(origin.elapsed(), &mut outbox)?;
+            while let Some(effect) = self.node.next_effect() {
+                self.carry_out(effect);
+            }
+            let wait = wake.saturating_sub(origin.elapsed()).min(Duration::from_secs(1));
+            self.endpoint.poll(&mut outbox, wait, |tag, result| self.node.answer(tag, result));
+        }
+    }
+
+    fn take_calls(&mut self) {
+        while let Some(call) = self.agent.next_call() {
+            if self.calls.len() < CALLS_MAX {
+                self.last_call += 1;
+                self.node.call(CallId(self.last_call), call.message());
+                self.calls.insert(CallId(self.last_call), call);
+            }
+        }
+    }
+
+    fn carry_out(&mut self, effect: Effect) {
+        match effect {
+            Effect::Answer(call, answer) => self.answer(call, &answer),
+            Effect::Report(call) => self.answer(call, &message::encode(&Answer::Reported(self.report()))),
+            Effect::ReadRegister => self.registrar.read(),
+            Effect::SwapRegister(registered) => self.registrar.swap(registered),
+            Effect::Touch(region, range) => self.toucher.touch(&region, range),
+        }
+    }
+
+    fn answer(&mut self, call: CallId, answer: &[u64]) {
+        self.calls.remove(&call).expect("the node answers each call once").answer(answer);
+    }
+
+    fn report(&self) -> Report {
+        let agent = self.agent.counters();
+        Report {
+            pid: std::process::id(),
+            cpu_seconds: machine::cpu_seconds_used(),
+            wire_bytes: agent.wire_bytes,
+            untouched_bytes: self.toucher.untouched_bytes(),
+            gaps_opened: agent.gaps_opened,
+            writes_held: agent.writes_held,
+            keys_rejected: agent.keys_rejected,
+        }
+    }
+}

@@ -1,0 +1,8 @@
+//! The process around an agent: it gives the protocol's node a clock, sockets, threads and a register.
+
+mod host;
+mod machine;
+mod registrar;
+mod toucher;
+
+pub use host::{Options, run};

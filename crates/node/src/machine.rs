@@ -1,0 +1,45 @@
+//! What a node finds out about the machine that it runs on.
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::time::{ClockId, clock_gettime};
+
+/// Left for the node's own needs, the workers beside it and the system, on all but small machines.
+const MEMORY_RESERVE_BYTES: u64 = 2 << 30;
+
+pub fn name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
+
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, Into::into)
+}
+
+/// The machine's memory, or what a job scheduler or container allows of it, less a reserve.
+pub fn memory_for_tables_bytes() -> u64 {
+    let system = rustix::system::sysinfo();
+    let bytes =
+        (system.totalram * u64::from(system.mem_unit)).min(control_group_limit_bytes().unwrap_or(u64::MAX));
+    bytes - MEMORY_RESERVE_BYTES.min(bytes / 4)
+}
+
+fn control_group_limit_bytes() -> Option<u64> {
+    let groups = std::fs::read_to_string("/proc/self/cgroup").ok()?;
+    let group = groups.lines().find_map(|line| line.strip_prefix("0::/"))?;
+    let limit = |folder: &std::path::Path| {
+        std::fs::read_to_string(folder.join("memory.max")).ok()?.trim().parse().ok()
+    };
+    std::path::Path::new("/sys/fs/cgroup").join(group).ancestors().filter_map(limit).min()
+}
+
+pub fn cpu_seconds_used() -> f64 {
+    let time = clock_gettime(ClockId::ProcessCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
+}
+
+/// The usual soft limit of 1,024 open files is too few for a large cluster's clients.
+pub fn allow_many_links() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}

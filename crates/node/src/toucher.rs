@@ -1,0 +1,49 @@
+//! Touches fresh memory on threads of its own. The first touch costs seconds for each GiB, which
+//! neither a commit nor a failover can afford.
+
+use farline_fabric::Region;
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::mpsc::{Sender, channel};
+use std::sync::{Arc, Mutex, Weak};
+
+const THREADS_MAX: usize = 4;
+/// The kernel holds the process's memory map while it fills a range, so ranges are kept short.
+const STEP_BYTES: u64 = 4 << 20;
+
+/// The queue holds at most the node's own memory, in steps.
+pub struct Toucher {
+    queue: Sender<(Weak<Region>, Range<u64>)>,
+    untouched_bytes: Arc<AtomicU64>,
+}
+
+impl Toucher {
+    pub fn start() -> std::io::Result<Toucher> {
+        let (queue, ranges) = channel::<(Weak<Region>, Range<u64>)>();
+        let (ranges, untouched_bytes) = (Arc::new(Mutex::new(ranges)), Arc::new(AtomicU64::new(0)));
+        for _ in 0..crate::machine::cores().min(THREADS_MAX) {
+            let (ranges, untouched_bytes) = (Arc::clone(&ranges), Arc::clone(&untouched_bytes));
+            let next = move || ranges.lock().ok()?.recv().ok();
+            std::thread::Builder::new().name("toucher".into()).spawn(move || {
+                while let Some((region, range)) = next() {
+                    // A table may be dropped before its turn comes.
+                    region.upgrade().inspect(|region| region.touch(range.clone()));
+                    untouched_bytes.fetch_sub(range.end - range.start, Relaxed);
+                }
+            })?;
+        }
+        Ok(Toucher { queue, untouched_bytes })
+    }
+
+    pub fn touch(&self, region: &Arc<Region>, range: Range<u64>) {
+        self.untouched_bytes.fetch_add(range.end - range.start, Relaxed);
+        for start in range.clone().step_by(STEP_BYTES as usize) {
+            let step = start..range.end.min(start + STEP_BYTES);
+            self.queue.send((Arc::downgrade(region), step)).expect("the touchers run as long as the node");
+        }
+    }
+
+    pub fn untouched_bytes(&self) -> u64 {
+        self.untouched_bytes.load(Relaxed)
+    }
+}
