@@ -3,9 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
+use farline_node::local::{LocalCluster, Plan};
 use farline_register::ClusterName;
-
-use crate::local::{LocalCluster, Plan};
 
 #[derive(clap::Args, Clone, Debug)]
 pub struct ClusterArguments {

@@ -1,9 +1,9 @@
 //! `farline down`: stops a cluster on this machine and removes its files.
 
 use anyhow::Result;
+use farline_node::local::ClusterDirectory;
 
 use crate::cluster::ClusterArguments;
-use crate::local::ClusterDirectory;
 
 #[derive(clap::Args)]
 pub struct Arguments {

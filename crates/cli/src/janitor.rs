@@ -10,5 +10,5 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    crate::local::serve_as_janitor(&arguments.directory)
+    farline_node::local::serve_as_janitor(&arguments.directory)
 }

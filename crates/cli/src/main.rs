@@ -3,8 +3,10 @@
 mod cluster;
 mod down;
 mod janitor;
-mod local;
+mod node;
 mod secret;
+mod status;
+mod up;
 
 use std::process::ExitCode;
 
@@ -14,8 +16,14 @@ use clap::Parser;
 #[derive(Parser)]
 #[command(name = "farline", version)]
 enum Command {
+    /// Start a cluster on this machine, and return once it serves
+    Up(up::Arguments),
     /// Stop a cluster on this machine and remove its files
     Down(down::Arguments),
+    /// Show a cluster's members and health
+    Status(status::Arguments),
+    /// Run one node of a cluster
+    Node(node::Arguments),
     /// Make the secret of a cluster whose nodes are started by hand
     Secret(secret::Arguments),
     #[command(hide = true)]
@@ -24,7 +32,10 @@ enum Command {
 
 fn main() -> ExitCode {
     let result = match Command::parse() {
+        Command::Up(arguments) => up::run(arguments),
         Command::Down(arguments) => down::run(arguments),
+        Command::Status(arguments) => status::run(arguments),
+        Command::Node(arguments) => node::run(arguments),
         Command::Secret(arguments) => secret::run(arguments),
         Command::Janitor(arguments) => janitor::run(arguments),
     };

@@ -1,10 +1,10 @@
 //! `farline secret`: makes the secret of a cluster whose nodes are started by hand.
 
 use anyhow::Result;
+use farline_node::local::ClusterDirectory;
 use farline_register::ClusterName;
 
 use crate::cluster::ClusterArguments;
-use crate::local::ClusterDirectory;
 
 #[derive(clap::Args)]
 pub struct Arguments {

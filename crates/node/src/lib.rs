@@ -1,5 +1,7 @@
 //! The process around an agent: it gives the protocol's node a clock, sockets, threads and a register.
 
+pub mod local;
+
 mod host;
 mod machine;
 mod registrar;

@@ -7,14 +7,18 @@ mod process;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use farline_fabric::Disorder;
 use rustix::process::Pid;
 
 pub use self::directory::ClusterDirectory;
 use self::janitor::Janitor;
 pub use self::janitor::serve_as_janitor;
+use crate::machine;
 
+const START_TIMEOUT: Duration = Duration::from_secs(60);
 /// How much of a failed node's log goes into the error.
 const LOG_TAIL_LINES: usize = 5;
 
@@ -23,13 +27,15 @@ const LOG_TAIL_LINES: usize = 5;
 pub struct Plan {
     /// How many nodes found it. Each counts as a machine.
     pub nodes: usize,
+    /// How much their agents reorder and delay.
+    pub disorder: Disorder,
     /// Each node's budget for tables. By default the nodes share what one node would take.
     pub memory_bytes: Option<u64>,
 }
 
 impl Default for Plan {
     fn default() -> Self {
-        Self { nodes: 5, memory_bytes: None }
+        Self { nodes: 5, disorder: Disorder::default(), memory_bytes: None }
     }
 }
 
@@ -62,6 +68,7 @@ impl LocalCluster {
         for _ in 0..plan.nodes {
             cluster.add_node()?;
         }
+        cluster.wait_until_serving()?;
         Ok(cluster)
     }
 
@@ -87,16 +94,17 @@ impl LocalCluster {
     /// Starts one more node, as a machine of its own, and returns its process id without waiting for it
     /// to join.
     pub fn add_node(&mut self) -> Result<u32> {
-        let Plan { nodes, memory_bytes } = self.plan;
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let Plan { nodes, disorder, memory_bytes } = self.plan;
+        let memory_bytes = memory_bytes.unwrap_or_else(|| machine::memory_for_tables_bytes() / nodes as u64);
         let (number, log) = self.directory.create_log()?;
         let child = Command::new(&self.program)
             .args(["node", "--detach", "--cluster", &self.name])
             .args(["--nodes", &nodes.to_string()])
             .args(["--machine", &format!("local-{number}")])
-            .args(memory_bytes.map(|bytes| format!("--memory={bytes}")))
+            .args(["--memory", &memory_bytes.to_string()])
             // Half of the cores are left for the workers.
-            .args(["--agent-threads", &(cores / (2 * nodes)).max(1).to_string()])
+            .args(["--agent-threads", &(machine::cores() / (2 * nodes)).max(1).to_string()])
+            .args(["--disorder", &disorder.to_string()])
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)
             .stderr(log)
@@ -112,6 +120,27 @@ impl LocalCluster {
     /// Leaves the cluster running, for `farline down` to remove.
     pub fn detach(mut self) {
         self.janitor = None;
+    }
+
+    fn wait_until_serving(&mut self) -> Result<()> {
+        let deadline = Instant::now() + START_TIMEOUT;
+        // Short at first, to notice a dead node soon; then longer, to let a busy machine get through.
+        let mut timeout = Duration::from_millis(500);
+        loop {
+            let options = farline::Options { timeout, ..Default::default() };
+            let Err(error) = farline::Client::connect_with(&self.name, options) else { return Ok(()) };
+            if let Some(number) = self.ended_node() {
+                bail!(self.failure_of(number));
+            }
+            let left = deadline.saturating_duration_since(Instant::now());
+            ensure!(!left.is_zero(), "the cluster did not serve within {START_TIMEOUT:?}: {error}");
+            timeout = (timeout * 2).min(left);
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    }
+
+    fn ended_node(&mut self) -> Option<usize> {
+        self.nodes.iter_mut().find_map(|(number, child)| child.try_wait().ok()?.map(|_| *number))
     }
 
     /// Quotes the log, since it is about to be removed.

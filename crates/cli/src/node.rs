@@ -1,0 +1,97 @@
+//! `farline node`: runs one node, until it is killed.
+
+use std::io::IsTerminal;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::Path;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use farline_fabric::Disorder;
+use farline_node::local::{ClusterDirectory, Plan};
+use farline_register::ClusterName;
+use tracing_subscriber::EnvFilter;
+
+use crate::cluster::ClusterArguments;
+
+/// How often a node looks whether its cluster's directory is still there.
+const WATCH_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    /// Where the agent listens; other machines need something like 0.0.0.0:7400
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:0", value_parser = resolve)]
+    listen: SocketAddr,
+    /// Where others reach this node [default: where it listens]
+    #[arg(long, value_name = "HOST:PORT", value_parser = resolve)]
+    advertise: Option<SocketAddr>,
+    /// How many nodes a new cluster waits for
+    #[arg(long, default_value_t = Plan::default().nodes)]
+    nodes: usize,
+    /// The machine that this node fails with; a shard's replicas are on different ones [default: host name]
+    #[arg(long)]
+    machine: Option<String>,
+    /// The budget for tables, such as 12GiB [default: most of this machine's memory]
+    #[arg(long, value_name = "SIZE", value_parser = parse_bytes)]
+    memory: Option<u64>,
+    /// How many threads serve remote reads and writes [default: by this machine's cores]
+    #[arg(long)]
+    agent_threads: Option<std::num::NonZeroUsize>,
+    /// How much the agent reorders reads and holds back writes: mild or harsh
+    #[arg(long, default_value_t = Plan::default().disorder)]
+    disorder: Disorder,
+    /// Leave the terminal and the process group of the command that started this node
+    #[arg(long, hide = true)]
+    detach: bool,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    if arguments.detach {
+        rustix::process::setsid().context("cannot leave the terminal")?;
+    }
+    tracing_subscriber::fmt()
+        .with_env_filter(EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info")))
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal())
+        .init();
+    let cluster = arguments.cluster.required()?.clone();
+    if let ClusterName::Directory(path) = &cluster {
+        end_with_directory(path)?;
+    }
+    farline_node::run(farline_node::Options {
+        cluster,
+        listen: arguments.listen,
+        advertise: arguments.advertise,
+        founders: arguments.nodes,
+        machine: arguments.machine,
+        memory_bytes: arguments.memory,
+        agent_threads: arguments.agent_threads.map(usize::from),
+        disorder: arguments.disorder,
+    })
+}
+
+/// Lets `farline down` find this process. If the directory is simply deleted, nothing could find the
+/// process any more, so it ends by itself.
+fn end_with_directory(path: &Path) -> Result<()> {
+    let entry = ClusterDirectory::new(path).enrol(rustix::process::getpid())?;
+    thread::Builder::new().name("directory".to_owned()).spawn(move || {
+        while entry.try_exists().unwrap_or(true) {
+            thread::sleep(WATCH_INTERVAL);
+        }
+        eprintln!("farline: the cluster's directory has been removed");
+        std::process::exit(1);
+    })?;
+    Ok(())
+}
+
+/// Prefers IPv4, since a name often has an IPv6 address too on which nothing listens.
+fn resolve(text: &str) -> Result<SocketAddr> {
+    text.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6).context("the name has no address")
+}
+
+/// A number of bytes, with or without a unit such as `MiB` or `GB`.
+pub fn parse_bytes(text: &str) -> Result<u64, String> {
+    text.parse::<bytesize::ByteSize>().map(|size| size.as_u64())
+}

@@ -1,0 +1,53 @@
+//! `farline status`: the cluster's epoch, its members, and how many shards lack replicas.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use farline::{Client, Options, Status};
+
+use crate::cluster::ClusterArguments;
+
+/// Twice what a failover may take.
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let options = Options { timeout: TIMEOUT, ..Options::default() };
+    let status = Client::connect_with(&arguments.cluster.required()?.to_string(), options)?.status()?;
+    if arguments.json {
+        println!("{}", serde_json::to_string(&status)?);
+    } else {
+        print_table(&status);
+    }
+    Ok(())
+}
+
+fn print_table(status: &Status) {
+    let health = match status.short_shards {
+        0 => "every shard has three whole replicas".to_owned(),
+        short => format!("{short} shards have fewer than three whole replicas"),
+    };
+    println!("epoch {}, {} nodes, {health}\n", status.epoch, status.nodes.len());
+    println!("{:<22} {:<16} {:>8} {:>10} {:>11}", "address", "machine", "pid", "CPU", "wire");
+    for (index, node) in status.nodes.iter().enumerate() {
+        println!(
+            "{:<22} {:<16} {:>8} {:>8.1} s {:>11}{}{}",
+            node.address,
+            node.machine,
+            node.pid,
+            node.cpu_seconds,
+            ByteSize(node.wire_bytes),
+            if index == 0 { "  sequencer" } else { "" },
+            if node.answering { "" } else { "  not answering" },
+        );
+    }
+}
