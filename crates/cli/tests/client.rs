@@ -1,0 +1,11 @@
+//! The client library against real clusters.
+
+mod common;
+
+mod client {
+    mod bad_input;
+    mod concurrency;
+    mod fields;
+    mod pipelining;
+    mod tables;
+}

@@ -1,0 +1,209 @@
+//! Reads and updates are atomic while clients race and the agents are at their most disorderly.
+
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::thread;
+
+use farline::{Client, Comparison, Field, Outcome, Schema, Table, Type, Update};
+use farline_fabric::Disorder;
+use farline_node::local::LocalCluster;
+
+use crate::common::{cluster, connect, export};
+
+const WRITERS: u64 = 3;
+const READERS: u64 = 2;
+const ROUNDS: u64 = 100;
+
+/// Each writer calls `write` for `ROUNDS` rounds, and readers call `read` until they are all done.
+fn race(cluster: &LocalCluster, write: impl Fn(&mut Client) + Sync, read: impl Fn(&mut Client) + Sync) {
+    let writing = AtomicBool::new(true);
+    let reader = || {
+        let mut client = connect(cluster);
+        while writing.load(Ordering::Relaxed) {
+            read(&mut client);
+        }
+        read(&mut client);
+    };
+    let writer = || {
+        let mut client = connect(cluster);
+        (0..ROUNDS).for_each(|_| write(&mut client));
+    };
+    thread::scope(|scope| {
+        (0..READERS).for_each(|_| drop(scope.spawn(reader)));
+        let writers: Vec<_> = (0..WRITERS).map(|_| scope.spawn(writer)).collect();
+        let results: Vec<_> = writers.into_iter().map(|writer| writer.join()).collect();
+        writing.store(false, Ordering::Relaxed);
+        assert!(results.iter().all(Result::is_ok), "a writer failed");
+    });
+}
+
+/// Every update adds one to every word of a record, so its words are all equal in any committed state.
+fn records_are_read_whole(words: usize) {
+    const IDS: [u64; 2] = [0, 1];
+    let cluster = cluster(Disorder::Harsh);
+    let mut client = connect(&cluster);
+    let names: Vec<String> = (0..words).map(|word| format!("word{word}")).collect();
+    let schema = names.iter().fold(Schema::new(), |schema, name| schema.plain(name, Type::U64));
+    let table = client.create_table("words", &schema, 2).unwrap();
+    let fields: Vec<Field<u64>> = names.iter().map(|name| table.field(name).unwrap()).collect();
+    let acknowledged = IDS.map(|_| AtomicU64::new(0));
+
+    let write = |client: &mut Client| {
+        let (id, mut update) = (fastrand::usize(..IDS.len()), Update::new());
+        for &field in &fields {
+            update.add(IDS[id], field, 1);
+        }
+        assert_eq!(client.update(update).unwrap(), Outcome::Committed);
+        acknowledged[id].fetch_add(1, Ordering::SeqCst);
+    };
+    // One record at a time, so that only its stamps stand between the reader and a torn record.
+    let read_count = |client: &mut Client, id: u64| {
+        let least = acknowledged[id as usize].load(Ordering::SeqCst);
+        let records = client.read(&table, &[id]).unwrap();
+        let found = records.words(0);
+        assert!(found.len() == words && found.iter().all(|&word| word == found[0]), "torn: {found:?}");
+        assert!(found[0] >= least, "stale: {} after {least} were acknowledged", found[0]);
+        found[0]
+    };
+    race(&cluster, write, |client| _ = read_count(client, fastrand::choice(IDS).unwrap()));
+    assert_eq!(
+        IDS.map(|id| read_count(&mut client, id)),
+        acknowledged.each_ref().map(|count| count.load(Ordering::SeqCst))
+    );
+}
+
+#[test]
+fn records_of_one_word_are_read_whole() {
+    records_are_read_whole(1);
+}
+
+#[test]
+fn records_of_one_line_are_read_whole() {
+    records_are_read_whole(5);
+}
+
+#[test]
+fn records_of_two_lines_are_read_whole() {
+    records_are_read_whole(12);
+}
+
+#[test]
+fn records_of_three_lines_are_read_whole() {
+    records_are_read_whole(17);
+}
+
+#[test]
+fn records_of_four_kibibytes_are_read_whole() {
+    records_are_read_whole(512);
+}
+
+const ACCOUNTS: u64 = 12;
+const OPENING_BALANCE: i64 = 10;
+
+/// A table whose records end in a balance, after `padding_bytes` others.
+fn open_accounts(client: &mut Client, name: &str, padding_bytes: u16) -> (Table, Field<i64>) {
+    let schema = Schema::new().plain("padding", Type::Bytes(padding_bytes)).plain("balance", Type::I64);
+    let table = client.create_table(name, &schema, ACCOUNTS).unwrap();
+    let record = [vec![0; padding_bytes.into()], OPENING_BALANCE.to_le_bytes().to_vec()].concat();
+    client.load(&table, 0, &record.repeat(ACCOUNTS as usize)).unwrap();
+    let balance = table.field("balance").unwrap();
+    (table, balance)
+}
+
+fn assert_conserved(balances: &[i64]) {
+    let total = balances.len() as i64 * OPENING_BALANCE;
+    assert!(balances.iter().sum::<i64>() == total && balances.iter().all(|&left| left >= 0), "{balances:?}");
+}
+
+#[test]
+fn a_set_across_tables_comes_from_one_state() {
+    let cluster = cluster(Disorder::Harsh);
+    let mut client = connect(&cluster);
+    let banks = [open_accounts(&mut client, "small", 8), open_accounts(&mut client, "large", 200)];
+    let accounts: Vec<_> =
+        (0..ACCOUNTS).flat_map(|id| banks.each_ref().map(|(table, balance)| (table, id, *balance))).collect();
+    let committed = AtomicU64::new(0);
+
+    let transfer = |client: &mut Client| {
+        let [(_, from, from_balance), (_, to, to_balance)] =
+            [(); 2].map(|()| *fastrand::choice(&accounts).unwrap());
+        let (amount, mut update) = (fastrand::i64(1..=OPENING_BALANCE), Update::new());
+        update.require(from, from_balance, Comparison::GreaterOrEqual, amount);
+        update.add(from, from_balance, -amount).add(to, to_balance, amount);
+        committed
+            .fetch_add(u64::from(client.update(update).unwrap() == Outcome::Committed), Ordering::Relaxed);
+    };
+    race(&cluster, transfer, |client| {
+        let records = client.read_set(accounts.iter().map(|&(table, id, _)| table.record(id))).unwrap();
+        let balances =
+            accounts.iter().enumerate().map(|(index, &(_, _, balance))| records.get(index, balance));
+        assert_conserved(&balances.collect::<Vec<_>>());
+    });
+    assert!(committed.into_inner() > 0);
+}
+
+#[test]
+fn transactions_conserve_a_total_that_exports_see_whole() {
+    let cluster = cluster(Disorder::Harsh);
+    let (table, balance) = open_accounts(&mut connect(&cluster), "accounts", 88);
+    let transfer = |client: &mut Client| {
+        let from = fastrand::u64(..ACCOUNTS);
+        let to = (from + fastrand::u64(1..ACCOUNTS)) % ACCOUNTS;
+        let halve = client.transact(|transaction| {
+            let (source, target) = (transaction.get(from, balance)?, transaction.get(to, balance)?);
+            transaction.set(from, balance, source - source / 2);
+            transaction.set(to, balance, target + source / 2);
+            Ok(())
+        });
+        halve.unwrap();
+    };
+    race(&cluster, transfer, |client| {
+        let bytes = export(client, &table);
+        let balances = bytes.chunks(96).map(|record| i64::from_le_bytes(record[88..].try_into().unwrap()));
+        assert_conserved(&balances.collect::<Vec<_>>());
+    });
+}
+
+#[test]
+fn transactions_on_one_record_each_take_a_different_ticket() {
+    let cluster = cluster(Disorder::Harsh);
+    let table =
+        connect(&cluster).create_table("tickets", &Schema::new().plain("next", Type::U64), 1).unwrap();
+    let (id, next) = (0, table.field::<u64>("next").unwrap());
+    let tickets = Mutex::new(Vec::new());
+    let take = |client: &mut Client| {
+        let ticket = client.transact(|transaction| {
+            let ticket = transaction.get(id, next)?;
+            transaction.set(id, next, ticket + 1);
+            Ok(ticket)
+        });
+        tickets.lock().unwrap().push(ticket.unwrap());
+    };
+    race(&cluster, take, |client| {
+        assert!(client.read(&table, &[id]).unwrap().get(0, next) <= WRITERS * ROUNDS)
+    });
+    let mut tickets = tickets.into_inner().unwrap();
+    tickets.sort_unstable();
+    assert_eq!(tickets, (0..WRITERS * ROUNDS).collect::<Vec<_>>());
+}
+
+/// Each transaction reads every record and writes one, so it is safe only if what it merely read is checked.
+#[test]
+fn transactions_do_not_skew() {
+    let cluster = cluster(Disorder::Harsh);
+    let table = connect(&cluster).create_table("flags", &Schema::new().plain("up", Type::U8), 4).unwrap();
+    let (ids, up) = ([0, 1, 2, 3], table.field::<u8>("up").unwrap());
+    let toggle = |client: &mut Client| {
+        let own = fastrand::choice(ids).unwrap();
+        let raise_if_none_is_up = client.transact(|transaction| {
+            let raised = ids.iter().map(|&id| transaction.get(id, up)).sum::<Result<u8, _>>()?;
+            transaction.set(own, up, u8::from(raised == 0));
+            Ok(raised)
+        });
+        assert!(raise_if_none_is_up.unwrap() <= 1);
+    };
+    race(&cluster, toggle, |client| {
+        let records = client.read(&table, &ids).unwrap();
+        assert!((0..ids.len()).map(|index| records.get(index, up)).sum::<u8>() <= 1);
+    });
+}

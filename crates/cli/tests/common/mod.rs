@@ -1,0 +1,172 @@
+//! What the end-to-end tests share: real clusters, and a place to run the `farline` command.
+
+#![allow(dead_code, reason = "each test program uses a different part")]
+
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output, Stdio};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use farline::{Client, Outcome, Schema, Type, Update};
+use farline_fabric::Disorder;
+use farline_node::local::{LocalCluster, Plan};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+/// The command under test.
+pub const FARLINE: &str = env!("CARGO_BIN_EXE_farline");
+
+/// How long a test waits for something that should happen, on however busy a machine.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+
+/// A temporary cluster of five nodes.
+pub fn cluster(disorder: Disorder) -> LocalCluster {
+    cluster_with(Plan { disorder, ..Plan::default() })
+}
+
+/// A temporary cluster.
+pub fn cluster_with(plan: Plan) -> LocalCluster {
+    LocalCluster::temporary(Path::new(FARLINE), plan).unwrap()
+}
+
+/// A new client with default options.
+pub fn connect(cluster: &LocalCluster) -> Client {
+    Client::connect(cluster.name()).unwrap()
+}
+
+/// Makes a table, updates it and reads it back.
+pub fn assert_serves(cluster: &str) {
+    let mut client = Client::connect(cluster).unwrap();
+    let table = client.create_table("probe", &Schema::new().plain("value", Type::U64), 100).unwrap();
+    let value = table.field::<u64>("value").unwrap();
+    let mut update = Update::new();
+    update.set(1, value, 11).add(99, value, 22);
+    assert_eq!(client.update(update).unwrap(), Outcome::Committed);
+    let records = client.read(&table, &[1, 2, 99]).unwrap();
+    assert_eq!([0, 1, 2].map(|index| records.get(index, value)), [11, 0, 22]);
+    client.drop_table(&table).unwrap();
+}
+
+/// Fails the test if `condition` does not come true.
+#[track_caller]
+pub fn wait_until(what: &str, mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !condition() {
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        thread::sleep(Duration::from_millis(5));
+    }
+}
+
+/// Signals a process that the test started.
+pub fn signal(pid: u32, signal: Signal) {
+    kill_process(to_pid(pid), signal).unwrap();
+}
+
+/// Stops a process, and returns once all its threads stand still.
+pub fn stop(pid: u32) {
+    signal(pid, Signal::STOP);
+    let is_running = |task: fs::DirEntry| {
+        fs::read_to_string(task.path().join("status")).is_ok_and(|status| !status.contains("T (stopped)"))
+    };
+    wait_until("it has stopped", || {
+        !fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten().any(is_running)
+    });
+}
+
+fn to_pid(pid: u32) -> Pid {
+    Pid::from_raw(pid.try_into().unwrap()).unwrap()
+}
+
+/// Runs a command that must succeed, and returns its standard output.
+#[track_caller]
+pub fn succeed(command: &mut Command) -> String {
+    let Output { status, stdout, stderr } = command.output().unwrap();
+    assert!(status.success(), "{command:?}: {status}\n{}", String::from_utf8_lossy(&stderr));
+    String::from_utf8(stdout).unwrap()
+}
+
+/// Runs a command that must fail, without a panic, and say `reason`.
+#[track_caller]
+pub fn fail(command: &mut Command, reason: &str) {
+    let Output { status, stderr, .. } = command.output().unwrap();
+    let message = String::from_utf8_lossy(&stderr);
+    assert!(matches!(status.code(), Some(1 | 2)), "{command:?}: {status}\n{message}");
+    assert!(message.contains(reason), "{command:?} does not say {reason:?}:\n{message}");
+}
+
+/// Runs a command with `--json`, and returns the object on its last line.
+#[track_caller]
+pub fn json(command: &mut Command) -> Value {
+    serde_json::from_str(succeed(command.arg("--json")).lines().last().unwrap()).unwrap()
+}
+
+/// A folder that is the home, working and temporary directory of the commands run in it. So all that they
+/// leave behind can be found: files are in it, and processes name it in their environment.
+pub struct Sandbox(TempDir);
+
+impl Sandbox {
+    /// An empty one.
+    pub fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    /// A path inside it.
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    /// The `farline` command with these arguments, which are separated by spaces.
+    pub fn farline(&self, arguments: &str) -> Command {
+        let mut command = Command::new(FARLINE);
+        command.args(arguments.split(' ')).current_dir(self.0.path()).stdin(Stdio::null());
+        command.env("HOME", self.0.path()).env("TMPDIR", self.0.path());
+        command.env_remove("FARLINE_CLUSTER").env_remove(farline_register::SECRET_FILE_VARIABLE);
+        command
+    }
+
+    /// The living processes that descend from its commands.
+    pub fn processes(&self) -> Vec<u32> {
+        let mark = [b"TMPDIR=", self.0.path().as_os_str().as_bytes()].concat();
+        let pids =
+            fs::read_dir("/proc").unwrap().filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
+        pids.filter(|pid| {
+            let environment = fs::read(format!("/proc/{pid}/environ")).unwrap_or_default();
+            environment.split(|&byte| byte == 0).any(|variable| variable == mark)
+        })
+        .collect()
+    }
+
+    /// What is directly inside it.
+    pub fn files(&self) -> Vec<PathBuf> {
+        fs::read_dir(self.0.path()).unwrap().map(|entry| entry.unwrap().path()).collect()
+    }
+
+    /// Fails the test if a process or a file is left.
+    #[track_caller]
+    pub fn assert_empty(&self) {
+        assert_eq!((self.processes(), self.files()), (vec![], vec![]), "something was left behind");
+    }
+}
+
+impl Drop for Sandbox {
+    fn drop(&mut self) {
+        for pid in self.processes() {
+            let _ = kill_process(to_pid(pid), Signal::KILL);
+        }
+    }
+}
+
+/// A whole table's bytes.
+pub fn export(client: &mut Client, table: &farline::Table) -> Vec<u8> {
+    let mut all = Vec::new();
+    let sink = |first_id: u64, bytes: &[u8]| {
+        assert_eq!(first_id as usize * table.record_bytes(), all.len(), "an export goes in id order");
+        all.extend_from_slice(bytes);
+        Ok(())
+    };
+    client.export(table, sink).unwrap();
+    all
+}

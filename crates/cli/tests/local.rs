@@ -1,0 +1,230 @@
+//! A cluster on one machine, from `up` to `down`; and that nothing is left behind, however it ends.
+
+mod common;
+
+use std::collections::BTreeSet;
+use std::fs::{self, Permissions};
+use std::io::Write;
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use common::{FARLINE, Sandbox, assert_serves, fail, json, signal, stop, succeed, wait_until};
+use farline_node::local::{LocalCluster, Plan};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+
+fn count_files(folder: &Path) -> usize {
+    fs::read_dir(folder).map_or(0, Iterator::count)
+}
+
+fn exists(pid: u32) -> bool {
+    Path::new(&format!("/proc/{pid}")).exists()
+}
+
+#[test]
+fn up_serves_status_describes_and_down_removes() {
+    let sandbox = Sandbox::new();
+    // This reads the output to its end, so it also shows that the nodes have let go of it.
+    succeed(&mut sandbox.farline("up --cluster lab"));
+    assert_serves(sandbox.path("lab").to_str().unwrap());
+
+    let status = json(sandbox.farline("status").env("FARLINE_CLUSTER", "lab"));
+    assert!(status["epoch"].is_u64());
+    assert_eq!(status["short_shards"], 0);
+    let nodes = status["nodes"].as_array().unwrap();
+    let pids: BTreeSet<u32> = nodes.iter().map(|node| node["pid"].as_u64().unwrap() as u32).collect();
+    assert_eq!(pids.len(), 5);
+    assert_eq!(pids, sandbox.processes().into_iter().collect());
+    let table = succeed(&mut sandbox.farline("status --cluster lab"));
+    for address in nodes.iter().map(|node| node["address"].as_str().unwrap()) {
+        assert!(address.starts_with("127.0.0.1:") && table.contains(address), "{address}\n{table}");
+    }
+
+    succeed(&mut sandbox.farline("down --cluster lab"));
+    sandbox.assert_empty();
+    fail(&mut sandbox.farline("status --cluster lab"), "there is no cluster at");
+    succeed(&mut sandbox.farline("down --cluster lab"));
+}
+
+#[test]
+fn up_refuses_a_directory_in_use_but_not_one_whose_nodes_are_dead() {
+    let sandbox = Sandbox::new();
+    let up = || sandbox.farline("up --cluster lab --nodes 3 --disorder harsh");
+    succeed(&mut up());
+    fail(&mut up(), "in use");
+    assert_serves(sandbox.path("lab").to_str().unwrap());
+
+    sandbox.processes().into_iter().for_each(|pid| signal(pid, Signal::KILL));
+    wait_until("the directory is taken over", || up().output().unwrap().status.success());
+    assert_serves(sandbox.path("lab").to_str().unwrap());
+    succeed(&mut sandbox.farline("down --cluster lab"));
+    sandbox.assert_empty();
+}
+
+#[test]
+fn other_peoples_files_are_left_alone() {
+    let sandbox = Sandbox::new();
+    let (folder, theirs) = (sandbox.path("lab"), sandbox.path("lab/secret"));
+    fs::create_dir(&folder).unwrap();
+    fs::write(&theirs, "mine").unwrap();
+    fail(&mut sandbox.farline("up --cluster lab"), "\"secret\", which is not farline's");
+    succeed(&mut sandbox.farline("down --cluster lab"));
+    assert_eq!((fs::read_to_string(&theirs).unwrap().as_str(), count_files(&folder)), ("mine", 1));
+
+    fs::remove_file(&theirs).unwrap();
+    succeed(&mut sandbox.farline("up --cluster lab --nodes 3"));
+    succeed(&mut sandbox.farline("down --cluster lab"));
+    assert!(folder.exists() && count_files(&folder) == 0, "a directory that was there is emptied and kept");
+
+    fs::remove_dir(&folder).unwrap();
+    succeed(&mut sandbox.farline("up --cluster lab --nodes 3"));
+    fs::write(sandbox.path("lab/notes"), "mine").unwrap();
+    succeed(&mut sandbox.farline("down --cluster lab"));
+    assert!(sandbox.path("lab/notes").exists() && count_files(&folder) == 1);
+}
+
+#[test]
+fn down_ends_stopped_nodes_but_not_a_stranger_with_a_reused_id() {
+    let sandbox = Sandbox::new();
+    succeed(&mut sandbox.farline("up --cluster lab --nodes 3"));
+    sandbox.processes().into_iter().for_each(stop);
+
+    // The entry that a dead node would have left, had its id since gone to the stranger.
+    let mut stranger = Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
+    let list = sandbox.path("lab/processes");
+    let entry = fs::read_dir(&list).unwrap().next().unwrap().unwrap().file_name().into_string().unwrap();
+    let boot = entry.rsplit_once('.').unwrap().1;
+    fs::write(list.join(format!("{}.1.{boot}", stranger.id())), "").unwrap();
+
+    assert!(succeed(&mut sandbox.farline("down --cluster lab")).contains("stopped 3 nodes"));
+    sandbox.assert_empty();
+    assert!(stranger.wait().unwrap().success(), "the stranger was killed");
+}
+
+#[test]
+fn down_ends_stopped_nodes_that_others_started_and_that_are_not_members() {
+    let sandbox = Sandbox::new();
+    succeed(&mut sandbox.farline("secret --cluster lab"));
+    let mut by_hand = sandbox.farline("node --cluster lab").stderr(Stdio::null()).spawn().unwrap();
+    let mut guest = LocalCluster::attach(Path::new(FARLINE), &sandbox.path("lab"), Plan::default()).unwrap();
+    let added = guest.add_node().unwrap();
+    wait_until("both have enrolled", || count_files(&sandbox.path("lab/processes")) == 2);
+    [by_hand.id(), added].into_iter().for_each(stop);
+
+    assert!(succeed(&mut sandbox.farline("down --cluster lab")).contains("stopped 2 nodes"));
+    sandbox.assert_empty();
+    assert!(!by_hand.wait().unwrap().success());
+    assert!(guest.add_node().is_err());
+    drop(guest);
+    assert!(!exists(added));
+}
+
+#[test]
+fn nodes_started_by_hand_found_a_cluster_and_end_when_its_directory_is_deleted() {
+    let sandbox = Sandbox::new();
+    fail(&mut sandbox.farline("node --cluster lab"), "there is no cluster at");
+    succeed(&mut sandbox.farline("secret --cluster lab"));
+    let nodes = ["a", "b", "c"].map(|machine| {
+        let mut node = sandbox.farline(&format!("node --cluster lab --nodes 3 --machine {machine}"));
+        node.stderr(Stdio::null()).spawn().unwrap()
+    });
+    assert_serves(sandbox.path("lab").to_str().unwrap());
+    fs::remove_dir_all(sandbox.path("lab")).unwrap();
+    for mut node in nodes {
+        wait_until("the node has ended", || node.try_wait().unwrap().is_some());
+    }
+    sandbox.assert_empty();
+}
+
+/// An `up` that cannot finish, because its last message goes to a socket that is full.
+fn start_stuck_up(sandbox: &Sandbox) -> (Child, UnixStream) {
+    let (mut output, unread) = UnixStream::pair().unwrap();
+    output.set_nonblocking(true).unwrap();
+    while output.write(&[0]).is_ok() {}
+    output.set_nonblocking(false).unwrap();
+    let mut up = sandbox.farline("up --cluster lab --nodes 3");
+    (up.stdout(OwnedFd::from(output)).process_group(0).spawn().unwrap(), unread)
+}
+
+type Interruption = fn(Pid) -> rustix::io::Result<()>;
+
+/// Ctrl-C, which a terminal sends to the whole process group, and SIGKILL for the group and for its leader.
+const INTERRUPTIONS: [Interruption; 3] = [
+    |pid| kill_process_group(pid, Signal::INT),
+    |pid| kill_process_group(pid, Signal::KILL),
+    |pid| kill_process(pid, Signal::KILL),
+];
+
+fn interrupt_and_expect_nothing_left(sandbox: &Sandbox, mut owner: Child, interrupt: Interruption) {
+    interrupt(Pid::from_child(&owner)).unwrap();
+    assert!(!owner.wait().unwrap().success());
+    wait_until("every process has ended", || sandbox.processes().is_empty());
+    sandbox.assert_empty();
+}
+
+#[test]
+fn an_interrupted_up_leaves_nothing() {
+    for interrupt in INTERRUPTIONS {
+        for awaited in ["lab", "lab/logs/node-0.log", "lab/register"] {
+            let sandbox = Sandbox::new();
+            let (up, _unread) = start_stuck_up(&sandbox);
+            wait_until("it has come that far", || sandbox.path(awaited).exists());
+            interrupt_and_expect_nothing_left(&sandbox, up, interrupt);
+        }
+    }
+}
+
+#[test]
+fn a_failed_start_quotes_the_log_and_leaves_nothing() {
+    let sandbox = Sandbox::new();
+    fail(&mut sandbox.farline("up --cluster lab --nodes 2"), "needs 3 nodes");
+    fail(&mut sandbox.farline("up --cluster etcd://localhost:1/lab"), "is not a directory");
+    fail(&mut sandbox.farline("up"), "--cluster or FARLINE_CLUSTER");
+    sandbox.assert_empty();
+
+    // A program whose second node fails. It is written by another process, so that no test that is
+    // starting a child just now holds it open for writing, which would stop it from being run.
+    let program = sandbox.path("program");
+    let script = format!(
+        "#!/bin/sh\ncase \"$*\" in *local-1*) echo no room; exit 1;; esac\nTMPDIR='{}' exec '{FARLINE}' \"$@\"",
+        program.parent().unwrap().display()
+    );
+    succeed(
+        Command::new("sh").args(["-c", "printf %s \"$0\" >\"$1\"; chmod +x \"$1\"", &script]).arg(&program),
+    );
+    let error = LocalCluster::start(&program, &sandbox.path("lab"), Plan::default()).unwrap_err();
+    assert!(error.to_string().contains("node 1 did not start; its log ends:\nno room"), "{error:#}");
+    fs::remove_file(program).unwrap();
+    sandbox.assert_empty();
+}
+
+#[test]
+fn a_dropped_cluster_is_gone_at_once() {
+    let cluster = common::cluster_with(Plan { nodes: 3, ..Plan::default() });
+    let (directory, pids) = (Path::new(cluster.name()).to_owned(), cluster.pids());
+    assert!(directory.exists() && pids.iter().copied().all(exists));
+    drop(cluster);
+    assert!(!directory.exists() && !pids.into_iter().any(exists));
+}
+
+#[test]
+fn the_secret_is_private_and_a_wrong_one_is_turned_away() {
+    let sandbox = Sandbox::new();
+    succeed(&mut sandbox.farline("up --cluster lab --nodes 3"));
+    let path = sandbox.path("lab/secret");
+    assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+    let (secret, pids) = (fs::read(&path).unwrap(), sandbox.processes());
+
+    fs::write(&path, "ab".repeat(32)).unwrap();
+    fail(&mut sandbox.farline("status --cluster lab"), "secret");
+    fs::write(&path, secret).unwrap();
+    fs::set_permissions(&path, Permissions::from_mode(0o644)).unwrap();
+    fail(&mut sandbox.farline("status --cluster lab"), "chmod 600");
+    fs::set_permissions(&path, Permissions::from_mode(0o600)).unwrap();
+
+    assert_serves(sandbox.path("lab").to_str().unwrap());
+    assert_eq!(sandbox.processes(), pids);
+}
