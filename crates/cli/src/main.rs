@@ -3,6 +3,7 @@
 mod cluster;
 mod down;
 mod janitor;
+mod louvain;
 mod node;
 mod secret;
 mod status;
@@ -22,12 +23,16 @@ enum Command {
     Down(down::Arguments),
     /// Show a cluster's members and health
     Status(status::Arguments),
+    /// Find the communities of a graph
+    Louvain(louvain::Arguments),
     /// Run one node of a cluster
     Node(node::Arguments),
     /// Make the secret of a cluster whose nodes are started by hand
     Secret(secret::Arguments),
     #[command(hide = true)]
     Janitor(janitor::Arguments),
+    #[command(hide = true)]
+    LouvainWorker,
 }
 
 fn main() -> ExitCode {
@@ -35,9 +40,11 @@ fn main() -> ExitCode {
         Command::Up(arguments) => up::run(arguments),
         Command::Down(arguments) => down::run(arguments),
         Command::Status(arguments) => status::run(arguments),
+        Command::Louvain(arguments) => louvain::run(arguments),
         Command::Node(arguments) => node::run(arguments),
         Command::Secret(arguments) => secret::run(arguments),
         Command::Janitor(arguments) => janitor::run(arguments),
+        Command::LouvainWorker => farline_workloads::louvain::work(),
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,

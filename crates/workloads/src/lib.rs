@@ -1,4 +1,5 @@
 //! Programs that use the store as a customer would: through the public client API alone, from
 //! several worker processes.
 
+pub mod louvain;
 pub mod workers;

@@ -1,0 +1,123 @@
+//! `farline louvain`: finds the communities of a graph, with the labels and totals in a cluster.
+
+use std::fs::File;
+use std::io::BufWriter;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use anyhow::{Context, Result, ensure};
+use farline_workloads::louvain::{self, Options, Planted, Source, Summary};
+use farline_workloads::workers::Launcher;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+
+use crate::cluster::ClusterArguments;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// An edge list, plain or gzipped: lines of `vertex vertex [weight]`, where a vertex is any
+    /// word. Without one, a graph with planted communities is generated
+    graph: Option<PathBuf>,
+    /// Write "vertex community" lines to this file
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+    /// Worker processes on this machine [default: half its cores, and at least 2]
+    #[arg(long)]
+    workers: Option<NonZeroUsize>,
+    /// Print the result as one JSON object
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    #[command(flatten)]
+    generated: Generated,
+    #[command(flatten)]
+    parts: Parts,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "A generated graph")]
+struct Generated {
+    /// How many vertices
+    #[arg(long, default_value_t = 50_000, conflicts_with = "graph")]
+    vertices: u32,
+    /// How many edges [default: 15 for each vertex]
+    #[arg(long, conflicts_with = "graph")]
+    edges: Option<u64>,
+    /// The same seed gives the same graph [default: random]
+    #[arg(long, conflicts_with = "graph")]
+    seed: Option<u64>,
+    /// Only write the graph to this file, for other tools; no cluster is used
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["graph", "out", "json", "parts"])]
+    write_graph: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Several machines")]
+struct Parts {
+    /// Run as one of this many parts. Each reads its own share of the graph's lines, split in any
+    /// way, or generates its share; and each writes a share of the output's lines
+    #[arg(long, requires_all = ["part", "run", "cluster"])]
+    parts: Option<NonZeroUsize>,
+    /// Which part this is, from 0
+    #[arg(long, requires = "parts")]
+    part: Option<usize>,
+    /// A name for the run, the same in all its parts
+    #[arg(long, value_name = "NAME")]
+    run: Option<String>,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { graph, out, workers, json, cluster, generated, parts } = arguments;
+    let planted = Planted {
+        vertices: generated.vertices,
+        edges: generated.edges.unwrap_or(15 * u64::from(generated.vertices)),
+        seed: generated.seed.unwrap_or_else(|| fastrand::u64(..)),
+    };
+    if let Some(path) = generated.write_graph {
+        eprintln!("writing {planted}");
+        let write = || planted.write(&mut BufWriter::new(File::create(&path)?));
+        return write().with_context(|| format!("cannot write {}", path.display()));
+    }
+    if let Some(path) = &graph {
+        ensure!(path.exists(), "there is no file {}", path.display());
+    }
+
+    let session = cluster.open_or_temporary()?;
+    let half_the_cores = std::thread::available_parallelism().map_or(0, |cores| cores.get() / 2);
+    let options = Options {
+        cluster: session.name().to_owned(),
+        run: parts.run.unwrap_or_else(|| format!("{:08x}", fastrand::u32(..))),
+        source: graph.map_or(Source::Planted(planted), Source::File),
+        out,
+        workers: workers.map_or(half_the_cores.max(2), NonZeroUsize::get),
+        part: parts.part.unwrap_or(0),
+        parts: parts.parts.map_or(1, NonZeroUsize::get),
+    };
+    let summary = louvain::run(&options, &Launcher::this_program(&["louvain-worker"])?, &*interruption()?)?;
+    if json {
+        println!("{}", serde_json::to_string(&summary)?);
+    } else {
+        print(&summary);
+    }
+    Ok(())
+}
+
+/// The first signal asks the run to end and drop its tables. A second does not wait for that.
+fn interruption() -> Result<Arc<AtomicBool>> {
+    let interrupted = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM, SIGHUP] {
+        signal_hook::flag::register_conditional_default(signal, Arc::clone(&interrupted))?;
+        signal_hook::flag::register(signal, Arc::clone(&interrupted))?;
+    }
+    Ok(interrupted)
+}
+
+fn print(summary: &Summary) {
+    let Summary { modularity, seconds, moves, reads, vertices, edges, communities, input_seconds, .. } =
+        summary;
+    println!("{vertices} vertices and {edges} edges, ready in {input_seconds:.2} s");
+    println!("{communities} communities with modularity {modularity:.4}, found in {seconds:.2} s");
+    println!("{moves} moves committed, {reads} records read");
+}

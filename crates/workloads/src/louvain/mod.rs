@@ -1,0 +1,87 @@
+//! Multi-level Louvain community detection, with every label and total in the store.
+//!
+//! A run has one *part* on each machine: a parent process ([`run`]) that reads its share of the
+//! edges, and its workers ([`work`]). They meet only in the store, so machines need no shared disk.
+//!
+//! | file | role |
+//! | --- | --- |
+//! | `part`, `pulse` | the parent: input, workers, progress, output, and watching the other parts |
+//! | `edge_list`, `planted` | graphs from a file, and generated ones |
+//! | `worker` | the way up through the levels, and back down |
+//! | `moving` | sweeps of visits and moves |
+//! | `block` | the pipelined reads and updates of those visits |
+//! | `level` | one level's table, and the check of its totals |
+//! | `share` | a worker's edges |
+//! | `group` | barriers and messages through the store |
+
+mod block;
+mod edge_list;
+mod group;
+mod level;
+mod moving;
+mod part;
+mod planted;
+mod pulse;
+mod share;
+mod worker;
+
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+pub use part::run;
+pub use planted::Planted;
+pub use worker::work;
+
+/// Where the graph comes from.
+#[derive(Clone, Debug)]
+pub enum Source {
+    /// This part's share of the lines of an edge list, plain or gzipped.
+    File(PathBuf),
+    /// Generated. Every part uses the first part's description.
+    Planted(Planted),
+}
+
+/// What one part of a run is to do.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The cluster's name.
+    pub cluster: String,
+    /// The same in all parts of a run and in no other run. It names the tables.
+    pub run: String,
+    /// The graph.
+    pub source: Source,
+    /// Where to write this part's share of the "vertex community" lines.
+    pub out: Option<PathBuf>,
+    /// Worker processes in each part.
+    pub workers: usize,
+    /// This part's number, from zero.
+    pub part: usize,
+    /// How many parts there are.
+    pub parts: usize,
+}
+
+/// The result of a whole run; every part gets the same.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Summary {
+    /// Of the final labels, as read back from the store.
+    pub modularity: f64,
+    /// From edges parsed to labels final.
+    pub seconds: f64,
+    /// Committed updates that changed a label.
+    pub moves: u64,
+    /// Records read from the levels' tables in that time.
+    pub reads: u64,
+    /// Times that a vertex was considered for a move.
+    pub visits: u64,
+    /// In the graph.
+    pub vertices: u64,
+    /// In the graph, repeats included.
+    pub edges: u64,
+    /// In the result.
+    pub communities: u64,
+    /// The graph itself counts as one.
+    pub levels: usize,
+    /// Before `seconds` began: reading or generating the edges, and starting the workers.
+    pub input_seconds: f64,
+}
