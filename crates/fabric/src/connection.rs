@@ -203,3 +203,46 @@ impl Outbound {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+
+    /// Moves `outbound` to `inbound` in pieces of the given sizes, and returns the bodies that arrive.
+    fn carry(mut outbound: Outbound, piece_bytes: &[usize]) -> Result<Vec<Vec<u64>>, Fault> {
+        let (mut inbound, mut bodies) = (Inbound::default(), Vec::new());
+        let mut pieces = piece_bytes.iter().cycle();
+        while let (Some(&piece), unsent @ 1..) = (pieces.next(), outbound.unsent_bytes()) {
+            let (bytes, _) = inbound.fill(&outbound.unsent()[..piece.min(unsent)]).unwrap();
+            outbound.advance(bytes);
+            while let Some((_, body)) = inbound.next_frame()? {
+                bodies.push(body.to_vec());
+            }
+        }
+        Ok(bodies)
+    }
+
+    proptest! {
+        #[test]
+        fn frames_survive_any_cutting(
+            lengths in prop::collection::vec(prop_oneof![0..4u64, 0..6000u64], 0..8),
+            piece_bytes in prop::collection::vec(prop_oneof![1..30usize, 1..50_000usize], 1..6),
+        ) {
+            let bodies: Vec<Vec<u64>> = lengths.iter().map(|&length| (0..length).map(|word| !word).collect()).collect();
+            let mut outbound = Outbound::default();
+            bodies.iter().for_each(|body| outbound.push(frame::header(frame::ANSWER, 0, 0), body));
+            prop_assert_eq!(carry(outbound, &piece_bytes), Ok(bodies));
+        }
+
+        #[test]
+        fn garbage_yields_no_more_than_was_sent(words in prop::collection::vec(prop_oneof![0..9u64, any::<u64>()], 0..40)) {
+            let mut outbound = Outbound::default();
+            outbound.push_words(&words);
+            match carry(outbound, &[5]) {
+                Ok(bodies) => prop_assert!(bodies.concat().len() + HEADER_WORDS * bodies.len() <= words.len()),
+                Err(fault) => prop_assert!(matches!(fault, Fault::Invalid(_))),
+            }
+        }
+    }
+}

@@ -205,3 +205,37 @@ fn connect(address: SocketAddr) -> Result<TcpStream, Fault> {
 pub fn broken(address: SocketAddr, why: impl Display) -> Fault {
     Fault::Broken(format!("{address}: {why}"))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::waker::wait_for;
+    use crate::{Agent, AgentOptions, Disorder, Memory, Waker};
+
+    #[test]
+    fn a_handshake_left_too_long_starts_again_and_loses_no_frame() {
+        let options = AgentOptions { secret: Secret::generate(), threads: 1, disorder: Disorder::Mild };
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let agent =
+            Agent::start(listener, options.clone(), Memory::default(), Waker::new().unwrap()).unwrap();
+        let mut link = Link::open(agent.address(), &options.secret, Purpose::Serve).unwrap();
+        link.outbound().push(frame::header(Header::REQUEST, 0, 5), &[]);
+        link.send();
+        let first_socket = link.connection.stream.local_addr().unwrap();
+        link.handshake.as_mut().unwrap().started -= HANDSHAKE_LIMIT;
+
+        let mut answered = None;
+        while answered.is_none() {
+            let looked = Instant::now();
+            let readiness = wait_for([link.interest()].into_iter(), WATCH_INTERVAL).next().unwrap();
+            let on_frame = |header: Header, _: &[u64]| {
+                answered = Some(header.tag);
+                Ok(())
+            };
+            link.turn(readiness, on_frame).and_then(|()| link.watch(true, looked)).unwrap();
+            link.send();
+        }
+        assert_eq!(answered, Some(5));
+        assert_ne!(link.connection.stream.local_addr().unwrap(), first_socket);
+    }
+}

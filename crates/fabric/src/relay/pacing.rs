@@ -71,3 +71,40 @@ impl Pacer {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Offers each of 63 sockets something every `interval` for a second. Returns the writes made,
+    /// and the offers that had to wait.
+    fn offer(interval: Duration) -> (u32, u32) {
+        let start = Instant::now();
+        let mut pacer = Pacer::new(UPLINK_WRITES_PER_SECOND, start);
+        let mut sockets: [LastWrite; 63] = std::array::from_fn(|_| LastWrite::default());
+        let (mut writes, mut waits) = (0, 0);
+        for step in 1..=Duration::from_secs(1).div_duration_f64(interval) as u32 {
+            let now = start + interval * step;
+            for socket in &mut sockets {
+                if pacer.delay(socket, 100, now).is_zero() {
+                    pacer.record(socket, now);
+                    writes += 1;
+                } else {
+                    waits += 1;
+                }
+            }
+        }
+        (writes, waits)
+    }
+
+    #[test]
+    fn a_light_load_never_waits() {
+        assert_eq!(offer(Duration::from_millis(20)), (63 * 50, 0));
+    }
+
+    #[test]
+    fn a_heavy_load_is_held_near_the_budget() {
+        let (writes, _) = offer(Duration::from_micros(20));
+        assert!(writes.abs_diff(UPLINK_WRITES_PER_SECOND) < UPLINK_WRITES_PER_SECOND / 10, "{writes}");
+    }
+}

@@ -1,0 +1,10 @@
+//! The fabric's promises and freedoms, tested on real threads and sockets.
+
+mod atomicity;
+mod bad_input;
+mod links;
+mod ordering;
+mod proxy;
+mod relay;
+mod revocation;
+mod rig;
