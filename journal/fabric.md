@@ -1,0 +1,79 @@
+# The fabric: whole lines, disorder, and broken queues
+
+All figures are from one 32-core machine on loopback, while other jobs built and tested on it (load
+average 6 to 24). The noise is larger than most of the differences, so every run is given.
+
+## Against the ceiling
+
+One serving thread, four endpoints, random 128-byte slots in 1 GiB, in millions of slots a second.
+The fabric is `cargo run --release -p farline-fabric --example wire`. The ceiling is `wire-limit`, a
+bare TCP server with no keys, checks, locks or disorder, run right afterwards.
+
+| slots a request | `wire-limit` | `mild` | `harsh` (one run) |
+| --- | --- | --- | --- |
+| 16 | 0.86, 1.05, 0.84 | 0.92, 1.09, 0.78 | 0.28 |
+| 128 | 4.6, 5.2, 5.0 | 4.5, 7.1, 5.3 | 1.9 |
+| 1,024 | 14.0, 12.4, 10.5 | 12.2, 13.7, 12.7 | 7.4 |
+
+The two cannot be told apart. The size of a request decides the rate, so callers must batch.
+
+The median idle round trip was either 7 to 11 µs or about 70 µs from one run to the next, presumably
+by whether both threads shared a core. Through the relay it was 125 to 156 µs in most runs, and 29 and
+77 µs in two. So on one machine the relay only costs. It is for real networks, where it has not been
+measured yet; its tuning is in `relay/pacing.rs`.
+
+## What each part costs
+
+To get the sockets' noise out, the agent's executor was timed alone on requests of 1,024 slots, with one
+part at a time edited out. Nanoseconds a slot, in three alternating runs:
+
+| | 1 GiB | 10,000 slots |
+| --- | --- | --- |
+| as shipped | 49, 106, 31 | 19, 39, 14 |
+| no disorder | 41, 29, 27 | 16, 12, 16 |
+| no line locks | 46, 42, 32 | 31, 17, 16 |
+| no prefetching | 134, 127, 103 | 24, 45, 21 |
+
+Going by the best runs, prefetching 12 operations ahead is worth a factor of three, the line locks cost
+nothing that shows, and disorder costs 2 to 4 ns. A slot takes about 78 ns with the socket, so that is up
+to 5% at the largest requests, and less at smaller ones. No writer ran during these measurements.
+
+## Whole lines (R2)
+
+- *A plain copy* is a data race, and it does tear: with R2 out, the tests find torn lines in local
+  reads, in READs and under WRITEs.
+- *One 64-byte vector move* is not promised to be atomic, and needs AVX-512. Not tried.
+- *A lock in each line* takes bytes from every record, and *one for the region* makes all threads queue.
+  Not tried.
+- *Striped sequence locks* were chosen. Readers store nothing, the table is 256 KiB, and the two lines
+  of a slot share a stripe, which is prefetched with them.
+
+## Disorder that is real and cheap
+
+Shuffling alone leaves nanoseconds between two lines, and sleeping between lines would cost more than the
+whole READ. So `mild` makes its gaps out of useful work: one READ in 64 leaves a line until the next fence
+or the end of the request, and the rest of the request runs in between. At most one request in 128 also
+pauses for 10 to 50 µs. With a local thread rewriting 256 slots every millisecond, 255 of 5.2 million
+slot reads came back torn.
+
+A long operation starts at a random line and goes in a random direction. That is every order of up to three
+lines; beyond that, only the late lines are scattered freely.
+
+Up to one request in 64 has WRITEs held back. Without a flush they then take a millisecond or two to land, so
+a WRITE that somebody is waiting for should carry one.
+
+## Broken queues (R1)
+
+The first plan named the queue in the handshake, and closed a link when its successor arrived. Working
+through the relay showed three holes in that, and each now has a test.
+
+1. A paused relay can forward an endpoint's old WRITE after that endpoint has given up and gone direct.
+   The WRITE arrives on a healthy, shared link. So the queue's id and generation travel with the requests,
+   and the agent checks the generation beside the key, under a lock, whenever it touches memory.
+2. If a link breaks while a WRITE is answered but held, nothing is outstanding and nobody hears of it.
+   The next flush would vouch for a WRITE that was dropped. So the endpoint fails its next requests instead.
+3. A change of route leaves held WRITEs on the old one. So the endpoint flushes the old route, and keeps
+   new requests back until that is answered. This also lets it change routes under constant load.
+
+An agent remembers the last 65,536 queues, and all that are in use. A late request from one that it has
+forgotten is stopped only by its key.
