@@ -111,7 +111,8 @@ impl Part<'_> {
             let (cluster, prefix) = (options.cluster.clone(), self.prefix.to_owned());
             let rank = options.part * options.workers + worker;
             let sent = workers.send(worker, &Order { cluster, prefix, rank, vertices, edges });
-            check().and(sent)?;
+            check()?;
+            sent.with_context(|| format!("worker {worker} died"))?;
         }
         let summary = supervise(workers, started, check)?;
 
