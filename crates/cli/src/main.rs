@@ -1,5 +1,6 @@
 //! The `farline` command. Each subcommand has a file of its own.
 
+mod bench;
 mod cluster;
 mod down;
 mod janitor;
@@ -29,6 +30,10 @@ enum Command {
     Node(node::Arguments),
     /// Make the secret of a cluster whose nodes are started by hand
     Secret(secret::Arguments),
+    /// Measure a workload, with every answer checked
+    Bench(bench::Arguments),
+    #[command(hide = true)]
+    BenchWorker,
     #[command(hide = true)]
     Janitor(janitor::Arguments),
     #[command(hide = true)]
@@ -43,6 +48,8 @@ fn main() -> ExitCode {
         Command::Louvain(arguments) => louvain::run(arguments),
         Command::Node(arguments) => node::run(arguments),
         Command::Secret(arguments) => secret::run(arguments),
+        Command::Bench(arguments) => bench::run(arguments),
+        Command::BenchWorker => farline_workloads::bench::run_worker(),
         Command::Janitor(arguments) => janitor::run(arguments),
         Command::LouvainWorker => farline_workloads::louvain::work(),
     };

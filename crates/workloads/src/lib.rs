@@ -1,5 +1,6 @@
 //! Programs that use the store as a customer would: through the public client API alone, from
 //! several worker processes.
 
+pub mod bench;
 pub mod louvain;
 pub mod workers;

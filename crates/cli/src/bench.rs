@@ -1,0 +1,97 @@
+//! `farline bench`: runs a workload with every answer checked, and prints its figures.
+
+use std::num::NonZero;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use farline_workloads::bench::{self, Plant, Settings, Workload};
+use farline_workloads::workers::Launcher;
+
+use crate::cluster::ClusterArguments;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// What to run
+    workload: Workload,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    /// How many records of 96 bytes; `contended` uses at most 1,000
+    #[arg(long, default_value_t = 10_000_000)]
+    records: u64,
+    /// How many worker processes to start on this machine [default: half its cores]
+    #[arg(long)]
+    workers: Option<usize>,
+    /// How long to measure
+    #[arg(long, default_value = "10", value_parser = parse_seconds)]
+    seconds: Duration,
+    /// How many seconds to run before measuring
+    #[arg(long, default_value = "1", value_parser = parse_seconds, value_name = "SECONDS")]
+    warm_up: Duration,
+    /// Offer this many moves a second in all, whether or not the store keeps up
+    #[arg(long)]
+    rate: Option<u64>,
+    /// How many moves, with their reads, each worker may have in flight [default: by workload]
+    #[arg(long)]
+    window: Option<usize>,
+    /// The source of the data and of every draw [default: a new one]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Run as this part, counted from 0, of a run on many machines; part 0 prints the whole
+    #[arg(long, requires = "parts")]
+    part: Option<usize>,
+    /// How many parts there are; all need the same cluster, seed and other options
+    #[arg(long, requires_all = ["part", "seed", "cluster"])]
+    parts: Option<usize>,
+    /// End with the figures as one JSON object
+    #[arg(long)]
+    json: bool,
+    /// Commit this fault on purpose, to show that it is caught
+    #[arg(long, hide = true)]
+    plant: Option<Plant>,
+}
+
+fn parse_seconds(text: &str) -> Result<Duration> {
+    let seconds: f64 = text.parse()?;
+    ensure!((0.0..=1e7).contains(&seconds), "seconds must be between 0 and 10,000,000");
+    Ok(Duration::from_secs_f64(seconds))
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { workload, json, .. } = arguments;
+    let default_workers = match workload {
+        Workload::Lone => 1,
+        _ => std::thread::available_parallelism().map_or(1, NonZero::get).div_ceil(2),
+    };
+    let settings = Settings {
+        workload,
+        records: arguments.records,
+        workers: arguments.workers.unwrap_or(default_workers),
+        parts: arguments.parts.unwrap_or(1),
+        window: arguments.window.unwrap_or(workload.default_window()),
+        warm_up: arguments.warm_up,
+        duration: arguments.seconds,
+        rate: arguments.rate,
+        // Small enough to pass through any JSON reader unchanged.
+        seed: arguments.seed.unwrap_or_else(|| fastrand::u64(..1 << 48)),
+        plant: arguments.plant,
+    };
+    let part = arguments.part.unwrap_or(0);
+    settings.validate(part)?;
+    eprintln!("seed {}", settings.seed);
+
+    let session = arguments.cluster.open_or_temporary()?;
+    let launcher = Launcher::this_program(&["bench-worker"])?;
+    let Some(report) = bench::run(session.name(), &settings, part, &launcher)? else {
+        eprintln!("part {part} is done; part 0 prints the figures");
+        if json {
+            println!("{}", serde_json::json!({ "part": part }));
+        }
+        return Ok(());
+    };
+    println!("{report}");
+    if json {
+        println!("{}", serde_json::to_string(&report)?);
+    }
+    ensure!(report.violations == 0, "the store broke a promise; the seed was {}", settings.seed);
+    Ok(())
+}

@@ -1,0 +1,282 @@
+//! `farline bench` against real clusters: each workload runs clean, each check catches its planted
+//! fault, and a run survives what may happen to its processes.
+
+use std::io::{BufRead, BufReader, Read};
+use std::process::{Child, ChildStderr, Command, Stdio};
+use std::thread::sleep;
+use std::time::Duration;
+
+use farline::Client;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+/// Small and gentle, so that even a busy machine makes many moves.
+const SMALL: &str = "--records 20000 --workers 2 --window 16 --warm-up 0.2";
+
+fn farline() -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_farline"));
+    command.env_remove("FARLINE_CLUSTER");
+    command
+}
+
+struct Run {
+    child: Child,
+    errors: BufReader<ChildStderr>,
+}
+
+impl Run {
+    fn start(mut command: Command, arguments: &str) -> Self {
+        command.args(["bench", "--json"]).args(arguments.split_whitespace());
+        let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        Self { errors: BufReader::new(child.stderr.take().unwrap()), child }
+    }
+
+    fn await_measuring(&mut self) {
+        let mut lines = (&mut self.errors).lines().map(Result::unwrap).inspect(|line| eprintln!("{line}"));
+        assert!(lines.any(|line| line == "measuring"), "the run ended early");
+    }
+
+    /// The workers, oldest first.
+    fn workers(&self) -> Vec<Pid> {
+        let children =
+            std::fs::read_to_string(format!("/proc/{0}/task/{0}/children", self.child.id())).unwrap();
+        let is_worker = |pid: &&str| {
+            std::fs::read_to_string(format!("/proc/{pid}/cmdline"))
+                .is_ok_and(|line| line.contains("bench-worker"))
+        };
+        children
+            .split_whitespace()
+            .filter(is_worker)
+            .filter_map(|pid| Pid::from_raw(pid.parse().ok()?))
+            .collect()
+    }
+
+    /// Whether it succeeded, its JSON, and the rest of its standard error.
+    fn finish(mut self) -> (bool, Value, String) {
+        let (mut errors, mut output) = (String::new(), String::new());
+        self.errors.read_to_string(&mut errors).unwrap();
+        self.child.stdout.take().unwrap().read_to_string(&mut output).unwrap();
+        eprintln!("{errors}{output}");
+        let report = output.lines().last().map_or(Value::Null, |line| serde_json::from_str(line).unwrap());
+        (self.child.wait().unwrap().success(), report, errors)
+    }
+
+    fn finish_clean(self) -> Value {
+        let (succeeded, report, _) = self.finish();
+        assert!(succeeded);
+        assert_eq!(report["violations"], 0);
+        report
+    }
+
+    /// The kinds of violation that it found, in alphabetical order.
+    fn finish_caught(self) -> Vec<String> {
+        let (succeeded, report, _) = self.finish();
+        assert!(!succeeded);
+        assert!(number(&report, "violations") > 0.0);
+        let mut kinds: Vec<String> = report["findings"].as_object().unwrap().keys().cloned().collect();
+        kinds.sort();
+        kinds
+    }
+}
+
+impl Drop for Run {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+/// Starts a run on a temporary cluster.
+fn bench(arguments: &str) -> Run {
+    Run::start(farline(), arguments)
+}
+
+fn number(report: &Value, field: &str) -> f64 {
+    report[field].as_f64().unwrap_or_else(|| panic!("{field} is not a number"))
+}
+
+/// A cluster that outlives a run.
+struct Cluster(TempDir);
+
+impl Cluster {
+    fn up() -> Self {
+        let cluster = Self(TempDir::new().unwrap());
+        assert!(cluster.farline().args(["up", "--nodes", "3"]).status().unwrap().success());
+        cluster
+    }
+
+    fn farline(&self) -> Command {
+        let mut command = farline();
+        command.env("FARLINE_CLUSTER", self.0.path());
+        command
+    }
+
+    fn bench(&self, arguments: &str) -> Run {
+        Run::start(self.farline(), arguments)
+    }
+
+    fn table_count(&self) -> usize {
+        Client::connect(self.0.path().to_str().unwrap()).unwrap().tables().unwrap().len()
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        let _ = self.farline().arg("down").status();
+    }
+}
+
+fn run_clean(workload: &str) -> Value {
+    let report = bench(&format!("{workload} {SMALL} --seconds 2")).finish_clean();
+    let positive = "moves_per_s reads_per_s move_p50_ms move_p99_ms move_max_ms read_p99_ms read_max_ms \
+        longest_stall_ms cpu_cores wire_bytes_per_move closed_sets_checked acknowledgements_checked";
+    for field in positive.split_whitespace() {
+        assert!(number(&report, field) > 0.0, "{field}");
+    }
+    assert!(number(&report, "records_audited") >= number(&report, "records"));
+    let timeline = report["timeline"].as_array().unwrap();
+    let moves: f64 = timeline.iter().map(|moves| moves.as_f64().unwrap()).sum();
+    assert_eq!((timeline.len(), moves), (2, 2.0 * number(&report, "moves_per_s")));
+    report
+}
+
+#[test]
+fn moves_are_skewed_and_uniform_moves_are_not() {
+    assert!(number(&run_clean("moves"), "top_vertices_share") > 0.1);
+    assert!(number(&run_clean("uniform"), "top_vertices_share") < 0.1);
+}
+
+#[test]
+fn hot_total_sends_a_quarter_of_its_moves_to_one_community() {
+    assert!((0.15..0.35).contains(&number(&run_clean("hot-total"), "hottest_share")));
+}
+
+#[test]
+fn contended_transfers_are_often_refused() {
+    let report = run_clean("contended");
+    assert_eq!(report["records"], 1000);
+    assert!(number(&report, "refused_per_s") > 0.0);
+}
+
+#[test]
+fn big_reads_reports_its_waits_by_size() {
+    let report = run_clean("big-reads");
+    let sizes: Vec<f64> =
+        report["big_reads"].as_array().unwrap().iter().map(|set| number(set, "records")).collect();
+    assert_eq!(sizes, [10.0, 100.0, 1000.0, 10_000.0]);
+}
+
+#[test]
+fn lone_is_one_worker_with_one_operation() {
+    let report = bench("lone --records 20000 --seconds 1 --warm-up 0").finish_clean();
+    assert!(number(&report, "moves_per_s") > 0.0);
+    assert_eq!((&report["workers"], &report["window"]), (&1.into(), &1.into()));
+    let (succeeded, _, errors) = bench("lone --workers 2").finish();
+    assert!(!succeeded && errors.contains("--workers"));
+}
+
+#[test]
+fn an_overloaded_open_loop_counts_waits_from_when_operations_were_due() {
+    let report = bench(&format!("uniform {SMALL} --seconds 1 --rate 1000000000")).finish_clean();
+    assert!(number(&report, "never_started") > 1e9);
+    assert!(number(&report, "read_p99_ms") > 1000.0);
+}
+
+fn planted(workload: &str, fault: &str) -> Vec<String> {
+    bench(&format!("{workload} {SMALL} --seconds 2 --plant {fault}")).finish_caught()
+}
+
+#[test]
+fn a_torn_record_is_caught() {
+    assert_eq!(planted("moves", "torn-record"), ["torn_record"]);
+}
+
+#[test]
+fn a_mixed_set_is_caught() {
+    assert_eq!(planted("moves", "mixed-set"), ["mixed_set"]);
+}
+
+#[test]
+fn a_stale_read_is_caught() {
+    assert_eq!(planted("moves", "stale-read"), ["stale_read"]);
+}
+
+#[test]
+fn a_lost_update_is_caught() {
+    assert_eq!(planted("moves", "lost-update"), ["wrong_fingerprint", "wrong_receipt"]);
+    assert_eq!(planted("contended", "lost-update"), ["wrong_fingerprint", "wrong_receipt"]);
+}
+
+#[test]
+fn a_doubled_update_is_caught() {
+    assert_eq!(planted("moves", "doubled-update"), ["wrong_fingerprint", "wrong_receipt", "wrong_totals"]);
+}
+
+#[test]
+fn a_run_survives_a_killed_worker_and_a_stopped_one() {
+    let mut run = bench(&format!("uniform {SMALL} --seconds 5"));
+    run.await_measuring();
+    let [killed, stopped] = run.workers()[..] else { panic!("there are two workers") };
+    sleep(Duration::from_millis(300));
+    kill_process(killed, Signal::KILL).unwrap();
+    kill_process(stopped, Signal::STOP).unwrap();
+    sleep(Duration::from_secs(3));
+    kill_process(stopped, Signal::CONT).unwrap();
+    let report = run.finish_clean();
+    assert_eq!(report["workers_lost"], 1);
+    assert!(number(&report, "updates_in_doubt") > 0.0);
+    // The stop is in the waits, but is no stall of the store's.
+    let longest_wait_ms = number(&report, "move_max_ms").max(number(&report, "read_max_ms"));
+    assert!(longest_wait_ms > 2900.0 && number(&report, "longest_stall_ms") < longest_wait_ms);
+}
+
+#[test]
+fn an_update_lost_by_a_worker_that_is_then_killed_is_still_caught() {
+    let mut run = bench(&format!("uniform {SMALL} --seconds 3 --plant lost-update"));
+    run.await_measuring();
+    sleep(Duration::from_secs(2));
+    kill_process(run.workers()[0], Signal::KILL).unwrap();
+    assert!(run.finish_caught().contains(&"wrong_fingerprint".to_owned()));
+}
+
+#[test]
+fn two_parts_are_merged_and_another_run_can_share_their_cluster() {
+    let cluster = Cluster::up();
+    let start = |more: &str| cluster.bench(&format!("uniform {SMALL} --seconds 2 --seed 7 {more}"));
+    let [second, first, other] = ["--part 1 --parts 2", "--part 0 --parts 2", ""].map(start);
+    let whole = first.finish_clean();
+    assert!(second.finish().0);
+    assert_eq!(whole["workers"], 4);
+    assert_eq!(whole["records_audited"], 20_000 + 4 * 8);
+    other.finish_clean();
+    assert_eq!(cluster.table_count(), 0);
+}
+
+#[test]
+fn no_table_outlives_an_interrupted_run_or_the_run_after_a_killed_one() {
+    let cluster = Cluster::up();
+    for (signal, tables_left) in [(Signal::KILL, 2), (Signal::INT, 0)] {
+        let mut run = cluster.bench(&format!("uniform {SMALL} --seconds 600"));
+        run.await_measuring();
+        kill_process(Pid::from_child(&run.child), signal).unwrap();
+        // Its standard error ends only when its workers have ended too.
+        assert!(!run.finish().0);
+        assert_eq!(cluster.table_count(), tables_left);
+    }
+}
+
+const TEARING: &str = "moves --records 10000";
+
+#[test]
+fn the_default_agent_tears_reads_and_none_gets_through() {
+    assert!(number(&bench(TEARING).finish_clean(), "torn_reads_caught") > 0.0);
+}
+
+#[cfg(feature = "sabotage")]
+#[test]
+fn without_the_stamp_check_torn_reads_get_through() {
+    let mut command = farline();
+    command.env("FARLINE_WITHOUT", "R3");
+    assert!(Run::start(command, TEARING).finish_caught().contains(&"torn_record".to_owned()));
+}
