@@ -43,6 +43,9 @@ struct Odds {
     /// One request in so many has a pause in it, if it has a gap or a WRITE of several lines.
     pause_one_in: u32,
     pause_microseconds: Range<u64>,
+    /// One request in so many has a gap in every READ, and is parked while other links are served.
+    park_one_in: u32,
+    park_microseconds: Range<u64>,
     /// One request in so many has its WRITEs held back.
     hold_one_in: u32,
     hold_microseconds: Range<u64>,
@@ -52,6 +55,8 @@ const MILD: Odds = Odds {
     late_read_one_in: 64,
     pause_one_in: 128,
     pause_microseconds: 10..50,
+    park_one_in: 128,
+    park_microseconds: 50..400,
     hold_one_in: 64,
     hold_microseconds: 200..1_000,
 };
@@ -60,6 +65,8 @@ const HARSH: Odds = Odds {
     late_read_one_in: 3,
     pause_one_in: 8,
     pause_microseconds: 10..3_000,
+    park_one_in: 16,
+    park_microseconds: 50..3_000,
     hold_one_in: 2,
     hold_microseconds: 500..30_000,
 };
@@ -102,6 +109,10 @@ impl Dice {
 
     pub fn pause(&mut self) -> Option<Duration> {
         self.sample(self.odds.pause_one_in, &self.odds.pause_microseconds)
+    }
+
+    pub fn park(&mut self) -> Option<Duration> {
+        self.sample(self.odds.park_one_in, &self.odds.park_microseconds)
     }
 
     pub fn hold(&mut self) -> Option<Duration> {

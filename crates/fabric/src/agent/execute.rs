@@ -2,11 +2,12 @@
 
 use super::check::{Target, check};
 use super::held::Held;
-use super::lines::Lines;
+use super::lines::{LateLine, Lines};
 use super::pass::{Claim, Pass};
 use crate::connection::Outbound;
 use crate::verbs::{self, Action, Header};
-use crate::{Disorder, Fault, frame};
+use crate::{Disorder, Fault, Key, frame};
+use std::time::Instant;
 
 /// One serving thread's means of carrying out requests.
 #[derive(Debug)]
@@ -15,12 +16,24 @@ pub struct Executor {
     targets: Vec<Target>,
 }
 
+/// A request that is done but for its late lines. Its link waits and the others are served, so
+/// WRITEs land in its gaps even on an agent with one thread.
+#[derive(Debug)]
+pub struct Parked {
+    pub due: Instant,
+    pub key: Key,
+    header: Header,
+    answer: Vec<u64>,
+    targets: Vec<Target>,
+    late: Vec<LateLine>,
+}
+
 impl Executor {
     pub fn new(disorder: Disorder) -> Executor {
         Executor { lines: Lines::new(disorder), targets: Vec::new() }
     }
 
-    /// Carries out the request in `body`, and queues its answer or its fault.
+    /// Carries out the request in `body`, and queues its answer or its fault, unless it is parked.
     pub fn serve(
         &mut self,
         claim: Claim,
@@ -28,8 +41,10 @@ impl Executor {
         body: &[u64],
         held: &mut Held,
         outbound: &mut Outbound,
-    ) {
+    ) -> Option<Parked> {
         self.lines.begin();
+        let park = self.lines.dice.park();
+        self.lines.all_late = park.is_some();
         if body.is_empty() {
             // An endpoint's flush before it changes routes, for which it knows no region or key.
             held.land(claim.memory, &mut self.lines);
@@ -37,16 +52,44 @@ impl Executor {
         let header = frame::header(frame::ANSWER, header.peer, header.tag);
         let served = claim.enter().and_then(|pass| {
             let answer_words = check(body, &pass.registry, &mut self.targets)?;
-            outbound.push_with(header, answer_words, |answer| self.execute(claim, pass, body, held, answer))
+            let Some(duration) = park else {
+                let fill = |answer: &mut [u64]| {
+                    let pass = self.execute(claim, pass, body, held, answer)?;
+                    self.lines.finish_reads(pass, &self.targets, answer).map(drop)
+                };
+                return outbound.push_with(header, answer_words, fill).map(|()| None);
+            };
+            let mut answer = vec![0; answer_words];
+            self.execute(claim, pass, body, held, &mut answer)?;
+            if self.lines.late.is_empty() {
+                outbound.push(header, &answer);
+                return Ok(None);
+            }
+            self.lines.counters.gaps_stretched += 1;
+            let (targets, late) = (std::mem::take(&mut self.targets), std::mem::take(&mut self.lines.late));
+            Ok(Some(Parked { due: Instant::now() + duration, key: claim.key, header, answer, targets, late }))
         });
-        if let Err(fault) = served {
-            self.lines.counters.count_fault(&fault);
-            outbound.push_fault(header, &fault);
-        }
         self.lines.counters.requests += 1;
         self.targets.clear();
+        served.inspect_err(|fault| self.refuse(header, fault, outbound)).ok()?
     }
 
+    /// Fetches a parked request's late lines, and queues its answer or its fault.
+    pub fn resume(&mut self, claim: Claim, parked: Parked, outbound: &mut Outbound) {
+        let Parked { header, mut answer, targets, late, .. } = parked;
+        (self.lines.late, self.lines.pause) = (late, None);
+        match claim.enter_again().and_then(|pass| self.lines.finish_reads(pass, &targets, &mut answer)) {
+            Ok(_) => outbound.push(header, &answer),
+            Err(fault) => self.refuse(header, &fault, outbound),
+        }
+    }
+
+    fn refuse(&mut self, header: Header, fault: &Fault, outbound: &mut Outbound) {
+        self.lines.counters.count_fault(fault);
+        outbound.push_fault(header, fault);
+    }
+
+    /// Does all but fetch the lines that the last READs leave behind.
     fn execute<'a>(
         &mut self,
         claim: Claim<'a>,
@@ -54,7 +97,7 @@ impl Executor {
         body: &[u64],
         held: &mut Held,
         answer: &mut [u64],
-    ) -> Result<(), Fault> {
+    ) -> Result<Pass<'a>, Fault> {
         let Executor { lines, targets } = self;
         let hold = lines.dice.hold();
         let (mut target_index, mut position) = (0, 0);
@@ -92,6 +135,6 @@ impl Executor {
             }
             position += verb.action.answer_words();
         }
-        lines.finish_reads(pass, targets, answer).map(drop)
+        Ok(pass)
     }
 }

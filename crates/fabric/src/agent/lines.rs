@@ -40,7 +40,7 @@ impl Span {
 
 /// A line of a READ that is still to be fetched.
 #[derive(Debug)]
-struct LateLine {
+pub struct LateLine {
     target: usize,
     offset: u64,
     in_answer: Range<usize>,
@@ -55,13 +55,22 @@ pub struct Lines {
     pub doorbell_due: bool,
     /// A pause for one of the gaps to come.
     pub pause: Option<Duration>,
-    late: Vec<LateLine>,
+    /// Every READ of this request leaves lines to be fetched late.
+    pub all_late: bool,
+    pub late: Vec<LateLine>,
 }
 
 impl Lines {
     pub fn new(disorder: Disorder) -> Lines {
         let counters = AgentCounters::default();
-        Lines { dice: Dice::new(disorder), counters, doorbell_due: false, pause: None, late: Vec::new() }
+        Lines {
+            dice: Dice::new(disorder),
+            counters,
+            doorbell_due: false,
+            pause: None,
+            all_late: false,
+            late: Vec::new(),
+        }
     }
 
     /// Starts a request.
@@ -85,7 +94,7 @@ impl Lines {
             let span = Span { offset, words };
             let line_count = span.line_count();
             let into = &mut answer[position..][..words];
-            if self.dice.read_is_late() {
+            if self.dice.read_is_late() || self.all_late {
                 self.read_with_gap((target, region), span, into, position);
             } else if let (([first, second], []), 2) = (into.as_chunks_mut(), line_count) {
                 self.read_pair(region, offset, [first, second]);

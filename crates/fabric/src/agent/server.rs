@@ -1,6 +1,6 @@
 //! A serving thread: it reads frames from its links, carries them out and writes the answers.
 
-use super::execute::Executor;
+use super::execute::{Executor, Parked};
 use super::held::Held;
 use super::pass::{Claim, Origin};
 use super::{AgentCounters, Call, Shared};
@@ -67,6 +67,8 @@ struct ServedLink {
     /// The queue that the next request belongs to. A relay's uplink carries many.
     origin: Origin,
     held: Held,
+    /// While there is one, the link counts as having a backlog, so that it keeps getting turns.
+    parked: Option<Parked>,
     /// Events come only on a change, so it is up to us to remember that there is more to read.
     readable: bool,
     /// The other side has closed, so even after a short read there is the end still to be read.
@@ -163,7 +165,15 @@ impl Server {
         let connection = Connection::new(stream);
         self.links.insert(
             token,
-            ServedLink { connection, origin, held, readable: false, ending: false, backlog: false },
+            ServedLink {
+                connection,
+                origin,
+                held,
+                parked: None,
+                readable: false,
+                ending: false,
+                backlog: false,
+            },
         );
         if registered.is_err() {
             self.close(token);
@@ -230,7 +240,11 @@ impl Worker {
     fn serve_frames(&mut self, token: usize, link: &mut ServedLink) -> Result<(), Fault> {
         let Connection { inbound, outbound, .. } = &mut link.connection;
         link.backlog = true;
-        while outbound.unsent_bytes() < UNSENT_BYTES_MAX {
+        if let Some(parked) = link.parked.take_if(|parked| parked.due <= Instant::now()) {
+            let claim = Claim { memory: &self.shared.memory, origin: &link.origin, key: parked.key };
+            self.executor.resume(claim, parked, outbound);
+        }
+        while link.parked.is_none() && outbound.unsent_bytes() < UNSENT_BYTES_MAX {
             let Some((header, body)) = inbound.next_frame()? else {
                 link.backlog = false;
                 break;
@@ -239,7 +253,7 @@ impl Worker {
                 Header::REQUEST => {
                     let claim =
                         Claim { memory: &self.shared.memory, origin: &link.origin, key: Key(header.key) };
-                    self.executor.serve(claim, header, body, &mut link.held, outbound);
+                    link.parked = self.executor.serve(claim, header, body, &mut link.held, outbound);
                 }
                 Header::CALL => {
                     let header = frame::header(frame::CALL_ANSWER, header.peer, header.tag);
