@@ -11,6 +11,8 @@ use std::time::Duration;
 
 /// The most operations that may be submitted and not yet taken as completions.
 const IN_FLIGHT_MAX: usize = 1 << 20;
+/// The longest that dropping a client waits for its locks to be freed.
+const PARTING_TIME: Duration = Duration::from_secs(1);
 /// Set in the serial of an operation that a blocking call waits for.
 const AWAITED: u64 = 1 << 63;
 
@@ -65,6 +67,20 @@ pub struct Counters {
     pub late_writes_rejected: u64,
     /// Bytes sent and received.
     pub wire_bytes: u64,
+}
+
+impl Drop for Client {
+    /// An update is acknowledged before its locks are freed. Left standing, they would hold up others
+    /// until this client is evicted.
+    fn drop(&mut self) {
+        let until = self.connection.now() + PARTING_TIME;
+        while self.in_flight == 0
+            && !self.connection.session.is_done_writing()
+            && self.connection.now() < until
+        {
+            self.connection.poll(Duration::from_millis(1));
+        }
+    }
 }
 
 impl Client {

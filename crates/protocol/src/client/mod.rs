@@ -199,6 +199,11 @@ impl Session {
         !self.shared.done.is_empty()
     }
 
+    /// Whether no update is under way, and so no lock is held.
+    pub fn is_done_writing(&self) -> bool {
+        self.writer.is_idle()
+    }
+
     /// What the session has seen so far.
     pub fn counters(&self) -> Counters {
         self.shared.counters
