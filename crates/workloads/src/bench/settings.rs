@@ -25,12 +25,15 @@ pub enum Workload {
 }
 
 impl Workload {
-    /// How many visits or transfers a worker keeps in flight unless told otherwise.
-    pub fn default_window(self) -> usize {
+    /// How many visits or transfers a worker keeps in flight unless told otherwise. A small table
+    /// gets fewer, since moves of one vertex that are in flight together only refuse each other.
+    pub fn default_window(self, records_per_worker: u64) -> usize {
         match self {
             Self::Lone => 1,
             Self::Contended => 256,
-            Self::Moves | Self::Uniform | Self::HotTotal | Self::BigReads => 1024,
+            Self::Moves | Self::Uniform | Self::HotTotal | Self::BigReads => {
+                (records_per_worker / 20).clamp(8, 1024) as usize
+            }
         }
     }
 }
