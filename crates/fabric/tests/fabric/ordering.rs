@@ -27,6 +27,10 @@ fn mild_tears_slots_both_ways_under_a_slow_writer() {
             first_older && second_older
         });
     });
+    // A parked request has a gap in every READ, so the share of gaps shows only over many requests.
+    for _ in 0..2000 {
+        client.ask(|request| request.read(REGION, 16, (0..SLOTS).map(|slot| 128 * slot))).unwrap();
+    }
     let counters = node.agent.counters();
     assert_eq!(counters.reads_shuffled, counters.requests * SLOTS);
     assert_eq!(counters.lines_read, 2 * counters.reads_shuffled);
