@@ -4,11 +4,11 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 
-use farline::{Client, Comparison, Field, Outcome, Schema, Table, Type, Update};
+use farline::{Client, Comparison, Completion, Field, Outcome, Schema, Table, Type, Update};
 use farline_fabric::Disorder;
 use farline_node::local::LocalCluster;
 
-use crate::common::{cluster, connect, export};
+use crate::common::{cluster, complete, connect, export, wait_until};
 
 const WRITERS: u64 = 3;
 const READERS: u64 = 2;
@@ -38,38 +38,53 @@ fn race(cluster: &LocalCluster, write: impl Fn(&mut Client) + Sync, read: impl F
 }
 
 /// Every update adds one to every word of a record, so its words are all equal in any committed state.
+/// A record of several lines is raced for until the readers have caught many tears, so that without
+/// the check on stamps some would get through.
 fn records_are_read_whole(words: usize) {
-    const IDS: [u64; 2] = [0, 1];
+    const ONE_LINE_WORDS: usize = 5;
+    let tears_wanted = if words > ONE_LINE_WORDS { 30 } else { 0 };
+    let record_count = (32_768 / words as u64).min(512);
+    let updates_at_once = record_count as usize / 4;
     let cluster = cluster(Disorder::Harsh);
     let mut client = connect(&cluster);
     let names: Vec<String> = (0..words).map(|word| format!("word{word}")).collect();
     let schema = names.iter().fold(Schema::new(), |schema, name| schema.plain(name, Type::U64));
-    let table = client.create_table("words", &schema, 2).unwrap();
+    let table = client.create_table("words", &schema, record_count).unwrap();
     let fields: Vec<Field<u64>> = names.iter().map(|name| table.field(name).unwrap()).collect();
-    let acknowledged = IDS.map(|_| AtomicU64::new(0));
+    let acknowledged: Vec<AtomicU64> = (0..record_count).map(|_| AtomicU64::new(0)).collect();
+    let counts = || acknowledged.iter().map(|count| count.load(Ordering::SeqCst)).collect::<Vec<_>>();
+    let tears = AtomicU64::new(0);
 
     let write = |client: &mut Client| {
-        let (id, mut update) = (fastrand::usize(..IDS.len()), Update::new());
-        for &field in &fields {
-            update.add(IDS[id], field, 1);
+        for id in fastrand::choose_multiple(0..record_count, updates_at_once) {
+            let mut update = Update::new();
+            fields.iter().for_each(|&field| _ = update.add(id, field, 1));
+            client.submit_update(id, update).unwrap();
         }
-        assert_eq!(client.update(update).unwrap(), Outcome::Committed);
-        acknowledged[id].fetch_add(1, Ordering::SeqCst);
+        for completion in complete(client, updates_at_once) {
+            let Completion::Update { tag, result: Ok(Outcome::Committed) } = completion else {
+                panic!("{completion:?}")
+            };
+            acknowledged[tag as usize].fetch_add(1, Ordering::SeqCst);
+        }
     };
-    // One record at a time, so that only its stamps stand between the reader and a torn record.
-    let read_count = |client: &mut Client, id: u64| {
-        let least = acknowledged[id as usize].load(Ordering::SeqCst);
-        let records = client.read(&table, &[id]).unwrap();
-        let found = records.words(0);
-        assert!(found.len() == words && found.iter().all(|&word| word == found[0]), "torn: {found:?}");
-        assert!(found[0] >= least, "stale: {} after {least} were acknowledged", found[0]);
-        found[0]
+    let read = |client: &mut Client| {
+        let (least, tears_before) = (counts(), client.counters().torn_reads);
+        (0..record_count).for_each(|id| client.submit_read(id, [table.record(id)]).unwrap());
+        for completion in complete(client, record_count as usize) {
+            let Completion::Read { tag, result: Ok(records) } = completion else { panic!("{completion:?}") };
+            let (found, least) = (records.words(0), least[tag as usize]);
+            assert!(found.len() == words && found.iter().all(|&word| word == found[0]), "torn: {found:?}");
+            assert!(found[0] >= least, "stale: {} after {least} were acknowledged", found[0]);
+        }
+        tears.fetch_add(client.counters().torn_reads - tears_before, Ordering::Relaxed);
     };
-    race(&cluster, write, |client| _ = read_count(client, fastrand::choice(IDS).unwrap()));
-    assert_eq!(
-        IDS.map(|id| read_count(&mut client, id)),
-        acknowledged.each_ref().map(|count| count.load(Ordering::SeqCst))
-    );
+    wait_until("the readers have caught enough tears", || {
+        race(&cluster, write, read);
+        tears.load(Ordering::Relaxed) >= tears_wanted
+    });
+    let expected = counts().into_iter().flat_map(|count| count.to_le_bytes().repeat(words));
+    assert!(export(&mut client, &table).into_iter().eq(expected), "an update was lost or doubled");
 }
 
 #[test]

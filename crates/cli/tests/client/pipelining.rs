@@ -6,17 +6,7 @@ use farline::{Client, Completion, Options, Outcome, Schema, Type, Update};
 use farline_fabric::Disorder;
 use rustix::process::Signal;
 
-use crate::common::{PATIENCE, cluster, connect, signal, stop};
-
-fn complete(client: &mut Client, count: usize) -> Vec<Completion> {
-    let (mut completions, deadline) = (Vec::new(), Instant::now() + PATIENCE);
-    while completions.len() < count {
-        assert!(Instant::now() < deadline, "only {} of {count} operations completed", completions.len());
-        client.poll(Duration::from_millis(100));
-        completions.extend(std::iter::from_fn(|| client.next_completion()));
-    }
-    completions
-}
+use crate::common::{PATIENCE, cluster, complete, connect, signal, stop};
 
 #[test]
 fn thousands_of_operations_in_flight_each_complete_once() {

@@ -9,7 +9,7 @@ use std::process::{Command, Output, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use farline::{Client, Outcome, Schema, Type, Update};
+use farline::{Client, Completion, Outcome, Schema, Table, Type, Update};
 use farline_fabric::Disorder;
 use farline_node::local::{LocalCluster, Plan};
 use rustix::process::{Pid, Signal, kill_process};
@@ -160,7 +160,7 @@ impl Drop for Sandbox {
 }
 
 /// A whole table's bytes.
-pub fn export(client: &mut Client, table: &farline::Table) -> Vec<u8> {
+pub fn export(client: &mut Client, table: &Table) -> Vec<u8> {
     let mut all = Vec::new();
     let sink = |first_id: u64, bytes: &[u8]| {
         assert_eq!(first_id as usize * table.record_bytes(), all.len(), "an export goes in id order");
@@ -169,4 +169,15 @@ pub fn export(client: &mut Client, table: &farline::Table) -> Vec<u8> {
     };
     client.export(table, sink).unwrap();
     all
+}
+
+/// Polls until so many submitted operations are over.
+pub fn complete(client: &mut Client, count: usize) -> Vec<Completion> {
+    let (mut completions, deadline) = (Vec::new(), Instant::now() + PATIENCE);
+    while completions.len() < count {
+        assert!(Instant::now() < deadline, "only {} of {count} operations completed", completions.len());
+        client.poll(Duration::from_millis(100));
+        completions.extend(std::iter::from_fn(|| client.next_completion()));
+    }
+    completions
 }
