@@ -4,7 +4,7 @@ mod common;
 
 use std::collections::BTreeSet;
 use std::fs::{self, Permissions};
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream;
@@ -174,6 +174,19 @@ fn an_interrupted_up_leaves_nothing() {
             wait_until("it has come that far", || sandbox.path(awaited).exists());
             interrupt_and_expect_nothing_left(&sandbox, up, interrupt);
         }
+    }
+}
+
+#[test]
+fn an_interrupted_benchmark_leaves_nothing_of_its_temporary_cluster() {
+    for interrupt in INTERRUPTIONS {
+        let sandbox = Sandbox::new();
+        let mut bench = sandbox.farline("bench moves --records 10000 --workers 2 --seconds 600");
+        let mut bench = bench.stderr(Stdio::piped()).process_group(0).spawn().unwrap();
+        let mut messages = BufReader::new(bench.stderr.take().unwrap()).lines();
+        assert!(messages.any(|line| line.unwrap().contains("measuring")));
+        assert!(sandbox.processes().len() > 5 + 2 && !sandbox.files().is_empty());
+        interrupt_and_expect_nothing_left(&sandbox, bench, interrupt);
     }
 }
 
