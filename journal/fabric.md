@@ -56,6 +56,13 @@ or the end of the request, and the rest of the request runs in between. At most 
 pauses for 10 to 50 µs. With a local thread rewriting 256 slots every millisecond, 255 of 5.2 million
 slot reads came back torn.
 
+That was too little for design A, where only another link writes. `bench moves --records 10000` caught 0 torn
+reads in 10 s, and about one a second with smaller windows; with the stamp check removed it still passed. An
+agent with one thread could never tear at all, since it served nobody else during a pause. So one request in
+128 now has a gap in every READ and is *parked* for 50 to 400 µs, while the other links are served. The same
+runs then caught 55 to 219 in 3 s, and without the stamp check 3 to 13 got through (one run at each of three
+windows). The table above was measured before this change.
+
 A long operation starts at a random line and goes in a random direction. That is every order of up to three
 lines; beyond that, only the late lines are scattered freely.
 

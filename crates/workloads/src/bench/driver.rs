@@ -215,7 +215,6 @@ impl<'run> Driver<'run> {
             return;
         }
         let wait_ns = self.now_ns.saturating_sub(due_ns);
-        let unfinished = if finished { 0 } else { operations };
         let tally = &mut self.tally;
         if due_ns > self.continued_ns {
             tally.longest_stall_ns = tally.longest_stall_ns.max(wait_ns);
@@ -227,12 +226,12 @@ impl<'run> Driver<'run> {
             Kind::SetRead(size) => {
                 let waits = tally.set_waits.entry(size).or_default();
                 waits.record(wait_ns, operations);
-                waits.unfinished += unfinished;
+                waits.unfinished += u64::from(!finished || self.now_ns >= self.schedule.end_ns);
                 &mut tally.read_waits
             }
         };
         waits.record(wait_ns, operations);
-        waits.unfinished += unfinished;
+        waits.unfinished += if finished { 0 } else { operations };
     }
 
     /// Adds the moves that the last poll brought to the timeline.

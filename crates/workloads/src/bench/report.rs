@@ -65,7 +65,7 @@ pub struct Report {
 struct SetReport {
     records: u64,
     reads: u64,
-    unfinished: u64,
+    finished_under_load: u64,
     p50_ms: f64,
     p99_ms: f64,
     max_ms: f64,
@@ -85,7 +85,7 @@ impl Report {
         let set_report = |(&records, waits): (&u64, &Waits)| SetReport {
             records,
             reads: waits.operations(),
-            unfinished: waits.unfinished,
+            finished_under_load: waits.operations() - waits.unfinished,
             p50_ms: quantile_ms(waits, 0.5),
             p99_ms: quantile_ms(waits, 0.99),
             max_ms: milliseconds(waits.longest_ns),
@@ -124,7 +124,8 @@ impl Report {
             unknown: tally[Count::Unknown],
             unfinished: tally.move_waits.unfinished
                 + tally.read_waits.unfinished
-                + tally.probe_waits.unfinished,
+                + tally.probe_waits.unfinished
+                - tally[Count::NeverStarted],
             never_started: tally[Count::NeverStarted],
             evictions: tally[Count::Evictions],
             workers_lost: tally[Count::WorkersLost],
@@ -155,9 +156,9 @@ impl fmt::Display for Report {
             out,
             "            p50 {read_p50_ms:.3} ms, p99 {read_p99_ms:.3} ms, longest {read_max_ms:.3} ms"
         )?;
-        for SetReport { records, reads, unfinished, p50_ms, max_ms, .. } in &self.big_reads {
+        for SetReport { records, reads, finished_under_load, p50_ms, max_ms, .. } in &self.big_reads {
             write!(out, "            {reads} sets of {records}: p50 {p50_ms:.1} ms, ")?;
-            writeln!(out, "longest {max_ms:.1} ms, {unfinished} unfinished")?;
+            writeln!(out, "longest {max_ms:.1} ms, {finished_under_load} finished under load")?;
         }
         let Self { cpu_cores, node_cpu_cores, wire_bytes_per_move, .. } = self;
         write!(out, "cost        {cpu_cores:.1} cores ({node_cpu_cores:.1} in nodes), ")?;

@@ -59,7 +59,8 @@ pub struct Tally {
     pub read_waits: Waits,
     /// Those of the updates that keep the closed sets and beacons changing.
     pub probe_waits: Waits,
-    /// Those of the large reads, by size. They are in `read_waits` too.
+    /// Those of the large reads, by size. They are in `read_waits` too. Here a read is unfinished
+    /// also if it outlasted the load, since it may have got through only for that reason.
     pub set_waits: BTreeMap<u64, Waits>,
     pub longest_stall_ns: u64,
     /// Moves, by the second in which they were acknowledged.
