@@ -254,6 +254,19 @@ fn two_parts_are_merged_and_another_run_can_share_their_cluster() {
 }
 
 #[test]
+fn a_run_that_loses_a_part_says_so_and_still_reads_the_whole_table() {
+    let cluster = Cluster::up();
+    let start =
+        |part| cluster.bench(&format!("uniform {SMALL} --seconds 3 --seed 7 --part {part} --parts 2"));
+    let [survivor, mut lost] = [0, 1].map(start);
+    lost.await_measuring();
+    drop(lost);
+    let report = survivor.finish_clean();
+    assert_eq!(report["parts_lost"], 1);
+    assert_eq!(report["records_audited"], 20_000 + 4 * 8);
+}
+
+#[test]
 fn no_table_outlives_an_interrupted_run_or_the_run_after_a_killed_one() {
     let cluster = Cluster::up();
     for (signal, tables_left) in [(Signal::KILL, 2), (Signal::INT, 0)] {
