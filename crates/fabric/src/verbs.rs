@@ -201,6 +201,15 @@ impl Request<'_> {
         self
     }
 
+    /// WRITEs `bytes` at `offset`, padded with zeros to whole words.
+    pub fn write_bytes(&mut self, region: RegionId, offset: u64, bytes: &[u8]) -> &mut Self {
+        let words = bytes.len().div_ceil(8);
+        let start = self.verb(WRITE, region, words, &[], [offset]).frames.len();
+        self.frames.resize(start + words, 0);
+        self.frames[start..].as_mut_bytes()[..bytes.len()].copy_from_slice(bytes);
+        self
+    }
+
     /// A one-word READ of `region`, whose completion shows that earlier WRITEs are in memory.
     pub fn flush(&mut self, region: RegionId) -> &mut Self {
         self.read(region, 1, [0])

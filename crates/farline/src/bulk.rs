@@ -7,6 +7,7 @@ use std::io;
 /// About how much one update of a load carries.
 const LOAD_STEP_BYTES: usize = 128 << 10;
 const LOADS_IN_FLIGHT: usize = 4;
+const EXPORTS_IN_FLIGHT: usize = 4;
 /// About how much an export hands to its sink at a time.
 const EXPORT_STEP_BYTES: usize = 1 << 20;
 
@@ -54,27 +55,43 @@ impl Client {
             failure = failure.or(result.err());
         }
         match failure {
-            Some(Error::TimedOut(trouble)) if loaded => Err(Error::Unknown(trouble)),
+            Some(Error::TimedOut(reason) | Error::Unknown { reason, .. }) if loaded => {
+                Err(Error::Unknown { reason, update: None })
+            }
             failure => failure.map_or(Ok(()), Err),
         }
     }
 
-    /// Hands `sink` the whole table from one committed state, in pieces: the first id of each, and
-    /// its records.
+    /// Hands `sink` the whole table from one committed state, in order and in pieces: the first id of
+    /// each, and its records. Updates go on meanwhile.
+    ///
+    /// It fails with [`Error::SnapshotTooOld`] if, before it is done, the records that change on one
+    /// node outgrow that node's room for kept versions.
     pub fn export(
         &mut self,
         table: &Table,
         mut sink: impl FnMut(u64, &[u8]) -> io::Result<()>,
     ) -> Result<()> {
-        let records = self.read_set((0..table.record_count()).map(|id| table.record(id)))?;
-        let step_records = EXPORT_STEP_BYTES / table.record_bytes();
-        let mut piece = Vec::new();
-        for first in (0..records.len()).step_by(step_records) {
-            piece.clear();
-            (first..records.len().min(first + step_records))
-                .for_each(|index| piece.extend_from_slice(records.bytes(index)));
-            sink(first as u64, &piece)?;
+        let snapshot = self.snapshot_of(table)?;
+        let (count, step_records) = (table.record_count(), EXPORT_STEP_BYTES / table.record_bytes().max(64));
+        let mut firsts = (0..count).step_by(step_records);
+        let (mut in_flight, mut piece, mut result) = (VecDeque::new(), Vec::new(), Ok(()));
+        loop {
+            while result.is_ok()
+                && in_flight.len() < EXPORTS_IN_FLIGHT
+                && let Some(first) = firsts.next()
+            {
+                let (token, ids) = (self.awaited_token(), first..count.min(first + step_records as u64));
+                result = self.start_read(token, Some(snapshot), ids.map(|id| table.record(id)));
+                in_flight.extend(result.is_ok().then_some((token, first)));
+            }
+            let Some((token, first)) = in_flight.pop_front() else { return result };
+            let records = self.await_read(token);
+            result = result.and(records).and_then(|records| {
+                piece.clear();
+                (0..records.len()).for_each(|index| piece.extend_from_slice(records.bytes(index)));
+                Ok(sink(first, &piece)?)
+            });
         }
-        Ok(())
     }
 }

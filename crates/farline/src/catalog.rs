@@ -33,10 +33,7 @@ impl Client {
 
     /// All the tables, oldest first.
     pub fn tables(&mut self) -> Result<Vec<Table>> {
-        self.order(Order::Describe).map_err(|error| match error {
-            Error::Unknown(trouble) => Error::TimedOut(trouble),
-            other => other,
-        })
+        self.order(Order::Describe).map_err(Error::harmless)
     }
 
     /// Drops a table and frees its memory. A table that is gone already is no error.
@@ -46,24 +43,27 @@ impl Client {
 
     /// Has the sequencer carry out an order, and returns the tables that there are afterwards.
     fn order(&mut self, order: Order) -> Result<Vec<Table>> {
-        let (token, deadline) = (self.awaited_token(), self.connection.deadline());
-        self.connection.session.ask(token, deadline, None, &Question::Order(order));
-        match self.await_answer(token)? {
+        match self.ask_sequencer(order)? {
             Answer::Described(description) => {
                 let tables: Vec<_> = description.tables.into_iter().map(Table).collect();
                 self.known_tables.extend(tables.iter().map(|table| (table.shape().table, table.clone())));
                 Ok(tables)
             }
-            Answer::Rejected(rejection) => Err(rejection.into()),
-            other => Err(Error::Invalid(format!("the sequencer answered out of turn: {other:?}"))),
+            other => Err(Error::unexpected(other)),
         }
+    }
+
+    pub(crate) fn ask_sequencer(&mut self, order: Order) -> Result<Answer> {
+        let (token, deadline) = (self.awaited_token(), self.connection.deadline());
+        self.connection.session.ask(token, deadline, None, &Question::Order(order));
+        self.await_answer(token)
     }
 
     pub(crate) fn await_answer(&mut self, token: Token) -> Result<Answer> {
         let Done::Asked(_, result) = self.await_done(token) else {
             unreachable!("the token is a question's")
         };
-        self.explain(result).map(|answer| *answer)
+        self.explain(result, None).map(|answer| *answer)
     }
 
     #[inline]

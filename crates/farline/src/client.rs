@@ -1,7 +1,9 @@
 //! Reads and updates, pipelined and blocking.
 
 use crate::connection::Connection;
-use crate::{CLUSTER_VARIABLE, Error, Options, Outcome, RecordId, Records, Result, Table, Update};
+use crate::{
+    CLUSTER_VARIABLE, Error, Options, Outcome, RecordId, Records, Result, Snapshot, Table, Update, UpdateId,
+};
 use farline_protocol::client::{Done, Failure, READ_WORDS_MAX, Token};
 use farline_protocol::ids::TableId;
 use farline_protocol::table::Place;
@@ -11,8 +13,6 @@ use std::time::Duration;
 
 /// The most operations that may be submitted and not yet taken as completions.
 const IN_FLIGHT_MAX: usize = 1 << 20;
-/// The longest that dropping a client waits for its locks to be freed.
-const PARTING_TIME: Duration = Duration::from_secs(1);
 /// Set in the serial of an operation that a blocking call waits for.
 const AWAITED: u64 = 1 << 63;
 
@@ -31,6 +31,8 @@ pub struct Client {
     set_aside: VecDeque<Done>,
     /// Results for blocking calls, which came while the caller was waiting for another.
     awaited: BTreeMap<u64, Done>,
+    /// What became of the updates that ended as unknown, until the caller asks.
+    late: BTreeMap<UpdateId, Option<Outcome>>,
     places: Vec<Place>,
 }
 
@@ -59,6 +61,10 @@ pub enum Completion {
 pub struct Counters {
     /// Records that arrived torn, and were fetched again.
     pub torn_reads: u64,
+    /// Extra round trips that reads made, for records that were changing.
+    pub extra_trips: u64,
+    /// Updates on contended records that were handed to the combiner.
+    pub forwarded: u64,
     /// Times that an update found a lock taken.
     pub lock_conflicts: u64,
     /// Times that this client had to join again with updates in flight.
@@ -67,20 +73,6 @@ pub struct Counters {
     pub late_writes_rejected: u64,
     /// Bytes sent and received.
     pub wire_bytes: u64,
-}
-
-impl Drop for Client {
-    /// An update is acknowledged before its locks are freed. Left standing, they would hold up others
-    /// until this client is evicted.
-    fn drop(&mut self) {
-        let until = self.connection.now() + PARTING_TIME;
-        while self.in_flight == 0
-            && !self.connection.session.is_done_writing()
-            && self.connection.now() < until
-        {
-            self.connection.poll(Duration::from_millis(1));
-        }
-    }
 }
 
 impl Client {
@@ -104,6 +96,7 @@ impl Client {
             in_flight: 0,
             set_aside: VecDeque::new(),
             awaited: BTreeMap::new(),
+            late: BTreeMap::new(),
             places: Vec::new(),
         };
         match client.tables() {
@@ -122,6 +115,8 @@ impl Client {
         let session = self.connection.session.counters();
         Counters {
             torn_reads: session.torn_reads,
+            extra_trips: session.extra_trips,
+            forwarded: session.forwarded,
             lock_conflicts: session.lock_conflicts,
             evictions: session.evictions,
             late_writes_rejected: session.late_writes_rejected,
@@ -137,7 +132,7 @@ impl Client {
     /// Reads records of any tables from one committed state.
     pub fn read_set(&mut self, records: impl IntoIterator<Item = RecordId>) -> Result<Records> {
         let token = self.awaited_token();
-        self.start_read(token, records)?;
+        self.start_read(token, None, records)?;
         self.await_read(token)
     }
 
@@ -153,7 +148,18 @@ impl Client {
     /// Operations that are in flight together may take effect in any order.
     pub fn submit_read(&mut self, tag: u64, records: impl IntoIterator<Item = RecordId>) -> Result<()> {
         let token = self.token(tag)?;
-        self.start_read(token, records).map(|()| self.in_flight += 1)
+        self.start_read(token, None, records).map(|()| self.in_flight += 1)
+    }
+
+    /// As [`submit_read`](Self::submit_read), from the state of `snapshot`.
+    pub fn submit_read_at(
+        &mut self,
+        tag: u64,
+        snapshot: Snapshot,
+        records: impl IntoIterator<Item = RecordId>,
+    ) -> Result<()> {
+        let token = self.token(tag)?;
+        self.start_read(token, Some(snapshot), records).map(|()| self.in_flight += 1)
     }
 
     /// Queues an update. Unless this fails, one [`Completion`] with `tag` will follow.
@@ -171,17 +177,41 @@ impl Client {
     /// The next operation that is over, without waiting.
     #[inline]
     pub fn next_completion(&mut self) -> Option<Completion> {
-        let done = self.set_aside.pop_front().or_else(|| self.connection.session.next_done())?;
-        self.in_flight -= 1;
-        Some(match done {
-            Done::Read(Token { tag, .. }, result) => {
-                Completion::Read { tag, result: self.explain(result).map(Records) }
+        loop {
+            let completion =
+                match self.set_aside.pop_front().or_else(|| self.connection.session.next_done())? {
+                    Done::Read(token, result) => {
+                        Completion::Read { tag: token.tag, result: self.explain(result, None).map(Records) }
+                    }
+                    Done::Update(token, result) => {
+                        Completion::Update { tag: token.tag, result: self.explain(result, Some(token)) }
+                    }
+                    other => {
+                        self.file(other);
+                        continue;
+                    }
+                };
+            self.in_flight -= 1;
+            return Some(completion);
+        }
+    }
+
+    /// What became of an update that ended with [`Error::Unknown`]: its outcome, or `None` if it did not
+    /// happen. It waits for the cluster like any call. Each update's answer is given once.
+    pub fn outcome(&mut self, update: UpdateId) -> Result<Option<Outcome>> {
+        let deadline = self.connection.deadline();
+        loop {
+            if let Some(outcome) = self.late.remove(&update) {
+                return Ok(outcome);
             }
-            Done::Update(Token { tag, .. }, result) => {
-                Completion::Update { tag, result: self.explain(result) }
-            }
-            Done::Asked(..) => unreachable!("questions are always awaited"),
-        })
+            let Some(wait) = deadline.checked_sub(self.connection.now()) else {
+                return Err(Error::Unknown {
+                    reason: "the cluster has not said".into(),
+                    update: Some(update),
+                });
+            };
+            self.poll_and_file(wait);
+        }
     }
 
     /// How many submitted operations have not been taken as completions.
@@ -208,6 +238,7 @@ impl Client {
     pub(crate) fn start_read(
         &mut self,
         token: Token,
+        at: Option<Snapshot>,
         records: impl IntoIterator<Item = RecordId>,
     ) -> Result<()> {
         let mut places = std::mem::take(&mut self.places);
@@ -218,7 +249,7 @@ impl Client {
             return Err(Error::Invalid(format!("one read returns at most {} GiB", READ_WORDS_MAX >> 27)));
         }
         let deadline = self.connection.deadline();
-        self.connection.session.read(token, deadline, &places);
+        self.connection.session.read(token, deadline, &places, at.map(|at| at.0));
         self.places = places;
         Ok(())
     }
@@ -260,14 +291,14 @@ impl Client {
 
     pub(crate) fn await_read(&mut self, token: Token) -> Result<Records> {
         let Done::Read(_, result) = self.await_done(token) else { unreachable!("the token is a read's") };
-        self.explain(result).map(Records)
+        self.explain(result, None).map(Records)
     }
 
     pub(crate) fn await_update(&mut self, token: Token) -> Result<Outcome> {
         let Done::Update(_, result) = self.await_done(token) else {
             unreachable!("the token is an update's")
         };
-        self.explain(result)
+        self.explain(result, Some(token))
     }
 
     /// Every operation has a deadline, so this ends.
@@ -276,24 +307,45 @@ impl Client {
             if let Some(done) = self.awaited.remove(&token.serial) {
                 return done;
             }
-            self.connection.poll(Duration::MAX);
-            while let Some(done) = self.connection.session.next_done() {
-                let (Done::Read(finished, _) | Done::Update(finished, _) | Done::Asked(finished, _)) = done;
-                if finished.serial & AWAITED == 0 {
-                    self.set_aside.push_back(done);
-                } else {
-                    self.awaited.insert(finished.serial, done);
+            self.poll_and_file(Duration::MAX);
+        }
+    }
+
+    fn poll_and_file(&mut self, wait: Duration) {
+        self.connection.poll(wait);
+        while let Some(done) = self.connection.session.next_done() {
+            self.file(done);
+        }
+    }
+
+    /// Keeps a result for whoever will ask for it.
+    fn file(&mut self, done: Done) {
+        match done {
+            Done::Late(token, outcome) => {
+                self.late.insert(UpdateId(token.serial), outcome);
+                if self.late.len() > IN_FLIGHT_MAX {
+                    self.late.pop_first();
                 }
+            }
+            Done::Read(token, _) | Done::Update(token, _) if token.serial & AWAITED == 0 => {
+                self.set_aside.push_back(done)
+            }
+            Done::Read(token, _) | Done::Update(token, _) | Done::Asked(token, _) => {
+                drop(self.awaited.insert(token.serial, done))
             }
         }
     }
 
     #[inline]
-    pub(crate) fn explain<T>(&self, result: Result<T, Failure>) -> Result<T> {
+    pub(crate) fn explain<T>(&self, result: Result<T, Failure>, update: Option<Token>) -> Result<T> {
         let or_silence = |trouble: String| if trouble.is_empty() { "no answer came".into() } else { trouble };
         result.map_err(|failure| match failure {
             Failure::TimedOut(trouble) => Error::TimedOut(or_silence(trouble)),
-            Failure::Unknown(trouble) => Error::Unknown(or_silence(trouble)),
+            Failure::Unknown(trouble) => Error::Unknown {
+                reason: or_silence(trouble),
+                update: update.map(|token| UpdateId(token.serial)),
+            },
+            Failure::SnapshotTooOld => Error::SnapshotTooOld,
             Failure::NoSuchTable(table) => self.no_such_table(table),
             Failure::Denied(reason) => Error::Connect { cluster: self.connection.name.to_string(), reason },
         })

@@ -1,9 +1,13 @@
 //! What can go wrong, and whether anything changed.
 
-use farline_protocol::message::Rejection;
+use farline_protocol::message::{Answer, Rejection};
 
 /// A result with farline's [`Error`].
 pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Names an update whose outcome was unknown at its deadline, to the client that sent it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct UpdateId(pub(crate) u64);
 
 /// Every error but [`Unknown`](Error::Unknown) means that nothing has changed, and nothing will.
 #[derive(Debug, thiserror::Error)]
@@ -36,8 +40,16 @@ pub enum Error {
     #[error("timed out, and nothing was changed: {0}")]
     TimedOut(String),
     /// The deadline passed while the cluster could not be reached. The change happened whole or not at all.
-    #[error("timed out, and the change may or may not have happened: {0}")]
-    Unknown(String),
+    #[error("timed out, and the change may or may not have happened: {reason}")]
+    Unknown {
+        /// The last trouble seen.
+        reason: String,
+        /// For an update: what to ask [`Client::outcome`](crate::Client::outcome) about later.
+        update: Option<UpdateId>,
+    },
+    /// So much has changed since the snapshot that some of its records are no longer kept.
+    #[error("the snapshot is too old: take a new one")]
+    SnapshotTooOld,
     /// The caller's sink failed during an export.
     #[error(transparent)]
     Io(#[from] std::io::Error),
@@ -46,16 +58,24 @@ pub enum Error {
 impl Error {
     /// Whether the change that was asked for may have happened.
     pub fn may_have_happened(&self) -> bool {
-        matches!(self, Error::Unknown(_))
+        matches!(self, Error::Unknown { .. })
     }
-}
 
-impl From<Rejection> for Error {
-    fn from(rejection: Rejection) -> Error {
-        match rejection {
-            Rejection::TableExists(name) => Error::TableExists(name),
-            Rejection::TooLarge(reason) => Error::TooLarge(reason),
-            Rejection::Invalid(reason) => Error::Invalid(reason),
+    /// For an order that changes nothing, so that it does not matter whether it happened.
+    pub(crate) fn harmless(self) -> Error {
+        match self {
+            Error::Unknown { reason, .. } => Error::TimedOut(reason),
+            other => other,
+        }
+    }
+
+    /// For any answer but the one that was hoped for.
+    pub(crate) fn unexpected(answer: Answer) -> Error {
+        match answer {
+            Answer::Rejected(Rejection::TableExists(name)) => Error::TableExists(name),
+            Answer::Rejected(Rejection::TooLarge(reason)) => Error::TooLarge(reason),
+            Answer::Rejected(Rejection::Invalid(reason)) => Error::Invalid(reason),
+            other => Error::Invalid(format!("a node answered out of turn: {other:?}")),
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What a read returns.
 
-use crate::{Field, FieldType};
+use crate::{Field, FieldType, Snapshot};
 use farline_protocol::client::Fetched;
 
 /// Records from one committed state, in the order they were asked for.
@@ -19,6 +19,14 @@ impl Records {
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// The state that they are from, for further reads that depend on these.
+    ///
+    /// It costs nothing, and under full load lasts a few tenths of a second. For longer work, use
+    /// [`Client::snapshot`](crate::Client::snapshot).
+    pub fn snapshot(&self) -> Snapshot {
+        Snapshot(self.0.snapshot())
     }
 
     /// One field of the record at `index`. It panics if the field belongs to another table.

@@ -1,40 +1,47 @@
 //! A closure that reads, decides, and is run again until what it read still holds.
 
 use crate::{
-    Client, Comparison, Error, Field, FieldType, Number, Outcome, RecordId, Records, Result, Update,
+    Client, Comparison, Error, Field, FieldType, Number, Outcome, RecordId, Records, Result, Snapshot, Update,
 };
+use std::collections::HashMap;
 use std::time::{Duration, Instant};
+use zerocopy::IntoBytes;
 
 /// What the closure of [`Client::transact`] works with.
 ///
-/// Reads show one committed state, without the transaction's own changes.
+/// Reads show one committed state, with the transaction's own changes on top.
 #[derive(Debug)]
 pub struct Transaction<'a> {
     client: &'a mut Client,
-    ids: Vec<RecordId>,
-    records: Option<Records>,
+    snapshot: Option<Snapshot>,
+    /// Each record read so far, as one of the records of a read.
+    fetched: HashMap<RecordId, (Records, usize)>,
     update: Update,
     changes: bool,
-    overtaken: bool,
+    /// The record last read, with the transaction's changes.
+    scratch: Vec<u64>,
 }
 
 impl Client {
     /// Runs `body`, and commits its changes on condition that every field it read is still the same.
     /// Otherwise it runs `body` again, until the deadline. An error from `body` changes nothing.
     pub fn transact<T>(&mut self, mut body: impl FnMut(&mut Transaction) -> Result<T>) -> Result<T> {
-        let started = Instant::now();
+        let (started, mut outlived_snapshot) = (Instant::now(), false);
         for losses in 0.. {
+            let snapshot = if outlived_snapshot { Some(self.snapshot()?) } else { None };
             let mut transaction = Transaction {
                 client: self,
-                ids: Vec::new(),
-                records: None,
+                snapshot,
+                fetched: HashMap::new(),
                 update: Update::new(),
                 changes: false,
-                overtaken: false,
+                scratch: Vec::new(),
             };
             let result = body(&mut transaction);
-            let Transaction { update, changes, overtaken, .. } = transaction;
-            if !overtaken && (result.is_err() || !changes || self.update(update)? == Outcome::Committed) {
+            let Transaction { update, changes, .. } = transaction;
+            if matches!(result, Err(Error::SnapshotTooOld)) {
+                outlived_snapshot = true;
+            } else if result.is_err() || !changes || self.update(update)? == Outcome::Committed {
                 return result;
             }
             if started.elapsed() >= self.connection.options.timeout {
@@ -47,14 +54,50 @@ impl Client {
 }
 
 impl Transaction<'_> {
-    /// Reads `field` of record `id`. The transaction commits only if it still has this value.
+    /// Reads a plain `field` of record `id`. The transaction commits only if it still has this value.
+    ///
+    /// No lock holds a counter still, so reading one here is an error. Use
+    /// [`get_unchecked`](Self::get_unchecked) if a value that has changed since will do.
     pub fn get<T: FieldType>(&mut self, id: u64, field: Field<T>) -> Result<T::Value<'_>> {
-        let index = self.fetch(RecordId(field.shape.place(id)))?;
-        let records = self.records.as_ref().expect("a record has just been fetched");
+        if field.counter {
+            let field = self.client.live_table(field.shape.table)?.describe_field(field.offset);
+            return Err(Error::Invalid(format!(
+                "{field} is a counter, which a transaction can only read unchecked"
+            )));
+        }
+        let record = RecordId(field.shape.place(id));
+        self.fetch([record])?;
+        let (records, index) = &self.fetched[&record];
         // Compared as bytes, so that a float that is not a number equals itself.
-        let plain = Field { counter: false, ..field.raw() };
-        self.update.require(id, plain, Comparison::Equal, records.get(index, plain));
-        Ok(records.get(index, field))
+        self.update.require(id, field.raw(), Comparison::Equal, records.get(*index, field.raw()));
+        self.get_unchecked(id, field)
+    }
+
+    /// Reads any `field` of record `id` from the transaction's state. The transaction commits even if
+    /// it has changed since.
+    pub fn get_unchecked<T: FieldType>(&mut self, id: u64, field: Field<T>) -> Result<T::Value<'_>> {
+        let record = RecordId(field.shape.place(id));
+        self.fetch([record])?;
+        let (records, index) = &self.fetched[&record];
+        self.scratch.clear();
+        self.scratch.extend_from_slice(records.words(*index));
+        let own = self.update.steps.iter().filter(|step| step.place == record.0);
+        own.for_each(|step| step.apply_to_record(&mut self.scratch));
+        Ok(T::decode(&self.scratch.as_bytes()[field.range()]))
+    }
+
+    /// Fetches records in one round trip, so that reading their fields afterwards takes none.
+    pub fn fetch(&mut self, records: impl IntoIterator<Item = RecordId>) -> Result<()> {
+        let ids: Vec<_> = records.into_iter().filter(|record| !self.fetched.contains_key(record)).collect();
+        if !ids.is_empty() {
+            let token = self.client.awaited_token();
+            self.client.start_read(token, self.snapshot, ids.iter().copied())?;
+            let records = self.client.await_read(token)?;
+            self.snapshot = Some(records.snapshot());
+            self.fetched
+                .extend(ids.into_iter().enumerate().map(|(index, id)| (id, (records.clone(), index))));
+        }
+        Ok(())
     }
 
     /// Overwrites `field` of record `id` when the transaction commits.
@@ -67,24 +110,5 @@ impl Transaction<'_> {
     pub fn add<T: Number>(&mut self, id: u64, field: Field<T>, amount: T) {
         self.update.add(id, field, amount);
         self.changes = true;
-    }
-
-    /// Reads the new record together with all the earlier ones, so that the closure never sees a mix.
-    fn fetch(&mut self, record: RecordId) -> Result<usize> {
-        if let Some(index) = self.ids.iter().position(|&id| id == record) {
-            return Ok(index);
-        }
-        let records = self.client.read_set(self.ids.iter().copied().chain([record]))?;
-        if self
-            .records
-            .as_ref()
-            .is_some_and(|old| (0..old.len()).any(|index| old.bytes(index) != records.bytes(index)))
-        {
-            self.overtaken = true;
-            return Err(Error::TimedOut("the transaction was overtaken".into()));
-        }
-        self.ids.push(record);
-        self.records = Some(records);
-        Ok(self.ids.len() - 1)
     }
 }

@@ -9,7 +9,7 @@ use farline_protocol::ids::NodeId;
 use farline_protocol::layout::MEMBERS_MAX;
 use farline_protocol::map::Member;
 use farline_protocol::message::{self, Answer, Report};
-use farline_protocol::node::{CallId, Effect, Node};
+use farline_protocol::node::{CallId, Effect, Node, Settings};
 use farline_register::ClusterName;
 use std::collections::HashMap;
 use std::net::{SocketAddr, TcpListener};
@@ -63,7 +63,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     endpoint.set_waker(waker.clone());
     let host = Host {
         agent: Agent::start(listener, agent_options, memory.clone(), waker.clone())?,
-        node: Node::new(me, options.founders, memory),
+        node: Node::new(me, Settings { founders: options.founders, ..Settings::default() }, memory),
         registrar: Registrar::start(options.cluster.register(), waker)?,
         toucher: Toucher::start()?,
         endpoint,
@@ -117,6 +117,7 @@ impl Host {
             Effect::ReadRegister => self.registrar.read(),
             Effect::SwapRegister(registered) => self.registrar.swap(registered),
             Effect::Touch(region, range) => self.toucher.touch(&region, range),
+            Effect::Release(region) => self.toucher.release(region),
         }
     }
 

@@ -11,24 +11,34 @@ const THREADS_MAX: usize = 4;
 /// The kernel holds the process's memory map while it fills a range, so ranges are kept short.
 const STEP_BYTES: u64 = 4 << 20;
 
+enum Chore {
+    Touch(Weak<Region>, Range<u64>),
+    Release(Arc<Region>),
+}
+
 /// The queue holds at most the node's own memory, in steps.
 pub struct Toucher {
-    queue: Sender<(Weak<Region>, Range<u64>)>,
+    queue: Sender<Chore>,
     untouched_bytes: Arc<AtomicU64>,
 }
 
 impl Toucher {
     pub fn start() -> std::io::Result<Toucher> {
-        let (queue, ranges) = channel::<(Weak<Region>, Range<u64>)>();
+        let (queue, ranges) = channel();
         let (ranges, untouched_bytes) = (Arc::new(Mutex::new(ranges)), Arc::new(AtomicU64::new(0)));
         for _ in 0..crate::machine::cores().min(THREADS_MAX) {
             let (ranges, untouched_bytes) = (Arc::clone(&ranges), Arc::clone(&untouched_bytes));
             let next = move || ranges.lock().ok()?.recv().ok();
             std::thread::Builder::new().name("toucher".into()).spawn(move || {
-                while let Some((region, range)) = next() {
-                    // A table may be dropped before its turn comes.
-                    region.upgrade().inspect(|region| region.touch(range.clone()));
-                    untouched_bytes.fetch_sub(range.end - range.start, Relaxed);
+                while let Some(chore) = next() {
+                    match chore {
+                        Chore::Touch(region, range) => {
+                            // A table may be dropped before its turn comes.
+                            region.upgrade().inspect(|region| region.touch(range.clone()));
+                            untouched_bytes.fetch_sub(range.end - range.start, Relaxed);
+                        }
+                        Chore::Release(region) => drop(region),
+                    }
                 }
             })?;
         }
@@ -39,8 +49,16 @@ impl Toucher {
         self.untouched_bytes.fetch_add(range.end - range.start, Relaxed);
         for start in range.clone().step_by(STEP_BYTES as usize) {
             let step = start..range.end.min(start + STEP_BYTES);
-            self.queue.send((Arc::downgrade(region), step)).expect("the touchers run as long as the node");
+            self.send(Chore::Touch(Arc::downgrade(region), step));
         }
+    }
+
+    pub fn release(&self, region: Arc<Region>) {
+        self.send(Chore::Release(region));
+    }
+
+    fn send(&self, chore: Chore) {
+        self.queue.send(chore).expect("the touchers run as long as the node");
     }
 
     pub fn untouched_bytes(&self) -> u64 {

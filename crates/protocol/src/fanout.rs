@@ -10,7 +10,8 @@ const PART_WORDS_MAX: usize = 32 << 10;
 #[derive(Debug, Default)]
 pub struct Part {
     pub member: MemberIndex,
-    pub table: TableId,
+    /// Its first record, which stands for all in table and size.
+    pub place: Place,
     pub slot_words: usize,
     /// Where each slot is.
     pub offsets: Vec<u64>,
@@ -62,7 +63,7 @@ impl Fanout {
             self.parts.push(Part::default());
         }
         let part = &mut self.parts[self.used];
-        (part.member, part.table, part.slot_words) = (member, place.table, place.slot_words());
+        (part.member, part.place, part.slot_words) = (member, place, place.slot_words());
         part.offsets.clear();
         part.items.clear();
         self.used += 1;

@@ -48,4 +48,20 @@ ids! {
     Seat(u16);
     /// Numbers an incarnation's batches, from 1.
     BatchNumber(u64);
+    /// A writer's number for an update that it has forwarded to the combiner.
+    Ticket(u32);
+}
+
+impl Incarnation {
+    const COMBINERS_FROM: u64 = 1 << 38;
+
+    /// The combiner of an epoch, which is a writer too.
+    pub fn combiner(epoch: Epoch) -> Incarnation {
+        Incarnation(Self::COMBINERS_FROM + u64::from(epoch.0))
+    }
+
+    /// Whether it is the combiner of any epoch.
+    pub fn is_combiner(self) -> bool {
+        self.0 >= Self::COMBINERS_FROM
+    }
 }

@@ -8,24 +8,34 @@ use farline_fabric::{Key, LINE_BYTES, RegionId};
 pub const SEATS: usize = 2048;
 /// The most members of a map.
 pub const MEMBERS_MAX: usize = 1024;
+/// The seat of the combiner.
+pub const COMBINER_SEAT: Seat = Seat(0);
 /// The most batches that one writer has under way.
-pub const BATCHES_IN_FLIGHT: usize = 4;
-/// The room for one batch in a writer's log.
-pub const BATCH_BYTES: u64 = 4 << 20;
+pub const BATCHES_IN_FLIGHT: usize = 8;
+/// The room for one batch in an inbox. Only what is written costs memory.
+pub const BATCH_BYTES: u64 = 6 << 20;
+/// The most updates that one writer has with the combiner.
+pub const FORWARDED_MAX: usize = 8192;
 /// The room for one encoded cut.
-pub const CUT_BYTES: u64 = 8 << 20;
+pub const CUT_BYTES: u64 = 16 << 20;
 
 /// Small words by which nodes and writers tell each other how far they have come. See [`board`].
 pub const BOARD: RegionId = RegionId(0);
 /// The body of the latest cut.
 pub const CUT: RegionId = RegionId(1);
-/// Each writer's log.
-pub const LOGS: RegionId = RegionId(2);
+/// Each writer's inbox.
+pub const INBOXES: RegionId = RegionId(2);
+/// The rings of older versions.
+pub const HISTORY: RegionId = RegionId(3);
+/// On the sequencer: for each writer, a ring of the combiner's verdicts.
+pub const VERDICTS: RegionId = RegionId(4);
 /// Table ids start above the fixed regions.
 pub const FIRST_TABLE: TableId = TableId(16);
 
-/// The size of [`LOGS`].
-pub const LOGS_BYTES: u64 = (SEATS * BATCHES_IN_FLIGHT) as u64 * BATCH_BYTES;
+/// The size of [`INBOXES`].
+pub const INBOXES_BYTES: u64 = (SEATS * BATCHES_IN_FLIGHT) as u64 * BATCH_BYTES;
+/// The size of [`VERDICTS`].
+pub const VERDICTS_BYTES: u64 = 8 * (SEATS * FORWARDED_MAX) as u64;
 
 /// The region that holds a table's slots.
 #[inline]
@@ -33,35 +43,53 @@ pub fn table_region(table: TableId) -> RegionId {
     RegionId(table.0)
 }
 
-/// Where a batch goes in [`LOGS`].
+/// Where a batch goes in [`INBOXES`].
 pub fn batch_offset(seat: Seat, batch: BatchNumber) -> u64 {
     (seat.index() * BATCHES_IN_FLIGHT + batch.index() % BATCHES_IN_FLIGHT) as u64 * BATCH_BYTES
 }
 
-/// The three members that hold a writer's log.
-pub fn log_members(map: &Map, seat: Seat) -> &[MemberIndex] {
-    &map.shards[seat.index() % map.shards.len()]
+/// Where a writer's verdict of a given number goes in [`VERDICTS`].
+pub fn verdict_offset(seat: Seat, number: u64) -> u64 {
+    8 * (seat.index() * FORWARDED_MAX + number as usize % FORWARDED_MAX) as u64
 }
 
 /// Offsets in [`BOARD`].
 pub mod board {
     use super::{LINE_BYTES, MEMBERS_MAX, MemberIndex, SEATS, Seat};
+    use crate::slot::Ring;
 
+    /// The last cut that this node has applied.
+    pub const APPLIED: u64 = 0;
+    /// On the sequencer: the last cut that every node has applied.
+    pub const CLOSED: u64 = 8;
+    const HORIZONS: u64 = 16;
     /// Two words that the sequencer writes after the body of a cut: its number, and its length.
     pub const CUT_HEADING: u64 = LINE_BYTES;
-    const APPLIED: u64 = 2 * LINE_BYTES;
-    const READY: u64 = APPLIED + MEMBERS_MAX as u64 * 8;
+    const APPLIED_BY: u64 = 2 * LINE_BYTES;
+    const READY: u64 = APPLIED_BY + MEMBERS_MAX as u64 * 8;
+    const RECEIPTS: u64 = READY + SEATS as u64 * LINE_BYTES;
     /// The size of the board.
-    pub const BYTES: u64 = READY + SEATS as u64 * LINE_BYTES;
+    pub const BYTES: u64 = RECEIPTS + SEATS as u64 * LINE_BYTES;
 
-    /// On the sequencer: the last cut that `member` has applied.
-    pub fn applied(member: MemberIndex) -> u64 {
-        APPLIED + 8 * u64::from(member.0)
+    /// The earliest state that can still be read through a ring.
+    pub fn horizon(ring: Ring) -> u64 {
+        HORIZONS + 8 * ring as u64
     }
 
-    /// On the sequencer: a writer's incarnation, and the last batch that it has finished.
+    /// On the sequencer: the last cut that `member` has applied.
+    pub fn applied_by(member: MemberIndex) -> u64 {
+        APPLIED_BY + 8 * u64::from(member.0)
+    }
+
+    /// On the sequencer, from a writer: its incarnation, its last ready batch, the verdicts that it has
+    /// taken, and a pulse that changes with every write.
     pub fn ready(seat: Seat) -> u64 {
         READY + LINE_BYTES * u64::from(seat.0)
+    }
+
+    /// On the sequencer, for a writer: its last batch in a closed cut, and the verdicts issued to it.
+    pub fn receipt(seat: Seat) -> u64 {
+        RECEIPTS + LINE_BYTES * u64::from(seat.0)
     }
 }
 

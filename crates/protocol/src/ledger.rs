@@ -1,55 +1,94 @@
 //! Cuts, and the ledger: the tables and writers that every node knows of after applying them.
 
-use crate::ids::{BatchNumber, CutNumber, Incarnation, Seat, TableId};
-use crate::layout::FIRST_TABLE;
+use crate::ids::{BatchNumber, CutNumber, Epoch, Incarnation, Seat, TableId};
+use crate::layout::{COMBINER_SEAT, FIRST_TABLE};
+use crate::parcel::Verdict;
 use crate::table::TableEntry;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-/// How many evicted writers the ledger remembers, besides those that have said they know.
-const DEPARTED_MAX: usize = 1 << 16;
+/// Bounds what the ledger remembers of evicted writers that never came back to ask.
+const DEPARTED_WEIGHT_MAX: usize = 1 << 19;
 
-/// A change to the ledger.
+/// Which tables a snapshot's older versions are kept for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Keep {
+    /// Only this one.
+    Table(TableId),
+    /// All with a lower id: those that existed at the time.
+    Before(TableId),
+}
+
+impl Keep {
+    /// Every table. The sequencer narrows it to those that exist.
+    pub const ALL: Keep = Keep::Before(TableId(u32::MAX));
+
+    /// Whether `table` is among them.
+    pub fn covers(self, table: TableId) -> bool {
+        match self {
+            Keep::Table(kept) => table == kept,
+            Keep::Before(next) => table < next,
+        }
+    }
+}
+
+/// A change to the ledger. It takes effect after the batches of its cut.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Event {
     /// A writer takes a seat, and its key is granted.
     Join(Seat, Incarnation),
-    /// A writer's key is revoked. Its locks stand until it has been repaired.
+    /// The combiner decided these updates of a writer, in batches that are in this cut.
+    Decided(Seat, Incarnation, Vec<Verdict>),
+    /// A writer's key is revoked. Its batches up to this cut happened, and later ones never will.
     Evict(Seat),
-    /// These batches in an evicted writer's log are installed, and its other locks are void.
-    Repaired(Seat, Vec<BatchNumber>),
     /// A writer has learnt what became of an earlier incarnation.
     Forget(Incarnation),
     /// A table comes into being, full of zeros.
     Create(Arc<TableEntry>),
     /// A table goes.
     Drop(TableId),
+    /// The state after this cut is to stay readable for long.
+    Keep(Keep),
 }
 
-/// A numbered list of events, which every node applies in the same order.
+/// How far a cut takes one writer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Advance {
+    /// The writer.
+    pub seat: Seat,
+    /// The last batch included.
+    pub batch: BatchNumber,
+    /// How many of the combiner's verdicts it has fetched.
+    pub verdicts_taken: u64,
+}
+
+/// A numbered list of batches and events, which every node applies in the same order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cut {
     /// One more than the cut before.
     pub number: CutNumber,
-    /// What happens in it.
+    /// The writers that have new batches in it.
+    pub advances: Vec<Advance>,
+    /// What else happens in it.
     pub events: Vec<Event>,
 }
 
-/// A writer that has a seat.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seated {
-    /// Which stay this is.
-    pub incarnation: Incarnation,
-    /// Whether it has been evicted, and waits to be repaired.
-    pub evicted: bool,
+/// What has become of one incarnation's updates.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Account {
+    /// Its last batch that is in a cut.
+    pub last_batch: BatchNumber,
+    /// How many verdicts it is known to have fetched.
+    pub verdicts_taken: u64,
+    /// The verdicts after those.
+    pub verdicts: VecDeque<Verdict>,
 }
 
-/// What became of an evicted writer's last batches.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Departure {
-    /// These happened. Any other that was under way never will.
-    pub committed: Vec<BatchNumber>,
+impl Account {
+    fn weight(&self) -> usize {
+        4 + self.verdicts.len()
+    }
 }
 
 /// What the cuts so far add up to.
@@ -59,14 +98,17 @@ pub struct Ledger {
     pub cut: CutNumber,
     /// The tables that exist.
     pub tables: BTreeMap<TableId, Arc<TableEntry>>,
+    /// How many times a table has been created or dropped.
+    pub table_changes: u64,
     /// The id of the next table.
     pub next_table: TableId,
     /// The writers.
-    pub seats: BTreeMap<Seat, Seated>,
+    pub seats: BTreeMap<Seat, (Incarnation, Account)>,
     /// The number of the next writer to join.
     pub next_incarnation: Incarnation,
-    /// Writers that may wake and ask.
-    pub departed: BTreeMap<Incarnation, Departure>,
+    /// Evicted writers, which may wake and ask.
+    pub departed: BTreeMap<Incarnation, Account>,
+    departed_weight: usize,
 }
 
 impl Ledger {
@@ -75,43 +117,76 @@ impl Ledger {
         Ledger {
             cut: CutNumber(0),
             tables: BTreeMap::new(),
+            table_changes: 0,
             // So that a table opened on one cluster is not taken for a table of another.
             next_table: TableId(FIRST_TABLE.0 + (cluster >> 34) as u32),
             seats: BTreeMap::new(),
             next_incarnation: Incarnation(1),
             departed: BTreeMap::new(),
+            departed_weight: 0,
         }
+    }
+
+    /// An epoch begins with every writer evicted, and a new combiner.
+    pub fn begin(&mut self, epoch: Epoch) {
+        self.seats.remove(&COMBINER_SEAT);
+        while let Some((&seat, _)) = self.seats.first_key_value() {
+            self.record(&Event::Evict(seat));
+        }
+        self.seats.insert(COMBINER_SEAT, (Incarnation::combiner(epoch), Account::default()));
     }
 
     /// The seat of an incarnation that still has one.
     pub fn seat_of(&self, incarnation: Incarnation) -> Option<Seat> {
-        self.seats.iter().find(|(_, seated)| seated.incarnation == incarnation).map(|(&seat, _)| seat)
+        self.seats.iter().find(|(_, (seated, _))| *seated == incarnation).map(|(&seat, _)| seat)
+    }
+
+    /// Records that a writer's batches are in a cut.
+    pub fn advance(&mut self, advance: Advance) {
+        let (_, account) = self.seats.get_mut(&advance.seat).expect("only a seated writer has batches");
+        account.last_batch = advance.batch;
+        let taken =
+            advance.verdicts_taken.saturating_sub(account.verdicts_taken).min(account.verdicts.len() as u64);
+        account.verdicts.drain(..taken as usize);
+        account.verdicts_taken += taken;
     }
 
     /// Records one event.
     pub fn record(&mut self, event: &Event) {
         match event {
             &Event::Join(seat, incarnation) => {
-                let before = self.seats.insert(seat, Seated { incarnation, evicted: false });
+                let before = self.seats.insert(seat, (incarnation, Account::default()));
                 assert!(before.is_none(), "seat {seat} was given twice");
                 self.next_incarnation = incarnation.next();
             }
-            Event::Evict(seat) => {
-                self.seats.get_mut(seat).expect("only a seated writer is evicted").evicted = true
-            }
-            Event::Repaired(seat, committed) => {
-                let seated = self.seats.remove(seat).expect("only a seated writer is repaired");
-                self.departed.insert(seated.incarnation, Departure { committed: committed.clone() });
-                if self.departed.len() > DEPARTED_MAX {
-                    self.departed.pop_first();
+            Event::Decided(seat, writer, verdicts) => {
+                if let Some((_, account)) = self.seats.get_mut(seat).filter(|(seated, _)| seated == writer) {
+                    account.verdicts.extend(verdicts);
+                } else if let Some(account) = self.departed.get_mut(writer) {
+                    account.verdicts.extend(verdicts);
+                    self.departed_weight += verdicts.len();
                 }
             }
-            Event::Forget(incarnation) => drop(self.departed.remove(incarnation)),
+            Event::Evict(seat) => {
+                let (writer, account) = self.seats.remove(seat).expect("only a seated writer is evicted");
+                self.departed_weight += account.weight();
+                self.departed.insert(writer, account);
+                while self.departed_weight > DEPARTED_WEIGHT_MAX
+                    && let Some((_, oldest)) = self.departed.pop_first()
+                {
+                    self.departed_weight -= oldest.weight();
+                }
+            }
+            Event::Forget(writer) => {
+                self.departed_weight -= self.departed.remove(writer).map_or(0, |known| known.weight())
+            }
             Event::Create(entry) => {
                 self.next_table = entry.shape.table.next();
                 self.tables.insert(entry.shape.table, Arc::clone(entry));
+                self.table_changes += 1;
             }
-            Event::Drop(table) => drop(self.tables.remove(table)),
+            Event::Drop(table) => self.table_changes += u64::from(self.tables.remove(table).is_some()),
+            Event::Keep(_) => {}
         }
     }
 }

@@ -11,12 +11,14 @@ pub mod ledger;
 pub mod map;
 pub mod message;
 pub mod node;
+pub mod parcel;
 pub mod schema;
 pub mod slot;
 pub mod table;
 pub mod update;
 
 mod fanout;
+mod inbox;
 mod tags;
 
 /// A moment on a clock that never goes back, counted from any origin.

@@ -82,6 +82,22 @@ impl Map {
         self.shards[shard.index()][0]
     }
 
+    /// The members that hold a shard.
+    pub fn replicas(&self, shard: ShardId) -> &[MemberIndex] {
+        &self.shards[shard.index()]
+    }
+
+    /// The members that apply batches to a shard, the primary first.
+    #[inline]
+    pub fn whole_replicas(&self, shard: ShardId) -> &[MemberIndex] {
+        &self.shards[shard.index()]
+    }
+
+    /// Whether there are machines enough to hold an update.
+    pub fn takes_updates(&self) -> bool {
+        self.shards[0].len() >= COPIES
+    }
+
     /// Where a node is in the list of members.
     pub fn index_of(&self, node: NodeId) -> Option<MemberIndex> {
         self.members.iter().position(|member| member.id == node).map(|index| MemberIndex(index as u16))

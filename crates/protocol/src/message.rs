@@ -1,7 +1,8 @@
 //! The calls that a node answers. They concern tables and membership, and never carry a record.
 
-use crate::ids::{CutNumber, Incarnation, Seat, TableId};
-use crate::ledger::{Departure, Ledger};
+use crate::client::Snapshot;
+use crate::ids::{Epoch, Incarnation, Seat, TableId};
+use crate::ledger::{Account, Keep, Ledger};
 use crate::map::Map;
 use crate::table::{TableEntry, TableSpec};
 use serde::de::DeserializeOwned;
@@ -12,8 +13,8 @@ use zerocopy::IntoBytes;
 /// What a node can be asked.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Question {
-    /// Any node: what it last knew of the cluster.
-    Describe,
+    /// Any node: what it last knew of the cluster, if that is newer than this.
+    Describe(Option<Version>),
     /// Any node: its [`Report`].
     Report,
     /// The sequencer: something that takes effect in a cut, and is answered when the cut closes.
@@ -25,6 +26,8 @@ pub enum Question {
 pub enum Order {
     /// Nothing, but the answer is no older than the question.
     Describe,
+    /// Keep the present state readable for long.
+    Keep(Keep),
     /// Create a table.
     Create(TableSpec),
     /// Drop a table, if it exists.
@@ -43,6 +46,10 @@ pub enum Order {
 pub enum Answer {
     /// The cluster, after whatever was ordered.
     Described(Description),
+    /// The node knows nothing newer.
+    NoNews,
+    /// The state that is kept.
+    Kept(Snapshot),
     /// The writer has a seat.
     Joined {
         /// The cluster.
@@ -52,7 +59,7 @@ pub enum Answer {
         /// Its new incarnation.
         incarnation: Incarnation,
         /// What became of the previous one, unless that is too long ago.
-        departure: Option<Departure>,
+        account: Option<Account>,
     },
     /// The node's own state.
     Reported(Report),
@@ -76,30 +83,24 @@ pub enum Rejection {
     Invalid(String),
 }
 
+/// Orders descriptions: the epoch, and how many times a table has been created or dropped.
+pub type Version = (Epoch, u64);
+
 /// What a client needs to know of the cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Description {
+    /// How new it is.
+    pub version: Version,
     /// The map.
     pub map: Arc<Map>,
-    /// The cut as of which the rest is told.
-    pub cut: CutNumber,
     /// The tables, by rising id.
     pub tables: Vec<Arc<TableEntry>>,
-    /// The writers whose locks stand.
-    pub writers: Vec<Incarnation>,
-    /// Writers from this one on joined later.
-    pub next_incarnation: Incarnation,
 }
 
 impl Description {
     pub(crate) fn new(map: &Arc<Map>, ledger: &Ledger) -> Description {
-        Description {
-            map: Arc::clone(map),
-            cut: ledger.cut,
-            tables: ledger.tables.values().cloned().collect(),
-            writers: ledger.seats.values().map(|seated| seated.incarnation).collect(),
-            next_incarnation: ledger.next_incarnation,
-        }
+        let tables = ledger.tables.values().cloned().collect();
+        Description { version: (map.epoch, ledger.table_changes), map: Arc::clone(map), tables }
     }
 
     /// The table with this id.

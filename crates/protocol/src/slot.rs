@@ -2,18 +2,18 @@
 //!
 //! ```text
 //! line 0   stamp | lock word     | 48 bytes of the record
-//! line 1   stamp | older version | 48 bytes
+//! line 1   stamp | links         | 48 bytes
 //! line n   stamp | unused        | 48 bytes
 //!
-//! a record of up to 40 bytes:   stamp | lock word | 40 bytes | older version
+//! a record of up to 40 bytes:   stamp | lock word | 40 bytes | links
 //! ```
 //!
 //! R3: two different contents of a record never carry the same stamp, and a slot is accepted only
 //! when all its stamps agree. That holds in whatever order the lines were fetched or written.
 
 use crate::ids::{BatchNumber, Incarnation};
-use farline_fabric::LINE_WORDS;
 use farline_fabric::rules::Rule;
+use farline_fabric::{LINE_BYTES, LINE_WORDS};
 
 /// Which word of every line is the stamp.
 pub const STAMP_WORD: usize = 0;
@@ -69,7 +69,51 @@ pub fn unpack(slot: &[u64], record: &mut [u64]) {
     }
 }
 
-/// The value of a lock word: free, or the incarnation and batch that hold it.
+#[inline]
+fn links_word(slot: &[u64]) -> usize {
+    if slot.len() == LINE_WORDS { LINE_WORDS - 1 } else { LINE_WORDS + 1 }
+}
+
+/// The word that links a slot to its older versions, with half for each [`Ring`].
+#[inline]
+pub fn links(slot: &[u64]) -> u64 {
+    slot[links_word(slot)]
+}
+
+/// Sets that word.
+#[inline]
+pub fn set_links(slot: &mut [u64], links: u64) {
+    slot[links_word(slot)] = links;
+}
+
+/// The two rings of older versions that a primary keeps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ring {
+    /// Every version, for a short while.
+    Recent,
+    /// The versions of kept states.
+    Kept,
+}
+
+impl Ring {
+    /// How far a link reaches.
+    pub const BYTES_MAX: u64 = LINE_BYTES << 32;
+
+    /// Where in the node's history this ring's half of `links` points.
+    #[inline]
+    pub fn offset_in(self, links: u64) -> u64 {
+        u64::from((links >> (32 * self as u32)) as u32) * LINE_BYTES
+    }
+
+    /// `links`, with this ring's half pointing at `offset`.
+    #[inline]
+    pub fn linked_to(self, links: u64, offset: u64) -> u64 {
+        let shift = 32 * self as u32;
+        links & !(0xFFFF_FFFF << shift) | (offset / LINE_BYTES) << shift
+    }
+}
+
+/// The value of a lock word: wanted by the combiner (1 bit), incarnation (39), batch (24).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Lock(pub u64);
 
@@ -77,14 +121,36 @@ impl Lock {
     /// Nobody holds it.
     pub const FREE: Lock = Lock(0);
     const BATCH_BITS: u32 = 24;
+    const WANTED: u64 = 1 << 63;
 
     /// The value that `batch` of `holder` locks with.
     pub fn held_by(holder: Incarnation, batch: BatchNumber) -> Lock {
         Lock(holder.0 << Self::BATCH_BITS | batch.0 & ((1 << Self::BATCH_BITS) - 1))
     }
 
+    /// The value that a combiner locks with, for all its batches.
+    pub fn combiner(combiner: Incarnation) -> Lock {
+        Lock::held_by(combiner, BatchNumber(0))
+    }
+
     /// Who holds it.
     pub fn holder(self) -> Incarnation {
-        Incarnation(self.0 >> Self::BATCH_BITS)
+        Incarnation((self.0 & !Self::WANTED) >> Self::BATCH_BITS)
+    }
+
+    /// The same hold, with the combiner next in line.
+    #[must_use]
+    pub fn wanted(self) -> Lock {
+        Lock(self.0 | Self::WANTED)
+    }
+
+    /// Whether the combiner is next in line.
+    pub fn is_wanted(self) -> bool {
+        self.0 & Self::WANTED != 0
+    }
+
+    /// Whether a combiner holds it or is next, so that another CAS would be in vain.
+    pub fn involves_combiner(self) -> bool {
+        self.is_wanted() || self.holder().is_combiner()
     }
 }

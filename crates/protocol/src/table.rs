@@ -70,6 +70,22 @@ impl Shape {
         start..start + self.shard_bytes()
     }
 
+    /// Whether a slot at `offset`, which came from the wire, lies wholly in `shard`.
+    #[inline]
+    pub(crate) fn contains(self, shard: ShardId, offset: u64) -> bool {
+        let range = self.shard_range(shard);
+        shard.index() >> self.shard_bits == 0
+            && range.start <= offset
+            && offset + self.slot_bytes() <= range.end
+    }
+
+    /// Whether a place that came from the wire is one of this table's.
+    pub(crate) fn has(self, place: Place) -> bool {
+        place.record_bytes == self.record_bytes
+            && place.offset.is_multiple_of(64)
+            && self.contains(place.shard, place.offset)
+    }
+
     /// The place of record `id`. An id that is out of range gives a place that says so.
     #[inline]
     pub fn place(self, id: u64) -> Place {
@@ -87,7 +103,7 @@ impl Shape {
 }
 
 /// Where one record is, on whichever nodes hold its shard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Place {
     pub(crate) offset: u64,
     pub(crate) table: TableId,

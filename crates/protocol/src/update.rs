@@ -98,15 +98,30 @@ impl Span {
         u64::MAX >> (64 - 8 * self.bytes()) << self.shift()
     }
 
+    #[inline]
+    pub(crate) fn overlaps(self, other: Span) -> bool {
+        self.word() == other.word() && self.mask() & other.mask() != 0
+    }
+
+    /// Whether a span from the wire stays inside one word of a record of this size.
+    #[inline]
+    pub(crate) fn lies_within(self, record_words: usize) -> bool {
+        self.word() < record_words && self.shift() as usize / 8 + self.bytes() <= 8
+    }
+
     /// The span's bytes, moved to the low end of a word.
     #[inline]
     pub(crate) fn get(self, slot: &[u64]) -> u64 {
-        (slot[slot::position(self.word())] & self.mask()) >> self.shift()
+        self.get_in(slot[slot::position(self.word())])
     }
 
     #[inline]
-    fn set(self, slot: &mut [u64], value: u64) {
-        let word = &mut slot[slot::position(self.word())];
+    fn get_in(self, word: u64) -> u64 {
+        (word & self.mask()) >> self.shift()
+    }
+
+    #[inline]
+    fn set_in(self, word: &mut u64, value: u64) {
         *word = *word & !self.mask() | value << self.shift() & self.mask();
     }
 
@@ -134,6 +149,8 @@ pub enum Change {
 }
 
 impl Change {
+    pub(crate) const ALL: [Change; 3] = [Change::Set, Change::AddInteger, Change::AddFloat];
+
     /// What a span that holds `old` holds afterwards.
     #[inline]
     pub(crate) fn result(self, span: Span, old: u64, operand: u64) -> u64 {
@@ -152,7 +169,8 @@ impl Change {
     /// Carries the change out on a copy of a slot.
     #[inline]
     pub(crate) fn apply(self, span: Span, operand: u64, slot: &mut [u64]) {
-        span.set(slot, self.result(span, span.get(slot), operand));
+        let word = &mut slot[slot::position(span.word())];
+        span.set_in(word, self.result(span, span.get_in(*word), operand));
     }
 }
 
@@ -185,12 +203,26 @@ pub struct Step {
 const _: () = assert!(size_of::<Step>() == 32);
 
 impl Step {
+    /// Whether the step tests or changes a plain field.
+    #[inline]
+    pub fn needs_lock(&self) -> bool {
+        !matches!(self.action, Action::Counter(_))
+    }
+
     /// The change that the step makes, unless it is a test.
     #[inline]
     pub fn change(&self) -> Option<Change> {
         match self.action {
             Action::Plain(change) | Action::Counter(change) => Some(change),
             Action::TestPrefix | Action::Test(..) => None,
+        }
+    }
+
+    /// Carries out the step's change, if it makes one, on a copy of its record.
+    pub fn apply_to_record(&self, record: &mut [u64]) {
+        let (span, word) = (self.span, &mut record[self.span.word()]);
+        if let Some(change) = self.change() {
+            span.set_in(word, change.result(span, span.get_in(*word), self.operand));
         }
     }
 

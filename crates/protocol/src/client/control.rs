@@ -1,6 +1,6 @@
 //! A client's calls: keeping its view of the cluster fresh, and putting questions to nodes.
 
-use super::{Done, Failure, Shared, Token, View};
+use super::{Done, Failure, STALL_BEFORE_DOUBT, Shared, Token, View};
 use crate::Time;
 use crate::message::{self, Answer, Description, Question};
 use crate::tags::{self, Label};
@@ -35,11 +35,14 @@ pub struct Control {
     asking: Vec<Asking>,
 }
 
-/// The answer in a call's result, or the reason to try again.
-pub fn parse(result: Result<&[u64], Fault>) -> Result<Answer, String> {
-    match message::decode(result.map_err(|fault| fault.to_string())?)? {
-        Answer::NotNow(reason) => Err(reason),
-        answer => Ok(answer),
+/// The answer in a call's result. If there is none, the trouble is noted, and the view is in doubt.
+pub fn parse(shared: &mut Shared, result: Result<&[u64], Fault>) -> Option<Answer> {
+    match result.map_err(|fault| fault.to_string()).and_then(message::decode) {
+        Ok(Answer::NotNow(reason)) | Err(reason) => {
+            (shared.trouble, shared.doubt) = (reason, true);
+            None
+        }
+        Ok(answer) => Some(answer),
     }
 }
 
@@ -66,7 +69,7 @@ impl Control {
     }
 
     pub fn learn(&mut self, description: Description) {
-        if self.learnt.as_ref().is_none_or(|known| known.cut <= description.cut) {
+        if self.learnt.as_ref().is_none_or(|known| known.version < description.version) {
             self.learnt = Some(description);
         }
     }
@@ -80,25 +83,36 @@ impl Control {
             let denied = |asking: Asking| Done::Asked(asking.token, Err(Failure::Denied(reason.clone())));
             shared.done.extend(self.asking.drain(..).map(denied));
         }
-        let answer = parse(result);
-        match &answer {
-            Ok(Answer::Described(description)) => self.learn(description.clone()),
-            Err(reason) => shared.trouble.clone_from(reason),
-            Ok(_) => {}
+        let doubted = shared.doubt;
+        let answer = parse(shared, result);
+        // A node that does not answer when asked for the view is no reason to ask again.
+        shared.doubt &= doubted || label.purpose != DESCRIBE;
+        if let Some(Answer::Described(description)) = &answer {
+            self.learn(description.clone());
         }
         let Some(index) = self.asking.iter().position(|asking| asking.serial == Some(label.serial)) else {
             return;
         };
-        if answer.is_err() && self.asking[index].node.is_none() {
+        if answer.is_none() && self.asking[index].node.is_none() {
             self.asking[index].serial = None;
-            shared.doubt = true;
         } else {
             let token = self.asking.remove(index).token;
-            shared.done.push_back(Done::Asked(token, answer.map(Box::new).map_err(Failure::TimedOut)));
+            shared.done.push_back(Done::Asked(
+                token,
+                answer.map(Box::new).ok_or_else(|| Failure::TimedOut(shared.trouble.clone())),
+            ));
         }
     }
 
+    /// Puts the orders to the new map's sequencer.
+    pub fn restart(&mut self) {
+        self.asking.iter_mut().filter(|asking| asking.node.is_none()).for_each(|asking| asking.serial = None);
+    }
+
     pub fn expire(&mut self, shared: &mut Shared) {
+        let stalled =
+            |asking: &Asking| asking.node.is_none() && shared.now > asking.next_try + STALL_BEFORE_DOUBT;
+        shared.doubt |= self.asking.iter().any(|asking| asking.sent && stalled(asking));
         for asking in self.asking.extract_if(.., |asking| asking.deadline <= shared.now) {
             let failure = if asking.sent { Failure::Unknown } else { Failure::TimedOut };
             shared.done.push_back(Done::Asked(asking.token, Err(failure(shared.trouble.clone()))));
@@ -107,7 +121,7 @@ impl Control {
 
     pub fn drive(&mut self, shared: &mut Shared, view: Option<&View>, outbox: &mut Outbox) {
         for asking in self.asking.iter_mut().filter(|asking| asking.serial.is_none()) {
-            let sequencer = view.map(|view| view.peer(view.map().sequencer()));
+            let sequencer = view.map(View::sequencer);
             let Some(peer) = asking.node.map(|address| outbox.peer(address)).or(sequencer) else {
                 shared.doubt = true;
                 continue;
@@ -127,7 +141,7 @@ impl Control {
                 outbox.call(
                     peer,
                     tags::tag(DESCRIBE, shared.serials.take(), 0),
-                    &message::encode(&Question::Describe),
+                    &message::encode(&Question::Describe(view.map(|view| view.description.version))),
                 );
             }
         }

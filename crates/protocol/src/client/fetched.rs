@@ -1,13 +1,24 @@
 //! The records that a read returns. All the reads of one round share one buffer.
 
-use crate::ids::TableId;
+use crate::ids::{CutNumber, TableId};
+use crate::ledger::Keep;
 use crate::table::Place;
+use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::Arc;
 use zerocopy::IntoBytes;
 
 /// The most that one read returns.
 pub const READ_WORDS_MAX: usize = 1 << 30;
+
+/// One committed state, which several reads can share.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// The closed cut that it follows.
+    pub cut: CutNumber,
+    /// The tables for which it is kept.
+    pub kept: Option<Keep>,
+}
 
 /// Where one record of one read is in the buffer.
 #[derive(Clone, Copy, Debug)]
@@ -28,6 +39,7 @@ impl Entry {
 pub(super) struct Buffer {
     pub words: Vec<u64>,
     pub entries: Vec<Entry>,
+    pub snapshot: Snapshot,
 }
 
 /// The records of one read, in the order asked for.
@@ -40,6 +52,11 @@ pub struct Fetched {
 impl Fetched {
     pub(super) fn new(buffer: Arc<Buffer>, entries: Range<usize>) -> Fetched {
         Fetched { buffer, entries }
+    }
+
+    /// The state that they are from.
+    pub fn snapshot(&self) -> Snapshot {
+        self.buffer.snapshot
     }
 
     /// How many records there are.

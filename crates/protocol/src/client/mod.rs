@@ -9,13 +9,12 @@ mod fetched;
 mod read;
 
 pub use commit::CommitStep;
-pub use fetched::{Fetched, READ_WORDS_MAX};
+pub use fetched::{Fetched, READ_WORDS_MAX, Snapshot};
 
 use crate::Time;
 use crate::ids::{MemberIndex, TableId};
 use crate::map::Map;
 use crate::message::{Answer, Description, Question};
-use crate::slot::Lock;
 use crate::table::Place;
 use crate::tags;
 use crate::update::{Outcome, Steps};
@@ -26,6 +25,9 @@ use std::time::Duration;
 
 /// How often deadlines are looked at.
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(20);
+
+/// When an operation takes longer than this, the map may have changed.
+const STALL_BEFORE_DOUBT: Duration = Duration::from_millis(250);
 
 /// The caller's name for an operation, which comes back when it is done.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +47,8 @@ pub enum Failure {
     Unknown(String),
     /// The table has been dropped.
     NoSuchTable(TableId),
+    /// An older version that the snapshot needs has been overwritten.
+    SnapshotTooOld,
     /// A node will not talk to this client.
     Denied(String),
 }
@@ -56,6 +60,8 @@ pub enum Done {
     Read(Token, Result<Fetched, Failure>),
     /// See [`Session::update`].
     Update(Token, Result<Outcome, Failure>),
+    /// An update that ended as [`Failure::Unknown`] had this outcome, or with `None` did not happen.
+    Late(Token, Option<Outcome>),
     /// See [`Session::ask`].
     Asked(Token, Result<Box<Answer>, Failure>),
 }
@@ -65,6 +71,10 @@ pub enum Done {
 pub struct Counters {
     /// Slots whose stamps disagreed, and that were fetched again.
     pub torn_reads: u64,
+    /// Trips that rounds of reads made after their first.
+    pub extra_trips: u64,
+    /// Updates that were handed to the combiner.
+    pub forwarded: u64,
     /// Times that an update found a lock taken.
     pub lock_conflicts: u64,
     /// Times that this writer had to join again with batches under way.
@@ -90,10 +100,8 @@ impl View {
         self.peers[member.index()]
     }
 
-    /// Whether a lock word keeps nobody out: it is free, or its holder was evicted and repaired.
-    fn is_open(&self, lock: Lock) -> bool {
-        let Description { writers, next_incarnation, .. } = &self.description;
-        lock == Lock::FREE || (lock.holder() < *next_incarnation && !writers.contains(&lock.holder()))
+    fn sequencer(&self) -> Peer {
+        self.peer(self.map().sequencer())
     }
 
     fn missing_table(&self, mut places: impl Iterator<Item = Place>) -> Option<TableId> {
@@ -123,11 +131,6 @@ impl Shared {
             self.wake = self.wake.min(moment);
         }
         moment <= self.now
-    }
-
-    /// When to try again after losing `losses` times in a row.
-    fn back_off(&mut self, losses: u32) -> Time {
-        self.now + Duration::from_micros(self.random.u64(0..100 << losses.min(7)))
     }
 }
 
@@ -174,9 +177,9 @@ impl Session {
         self.view.as_ref().map(|view| &view.description)
     }
 
-    /// Reads records from one committed state. Their places must be in range, and in known tables.
-    pub fn read(&mut self, token: Token, deadline: Time, places: &[Place]) {
-        self.reader.submit(token, deadline, places);
+    /// Reads records from one committed state: `at`, or else the latest. Their places must be in range, and in known tables.
+    pub fn read(&mut self, token: Token, deadline: Time, places: &[Place], at: Option<Snapshot>) {
+        self.reader.submit(token, deadline, places, at);
     }
 
     /// Carries out an update as one step. Its places must be in range, and in known tables.
@@ -199,11 +202,6 @@ impl Session {
         !self.shared.done.is_empty()
     }
 
-    /// Whether no update is under way, and so no lock is held.
-    pub fn is_done_writing(&self) -> bool {
-        self.writer.is_idle()
-    }
-
     /// What the session has seen so far.
     pub fn counters(&self) -> Counters {
         self.shared.counters
@@ -224,11 +222,7 @@ impl Session {
         }
         match label.purpose {
             control::DESCRIBE | control::ASK => self.control.answer(&mut self.shared, label, result),
-            read::FETCH | read::VALIDATE => {
-                if let Some(view) = &self.view {
-                    self.reader.answer(&mut self.shared, view, label, result);
-                }
-            }
+            read::ROUND | read::KEEP => self.reader.answer(&mut self.shared, label, result),
             commit::JOIN => {
                 if let Some(description) = self.writer.answer_join(&mut self.shared, label, result) {
                     self.control.learn(description);
@@ -252,7 +246,7 @@ impl Session {
             self.writer.expire(shared);
         }
         if let Some(view) = &self.view {
-            self.reader.drive(shared, view, outbox, &mut self.writer);
+            self.reader.drive(shared, view, outbox);
             self.writer.drive(shared, view, outbox);
         }
         self.control.drive(shared, self.view.as_ref(), outbox);
@@ -263,9 +257,14 @@ impl Session {
     }
 
     fn adopt(&mut self, description: Description, outbox: &mut Outbox) {
-        let old = self.description();
-        if old.is_some_and(|old| old.cut > description.cut) {
+        let old = self.view.as_ref().map(|view| &view.description);
+        if old.is_some_and(|old| old.version >= description.version) {
             return;
+        }
+        if old.is_some_and(|old| old.map.epoch < description.map.epoch) {
+            self.control.restart();
+            self.reader.restart();
+            self.writer.restart(description.map.epoch);
         }
         let dropped = old
             .is_some_and(|old| old.tables.iter().any(|entry| description.table(entry.shape.table).is_none()));

@@ -1,13 +1,11 @@
 //! A node's side of the protocol.
 //!
-//! In design A a node does little: its agent serves the writers, and the node itself only applies
-//! the cuts that create tables and admit or evict writers. One node, the sequencer, makes those cuts
-//! and repairs after evicted writers.
+//! Its agent serves readers and writers without it. The node's own work is to apply cuts. One node, the
+//! sequencer, also makes them, and runs the combiner.
 
 mod applier;
+mod combiner;
 mod founding;
-mod orders;
-mod repair;
 mod sequencer;
 
 use crate::Time;
@@ -37,6 +35,32 @@ pub enum Effect {
     SwapRegister(Box<Registered>),
     /// Back this range with real memory, without holding the node up.
     Touch(Arc<Region>, Range<u64>),
+    /// Give this memory back, without holding the node up.
+    Release(Arc<Region>),
+}
+
+/// What a node is started with.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// How many nodes the first map waits for.
+    pub founders: usize,
+    /// The room for every older version, which sets how long an ordinary read may take.
+    pub recent_history_bytes: u64,
+    /// The room for the older versions of kept states, which sets how long a snapshot lasts.
+    pub kept_history_bytes: u64,
+    /// How many records the applier changes before the node looks up.
+    pub apply_step_records: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Settings {
+        Settings {
+            founders: 5,
+            recent_history_bytes: 128 << 20,
+            kept_history_bytes: 512 << 20,
+            apply_step_records: 1 << 14,
+        }
+    }
 }
 
 /// What the parts of a node all use.
@@ -45,7 +69,6 @@ struct Shared {
     now: Time,
     wake: Time,
     random: fastrand::Rng,
-    serials: tags::Serials,
     effects: VecDeque<Effect>,
 }
 
@@ -89,23 +112,24 @@ struct Serving {
 pub struct Node {
     shared: Shared,
     memory: Memory,
+    settings: Settings,
     founding: founding::Founding,
     serving: Option<Serving>,
 }
 
 impl Node {
-    /// A node that will serve `memory`. The first map waits for `founders` nodes.
-    pub fn new(me: Member, founders: usize, memory: Memory) -> Node {
+    /// A node that will serve `memory`.
+    pub fn new(me: Member, settings: Settings, memory: Memory) -> Node {
         Node {
             shared: Shared {
                 now: Time::ZERO,
                 wake: Time::MAX,
                 random: fastrand::Rng::with_seed(me.id.0),
-                serials: tags::Serials::default(),
                 effects: VecDeque::new(),
             },
             memory,
-            founding: founding::Founding::new(me, founders),
+            founding: founding::Founding::new(me, settings.founders),
+            settings,
             serving: None,
         }
     }
@@ -126,8 +150,13 @@ impl Node {
             (Err(reason), _) => Answer::Rejected(message::Rejection::Invalid(reason)),
             (Ok(Question::Report), _) => return self.shared.effects.push_back(Effect::Report(call)),
             (Ok(_), None) => Answer::NotNow("the node is not a member of the cluster".into()),
-            (Ok(Question::Describe), Some(serving)) => {
-                Answer::Described(Description::new(&serving.post.map, &serving.applier.ledger))
+            (Ok(Question::Describe(known)), Some(serving)) => {
+                let description = Description::new(&serving.post.map, &serving.applier.ledger);
+                if Some(description.version) > known {
+                    Answer::Described(description)
+                } else {
+                    Answer::NoNews
+                }
             }
             (Ok(Question::Order(order)), Some(serving)) => match &mut serving.sequencer {
                 Some(sequencer) => return sequencer.order(call, order),
@@ -158,8 +187,10 @@ impl Node {
             tracing::info!(epoch = %map.epoch, members = map.members.len(), "serving");
             let peers = map.members.iter().map(|member| outbox.peer(member.address)).collect();
             let post = Post { map: Arc::new(map), me, peers };
-            let applier = applier::Applier::new(&post, self.memory.clone())?;
-            let sequencer = (post.map.sequencer() == me).then(|| sequencer::Sequencer::new(&applier));
+            let applier = applier::Applier::new(&post, self.memory.clone(), &self.settings)?;
+            let sequencer = (post.map.sequencer() == me)
+                .then(|| sequencer::Sequencer::new(shared, &post, &applier, &self.memory))
+                .transpose()?;
             self.serving = Some(Serving { post, applier, sequencer });
         }
         if let Some(Serving { post, applier, sequencer }) = &mut self.serving {

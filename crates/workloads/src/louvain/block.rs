@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use farline::{Client, Completion, Outcome, Records, Update};
+use farline::{Client, Completion, Error, Outcome, Records, Snapshot, Update};
 use foldhash::HashMap;
 
 use super::level::{Entry, Level};
@@ -26,6 +26,8 @@ pub struct Block {
     /// For each vertex in turn, its own place and then its neighbours'.
     rows: Vec<Place>,
     places: HashMap<u32, Place>,
+    /// The state that the labels were read from. The totals come from the same one.
+    snapshot: Option<Snapshot>,
     /// By place: the record's id, and what it holds.
     pub ids: Vec<u32>,
     pub entries: Vec<Entry>,
@@ -57,8 +59,7 @@ impl Block {
         self.rows.clear();
         self.places.clear();
         self.ids.clear();
-        self.entries.clear();
-        self.communities.clear();
+        self.forget_reads();
         while self.vertices.len() < most && self.rows.len() < FULL_LINKS {
             let Some(vertex) = waiting.next() else { break };
             self.vertices.push(vertex);
@@ -69,9 +70,23 @@ impl Block {
         }
     }
 
+    fn forget_reads(&mut self) {
+        self.entries.clear();
+        self.communities.clear();
+        self.snapshot = None;
+    }
+
+    /// Starts the block's reads again, when its snapshot has grown too old.
+    fn start_again(&mut self) {
+        for id in self.ids.drain(self.communities.len()..) {
+            self.places.remove(&id);
+        }
+        self.forget_reads();
+    }
+
     /// Takes in the answer to a read. The first holds the labels, which name what else to fetch.
     fn absorb(&mut self, level: &mut Level, records: &Records) {
-        let labels_read = !self.entries.is_empty();
+        let labels_read = self.snapshot.replace(records.snapshot()).is_some();
         self.entries.extend(level.entries(records));
         if !labels_read {
             for index in 0..self.entries.len() {
@@ -84,10 +99,13 @@ impl Block {
     /// Asks for the records that the block still lacks, if any. Both reads of a visit start here.
     fn request(&self, client: &mut Client, level: &Level, tag: u64) -> Result<bool> {
         let missing = &self.ids[self.entries.len()..];
-        if !missing.is_empty() {
-            client.submit_read(tag, missing.iter().map(|&id| level.record(id)))?;
+        let records = missing.iter().map(|&id| level.record(id));
+        match self.snapshot {
+            _ if missing.is_empty() => return Ok(false),
+            Some(snapshot) => client.submit_read_at(tag, snapshot, records)?,
+            None => client.submit_read(tag, records)?,
         }
-        Ok(!missing.is_empty())
+        Ok(true)
     }
 
     fn visit_all(&mut self, share: &Share, visitor: &mut impl FnMut(&mut Block, Visit)) {
@@ -139,7 +157,10 @@ pub fn visit(
             match completion {
                 Completion::Read { tag, result } => {
                     let Lane { block, in_flight } = &mut lanes[tag as usize];
-                    block.absorb(level, &result?);
+                    match result {
+                        Err(Error::SnapshotTooOld) => block.start_again(),
+                        result => block.absorb(level, &result?),
+                    }
                     if !block.request(client, level, tag)? {
                         block.visit_all(share, &mut |block, visit| visitor(level, block, visit));
                         *in_flight = block.moves.len();

@@ -1,362 +1,279 @@
-//! One batch's way through lock, log, install and unlock.
+//! One batch: its locks, its decisions and its post.
 //!
-//! The operations of a batch that touch the same record share one lock and one write.
+//! Only records whose plain fields are tested or changed are locked, once for all the updates in the
+//! batch. A batch never waits for a lock. An update that misses one is refused if its condition is
+//! already false, and otherwise tries once more and then goes to the combiner.
 
-use super::{CommitStep, Operation, PULSE, STEP, Stay, Verdict, Work};
-use crate::HashMap;
-use crate::client::fetched::{Buffer, Entry, Fetched};
+use super::{BATCH, Pending, Queues};
 use crate::client::{Failure, Shared, View};
 use crate::fanout::Fanout;
-use crate::ids::BatchNumber;
-use crate::layout::{self, BOARD, LOGS, board};
-use crate::slot::{self, LOCK_OFFSET, LOCK_WORD, Lock, STAMP_WORD};
-use crate::table::Place;
-use crate::tags;
-use crate::update::{Outcome, failed_condition};
-use farline_fabric::{LINE_BYTES, Outbox, Request};
-use std::collections::VecDeque;
-use std::sync::Arc;
+use crate::ids::{BatchNumber, TableId, Ticket};
+use crate::inbox::{Changes, Posts, Stay};
+use crate::slot::{self, LOCK_OFFSET, Lock};
+use crate::update::{Action, Change, Outcome, failed_condition};
+use crate::{Time, layout, parcel, tags};
+use farline_fabric::{LINE_WORDS, Outbox};
+use smallvec::SmallVec;
 
-/// In the log, each slot comes after its offset and a word of table, shard and size.
-pub const LOG_ENTRY_WORDS: usize = 2;
+/// By its second try the holder that it met has finished, so a further loss means a hot record.
+const LOSSES_BEFORE_FORWARDING: u8 = 2;
+const NOT_LOCKED: u32 = u32::MAX;
 
-/// What a batch uses of its writer.
-pub struct Context<'a> {
-    pub shared: &'a mut Shared,
-    pub view: &'a View,
-    pub outbox: &'a mut Outbox,
-    pub stay: Stay,
-    pub claimed: &'a mut HashMap<Place, (BatchNumber, u32)>,
-    pub waiting: &'a mut VecDeque<Operation>,
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Stage {
+    #[default]
+    Locking,
+    Posting,
+    /// The sequencer may have been told.
+    Ready,
 }
 
+/// A record that the batch tries to lock.
 #[derive(Debug)]
-struct Record {
-    place: Place,
-    /// Where its slot is in `Batch::slots`.
-    start: usize,
-    /// What the lock word held instead of being free.
-    obstacle: Option<Lock>,
-    held: bool,
-    changed: bool,
+struct Wanted {
+    place: crate::table::Place,
+    /// Its number in `Batch::changes`.
+    record: u32,
+    /// Where the copy of its slot is in `Batch::slots`.
+    start: u32,
+    /// What the CAS found.
+    found: Lock,
+    /// Whether the copy is of one committed version. Under the lock, the plain fields are anyway.
+    whole: bool,
 }
 
 #[derive(Debug)]
 struct Admitted {
-    operation: Operation,
+    pending: Box<Pending>,
     /// Where the records of its steps begin in `Batch::uses`.
-    first_use: usize,
-    verdict: Option<Verdict>,
+    first_use: u32,
+    /// `None` until it is decided, and afterwards if it is to try again.
+    outcome: Option<Outcome>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Batch {
     pub number: BatchNumber,
     pub serial: u32,
-    step: CommitStep,
+    pub started: Time,
+    pub stage: Stage,
     unanswered: usize,
     admitted: Vec<Admitted>,
+    /// Empty, and kept for its capacity.
+    spare: Vec<Admitted>,
+    changes: Changes,
+    /// For each step, its record's number in `changes`.
     uses: Vec<u32>,
-    records: Vec<Record>,
+    /// For each record in `changes`, its index in `wanted`.
+    locks: Vec<u32>,
+    wanted: Vec<Wanted>,
     slots: Vec<u64>,
+    /// For each table, how much of the start of a slot the conditions and additions need.
+    fetch_words: SmallVec<[(TableId, usize); 4]>,
     fanout: Fanout,
+    parcel: Vec<u64>,
+    posts: Posts,
 }
 
 impl Batch {
-    pub fn new(number: BatchNumber, serial: u32) -> Batch {
-        Batch {
-            number,
-            serial,
-            step: CommitStep::Lock,
-            unanswered: 0,
-            admitted: Vec::new(),
-            uses: Vec::new(),
-            records: Vec::new(),
-            slots: Vec::new(),
-            fanout: Fanout::default(),
-        }
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.admitted.is_empty()
-    }
-
-    pub fn record_count(&self) -> usize {
-        self.records.len()
+    pub fn begin(&mut self, shared: &mut Shared, number: BatchNumber) {
+        (self.number, self.serial, self.started, self.stage) =
+            (number, shared.serials.take(), shared.now, Stage::Locking);
+        self.changes.clear();
+        self.uses.clear();
+        self.locks.clear();
+        self.wanted.clear();
+        self.slots.clear();
+        self.fetch_words.clear();
+        self.parcel.clear();
     }
 
     pub fn is_answered(&self) -> bool {
         self.unanswered == 0
     }
 
-    pub fn admit(&mut self, operation: Operation, context: &mut Context) {
-        let first_use = self.uses.len();
-        for place in operation.places() {
-            let &mut (_, index) = context.claimed.entry(place).or_insert_with(|| {
+    #[inline]
+    pub fn admit(&mut self, pending: Box<Pending>) {
+        let first_use = self.uses.len() as u32;
+        let mut last = None;
+        for step in &pending.steps {
+            let record = match last {
+                Some((place, record)) if place == step.place => record,
+                _ => self.changes.record(step.place),
+            };
+            last = Some((step.place, record));
+            self.uses.push(record);
+            if record as usize == self.locks.len() {
+                self.locks.push(NOT_LOCKED);
+            }
+            if step.needs_lock() && self.locks[record as usize] == NOT_LOCKED {
+                self.locks[record as usize] = self.wanted.len() as u32;
                 let start = self.slots.len();
-                self.slots.resize(start + place.slot_words(), 0);
-                self.records.push(Record { place, start, obstacle: None, held: false, changed: false });
-                (self.number, self.records.len() as u32 - 1)
-            });
-            self.uses.push(index);
+                self.wanted.push(Wanted {
+                    place: step.place,
+                    record,
+                    start: start as u32,
+                    found: Lock::FREE,
+                    whole: false,
+                });
+                self.slots.resize(start + step.place.slot_words(), 0);
+            }
+            if step.needs_lock() && step.action != Action::Plain(Change::Set) {
+                let words = (slot::position(step.span.word()) + 1).next_multiple_of(LINE_WORDS);
+                match self.fetch_words.iter_mut().find(|(table, _)| *table == step.place.table) {
+                    Some((_, most)) => *most = words.max(*most),
+                    None => self.fetch_words.push((step.place.table, words)),
+                }
+            }
         }
-        self.admitted.push(Admitted { operation, first_use, verdict: None });
+        self.admitted.push(Admitted { pending, first_use, outcome: None });
     }
 
-    fn lock_value(&self, context: &Context) -> u64 {
-        Lock::held_by(context.stay.incarnation, self.number).0
+    fn fetch_words(&self, table: TableId) -> usize {
+        self.fetch_words.iter().find(|(known, _)| *known == table).map_or(0, |&(_, words)| words)
     }
 
-    /// Posts one request for each part of the fanout.
-    fn post(
-        &mut self,
-        context: &mut Context,
-        mut fill: impl FnMut(&Batch, &crate::fanout::Part, &mut Request),
-    ) {
-        let key = context.view.map().writer_key(context.stay.incarnation);
-        for (index, part) in self.fanout.parts().iter().enumerate() {
-            let tag = tags::tag(STEP, self.serial, index);
-            fill(self, part, &mut context.outbox.request(context.view.peer(part.member), key, tag));
-        }
-        self.unanswered += self.fanout.parts().len();
-    }
-
-    fn aim_at_primaries(&mut self, view: &View, chosen: impl Fn(&Record) -> bool) {
+    /// CASes each lock word, and READs the lines behind it.
+    pub fn lock(&mut self, view: &View, outbox: &mut Outbox, stay: Stay) {
         self.fanout.clear();
-        for (index, record) in (0..).zip(&self.records).filter(|(_, record)| chosen(record)) {
-            self.fanout.push(
-                view.map().primary(record.place.shard),
-                record.place,
-                record.place.offset,
-                index,
-            );
+        for (index, Wanted { place, .. }) in (0..).zip(&self.wanted) {
+            self.fanout.push(view.map().primary(place.shard), *place, place.offset, index);
         }
-    }
-
-    /// Step 1: CAS each lock word, and READ the slot behind it.
-    pub fn lock(mut self, context: &mut Context) -> Batch {
-        let lock = self.lock_value(context);
-        self.aim_at_primaries(context.view, |_| true);
-        self.post(context, |_, part, request| {
-            let region = layout::table_region(part.table);
+        let (key, lock) =
+            (view.map().writer_key(stay.incarnation), Lock::held_by(stay.incarnation, self.number));
+        for (index, part) in self.fanout.parts().iter().enumerate() {
+            let (region, words) =
+                (layout::table_region(part.place.table), self.fetch_words(part.place.table));
+            let mut request =
+                outbox.request(view.peer(part.member), key, tags::tag(BATCH, self.serial, index));
             request.compare_and_swap(
                 region,
                 Lock::FREE.0,
-                lock,
+                lock.0,
                 part.offsets.iter().map(|offset| offset + LOCK_OFFSET),
             );
-            request.read(region, part.slot_words, part.offsets.iter().copied());
-        });
-        // The sequencer evicts a writer whose batch number stands still.
-        let (map, stay) = (context.view.map(), context.stay);
-        context
-            .outbox
-            .request(
-                context.view.peer(map.sequencer()),
-                map.writer_key(stay.incarnation),
-                tags::tag(PULSE, 0, 0),
-            )
-            .write(BOARD, board::ready(stay.seat), &[stay.incarnation.0, self.number.0]);
-        self
+            if words > 0 {
+                request.read(region, words, part.offsets.iter().copied());
+            }
+        }
+        self.unanswered = self.fanout.parts().len();
     }
 
     pub fn answer(&mut self, part: usize, words: &[u64]) {
         self.unanswered -= 1;
-        if self.step != CommitStep::Lock {
+        if self.stage != Stage::Locking {
             return;
         }
         let part = &self.fanout.parts()[part];
         let (found, slots) = words.split_at(part.items.len());
-        for ((&index, &found), slot) in part.items.iter().zip(found).zip(slots.chunks_exact(part.slot_words))
-        {
-            let record = &mut self.records[index as usize];
-            record.held = Lock(found) == Lock::FREE;
-            record.obstacle = (!record.held).then_some(Lock(found));
-            self.slots[record.start..][..slot.len()].copy_from_slice(slot);
+        let stride = self.fetch_words(part.place.table);
+        for (position, (&index, &found)) in part.items.iter().zip(found).enumerate() {
+            let (wanted, lines) = (&mut self.wanted[index as usize], &slots[position * stride..][..stride]);
+            wanted.found = Lock(found);
+            wanted.whole = stride > 0 && slot::stamp(lines).is_some();
+            self.slots[wanted.start as usize..][..stride].copy_from_slice(lines);
         }
     }
 
-    /// Begins the next step, if there is one.
-    pub fn advance(&mut self, context: &mut Context) -> Option<CommitStep> {
-        self.step = match self.step {
-            CommitStep::Lock => {
-                self.decide(context);
-                self.clear_void_locks(context);
-                self.unlock(context, |record| !record.changed);
-                self.log(context);
-                CommitStep::Log
-            }
-            CommitStep::Log => {
-                self.report(context.shared);
-                self.install(context);
-                CommitStep::Install
-            }
-            // Not before the install is flushed, or a held-back WRITE to a backup could land on top
-            // of the next writer's.
-            CommitStep::Install => {
-                self.unlock(context, |record| record.changed);
-                CommitStep::Unlock
-            }
-            CommitStep::Unlock => return None,
-        };
-        Some(self.step)
-    }
-
-    /// Runs the operations that got all their locks. The others wait their turn.
-    fn decide(&mut self, context: &mut Context) {
-        for mut admitted in std::mem::take(&mut self.admitted) {
-            let uses = &self.uses[admitted.first_use..][..admitted.operation.places().count()];
-            if !uses.iter().all(|&index| self.records[index as usize].held) {
-                let mut operation = admitted.operation;
-                context.shared.counters.lock_conflicts += 1;
-                operation.losses += 1;
-                operation.not_before = context.shared.back_off(operation.losses);
-                context.waiting.push_back(operation);
-                continue;
-            }
-            let slot_of = |step: usize| &self.slots[self.records[uses[step] as usize].start..];
-            admitted.verdict = Some(match &admitted.operation.work {
-                Work::Read(places) => {
-                    let mut buffer = Buffer::default();
-                    for (index, &place) in places.iter().enumerate() {
-                        let start = buffer.words.len();
-                        buffer.entries.push(Entry::new(place, start as u32));
-                        buffer.words.resize(start + place.record_words(), 0);
-                        slot::unpack(slot_of(index), &mut buffer.words[start..]);
-                    }
-                    Verdict::Read(Fetched::new(Arc::new(buffer), 0..places.len()))
-                }
-                Work::Update(steps) => match failed_condition(steps, |step| Some(slot_of(step))) {
-                    Some(condition) => Verdict::Update(Outcome::Refused { condition }),
-                    None => {
-                        for (step, &index) in steps.iter().zip(uses) {
-                            let record = &mut self.records[index as usize];
-                            if let Some(change) = step.change() {
-                                change.apply(step.span, step.operand, &mut self.slots[record.start..]);
-                                record.changed = true;
-                            }
-                        }
-                        Verdict::Update(Outcome::Committed)
-                    }
-                },
-            });
-            self.admitted.push(admitted);
-        }
-    }
-
-    /// Frees the locks of writers that were evicted and repaired, for whoever tries next.
-    fn clear_void_locks(&mut self, context: &mut Context) {
-        let (view, key) = (context.view, context.view.map().writer_key(context.stay.incarnation));
-        for Record { place, obstacle, .. } in &self.records {
-            if let Some(void) = obstacle.filter(|&lock| view.is_open(lock)) {
-                context
-                    .outbox
-                    .request(view.peer(view.map().primary(place.shard)), key, tags::tag(STEP, self.serial, 0))
-                    .compare_and_swap(
-                        layout::table_region(place.table),
-                        void.0,
-                        Lock::FREE.0,
-                        [place.offset + LOCK_OFFSET],
-                    );
-                self.unanswered += 1;
+    pub fn decide_and_post(
+        &mut self,
+        shared: &mut Shared,
+        view: &View,
+        outbox: &mut Outbox,
+        stay: Stay,
+        queues: &mut Queues,
+    ) {
+        let mut admitted = std::mem::replace(&mut self.admitted, std::mem::take(&mut self.spare));
+        for mut update in admitted.drain(..) {
+            if self.decide(shared, &mut update) && queues.may_forward() {
+                shared.counters.forwarded += 1;
+                queues.last_ticket = Ticket(queues.last_ticket.0.wrapping_add(1));
+                parcel::push(&mut self.parcel, queues.last_ticket, &update.pending.steps);
+                queues.forwarded.insert(queues.last_ticket, update.pending);
+            } else {
+                self.admitted.push(update);
             }
         }
-    }
-
-    /// Step 2. The heading is cleared first and written last, so a log that has one is whole.
-    fn log(&mut self, context: &mut Context) {
-        let mut entries = Vec::new();
-        for record in self.records.iter().filter(|record| record.changed) {
-            let Place { offset, table, shard, record_bytes } = record.place;
-            let slot = &mut self.slots[record.start..][..record.place.slot_words()];
-            slot::set_stamp(slot, slot[STAMP_WORD] + 1);
-            entries.extend([
-                offset,
-                u64::from(table.0) << 32 | u64::from(shard.0) << 16 | u64::from(record_bytes),
-            ]);
-            entries.extend_from_slice(slot);
+        self.spare = admitted;
+        // Only the applier may free a lock, so every lock that was taken gets an entry.
+        for wanted in self.wanted.iter().filter(|wanted| wanted.found == Lock::FREE) {
+            self.changes.free_lock(wanted.record);
         }
-        if entries.is_empty() {
-            return;
-        }
-        let (map, stay) = (context.view.map(), context.stay);
-        let offset = layout::batch_offset(stay.seat, self.number);
-        for &member in layout::log_members(map, stay.seat) {
-            context
-                .outbox
-                .request(
-                    context.view.peer(member),
-                    map.writer_key(stay.incarnation),
-                    tags::tag(STEP, self.serial, 0),
-                )
-                .write(LOGS, offset, &[0; 3])
-                .write(LOGS, offset + LINE_BYTES, &entries)
-                .write(LOGS, offset, &[stay.incarnation.0, self.number.0, entries.len() as u64])
-                .flush(BOARD);
+        self.posts.encode(view.map(), stay.incarnation, self.number, &self.changes, &self.parcel);
+        self.stage = Stage::Posting;
+        for member in self.posts.members() {
+            let (key, tag) = (view.map().writer_key(stay.incarnation), tags::tag(BATCH, self.serial, 0));
+            self.posts.post(member, stay.seat, self.number, &mut outbox.request(view.peer(member), key, tag));
             self.unanswered += 1;
         }
     }
 
-    fn report(&mut self, shared: &mut Shared) {
-        for Admitted { operation, verdict, .. } in self.admitted.drain(..) {
-            operation.report(shared, verdict.expect("an operation is decided before it is logged"));
+    /// Decides an update if it can, and returns whether it should go to the combiner.
+    #[inline]
+    fn decide(&mut self, shared: &mut Shared, update: &mut Admitted) -> bool {
+        let steps = &update.pending.steps;
+        let uses = &self.uses[update.first_use as usize..][..steps.len()];
+        let wanted = |step: usize| &self.wanted[self.locks[uses[step] as usize] as usize];
+        // One false condition on one committed version is reason enough, whoever holds its lock.
+        let known = |wanted: &Wanted| {
+            (wanted.found == Lock::FREE || wanted.whole).then(|| &self.slots[wanted.start as usize..])
+        };
+        if let Some(condition) = failed_condition(steps, |step| known(wanted(step))) {
+            update.outcome = Some(Outcome::Refused { condition });
+            return false;
         }
-    }
-
-    /// Step 3. Only the primary's lock word means anything, and there it is written back as it is.
-    fn install(&mut self, context: &mut Context) {
-        self.fanout.clear();
-        for (index, record) in (0..).zip(&self.records).filter(|(_, record)| record.changed) {
-            assert_eq!(self.slots[record.start + LOCK_WORD], self.lock_value(context));
-            for &member in &context.view.map().shards[record.place.shard.index()] {
-                self.fanout.push(member, record.place, record.place.offset, index);
-            }
+        let locks =
+            || (0..steps.len()).filter(|&step| steps[step].needs_lock()).map(|step| wanted(step).found);
+        if locks().any(|lock| lock != Lock::FREE) {
+            shared.counters.lock_conflicts += 1;
+            let hot = locks().any(Lock::involves_combiner);
+            update.pending.losses = update.pending.losses.saturating_add(1);
+            return hot || update.pending.losses >= LOSSES_BEFORE_FORWARDING;
         }
-        self.post(context, |batch, part, request| {
-            for (&index, &offset) in part.items.iter().zip(&part.offsets) {
-                let slot = &batch.slots[batch.records[index as usize].start..][..part.slot_words];
-                request.write(layout::table_region(part.table), offset, slot);
-            }
-            request.flush(BOARD);
-        });
-    }
-
-    /// Step 4, and earlier for the locks that turned out not to be needed.
-    fn unlock(&mut self, context: &mut Context, chosen: impl Fn(&Record) -> bool) {
-        let lock = self.lock_value(context);
-        for record in self.records.iter().filter(|record| chosen(record)) {
-            context.claimed.remove(&record.place);
+        for (step, &record) in steps.iter().zip(uses) {
+            let start =
+                self.wanted.get(self.locks[record as usize] as usize).map_or(0, |wanted| wanted.start);
+            self.changes.take(record, step, &mut self.slots[start as usize..]);
         }
-        self.aim_at_primaries(context.view, |record| record.held && chosen(record));
-        self.post(context, |_, part, request| {
-            let words = part.offsets.iter().map(|offset| offset + LOCK_OFFSET);
-            request.compare_and_swap(layout::table_region(part.table), lock, Lock::FREE.0, words);
-        });
+        update.outcome = Some(Outcome::Committed);
+        false
     }
 
     pub fn expire(&mut self, shared: &mut Shared) {
         let now = shared.now;
-        for late in self.admitted.extract_if(.., |admitted| admitted.operation.deadline <= now) {
-            late.give_up(shared);
-        }
-    }
-
-    /// Ends a batch of an evicted incarnation. `committed` is `None` if the cluster has forgotten.
-    pub fn settle(mut self, shared: &mut Shared, committed: Option<bool>, waiting: &mut VecDeque<Operation>) {
-        match committed {
-            Some(true) => self.report(shared),
-            None if self.step != CommitStep::Lock => {
-                self.admitted.drain(..).for_each(|admitted| admitted.give_up(shared))
+        self.admitted.retain_mut(|Admitted { pending, outcome, .. }| {
+            if pending.deadline > now {
+                return true;
             }
-            _ => self.admitted.into_iter().rev().for_each(|admitted| waiting.push_front(admitted.operation)),
+            let posted = *outcome == Some(Outcome::Committed);
+            if posted {
+                pending.give_up(shared)
+            } else {
+                pending.fail(shared, Failure::TimedOut)
+            }
+            posted
+        });
+    }
+
+    /// R5: only once the batch's cut has closed is anything reported, refusals included.
+    pub fn report(&mut self, shared: &mut Shared, queues: &mut Queues) {
+        for Admitted { pending, outcome, .. } in self.admitted.drain(..) {
+            match outcome {
+                Some(outcome) => pending.report(shared, outcome),
+                None => queues.try_again(shared, pending),
+            }
         }
     }
-}
 
-impl Admitted {
-    fn give_up(self, shared: &mut Shared) {
-        let logged = matches!(self.verdict, Some(Verdict::Update(Outcome::Committed)));
-        let failure = if logged { Failure::Unknown } else { Failure::TimedOut };
-        self.operation.fail(shared, failure(shared.trouble.clone()));
+    /// The batch is in no cut, and never will be.
+    pub fn undo(&mut self, shared: &mut Shared, queues: &mut Queues) {
+        self.admitted.drain(..).rev().for_each(|update| queues.try_again(shared, update.pending));
+    }
+
+    /// There is no way left to learn whether the batch was in a cut.
+    pub fn give_up(&mut self, shared: &mut Shared, queues: &mut Queues) {
+        let posted = self.admitted.extract_if(.., |update| update.outcome == Some(Outcome::Committed));
+        posted.for_each(|mut update| update.pending.give_up(shared));
+        self.undo(shared, queues);
     }
 }

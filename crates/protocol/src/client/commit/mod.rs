@@ -1,106 +1,116 @@
-//! Design A's commit: lock, log, install, unlock. This file is the writer, which forms batches and
-//! outlives its evictions; `batch` is the four steps.
+//! A writer: it locks, posts, says that it is ready, and waits for its cut to close.
+//!
+//! This file forms batches and outlives evictions. `batch` takes the locks and decides, and `receipt`
+//! is the writer's exchange with the sequencer.
 
 mod batch;
+mod receipt;
 
 use super::control::{self, RETRY_INTERVAL};
-use super::fetched::Fetched;
-use super::{Done, Failure, Shared, Token, View};
-use crate::ids::{BatchNumber, Incarnation, Seat};
-use crate::layout::{BATCH_BYTES, BATCHES_IN_FLIGHT};
-use crate::ledger::Departure;
-use crate::map::COPIES;
+use super::{Done, Failure, STALL_BEFORE_DOUBT, Shared, Token, View};
+use crate::ids::{BatchNumber, Epoch, Incarnation, Ticket};
+use crate::inbox::Stay;
+use crate::layout::{BATCHES_IN_FLIGHT, FORWARDED_MAX};
+use crate::ledger::Account;
 use crate::message::{self, Answer, Description, Order, Question};
-use crate::table::Place;
+use crate::parcel::Verdict;
 use crate::tags::{self, Label};
-use crate::update::{Outcome, Steps};
+use crate::update::{Outcome, STEPS_MAX, Steps};
 use crate::{HashMap, Time};
-use batch::{Batch, LOG_ENTRY_WORDS};
+use batch::{Batch, Stage};
+use farline_fabric::rules::Rule;
 use farline_fabric::{Fault, Outbox};
+use receipt::Receipts;
 use std::collections::VecDeque;
 
 pub const JOIN: u8 = 5;
-const STEP: u8 = 6;
-const PULSE: u8 = 7;
+const BATCH: u8 = 6;
+const RECEIPT: u8 = 7;
 
-/// A batch takes no further operation once it has this many records.
-const BATCH_RECORDS: usize = 2048;
-const LOG_WORDS_MAX: usize = BATCH_BYTES as usize / 8 - 8;
-/// After so many losses in a row, the lock may be void without this client knowing.
-const LOSSES_BEFORE_DOUBT: u32 = 8;
+/// A batch takes no further update once it has this many steps.
+const BATCH_STEPS: usize = 1 << 15;
 
 /// The steps of a commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CommitStep {
-    /// Take the locks, and read the slots behind them.
+    /// Take the locks, and read the fields behind them.
     Lock,
-    /// Write the new slots to the writer's log on three machines.
-    Log,
-    /// Write the new slots on their replicas.
-    Install,
-    /// Free the locks.
-    Unlock,
+    /// Write the changes to this writer's inbox on every replica.
+    Post,
+    /// Tell the sequencer that the batch is in memory.
+    Ready,
+    /// Ask whether its cut has closed.
+    Wait,
 }
 
-#[derive(Debug)]
-#[allow(clippy::large_enum_variant, reason = "nearly all are updates")]
-enum Work {
-    Update(Steps),
-    /// A read that kept losing, and takes the locks itself.
-    Read(Vec<Place>),
+impl CommitStep {
+    /// All of them, in order.
+    pub const ALL: [CommitStep; 4] =
+        [CommitStep::Lock, CommitStep::Post, CommitStep::Ready, CommitStep::Wait];
 }
 
+/// An update that is not over.
 #[derive(Debug)]
-enum Verdict {
-    Update(Outcome),
-    Read(Fetched),
-}
-
-#[derive(Debug)]
-struct Operation {
+struct Pending {
     token: Token,
     deadline: Time,
-    work: Work,
-    losses: u32,
-    not_before: Time,
+    steps: Steps,
+    /// How often it has found a lock taken.
+    losses: u8,
+    /// The caller has been told that the outcome is unknown, so it must never be tried again.
+    overdue: bool,
 }
 
-impl Operation {
-    fn places(&self) -> impl Iterator<Item = Place> {
-        let (steps, places): (&[_], &[_]) = match &self.work {
-            Work::Update(steps) => (steps, &[]),
-            Work::Read(places) => (&[], places),
-        };
-        steps.iter().map(|step| step.place).chain(places.iter().copied())
-    }
-
-    /// At least the room that it needs in the log.
-    fn log_words(&self) -> usize {
-        let mut last = None;
-        let changes = self.places().filter(|&place| last.replace(place) != Some(place));
-        changes.map(|place| LOG_ENTRY_WORDS + place.slot_words()).sum()
-    }
-
-    fn fail(&self, shared: &mut Shared, failure: Failure) {
-        shared.done.push_back(match self.work {
-            Work::Update(_) => Done::Update(self.token, Err(failure)),
-            Work::Read(_) => Done::Read(self.token, Err(failure)),
+impl Pending {
+    #[inline]
+    fn report(&self, shared: &mut Shared, outcome: Outcome) {
+        shared.done.push_back(if self.overdue {
+            Done::Late(self.token, Some(outcome))
+        } else {
+            Done::Update(self.token, Ok(outcome))
         });
     }
 
-    fn report(&self, shared: &mut Shared, verdict: Verdict) {
-        shared.done.push_back(match verdict {
-            Verdict::Update(outcome) => Done::Update(self.token, Ok(outcome)),
-            Verdict::Read(fetched) => Done::Read(self.token, Ok(fetched)),
-        });
+    fn fail(&self, shared: &mut Shared, failure: fn(String) -> Failure) {
+        shared.done.push_back(Done::Update(self.token, Err(failure(shared.trouble.clone()))));
+    }
+
+    /// For an update that others may already be carrying out.
+    fn give_up(&mut self, shared: &mut Shared) {
+        if !std::mem::replace(&mut self.overdue, true) {
+            self.fail(shared, Failure::Unknown);
+        }
     }
 }
 
-/// A writer's place in the cluster, from joining to eviction.
-#[derive(Clone, Copy, Debug)]
-struct Stay {
-    seat: Seat,
-    incarnation: Incarnation,
+/// Where updates are while they are in no batch.
+#[derive(Debug, Default)]
+struct Queues {
+    waiting: VecDeque<Box<Pending>>,
+    /// With the combiner.
+    forwarded: HashMap<Ticket, Box<Pending>>,
+    last_ticket: Ticket,
+}
+
+impl Queues {
+    /// For an update that is known not to have happened.
+    fn try_again(&mut self, shared: &mut Shared, pending: Box<Pending>) {
+        if pending.overdue {
+            shared.done.push_back(Done::Late(pending.token, None))
+        } else {
+            self.waiting.push_front(pending)
+        }
+    }
+
+    fn may_forward(&self) -> bool {
+        self.forwarded.len() < FORWARDED_MAX
+    }
+
+    fn take_verdict(&mut self, shared: &mut Shared, verdict: Verdict) {
+        if let Some(pending) = self.forwarded.remove(&verdict.ticket) {
+            pending.report(shared, verdict.outcome);
+        }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -108,32 +118,35 @@ pub struct Writer {
     stay: Option<Stay>,
     /// The latest incarnation, and the one before it.
     incarnations: [Option<Incarnation>; 2],
+    /// The epoch in which it last joined.
+    epoch: Epoch,
     joining: Option<u32>,
     next_join: Time,
+    /// Whether the waiting updates have yet to be checked against the tables that there are.
+    just_joined: bool,
     last_batch: BatchNumber,
-    waiting: VecDeque<Operation>,
+    queues: Queues,
     /// Oldest first. With no stay, these wait to learn what became of them.
     batches: VecDeque<Batch>,
-    /// The records that this writer's batches want or hold, and which batch.
-    claimed: HashMap<Place, (BatchNumber, u32)>,
+    spare_batches: Vec<Batch>,
+    receipts: Receipts,
     steps_begun: Vec<CommitStep>,
 }
 
 impl Writer {
+    #[inline]
     pub fn submit(&mut self, token: Token, deadline: Time, steps: Steps) {
-        self.enqueue(token, deadline, Work::Update(steps));
-    }
-
-    pub fn submit_locking_read(&mut self, token: Token, deadline: Time, places: Vec<Place>) {
-        self.enqueue(token, deadline, Work::Read(places));
-    }
-
-    fn enqueue(&mut self, token: Token, deadline: Time, work: Work) {
-        self.waiting.push_back(Operation { token, deadline, work, losses: 0, not_before: Time::ZERO });
+        self.queues.waiting.push_back(Box::new(Pending {
+            token,
+            deadline,
+            steps,
+            losses: 0,
+            overdue: false,
+        }));
     }
 
     pub fn is_idle(&self) -> bool {
-        self.waiting.is_empty() && self.batches.is_empty()
+        self.queues.waiting.is_empty() && self.batches.is_empty() && self.queues.forwarded.is_empty()
     }
 
     pub fn steps_begun(&mut self) -> impl Iterator<Item = CommitStep> {
@@ -141,25 +154,44 @@ impl Writer {
     }
 
     pub fn expire(&mut self, shared: &mut Shared) {
-        self.waiting.retain(|operation| {
-            let late = operation.deadline <= shared.now;
+        let now = shared.now;
+        shared.doubt |= self.batches.front().is_some_and(|batch| now > batch.started + STALL_BEFORE_DOUBT);
+        shared.doubt |= self.joining.is_some() && now > self.next_join + STALL_BEFORE_DOUBT;
+        shared.doubt |= self.stay.is_some() && self.receipts.is_stalled(now);
+        self.queues.waiting.retain(|pending| {
+            let late = pending.deadline <= now;
             if late {
-                operation.fail(shared, Failure::TimedOut(shared.trouble.clone()));
+                pending.fail(shared, Failure::TimedOut);
             }
             !late
         });
         self.batches.iter_mut().for_each(|batch| batch.expire(shared));
+        self.queues
+            .forwarded
+            .values_mut()
+            .filter(|pending| pending.deadline <= now)
+            .for_each(|pending| pending.give_up(shared));
+    }
+
+    /// A new epoch has evicted every writer that did not join in it.
+    pub fn restart(&mut self, epoch: Epoch) {
+        if self.epoch < epoch {
+            (self.stay, self.joining) = (None, None);
+        }
     }
 
     pub fn answer(&mut self, shared: &mut Shared, label: Label, result: Result<&[u64], Fault>) {
-        shared.counters.late_writes_rejected +=
-            u64::from(result == Err(Fault::KeyRejected) && label.purpose == STEP);
-        let Some(batch) = self.batches.iter_mut().find(|batch| batch.serial == label.serial) else { return };
-        match result {
-            Ok(words) => batch.answer(label.part, words),
-            // Whatever went wrong, being evicted settles it: the batches are finished or undone for
-            // this writer, and nothing that it posted can land afterwards.
-            Err(_) => self.stay = None,
+        shared.counters.late_writes_rejected += u64::from(result == Err(Fault::KeyRejected));
+        let batch = self.batches.iter_mut().find(|batch| batch.serial == label.serial);
+        match (result, batch) {
+            (Ok(words), Some(batch)) => batch.answer(label.part, words),
+            (Ok(words), None) if self.receipts.serial == label.serial => {
+                self.receipts.answer(shared, label.part, words, &mut self.queues)
+            }
+            // Whatever went wrong, being evicted settles it: nothing that this writer posted can land
+            // afterwards, and it is told which batches happened.
+            (Err(_), batch) if batch.is_some() || self.receipts.serial == label.serial => self.stay = None,
+            _ => {}
         }
     }
 
@@ -170,101 +202,127 @@ impl Writer {
         result: Result<&[u64], Fault>,
     ) -> Option<Description> {
         self.joining.take_if(|serial| *serial == label.serial)?;
-        let answer = control::parse(result).inspect_err(|reason| shared.trouble.clone_from(reason));
-        let Ok(Answer::Joined { description, seat, incarnation, departure }) = answer else {
-            self.next_join = shared.now + RETRY_INTERVAL;
+        let Answer::Joined { description, seat, incarnation, account } = control::parse(shared, result)?
+        else {
             return None;
         };
-        self.settle(shared, departure.as_ref());
+        self.settle(shared, account);
         self.stay = Some(Stay { seat, incarnation });
         self.incarnations = [Some(incarnation), self.incarnations[0]];
-        self.last_batch = BatchNumber(0);
+        (self.last_batch, self.just_joined, self.next_join) = (BatchNumber(0), true, Time::ZERO);
+        (self.receipts, self.epoch) = (Receipts::new(shared), description.map.epoch);
         Some(description)
     }
 
-    /// Reports what the last incarnation committed, and queues the rest afresh.
-    fn settle(&mut self, shared: &mut Shared, departure: Option<&Departure>) {
-        shared.counters.evictions += u64::from(!self.batches.is_empty());
-        self.claimed.clear();
-        for batch in self.batches.drain(..).rev() {
-            let committed = departure.map(|departure| departure.committed.contains(&batch.number));
-            batch.settle(shared, committed, &mut self.waiting);
+    /// Reports what the last incarnation did, and queues the rest afresh, so that each update happens
+    /// exactly once. `account` is `None` if the cluster has forgotten.
+    fn settle(&mut self, shared: &mut Shared, account: Option<Account>) {
+        shared.counters.evictions += u64::from(!self.batches.is_empty() || !self.queues.forwarded.is_empty());
+        if account.is_none() && !self.is_idle() {
+            shared.trouble = "this client was away for so long that the cluster has forgotten it".into();
+        }
+        for mut batch in self.batches.drain(..).rev() {
+            match account.as_ref().map(|account| batch.number <= account.last_batch) {
+                Some(true) => batch.report(shared, &mut self.queues),
+                None if batch.stage == Stage::Ready => batch.give_up(shared, &mut self.queues),
+                _ => batch.undo(shared, &mut self.queues),
+            }
+        }
+        account
+            .iter()
+            .flat_map(|account| &account.verdicts)
+            .for_each(|&verdict| self.queues.take_verdict(shared, verdict));
+        for (_, mut pending) in std::mem::take(&mut self.queues.forwarded) {
+            if account.is_some() { self.queues.try_again(shared, pending) } else { pending.give_up(shared) }
         }
     }
 
     pub fn drive(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox) {
-        let Some(stay) = self.stay else {
-            if !self.is_idle() && self.joining.is_none() && shared.is_due(self.next_join) {
-                self.join(shared, view, outbox);
+        if std::mem::take(&mut self.just_joined) {
+            // Dropping a table evicts every writer, so this is the only moment to look.
+            self.queues.waiting.retain(|pending| {
+                let missing = view.missing_table(pending.steps.iter().map(|step| step.place));
+                missing
+                    .map(|table| {
+                        shared.done.push_back(Done::Update(pending.token, Err(Failure::NoSuchTable(table))))
+                    })
+                    .is_none()
+            });
+        }
+        if !view.map().takes_updates() {
+            if !self.is_idle() {
+                (shared.trouble, shared.doubt) =
+                    ("an update needs three machines, and the cluster has fewer".into(), true);
             }
             return;
-        };
-        let mut context = batch::Context {
+        }
+        let Some(stay) = self.stay else { return self.join(shared, view, outbox) };
+        while let Some(mut batch) = self.batches.pop_front_if(|batch| batch.number <= self.receipts.closed) {
+            batch.report(shared, &mut self.queues);
+            self.spare_batches.push(batch);
+        }
+        if self.may_start_batch() {
+            self.start_batch(shared, view, outbox, stay);
+        }
+        let mut all_posted = true;
+        for batch in &mut self.batches {
+            if batch.stage == Stage::Locking && batch.is_answered() {
+                batch.decide_and_post(shared, view, outbox, stay, &mut self.queues);
+                self.steps_begun.push(CommitStep::Post);
+                shared.wake = if self.queues.waiting.is_empty() { shared.wake } else { shared.now };
+            }
+            // R4: a batch is ready only when it, and all before it, are in memory on every replica.
+            all_posted &= batch.stage != Stage::Locking && (batch.is_answered() || !Rule::R4.holds());
+            if all_posted && batch.stage == Stage::Posting {
+                batch.stage = Stage::Ready;
+                self.receipts.ready = batch.number;
+            }
+        }
+        let busy = !self.is_idle();
+        self.steps_begun.extend(self.receipts.drive(
             shared,
             view,
             outbox,
             stay,
-            claimed: &mut self.claimed,
-            waiting: &mut self.waiting,
-        };
-        self.batches.retain_mut(|batch| {
-            while batch.is_answered() {
-                let Some(step) = batch.advance(&mut context) else { return false };
-                self.steps_begun.push(step);
-            }
-            true
-        });
-        if view.map().shards[0].len() < COPIES {
-            context.shared.trouble = format!("an update needs {COPIES} machines, and the cluster has fewer");
-            return;
-        }
-        // A batch's place in the log is free once the batch that had it before is over.
-        while self
-            .batches
-            .front()
-            .is_none_or(|oldest| self.last_batch.0 + 1 - oldest.number.0 < BATCHES_IN_FLIGHT as u64)
-            && let Some(batch) = form(self.last_batch.next(), &mut context)
+            busy,
+            !self.queues.forwarded.is_empty(),
+        ));
+    }
+
+    /// Only one batch takes locks at a time. Updates gather meanwhile, so batches grow with the load.
+    fn may_start_batch(&self) -> bool {
+        !self.queues.waiting.is_empty()
+            && self.batches.len() < BATCHES_IN_FLIGHT
+            && self.batches.back().is_none_or(|batch| batch.stage != Stage::Locking)
+    }
+
+    fn start_batch(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox, stay: Stay) {
+        self.last_batch = self.last_batch.next();
+        let mut batch = self.spare_batches.pop().unwrap_or_default();
+        batch.begin(shared, self.last_batch);
+        let mut steps = 0;
+        const { assert!(BATCH_STEPS <= STEPS_MAX) };
+        while let Some(pending) =
+            self.queues.waiting.pop_front_if(|next| steps == 0 || steps + next.steps.len() < BATCH_STEPS)
         {
-            self.last_batch = batch.number;
-            self.steps_begun.push(CommitStep::Lock);
-            if batch.is_answered() {
-                context.shared.wake = context.shared.now;
-            }
-            self.batches.push_back(batch);
+            steps += 1 + pending.steps.len();
+            batch.admit(pending);
         }
+        batch.lock(view, outbox, stay);
+        self.steps_begun.push(CommitStep::Lock);
+        self.batches.push_back(batch);
     }
 
     fn join(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox) {
-        let [previous, forget] = self.incarnations;
-        let serial = *self.joining.insert(shared.serials.take());
-        let question = message::encode(&Question::Order(Order::Join { previous, forget }));
-        outbox.call(view.peer(view.map().sequencer()), tags::tag(JOIN, serial, 0), &question);
-    }
-}
-
-/// Starts a batch with the waiting operations whose turn has come.
-fn form(number: BatchNumber, context: &mut batch::Context) -> Option<Batch> {
-    let mut batch = Batch::new(number, context.shared.serials.take());
-    let mut log_words = 0;
-    for _ in 0..context.waiting.len() {
-        let operation = context.waiting.pop_front()?;
-        // There is no point in asking for a lock that an earlier batch of this writer has.
-        let ours = |place| context.claimed.get(&place).is_some_and(|&(holder, _)| holder != number);
-        if !context.shared.is_due(operation.not_before) || operation.places().any(ours) {
-            context.waiting.push_back(operation);
-        } else if let Some(table) = context.view.missing_table(operation.places()) {
-            operation.fail(context.shared, Failure::NoSuchTable(table));
-        } else if operation.log_words() > LOG_WORDS_MAX && matches!(operation.work, Work::Update(_)) {
-            operation.fail(context.shared, Failure::TimedOut("the update does not fit in the log".into()));
-        } else {
-            log_words += operation.log_words();
-            if !batch.is_empty() && (batch.record_count() >= BATCH_RECORDS || log_words > LOG_WORDS_MAX) {
-                context.waiting.push_front(operation);
-                break;
-            }
-            context.shared.doubt |= operation.losses >= LOSSES_BEFORE_DOUBT;
-            batch.admit(operation, context);
+        if !self.is_idle() && self.joining.is_none() && shared.is_due(self.next_join) {
+            let [previous, forget] = self.incarnations;
+            let serial = *self.joining.insert(shared.serials.take());
+            outbox.call(
+                view.sequencer(),
+                tags::tag(JOIN, serial, 0),
+                &message::encode(&Question::Order(Order::Join { previous, forget })),
+            );
+            self.next_join = shared.now + RETRY_INTERVAL;
         }
     }
-    (!batch.is_empty()).then(|| batch.lock(context))
 }

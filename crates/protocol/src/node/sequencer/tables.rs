@@ -10,7 +10,7 @@ use crate::table::{Shape, TableEntry, TableSpec};
 const TABLES_MAX: usize = 1024;
 
 /// The table to create, or `None` if this very order has created it already.
-pub fn admit_table(map: &Map, ledger: &Ledger, spec: TableSpec) -> Result<Option<TableEntry>, Rejection> {
+pub fn admit(map: &Map, ledger: &Ledger, spec: TableSpec) -> Result<Option<TableEntry>, Rejection> {
     let name = &spec.name;
     schema::check_name("table", name).map_err(Rejection::Invalid)?;
     spec.schema.check().map_err(|reason| Rejection::Invalid(format!("table {name:?}: {reason}")))?;

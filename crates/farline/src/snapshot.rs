@@ -1,0 +1,47 @@
+//! Several reads from one committed state.
+
+use crate::{Client, Error, RecordId, Records, Result, Table};
+use farline_protocol::ledger::Keep;
+use farline_protocol::message::{Answer, Order};
+
+/// One committed state, which any client of the cluster can read for as long as the nodes keep it.
+///
+/// It holds nothing and blocks nobody, so it needs no closing. Once it has grown too old, or the map
+/// has changed, a read gives either the right records or [`Error::SnapshotTooOld`], never a mix.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Snapshot(pub(crate) farline_protocol::client::Snapshot);
+
+impl Client {
+    /// The latest committed state, kept for long. It costs about as much as one update.
+    ///
+    /// It lasts until the records changed since then, each counted once, fill a node's room for kept
+    /// versions. [`Records::snapshot`] is free, and shorter-lived.
+    pub fn snapshot(&mut self) -> Result<Snapshot> {
+        self.keep(Keep::ALL)
+    }
+
+    /// As [`snapshot`](Self::snapshot), but only `table` is kept for long, so changes to other tables
+    /// do not use the room up.
+    pub fn snapshot_of(&mut self, table: &Table) -> Result<Snapshot> {
+        self.live_table(table.shape().table)?;
+        self.keep(Keep::Table(table.shape().table))
+    }
+
+    /// Reads records of any tables from the state of `snapshot`.
+    pub fn read_at(
+        &mut self,
+        snapshot: Snapshot,
+        records: impl IntoIterator<Item = RecordId>,
+    ) -> Result<Records> {
+        let token = self.awaited_token();
+        self.start_read(token, Some(snapshot), records)?;
+        self.await_read(token)
+    }
+
+    fn keep(&mut self, keep: Keep) -> Result<Snapshot> {
+        match self.ask_sequencer(Order::Keep(keep)).map_err(Error::harmless)? {
+            Answer::Kept(snapshot) => Ok(Snapshot(snapshot)),
+            other => Err(Error::unexpected(other)),
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! A writer's exchange with the sequencer, all of it one-sided: it WRITEs its ready line, and READs
+//! its receipt and the combiner's verdicts.
+
+use super::{CommitStep, Queues, RECEIPT};
+use crate::client::{STALL_BEFORE_DOUBT, Shared, View};
+use crate::ids::BatchNumber;
+use crate::inbox::Stay;
+use crate::layout::{self, BOARD, FORWARDED_MAX, VERDICTS, board};
+use crate::parcel::Verdict;
+use crate::{Time, tags};
+use farline_fabric::Outbox;
+use std::time::Duration;
+
+/// How often a writer with work under way shows that it is alive.
+const PULSE_INTERVAL: Duration = Duration::from_millis(100);
+/// A timer is no more exact than this, so a shorter pause between two looks is left out.
+const PAUSE_MIN: Duration = Duration::from_micros(50);
+const PAUSE_MAX: Duration = Duration::from_millis(10);
+
+/// The part of a tag, for the two kinds of request.
+const TELL: usize = 0;
+const LOOK: usize = 1;
+
+#[derive(Debug, Default)]
+pub struct Receipts {
+    /// Stays the same for an incarnation.
+    pub serial: u32,
+    /// The last batch that is in memory everywhere.
+    pub ready: BatchNumber,
+    /// The last batch whose cut has closed.
+    pub closed: BatchNumber,
+    verdicts_issued: u64,
+    verdicts_taken: u64,
+    /// The ready batch and verdicts taken, as last written.
+    told: (BatchNumber, u64),
+    told_at: Time,
+    pulse: u64,
+    looking_since: Option<Time>,
+    next_look: Time,
+    /// Since when it has been waiting without news.
+    waiting_since: Time,
+    /// How long it usually does.
+    usual_wait: Duration,
+    announced_wait: BatchNumber,
+}
+
+impl Receipts {
+    pub fn new(shared: &mut Shared) -> Receipts {
+        Receipts { serial: shared.serials.take(), told_at: shared.now, ..Receipts::default() }
+    }
+
+    pub fn is_stalled(&self, now: Time) -> bool {
+        self.looking_since.is_some_and(|since| now > since + STALL_BEFORE_DOUBT)
+    }
+
+    pub fn answer(&mut self, shared: &mut Shared, part: usize, words: &[u64], queues: &mut Queues) {
+        let (LOOK, [closed, verdicts_issued, verdicts @ ..]) = (part, words) else { return };
+        verdicts.iter().for_each(|&word| queues.take_verdict(shared, Verdict::from_word(word)));
+        self.verdicts_taken += verdicts.len() as u64;
+        if *closed > self.closed.0 || *verdicts_issued > self.verdicts_issued {
+            self.usual_wait =
+                (7 * self.usual_wait + shared.now.saturating_sub(self.waiting_since).min(8 * PAUSE_MAX)) / 8;
+            self.waiting_since = shared.now;
+        }
+        (self.closed, self.verdicts_issued, self.looking_since) =
+            (BatchNumber(*closed), *verdicts_issued, None);
+        self.plan_look(shared.now);
+    }
+
+    /// Looking more often than a few times for each cut would only load the sequencer's agent.
+    fn plan_look(&mut self, now: Time) {
+        let pause = (self.usual_wait.max(now.saturating_sub(self.waiting_since)) / 6).min(PAUSE_MAX);
+        self.next_look =
+            if pause < PAUSE_MIN || self.verdicts_issued > self.verdicts_taken { now } else { now + pause };
+    }
+
+    pub fn drive(
+        &mut self,
+        shared: &mut Shared,
+        view: &View,
+        outbox: &mut Outbox,
+        stay: Stay,
+        busy: bool,
+        forwarded: bool,
+    ) -> Option<CommitStep> {
+        let (key, now) = (view.map().writer_key(stay.incarnation), shared.now);
+        let newly_ready = self.ready > self.told.0;
+        if newly_ready && self.told.0 == self.closed && !forwarded {
+            self.waiting_since = now;
+            self.plan_look(now);
+        }
+        // Saying at the end that all verdicts were taken lets the ledger forget them.
+        let is_due = if busy {
+            shared.is_due(self.told_at + PULSE_INTERVAL)
+        } else {
+            self.verdicts_taken > self.told.1
+        };
+        if newly_ready || is_due {
+            (self.told, self.told_at, self.pulse) = ((self.ready, self.verdicts_taken), now, self.pulse + 1);
+            outbox
+                .request(view.sequencer(), key, tags::tag(RECEIPT, self.serial, TELL))
+                .write(
+                    BOARD,
+                    board::ready(stay.seat),
+                    &[stay.incarnation.0, self.ready.0, self.verdicts_taken, self.pulse],
+                )
+                .flush(BOARD);
+        }
+        if newly_ready {
+            shared.wake = shared.wake.min(self.next_look.max(now));
+            return Some(CommitStep::Ready);
+        }
+        if self.looking_since.is_some()
+            || !(self.ready > self.closed || forwarded)
+            || !shared.is_due(self.next_look)
+        {
+            return None;
+        }
+        self.looking_since = Some(now);
+        let mut request = outbox.request(view.sequencer(), key, tags::tag(RECEIPT, self.serial, LOOK));
+        request.read(BOARD, 2, [board::receipt(stay.seat)]);
+        if self.verdicts_issued > self.verdicts_taken {
+            let before_wrapping = FORWARDED_MAX - self.verdicts_taken as usize % FORWARDED_MAX;
+            let count = before_wrapping.min((self.verdicts_issued - self.verdicts_taken) as usize);
+            request.read(VERDICTS, count, [layout::verdict_offset(stay.seat, self.verdicts_taken)]);
+        }
+        (std::mem::replace(&mut self.announced_wait, self.ready) < self.ready).then_some(CommitStep::Wait)
+    }
+}

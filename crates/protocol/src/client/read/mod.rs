@@ -1,0 +1,231 @@
+//! Reads. All that are waiting go in one round, which fetches each record once and never waits for a
+//! writer. This file queues the reads; `round` fetches them.
+
+mod round;
+
+use super::control::{self, RETRY_INTERVAL};
+use super::fetched::{Buffer, Snapshot};
+use super::{Done, Failure, STALL_BEFORE_DOUBT, Shared, Token, View};
+use crate::Time;
+use crate::ids::CutNumber;
+use crate::ledger::Keep;
+use crate::message::{self, Answer, Order, Question};
+use crate::table::Place;
+use crate::tags::{self, Label};
+use farline_fabric::{Fault, Outbox};
+use round::{Progress, Recent, Round};
+use smallvec::SmallVec;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub const ROUND: u8 = 3;
+pub const KEEP: u8 = 4;
+
+const ROUNDS_IN_FLIGHT: usize = 8;
+/// While this many rounds are on their first trip, new reads gather, so that messages stay large.
+const FIRST_TRIPS_IN_FLIGHT: usize = 2;
+/// A round takes no further read once it has this many records.
+const ROUND_RECORDS: usize = 1 << 14;
+/// A read of more than this takes long enough that it should have its state kept.
+const LONG_READ_WORDS: usize = 1 << 19;
+/// Buffers up to this size are used again, once the caller has let go of their records.
+const SPARE_BUFFER_WORDS_MAX: usize = 1 << 21;
+const SPARE_BUFFERS_MAX: usize = 16;
+const PAUSE_AFTER_FAULT: Duration = Duration::from_millis(5);
+
+#[derive(Debug)]
+struct Read {
+    token: Token,
+    deadline: Time,
+    places: SmallVec<[Place; 8]>,
+    /// The state to read, once it is fixed.
+    at: Option<Snapshot>,
+    /// Whether the caller chose the state. If not, a newer one will do when it grows too old.
+    chosen: bool,
+}
+
+/// A long read that waits for the sequencer to keep a state for it.
+#[derive(Debug)]
+struct Keeping {
+    read: Read,
+    call: Option<u32>,
+    next_try: Time,
+}
+
+#[derive(Debug, Default)]
+pub struct Reader {
+    waiting: VecDeque<Read>,
+    keeping: Vec<Keeping>,
+    rounds: Vec<Round>,
+    spare_rounds: Vec<Round>,
+    spare_buffers: VecDeque<Arc<Buffer>>,
+    recent: Recent,
+    /// No later read can be of an earlier state than this.
+    closed: CutNumber,
+    not_before: Time,
+}
+
+impl Read {
+    fn keep(&self) -> Keep {
+        match self.places.split_first() {
+            Some((first, rest)) if rest.iter().all(|place| place.table == first.table) => {
+                Keep::Table(first.table)
+            }
+            _ => Keep::ALL,
+        }
+    }
+}
+
+impl Reader {
+    #[inline]
+    pub fn submit(&mut self, token: Token, deadline: Time, places: &[Place], at: Option<Snapshot>) {
+        let read = Read { token, deadline, places: SmallVec::from_slice(places), at, chosen: at.is_some() };
+        if at.is_none()
+            && places.len() > 64
+            && places.iter().map(|place| place.slot_words()).sum::<usize>() > LONG_READ_WORDS
+        {
+            self.keeping.push(Keeping { read, call: None, next_try: Time::ZERO });
+        } else {
+            self.waiting.push_back(read);
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.waiting.is_empty() && self.rounds.is_empty() && self.keeping.is_empty()
+    }
+
+    pub fn expire(&mut self, shared: &mut Shared) {
+        let (now, trouble) = (shared.now, shared.trouble.clone());
+        shared.doubt |= self.rounds.first().is_some_and(|round| now > round.started + STALL_BEFORE_DOUBT);
+        shared.doubt |= self
+            .keeping
+            .iter()
+            .any(|keeping| keeping.call.is_some() && now > keeping.next_try + STALL_BEFORE_DOUBT);
+        self.fail(shared, |read| (read.deadline <= now).then(|| Failure::TimedOut(trouble.clone())));
+    }
+
+    pub fn fail_dropped(&mut self, shared: &mut Shared, view: &View) {
+        self.fail(shared, |read| view.missing_table(read.places.iter().copied()).map(Failure::NoSuchTable));
+    }
+
+    fn fail(&mut self, shared: &mut Shared, failure: impl Fn(&Read) -> Option<Failure>) {
+        let mut survives = |read: &Read| {
+            failure(read).map(|failure| shared.done.push_back(Done::Read(read.token, Err(failure)))).is_none()
+        };
+        self.waiting.retain(&mut survives);
+        self.keeping.retain(|keeping| survives(&keeping.read));
+        self.rounds.iter_mut().for_each(|round| round.reads.retain(|(read, _)| survives(read)));
+    }
+
+    /// Starts everything again, under a new map.
+    pub fn restart(&mut self) {
+        while let Some(mut round) = self.rounds.pop() {
+            self.queue_again(&mut round);
+        }
+        self.keeping.iter_mut().for_each(|keeping| keeping.call = None);
+    }
+
+    fn queue_again(&mut self, round: &mut Round) {
+        round.reads.drain(..).rev().for_each(|(read, _)| self.waiting.push_front(read));
+    }
+
+    pub fn answer(&mut self, shared: &mut Shared, label: Label, result: Result<&[u64], Fault>) {
+        if label.purpose == ROUND {
+            if let Some(round) = self.rounds.iter_mut().find(|round| round.serial == label.serial) {
+                round.answer(shared, label.part, result.ok());
+            }
+        } else if let Some(index) = self.keeping.iter().position(|keeping| keeping.call == Some(label.serial))
+        {
+            self.keeping[index].call = None;
+            if let Some(Answer::Kept(snapshot)) = control::parse(shared, result) {
+                self.waiting.push_back(Read { at: Some(snapshot), ..self.keeping.remove(index).read });
+            }
+        }
+    }
+
+    pub fn drive(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox) {
+        let mut index = 0;
+        while let Some(round) = self.rounds.get_mut(index) {
+            match round.advance(shared, view, outbox) {
+                Progress::UnderWay => index += 1,
+                end => {
+                    let round = self.rounds.remove(index);
+                    self.finish(shared, round, end);
+                }
+            }
+        }
+        for keeping in self.keeping.iter_mut().filter(|keeping| keeping.call.is_none()) {
+            if shared.is_due(keeping.next_try) {
+                let serial = *keeping.call.insert(shared.serials.take());
+                let question = message::encode(&Question::Order(Order::Keep(keeping.read.keep())));
+                outbox.call(view.sequencer(), tags::tag(KEEP, serial, 0), &question);
+                keeping.next_try = shared.now + RETRY_INTERVAL;
+            }
+        }
+        while !self.waiting.is_empty() && self.may_start_round() && shared.is_due(self.not_before) {
+            let mut round = self.gather(shared, view);
+            match round.advance(shared, view, outbox) {
+                Progress::UnderWay => self.rounds.push(round),
+                end => self.finish(shared, round, end),
+            }
+        }
+    }
+
+    fn may_start_round(&self) -> bool {
+        let gathering =
+            self.rounds.iter().filter(|round| round.is_short_first_trip()).count() >= FIRST_TRIPS_IN_FLIGHT;
+        self.rounds.len() < ROUNDS_IN_FLIGHT && !gathering
+    }
+
+    /// Takes the reads at the head of the queue that are of the same state.
+    fn gather(&mut self, shared: &mut Shared, view: &View) -> Round {
+        let mut round = self.spare_rounds.pop().unwrap_or_default();
+        let free = self.spare_buffers.iter().position(|buffer| Arc::strong_count(buffer) == 1);
+        let buffer =
+            free.and_then(|index| Arc::into_inner(self.spare_buffers.remove(index)?)).unwrap_or_default();
+        let at = self.waiting[0].at;
+        round.begin(shared, at, self.closed, buffer);
+        self.recent.forget();
+        while let Some(read) =
+            self.waiting.pop_front_if(|read| read.at == at && round.has_room_for(read.places.len()))
+        {
+            round.add(read, view.map(), &mut self.recent);
+        }
+        round.seal(view.map());
+        round
+    }
+
+    fn finish(&mut self, shared: &mut Shared, mut round: Round, end: Progress) {
+        match end {
+            Progress::Complete(snapshot) => {
+                self.closed = self.closed.max(snapshot.cut);
+                let buffer = round.deliver(shared, snapshot);
+                if buffer.words.capacity() > SPARE_BUFFER_WORDS_MAX {
+                    return;
+                }
+                if self.spare_buffers.len() == SPARE_BUFFERS_MAX {
+                    self.spare_buffers.pop_front();
+                }
+                self.spare_buffers.push_back(buffer);
+            }
+            Progress::TooOld => {
+                for (read, _) in round.reads.drain(..) {
+                    shared.trouble = "the records changed faster than they could be read".into();
+                    if read.chosen {
+                        shared.done.push_back(Done::Read(read.token, Err(Failure::SnapshotTooOld)));
+                    } else if read.at.is_some() || read.places.len() > 64 {
+                        self.keeping.push(Keeping { read, call: None, next_try: Time::ZERO });
+                    } else {
+                        self.waiting.push_back(read);
+                    }
+                }
+            }
+            Progress::Broken | Progress::UnderWay => {
+                self.queue_again(&mut round);
+                self.not_before = shared.now + PAUSE_AFTER_FAULT;
+            }
+        }
+        self.spare_rounds.push(round);
+    }
+}

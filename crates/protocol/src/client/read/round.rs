@@ -1,0 +1,285 @@
+//! One round of reads: a first trip for the slots, and more only for those that were changing.
+//!
+//! R6: the round's state is the least of the sequencer's `closed` and of `applied` on each node that
+//! it asks. A slot with a later stamp is followed back through its older versions to that state.
+
+use super::{ROUND, ROUND_RECORDS, Read};
+use crate::client::fetched::{Buffer, Entry, Fetched, Snapshot};
+use crate::client::{Done, Shared, View};
+use crate::fanout::Fanout;
+use crate::ids::{CutNumber, MemberIndex, ShardId};
+use crate::layout::{self, BOARD, HISTORY, board};
+use crate::map::Map;
+use crate::slot::{self, Ring};
+use crate::table::Place;
+use crate::{Time, tags};
+use farline_fabric::Outbox;
+use farline_fabric::rules::Rule;
+use std::sync::Arc;
+
+/// Keeps a long read from filling the agents' queues ahead of everybody else.
+const UNANSWERED_WORDS_MAX: usize = 1 << 19;
+const RECENT_BITS: u32 = 11;
+
+/// How a round stands.
+#[derive(Debug)]
+pub enum Progress {
+    UnderWay,
+    Complete(Snapshot),
+    /// An older version that it needs has been overwritten.
+    TooOld,
+    /// A request failed.
+    Broken,
+}
+
+/// Remembers where recently added records went, so that a hot one is fetched once. It may forget.
+#[derive(Debug)]
+pub struct Recent {
+    generation: u64,
+    cells: Box<[(u64, Place, u32)]>,
+}
+
+impl Default for Recent {
+    fn default() -> Recent {
+        Recent { generation: 0, cells: vec![(0, Place::default(), 0); 1 << RECENT_BITS].into() }
+    }
+}
+
+impl Recent {
+    pub fn forget(&mut self) {
+        self.generation += 1;
+    }
+}
+
+/// A record that may need another trip.
+#[derive(Clone, Copy, Debug)]
+struct Unsettled {
+    place: Place,
+    /// Where the record goes in the buffer.
+    start: u32,
+    /// The stamp and links of the version last fetched, or `None` if that was torn.
+    seen: Option<(u64, u64)>,
+}
+
+/// What a trip fetches.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Trip {
+    #[default]
+    First,
+    /// Slots that arrived torn.
+    Again,
+    /// Older versions.
+    Back,
+}
+
+#[derive(Debug, Default)]
+pub struct Round {
+    pub serial: u32,
+    pub started: Time,
+    /// Each read, with the index of its first entry.
+    pub reads: Vec<(Read, usize)>,
+    /// The state that was asked for. Otherwise the first trip finds one.
+    at: Option<Snapshot>,
+    /// The state, or during a first trip that finds it, a bound from above.
+    state: CutNumber,
+    /// The state is known to be no earlier than this.
+    floor: CutNumber,
+    trip: Trip,
+    /// Its items are starts in the buffer.
+    fanout: Fanout,
+    /// Members that are asked only how far they are.
+    probes: Vec<MemberIndex>,
+    sequencer: MemberIndex,
+    posted: usize,
+    unanswered: usize,
+    unanswered_words: usize,
+    unsettled: Vec<Unsettled>,
+    buffer: Buffer,
+    used_words: usize,
+    end: Option<Progress>,
+}
+
+impl Round {
+    pub fn begin(&mut self, shared: &mut Shared, at: Option<Snapshot>, closed: CutNumber, buffer: Buffer) {
+        (self.started, self.at, self.buffer, self.used_words, self.end) = (shared.now, at, buffer, 0, None);
+        (self.floor, self.state) = at.map_or((closed, CutNumber(u64::MAX)), |at| (at.cut, at.cut));
+        self.buffer.entries.clear();
+        self.unsettled.clear();
+        self.begin_trip(shared, Trip::First);
+    }
+
+    fn begin_trip(&mut self, shared: &mut Shared, trip: Trip) {
+        (self.serial, self.trip) = (shared.serials.take(), trip);
+        (self.posted, self.unanswered, self.unanswered_words) = (0, 0, 0);
+        self.fanout.clear();
+        self.probes.clear();
+    }
+
+    #[inline]
+    pub fn has_room_for(&self, records: usize) -> bool {
+        self.reads.is_empty() || self.buffer.entries.len() + records <= ROUND_RECORDS
+    }
+
+    pub fn is_short_first_trip(&self) -> bool {
+        self.trip == Trip::First && self.buffer.entries.len() <= ROUND_RECORDS / 2
+    }
+
+    #[inline]
+    pub fn add(&mut self, read: Read, map: &Map, recent: &mut Recent) {
+        let first = self.buffer.entries.len();
+        for &place in &read.places {
+            let cell = &mut recent.cells
+                [(place.offset.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> (64 - RECENT_BITS)) as usize];
+            if (cell.0, cell.1) != (recent.generation, place) {
+                *cell = (recent.generation, place, self.used_words as u32);
+                self.fanout.push(map.primary(place.shard), place, place.offset, cell.2);
+                self.used_words += place.record_words();
+            }
+            self.buffer.entries.push(Entry::new(place, cell.2));
+        }
+        self.reads.push((read, first));
+    }
+
+    /// Called when all reads have been added.
+    pub fn seal(&mut self, map: &Map) {
+        if self.buffer.words.is_empty() {
+            self.buffer.words = vec![0; self.used_words];
+        } else if self.buffer.words.len() < self.used_words {
+            self.buffer.words.resize(self.used_words, 0);
+        }
+        self.sequencer = map.sequencer();
+        if self.at.is_none() {
+            // R7: a newer epoch has sealed at least one of these, so a cut-off minority cannot serve
+            // an old state.
+            let witnesses = if Rule::R7.holds() { map.replicas(ShardId(0)) } else { &[self.sequencer] };
+            let unasked =
+                |&member: &MemberIndex| self.fanout.parts().iter().all(|part| part.member != member);
+            self.probes.extend(witnesses.iter().copied().filter(unasked));
+        }
+    }
+
+    fn finds_state(&self) -> bool {
+        self.trip == Trip::First && self.at.is_none()
+    }
+
+    fn ring(&self, place: Place) -> Ring {
+        if self.at.and_then(|at| at.kept).is_some_and(|kept| kept.covers(place.table)) {
+            Ring::Kept
+        } else {
+            Ring::Recent
+        }
+    }
+
+    pub fn advance(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox) -> Progress {
+        loop {
+            if let Some(end) = self.end.take() {
+                return end;
+            }
+            self.post(view, outbox);
+            if self.unanswered > 0 {
+                return Progress::UnderWay;
+            }
+            self.plan_next_trip(shared, view.map());
+        }
+    }
+
+    fn post(&mut self, view: &View, outbox: &mut Outbox) {
+        let parts = self.fanout.parts();
+        while self.posted < parts.len() + self.probes.len() && self.unanswered_words < UNANSWERED_WORDS_MAX {
+            let part = parts.get(self.posted);
+            let member = part.map_or_else(|| self.probes[self.posted - parts.len()], |part| part.member);
+            let mut request = outbox.request(
+                view.peer(member),
+                view.map().reader_key(),
+                tags::tag(ROUND, self.serial, self.posted),
+            );
+            if self.finds_state() {
+                request.read(BOARD, 2, [board::APPLIED]).fence();
+            }
+            if let Some(part) = part {
+                let offsets = part.offsets.iter().copied();
+                if self.trip == Trip::Back {
+                    // Read afterwards, the horizon shows that nothing was overwritten meanwhile.
+                    request.read(HISTORY, part.slot_words, offsets).fence();
+                    request.read(BOARD, 1, [board::horizon(self.ring(part.place))]);
+                } else {
+                    request.read(layout::table_region(part.place.table), part.slot_words, offsets);
+                }
+                self.unanswered_words += part.slot_words * part.items.len();
+            }
+            self.posted += 1;
+            self.unanswered += 1;
+        }
+    }
+
+    pub fn answer(&mut self, shared: &mut Shared, index: usize, words: Option<&[u64]>) {
+        let Some(mut words) = words else {
+            self.end = Some(Progress::Broken);
+            return;
+        };
+        self.unanswered -= 1;
+        let part = self.fanout.parts().get(index);
+        if self.finds_state() {
+            let member =
+                part.map_or_else(|| self.probes[index - self.fanout.parts().len()], |part| part.member);
+            let (applied, closed) = (words[0], words[1]);
+            self.state = self.state.min(CutNumber(if member == self.sequencer { closed } else { applied }));
+            words = &words[2..];
+        }
+        let Some(part) = part else { return };
+        self.unanswered_words -= part.slot_words * part.items.len();
+        if self.trip == Trip::Back && words[words.len() - 1] > self.state.0 {
+            self.end = Some(Progress::TooOld);
+            return;
+        }
+        let record_words = part.place.record_words();
+        for ((&start, &offset), slot) in
+            part.items.iter().zip(&part.offsets).zip(words.chunks_exact(part.slot_words))
+        {
+            let stamp = slot::stamp(slot);
+            slot::unpack(slot, &mut self.buffer.words[start as usize..][..record_words]);
+            if stamp.is_none_or(|stamp| stamp > self.floor.0) {
+                shared.counters.torn_reads += u64::from(stamp.is_none());
+                // All that a further trip needs of the shard is its primary, which is this part's.
+                let place = Place { offset, ..part.place };
+                self.unsettled.push(Unsettled {
+                    place,
+                    start,
+                    seen: stamp.map(|stamp| (stamp, slot::links(slot))),
+                });
+            }
+        }
+    }
+
+    fn plan_next_trip(&mut self, shared: &mut Shared, map: &Map) {
+        self.floor = self.state;
+        let state = self.state.0;
+        self.unsettled
+            .retain(|record| record.seen.is_none_or(|(stamp, _)| stamp > state && Rule::R6.holds()));
+        if self.unsettled.is_empty() {
+            self.end = Some(Progress::Complete(self.at.unwrap_or(Snapshot { cut: self.state, kept: None })));
+            return;
+        }
+        let torn = self.unsettled.iter().any(|record| record.seen.is_none());
+        assert!(!torn || self.trip != Trip::Back, "an older version is whole before anything links to it");
+        self.begin_trip(shared, if torn { Trip::Again } else { Trip::Back });
+        shared.counters.extra_trips += 1;
+        let mut unsettled = std::mem::take(&mut self.unsettled);
+        for Unsettled { place, start, seen } in
+            unsettled.extract_if(.., |record| record.seen.is_none() == torn)
+        {
+            let offset = seen.map_or(place.offset, |(_, links)| self.ring(place).offset_in(links));
+            self.fanout.push(map.primary(place.shard), place, offset, start);
+        }
+        self.unsettled = unsettled;
+    }
+
+    pub fn deliver(&mut self, shared: &mut Shared, snapshot: Snapshot) -> Arc<Buffer> {
+        let buffer = Arc::new(Buffer { snapshot, ..std::mem::take(&mut self.buffer) });
+        for (read, first) in self.reads.drain(..) {
+            let fetched = Fetched::new(Arc::clone(&buffer), first..first + read.places.len());
+            shared.done.push_back(Done::Read(read.token, Ok(fetched)));
+        }
+        buffer
+    }
+}

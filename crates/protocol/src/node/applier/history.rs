@@ -1,0 +1,128 @@
+//! Older versions of records, in two rings that readers fetch from one-sidedly.
+//!
+//! Every version that is replaced goes in the recent ring, which serves reads that take milliseconds.
+//! A version that belongs to a kept state goes in the kept ring as well. That ring takes each record
+//! at most once for each such state, so it lasts far longer, and the way back through it is short.
+//!
+//! A reader of state *s* only follows links that were made in cuts after *s*. So one word for each
+//! ring, its *horizon*, tells it whether they still hold: the ring has overwritten nothing that was
+//! saved after that cut.
+
+use crate::ids::CutNumber;
+use crate::layout::{HISTORY, board};
+use crate::node::{Effect, Settings, Shared};
+use crate::slot::{self, Ring};
+use farline_fabric::{LINE_BYTES, Memory, Region};
+use std::io;
+use std::sync::Arc;
+
+/// The horizon moves a segment at a time.
+const SEGMENTS: u64 = 32;
+const SEGMENT_BYTES_MIN: u64 = 8 * slot::words(crate::schema::RECORD_BYTES_MAX / 8) as u64;
+
+#[derive(Debug)]
+struct Writing {
+    ring: Ring,
+    start: u64,
+    segment_bytes: u64,
+    /// For each segment, the last cut that saved a version in it.
+    last_cuts: Vec<CutNumber>,
+    segment: usize,
+    /// Where the next version goes, and where its segment ends.
+    head: u64,
+    limit: u64,
+    /// How many segments have been backed with memory.
+    touched: usize,
+}
+
+#[derive(Debug)]
+pub struct History {
+    region: Arc<Region>,
+    board: Arc<Region>,
+    recent: Writing,
+    kept: Writing,
+}
+
+impl Writing {
+    fn new(ring: Ring, start: u64, bytes: u64) -> Writing {
+        let segment_bytes = (bytes / SEGMENTS / LINE_BYTES * LINE_BYTES).max(SEGMENT_BYTES_MIN);
+        let last_cuts = vec![CutNumber(0); (bytes / segment_bytes).max(2) as usize];
+        Writing {
+            ring,
+            start,
+            segment_bytes,
+            last_cuts,
+            segment: 0,
+            head: start,
+            limit: start + segment_bytes,
+            touched: 0,
+        }
+    }
+
+    fn segment_start(&self, segment: usize) -> u64 {
+        self.start + segment as u64 * self.segment_bytes
+    }
+
+    fn end(&self) -> u64 {
+        self.segment_start(self.last_cuts.len())
+    }
+
+    #[inline]
+    fn save(&mut self, region: &Region, board: &Region, slot: &[u64], cut: CutNumber) -> u64 {
+        let bytes = 8 * slot.len() as u64;
+        if self.head + bytes > self.limit {
+            self.segment = (self.segment + 1) % self.last_cuts.len();
+            (self.head, self.limit) =
+                (self.segment_start(self.segment), self.segment_start(self.segment + 1));
+            let horizon = board::horizon(self.ring);
+            board.store(horizon, board.load(horizon).max(self.last_cuts[self.segment].0));
+        }
+        self.last_cuts[self.segment] = cut;
+        region.prefetch(self.head + 16 * LINE_BYTES);
+        region.prefetch(self.head + 17 * LINE_BYTES);
+        region.write(self.head, slot);
+        self.head += bytes;
+        self.head - bytes
+    }
+}
+
+impl History {
+    pub fn new(memory: &Memory, board: Arc<Region>, settings: &Settings) -> io::Result<History> {
+        let recent = Writing::new(Ring::Recent, 0, settings.recent_history_bytes);
+        let kept = Writing::new(Ring::Kept, recent.end(), settings.kept_history_bytes);
+        if kept.end() > Ring::BYTES_MAX {
+            return Err(io::Error::other(format!(
+                "a node keeps at most {} GiB of older versions",
+                Ring::BYTES_MAX >> 30
+            )));
+        }
+        // With a segment to spare, so that a link that has gone stale still leads inside the region.
+        let region = Arc::new(Region::new(kept.end() + SEGMENT_BYTES_MIN)?);
+        memory.register(HISTORY, Arc::clone(&region));
+        Ok(History { region, board, recent, kept })
+    }
+
+    /// Saves the version in `slot`, which `cut` is about to replace, and links `slot` to it.
+    #[inline]
+    pub fn save(&mut self, slot: &mut [u64], is_kept: bool, cut: CutNumber) {
+        let mut links = slot::links(slot);
+        links = Ring::Recent.linked_to(links, self.recent.save(&self.region, &self.board, slot, cut));
+        if is_kept {
+            links = Ring::Kept.linked_to(links, self.kept.save(&self.region, &self.board, slot, cut));
+        }
+        slot::set_links(slot, links);
+    }
+
+    /// A ring costs memory only as it comes into use, and the applier should not be the one to wait.
+    pub fn touch_ahead(&mut self, shared: &mut Shared) {
+        for writing in [&mut self.recent, &mut self.kept] {
+            let well_begun = writing.head - writing.start > writing.segment_bytes / 8;
+            let wanted = if well_begun { (4 * writing.segment + 4).min(writing.last_cuts.len()) } else { 0 };
+            if wanted > writing.touched {
+                let range = writing.segment_start(writing.touched)..writing.segment_start(wanted);
+                shared.effects.push_back(Effect::Touch(Arc::clone(&self.region), range));
+                writing.touched = wanted;
+            }
+        }
+    }
+}

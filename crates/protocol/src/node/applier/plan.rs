@@ -1,0 +1,125 @@
+//! Gathers this node's part of a cut from the inboxes, record by record.
+
+use super::{Store, find_store};
+use crate::HashMap;
+use crate::ids::{BatchNumber, Incarnation, ShardId};
+use crate::inbox::{self, Entry, Posted, Stay};
+use crate::ledger::{Cut, Ledger};
+use farline_fabric::Region;
+use std::ops::Range;
+use zerocopy::IntoBytes;
+
+const END: u32 = u32::MAX;
+
+/// A record that the cut changes or unlocks.
+#[derive(Debug)]
+pub struct Planned {
+    pub offset: u64,
+    /// The writer whose lock is to be freed.
+    pub lock_holder: Option<Incarnation>,
+    /// Its table's index among the applier's stores.
+    pub store: u16,
+    pub shard: ShardId,
+    first_run: u32,
+    last_run: u32,
+}
+
+impl Planned {
+    pub fn has_edits(&self) -> bool {
+        self.first_run != END
+    }
+}
+
+/// One batch's edits of one record.
+#[derive(Debug)]
+struct Run {
+    start: usize,
+    bytes: u32,
+    next: u32,
+}
+
+#[derive(Debug, Default)]
+pub struct Plan {
+    /// A copy of the entries.
+    words: Vec<u64>,
+    index: HashMap<u64, u32>,
+    records: Vec<Planned>,
+    runs: Vec<Run>,
+}
+
+impl Plan {
+    pub fn records(&self) -> &[Planned] {
+        &self.records
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        self.words.as_bytes()
+    }
+
+    /// Where the record's edits are in [`bytes`](Self::bytes), in order.
+    #[inline]
+    pub fn edits(&self, record: &Planned) -> impl Iterator<Item = Range<usize>> {
+        let runs = std::iter::successors(self.runs.get(record.first_run as usize), |run| {
+            self.runs.get(run.next as usize)
+        });
+        runs.map(|run| run.start..run.start + run.bytes as usize)
+    }
+
+    pub fn make(&mut self, cut: &Cut, ledger: &Ledger, inboxes: &Region, stores: &[Store]) {
+        // After one huge cut, clearing its table would slow every small one.
+        self.index.clear();
+        if self.index.capacity() > 16 * self.records.len().max(1024) {
+            self.index.shrink_to(2 * self.records.len());
+        }
+        self.records.clear();
+        self.runs.clear();
+        let mut words = std::mem::take(&mut self.words);
+        words.clear();
+        for advance in &cut.advances {
+            let (incarnation, account) = &ledger.seats[&advance.seat];
+            let writer = Stay { seat: advance.seat, incarnation: *incarnation };
+            let batches = (account.last_batch.0 + 1..=advance.batch.0).map(BatchNumber);
+            for posted in batches.filter_map(|batch| Posted::find(inboxes, writer, batch)) {
+                let range = posted.copy_entries(inboxes, &mut words);
+                inbox::entries(words.as_bytes(), range)
+                    .for_each(|entry| self.add(entry, writer.incarnation, stores));
+            }
+        }
+        self.words = words;
+    }
+
+    #[inline]
+    fn add(&mut self, entry: Entry, writer: Incarnation, stores: &[Store]) {
+        // Only a broken client posts to a place that does not exist, and it must not bring a node down.
+        let Some(store) = find_store(stores, entry.table)
+            .filter(|&store| stores[store].shape.contains(entry.shard, entry.offset))
+        else {
+            return;
+        };
+        let index = *self.index.entry(entry.offset | (store as u64) << 48).or_insert_with(|| {
+            let (offset, store, shard) = (entry.offset, store as u16, entry.shard);
+            self.records.push(Planned {
+                offset,
+                lock_holder: None,
+                store,
+                shard,
+                first_run: END,
+                last_run: END,
+            });
+            self.records.len() as u32 - 1
+        });
+        let record = &mut self.records[index as usize];
+        if entry.free_lock {
+            record.lock_holder = Some(writer);
+        }
+        if !entry.edits.is_empty() {
+            let run = self.runs.len() as u32;
+            match self.runs.get_mut(record.last_run as usize) {
+                Some(last) => last.next = run,
+                None => record.first_run = run,
+            }
+            record.last_run = run;
+            self.runs.push(Run { start: entry.edits.start, bytes: entry.edits.len() as u32, next: END });
+        }
+    }
+}

@@ -1,0 +1,317 @@
+//! The locks that the combiner holds or is after, with its copy of the slots behind them.
+//!
+//! It takes a free or void lock by CAS. One that a writer holds it marks as wanted, also by CAS, and
+//! the applier then hands it over instead of freeing it. So it waits for each lock at most one commit.
+
+use super::LOCK;
+use crate::fanout::Fanout;
+use crate::ids::{BatchNumber, Incarnation, TableId};
+use crate::inbox::Changes;
+use crate::node::{Post, Shared};
+use crate::slot::{LOCK_OFFSET, Lock};
+use crate::table::Place;
+use crate::tags::{self, Label};
+use crate::{HashMap, Time, layout};
+use farline_fabric::Outbox;
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+/// A lock that is being shared is kept for this long after its last commit.
+const LINGER: Duration = Duration::from_millis(50);
+/// Locks change hands in cuts, so a look without one is only a precaution against a failed request.
+const LOOK_INTERVAL: Duration = Duration::from_millis(20);
+/// The most locks that one batch frees, beside its updates.
+const FREED_PER_BATCH: usize = 1 << 14;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HoldingIndex(u32);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum State {
+    /// The lock word held `found` when last seen, and has had that holder since `since`.
+    Sought {
+        found: Lock,
+        since: Option<Duration>,
+    },
+    Held,
+    /// A batch will free it, and it must not be taken for held until that batch's cut has closed.
+    Leaving,
+    /// This place in the list is free.
+    Vacant,
+}
+
+#[derive(Debug)]
+struct Holding {
+    place: Place,
+    state: State,
+    /// Its plain fields are the latest, for as long as the lock is held.
+    slot: Vec<u64>,
+    /// The steps of waiting updates that need it.
+    waiters: u32,
+    /// The steps that have been committed during this hold.
+    commits: u32,
+    /// When to let go, once nobody waits.
+    keep_until: Time,
+    /// Whether it is in `Holdings::idle`.
+    listed_idle: bool,
+}
+
+#[derive(Debug)]
+pub struct Holdings {
+    mine: Lock,
+    index: HashMap<Place, HoldingIndex>,
+    all: Vec<Holding>,
+    vacant: Vec<HoldingIndex>,
+    sought: Vec<HoldingIndex>,
+    /// Held, and with no waiter when they were listed.
+    idle: Vec<HoldingIndex>,
+    leaving: VecDeque<(BatchNumber, HoldingIndex)>,
+    /// When to look at every lock that is sought. A cut that closes makes that now.
+    next_look: Time,
+    /// A request has failed, so nothing is sent before the next look.
+    failed: bool,
+    serial: u32,
+    unanswered: usize,
+    fanout: Fanout,
+    /// For each holding in the round, the CAS that was sent.
+    swaps: HashMap<u32, (Lock, Lock)>,
+}
+
+const UNSEEN: State = State::Sought { found: Lock::FREE, since: None };
+
+impl Holdings {
+    pub fn new(combiner: Incarnation) -> Holdings {
+        Holdings {
+            mine: Lock::combiner(combiner),
+            index: HashMap::default(),
+            all: Vec::new(),
+            vacant: Vec::new(),
+            sought: Vec::new(),
+            idle: Vec::new(),
+            leaving: VecDeque::new(),
+            next_look: Time::ZERO,
+            failed: false,
+            serial: 0,
+            unanswered: 0,
+            fanout: Fanout::default(),
+            swaps: HashMap::default(),
+        }
+    }
+
+    /// Adds a waiter for a record's lock.
+    #[inline]
+    pub fn want(&mut self, place: Place) -> HoldingIndex {
+        let index = *self.index.entry(place).or_insert_with(|| {
+            let holding = Holding {
+                place,
+                state: UNSEEN,
+                slot: Vec::new(),
+                waiters: 0,
+                commits: 0,
+                keep_until: Time::ZERO,
+                listed_idle: false,
+            };
+            let index = self.vacant.pop().unwrap_or(HoldingIndex(self.all.len() as u32));
+            match self.all.get_mut(index.0 as usize) {
+                Some(vacant) => *vacant = holding,
+                None => self.all.push(holding),
+            }
+            self.sought.push(index);
+            index
+        });
+        self.all[index.0 as usize].waiters += 1;
+        index
+    }
+
+    /// Takes a waiter away.
+    #[inline]
+    pub fn leave(&mut self, index: HoldingIndex) {
+        self.all[index.0 as usize].waiters -= 1;
+        self.list_if_idle(index);
+    }
+
+    #[inline]
+    fn list_if_idle(&mut self, index: HoldingIndex) {
+        let holding = &mut self.all[index.0 as usize];
+        if holding.waiters == 0
+            && holding.state == State::Held
+            && !std::mem::replace(&mut holding.listed_idle, true)
+        {
+            self.idle.push(index);
+        }
+    }
+
+    /// The copy of a slot, if its lock is held.
+    #[inline]
+    pub fn slot(&self, index: HoldingIndex) -> Option<&[u64]> {
+        let holding = &self.all[index.0 as usize];
+        (holding.state == State::Held).then_some(&holding.slot)
+    }
+
+    #[inline]
+    pub fn slot_mut(&mut self, index: HoldingIndex) -> &mut [u64] {
+        &mut self.all[index.0 as usize].slot
+    }
+
+    /// Notes an update that committed under these locks. A lock is worth keeping if it is shared: by
+    /// several commits, or with other records, which writers would otherwise lock piecemeal.
+    #[inline]
+    pub fn committed(&mut self, indexes: impl Iterator<Item = HoldingIndex> + Clone, now: Time) {
+        let first = indexes.clone().next();
+        let several = indexes.clone().any(|index| Some(index) != first);
+        let mut last = None;
+        for index in indexes.filter(|&index| last.replace(index) != Some(index)) {
+            let holding = &mut self.all[index.0 as usize];
+            holding.commits = holding.commits.saturating_add(1);
+            if several || holding.commits > 2 {
+                holding.keep_until = now + LINGER;
+            }
+        }
+    }
+
+    /// Has `batch` free the locks that nobody needs any more.
+    pub fn let_go(&mut self, shared: &mut Shared, batch: BatchNumber, changes: &mut Changes) {
+        let mut freed = 0;
+        self.idle.retain(|&index| {
+            let holding = &mut self.all[index.0 as usize];
+            if holding.waiters == 0 {
+                if freed == FREED_PER_BATCH || !shared.is_due(holding.keep_until) {
+                    return true;
+                }
+                let record = changes.record(holding.place);
+                changes.free_lock(record);
+                holding.state = State::Leaving;
+                self.leaving.push_back((batch, index));
+                freed += 1;
+            }
+            holding.listed_idle = false;
+            false
+        });
+    }
+
+    pub fn cut_closed(&mut self, last_batch: BatchNumber) {
+        self.next_look = Time::ZERO;
+        while let Some((_, index)) = self.leaving.pop_front_if(|(batch, _)| *batch <= last_batch) {
+            let holding = &mut self.all[index.0 as usize];
+            if holding.waiters == 0 {
+                self.vacate(index);
+            } else {
+                (holding.state, holding.commits) = (UNSEEN, 0);
+                self.sought.push(index);
+            }
+        }
+    }
+
+    fn vacate(&mut self, index: HoldingIndex) {
+        let holding = &mut self.all[index.0 as usize];
+        holding.state = State::Vacant;
+        self.index.remove(&holding.place);
+        self.vacant.push(index);
+    }
+
+    pub fn forget_table(&mut self, table: TableId) {
+        let gone: Vec<_> =
+            self.index.iter().filter(|(place, _)| place.table == table).map(|(_, &index)| index).collect();
+        gone.into_iter().for_each(|index| self.vacate(index));
+        let remains = |index: &HoldingIndex| self.all[index.0 as usize].state != State::Vacant;
+        self.sought.retain(remains);
+        self.idle.retain(remains);
+        self.leaving.retain(|(_, index)| remains(index));
+        // The round under way may name them, so its answers are not used.
+        (self.serial, self.unanswered) = (self.serial.wrapping_add(1), 0);
+    }
+
+    pub fn holders_waited_for_since(&self, moment: Duration) -> Vec<Incarnation> {
+        let stuck = |index: &HoldingIndex| match self.all[index.0 as usize].state {
+            State::Sought { found, since: Some(since) } if since <= moment => Some(found.holder()),
+            _ => None,
+        };
+        self.sought.iter().filter_map(stuck).collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// Sends a round of CASes for the locks that are sought, unless one is under way.
+    pub fn pursue(
+        &mut self,
+        shared: &mut Shared,
+        post: &Post,
+        outbox: &mut Outbox,
+        standing: &BTreeSet<Incarnation>,
+        running: Duration,
+    ) {
+        if self.unanswered > 0 {
+            return;
+        }
+        self.sought.retain(|index| matches!(self.all[index.0 as usize].state, State::Sought { .. }));
+        if self.sought.is_empty() {
+            return;
+        }
+        let look_again = shared.is_due(self.next_look);
+        self.fanout.clear();
+        self.swaps.clear();
+        for &HoldingIndex(index) in &self.sought {
+            let Holding { place, state: State::Sought { found, since }, .. } = &mut self.all[index as usize]
+            else {
+                continue;
+            };
+            let swap = if *found == Lock::FREE || !standing.contains(&found.holder()) {
+                (*found, self.mine)
+            } else {
+                since.get_or_insert(running);
+                if found.is_wanted() { (Lock::FREE, self.mine) } else { (*found, found.wanted()) }
+            };
+            // One that is marked already is only watched, and cannot have been handed over without a cut.
+            if look_again || (swap.0 == *found && !self.failed) {
+                self.swaps.insert(index, swap);
+                self.fanout.push(post.map.primary(place.shard), *place, place.offset, index);
+            }
+        }
+        if look_again {
+            self.failed = false;
+            self.next_look = shared.now + LOOK_INTERVAL;
+        }
+        (self.serial, self.unanswered) = (self.serial.wrapping_add(1), self.fanout.parts().len());
+        for (position, part) in self.fanout.parts().iter().enumerate() {
+            let region = layout::table_region(part.place.table);
+            let mut request = outbox.request(
+                post.peer(part.member),
+                post.map.member_key(),
+                tags::tag(LOCK, self.serial, position),
+            );
+            for (index, offset) in part.items.iter().zip(&part.offsets) {
+                let (expected, new) = self.swaps[index];
+                request.compare_and_swap(region, expected.0, new.0, [offset + LOCK_OFFSET]);
+            }
+            request.read(region, part.slot_words, part.offsets.iter().copied());
+        }
+    }
+
+    /// Returns whether a lock was won.
+    pub fn answer(&mut self, label: Label, words: Option<&[u64]>) -> bool {
+        if label.serial != self.serial {
+            return false;
+        }
+        self.unanswered -= 1;
+        let Some(words) = words else {
+            self.failed = true;
+            return false;
+        };
+        let fanout = std::mem::take(&mut self.fanout);
+        let part = &fanout.parts()[label.part];
+        let (found, slots) = words.split_at(part.items.len());
+        let mut won = false;
+        for ((&index, &found), slot) in part.items.iter().zip(found).zip(slots.chunks_exact(part.slot_words))
+        {
+            let ((expected, new), holding) = (self.swaps[&index], &mut self.all[index as usize]);
+            let now_holds = if Lock(found) == expected { new } else { Lock(found) };
+            if now_holds == self.mine {
+                (holding.state, holding.slot, won) = (State::Held, slot.to_vec(), true);
+                self.list_if_idle(HoldingIndex(index));
+            } else if let State::Sought { found, since } = &mut holding.state {
+                *since = since.filter(|_| found.wanted() == now_holds.wanted());
+                *found = now_holds;
+            }
+        }
+        self.fanout = fanout;
+        won
+    }
+}

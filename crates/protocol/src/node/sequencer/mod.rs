@@ -1,0 +1,211 @@
+//! The sequencer makes cuts out of the writers' ready lines, one at a time and with no timer.
+//!
+//! This file sends cuts and closes them. `draft` decides what goes in one.
+
+mod draft;
+mod tables;
+
+use super::applier::{Applier, REPOST_INTERVAL};
+use super::combiner::Combiner;
+use super::{CallId, Post, Shared};
+use crate::Time;
+use crate::client::Snapshot;
+use crate::ids::{Incarnation, MemberIndex, Seat};
+use crate::inbox::Stay;
+use crate::layout::{self, BOARD, COMBINER_SEAT, CUT, VERDICTS, VERDICTS_BYTES, board};
+use crate::ledger::{Cut, Event, Keep, Ledger};
+use crate::message::{self, Answer, Description, Order};
+use crate::tags::{self, Label};
+use farline_fabric::rules::Rule;
+use farline_fabric::{Fault, Memory, Outbox, Region};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+const SEND_CUT: u8 = 2;
+/// The most that one cut, however long it took, counts against a writer. Otherwise one paused node
+/// would have everybody evicted.
+const TICK_MAX: Duration = Duration::from_millis(150);
+
+/// What to tell a caller when the cut closes.
+#[derive(Debug)]
+enum Owed {
+    Description,
+    Snapshot(Keep),
+    Seat { stay: Stay, previous: Option<Incarnation> },
+}
+
+#[derive(Debug)]
+struct OpenCut {
+    cut: Cut,
+    body: Vec<u64>,
+    owed: Vec<(CallId, Owed)>,
+    /// The members to which it has yet to be posted, and when.
+    unsent: Vec<(MemberIndex, Time)>,
+    /// The members before this one have applied it.
+    applied: usize,
+}
+
+/// What the sequencer has seen of one writer.
+#[derive(Debug)]
+struct Watched {
+    incarnation: Incarnation,
+    pulse: u64,
+    /// When the pulse last changed, by `Sequencer::running`.
+    heard: Duration,
+    verdicts_issued: u64,
+}
+
+#[derive(Debug)]
+pub struct Sequencer {
+    /// With the open cut in it.
+    ledger: Ledger,
+    board: Arc<Region>,
+    inboxes: Arc<Region>,
+    verdicts: Arc<Region>,
+    combiner: Combiner,
+    open: Option<OpenCut>,
+    orders: VecDeque<(CallId, Order)>,
+    writers: BTreeMap<Seat, Watched>,
+    /// R8: the writers whose locks stand. One leaves only when the cut that evicts it has closed.
+    standing: BTreeSet<Incarnation>,
+    /// A clock that runs only while cuts advance.
+    running: Duration,
+    last_closed_at: Time,
+}
+
+impl Sequencer {
+    pub fn new(
+        shared: &Shared,
+        post: &Post,
+        applier: &Applier,
+        memory: &Memory,
+    ) -> std::io::Result<Sequencer> {
+        let verdicts = Arc::new(Region::sparse(VERDICTS_BYTES)?);
+        memory.register(VERDICTS, Arc::clone(&verdicts));
+        Ok(Sequencer {
+            ledger: applier.ledger.clone(),
+            board: Arc::clone(&applier.board),
+            inboxes: Arc::clone(&applier.inboxes),
+            verdicts,
+            combiner: Combiner::new(post.map.epoch),
+            open: None,
+            orders: VecDeque::new(),
+            writers: BTreeMap::new(),
+            standing: BTreeSet::new(),
+            running: Duration::ZERO,
+            last_closed_at: shared.now,
+        })
+    }
+
+    pub fn order(&mut self, call: CallId, order: Order) {
+        self.orders.push_back((call, order));
+    }
+
+    pub fn answer(&mut self, shared: &Shared, label: Label, result: Result<&[u64], Fault>) {
+        if label.purpose != SEND_CUT {
+            self.combiner.answer(shared, label, result);
+        } else if let Some(open) = &mut self.open
+            && result.is_err()
+            && label.serial == open.cut.number.0 as u32
+        {
+            open.unsent.push((MemberIndex(label.part as u16), shared.now + REPOST_INTERVAL));
+        }
+    }
+
+    pub fn drive(&mut self, shared: &mut Shared, post: &Post, outbox: &mut Outbox) {
+        if let Some(open) = &mut self.open {
+            let has_applied = |member| self.board.load(board::applied_by(member)) == open.cut.number.0;
+            open.applied +=
+                post.map.indexes().skip(open.applied).take_while(|&member| has_applied(member)).count();
+            if !Rule::R5.holds() && has_applied(post.me) && open.unsent.is_empty() {
+                open.applied = post.map.members.len();
+            }
+        }
+        // R5: a cut closes only when every node has applied it.
+        if let Some(open) = self.open.take_if(|open| open.applied == post.map.members.len()) {
+            self.close(shared, post, open);
+        }
+        if self.open.is_none() {
+            self.open = self.draft(shared, post);
+        }
+        if let Some(OpenCut { cut, body, unsent, .. }) = &mut self.open {
+            for (member, _) in unsent.extract_if(.., |&mut (_, moment)| shared.is_due(moment)) {
+                // WRITEs land in order, so a node that sees the heading has the whole body.
+                outbox
+                    .request(
+                        post.peer(member),
+                        post.map.member_key(),
+                        tags::tag(SEND_CUT, cut.number.0 as u32, member.index()),
+                    )
+                    .write(CUT, 0, body)
+                    .write(BOARD, board::CUT_HEADING, &[cut.number.0, body.len() as u64])
+                    .flush(BOARD);
+            }
+        }
+        self.combiner.drive(shared, post, outbox, &self.standing, self.running);
+        if self.open.is_none() && self.combiner.has_ready_batch() {
+            shared.wake = shared.now;
+        }
+    }
+
+    fn close(&mut self, shared: &mut Shared, post: &Post, OpenCut { cut, owed, .. }: OpenCut) {
+        self.running += (shared.now - self.last_closed_at).min(TICK_MAX);
+        self.last_closed_at = shared.now;
+        // Before any receipt, so that a read that follows an acknowledgement sees the update.
+        self.board.store(board::CLOSED, cut.number.0);
+        self.issue_receipts(&cut);
+        self.combiner.cut_closed(self.ledger.seats[&COMBINER_SEAT].1.last_batch);
+        if cut.events.iter().any(|event| matches!(event, Event::Join(..) | Event::Evict(_))) {
+            self.standing = self.writers.values().map(|watched| watched.incarnation).collect();
+        }
+        for (call, owed) in owed {
+            let description = || Description::new(&post.map, &self.ledger);
+            let answer = match owed {
+                Owed::Description => Answer::Described(description()),
+                Owed::Snapshot(keep) => Answer::Kept(Snapshot { cut: cut.number, kept: Some(keep) }),
+                Owed::Seat { stay: Stay { seat, incarnation }, previous } => {
+                    let account = previous.and_then(|previous| self.ledger.departed.get(&previous).cloned());
+                    Answer::Joined { description: description(), seat, incarnation, account }
+                }
+            };
+            shared.answer(call, &answer);
+        }
+    }
+
+    fn issue_receipts(&mut self, cut: &Cut) {
+        let mut seats: Vec<Seat> = cut.advances.iter().map(|advance| advance.seat).collect();
+        for event in &cut.events {
+            match *event {
+                Event::Join(seat, _) => seats.push(seat),
+                Event::Decided(seat, writer, ref verdicts) => {
+                    let Some(watched) =
+                        self.writers.get_mut(&seat).filter(|watched| watched.incarnation == writer)
+                    else {
+                        continue;
+                    };
+                    for verdict in verdicts {
+                        self.verdicts
+                            .store(layout::verdict_offset(seat, watched.verdicts_issued), verdict.to_word());
+                        watched.verdicts_issued += 1;
+                    }
+                    seats.push(seat);
+                }
+                _ => {}
+            }
+        }
+        // The seat's last holder can no longer read these: its key is revoked everywhere by now.
+        for (seat, watched) in seats.into_iter().filter_map(|seat| Some((seat, self.writers.get(&seat)?))) {
+            self.board.write_words(
+                board::receipt(seat),
+                &[self.ledger.seats[&seat].1.last_batch.0, watched.verdicts_issued],
+            );
+        }
+    }
+
+    fn open(&mut self, shared: &Shared, post: &Post, cut: Cut, owed: Vec<(CallId, Owed)>) -> OpenCut {
+        self.ledger.cut = cut.number;
+        let unsent = post.map.indexes().map(|member| (member, shared.now)).collect();
+        OpenCut { body: message::encode(&cut), cut, owed, unsent, applied: 0 }
+    }
+}

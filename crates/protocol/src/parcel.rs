@@ -1,0 +1,98 @@
+//! Whole updates on their way from a writer to the combiner, and the verdicts that come back.
+//!
+//! ```text
+//! update   ticket (32 bits), steps (32)
+//! step     offset (48), record bytes (16);  table (32), shard (12), span (15), action (5);  operand
+//! verdict  ticket (32), 0 if committed or else one more than the condition that failed (32)
+//! ```
+
+use crate::ids::{ShardId, TableId, Ticket};
+use crate::table::Place;
+use crate::update::{Action, Change, Comparison, Order, Outcome, Span, Step, Steps};
+use serde::{Deserialize, Serialize};
+
+pub(crate) const STEP_WORDS: usize = 3;
+
+const COMPARISONS: [Comparison; 6] = {
+    use Comparison::{Equal, Greater, GreaterOrEqual, Less, LessOrEqual, Unequal};
+    [Equal, Unequal, Less, LessOrEqual, Greater, GreaterOrEqual]
+};
+const ORDERS: [Order; 4] = [Order::Unsigned, Order::Signed, Order::Float, Order::Bytes];
+
+fn action_code(action: Action) -> u64 {
+    match action {
+        Action::Test(comparison, order) => 4 * comparison as u64 + order as u64,
+        Action::Plain(change) => 24 + change as u64,
+        Action::Counter(change) => 27 + change as u64,
+        Action::TestPrefix => 30,
+    }
+}
+
+fn action(code: usize) -> Action {
+    match code {
+        0..24 => Action::Test(COMPARISONS[code / 4], ORDERS[code % 4]),
+        24..27 => Action::Plain(Change::ALL[code - 24]),
+        27..30 => Action::Counter(Change::ALL[code - 27]),
+        _ => Action::TestPrefix,
+    }
+}
+
+/// Adds an update to a parcel.
+pub(crate) fn push(parcel: &mut Vec<u64>, ticket: Ticket, steps: &[Step]) {
+    parcel.push(u64::from(ticket.0) << 32 | steps.len() as u64);
+    for &Step { place, operand, span, action } in steps {
+        let rest = u64::from(place.shard.0) << 20 | u64::from(span.0) << 5 | action_code(action);
+        parcel.extend([
+            place.offset << 16 | u64::from(place.record_bytes),
+            u64::from(place.table.0) << 32 | rest,
+            operand,
+        ]);
+    }
+}
+
+/// The updates in a parcel, up to the first that is cut short. Their places have not been checked.
+pub(crate) fn updates(mut parcel: &[u64]) -> impl Iterator<Item = (Ticket, Steps)> {
+    std::iter::from_fn(move || {
+        let (&heading, rest) = parcel.split_first()?;
+        let steps;
+        (steps, parcel) = rest.split_at_checked(heading as u32 as usize * STEP_WORDS)?;
+        let step = |&[first, second, operand]: &[u64; STEP_WORDS]| Step {
+            place: Place {
+                offset: first >> 16,
+                table: TableId((second >> 32) as u32),
+                shard: ShardId((second >> 20) as u16 & 0xFFF),
+                record_bytes: first as u16,
+            },
+            operand,
+            span: Span((second >> 5) as u16 & 0x7FFF),
+            action: action(second as usize & 31),
+        };
+        Some((Ticket((heading >> 32) as u32), steps.as_chunks().0.iter().map(step).collect()))
+    })
+}
+
+/// How the combiner decided one update.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verdict {
+    /// The writer's number for the update.
+    pub ticket: Ticket,
+    /// How it ended.
+    pub outcome: Outcome,
+}
+
+impl Verdict {
+    pub(crate) fn to_word(self) -> u64 {
+        u64::from(self.ticket.0) << 32
+            | match self.outcome {
+                Outcome::Committed => 0,
+                Outcome::Refused { condition } => condition as u64 + 1,
+            }
+    }
+
+    pub(crate) fn from_word(word: u64) -> Verdict {
+        let outcome = (word as u32 as usize)
+            .checked_sub(1)
+            .map_or(Outcome::Committed, |condition| Outcome::Refused { condition });
+        Verdict { ticket: Ticket((word >> 32) as u32), outcome }
+    }
+}
