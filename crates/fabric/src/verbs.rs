@@ -125,8 +125,8 @@ impl Outbox {
         self.start(Header::REQUEST, peer, key, tag)
     }
 
-    /// Sends a message to the process around an agent, for it to answer. Only the rare business of
-    /// membership and tables goes this way, never a record.
+    /// Sends a message to the process around an agent, for it to answer. Only the business of
+    /// membership, tables and rebuilding goes this way, never a read or an update.
     pub fn call(&mut self, peer: Peer, tag: Tag, message: &[u64]) {
         self.start(Header::CALL, peer, Key(0), tag).frames.extend_from_slice(message);
     }

@@ -90,6 +90,9 @@ impl Connection {
 
     /// Sends and receives until something is done, or for `wait`.
     pub fn poll(&mut self, wait: Duration) {
+        if self.session.needs_introduction() {
+            self.find_nodes_again();
+        }
         let mut now = self.now();
         let until = now.saturating_add(wait);
         let mut wake = self.drive(now);
@@ -99,7 +102,7 @@ impl Connection {
             self.exchange(limit.min(Duration::from_secs(1)));
             now = self.now();
             wake = self.drive(now);
-            if self.session.has_done() || now >= until {
+            if self.session.has_done() || now >= until || self.session.needs_introduction() {
                 break;
             }
         }
@@ -109,6 +112,14 @@ impl Connection {
                 self.drive(self.now());
             }
         }
+    }
+
+    /// Every node that this client knew may have been replaced. If the register is out of reach too, the
+    /// old addresses are as good as any.
+    fn find_nodes_again(&mut self) {
+        let found = self.name.register().read().ok().flatten();
+        let registered = found.and_then(|(_, bytes)| serde_json::from_slice::<Registered>(&bytes).ok());
+        self.session.introduce(registered.map_or(Vec::new(), |registered| registered.addresses()));
     }
 
     fn drive(&mut self, now: Time) -> Time {

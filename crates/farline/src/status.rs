@@ -1,9 +1,10 @@
 //! What the cluster says of itself.
 
-use crate::{Client, Result};
-use farline_protocol::map::Member;
+use crate::{Client, Error, Result};
+use farline_protocol::map::{COPIES, Member};
 use farline_protocol::message::{Answer, Question, Report};
 use serde::Serialize;
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -17,6 +18,8 @@ pub struct Status {
     pub epoch: u64,
     /// How many shards have fewer than three whole replicas.
     pub short_shards: usize,
+    /// Whether any replica is being sent its shard.
+    pub rebuilding: bool,
     /// The members, the sequencer first.
     pub nodes: Vec<NodeStatus>,
 }
@@ -30,6 +33,8 @@ pub struct NodeStatus {
     pub machine: String,
     /// Whether it answered.
     pub answering: bool,
+    /// Whether it is handing its shards over, in order to leave.
+    pub draining: bool,
     /// Its process id, on its machine.
     pub pid: u32,
     /// The processor time that it has used.
@@ -51,7 +56,31 @@ impl Client {
         let map = self.description().map.clone();
         let mut nodes: Vec<_> = map.members.iter().zip(self.reports(&map.members)).map(node_status).collect();
         nodes[..=map.sequencer().index()].rotate_right(1);
-        Ok(Status { epoch: map.epoch.0.into(), short_shards: map.short_shards(), nodes })
+        Ok(Status {
+            epoch: map.epoch.0.into(),
+            short_shards: map.short_shards(),
+            rebuilding: map.is_rebuilding(),
+            nodes,
+        })
+    }
+
+    /// Has the member at `address` hand its shards over to the others while it goes on serving. It leaves
+    /// the map, and its process ends, when they have them.
+    pub fn drain(&mut self, address: SocketAddr) -> Result<()> {
+        let nodes = self.status()?.nodes;
+        if nodes.iter().all(|node| node.address != address) {
+            return Err(Error::Invalid(format!("no member listens at {address}")));
+        }
+        let staying = nodes.iter().filter(|node| node.address != address && !node.draining);
+        let machines = staying.map(|node| &node.machine).collect::<BTreeSet<_>>().len();
+        if machines < COPIES {
+            return Err(Error::Invalid(format!(
+                "without {address} there would be {machines} machines, and updates need {COPIES}"
+            )));
+        }
+        let (token, deadline) = (self.awaited_token(), self.connection.deadline());
+        self.connection.session.ask(token, deadline, Some(address), &Question::Drain);
+        self.await_answer(token).map(drop)
     }
 
     pub(crate) fn is_touching_memory(&mut self) -> bool {
@@ -77,13 +106,14 @@ impl Client {
 
 fn node_status((member, report): (&Member, Option<Report>)) -> NodeStatus {
     let answering = report.is_some();
-    let Report { pid, cpu_seconds, wire_bytes, gaps_opened, writes_held, keys_rejected, .. } =
+    let Report { cpu_seconds, wire_bytes, gaps_opened, writes_held, keys_rejected, .. } =
         report.unwrap_or_default();
-    let (address, machine) = (member.address, member.machine.clone());
+    let Member { address, machine, pid, draining, .. } = member.clone();
     NodeStatus {
         address,
         machine,
         answering,
+        draining,
         pid,
         cpu_seconds,
         wire_bytes,

@@ -13,6 +13,7 @@ use farline_protocol::node::{CallId, Effect, Node, Settings};
 use farline_register::ClusterName;
 use std::collections::HashMap;
 use std::net::{SocketAddr, TcpListener};
+use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
 /// Beyond this many unanswered calls, further ones are turned away.
@@ -39,7 +40,7 @@ pub struct Options {
     pub disorder: Disorder,
 }
 
-/// Runs a node. It returns only with an error.
+/// Runs a node. It returns when the node has been drained, or with an error.
 pub fn run(options: Options) -> anyhow::Result<()> {
     ensure!((1..=MEMBERS_MAX).contains(&options.founders), "a cluster has from 1 to {MEMBERS_MAX} nodes");
     let secret = Secret::from_bytes(options.cluster.secret()?);
@@ -51,6 +52,8 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         id: NodeId(getrandom::u64().map_err(anyhow::Error::msg)?),
         address,
         machine: options.machine.unwrap_or_else(machine::name),
+        pid: std::process::id(),
+        draining: false,
         memory_bytes: options.memory_bytes.unwrap_or_else(machine::memory_for_tables_bytes),
     };
     tracing::info!(%address, machine = me.machine, memory_mib = me.memory_bytes >> 20, "starting");
@@ -91,9 +94,12 @@ impl Host {
             while let Some(registered) = self.registrar.next_answer() {
                 self.node.register_holds(registered);
             }
+            self.node.set_touching(self.toucher.untouched_bytes() > 0);
             let wake = self.node.drive(origin.elapsed(), &mut outbox)?;
             while let Some(effect) = self.node.next_effect() {
-                self.carry_out(effect);
+                if self.carry_out(effect).is_break() {
+                    return Ok(());
+                }
             }
             let wait = wake.saturating_sub(origin.elapsed()).min(Duration::from_secs(1));
             self.endpoint.poll(&mut outbox, wait, |tag, result| self.node.answer(tag, result));
@@ -110,7 +116,7 @@ impl Host {
         }
     }
 
-    fn carry_out(&mut self, effect: Effect) {
+    fn carry_out(&mut self, effect: Effect) -> ControlFlow<()> {
         match effect {
             Effect::Answer(call, answer) => self.answer(call, &answer),
             Effect::Report(call) => self.answer(call, &message::encode(&Answer::Reported(self.report()))),
@@ -118,7 +124,9 @@ impl Host {
             Effect::SwapRegister(registered) => self.registrar.swap(registered),
             Effect::Touch(region, range) => self.toucher.touch(&region, range),
             Effect::Release(region) => self.toucher.release(region),
+            Effect::Exit => return ControlFlow::Break(()),
         }
+        ControlFlow::Continue(())
     }
 
     fn answer(&mut self, call: CallId, answer: &[u64]) {
@@ -128,7 +136,6 @@ impl Host {
     fn report(&self) -> Report {
         let agent = self.agent.counters();
         Report {
-            pid: std::process::id(),
             cpu_seconds: machine::cpu_seconds_used(),
             wire_bytes: agent.wire_bytes,
             untouched_bytes: self.toucher.untouched_bytes(),

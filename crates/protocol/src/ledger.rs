@@ -136,6 +136,11 @@ impl Ledger {
         self.seats.insert(COMBINER_SEAT, (Incarnation::combiner(epoch), Account::default()));
     }
 
+    /// The memory that one replica of one shard takes, over all tables.
+    pub fn shard_bytes(&self) -> u64 {
+        self.tables.values().map(|entry| entry.shape.shard_bytes()).sum()
+    }
+
     /// The seat of an incarnation that still has one.
     pub fn seat_of(&self, incarnation: Incarnation) -> Option<Seat> {
         self.seats.iter().find(|(_, (seated, _))| *seated == incarnation).map(|(&seat, _)| seat)

@@ -1,14 +1,18 @@
-//! The calls that a node answers. They concern tables and membership, and never carry a record.
+//! The calls that a node answers. They concern tables and membership, and no read or update needs one.
 
 use crate::client::Snapshot;
-use crate::ids::{Epoch, Incarnation, Seat, TableId};
-use crate::ledger::{Account, Keep, Ledger};
-use crate::map::Map;
+use crate::ids::{CutNumber, Epoch, Incarnation, NodeId, Seat, TableId};
+use crate::ledger::{Account, Cut, Keep, Ledger};
+use crate::map::{Map, Member};
 use crate::table::{TableEntry, TableSpec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use zerocopy::IntoBytes;
+
+pub(crate) const TOO_FEW_MACHINES: &str =
+    "an update needs three machines with room for it, and the cluster has fewer";
+pub(crate) const FOUNDED_ANEW: &str = "the cluster has been founded anew since this client connected";
 
 /// What a node can be asked.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -19,6 +23,33 @@ pub enum Question {
     Report,
     /// The sequencer: something that takes effect in a cut, and is answered when the cut closes.
     Order(Order),
+    /// Any node: hand its shards over to others, and then leave.
+    Drain,
+    /// From a node: its [`Condition`].
+    Probe {
+        /// The asker, if it wants to become a member.
+        applicant: Option<Member>,
+    },
+    /// From a claimant: stop taking part in earlier epochs, and say how far it came.
+    Seal {
+        /// Whom the claimant means, since another process may have its address by now.
+        node: NodeId,
+        /// The epoch that has been claimed.
+        epoch: Epoch,
+        /// The last map that was opened.
+        base: Arc<Map>,
+    },
+    /// From a claimant: apply up to the last cut of the old epoch.
+    Settle {
+        /// The epoch that has been claimed.
+        epoch: Epoch,
+        /// That cut.
+        last: Cut,
+        /// For a newcomer: the ledger after it.
+        ledger: Option<Ledger>,
+    },
+    /// From a claimant: the register records this map as opened.
+    Open(Arc<Map>),
 }
 
 /// What the sequencer can be asked. Asking twice does no harm.
@@ -34,6 +65,8 @@ pub enum Order {
     Drop(TableId),
     /// Give this writer a seat.
     Join {
+        /// The cluster that its incarnations belong to.
+        cluster: u64,
         /// Its last incarnation, which is evicted first.
         previous: Option<Incarnation>,
         /// The one before that, whose departure it has learnt.
@@ -67,6 +100,40 @@ pub enum Answer {
     Rejected(Rejection),
     /// This node cannot answer now, for the given reason. Look at the map, and ask again.
     NotNow(String),
+    /// No map can follow the last one, for the given reason.
+    Blocked(String),
+    /// It has been done.
+    Done,
+    /// The answer to a probe.
+    Alive(Condition),
+    /// The node has sealed.
+    Sealed(Sealed),
+}
+
+/// How a node is.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Condition {
+    /// Who it is.
+    pub member: Member,
+    /// The last epoch that it has sealed for.
+    pub sealed: Epoch,
+    /// The epoch that it serves in.
+    pub serving: Option<Epoch>,
+    /// Whether it has the whole of every shard that this epoch's map gives it.
+    pub rebuilt: bool,
+    /// The members that it cannot reach in good time.
+    pub suspects: Vec<NodeId>,
+}
+
+/// How far a node came in the old epoch.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sealed {
+    /// The last cut that it holds. A newcomer has none.
+    pub last: Option<Cut>,
+    /// If it was the sequencer: the last cut that closed.
+    pub closed: Option<CutNumber>,
+    /// See [`Condition::rebuilt`].
+    pub rebuilt: bool,
 }
 
 /// Why an order was turned down.
@@ -116,8 +183,6 @@ impl Description {
 /// What the process around a node says of itself.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
-    /// Its process id.
-    pub pid: u32,
     /// The processor time that all its threads have used.
     pub cpu_seconds: f64,
     /// The bytes that its agent has received and sent.

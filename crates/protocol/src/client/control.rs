@@ -13,6 +13,7 @@ pub const ASK: u8 = 2;
 
 /// The least time between two tries of a call.
 pub const RETRY_INTERVAL: Duration = Duration::from_millis(25);
+const VAIN_DESCRIBES_MAX: u32 = 60;
 
 #[derive(Debug)]
 struct Asking {
@@ -31,6 +32,8 @@ struct Asking {
 pub struct Control {
     addresses: Vec<SocketAddr>,
     next_describe: Time,
+    /// How often it has asked for the view since a member last answered.
+    vain_describes: u32,
     learnt: Option<Description>,
     asking: Vec<Asking>,
 }
@@ -42,13 +45,24 @@ pub fn parse(shared: &mut Shared, result: Result<&[u64], Fault>) -> Option<Answe
             (shared.trouble, shared.doubt) = (reason, true);
             None
         }
+        Ok(Answer::Blocked(reason)) => {
+            shared.obstacle = Some(reason);
+            None
+        }
         Ok(answer) => Some(answer),
     }
 }
 
 impl Control {
     pub fn introduce(&mut self, addresses: Vec<SocketAddr>) {
-        self.addresses = addresses;
+        self.vain_describes = 0;
+        if !addresses.is_empty() {
+            self.addresses = addresses;
+        }
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.vain_describes >= VAIN_DESCRIBES_MAX
     }
 
     pub fn submit(&mut self, token: Token, deadline: Time, node: Option<SocketAddr>, question: &Question) {
@@ -87,6 +101,9 @@ impl Control {
         let answer = parse(shared, result);
         // A node that does not answer when asked for the view is no reason to ask again.
         shared.doubt &= doubted || label.purpose != DESCRIBE;
+        if matches!(answer, Some(Answer::Described(_) | Answer::NoNews)) {
+            (self.vain_describes, shared.obstacle) = (0, None);
+        }
         if let Some(Answer::Described(description)) = &answer {
             self.learn(description.clone());
         }
@@ -135,6 +152,7 @@ impl Control {
         }
         if shared.doubt && shared.is_due(self.next_describe) {
             shared.doubt = false;
+            self.vain_describes += 1;
             self.next_describe = shared.now + RETRY_INTERVAL;
             if let Some(&address) = shared.random.choice(&self.addresses) {
                 let peer = outbox.peer(address);

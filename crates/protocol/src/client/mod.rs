@@ -14,7 +14,7 @@ pub use fetched::{Fetched, READ_WORDS_MAX, Snapshot};
 use crate::Time;
 use crate::ids::{MemberIndex, TableId};
 use crate::map::Map;
-use crate::message::{Answer, Description, Question};
+use crate::message::{Answer, Description, FOUNDED_ANEW, Question};
 use crate::table::Place;
 use crate::tags;
 use crate::update::{Outcome, Steps};
@@ -89,6 +89,7 @@ struct View {
     description: Description,
     /// The agent of each member.
     peers: Vec<Peer>,
+    takes_updates: bool,
 }
 
 impl View {
@@ -122,6 +123,8 @@ struct Shared {
     doubt: bool,
     /// The last thing that went wrong, to explain a timeout.
     trouble: String,
+    /// Why the cluster cannot go on, if a node has said that it cannot. It explains more.
+    obstacle: Option<String>,
 }
 
 impl Shared {
@@ -158,6 +161,7 @@ impl Session {
                 counters: Counters::default(),
                 doubt: false,
                 trouble: String::new(),
+                obstacle: None,
             },
             view: None,
             control: control::Control::default(),
@@ -170,6 +174,11 @@ impl Session {
     /// Tells the session where nodes may be found.
     pub fn introduce(&mut self, addresses: Vec<SocketAddr>) {
         self.control.introduce(addresses);
+    }
+
+    /// Whether no node that it knows of has described the cluster for a while, though it asked.
+    pub fn needs_introduction(&self) -> bool {
+        self.control.is_lost()
     }
 
     /// The cluster, as last described.
@@ -241,6 +250,7 @@ impl Session {
         let shared = &mut self.shared;
         if now >= self.next_expiry {
             self.next_expiry = now + EXPIRY_INTERVAL;
+            shared.obstacle.iter().for_each(|obstacle| shared.trouble.clone_from(obstacle));
             self.control.expire(shared);
             self.reader.expire(shared);
             self.writer.expire(shared);
@@ -258,6 +268,10 @@ impl Session {
 
     fn adopt(&mut self, description: Description, outbox: &mut Outbox) {
         let old = self.view.as_ref().map(|view| &view.description);
+        if old.is_some_and(|old| old.map.cluster != description.map.cluster) {
+            self.shared.obstacle = Some(FOUNDED_ANEW.into());
+            return;
+        }
         if old.is_some_and(|old| old.version >= description.version) {
             return;
         }
@@ -268,8 +282,10 @@ impl Session {
         }
         let dropped = old
             .is_some_and(|old| old.tables.iter().any(|entry| description.table(entry.shape.table).is_none()));
+        self.control.introduce(description.map.members.iter().map(|member| member.address).collect());
         let peers = description.map.members.iter().map(|member| outbox.peer(member.address)).collect();
-        let view = self.view.insert(View { description, peers });
+        let view =
+            self.view.insert(View { takes_updates: description.map.takes_updates(), description, peers });
         if dropped {
             self.reader.fail_dropped(&mut self.shared, view);
         }

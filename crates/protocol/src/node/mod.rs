@@ -1,22 +1,44 @@
 //! A node's side of the protocol.
 //!
-//! Its agent serves readers and writers without it. The node's own work is to apply cuts. One node, the
-//! sequencer, also makes them, and runs the combiner.
+//! Its agent serves readers and writers without it. The node's own work is to apply cuts (`applier`),
+//! to restore lost copies (`rebuild`), and to keep the map true (`steward`, `membership`). One node
+//! also makes the cuts (`sequencer`) and runs the updates on hot records (`combiner`).
 
 mod applier;
 mod combiner;
-mod founding;
+mod membership;
+mod rebuild;
 mod sequencer;
+mod steward;
 
 use crate::Time;
 use crate::ids::MemberIndex;
 use crate::map::{Map, Member, Registered};
-use crate::message::{self, Answer, Description, Question};
+use crate::message::{self, Answer, Question, Rejection};
 use crate::tags;
 use farline_fabric::{Fault, Memory, Outbox, Peer, Region, Tag};
+use membership::Membership;
 use std::collections::VecDeque;
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
+use steward::Steward;
+
+/// The pause before a request or call that failed is made again.
+const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+
+/// What the tags of a node's requests and calls say they are for.
+mod purpose {
+    pub const APPLIED: u8 = 1;
+    pub const CUT: u8 = 2;
+    pub const POST: u8 = 3;
+    pub const LOCK: u8 = 4;
+    pub const IMAGES: u8 = 5;
+    pub const STREAM: u8 = 6;
+    pub const PROBE: u8 = 7;
+    pub const CLAIM: u8 = 8;
+}
 
 /// The host's name for a call that waits for its answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -37,6 +59,8 @@ pub enum Effect {
     Touch(Arc<Region>, Range<u64>),
     /// Give this memory back, without holding the node up.
     Release(Arc<Region>),
+    /// The node has been drained, and its process may end.
+    Exit,
 }
 
 /// What a node is started with.
@@ -48,7 +72,7 @@ pub struct Settings {
     pub recent_history_bytes: u64,
     /// The room for the older versions of kept states, which sets how long a snapshot lasts.
     pub kept_history_bytes: u64,
-    /// How many records the applier changes before the node looks up.
+    /// How many records the node changes, or fetches for a rebuild, before it looks up.
     pub apply_step_records: usize,
 }
 
@@ -58,7 +82,7 @@ impl Default for Settings {
             founders: 5,
             recent_history_bytes: 128 << 20,
             kept_history_bytes: 512 << 20,
-            apply_step_records: 1 << 14,
+            apply_step_records: 1 << 13,
         }
     }
 }
@@ -66,10 +90,14 @@ impl Default for Settings {
 /// What the parts of a node all use.
 #[derive(Debug)]
 struct Shared {
+    me: Member,
     now: Time,
     wake: Time,
     random: fastrand::Rng,
+    serials: tags::Serials,
     effects: VecDeque<Effect>,
+    /// Whether the host is still busy with an [`Effect::Touch`].
+    touching: bool,
 }
 
 impl Shared {
@@ -92,45 +120,47 @@ struct Post {
     map: Arc<Map>,
     me: MemberIndex,
     peers: Vec<Peer>,
+    /// What the map says, worked out once.
+    takes_updates: bool,
+    is_rebuilding: bool,
 }
 
 impl Post {
+    fn new(map: Arc<Map>, me: MemberIndex, outbox: &mut Outbox) -> Post {
+        let peers = map.members.iter().map(|member| outbox.peer(member.address)).collect();
+        Post { takes_updates: map.takes_updates(), is_rebuilding: map.is_rebuilding(), map, me, peers }
+    }
+
     fn peer(&self, member: MemberIndex) -> Peer {
         self.peers[member.index()]
     }
-}
-
-#[derive(Debug)]
-struct Serving {
-    post: Post,
-    applier: applier::Applier,
-    sequencer: Option<sequencer::Sequencer>,
 }
 
 /// One node's state.
 #[derive(Debug)]
 pub struct Node {
     shared: Shared,
-    memory: Memory,
-    settings: Settings,
-    founding: founding::Founding,
-    serving: Option<Serving>,
+    membership: Membership,
+    steward: Steward,
+    questions: VecDeque<(CallId, Question)>,
 }
 
 impl Node {
-    /// A node that will serve `memory`.
+    /// A new and empty node that will serve `memory`.
     pub fn new(me: Member, settings: Settings, memory: Memory) -> Node {
         Node {
             shared: Shared {
                 now: Time::ZERO,
                 wake: Time::MAX,
                 random: fastrand::Rng::with_seed(me.id.0),
+                serials: tags::Serials::default(),
                 effects: VecDeque::new(),
+                touching: false,
+                me,
             },
-            memory,
-            founding: founding::Founding::new(me, settings.founders),
-            settings,
-            serving: None,
+            steward: Steward::new(settings.founders),
+            membership: Membership::new(memory, settings),
+            questions: VecDeque::new(),
         }
     }
 
@@ -141,64 +171,80 @@ impl Node {
 
     /// Takes what the register holds, or `None` if it could not be reached.
     pub fn register_holds(&mut self, registered: Option<Registered>) {
-        self.founding.register_holds(&mut self.shared, registered);
+        self.steward.register_holds(registered);
     }
 
-    /// Takes a call from a client.
+    /// Says whether the host is still busy with an [`Effect::Touch`].
+    pub fn set_touching(&mut self, touching: bool) {
+        self.shared.touching = touching;
+    }
+
+    /// Takes a call from a client or another node. [`drive`](Self::drive) must follow.
     pub fn call(&mut self, call: CallId, words: &[u64]) {
-        let answer = match (message::decode(words), &mut self.serving) {
-            (Err(reason), _) => Answer::Rejected(message::Rejection::Invalid(reason)),
-            (Ok(Question::Report), _) => return self.shared.effects.push_back(Effect::Report(call)),
-            (Ok(_), None) => Answer::NotNow("the node is not a member of the cluster".into()),
-            (Ok(Question::Describe(known)), Some(serving)) => {
-                let description = Description::new(&serving.post.map, &serving.applier.ledger);
-                if Some(description.version) > known {
-                    Answer::Described(description)
-                } else {
-                    Answer::NoNews
-                }
-            }
-            (Ok(Question::Order(order)), Some(serving)) => match &mut serving.sequencer {
-                Some(sequencer) => return sequencer.order(call, order),
-                None => Answer::NotNow("the node is not the sequencer".into()),
-            },
-        };
-        self.shared.answer(call, &answer);
+        if rebuild::is_images(words) {
+            return self.membership.take_images(&mut self.shared, call, words);
+        }
+        match message::decode(words) {
+            Ok(question) => self.questions.push_back((call, question)),
+            Err(reason) => self.shared.answer(call, &Answer::Rejected(Rejection::Invalid(reason))),
+        }
     }
 
-    /// Takes the fabric's answer to a request. [`drive`](Self::drive) must follow.
+    /// Takes the fabric's answer to a request or call. [`drive`](Self::drive) must follow.
     pub fn answer(&mut self, tag: Tag, result: Result<&[u64], Fault>) {
-        let (label, Some(serving)) = (tags::label(tag), &mut self.serving) else { return };
-        match (label.purpose, &mut serving.sequencer) {
-            (applier::APPLIED, _) => serving.applier.answer(&self.shared, result),
-            (_, Some(sequencer)) => sequencer.answer(&self.shared, label, result),
-            (_, None) => {}
+        let label = tags::label(tag);
+        match label.purpose {
+            purpose::PROBE | purpose::CLAIM => {
+                self.steward.answer(label, result.ok().and_then(|words| message::decode(words).ok()))
+            }
+            _ => self.membership.answer(&self.shared, label, result.ok()),
         }
     }
 
     /// Does all that can be done at `now`, and returns when to be driven again at the latest. It must
-    /// also be driven whenever the doorbell rings.
-    pub fn drive(&mut self, now: Time, outbox: &mut Outbox) -> std::io::Result<Time> {
-        let shared = &mut self.shared;
-        (shared.now, shared.wake) = (now, Time::MAX);
-        if self.serving.is_none()
-            && let Some((map, me)) = self.founding.drive(shared)?
-        {
-            tracing::info!(epoch = %map.epoch, members = map.members.len(), "serving");
-            let peers = map.members.iter().map(|member| outbox.peer(member.address)).collect();
-            let post = Post { map: Arc::new(map), me, peers };
-            let applier = applier::Applier::new(&post, self.memory.clone(), &self.settings)?;
-            let sequencer = (post.map.sequencer() == me)
-                .then(|| sequencer::Sequencer::new(shared, &post, &applier, &self.memory))
-                .transpose()?;
-            self.serving = Some(Serving { post, applier, sequencer });
-        }
-        if let Some(Serving { post, applier, sequencer }) = &mut self.serving {
-            applier.drive(shared, post, outbox)?;
-            if let Some(sequencer) = sequencer {
-                sequencer.drive(shared, post, outbox);
+    /// also be driven whenever the doorbell rings. After an error the node must not go on.
+    pub fn drive(&mut self, now: Time, outbox: &mut Outbox) -> io::Result<Time> {
+        (self.shared.now, self.shared.wake) = (now, Time::MAX);
+        while let Some((call, question)) = self.questions.pop_front() {
+            if let Some(answer) = self.respond(call, question, outbox)? {
+                self.shared.answer(call, &answer);
             }
         }
-        Ok(shared.wake)
+        self.steward.drive(&mut self.shared, &mut self.membership, outbox)?;
+        self.membership.drive(&mut self.shared, outbox)?;
+        Ok(self.shared.wake)
+    }
+
+    /// `None` means that the answer comes later.
+    fn respond(
+        &mut self,
+        call: CallId,
+        question: Question,
+        outbox: &mut Outbox,
+    ) -> io::Result<Option<Answer>> {
+        let (shared, membership) = (&mut self.shared, &mut self.membership);
+        Ok(Some(match question {
+            Question::Report => {
+                shared.effects.push_back(Effect::Report(call));
+                return Ok(None);
+            }
+            Question::Order(order) => return Ok(membership.order(call, order)),
+            Question::Describe(known) => {
+                self.steward.obstacle().map_or_else(|| membership.describe(known), Answer::Blocked)
+            }
+            Question::Drain => {
+                shared.me.draining = true;
+                Answer::Done
+            }
+            Question::Probe { applicant } => {
+                Answer::Alive(self.steward.probed(shared, membership, applicant))
+            }
+            Question::Seal { node, epoch, base } => membership.seal(shared, outbox, node, epoch, base)?,
+            Question::Settle { epoch, last, ledger } => membership.settle(shared, epoch, last, ledger)?,
+            Question::Open(map) => {
+                self.steward.opened(shared, membership, outbox, map)?;
+                Answer::Done
+            }
+        }))
     }
 }

@@ -12,7 +12,7 @@ use crate::ids::{BatchNumber, Epoch, Incarnation, Ticket};
 use crate::inbox::Stay;
 use crate::layout::{BATCHES_IN_FLIGHT, FORWARDED_MAX};
 use crate::ledger::Account;
-use crate::message::{self, Answer, Description, Order, Question};
+use crate::message::{self, Answer, Description, Order, Question, TOO_FEW_MACHINES};
 use crate::parcel::Verdict;
 use crate::tags::{self, Label};
 use crate::update::{Outcome, STEPS_MAX, Steps};
@@ -249,10 +249,9 @@ impl Writer {
                     .is_none()
             });
         }
-        if !view.map().takes_updates() {
+        if !view.takes_updates {
             if !self.is_idle() {
-                (shared.trouble, shared.doubt) =
-                    ("an update needs three machines, and the cluster has fewer".into(), true);
+                (shared.trouble, shared.doubt) = (TOO_FEW_MACHINES.into(), true);
             }
             return;
         }
@@ -320,7 +319,11 @@ impl Writer {
             outbox.call(
                 view.sequencer(),
                 tags::tag(JOIN, serial, 0),
-                &message::encode(&Question::Order(Order::Join { previous, forget })),
+                &message::encode(&Question::Order(Order::Join {
+                    cluster: view.map().cluster,
+                    previous,
+                    forget,
+                })),
             );
             self.next_join = shared.now + RETRY_INTERVAL;
         }

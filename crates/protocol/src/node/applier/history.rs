@@ -67,6 +67,11 @@ impl Writing {
         self.segment_start(self.last_cuts.len())
     }
 
+    fn raise_horizon(&self, board: &Region, cut: CutNumber) {
+        let horizon = board::horizon(self.ring);
+        board.store(horizon, board.load(horizon).max(cut.0));
+    }
+
     #[inline]
     fn save(&mut self, region: &Region, board: &Region, slot: &[u64], cut: CutNumber) -> u64 {
         let bytes = 8 * slot.len() as u64;
@@ -74,8 +79,7 @@ impl Writing {
             self.segment = (self.segment + 1) % self.last_cuts.len();
             (self.head, self.limit) =
                 (self.segment_start(self.segment), self.segment_start(self.segment + 1));
-            let horizon = board::horizon(self.ring);
-            board.store(horizon, board.load(horizon).max(self.last_cuts[self.segment].0));
+            self.raise_horizon(board, self.last_cuts[self.segment]);
         }
         self.last_cuts[self.segment] = cut;
         region.prefetch(self.head + 16 * LINE_BYTES);
@@ -100,6 +104,12 @@ impl History {
         let region = Arc::new(Region::new(kept.end() + SEGMENT_BYTES_MIN)?);
         memory.register(HISTORY, Arc::clone(&region));
         Ok(History { region, board, recent, kept })
+    }
+
+    /// Puts every state before `cut` out of reach, and every state that was kept so far.
+    pub fn forget_up_to(&mut self, cut: CutNumber) {
+        self.recent.raise_horizon(&self.board, cut);
+        self.kept.raise_horizon(&self.board, cut.next());
     }
 
     /// Saves the version in `slot`, which `cut` is about to replace, and links `slot` to it.

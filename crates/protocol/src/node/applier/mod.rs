@@ -5,26 +5,24 @@
 //! and `history` keeps the versions that it replaces.
 
 mod history;
+mod images;
 mod plan;
 
+pub use images::Changed;
+
 use super::{Effect, Post, Settings, Shared};
-use crate::ids::{CutNumber, Incarnation, TableId};
+use crate::ids::{CutNumber, Incarnation, ShardId, TableId};
 use crate::layout::{self, BOARD, CUT, CUT_BYTES, INBOXES, INBOXES_BYTES, board};
 use crate::ledger::{Cut, Event, Ledger};
 use crate::slot::{self, LOCK_WORD, Lock, STAMP_WORD};
 use crate::table::Shape;
-use crate::{Time, inbox, message, tags};
-use farline_fabric::{Fault, LINE_BYTES, LINE_WORDS, Memory, Outbox, Region};
+use crate::{inbox, message};
+use farline_fabric::{LINE_BYTES, LINE_WORDS, Memory, Region};
 use history::History;
 use plan::Plan;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
-pub const APPLIED: u8 = 1;
-
-/// The pause before a request that failed is posted again.
-pub const REPOST_INTERVAL: Duration = Duration::from_millis(10);
 /// How many records ahead their slots are prefetched.
 const PREFETCH_AHEAD: usize = 8;
 
@@ -37,9 +35,28 @@ struct Store {
     kept: Option<CutNumber>,
 }
 
+impl Store {
+    fn new(memory: &Memory, shape: Shape) -> io::Result<Store> {
+        let region = Arc::new(Region::new(shape.region_bytes())?);
+        memory.register(layout::table_region(shape.table), Arc::clone(&region));
+        Ok(Store { shape, region, kept: None })
+    }
+
+    fn touch(&self, shared: &mut Shared, shard: ShardId) {
+        shared.effects.push_back(Effect::Touch(Arc::clone(&self.region), self.shape.shard_range(shard)));
+    }
+
+    fn release(self, shared: &mut Shared, memory: &Memory) {
+        memory.unregister(layout::table_region(self.shape.table));
+        shared.effects.push_back(Effect::Release(self.region));
+    }
+}
+
 #[derive(Debug)]
 pub struct Applier {
     pub ledger: Ledger,
+    /// The last cut that went into the ledger.
+    pub last_cut: Cut,
     pub board: Arc<Region>,
     pub inboxes: Arc<Region>,
     memory: Memory,
@@ -52,62 +69,92 @@ pub struct Applier {
     plan: Plan,
     step_records: usize,
     slot: Vec<u64>,
-    /// When to tell the sequencer how far this node is, if it may not know.
-    tell_at: Option<Time>,
+    /// What the last cuts of earlier epochs changed. Writers learn of those when the first cut of an
+    /// epoch that takes updates has closed, so their images go out with that cut's.
+    unconfirmed: Vec<Changed>,
+    /// The last cut before this epoch.
+    epoch_began: CutNumber,
+    /// R10: a cut that is applied after the seal grants no key.
+    sealed: bool,
 }
 
 impl Applier {
-    pub fn new(post: &Post, memory: Memory, settings: &Settings) -> io::Result<Applier> {
+    /// An applier that has the tables of `ledger`, and no record yet.
+    pub fn new(memory: &Memory, settings: &Settings, ledger: Ledger, last_cut: Cut) -> io::Result<Applier> {
         let board = Arc::new(Region::new(board::BYTES)?);
         let (cuts, inboxes) =
             (Arc::new(Region::sparse(CUT_BYTES)?), Arc::new(Region::sparse(INBOXES_BYTES)?));
         memory.register_with_doorbell(BOARD, Arc::clone(&board));
         memory.register(CUT, Arc::clone(&cuts));
         memory.register(INBOXES, Arc::clone(&inboxes));
-        let history = History::new(&memory, Arc::clone(&board), settings)?;
-        memory.grant(post.map.member_key());
-        memory.grant(post.map.reader_key());
-        let mut ledger = Ledger::new(post.map.cluster);
-        ledger.begin(post.map.epoch);
         Ok(Applier {
+            history: History::new(memory, Arc::clone(&board), settings)?,
+            stores: ledger
+                .tables
+                .values()
+                .map(|entry| Store::new(memory, entry.shape))
+                .collect::<io::Result<_>>()?,
+            epoch_began: ledger.cut,
             ledger,
+            last_cut,
             board,
             inboxes,
-            memory,
+            memory: memory.clone(),
             cuts,
-            stores: Vec::new(),
-            history,
             applying: None,
             plan: Plan::default(),
             step_records: settings.apply_step_records,
             slot: Vec::new(),
-            tell_at: None,
+            unconfirmed: Vec::new(),
+            sealed: true,
         })
     }
 
-    pub fn answer(&mut self, shared: &Shared, result: Result<&[u64], Fault>) {
-        if result.is_err() {
-            self.tell_at.get_or_insert(shared.now + REPOST_INTERVAL);
+    /// Takes up this node's place in a map that has opened, after `old`.
+    pub fn begin(&mut self, shared: &mut Shared, old: Option<&Post>, post: &Post) {
+        let holds = |post: &Post, shard| post.map.replicas(shard).contains(&post.me);
+        for shard in post.map.shard_ids() {
+            match (old.is_some_and(|old| holds(old, shard)), holds(post, shard)) {
+                (false, true) => self.stores.iter().for_each(|store| store.touch(shared, shard)),
+                (true, false) => {
+                    self.stores.iter().for_each(|store| store.region.discard(store.shape.shard_range(shard)))
+                }
+                _ => {}
+            }
+        }
+        self.unconfirmed.extend(std::mem::take(&mut self.plan).changed());
+        self.ledger.begin(post.map.epoch);
+        (self.epoch_began, self.sealed) = (self.ledger.cut, false);
+        // A shard that this node did not lead before has no older versions here.
+        self.history.forget_up_to(self.ledger.cut);
+        self.stores.iter_mut().for_each(|store| store.kept = None);
+        self.board.store(board::APPLIED, self.ledger.cut.0);
+    }
+
+    /// Gives all the tables' memory back.
+    pub fn release(self, shared: &mut Shared) {
+        self.stores.into_iter().for_each(|store| store.release(shared, &self.memory));
+    }
+
+    /// Applies the whole of the cut that this node holds, and then `last` if that comes next.
+    pub fn catch_up(&mut self, shared: &mut Shared, post: &Post, mut last: Option<Cut>) -> io::Result<()> {
+        self.sealed = true;
+        loop {
+            if !self.step(shared, post)? && self.applying.is_none() {
+                let Some(cut) = last.take_if(|cut| cut.number == self.ledger.cut.next()) else {
+                    return Ok(());
+                };
+                self.start(post, cut);
+            }
         }
     }
 
-    pub fn drive(&mut self, shared: &mut Shared, post: &Post, outbox: &mut Outbox) -> io::Result<()> {
-        if self.applying.is_none()
-            && let Some(cut) = self.next_cut()?
-        {
-            self.plan.make(&cut, &self.ledger, &self.inboxes, &self.stores);
-            self.applying = Some((cut, 0));
+    fn start(&mut self, post: &Post, cut: Cut) {
+        if post.takes_updates && cut.number > self.epoch_began.next() {
+            self.unconfirmed.clear();
         }
-        if self.step(shared, post)? {
-            self.tell_at = Some(shared.now);
-        }
-        if self.tell_at.take_if(|&mut moment| shared.is_due(moment)).is_some() {
-            outbox
-                .request(post.peer(post.map.sequencer()), post.map.member_key(), tags::tag(APPLIED, 0, 0))
-                .write(BOARD, board::applied_by(post.me), &[self.ledger.cut.0])
-                .flush(BOARD);
-        }
-        Ok(())
+        self.plan.make(&cut, &self.ledger, &self.inboxes, &self.stores);
+        self.applying = Some((cut, 0));
     }
 
     fn next_cut(&self) -> io::Result<Option<Cut>> {
@@ -122,7 +169,12 @@ impl Applier {
 
     /// Applies some more of the cut, and returns whether that finished it. Going in steps keeps the
     /// node answering while a large cut is under way.
-    fn step(&mut self, shared: &mut Shared, post: &Post) -> io::Result<bool> {
+    pub fn step(&mut self, shared: &mut Shared, post: &Post) -> io::Result<bool> {
+        if self.applying.is_none()
+            && let Some(cut) = self.next_cut()?
+        {
+            self.start(post, cut);
+        }
         let Some((cut, done)) = self.applying.take() else { return Ok(false) };
         let end = self.plan.records().len().min(done + self.step_records);
         (done..done + PREFETCH_AHEAD).for_each(|index| self.prefetch(index));
@@ -139,6 +191,7 @@ impl Applier {
         cut.events.iter().try_for_each(|event| self.apply_event(shared, post, cut.number, event))?;
         self.ledger.cut = cut.number;
         self.board.store(board::APPLIED, cut.number.0);
+        self.last_cut = cut;
         Ok(true)
     }
 
@@ -197,26 +250,23 @@ impl Applier {
         event: &Event,
     ) -> io::Result<()> {
         match *event {
-            Event::Join(_, writer) => self.memory.grant(post.map.writer_key(writer)),
+            Event::Join(_, writer) if !self.sealed => self.memory.grant(post.map.writer_key(writer)),
             Event::Evict(seat) => self.memory.revoke(post.map.writer_key(self.ledger.seats[&seat].0)),
             Event::Create(ref entry) => {
-                let (shape, region) = (entry.shape, Arc::new(Region::new(entry.shape.region_bytes())?));
-                let touch = |shard| Effect::Touch(Arc::clone(&region), shape.shard_range(shard));
-                shared.effects.extend(post.map.shards_of(post.me).map(touch));
-                self.memory.register(layout::table_region(shape.table), Arc::clone(&region));
-                self.stores.push(Store { shape, region, kept: None });
+                let store = Store::new(&self.memory, entry.shape)?;
+                post.map.shards_of(post.me).for_each(|shard| store.touch(shared, shard));
+                self.stores.push(store);
             }
             Event::Drop(table) => {
-                self.memory.unregister(layout::table_region(table));
                 let dropped = self.stores.extract_if(.., |store| store.shape.table == table);
-                shared.effects.extend(dropped.map(|store| Effect::Release(store.region)));
+                dropped.for_each(|store| store.release(shared, &self.memory));
             }
             Event::Keep(keep) => self
                 .stores
                 .iter_mut()
                 .filter(|store| keep.covers(store.shape.table))
                 .for_each(|store| store.kept = Some(cut)),
-            Event::Decided(..) | Event::Forget(_) => {}
+            Event::Join(..) | Event::Decided(..) | Event::Forget(_) => {}
         }
         self.ledger.record(event);
         Ok(())

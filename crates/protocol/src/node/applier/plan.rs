@@ -1,8 +1,8 @@
 //! Gathers this node's part of a cut from the inboxes, record by record.
 
-use super::{Store, find_store};
+use super::{Changed, Store, find_store};
 use crate::HashMap;
-use crate::ids::{BatchNumber, Incarnation, ShardId};
+use crate::ids::{BatchNumber, Incarnation, ShardId, TableId};
 use crate::inbox::{self, Entry, Posted, Stay};
 use crate::ledger::{Cut, Ledger};
 use farline_fabric::Region;
@@ -45,11 +45,22 @@ pub struct Plan {
     index: HashMap<u64, u32>,
     records: Vec<Planned>,
     runs: Vec<Run>,
+    /// The table of each store, as they were before the cut's events.
+    tables: Vec<TableId>,
 }
 
 impl Plan {
     pub fn records(&self) -> &[Planned] {
         &self.records
+    }
+
+    pub fn changed(&self) -> impl Iterator<Item = Changed> {
+        let changed = |record: &Planned| Changed {
+            table: self.tables[usize::from(record.store)],
+            shard: record.shard,
+            offset: record.offset,
+        };
+        self.records.iter().filter(|record| record.has_edits()).map(changed)
     }
 
     pub fn bytes(&self) -> &[u8] {
@@ -73,6 +84,8 @@ impl Plan {
         }
         self.records.clear();
         self.runs.clear();
+        self.tables.clear();
+        self.tables.extend(stores.iter().map(|store| store.shape.table));
         let mut words = std::mem::take(&mut self.words);
         words.clear();
         for advance in &cut.advances {

@@ -3,11 +3,10 @@
 //! It takes a free or void lock by CAS. One that a writer holds it marks as wanted, also by CAS, and
 //! the applier then hands it over instead of freeing it. So it waits for each lock at most one commit.
 
-use super::LOCK;
 use crate::fanout::Fanout;
 use crate::ids::{BatchNumber, Incarnation, TableId};
 use crate::inbox::Changes;
-use crate::node::{Post, Shared};
+use crate::node::{Post, Shared, purpose};
 use crate::slot::{LOCK_OFFSET, Lock};
 use crate::table::Place;
 use crate::tags::{self, Label};
@@ -70,7 +69,8 @@ pub struct Holdings {
     next_look: Time,
     /// A request has failed, so nothing is sent before the next look.
     failed: bool,
-    serial: u32,
+    /// The round of CASes that is under way.
+    serial: Option<u32>,
     unanswered: usize,
     fanout: Fanout,
     /// For each holding in the round, the CAS that was sent.
@@ -91,7 +91,7 @@ impl Holdings {
             leaving: VecDeque::new(),
             next_look: Time::ZERO,
             failed: false,
-            serial: 0,
+            serial: None,
             unanswered: 0,
             fanout: Fanout::default(),
             swaps: HashMap::default(),
@@ -218,7 +218,7 @@ impl Holdings {
         self.idle.retain(remains);
         self.leaving.retain(|(_, index)| remains(index));
         // The round under way may name them, so its answers are not used.
-        (self.serial, self.unanswered) = (self.serial.wrapping_add(1), 0);
+        (self.serial, self.unanswered) = (None, 0);
     }
 
     pub fn holders_waited_for_since(&self, moment: Duration) -> Vec<Incarnation> {
@@ -269,13 +269,14 @@ impl Holdings {
             self.failed = false;
             self.next_look = shared.now + LOOK_INTERVAL;
         }
-        (self.serial, self.unanswered) = (self.serial.wrapping_add(1), self.fanout.parts().len());
+        let serial = *self.serial.insert(shared.serials.take());
+        self.unanswered = self.fanout.parts().len();
         for (position, part) in self.fanout.parts().iter().enumerate() {
             let region = layout::table_region(part.place.table);
             let mut request = outbox.request(
                 post.peer(part.member),
                 post.map.member_key(),
-                tags::tag(LOCK, self.serial, position),
+                tags::tag(purpose::LOCK, serial, position),
             );
             for (index, offset) in part.items.iter().zip(&part.offsets) {
                 let (expected, new) = self.swaps[index];
@@ -287,7 +288,7 @@ impl Holdings {
 
     /// Returns whether a lock was won.
     pub fn answer(&mut self, label: Label, words: Option<&[u64]>) -> bool {
-        if label.serial != self.serial {
+        if Some(label.serial) != self.serial {
             return false;
         }
         self.unanswered -= 1;

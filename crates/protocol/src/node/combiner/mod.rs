@@ -6,8 +6,7 @@
 
 mod holdings;
 
-use super::applier::REPOST_INTERVAL;
-use super::{Post, Shared};
+use super::{Post, RETRY_INTERVAL, Shared, purpose};
 use crate::Time;
 use crate::ids::{BatchNumber, Epoch, Incarnation, MemberIndex, TableId, Ticket};
 use crate::inbox::{Changes, Posts, Stay};
@@ -16,14 +15,11 @@ use crate::ledger::Ledger;
 use crate::parcel::{self, Verdict};
 use crate::tags::{self, Label};
 use crate::update::{Outcome, STEPS_MAX, Step, Steps, failed_condition};
-use farline_fabric::{Fault, Outbox};
+use farline_fabric::Outbox;
 use holdings::{HoldingIndex, Holdings};
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
-
-const POST: u8 = 3;
-const LOCK: u8 = 4;
 
 /// A batch takes no further update once it has this many steps. It bounds the verdicts in a cut, and
 /// how long the node's thread is away from its applier.
@@ -45,6 +41,7 @@ struct Forwarded {
 #[derive(Debug)]
 struct Posting {
     number: BatchNumber,
+    serial: u32,
     posts: Posts,
     unsent: Vec<(MemberIndex, Time)>,
     unanswered: usize,
@@ -154,15 +151,13 @@ impl Combiner {
         self.holdings.cut_closed(last_batch);
     }
 
-    pub fn answer(&mut self, shared: &Shared, label: Label, result: Result<&[u64], Fault>) {
-        if label.purpose == LOCK {
-            self.news |= self.holdings.answer(label, result.ok());
-        } else if let Some(batch) =
-            self.posting.iter_mut().find(|batch| batch.number.0 as u32 == label.serial)
-        {
+    pub fn answer(&mut self, shared: &Shared, label: Label, words: Option<&[u64]>) {
+        if label.purpose == purpose::LOCK {
+            self.news |= self.holdings.answer(label, words);
+        } else if let Some(batch) = self.posting.iter_mut().find(|batch| batch.serial == label.serial) {
             batch.unanswered -= 1;
-            if result.is_err() {
-                batch.unsent.push((MemberIndex(label.part as u16), shared.now + REPOST_INTERVAL));
+            if words.is_none() {
+                batch.unsent.push((MemberIndex(label.part as u16), shared.now + RETRY_INTERVAL));
             }
         }
     }
@@ -185,7 +180,7 @@ impl Combiner {
         }
         for batch in &mut self.posting {
             for (member, _) in batch.unsent.extract_if(.., |&mut (_, moment)| shared.is_due(moment)) {
-                let tag = tags::tag(POST, batch.number.0 as u32, member.index());
+                let tag = tags::tag(purpose::POST, batch.serial, member.index());
                 batch.posts.post(
                     member,
                     COMBINER_SEAT,
@@ -209,7 +204,14 @@ impl Combiner {
         let mut posts = Posts::default();
         posts.encode(&post.map, self.me, number, &self.changes, &[]);
         let unsent = posts.members().map(|member| (member, shared.now)).collect();
-        self.posting.push_back(Posting { number, posts, unsent, unanswered: 0, decided });
+        self.posting.push_back(Posting {
+            number,
+            serial: shared.serials.take(),
+            posts,
+            unsent,
+            unanswered: 0,
+            decided,
+        });
     }
 
     /// Runs the waiting updates that have all their locks, oldest first.

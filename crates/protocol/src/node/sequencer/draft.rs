@@ -5,7 +5,7 @@ use crate::ids::{BatchNumber, Seat};
 use crate::inbox::{Posted, Stay};
 use crate::layout::{BATCHES_IN_FLIGHT, COMBINER_SEAT, SEATS, board};
 use crate::ledger::{Advance, Cut, Event, Keep};
-use crate::message::{Answer, Order};
+use crate::message::{Answer, FOUNDED_ANEW, Order, TOO_FEW_MACHINES};
 use crate::node::{Post, Shared};
 use farline_fabric::rules::Rule;
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use std::time::Duration;
 /// A writer that is silent for so long, or keeps the combiner waiting for so long, is evicted. That is
 /// always safe. The limit leaves a pause of 300 ms alone, and half of the promised 2 s as slack.
 const PATIENCE: Duration = Duration::from_millis(800);
-/// While there are writers to time, an idle cluster still makes a cut this often.
+/// While there are writers to time or replicas to rebuild, an idle cluster still makes a cut this often.
 const IDLE_CUT_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds the size of a cut, in which one order to create a table may take a MiB.
 const ORDERS_PER_CUT: usize = 256;
@@ -51,8 +51,10 @@ impl Sequencer {
             }
         }
         let has_work = !(cut.advances.is_empty() && cut.events.is_empty() && owed.is_empty());
-        (has_work || (!self.writers.is_empty() && shared.is_due(self.last_closed_at + IDLE_CUT_INTERVAL)))
-            .then(|| self.open(shared, post, cut, owed))
+        (has_work
+            || ((!self.writers.is_empty() || post.is_rebuilding)
+                && shared.is_due(self.last_closed_at + IDLE_CUT_INTERVAL)))
+        .then(|| self.open(shared, post, cut, owed))
     }
 
     fn advance(&mut self, cut: &mut Cut, advance: Advance) {
@@ -107,6 +109,13 @@ impl Sequencer {
     fn carry_out(&mut self, post: &Post, cut: &mut Cut, order: &Order) -> Result<Option<Owed>, Box<Answer>> {
         match *order {
             Order::Describe => {}
+            // Joining tells a writer the outcome of its last updates, which acknowledges them.
+            Order::Create(_) | Order::Join { .. } if !post.takes_updates => {
+                return Err(Answer::NotNow(TOO_FEW_MACHINES.into()).into());
+            }
+            Order::Join { cluster, .. } if cluster != post.map.cluster => {
+                return Err(Answer::NotNow(FOUNDED_ANEW.into()).into());
+            }
             Order::Keep(keep) => {
                 let keep = if keep == Keep::ALL { Keep::Before(self.ledger.next_table) } else { keep };
                 self.record(cut, Event::Keep(keep));
@@ -131,7 +140,7 @@ impl Sequencer {
                 self.record(cut, Event::Drop(table));
             }
             Order::Drop(_) => {}
-            Order::Join { previous, forget } => {
+            Order::Join { previous, forget, .. } => {
                 if let Some(seat) = previous.and_then(|previous| self.ledger.seat_of(previous)) {
                     self.evict(cut, seat, "it asked to join again");
                 }

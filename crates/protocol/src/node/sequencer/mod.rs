@@ -5,24 +5,23 @@
 mod draft;
 mod tables;
 
-use super::applier::{Applier, REPOST_INTERVAL};
+use super::applier::Applier;
 use super::combiner::Combiner;
-use super::{CallId, Post, Shared};
+use super::{CallId, Post, RETRY_INTERVAL, Shared, purpose};
 use crate::Time;
 use crate::client::Snapshot;
-use crate::ids::{Incarnation, MemberIndex, Seat};
+use crate::ids::{CutNumber, Incarnation, MemberIndex, Seat};
 use crate::inbox::Stay;
 use crate::layout::{self, BOARD, COMBINER_SEAT, CUT, VERDICTS, VERDICTS_BYTES, board};
 use crate::ledger::{Cut, Event, Keep, Ledger};
 use crate::message::{self, Answer, Description, Order};
 use crate::tags::{self, Label};
 use farline_fabric::rules::Rule;
-use farline_fabric::{Fault, Memory, Outbox, Region};
+use farline_fabric::{Memory, Outbox, Region};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-const SEND_CUT: u8 = 2;
 /// The most that one cut, however long it took, counts against a writer. Otherwise one paused node
 /// would have everybody evicted.
 const TICK_MAX: Duration = Duration::from_millis(150);
@@ -38,6 +37,7 @@ enum Owed {
 #[derive(Debug)]
 struct OpenCut {
     cut: Cut,
+    serial: u32,
     body: Vec<u64>,
     owed: Vec<(CallId, Owed)>,
     /// The members to which it has yet to be posted, and when.
@@ -72,6 +72,7 @@ pub struct Sequencer {
     /// A clock that runs only while cuts advance.
     running: Duration,
     last_closed_at: Time,
+    paused: bool,
 }
 
 impl Sequencer {
@@ -83,6 +84,9 @@ impl Sequencer {
     ) -> std::io::Result<Sequencer> {
         let verdicts = Arc::new(Region::sparse(VERDICTS_BYTES)?);
         memory.register(VERDICTS, Arc::clone(&verdicts));
+        // An earlier epoch may have left word of a cut that never closed, whose number is used again.
+        post.map.indexes().for_each(|member| applier.board.store(board::applied_by(member), 0));
+        applier.board.store(board::CLOSED, applier.ledger.cut.0);
         Ok(Sequencer {
             ledger: applier.ledger.clone(),
             board: Arc::clone(&applier.board),
@@ -95,6 +99,7 @@ impl Sequencer {
             standing: BTreeSet::new(),
             running: Duration::ZERO,
             last_closed_at: shared.now,
+            paused: false,
         })
     }
 
@@ -102,14 +107,29 @@ impl Sequencer {
         self.orders.push_back((call, order));
     }
 
-    pub fn answer(&mut self, shared: &Shared, label: Label, result: Result<&[u64], Fault>) {
-        if label.purpose != SEND_CUT {
-            self.combiner.answer(shared, label, result);
+    /// Stops or resumes the making of cuts, and returns whether none is open.
+    pub fn set_paused(&mut self, paused: bool) -> bool {
+        self.paused = paused;
+        self.open.is_none()
+    }
+
+    /// Ends with the epoch, and returns the last cut that closed.
+    pub fn resign(self, shared: &mut Shared) -> CutNumber {
+        let waiting = self.open.into_iter().flat_map(|open| open.owed).map(|(call, _)| call);
+        for call in waiting.chain(self.orders.into_iter().map(|(call, _)| call)) {
+            shared.answer(call, &Answer::NotNow("the map is changing".into()));
+        }
+        CutNumber(self.board.load(board::CLOSED))
+    }
+
+    pub fn answer(&mut self, shared: &Shared, label: Label, words: Option<&[u64]>) {
+        if label.purpose != purpose::CUT {
+            self.combiner.answer(shared, label, words);
         } else if let Some(open) = &mut self.open
-            && result.is_err()
-            && label.serial == open.cut.number.0 as u32
+            && words.is_none()
+            && label.serial == open.serial
         {
-            open.unsent.push((MemberIndex(label.part as u16), shared.now + REPOST_INTERVAL));
+            open.unsent.push((MemberIndex(label.part as u16), shared.now + RETRY_INTERVAL));
         }
     }
 
@@ -126,17 +146,17 @@ impl Sequencer {
         if let Some(open) = self.open.take_if(|open| open.applied == post.map.members.len()) {
             self.close(shared, post, open);
         }
-        if self.open.is_none() {
+        if self.open.is_none() && !self.paused {
             self.open = self.draft(shared, post);
         }
-        if let Some(OpenCut { cut, body, unsent, .. }) = &mut self.open {
+        if let Some(OpenCut { cut, serial, body, unsent, .. }) = &mut self.open {
             for (member, _) in unsent.extract_if(.., |&mut (_, moment)| shared.is_due(moment)) {
                 // WRITEs land in order, so a node that sees the heading has the whole body.
                 outbox
                     .request(
                         post.peer(member),
                         post.map.member_key(),
-                        tags::tag(SEND_CUT, cut.number.0 as u32, member.index()),
+                        tags::tag(purpose::CUT, *serial, member.index()),
                     )
                     .write(CUT, 0, body)
                     .write(BOARD, board::CUT_HEADING, &[cut.number.0, body.len() as u64])
@@ -144,7 +164,7 @@ impl Sequencer {
             }
         }
         self.combiner.drive(shared, post, outbox, &self.standing, self.running);
-        if self.open.is_none() && self.combiner.has_ready_batch() {
+        if self.open.is_none() && !self.paused && self.combiner.has_ready_batch() {
             shared.wake = shared.now;
         }
     }
@@ -203,9 +223,9 @@ impl Sequencer {
         }
     }
 
-    fn open(&mut self, shared: &Shared, post: &Post, cut: Cut, owed: Vec<(CallId, Owed)>) -> OpenCut {
+    fn open(&mut self, shared: &mut Shared, post: &Post, cut: Cut, owed: Vec<(CallId, Owed)>) -> OpenCut {
         self.ledger.cut = cut.number;
         let unsent = post.map.indexes().map(|member| (member, shared.now)).collect();
-        OpenCut { body: message::encode(&cut), cut, owed, unsent, applied: 0 }
+        OpenCut { serial: shared.serials.take(), body: message::encode(&cut), cut, owed, unsent, applied: 0 }
     }
 }

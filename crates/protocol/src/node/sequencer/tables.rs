@@ -28,7 +28,7 @@ pub fn admit(map: &Map, ledger: &Ledger, spec: TableSpec) -> Result<Option<Table
         shard_bits: map.shard_bits(),
         record_count: spec.record_count,
     };
-    let shard_bytes_in_use: u64 = ledger.tables.values().map(|entry| entry.shape.shard_bytes()).sum();
+    let shard_bytes_in_use = ledger.shard_bytes();
     for (index, member) in map.indexes().zip(&map.members) {
         let shards = map.shards_of(index).count() as u64;
         let free_bytes = member.memory_bytes.saturating_sub(shards * shard_bytes_in_use);

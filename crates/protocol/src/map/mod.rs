@@ -1,6 +1,11 @@
 //! The map: who the members are, and which of them hold each shard.
 
+mod placement;
+
+pub(crate) use placement::Succession;
+
 use crate::ids::{Epoch, MemberIndex, NodeId, ShardId};
+use farline_fabric::rules::Rule;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::net::SocketAddr;
@@ -15,14 +20,33 @@ pub struct Member {
     pub id: NodeId,
     /// Where its agent listens.
     pub address: SocketAddr,
-    /// Nodes with the same name here fail together, so they never hold the same shard.
+    /// Nodes with the same name here fail together, so they count as one copy.
     pub machine: String,
+    /// Its process id there.
+    pub pid: u32,
     /// What it may spend on tables.
     pub memory_bytes: u64,
+    /// Whether it is handing its shards over, in order to leave.
+    pub draining: bool,
 }
 
-/// The members that hold one shard, the primary first.
-pub type Replicas = SmallVec<[MemberIndex; 4]>;
+impl Member {
+    /// R12: a process that has restarted is another member, even at the same address.
+    pub(crate) fn is(&self, other: &Member) -> bool {
+        self.id == other.id || (!Rule::R12.holds() && self.address == other.address)
+    }
+}
+
+/// The members that hold one shard.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replicas {
+    /// The primary, the other whole replicas, and then those that are rebuilding.
+    pub members: SmallVec<[MemberIndex; 4]>,
+    /// How many of them are whole.
+    pub whole: u8,
+    /// A whole replica that goes once its successor is whole.
+    pub leaving: Option<MemberIndex>,
+}
 
 /// One epoch's arrangement of the cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,34 +62,6 @@ pub struct Map {
 }
 
 impl Map {
-    /// The first map of a cluster.
-    pub fn first(cluster: u64, members: Vec<Member>) -> Map {
-        // Enough shards that a lost node's share spreads evenly over the others.
-        let shard_count = (16 * members.len()).next_power_of_two().clamp(64, 4096);
-        let mut random = fastrand::Rng::with_seed(cluster);
-        let (mut held, mut led) = (vec![0; members.len()], vec![0; members.len()]);
-        let mut order: Vec<usize> = (0..members.len()).collect();
-        let mut place = |_| {
-            let mut replicas = Replicas::new();
-            random.shuffle(&mut order);
-            for _ in 0..COPIES {
-                let apart = |&node: &usize| {
-                    replicas.iter().all(|other| members[other.index()].machine != members[node].machine)
-                };
-                let Some(node) = order.iter().copied().filter(apart).min_by_key(|&node| held[node]) else {
-                    break;
-                };
-                held[node] += 1;
-                replicas.push(MemberIndex(node as u16));
-            }
-            replicas.sort_by_key(|member| led[member.index()]);
-            led[replicas[0].index()] += 1;
-            replicas
-        };
-        let shards = (0..shard_count).map(&mut place).collect();
-        Map { cluster, epoch: Epoch(1), members, shards }
-    }
-
     /// There are two to this power of shards.
     pub fn shard_bits(&self) -> u8 {
         self.shards.len().trailing_zeros() as u8
@@ -79,23 +75,38 @@ impl Map {
     /// The member at which a shard is read and locked.
     #[inline]
     pub fn primary(&self, shard: ShardId) -> MemberIndex {
-        self.shards[shard.index()][0]
+        self.shards[shard.index()].members[0]
     }
 
-    /// The members that hold a shard.
+    /// The members that hold a shard, whole or not.
     pub fn replicas(&self, shard: ShardId) -> &[MemberIndex] {
-        &self.shards[shard.index()]
+        &self.shards[shard.index()].members
     }
 
     /// The members that apply batches to a shard, the primary first.
     #[inline]
     pub fn whole_replicas(&self, shard: ShardId) -> &[MemberIndex] {
-        &self.shards[shard.index()]
+        let replicas = &self.shards[shard.index()];
+        &replicas.members[..replicas.whole.into()]
     }
 
-    /// Whether there are machines enough to hold an update.
+    /// The members that are still being sent a shard, and take only images of its records.
+    #[inline]
+    pub fn rebuilding_replicas(&self, shard: ShardId) -> &[MemberIndex] {
+        let replicas = &self.shards[shard.index()];
+        &replicas.members[replicas.whole.into()..]
+    }
+
+    /// Whether any replica is rebuilding.
+    pub fn is_rebuilding(&self) -> bool {
+        self.shard_ids().any(|shard| !self.rebuilding_replicas(shard).is_empty())
+    }
+
+    /// Whether every shard has three machines to hold an update.
     pub fn takes_updates(&self) -> bool {
-        self.shards[0].len() >= COPIES
+        self.shards
+            .iter()
+            .all(|replicas| replicas.members.len() - usize::from(replicas.leaving.is_some()) >= COPIES)
     }
 
     /// Where a node is in the list of members.
@@ -108,18 +119,24 @@ impl Map {
         (0..self.members.len() as u16).map(MemberIndex)
     }
 
-    /// The shards that `member` holds.
+    /// Every shard.
+    pub fn shard_ids(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.shards.len() as u16).map(ShardId)
+    }
+
+    /// The shards that `member` holds, whole or not.
     pub fn shards_of(&self, member: MemberIndex) -> impl Iterator<Item = ShardId> {
-        (0..)
-            .map(ShardId)
-            .zip(&self.shards)
-            .filter(move |(_, replicas)| replicas.contains(&member))
-            .map(|(shard, _)| shard)
+        self.shard_ids().filter(move |&shard| self.replicas(shard).contains(&member))
     }
 
     /// The number of shards with fewer than three whole replicas.
     pub fn short_shards(&self) -> usize {
-        self.shards.iter().filter(|replicas| replicas.len() < COPIES).count()
+        self.shards.iter().filter(|replicas| usize::from(replicas.whole) < COPIES).count()
+    }
+
+    /// The shards that have no whole replica on the members that are `kept`.
+    pub fn shards_without(&self, kept: impl Fn(MemberIndex) -> bool) -> impl Iterator<Item = ShardId> {
+        self.shard_ids().filter(move |&shard| !self.whole_replicas(shard).iter().any(|&member| kept(member)))
     }
 }
 
@@ -128,7 +145,11 @@ impl Map {
 pub struct Registered {
     /// The nodes that wait for the first map.
     pub founders: Vec<Member>,
-    /// The map in force.
+    /// The last epoch that was claimed. It rises even if the cluster is founded anew.
+    pub claimed: Epoch,
+    /// Who claimed it.
+    pub claimant: NodeId,
+    /// The last map that was opened.
     pub opened: Option<Map>,
 }
 

@@ -1,0 +1,268 @@
+//! A member's part in a change of map: Seal, Settle and Open (R10 to R12).
+//!
+//! Between Seal and Open it admits no key, so nothing of an earlier epoch touches its memory and no
+//! client hears from it.
+
+use super::applier::Applier;
+use super::rebuild::Rebuild;
+use super::sequencer::Sequencer;
+use super::{CallId, Post, Settings, Shared, purpose};
+use crate::Time;
+use crate::ids::{CutNumber, Epoch, NodeId};
+use crate::layout::{BOARD, board};
+use crate::ledger::{Cut, Ledger};
+use crate::map::Map;
+use crate::message::{Answer, Description, Order, Sealed, Version};
+use crate::tags::{self, Label};
+use farline_fabric::rules::Rule;
+use farline_fabric::{Memory, Outbox};
+use std::io;
+use std::sync::Arc;
+
+/// What runs only between an Open and the next Seal.
+#[derive(Debug)]
+struct Serving {
+    sequencer: Option<Sequencer>,
+    rebuild: Rebuild,
+    /// The last cut that the sequencer has been told of, and when it may be told again.
+    told: CutNumber,
+    next_tell: Time,
+}
+
+#[derive(Debug)]
+pub struct Membership {
+    memory: Memory,
+    settings: Settings,
+    /// R10: it ignores every step of an earlier epoch than this.
+    pub sealed: Epoch,
+    /// The node's records. A newcomer gets one at Settle.
+    applier: Option<Applier>,
+    /// Its place in the last opened map that it has acted on.
+    post: Option<Post>,
+    serving: Option<Serving>,
+    /// What it had done under that map when it stopped serving.
+    rebuilt: bool,
+    closed: Option<CutNumber>,
+}
+
+fn not_now(reason: &str) -> Answer {
+    Answer::NotNow(reason.into())
+}
+
+impl Membership {
+    pub fn new(memory: Memory, settings: Settings) -> Membership {
+        Membership {
+            memory,
+            settings,
+            sealed: Epoch(0),
+            applier: None,
+            post: None,
+            serving: None,
+            rebuilt: false,
+            closed: None,
+        }
+    }
+
+    /// The epoch that it serves in.
+    pub fn serving(&self) -> Option<Epoch> {
+        self.serving.as_ref().and(self.post.as_ref()).map(|post| post.map.epoch)
+    }
+
+    pub fn ledger(&self) -> Option<&Ledger> {
+        self.applier.as_ref().map(|applier| &applier.ledger)
+    }
+
+    /// Whether it has the whole of every shard that the map gives it.
+    pub fn is_rebuilt(&self) -> bool {
+        self.serving.as_ref().is_some_and(|serving| serving.rebuild.is_complete())
+    }
+
+    pub fn sequencer(&mut self) -> Option<&mut Sequencer> {
+        self.serving.as_mut()?.sequencer.as_mut()
+    }
+
+    pub fn describe(&self, known: Option<Version>) -> Answer {
+        let (Some(_), Some(post), Some(applier)) = (&self.serving, &self.post, &self.applier) else {
+            return not_now("the node is waiting for a map that includes it");
+        };
+        let is_news = Some((post.map.epoch, applier.ledger.table_changes)) > known;
+        if is_news { Answer::Described(Description::new(&post.map, &applier.ledger)) } else { Answer::NoNews }
+    }
+
+    pub fn order(&mut self, call: CallId, order: Order) -> Option<Answer> {
+        let Some(sequencer) = self.sequencer() else { return Some(not_now("the node is not the sequencer")) };
+        sequencer.order(call, order);
+        None
+    }
+
+    pub fn take_images(&mut self, shared: &mut Shared, call: CallId, words: &[u64]) {
+        let taken = self.serving.as_mut().is_some_and(|serving| serving.rebuild.offer(call, words));
+        if !taken {
+            shared.answer(call, &not_now("the node is not serving in that epoch"));
+        }
+    }
+
+    pub fn answer(&mut self, shared: &Shared, label: Label, words: Option<&[u64]>) {
+        let (Some(serving), Some(applier)) = (&mut self.serving, &self.applier) else { return };
+        match (label.purpose, &mut serving.sequencer) {
+            (purpose::APPLIED, _) if words.is_none() => {
+                (serving.told, serving.next_tell) = (CutNumber(0), shared.now + super::RETRY_INTERVAL)
+            }
+            (purpose::IMAGES | purpose::STREAM, _) => serving.rebuild.answer(shared, applier, label, words),
+            (purpose::CUT | purpose::POST | purpose::LOCK, Some(sequencer)) => {
+                sequencer.answer(shared, label, words)
+            }
+            _ => {}
+        }
+    }
+
+    pub fn drive(&mut self, shared: &mut Shared, outbox: &mut Outbox) -> io::Result<()> {
+        let (Some(serving), Some(post), Some(applier)) = (&mut self.serving, &self.post, &mut self.applier)
+        else {
+            return Ok(());
+        };
+        if applier.step(shared, post)? {
+            serving.rebuild.cut_applied(shared, post, applier);
+        }
+        serving.rebuild.drive(shared, post, applier, outbox);
+        // R13: a cut counts as applied only once the rebuilding replicas have its images.
+        let applied = applier.ledger.cut;
+        if serving.told < applied && serving.rebuild.owes_nothing() && shared.is_due(serving.next_tell) {
+            serving.told = applied;
+            if serving.sequencer.is_some() {
+                applier.board.store(board::applied_by(post.me), applied.0);
+            } else {
+                outbox
+                    .request(
+                        post.peer(post.map.sequencer()),
+                        post.map.member_key(),
+                        tags::tag(purpose::APPLIED, 0, 0),
+                    )
+                    .write(BOARD, board::applied_by(post.me), &[applied.0])
+                    .flush(BOARD);
+            }
+        }
+        if let Some(sequencer) = &mut serving.sequencer {
+            sequencer.drive(shared, post, outbox);
+        }
+        Ok(())
+    }
+
+    /// R10: revokes every key, stops the sequencer and the streams, and applies the last cut it holds.
+    fn stop(&mut self, shared: &mut Shared) -> io::Result<()> {
+        self.memory.revoke_all();
+        let (Some(serving), Some(post), Some(applier)) = (self.serving.take(), &self.post, &mut self.applier)
+        else {
+            return Ok(());
+        };
+        self.closed = serving.sequencer.map(|sequencer| sequencer.resign(shared));
+        self.rebuilt = serving.rebuild.stop(shared, post, applier);
+        applier.catch_up(shared, post, None)
+    }
+
+    pub fn seal(
+        &mut self,
+        shared: &mut Shared,
+        outbox: &mut Outbox,
+        node: NodeId,
+        epoch: Epoch,
+        base: Arc<Map>,
+    ) -> io::Result<Answer> {
+        if node != shared.me.id {
+            return Ok(not_now("the node has restarted"));
+        }
+        if epoch < self.sealed || self.serving() == Some(epoch) {
+            return Ok(not_now("a later step has come first"));
+        }
+        if epoch > self.sealed {
+            tracing::info!(%epoch, "sealed");
+        }
+        self.sealed = epoch;
+        if Rule::R10.holds() {
+            self.stop(shared)?;
+        }
+        if base.index_of(node).is_none() {
+            self.wipe(shared)?;
+        } else if self.post.as_ref().is_none_or(|post| post.map.epoch < base.epoch) {
+            // That map opened, and this node never heard.
+            self.adopt(shared, outbox, base)?;
+        }
+        let last = self.applier.as_ref().map(|applier| applier.last_cut.clone());
+        Ok(Answer::Sealed(Sealed { last, closed: self.closed, rebuilt: self.rebuilt }))
+    }
+
+    /// R11: applies up to `last` in its role under the old map. A newcomer takes the `ledger` instead.
+    pub fn settle(
+        &mut self,
+        shared: &mut Shared,
+        epoch: Epoch,
+        last: Cut,
+        ledger: Option<Ledger>,
+    ) -> io::Result<Answer> {
+        if epoch != self.sealed || self.serving() == Some(epoch) {
+            return Ok(not_now("a later step has come first"));
+        }
+        match (&mut self.applier, &self.post, ledger) {
+            (Some(applier), Some(post), _) if Rule::R11.holds() => {
+                applier.catch_up(shared, post, Some(last))?
+            }
+            (None, _, Some(ledger)) => {
+                self.applier = Some(Applier::new(&self.memory, &self.settings, ledger, last)?)
+            }
+            (None, _, None) => return Ok(not_now("the node has no ledger")),
+            (Some(_), ..) => {}
+        }
+        Ok(Answer::Done)
+    }
+
+    /// Acts on a map that the register records as opened.
+    pub fn open(&mut self, shared: &mut Shared, outbox: &mut Outbox, map: Arc<Map>) -> io::Result<()> {
+        if map.epoch < self.sealed || self.post.as_ref().is_some_and(|post| post.map.epoch >= map.epoch) {
+            return Ok(());
+        }
+        self.stop(shared)?;
+        self.sealed = map.epoch;
+        if map.index_of(shared.me.id).is_none() {
+            // It keeps its bytes until it is taken back, in case they are the last.
+            return Ok(());
+        }
+        self.adopt(shared, outbox, map)?;
+        let (Some(post), Some(applier)) = (&self.post, &self.applier) else {
+            unreachable!("it has adopted a map")
+        };
+        let is_sequencer = post.map.sequencer() == post.me;
+        let sequencer =
+            is_sequencer.then(|| Sequencer::new(shared, post, applier, &self.memory)).transpose()?;
+        let rebuild = Rebuild::new(post, applier, &self.settings);
+        self.serving = Some(Serving { sequencer, rebuild, told: applier.ledger.cut, next_tell: Time::ZERO });
+        self.memory.grant(post.map.member_key());
+        self.memory.grant(post.map.reader_key());
+        Ok(())
+    }
+
+    fn adopt(&mut self, shared: &mut Shared, outbox: &mut Outbox, map: Arc<Map>) -> io::Result<()> {
+        let applier = match &mut self.applier {
+            Some(applier) => applier,
+            // Only a founder is in a map without having settled for it.
+            none => none.insert(Applier::new(
+                &self.memory,
+                &self.settings,
+                Ledger::new(map.cluster),
+                Cut::default(),
+            )?),
+        };
+        let me = map.index_of(shared.me.id).expect("a node adopts only a map that includes it");
+        let post = Post::new(map, me, outbox);
+        applier.begin(shared, self.post.as_ref(), &post);
+        (self.post, self.rebuilt, self.closed) = (Some(post), false, None);
+        Ok(())
+    }
+
+    /// R12: a node that an opened map left out comes back empty, whatever it holds.
+    pub fn wipe(&mut self, shared: &mut Shared) -> io::Result<()> {
+        self.stop(shared)?;
+        self.applier.take().into_iter().for_each(|applier| applier.release(shared));
+        (self.post, self.rebuilt, self.closed) = (None, false, None);
+        Ok(())
+    }
+}

@@ -1,0 +1,233 @@
+//! Restores copies behind the traffic (R13).
+//!
+//! A rebuilding replica READs its shards from their primaries, one-sidedly. Each primary also sends it
+//! the new image of every record that a cut changes, before reporting that cut applied, so an
+//! acknowledged update is on three machines even now. The replica keeps whichever has the higher stamp.
+//!
+//! ```text
+//! images   marker, epoch, cut, and then for each:  table (32) | shard (32),  offset,  words of slot,  slot
+//! ```
+
+use super::applier::{Applier, Changed};
+use super::{CallId, Post, RETRY_INTERVAL, Settings, Shared, purpose};
+use crate::ids::{CutNumber, Epoch, MemberIndex, ShardId, TableId};
+use crate::message::{self, Answer};
+use crate::tags::{self, Label};
+use crate::{Time, layout};
+use farline_fabric::Outbox;
+use farline_fabric::rules::Rule;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+/// No encoded question starts like this.
+const MARKER: u64 = u64::MAX;
+const HEADING_WORDS: usize = 3;
+const MESSAGE_WORDS: usize = 128 << 10;
+/// One READ of the stream. Only one is under way, which leaves most of the link to the traffic.
+const CHUNK_BYTES: u64 = 512 << 10;
+/// Images wait while their memory is being touched, since one each on thousands of fresh pages would
+/// hold the node up for seconds. Beyond this much they are installed anyway.
+const BACKLOG_WORDS_MAX: usize = 32 << 20;
+
+pub fn is_images(words: &[u64]) -> bool {
+    words.len() >= HEADING_WORDS && words[0] == MARKER
+}
+
+/// Images on their way to one member.
+#[derive(Debug)]
+struct Owed {
+    member: MemberIndex,
+    words: Vec<u64>,
+    serial: u32,
+    /// `None` while the call is under way.
+    send_at: Option<Time>,
+}
+
+/// What remains to be fetched of one shard of one table.
+#[derive(Debug)]
+struct Unfetched {
+    table: TableId,
+    shard: ShardId,
+    range: Range<u64>,
+}
+
+#[derive(Debug)]
+pub struct Rebuild {
+    epoch: Epoch,
+    owed: Vec<Owed>,
+    /// Images of a cut that this node has not applied yet.
+    early: Vec<(CallId, Vec<u64>)>,
+    backlog: VecDeque<Vec<u64>>,
+    backlog_words: usize,
+    unfetched: VecDeque<Unfetched>,
+    chunk_records: u64,
+    fetching: Option<u32>,
+    next_fetch: Time,
+    /// The stream passes over a slot that is changing, and leaves it to that cut's images. They have
+    /// all come once this node has applied this cut.
+    complete_from: CutNumber,
+    complete: bool,
+}
+
+impl Rebuild {
+    pub fn new(post: &Post, applier: &Applier, settings: &Settings) -> Rebuild {
+        let shards =
+            post.map.shard_ids().filter(|&shard| post.map.rebuilding_replicas(shard).contains(&post.me));
+        let tables = applier.ledger.tables.values().map(|entry| entry.shape);
+        let parts = |shard| {
+            tables.clone().map(move |shape| Unfetched {
+                table: shape.table,
+                shard,
+                range: shape.shard_range(shard),
+            })
+        };
+        Rebuild {
+            epoch: post.map.epoch,
+            owed: Vec::new(),
+            early: Vec::new(),
+            backlog: VecDeque::new(),
+            backlog_words: 0,
+            unfetched: shards.flat_map(parts).collect(),
+            chunk_records: settings.apply_step_records as u64,
+            fetching: None,
+            next_fetch: Time::ZERO,
+            complete_from: applier.ledger.cut.next().next(),
+            complete: false,
+        }
+    }
+
+    /// Whether this node has the whole stream, and the images of every cut that has closed.
+    pub fn is_complete(&self) -> bool {
+        self.complete
+    }
+
+    pub fn owes_nothing(&self) -> bool {
+        self.owed.is_empty()
+    }
+
+    /// Sends the images of the cut that has just been applied, for the shards that this node leads.
+    pub fn cut_applied(&mut self, shared: &mut Shared, post: &Post, applier: &Applier) {
+        if !post.is_rebuilding || !Rule::R13.holds() {
+            return;
+        }
+        let heading = [MARKER, self.epoch.0.into(), applier.ledger.cut.0];
+        let mut filling = BTreeMap::<MemberIndex, Vec<u64>>::new();
+        let mut owe = |member, words| {
+            self.owed.push(Owed { member, words, serial: shared.serials.take(), send_at: Some(shared.now) })
+        };
+        for record in applier.changed().filter(|record| post.map.primary(record.shard) == post.me) {
+            for &member in post.map.rebuilding_replicas(record.shard) {
+                let words = filling.entry(member).or_insert_with(|| heading.to_vec());
+                applier.append_image(record, words);
+                if words.len() >= MESSAGE_WORDS {
+                    owe(member, std::mem::replace(words, heading.to_vec()));
+                }
+            }
+        }
+        filling
+            .into_iter()
+            .filter(|(_, words)| words.len() > HEADING_WORDS)
+            .for_each(|(member, words)| owe(member, words));
+    }
+
+    /// Takes images from a primary, unless they are of another epoch.
+    pub fn offer(&mut self, call: CallId, words: &[u64]) -> bool {
+        let is_current = words[1] == u64::from(self.epoch.0);
+        self.early.extend(is_current.then(|| (call, words.to_vec())));
+        is_current
+    }
+
+    pub fn answer(&mut self, shared: &Shared, applier: &Applier, label: Label, words: Option<&[u64]>) {
+        if let Some(index) = self.owed.iter().position(|owed| owed.serial == label.serial) {
+            match words.map(message::decode) {
+                Some(Ok(Answer::Done)) => drop(self.owed.swap_remove(index)),
+                _ => self.owed[index].send_at = Some(shared.now + RETRY_INTERVAL),
+            }
+        } else if self.fetching.take_if(|serial| *serial == label.serial).is_some() {
+            let (Some(slots), Some(part)) = (words, self.unfetched.front_mut()) else {
+                self.next_fetch = shared.now + RETRY_INTERVAL;
+                return;
+            };
+            applier.install(part.table, part.range.start, slots);
+            part.range.start += 8 * slots.len() as u64;
+            // The primary was at most one cut ahead, and that cut has closed when the next one comes.
+            self.complete_from = applier.ledger.cut.next().next();
+        }
+    }
+
+    pub fn drive(&mut self, shared: &mut Shared, post: &Post, applier: &Applier, outbox: &mut Outbox) {
+        for owed in &mut self.owed {
+            if owed.send_at.take_if(|&mut moment| shared.is_due(moment)).is_some() {
+                outbox.call(post.peer(owed.member), tags::tag(purpose::IMAGES, owed.serial, 0), &owed.words);
+            }
+        }
+        // It takes nothing stamped above the last cut it holds, so that at Seal it reports every cut
+        // that it has images of.
+        for (call, words) in self.early.extract_if(.., |(_, words)| words[2] <= applier.ledger.cut.0) {
+            shared.answer(call, &Answer::Done);
+            self.backlog_words += words.len();
+            self.backlog.push_back(words);
+        }
+        let may_wait = if shared.touching { BACKLOG_WORDS_MAX } else { 0 };
+        let keep = may_wait.max(self.backlog_words.saturating_sub(4 * MESSAGE_WORDS)).min(BACKLOG_WORDS_MAX);
+        self.install_backlog(post, applier, keep);
+        if self.backlog_words > may_wait {
+            shared.wake = shared.now;
+        }
+        if self.fetching.is_none() {
+            self.fetch(shared, post, applier, outbox);
+        }
+        self.complete |=
+            self.unfetched.is_empty() && self.backlog.is_empty() && applier.ledger.cut >= self.complete_from;
+    }
+
+    fn fetch(&mut self, shared: &mut Shared, post: &Post, applier: &Applier, outbox: &mut Outbox) {
+        let tables = &applier.ledger.tables;
+        while self
+            .unfetched
+            .pop_front_if(|part| part.range.is_empty() || !tables.contains_key(&part.table))
+            .is_some()
+        {}
+        let Some(Unfetched { table, shard, range }) = self.unfetched.front() else { return };
+        if !shared.touching && shared.is_due(self.next_fetch) {
+            let slot_bytes = tables[table].shape.slot_bytes();
+            let bytes =
+                (self.chunk_records.min(CHUNK_BYTES / slot_bytes) * slot_bytes).min(range.end - range.start);
+            let tag = tags::tag(purpose::STREAM, *self.fetching.insert(shared.serials.take()), 0);
+            outbox.request(post.peer(post.map.primary(*shard)), post.map.member_key(), tag).read(
+                layout::table_region(*table),
+                bytes as usize / 8,
+                [range.start],
+            );
+        }
+    }
+
+    fn install_backlog(&mut self, post: &Post, applier: &Applier, keep_words: usize) {
+        while let Some(words) = self.backlog.pop_front_if(|_| self.backlog_words > keep_words) {
+            self.backlog_words -= words.len();
+            let mut rest = &words[HEADING_WORDS..];
+            while let [place, offset, words, after @ ..] = rest
+                && let Some((slot, after)) = after.split_at_checked(*words as usize)
+            {
+                let record = Changed {
+                    table: TableId((place >> 32) as u32),
+                    shard: ShardId(*place as u16),
+                    offset: *offset,
+                };
+                if applier.has(record) && post.map.rebuilding_replicas(record.shard).contains(&post.me) {
+                    applier.install(record.table, record.offset, slot);
+                }
+                rest = after;
+            }
+        }
+    }
+
+    /// Ends with the epoch, and returns whether it was complete.
+    pub fn stop(mut self, shared: &mut Shared, post: &Post, applier: &Applier) -> bool {
+        self.early
+            .drain(..)
+            .for_each(|(call, _)| shared.answer(call, &Answer::NotNow("the node has been sealed".into())));
+        self.install_backlog(post, applier, 0);
+        self.complete
+    }
+}

@@ -1,0 +1,373 @@
+//! Keeps the map true: founds the cluster, notices that the map must change, and sees who should change it.
+//!
+//! Timeouts decide when to act, never what is true. The register is used only while something is
+//! amiss, so a healthy cluster serves without it. `watch` probes the members, and `claim` takes one
+//! change of map through its steps.
+
+mod claim;
+mod watch;
+
+use super::membership::Membership;
+use super::{Effect, Shared, purpose};
+use crate::Time;
+use crate::ids::{Epoch, NodeId};
+use crate::layout::MEMBERS_MAX;
+use crate::map::{Map, Member, Registered};
+use crate::message::{Answer, Condition};
+use crate::tags::Label;
+use claim::{Claim, Progress};
+use farline_fabric::Outbox;
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+use watch::Watch;
+
+/// How often the steward thinks, when no answer prompts it.
+const TICK: Duration = Duration::from_millis(25);
+/// How often a node that has a reason to looks at the register.
+const LOOK_INTERVAL: Duration = Duration::from_millis(200);
+/// Nodes that fail together are noticed within this of each other, and are dropped in one change.
+const GATHERING: Duration = Duration::from_millis(120);
+/// Each node lets those before it, and those that can keep more members, claim first.
+const TURN: Duration = Duration::from_millis(250);
+const TURNS_MAX: u32 = 4;
+const MINORITY_DELAY: Duration = Duration::from_millis(1500);
+/// How long another node's claim is left alone, if it has sealed somebody, and if it has not.
+const GRACE: Duration = Duration::from_millis(1200);
+const SHORT_GRACE: Duration = Duration::from_millis(400);
+/// An applicant counts for this long after its last probe.
+const APPLICATION_LASTS: Duration = Duration::from_millis(600);
+/// A change that nothing forces is not tried again sooner after it has failed.
+const PLANNING_PAUSE: Duration = Duration::from_secs(2);
+
+/// The members of a claim that has been sent to the register.
+#[derive(Debug)]
+struct Intent {
+    epoch: Epoch,
+    members: Vec<Member>,
+}
+
+#[derive(Debug, Default)]
+pub struct Steward {
+    founders: usize,
+    /// What the register last held, and since when it has shown that claim.
+    known: Registered,
+    claim_seen_at: Time,
+    /// The register's answer, if it has come and has not been acted on.
+    fresh: Option<Option<Registered>>,
+    asking: bool,
+    next_look: Time,
+    next_swap: Time,
+    /// The members of the last opened map that this node knows of.
+    watch: Option<Watch>,
+    applicants: BTreeMap<NodeId, (Member, Time)>,
+    /// How often this node has been dropped lately, and when it last was.
+    drops: (u32, Time),
+    troubled_since: Option<Time>,
+    /// Why no map can follow this one.
+    obstacle: Option<String>,
+    /// The tables as they were when the map was drawn.
+    table_changes: u64,
+    next_plan: Time,
+    intent: Option<Intent>,
+    claim: Option<Claim>,
+    next_tick: Time,
+}
+
+impl Steward {
+    pub fn new(founders: usize) -> Steward {
+        Steward { founders, ..Steward::default() }
+    }
+
+    pub fn obstacle(&self) -> Option<String> {
+        self.obstacle.clone()
+    }
+
+    pub fn register_holds(&mut self, registered: Option<Registered>) {
+        (self.fresh, self.asking, self.next_tick) = (Some(registered), false, Time::ZERO);
+    }
+
+    pub fn answer(&mut self, label: Label, answer: Option<Answer>) {
+        match (label.purpose, &mut self.watch, &mut self.claim) {
+            (purpose::PROBE, Some(watch), _) => watch.answer(label, answer),
+            (purpose::CLAIM, _, Some(claim)) => claim.answer(label, answer),
+            _ => {}
+        }
+    }
+
+    pub fn probed(
+        &mut self,
+        shared: &Shared,
+        membership: &Membership,
+        applicant: Option<Member>,
+    ) -> Condition {
+        self.applicants.extend(applicant.map(|member| (member.id, (member, shared.now))));
+        Condition {
+            member: shared.me.clone(),
+            sealed: membership.sealed,
+            serving: membership.serving(),
+            rebuilt: membership.is_rebuilt(),
+            suspects: self.watch.iter().flat_map(Watch::suspects).collect(),
+        }
+    }
+
+    /// Acts on a map that has been recorded as opened.
+    pub fn opened(
+        &mut self,
+        shared: &mut Shared,
+        membership: &mut Membership,
+        outbox: &mut Outbox,
+        map: Arc<Map>,
+    ) -> io::Result<()> {
+        let old = self.watch.as_ref().map(|watch| &watch.map);
+        if old.is_some_and(|old| old.epoch >= map.epoch) {
+            return Ok(());
+        }
+        let includes_me = |map: &Map| map.index_of(shared.me.id).is_some();
+        if old.is_some_and(|old| includes_me(old)) && !includes_me(&map) {
+            tracing::warn!(epoch = %map.epoch, draining = shared.me.draining, "this node has been left out of the map");
+            let lately = shared.now < self.drops.1 + Duration::from_secs(30);
+            self.drops = (if lately { self.drops.0 + 1 } else { 0 }, shared.now);
+        }
+        if shared.me.draining && !includes_me(&map) {
+            shared.effects.push_back(Effect::Exit);
+        }
+        let (members, short_shards) = (map.members.len(), map.short_shards());
+        tracing::info!(epoch = %map.epoch, members, short_shards, member = includes_me(&map), "a map has opened");
+        if old.is_some_and(|old| old.cluster != map.cluster) && membership.sealed < map.epoch {
+            membership.wipe(shared)?;
+        }
+        membership.open(shared, outbox, Arc::clone(&map))?;
+        self.table_changes = membership.ledger().map_or(0, |ledger| ledger.table_changes);
+        (self.watch, self.troubled_since, self.obstacle) = (Some(Watch::new(shared, map)), None, None);
+        Ok(())
+    }
+
+    pub fn drive(
+        &mut self,
+        shared: &mut Shared,
+        membership: &mut Membership,
+        outbox: &mut Outbox,
+    ) -> io::Result<()> {
+        if let Some(registered) = self.fresh.take() {
+            self.learn(shared, membership, outbox, registered)?;
+        }
+        self.pursue_claim(shared, membership, outbox)?;
+        if !shared.is_due(self.next_tick) {
+            return Ok(());
+        }
+        self.next_tick = shared.now + TICK;
+        shared.is_due(self.next_tick);
+        self.applicants.retain(|_, (_, heard)| shared.now < *heard + APPLICATION_LASTS);
+        let Some(watch) = &mut self.watch else {
+            self.look(shared, 2 * TICK);
+            return Ok(());
+        };
+        // One that keeps being dropped stays out for longer each time.
+        watch.drive(shared, outbox, Duration::from_millis(300) * (1 << self.drops.0.min(4)));
+        if watch.map.index_of(shared.me.id).is_none() {
+            self.obstacle = watch.survivors().err();
+            self.look(shared, LOOK_INTERVAL);
+        } else if watch.is_troubled() || membership.serving().is_none() {
+            self.repair(shared, membership);
+        } else {
+            (self.troubled_since, self.obstacle) = (None, None);
+            self.plan(shared, membership);
+        }
+        Ok(())
+    }
+
+    fn look(&mut self, shared: &mut Shared, interval: Duration) {
+        if !self.asking && shared.now >= self.next_look {
+            (self.asking, self.next_look) = (true, shared.now + interval);
+            shared.effects.push_back(Effect::ReadRegister);
+        }
+    }
+
+    fn swap(&mut self, shared: &mut Shared, registered: Registered) {
+        self.asking = true;
+        shared.effects.push_back(Effect::SwapRegister(Box::new(registered)));
+    }
+
+    fn learn(
+        &mut self,
+        shared: &mut Shared,
+        membership: &mut Membership,
+        outbox: &mut Outbox,
+        registered: Option<Registered>,
+    ) -> io::Result<()> {
+        let intent = self.intent.take();
+        let Some(registered) = registered else {
+            self.next_swap = shared.now + 4 * TICK;
+            return Ok(());
+        };
+        if registered.claimed != self.known.claimed {
+            self.claim_seen_at = shared.now;
+        }
+        self.known = registered;
+        let Some(opened) = self.known.opened.clone().map(Arc::new) else {
+            return self.found(shared, membership);
+        };
+        if let Some(claim) =
+            self.claim.take_if(|claim| claim.epoch < self.known.claimed || claim.epoch <= opened.epoch)
+        {
+            claim.end(membership, outbox, &opened);
+        }
+        if let Some(Intent { epoch, members }) = intent
+            && (self.known.claimed, self.known.claimant) == (epoch, shared.me.id)
+        {
+            self.claim = Some(Claim::new(shared, epoch, Arc::clone(&opened), members));
+        }
+        self.opened(shared, membership, outbox, opened)
+    }
+
+    /// Each node adds itself to the register, and the last one draws the first map. An operator who
+    /// clears the opened map, to restore a checkpoint, brings every node back here.
+    fn found(&mut self, shared: &mut Shared, membership: &mut Membership) -> io::Result<()> {
+        if self.watch.as_ref().is_some_and(|watch| watch.map.epoch > self.known.claimed) {
+            // The register's answer was overtaken by the first map.
+            return Ok(());
+        }
+        (self.watch, self.claim, self.obstacle) = (None, None, None);
+        membership.wipe(shared)?;
+        if self.known.founders.iter().all(|founder| founder.id != shared.me.id) {
+            let mut registered = self.known.clone();
+            // An earlier process at this address is gone.
+            registered.founders.retain(|founder| founder.address != shared.me.address);
+            registered.founders.push(shared.me.clone());
+            if registered.founders.len() >= self.founders {
+                registered.claimed = registered.claimed.next();
+                registered.opened = Some(Map::first(
+                    shared.random.u64(..),
+                    registered.claimed,
+                    std::mem::take(&mut registered.founders),
+                ));
+            }
+            self.swap(shared, registered);
+        }
+        Ok(())
+    }
+
+    /// Some member is unreachable, or a change of map has been left half done.
+    fn repair(&mut self, shared: &mut Shared, membership: &Membership) {
+        let Some(watch) = &self.watch else { return };
+        let since = *self.troubled_since.get_or_insert(shared.now);
+        let survivors = watch.survivors();
+        if let (Err(obstacle), None) = (&survivors, &self.obstacle) {
+            tracing::error!("{obstacle}");
+        }
+        self.obstacle = survivors.as_ref().err().cloned();
+        if let Ok(members) = survivors
+            && let Some(rank) = members.iter().position(|member| member.id == shared.me.id)
+        {
+            let dropped = watch.map.members.len() - members.len();
+            let turns = (rank as u32).min(TURNS_MAX) + (dropped as u32).saturating_sub(1).min(TURNS_MAX);
+            let delay = GATHERING
+                + TURN * turns
+                + if dropped >= members.len() { MINORITY_DELAY } else { Duration::ZERO };
+            let anybody_sealed = membership.serving().is_none() || watch.sees_a_change_begun();
+            let is_others = self.known.claimed > watch.map.epoch && self.known.claimant != shared.me.id;
+            let grace =
+                if anybody_sealed { GRACE } else { SHORT_GRACE } + TURN * (rank as u32).min(TURNS_MAX);
+            // A seal shows a claim that this node has yet to see in the register.
+            let is_unseen = membership.sealed > self.known.claimed;
+            if shared.now >= since + delay
+                && !is_unseen
+                && !(is_others && shared.now < self.claim_seen_at + grace)
+            {
+                let reason = if dropped > 0 {
+                    "members are unreachable"
+                } else {
+                    "the last change was left half done"
+                };
+                self.start_claim(shared, members, reason);
+            }
+        }
+        if self.claim.is_none() && shared.now >= since + GATHERING / 2 {
+            self.look(shared, LOOK_INTERVAL);
+        }
+    }
+
+    /// On a healthy cluster, the sequencer makes the changes that nothing forces.
+    fn plan(&mut self, shared: &mut Shared, membership: &mut Membership) {
+        let Some(watch) =
+            self.watch.as_ref().filter(|_| membership.sequencer().is_some() && shared.now >= self.next_plan)
+        else {
+            return;
+        };
+        let Ok(mut members) = watch.survivors() else { return };
+        let is_new = |applicant: &&Member| {
+            members.iter().all(|member| member.id != applicant.id && member.address != applicant.address)
+        };
+        let newcomers: Vec<_> = self
+            .applicants
+            .values()
+            .map(|(member, _)| member)
+            .filter(is_new)
+            .take(MEMBERS_MAX - members.len())
+            .cloned()
+            .collect();
+        let tables_changed =
+            membership.ledger().is_some_and(|ledger| ledger.table_changes != self.table_changes);
+        let reason = if !newcomers.is_empty() {
+            "a node is joining"
+        } else if members != watch.map.members {
+            "a node is draining"
+        } else if watch.all_rebuilt() && watch.map.is_rebuilding() {
+            "replicas have become whole"
+        } else if tables_changed && !watch.map.takes_updates() {
+            "there may be room for more replicas"
+        } else {
+            return;
+        };
+        members.extend(newcomers);
+        self.start_claim(shared, members, reason);
+    }
+
+    fn start_claim(&mut self, shared: &mut Shared, members: Vec<Member>, reason: &str) {
+        let Some(base) = self.watch.as_ref().map(|watch| &watch.map) else { return };
+        if self.asking || self.claim.is_some() || shared.now < self.next_swap {
+            return;
+        }
+        if self.known.opened.as_ref().is_none_or(|opened| opened.epoch != base.epoch) {
+            return self.look(shared, TICK);
+        }
+        let epoch = self.known.claimed.next();
+        let left_out: Vec<_> = base
+            .members
+            .iter()
+            .filter(|old| !members.iter().any(|kept| kept.is(old)))
+            .map(|old| old.address)
+            .collect();
+        tracing::info!(%epoch, reason, ?left_out, "claiming an epoch");
+        self.intent = Some(Intent { epoch, members });
+        self.swap(shared, Registered { claimed: epoch, claimant: shared.me.id, ..self.known.clone() });
+    }
+
+    fn pursue_claim(
+        &mut self,
+        shared: &mut Shared,
+        membership: &mut Membership,
+        outbox: &mut Outbox,
+    ) -> io::Result<()> {
+        let (Some(claim), Some(watch)) = (&mut self.claim, &self.watch) else { return Ok(()) };
+        match claim.drive(shared, membership, outbox, watch)? {
+            Progress::UnderWay => {}
+            Progress::Settled(map) => {
+                // The swap succeeds only if the claim still stands.
+                if !self.asking && shared.is_due(self.next_swap) {
+                    let opened = Some(map.clone());
+                    self.swap(shared, Registered { opened, ..self.known.clone() });
+                }
+            }
+            Progress::Failed => {
+                tracing::warn!(epoch = %claim.epoch, "giving the claim up, since a member does not answer");
+                membership.sequencer().into_iter().for_each(|sequencer| _ = sequencer.set_paused(false));
+                (self.claim, self.next_plan) = (None, shared.now + PLANNING_PAUSE);
+                self.applicants.clear();
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,221 @@
+//! Probes every member of a map, and works out which of them can all reach each other.
+//!
+//! A probe is answered by the node's own thread, through its agent, so it tests the network, the agent
+//! and the applier's thread together. The answer says whom that node suspects.
+
+use crate::Time;
+use crate::ids::{MemberIndex, NodeId};
+use crate::map::{Map, Member};
+use crate::message::{self, Answer, Condition, Question};
+use crate::node::{Shared, purpose};
+use crate::tags::{self, Label};
+use farline_fabric::Outbox;
+use farline_fabric::rules::Rule;
+use std::sync::Arc;
+use std::time::Duration;
+
+const PROBE_INTERVAL_MIN: Duration = Duration::from_millis(100);
+/// In a large cluster, each node sends at most one probe in this time.
+const PROBE_SPACING: Duration = Duration::from_micros(1600);
+/// A member is suspected when a probe has gone unanswered for so long. A busy machine delays a healthy
+/// node by far less, and the promise is 5 s.
+const SILENCE_LIMIT: Duration = Duration::from_millis(1500);
+/// Or when its links have been refused for so long, which takes a dead process and not a slow one.
+const REFUSAL_LIMIT: Duration = Duration::from_millis(250);
+/// The time that a probe takes beyond this adds to a member's lag, and other time wears the lag off.
+const PROMPT: Duration = Duration::from_millis(200);
+/// A member that lags this much, while most do not, is too slow to keep.
+const LAG_LIMIT: Duration = Duration::from_millis(1400);
+/// A longer gap between two looks was this node's own doing, and counts against nobody.
+const OWN_GAP_MAX: Duration = Duration::from_millis(150);
+
+#[derive(Debug, Default)]
+struct Watched {
+    /// The probe that is under way, and for how long it has been.
+    probe: Option<(u32, Duration)>,
+    next_probe: Time,
+    /// For how long its probes have failed or gone unanswered.
+    unheard: Duration,
+    /// For how long they have been failing.
+    refused: Option<Duration>,
+    lag: Duration,
+    condition: Option<Condition>,
+    suspected: bool,
+}
+
+#[derive(Debug)]
+pub struct Watch {
+    pub map: Arc<Map>,
+    members: Vec<Watched>,
+    last_look: Time,
+    /// Since when every member has been answering promptly.
+    all_well_since: Option<Time>,
+}
+
+impl Watch {
+    pub fn new(shared: &Shared, map: Arc<Map>) -> Watch {
+        let members = map.members.iter().map(|_| Watched::default()).collect();
+        Watch { map, members, last_look: shared.now, all_well_since: None }
+    }
+
+    pub fn answer(&mut self, label: Label, answer: Option<Answer>) {
+        let is_asked =
+            |watched: &&mut Watched| watched.probe.is_some_and(|(serial, _)| serial == label.serial);
+        let Some(watched) = self.members.get_mut(label.part).filter(is_asked) else { return };
+        watched.probe = None;
+        match answer {
+            Some(Answer::Alive(condition)) if condition.member.is(&self.map.members[label.part]) => {
+                (watched.condition, watched.unheard, watched.refused) =
+                    (Some(condition), Duration::ZERO, None);
+            }
+            _ => {
+                (watched.refused, watched.next_probe) = (watched.refused.or(Some(Duration::ZERO)), Time::ZERO)
+            }
+        }
+    }
+
+    /// A node that is no member applies to be one, once all have been answering it for `probation`.
+    pub fn drive(&mut self, shared: &mut Shared, outbox: &mut Outbox, probation: Duration) {
+        self.judge((shared.now - self.last_look).min(OWN_GAP_MAX), shared.me.id);
+        self.last_look = shared.now;
+        let is_well = |watched: &Watched| {
+            watched.condition.is_some() && watched.unheard < PROMPT && watched.lag.is_zero()
+        };
+        self.all_well_since =
+            self.all_well_since.or(Some(shared.now)).filter(|_| self.members.iter().all(is_well));
+        let applies = self.map.index_of(shared.me.id).is_none()
+            && self.all_well_since.is_some_and(|since| shared.now >= since + probation);
+        let interval = PROBE_INTERVAL_MIN.max(PROBE_SPACING * self.members.len() as u32);
+        for (index, (watched, member)) in self.members.iter_mut().zip(&self.map.members).enumerate() {
+            if watched.probe.is_none() && shared.now >= watched.next_probe {
+                let (serial, peer) = (shared.serials.take(), outbox.peer(member.address));
+                let question = Question::Probe { applicant: applies.then(|| shared.me.clone()) };
+                outbox.call(peer, tags::tag(purpose::PROBE, serial, index), &message::encode(&question));
+                (watched.probe, watched.next_probe) = (Some((serial, Duration::ZERO)), shared.now + interval);
+            }
+        }
+    }
+
+    fn judge(&mut self, elapsed: Duration, me: NodeId) {
+        for watched in &mut self.members {
+            watched.probe.iter_mut().for_each(|(_, waited)| *waited += elapsed);
+            if watched.probe.is_some() || watched.refused.is_some() {
+                watched.unheard += elapsed;
+            }
+            // A probe that hangs after one that failed may yet be answered.
+            if watched.probe.is_none() {
+                watched.refused.iter_mut().for_each(|refused| *refused += elapsed);
+            }
+            let is_late = watched.probe.is_some_and(|(_, waited)| waited > PROMPT);
+            watched.lag = if is_late {
+                (watched.lag + elapsed).min(LAG_LIMIT + PROMPT)
+            } else {
+                watched.lag.saturating_sub(elapsed / 4)
+            };
+        }
+        let most_are_prompt = 2 * self.members.iter().filter(|watched| watched.lag < LAG_LIMIT / 4).count()
+            > self.members.len();
+        for (watched, member) in self.members.iter_mut().zip(&self.map.members) {
+            let is_gone = watched.unheard >= SILENCE_LIMIT || watched.refused >= Some(REFUSAL_LIMIT);
+            watched.suspected = member.id != me && (is_gone || (watched.lag >= LAG_LIMIT && most_are_prompt));
+        }
+    }
+
+    pub fn suspects(&self) -> impl Iterator<Item = NodeId> {
+        self.members
+            .iter()
+            .zip(&self.map.members)
+            .filter(|(watched, _)| watched.suspected)
+            .map(|(_, member)| member.id)
+    }
+
+    /// What the members that are not suspected last said.
+    fn conditions(&self) -> impl Iterator<Item = (usize, &Condition)> {
+        self.members
+            .iter()
+            .enumerate()
+            .filter(|(_, watched)| !watched.suspected)
+            .filter_map(|(index, watched)| Some((index, watched.condition.as_ref()?)))
+    }
+
+    /// The pairs of members of which the first suspects the second.
+    fn quarrels(&self) -> impl Iterator<Item = (usize, usize)> {
+        let current = self.conditions().filter(|(_, condition)| condition.sealed >= self.map.epoch);
+        current.flat_map(move |(index, condition)| {
+            condition
+                .suspects
+                .iter()
+                .filter_map(move |&suspect| Some((index, self.map.index_of(suspect)?.index())))
+        })
+    }
+
+    pub fn sees_a_change_begun(&self) -> bool {
+        self.conditions().any(|(_, condition)| condition.sealed > self.map.epoch)
+    }
+
+    pub fn is_troubled(&self) -> bool {
+        self.suspects().next().is_some() || self.quarrels().next().is_some() || self.sees_a_change_begun()
+    }
+
+    pub fn all_rebuilt(&self) -> bool {
+        self.conditions()
+            .filter(|(_, condition)| condition.rebuilt && condition.serving == Some(self.map.epoch))
+            .count()
+            == self.members.len()
+    }
+
+    /// As many members as can all reach each other, or else why they would not do (R9).
+    pub fn survivors(&self) -> Result<Vec<Member>, String> {
+        let mut kept: Vec<bool> = self.members.iter().map(|watched| !watched.suspected).collect();
+        let quarrels: Vec<_> = self.quarrels().collect();
+        loop {
+            let mut counts = vec![0; kept.len()];
+            for &(accuser, accused) in
+                quarrels.iter().filter(|&&(accuser, accused)| kept[accuser] && kept[accused])
+            {
+                // Where only one side complains, the other is the slow one.
+                counts[accuser] += 2;
+                counts[accused] += 3;
+            }
+            let is_spare = |index: usize| {
+                self.map
+                    .shards_without(|member| kept[member.index()] && member.index() != index)
+                    .next()
+                    .is_none()
+            };
+            let quarrelling = (0..kept.len()).filter(|&index| counts[index] > 0);
+            let Some(worst) = quarrelling.max_by_key(|&index| (is_spare(index), counts[index])) else {
+                break;
+            };
+            kept[worst] = false;
+        }
+        let lost: Vec<_> =
+            self.map.shards_without(|member| kept[member.index()]).map(|shard| shard.0).collect();
+        if !lost.is_empty() && Rule::R9.holds() {
+            let missing: Vec<_> = self
+                .map
+                .indexes()
+                .filter(|member| !kept[member.index()])
+                .map(|member| self.map.members[member.index()].address)
+                .collect();
+            return Err(format!(
+                "no whole replica of shards {lost:?} can be reached, so the cluster waits for one of the nodes {missing:?}"
+            ));
+        }
+        Ok(self
+            .map
+            .indexes()
+            .filter(|member| kept[member.index()])
+            .map(|member| self.latest(member))
+            .collect())
+    }
+
+    /// A member as it last described itself.
+    fn latest(&self, member: MemberIndex) -> Member {
+        self.members[member.index()]
+            .condition
+            .as_ref()
+            .map_or(&self.map.members[member.index()], |condition| &condition.member)
+            .clone()
+    }
+}
