@@ -194,10 +194,15 @@ impl Region {
         let end = (range.end / PAGE_BYTES * PAGE_BYTES).max(start);
         // SAFETY: the range is inside this private anonymous mapping, where the advice acts as a
         // store of zeros. The words are atomics, so no reference assumes that they stay the same.
-        let advised = unsafe {
+        let give_back = || unsafe {
             self.map.unchecked_advise_range(UncheckedAdvice::DontNeed, start as usize, (end - start) as usize)
         };
-        let by_hand = if advised.is_ok() { [range.start..start, end..range.end] } else { [range, 0..0] };
+        // An empty range inside a page would be rounded out to that page, and zero its neighbours.
+        let by_hand = if start < end && give_back().is_ok() {
+            [range.start..start, end..range.end]
+        } else {
+            [range, 0..0]
+        };
         for offset in by_hand.into_iter().flat_map(|part| part.step_by(LINE_BYTES as usize)) {
             self.write_words(offset, &[0; LINE_WORDS]);
         }
@@ -251,4 +256,20 @@ fn prefetch<T>(target: &T) {
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = target;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn discarding_zeroes_its_range_and_nothing_else() {
+        for range in [128..256, 128..128, 4032..4160, 64..12_224, 4096..8192] {
+            let region = Region::new(4 * PAGE_BYTES).unwrap();
+            let lines = || (0..region.bytes()).step_by(LINE_BYTES as usize);
+            lines().for_each(|offset| region.store(offset, 1));
+            region.discard(range.clone());
+            assert!(lines().all(|offset| (region.load(offset) == 0) == range.contains(&offset)), "{range:?}");
+        }
+    }
 }
