@@ -1,6 +1,6 @@
 //! The records that a read returns. All the reads of one round share one buffer.
 
-use crate::ids::{CutNumber, TableId};
+use crate::ids::{CutNumber, Epoch, TableId};
 use crate::ledger::Keep;
 use crate::table::Place;
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,8 @@ pub const READ_WORDS_MAX: usize = 1 << 30;
 /// One committed state, which several reads can share.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
+    /// The epoch in which it was taken. A node of an earlier one may never have heard of it.
+    pub epoch: Epoch,
     /// The closed cut that it follows.
     pub cut: CutNumber,
     /// The tables for which it is kept.

@@ -164,6 +164,11 @@ impl Reader {
             }
         }
         while !self.waiting.is_empty() && self.may_start_round() && shared.is_due(self.not_before) {
+            if self.waiting[0].at.is_some_and(|at| at.epoch > view.map().epoch) {
+                // Another client took the snapshot, under a map that this one has yet to learn.
+                shared.doubt = true;
+                break;
+            }
             let mut round = self.gather(shared, view);
             match round.advance(shared, view, outbox) {
                 Progress::UnderWay => self.rounds.push(round),

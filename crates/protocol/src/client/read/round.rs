@@ -257,7 +257,8 @@ impl Round {
         self.unsettled
             .retain(|record| record.seen.is_none_or(|(stamp, _)| stamp > state && Rule::R6.holds()));
         if self.unsettled.is_empty() {
-            self.end = Some(Progress::Complete(self.at.unwrap_or(Snapshot { cut: self.state, kept: None })));
+            let found = Snapshot { epoch: map.epoch, cut: self.state, kept: None };
+            self.end = Some(Progress::Complete(self.at.unwrap_or(found)));
             return;
         }
         let torn = self.unsettled.iter().any(|record| record.seen.is_none());
