@@ -36,6 +36,8 @@ const MINORITY_DELAY: Duration = Duration::from_millis(1500);
 /// How long another node's claim is left alone, if it has sealed somebody, and if it has not.
 const GRACE: Duration = Duration::from_millis(1200);
 const SHORT_GRACE: Duration = Duration::from_millis(400);
+/// A node applies to be a member once all have answered it promptly for this long.
+const PROBATION: Duration = Duration::from_millis(300);
 /// An applicant counts for this long after its last probe.
 const APPLICATION_LASTS: Duration = Duration::from_millis(600);
 /// A change that nothing forces is not tried again sooner after it has failed.
@@ -164,8 +166,9 @@ impl Steward {
             self.look(shared, 2 * TICK);
             return Ok(());
         };
-        // One that keeps being dropped stays out for longer each time.
-        watch.drive(shared, outbox, Duration::from_millis(300) * (1 << self.drops.0.min(4)));
+        // One that keeps being dropped stays out for longer each time, unless updates wait for it.
+        let is_spare = self.drops.0 > 0 && watch.map.takes_updates();
+        watch.drive(shared, outbox, PROBATION * (1 << if is_spare { self.drops.0.min(4) } else { 0 }));
         if watch.map.index_of(shared.me.id).is_none() {
             self.obstacle = watch.survivors().err();
             self.look(shared, LOOK_INTERVAL);

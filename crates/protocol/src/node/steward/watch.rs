@@ -78,9 +78,7 @@ impl Watch {
     pub fn drive(&mut self, shared: &mut Shared, outbox: &mut Outbox, probation: Duration) {
         self.judge((shared.now - self.last_look).min(OWN_GAP_MAX), shared.me.id);
         self.last_look = shared.now;
-        let is_well = |watched: &Watched| {
-            watched.condition.is_some() && watched.unheard < PROMPT && watched.lag.is_zero()
-        };
+        let is_well = |watched: &Watched| watched.condition.is_some() && watched.unheard < PROMPT;
         self.all_well_since =
             self.all_well_since.or(Some(shared.now)).filter(|_| self.members.iter().all(is_well));
         let applies = self.map.index_of(shared.me.id).is_none()
