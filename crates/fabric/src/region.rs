@@ -166,6 +166,60 @@ impl Region {
         }
     }
 
+    /// As [`read`](Self::read) without the locks, for words that nobody is changing.
+    #[inline]
+    pub fn read_settled(&self, offset: u64, words: &mut [u64]) {
+        let sources = &self.lines().as_flattened()[offset as usize / 8..][..words.len()];
+        words.iter_mut().zip(sources).for_each(|(word, source)| *word = source.load(Relaxed));
+    }
+
+    /// As [`write`](Self::write) without the locks, for words that nobody uses until a later, locked
+    /// write points to them.
+    #[inline]
+    pub fn write_unpublished(&self, offset: u64, words: &[u64]) {
+        // Whoever sees one of the stores below also sees what this thread wrote before, such as the
+        // notice that these words are being reused. It pairs with the fence in `read_line`.
+        fence(Release);
+        let targets = &self.lines().as_flattened()[offset as usize / 8..][..words.len()];
+        targets.iter().zip(words).for_each(|(target, &word)| target.store(word, Relaxed));
+    }
+
+    /// Writes whole `lines` from `offset` on, the first of them last. Its word at index `shared`, which
+    /// others may CAS, becomes what `decide` makes of the value found there.
+    #[inline]
+    pub fn write_around(&self, offset: u64, lines: &[Line], shared: usize, decide: impl FnOnce(u64) -> u64) {
+        let targets = &self.lines()[(offset / LINE_BYTES) as usize..][..lines.len()];
+        let store = |index: usize, line: &Line| {
+            targets[index].iter().zip(line).for_each(|(target, &word)| target.store(word, Relaxed))
+        };
+        // Taking a lock costs more than writing a line, so a second line under the same lock comes along.
+        let together =
+            if targets.get(1).is_some_and(|second| std::ptr::eq(stripe(second), stripe(&targets[0]))) {
+                2
+            } else {
+                1
+            };
+        (together..lines.len()).for_each(|index| guarded(&targets[index], || store(index, &lines[index])));
+        guarded(&targets[0], || {
+            if together == 2 {
+                store(1, &lines[1]);
+            }
+            let mut first = lines[0];
+            first[shared] = decide(targets[0][shared].load(Relaxed));
+            store(0, &first);
+        });
+    }
+
+    /// As [`prefetch`](Self::prefetch), for a line that is about to be changed. It saves asking the other
+    /// cores a second time, which would stall the lock.
+    #[inline]
+    pub fn prefetch_to_change(&self, offset: u64) {
+        if let Some(line) = self.lines().get((offset / LINE_BYTES) as usize) {
+            prefetch_to_change(line);
+            prefetch_to_change(stripe(line));
+        }
+    }
+
     /// Starts fetching the line that holds `offset`, and its lock, into the processor's cache.
     #[inline]
     pub fn prefetch(&self, offset: u64) {
@@ -253,6 +307,17 @@ fn prefetch<T>(target: &T) {
     unsafe {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
         _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(target).cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = target;
+}
+
+#[inline]
+fn prefetch_to_change<T>(target: &T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: as above. The x86-64 processors that lack this instruction take it as doing nothing.
+    unsafe {
+        std::arch::asm!("prefetchw [{}]", in(reg) target, options(nostack, readonly, preserves_flags));
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = target;

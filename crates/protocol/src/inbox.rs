@@ -240,13 +240,13 @@ impl Posted {
     pub fn copy_entries(self, inboxes: &Region, words: &mut Vec<u64>) -> std::ops::Range<usize> {
         let start = words.len();
         words.resize(start + self.entry_bytes.div_ceil(8), 0);
-        inboxes.read(self.entries_offset, &mut words[start..]);
+        inboxes.read_settled(self.entries_offset, &mut words[start..]);
         8 * start..8 * start + self.entry_bytes
     }
 
     pub fn parcel(self, inboxes: &Region) -> Vec<u64> {
         let mut words = vec![0; self.parcel_words];
-        inboxes.read(self.entries_offset + self.entry_bytes.next_multiple_of(8) as u64, &mut words);
+        inboxes.read_settled(self.entries_offset + self.entry_bytes.next_multiple_of(8) as u64, &mut words);
         words
     }
 }

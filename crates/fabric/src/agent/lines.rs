@@ -8,8 +8,8 @@ use crate::{Disorder, Fault, LINE_BYTES, LINE_WORDS, Line, Region};
 use std::ops::Range;
 use std::time::Duration;
 
-/// How many operations ahead memory is prefetched: enough to cover a miss in the cache and the TLB.
-const PREFETCH_AHEAD: usize = 12;
+/// Memory is prefetched for this many operations at a time, so that their misses in the TLB overlap.
+const PREFETCH_BURST: usize = 32;
 
 /// The words of one operation, cut at the boundaries of lines.
 #[derive(Clone, Copy)]
@@ -191,8 +191,12 @@ impl Lines {
         offsets: &[u64],
         found: &mut [u64],
     ) {
-        for (offset, found) in prefetching(&target.region, 1, offsets).zip(found) {
-            *found = target.region.compare_and_swap(offset, expected, new);
+        // A CAS keeps later prefetches from starting, so they go in bursts.
+        for (offsets, found) in offsets.chunks(PREFETCH_BURST).zip(found.chunks_mut(PREFETCH_BURST)) {
+            offsets.iter().for_each(|&offset| target.region.prefetch_to_change(offset));
+            for (&offset, found) in offsets.iter().zip(found) {
+                *found = target.region.compare_and_swap(offset, expected, new);
+            }
         }
         self.doorbell_due |= target.has_doorbell;
         self.counters.compare_and_swaps += offsets.len() as u64;
@@ -219,9 +223,10 @@ fn prefetching(region: &Region, words: usize, offsets: &[u64]) -> impl Iterator<
             region.prefetch(offset + 8 * (words as u64 - 1));
         }
     };
-    offsets.iter().take(PREFETCH_AHEAD).for_each(prefetch);
     offsets.iter().enumerate().map(move |(index, &offset)| {
-        offsets.get(index + PREFETCH_AHEAD).map(prefetch);
+        if index.is_multiple_of(PREFETCH_BURST) {
+            offsets[index..].iter().take(PREFETCH_BURST).for_each(prefetch);
+        }
         offset
     })
 }

@@ -82,9 +82,9 @@ impl Writing {
             self.raise_horizon(board, self.last_cuts[self.segment]);
         }
         self.last_cuts[self.segment] = cut;
-        region.prefetch(self.head + 16 * LINE_BYTES);
-        region.prefetch(self.head + 17 * LINE_BYTES);
-        region.write(self.head, slot);
+        region.prefetch_to_change(self.head + 16 * LINE_BYTES);
+        region.prefetch_to_change(self.head + 17 * LINE_BYTES);
+        region.write_unpublished(self.head, slot);
         self.head += bytes;
         self.head - bytes
     }

@@ -17,14 +17,15 @@ use crate::ledger::{Cut, Event, Ledger};
 use crate::slot::{self, LOCK_WORD, Lock, STAMP_WORD};
 use crate::table::Shape;
 use crate::{inbox, message};
-use farline_fabric::{LINE_BYTES, LINE_WORDS, Memory, Region};
+use farline_fabric::{LINE_BYTES, Memory, Region};
 use history::History;
 use plan::Plan;
 use std::io;
 use std::sync::Arc;
 
-/// How many records ahead their slots are prefetched.
-const PREFETCH_AHEAD: usize = 8;
+/// Slots are prefetched in bursts of this many. A miss in the TLB holds a prefetch up, above all in a
+/// virtual machine, and only misses that are close together in the code overlap.
+const PREFETCH_BURST: usize = 32;
 
 /// A table's memory on this node.
 #[derive(Debug)]
@@ -177,10 +178,10 @@ impl Applier {
         }
         let Some((cut, done)) = self.applying.take() else { return Ok(false) };
         let end = self.plan.records().len().min(done + self.step_records);
-        (done..done + PREFETCH_AHEAD).for_each(|index| self.prefetch(index));
-        for index in done..end {
-            self.prefetch(index + PREFETCH_AHEAD);
-            self.apply_record(post, cut.number, index);
+        for first in (done..end).step_by(PREFETCH_BURST) {
+            let burst = first..end.min(first + PREFETCH_BURST);
+            burst.clone().for_each(|index| self.prefetch(index));
+            burst.for_each(|index| self.apply_record(post, cut.number, index));
         }
         self.history.touch_ahead(shared);
         if end < self.plan.records().len() {
@@ -198,9 +199,11 @@ impl Applier {
     #[inline]
     fn prefetch(&self, index: usize) {
         if let Some(record) = self.plan.records().get(index) {
-            let region = &self.stores[usize::from(record.store)].region;
-            region.prefetch(record.offset);
-            region.prefetch(record.offset + LINE_BYTES);
+            let Store { shape, region, .. } = &self.stores[usize::from(record.store)];
+            region.prefetch_to_change(record.offset);
+            if shape.slot_bytes() > LINE_BYTES {
+                region.prefetch_to_change(record.offset + LINE_BYTES);
+            }
         }
     }
 
@@ -210,18 +213,18 @@ impl Applier {
         let Store { shape, region, kept } = &self.stores[usize::from(record.store)];
         let is_primary = post.map.primary(record.shard) == post.me;
         let combiner = Lock::combiner(Incarnation::combiner(post.map.epoch));
-        let free_lock = |word: &mut u64| {
-            if is_primary && record.lock_holder == Some(Lock(*word).holder()) {
-                *word = if Lock(*word).is_wanted() { combiner.0 } else { Lock::FREE.0 };
-            }
+        let next_lock = |word: u64| match Lock(word) {
+            lock if !is_primary || record.lock_holder != Some(lock.holder()) => lock.0,
+            lock if lock.is_wanted() => combiner.0,
+            _ => Lock::FREE.0,
         };
         if !record.has_edits() {
-            return region.change_line(record.offset, |line| free_lock(&mut line[LOCK_WORD]));
+            return region.change_line(record.offset, |line| line[LOCK_WORD] = next_lock(line[LOCK_WORD]));
         }
         let record_words = usize::from(shape.record_bytes).div_ceil(8);
         self.slot.resize(slot::words(record_words), 0);
         let slot = &mut self.slot[..];
-        region.read(record.offset, slot);
+        region.read_settled(record.offset, slot);
         // Only the primary is read, so only it keeps older versions.
         if is_primary {
             let is_kept = kept.is_some_and(|kept| slot[STAMP_WORD] <= kept.0);
@@ -232,14 +235,7 @@ impl Applier {
             .for_each(|edits| inbox::apply_edits(self.plan.bytes(), edits, record_words, slot));
         slot::set_stamp(slot, cut.0);
         // The line with the lock word goes last, so that the next holder finds the whole record.
-        let (first, rest) = slot.split_first_chunk::<LINE_WORDS>().expect("a slot has a line");
-        region.write(record.offset + LINE_BYTES, rest);
-        region.change_line(record.offset, |line| {
-            let lock = line[LOCK_WORD];
-            *line = *first;
-            line[LOCK_WORD] = lock;
-            free_lock(&mut line[LOCK_WORD]);
-        });
+        region.write_around(record.offset, slot.as_chunks().0, LOCK_WORD, next_lock);
     }
 
     fn apply_event(
