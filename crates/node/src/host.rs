@@ -1,5 +1,6 @@
 //! The node's own thread: it feeds the state machine, and carries out what that asks for.
 
+use crate::crew::Threads;
 use crate::machine;
 use crate::registrar::Registrar;
 use crate::toucher::Toucher;
@@ -14,10 +15,14 @@ use farline_register::ClusterName;
 use std::collections::HashMap;
 use std::net::{SocketAddr, TcpListener};
 use std::ops::ControlFlow;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 /// Beyond this many unanswered calls, further ones are turned away.
 const CALLS_MAX: usize = 1 << 14;
+
+/// Every lane of the applier scans all of a cut's entries, so more than this gains nothing.
+const LANES_MAX: usize = 4;
 
 /// How to run a node.
 #[derive(Clone, Debug)]
@@ -34,7 +39,7 @@ pub struct Options {
     pub machine: Option<String>,
     /// What it may spend on tables. The default is nearly all of the machine's memory.
     pub memory_bytes: Option<u64>,
-    /// How many threads the agent serves on. The default is a third of the cores.
+    /// How many threads the agent serves on, and the applier may use. The default is a third of the cores.
     pub agent_threads: Option<usize>,
     /// How freely the agent reorders and holds back.
     pub disorder: Disorder,
@@ -64,9 +69,12 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     let agent_options = AgentOptions { secret: secret.clone(), threads, disorder: options.disorder };
     let mut endpoint = Endpoint::new(secret);
     endpoint.set_waker(waker.clone());
+    let mut settings = Settings { founders: options.founders, ..Settings::default() };
+    (settings.applier_lanes, settings.crew) =
+        (threads.min(LANES_MAX), Some(Arc::new(Threads::start(threads.min(LANES_MAX))?)));
     let host = Host {
         agent: Agent::start(listener, agent_options, memory.clone(), waker.clone())?,
-        node: Node::new(me, Settings { founders: options.founders, ..Settings::default() }, memory),
+        node: Node::new(me, settings, memory),
         registrar: Registrar::start(options.cluster.register(), waker)?,
         toucher: Toucher::start()?,
         endpoint,

@@ -2,6 +2,7 @@
 
 pub mod local;
 
+mod crew;
 mod host;
 mod machine;
 mod registrar;

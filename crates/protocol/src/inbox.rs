@@ -218,7 +218,7 @@ fn encode_entry(bytes: &mut Vec<u8>, touched: &Touched, edits: &[Edit]) {
 #[derive(Clone, Copy, Debug)]
 pub struct Posted {
     entries_offset: u64,
-    entry_bytes: usize,
+    pub entry_bytes: usize,
     parcel_words: usize,
 }
 

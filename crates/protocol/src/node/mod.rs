@@ -63,6 +63,12 @@ pub enum Effect {
     Exit,
 }
 
+/// Runs tasks that have nothing to do with each other, on whatever threads the host has.
+pub trait Crew: std::fmt::Debug + Send + Sync {
+    /// Returns when all have finished.
+    fn run(&self, tasks: &mut dyn Iterator<Item = Box<dyn FnOnce() + Send + '_>>);
+}
+
 /// What a node is started with.
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -74,6 +80,10 @@ pub struct Settings {
     pub kept_history_bytes: u64,
     /// How many records the node changes, or fetches for a rebuild, before it looks up.
     pub apply_step_records: usize,
+    /// Into how many lanes the applier divides the records.
+    pub applier_lanes: usize,
+    /// Who runs the lanes of a large cut side by side. With none, they run one after another.
+    pub crew: Option<Arc<dyn Crew>>,
 }
 
 impl Default for Settings {
@@ -83,6 +93,8 @@ impl Default for Settings {
             recent_history_bytes: 128 << 20,
             kept_history_bytes: 512 << 20,
             apply_step_records: 1 << 13,
+            applier_lanes: 1,
+            crew: None,
         }
     }
 }

@@ -68,8 +68,10 @@ impl Writing {
     }
 
     fn raise_horizon(&self, board: &Region, cut: CutNumber) {
+        // Other lanes raise it too.
         let horizon = board::horizon(self.ring);
-        board.store(horizon, board.load(horizon).max(cut.0));
+        let word = (horizon % LINE_BYTES / 8) as usize;
+        board.change_line(horizon, |line| line[word] = line[word].max(cut.0));
     }
 
     #[inline]
@@ -91,19 +93,30 @@ impl Writing {
 }
 
 impl History {
-    pub fn new(memory: &Memory, board: Arc<Region>, settings: &Settings) -> io::Result<History> {
-        let recent = Writing::new(Ring::Recent, 0, settings.recent_history_bytes);
-        let kept = Writing::new(Ring::Kept, recent.end(), settings.kept_history_bytes);
-        if kept.end() > Ring::BYTES_MAX {
+    /// Each lane of the applier gets an equal part of both rings.
+    pub fn for_lanes(memory: &Memory, board: &Arc<Region>, settings: &Settings) -> io::Result<Vec<History>> {
+        let (lanes, mut end) = (settings.applier_lanes as u64, 0);
+        let mut part = |ring, bytes: u64| {
+            let writing = Writing::new(ring, end, bytes / lanes);
+            end = writing.end();
+            writing
+        };
+        let both = |_| {
+            (part(Ring::Recent, settings.recent_history_bytes), part(Ring::Kept, settings.kept_history_bytes))
+        };
+        let parts: Vec<_> = (0..lanes).map(both).collect();
+        if end > Ring::BYTES_MAX {
             return Err(io::Error::other(format!(
                 "a node keeps at most {} GiB of older versions",
                 Ring::BYTES_MAX >> 30
             )));
         }
         // With a segment to spare, so that a link that has gone stale still leads inside the region.
-        let region = Arc::new(Region::new(kept.end() + SEGMENT_BYTES_MIN)?);
+        let region = Arc::new(Region::new(end + SEGMENT_BYTES_MIN)?);
         memory.register(HISTORY, Arc::clone(&region));
-        Ok(History { region, board, recent, kept })
+        let history =
+            |(recent, kept)| History { region: Arc::clone(&region), board: Arc::clone(board), recent, kept };
+        Ok(parts.into_iter().map(history).collect())
     }
 
     /// Puts every state before `cut` out of reach, and every state that was kept so far.

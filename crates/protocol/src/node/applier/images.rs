@@ -21,7 +21,7 @@ impl Applier {
     /// The records that the last cut changed here, and those of earlier epochs' last cuts if nobody
     /// can have been told of them yet.
     pub fn changed(&self) -> impl Iterator<Item = Changed> {
-        self.plan.changed().chain(self.unconfirmed.iter().copied())
+        self.lanes.iter().flat_map(|lane| lane.plan.changed()).chain(self.unconfirmed.iter().copied())
     }
 
     /// Whether this names a place in a table.

@@ -2,34 +2,35 @@
 //!
 //! It applies each cut in the order (writer, batch, position), the same on every node, so replicas
 //! stay identical. `plan` gathers the cut's entries by record, so that each slot is written once (R3),
-//! and `history` keeps the versions that it replaces.
+//! `lane` writes them, and `history` keeps the versions that it replaces.
 
 mod history;
 mod images;
+mod lane;
 mod plan;
 
 pub use images::Changed;
 
-use super::{Effect, Post, Settings, Shared};
-use crate::ids::{CutNumber, Incarnation, ShardId, TableId};
+use super::{Crew, Effect, Post, Settings, Shared};
+use crate::ids::{BatchNumber, CutNumber, Incarnation, ShardId, TableId};
+use crate::inbox::{Posted, Stay};
 use crate::layout::{self, BOARD, CUT, CUT_BYTES, INBOXES, INBOXES_BYTES, board};
 use crate::ledger::{Cut, Event, Ledger};
-use crate::slot::{self, LOCK_WORD, Lock, STAMP_WORD};
+use crate::message;
 use crate::table::Shape;
-use crate::{inbox, message};
-use farline_fabric::{LINE_BYTES, Memory, Region};
+use farline_fabric::{Memory, Region};
 use history::History;
+use lane::{Job, Lane};
 use plan::Plan;
 use std::io;
 use std::sync::Arc;
 
-/// Slots are prefetched in bursts of this many. A miss in the TLB holds a prefetch up, above all in a
-/// virtual machine, and only misses that are close together in the code overlap.
-const PREFETCH_BURST: usize = 32;
+/// A smaller cut is over before another thread has woken.
+const SHARED_FROM_BYTES: usize = 16 << 10;
 
 /// A table's memory on this node.
 #[derive(Debug)]
-struct Store {
+pub struct Store {
     shape: Shape,
     region: Arc<Region>,
     /// The latest state that is to stay readable for long.
@@ -64,12 +65,12 @@ pub struct Applier {
     cuts: Arc<Region>,
     /// By rising table id.
     stores: Vec<Store>,
-    history: History,
-    /// The cut that is being applied, and how many of its records are done.
-    applying: Option<(Cut, usize)>,
-    plan: Plan,
+    lanes: Vec<Lane>,
+    crew: Option<Arc<dyn Crew>>,
+    /// The cut that is being applied, and those of its batches that concern this node.
+    applying: Option<Cut>,
+    batches: Vec<(Incarnation, Posted)>,
     step_records: usize,
-    slot: Vec<u64>,
     /// What the last cuts of earlier epochs changed. Writers learn of those when the first cut of an
     /// epoch that takes updates has closed, so their images go out with that cut's.
     unconfirmed: Vec<Changed>,
@@ -88,8 +89,10 @@ impl Applier {
         memory.register_with_doorbell(BOARD, Arc::clone(&board));
         memory.register(CUT, Arc::clone(&cuts));
         memory.register(INBOXES, Arc::clone(&inboxes));
+        let lane = |(index, history)| Lane::new(Plan::new(index, settings.applier_lanes), history);
         Ok(Applier {
-            history: History::new(memory, Arc::clone(&board), settings)?,
+            lanes: History::for_lanes(memory, &board, settings)?.into_iter().enumerate().map(lane).collect(),
+            crew: settings.crew.clone(),
             stores: ledger
                 .tables
                 .values()
@@ -103,9 +106,8 @@ impl Applier {
             memory: memory.clone(),
             cuts,
             applying: None,
-            plan: Plan::default(),
+            batches: Vec::new(),
             step_records: settings.apply_step_records,
-            slot: Vec::new(),
             unconfirmed: Vec::new(),
             sealed: true,
         })
@@ -123,11 +125,14 @@ impl Applier {
                 _ => {}
             }
         }
-        self.unconfirmed.extend(std::mem::take(&mut self.plan).changed());
         self.ledger.begin(post.map.epoch);
         (self.epoch_began, self.sealed) = (self.ledger.cut, false);
-        // A shard that this node did not lead before has no older versions here.
-        self.history.forget_up_to(self.ledger.cut);
+        for Lane { plan, history, .. } in &mut self.lanes {
+            self.unconfirmed.extend(plan.changed());
+            plan.clear();
+            // A shard that this node did not lead before has no older versions here.
+            history.forget_up_to(self.ledger.cut);
+        }
         self.stores.iter_mut().for_each(|store| store.kept = None);
         self.board.store(board::APPLIED, self.ledger.cut.0);
     }
@@ -154,8 +159,17 @@ impl Applier {
         if post.takes_updates && cut.number > self.epoch_began.next() {
             self.unconfirmed.clear();
         }
-        self.plan.make(&cut, &self.ledger, &self.inboxes, &self.stores);
-        self.applying = Some((cut, 0));
+        self.batches.clear();
+        for advance in &cut.advances {
+            let (incarnation, account) = &self.ledger.seats[&advance.seat];
+            let writer = Stay { seat: advance.seat, incarnation: *incarnation };
+            let numbers = (account.last_batch.0 + 1..=advance.batch.0).map(BatchNumber);
+            self.batches.extend(numbers.filter_map(|number| {
+                Some((writer.incarnation, Posted::find(&self.inboxes, writer, number)?))
+            }));
+        }
+        self.lanes.iter_mut().for_each(|lane| lane.done = None);
+        self.applying = Some(cut);
     }
 
     fn next_cut(&self) -> io::Result<Option<Cut>> {
@@ -176,16 +190,11 @@ impl Applier {
         {
             self.start(post, cut);
         }
-        let Some((cut, done)) = self.applying.take() else { return Ok(false) };
-        let end = self.plan.records().len().min(done + self.step_records);
-        for first in (done..end).step_by(PREFETCH_BURST) {
-            let burst = first..end.min(first + PREFETCH_BURST);
-            burst.clone().for_each(|index| self.prefetch(index));
-            burst.for_each(|index| self.apply_record(post, cut.number, index));
-        }
-        self.history.touch_ahead(shared);
-        if end < self.plan.records().len() {
-            (self.applying, shared.wake) = (Some((cut, end)), shared.now);
+        let Some(cut) = self.applying.take() else { return Ok(false) };
+        self.step_lanes(post, cut.number);
+        self.lanes.iter_mut().for_each(|lane| lane.history.touch_ahead(shared));
+        if !self.lanes.iter().all(Lane::is_finished) {
+            (self.applying, shared.wake) = (Some(cut), shared.now);
             return Ok(false);
         }
         cut.advances.iter().for_each(|&advance| self.ledger.advance(advance));
@@ -196,46 +205,16 @@ impl Applier {
         Ok(true)
     }
 
-    #[inline]
-    fn prefetch(&self, index: usize) {
-        if let Some(record) = self.plan.records().get(index) {
-            let Store { shape, region, .. } = &self.stores[usize::from(record.store)];
-            region.prefetch_to_change(record.offset);
-            if shape.slot_bytes() > LINE_BYTES {
-                region.prefetch_to_change(record.offset + LINE_BYTES);
-            }
+    fn step_lanes(&mut self, post: &Post, cut: CutNumber) {
+        let (batches, inboxes, stores) = (&self.batches, &self.inboxes, &self.stores);
+        let job = &Job { post, cut, batches, inboxes, stores, step_records: self.step_records };
+        let is_large =
+            batches.iter().map(|(_, posted)| posted.entry_bytes).sum::<usize>() >= SHARED_FROM_BYTES;
+        let lanes = self.lanes.iter_mut().filter(|lane| !lane.is_finished());
+        match self.crew.as_ref().filter(|_| is_large) {
+            Some(crew) => crew.run(&mut lanes.map(|lane| Box::new(move || lane.step(job)) as _)),
+            None => lanes.for_each(|lane| lane.step(job)),
         }
-    }
-
-    #[inline]
-    fn apply_record(&mut self, post: &Post, cut: CutNumber, index: usize) {
-        let record = &self.plan.records()[index];
-        let Store { shape, region, kept } = &self.stores[usize::from(record.store)];
-        let is_primary = post.map.primary(record.shard) == post.me;
-        let combiner = Lock::combiner(Incarnation::combiner(post.map.epoch));
-        let next_lock = |word: u64| match Lock(word) {
-            lock if !is_primary || record.lock_holder != Some(lock.holder()) => lock.0,
-            lock if lock.is_wanted() => combiner.0,
-            _ => Lock::FREE.0,
-        };
-        if !record.has_edits() {
-            return region.change_line(record.offset, |line| line[LOCK_WORD] = next_lock(line[LOCK_WORD]));
-        }
-        let record_words = usize::from(shape.record_bytes).div_ceil(8);
-        self.slot.resize(slot::words(record_words), 0);
-        let slot = &mut self.slot[..];
-        region.read_settled(record.offset, slot);
-        // Only the primary is read, so only it keeps older versions.
-        if is_primary {
-            let is_kept = kept.is_some_and(|kept| slot[STAMP_WORD] <= kept.0);
-            self.history.save(slot, is_kept, cut);
-        }
-        self.plan
-            .edits(record)
-            .for_each(|edits| inbox::apply_edits(self.plan.bytes(), edits, record_words, slot));
-        slot::set_stamp(slot, cut.0);
-        // The line with the lock word goes last, so that the next holder finds the whole record.
-        region.write_around(record.offset, slot.as_chunks().0, LOCK_WORD, next_lock);
     }
 
     fn apply_event(

@@ -1,11 +1,10 @@
-//! Gathers this node's part of a cut from the inboxes, record by record.
+//! Gathers one lane's part of a cut from the inboxes, record by record.
 
+use super::lane::Job;
 use super::{Changed, Store, find_store};
 use crate::HashMap;
-use crate::ids::{BatchNumber, Incarnation, ShardId, TableId};
-use crate::inbox::{self, Entry, Posted, Stay};
-use crate::ledger::{Cut, Ledger};
-use farline_fabric::Region;
+use crate::ids::{Incarnation, ShardId, TableId};
+use crate::inbox::{self, Entry};
 use std::ops::Range;
 use zerocopy::IntoBytes;
 
@@ -40,6 +39,8 @@ struct Run {
 
 #[derive(Debug, Default)]
 pub struct Plan {
+    /// Which lane it is for, and of how many.
+    lane: (u64, u64),
     /// A copy of the entries.
     words: Vec<u64>,
     index: HashMap<u64, u32>,
@@ -50,6 +51,10 @@ pub struct Plan {
 }
 
 impl Plan {
+    pub fn new(lane: usize, lanes: usize) -> Plan {
+        Plan { lane: (lane as u64, lanes as u64), ..Plan::default() }
+    }
+
     pub fn records(&self) -> &[Planned] {
         &self.records
     }
@@ -76,7 +81,7 @@ impl Plan {
         runs.map(|run| run.start..run.start + run.bytes as usize)
     }
 
-    pub fn make(&mut self, cut: &Cut, ledger: &Ledger, inboxes: &Region, stores: &[Store]) {
+    pub fn clear(&mut self) {
         // After one huge cut, clearing its table would slow every small one.
         self.index.clear();
         if self.index.capacity() > 16 * self.records.len().max(1024) {
@@ -85,18 +90,21 @@ impl Plan {
         self.records.clear();
         self.runs.clear();
         self.tables.clear();
-        self.tables.extend(stores.iter().map(|store| store.shape.table));
+    }
+
+    pub fn make(&mut self, job: &Job) {
+        self.clear();
+        self.tables.extend(job.stores.iter().map(|store| store.shape.table));
         let mut words = std::mem::take(&mut self.words);
         words.clear();
-        for advance in &cut.advances {
-            let (incarnation, account) = &ledger.seats[&advance.seat];
-            let writer = Stay { seat: advance.seat, incarnation: *incarnation };
-            let batches = (account.last_batch.0 + 1..=advance.batch.0).map(BatchNumber);
-            for posted in batches.filter_map(|batch| Posted::find(inboxes, writer, batch)) {
-                let range = posted.copy_entries(inboxes, &mut words);
-                inbox::entries(words.as_bytes(), range)
-                    .for_each(|entry| self.add(entry, writer.incarnation, stores));
-            }
+        let (lane, lanes) = self.lane;
+        let is_mine =
+            |entry: &Entry| ((entry.offset.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32) * lanes) >> 32 == lane;
+        for &(writer, posted) in job.batches {
+            let range = posted.copy_entries(job.inboxes, &mut words);
+            inbox::entries(words.as_bytes(), range)
+                .filter(is_mine)
+                .for_each(|entry| self.add(entry, writer, job.stores));
         }
         self.words = words;
     }
