@@ -2,6 +2,7 @@
 
 use crate::ids::{CutNumber, Epoch, TableId};
 use crate::ledger::Keep;
+use crate::map::Map;
 use crate::table::Place;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -14,12 +15,20 @@ pub const READ_WORDS_MAX: usize = 1 << 30;
 /// One committed state, which several reads can share.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
+    /// The cluster that it is a state of.
+    pub cluster: u64,
     /// The epoch in which it was taken. A node of an earlier one may never have heard of it.
     pub epoch: Epoch,
     /// The closed cut that it follows.
     pub cut: CutNumber,
     /// The tables for which it is kept.
     pub kept: Option<Keep>,
+}
+
+impl Snapshot {
+    pub(crate) fn new(map: &Map, cut: CutNumber, kept: Option<Keep>) -> Snapshot {
+        Snapshot { cluster: map.cluster, epoch: map.epoch, cut, kept }
+    }
 }
 
 /// Where one record of one read is in the buffer.

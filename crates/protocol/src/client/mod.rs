@@ -47,7 +47,7 @@ pub enum Failure {
     Unknown(String),
     /// The table has been dropped.
     NoSuchTable(TableId),
-    /// An older version that the snapshot needs has been overwritten.
+    /// An older version that the snapshot needs has been overwritten, or it is another cluster's.
     SnapshotTooOld,
     /// A node will not talk to this client.
     Denied(String),
@@ -188,6 +188,9 @@ impl Session {
 
     /// Reads records from one committed state: `at`, or else the latest. Their places must be in range, and in known tables.
     pub fn read(&mut self, token: Token, deadline: Time, places: &[Place], at: Option<Snapshot>) {
+        if at.zip(self.view.as_ref()).is_some_and(|(at, view)| at.cluster != view.map().cluster) {
+            return self.shared.done.push_back(Done::Read(token, Err(Failure::SnapshotTooOld)));
+        }
         self.reader.submit(token, deadline, places, at);
     }
 

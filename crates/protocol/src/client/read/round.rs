@@ -257,7 +257,7 @@ impl Round {
         self.unsettled
             .retain(|record| record.seen.is_none_or(|(stamp, _)| stamp > state && Rule::R6.holds()));
         if self.unsettled.is_empty() {
-            let found = Snapshot { epoch: map.epoch, cut: self.state, kept: None };
+            let found = Snapshot::new(map, self.state, None);
             self.end = Some(Progress::Complete(self.at.unwrap_or(found)));
             return;
         }

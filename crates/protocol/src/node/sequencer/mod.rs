@@ -183,9 +183,7 @@ impl Sequencer {
             let description = || Description::new(&post.map, &self.ledger);
             let answer = match owed {
                 Owed::Description => Answer::Described(description()),
-                Owed::Snapshot(keep) => {
-                    Answer::Kept(Snapshot { epoch: post.map.epoch, cut: cut.number, kept: Some(keep) })
-                }
+                Owed::Snapshot(keep) => Answer::Kept(Snapshot::new(&post.map, cut.number, Some(keep))),
                 Owed::Seat { stay: Stay { seat, incarnation }, previous } => {
                     let account = previous.and_then(|previous| self.ledger.departed.get(&previous).cloned());
                     Answer::Joined { description: description(), seat, incarnation, account }
