@@ -174,7 +174,8 @@ impl Membership {
         if epoch < self.sealed || self.serving() == Some(epoch) {
             return Ok(not_now("a later step has come first"));
         }
-        if epoch > self.sealed {
+        let is_first = epoch > self.sealed;
+        if is_first {
             tracing::info!(%epoch, "sealed");
         }
         self.sealed = epoch;
@@ -182,7 +183,10 @@ impl Membership {
             self.stop(shared)?;
         }
         if base.index_of(node).is_none() {
-            self.wipe(shared)?;
+            // A copy of the call that was held up on a broken link must not undo Settle.
+            if is_first {
+                self.wipe(shared)?;
+            }
         } else if self.post.as_ref().is_none_or(|post| post.map.epoch < base.epoch) {
             // That map opened, and this node never heard.
             self.adopt(shared, outbox, base)?;
@@ -218,6 +222,10 @@ impl Membership {
     /// Acts on a map that the register records as opened.
     pub fn open(&mut self, shared: &mut Shared, outbox: &mut Outbox, map: Arc<Map>) -> io::Result<()> {
         if map.epoch < self.sealed || self.post.as_ref().is_some_and(|post| post.map.epoch >= map.epoch) {
+            return Ok(());
+        }
+        if map.epoch == self.sealed && self.applier.is_none() {
+            // It has been emptied for a new cluster since, and would serve zeros in the old one.
             return Ok(());
         }
         self.stop(shared)?;
