@@ -59,6 +59,8 @@ mod tests {
     #[test]
     fn a_client_goes_through_its_own_machine_and_elsewhere_only_if_told() {
         let members = [(1, "a"), (2, "b")].map(|(port, machine)| Member {
+            pid: 1,
+            draining: false,
             id: NodeId(port.into()),
             address: ([127, 0, 0, 1], port).into(),
             machine: machine.into(),

@@ -155,7 +155,7 @@ impl Rebuild {
         }
     }
 
-    pub fn drive(&mut self, shared: &mut Shared, post: &Post, applier: &Applier, outbox: &mut Outbox) {
+    pub fn drive(&mut self, shared: &mut Shared, post: &Post, applier: &mut Applier, outbox: &mut Outbox) {
         for owed in &mut self.owed {
             if owed.send_at.take_if(|&mut moment| shared.is_due(moment)).is_some() {
                 outbox.call(post.peer(owed.member), tags::tag(purpose::IMAGES, owed.serial, 0), &owed.words);
@@ -202,7 +202,7 @@ impl Rebuild {
         }
     }
 
-    fn install_backlog(&mut self, post: &Post, applier: &Applier, keep_words: usize) {
+    fn install_backlog(&mut self, post: &Post, applier: &mut Applier, keep_words: usize) {
         while let Some(words) = self.backlog.pop_front_if(|_| self.backlog_words > keep_words) {
             self.backlog_words -= words.len();
             let mut rest = &words[HEADING_WORDS..];
@@ -216,6 +216,10 @@ impl Rebuild {
                 };
                 if applier.has(record) && post.map.rebuilding_replicas(record.shard).contains(&post.me) {
                     applier.install(record.table, record.offset, slot);
+                    // Then its writer has yet to be told, and by that time this node may lead the shard.
+                    if !post.takes_updates {
+                        applier.add_unconfirmed(record);
+                    }
                 }
                 rest = after;
             }
@@ -223,7 +227,7 @@ impl Rebuild {
     }
 
     /// Ends with the epoch, and returns whether it was complete.
-    pub fn stop(mut self, shared: &mut Shared, post: &Post, applier: &Applier) -> bool {
+    pub fn stop(mut self, shared: &mut Shared, post: &Post, applier: &mut Applier) -> bool {
         self.early
             .drain(..)
             .for_each(|(call, _)| shared.answer(call, &Answer::NotNow("the node has been sealed".into())));

@@ -6,7 +6,7 @@ use crate::slot::{self, LOCK_WORD, Lock};
 use farline_fabric::LINE_WORDS;
 
 /// A record that a cut changed.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Changed {
     pub table: TableId,
     pub shard: ShardId,
@@ -22,6 +22,11 @@ impl Applier {
     /// can have been told of them yet.
     pub fn changed(&self) -> impl Iterator<Item = Changed> {
         self.lanes.iter().flat_map(|lane| lane.plan.changed()).chain(self.unconfirmed.iter().copied())
+    }
+
+    /// Counts a record among those, though it came as an image.
+    pub fn add_unconfirmed(&mut self, record: Changed) {
+        self.unconfirmed.insert(record);
     }
 
     /// Whether this names a place in a table.

@@ -22,6 +22,7 @@ use farline_fabric::{Memory, Region};
 use history::History;
 use lane::{Job, Lane};
 use plan::Plan;
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -73,7 +74,7 @@ pub struct Applier {
     step_records: usize,
     /// What the last cuts of earlier epochs changed. Writers learn of those when the first cut of an
     /// epoch that takes updates has closed, so their images go out with that cut's.
-    unconfirmed: Vec<Changed>,
+    unconfirmed: BTreeSet<Changed>,
     /// The last cut before this epoch.
     epoch_began: CutNumber,
     /// R10: a cut that is applied after the seal grants no key.
@@ -108,7 +109,12 @@ impl Applier {
             applying: None,
             batches: Vec::new(),
             step_records: settings.apply_step_records,
+<<<<<<< HEAD
             unconfirmed: Vec::new(),
+=======
+            slot: Vec::new(),
+            unconfirmed: BTreeSet::new(),
+>>>>>>> 76ffe11 (Pass a settled cut's images on from a replica that was rebuilt on two machines)
             sealed: true,
         })
     }
