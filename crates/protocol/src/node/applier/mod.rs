@@ -109,12 +109,7 @@ impl Applier {
             applying: None,
             batches: Vec::new(),
             step_records: settings.apply_step_records,
-<<<<<<< HEAD
-            unconfirmed: Vec::new(),
-=======
-            slot: Vec::new(),
             unconfirmed: BTreeSet::new(),
->>>>>>> 76ffe11 (Pass a settled cut's images on from a replica that was rebuilt on two machines)
             sealed: true,
         })
     }
