@@ -157,7 +157,7 @@ impl Writer {
         let now = shared.now;
         shared.doubt |= self.batches.front().is_some_and(|batch| now > batch.started + STALL_BEFORE_DOUBT);
         shared.doubt |= self.joining.is_some() && now > self.next_join + STALL_BEFORE_DOUBT;
-        shared.doubt |= self.stay.is_some() && self.receipts.is_stalled(now);
+        shared.doubt |= !self.queues.forwarded.is_empty() && self.receipts.is_stalled(now);
         self.queues.waiting.retain(|pending| {
             let late = pending.deadline <= now;
             if late {
@@ -217,8 +217,9 @@ impl Writer {
     /// Reports what the last incarnation did, and queues the rest afresh, so that each update happens
     /// exactly once. `account` is `None` if the cluster has forgotten.
     fn settle(&mut self, shared: &mut Shared, account: Option<Account>) {
-        shared.counters.evictions += u64::from(!self.batches.is_empty() || !self.queues.forwarded.is_empty());
-        if account.is_none() && !self.is_idle() {
+        let was_under_way = !self.batches.is_empty() || !self.queues.forwarded.is_empty();
+        shared.counters.evictions += u64::from(was_under_way);
+        if account.is_none() && was_under_way {
             shared.trouble = "this client was away for so long that the cluster has forgotten it".into();
         }
         for mut batch in self.batches.drain(..).rev() {

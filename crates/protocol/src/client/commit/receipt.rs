@@ -35,7 +35,7 @@ pub struct Receipts {
     told: (BatchNumber, u64),
     told_at: Time,
     pulse: u64,
-    looking_since: Option<Time>,
+    looking: bool,
     next_look: Time,
     /// Since when it has been waiting without news.
     waiting_since: Time,
@@ -49,8 +49,9 @@ impl Receipts {
         Receipts { serial: shared.serials.take(), told_at: shared.now, ..Receipts::default() }
     }
 
+    /// Silence is not the only sign: a sequencer that does not know that it was dropped still answers.
     pub fn is_stalled(&self, now: Time) -> bool {
-        self.looking_since.is_some_and(|since| now > since + STALL_BEFORE_DOUBT)
+        now > self.waiting_since + STALL_BEFORE_DOUBT
     }
 
     pub fn answer(&mut self, shared: &mut Shared, part: usize, words: &[u64], queues: &mut Queues) {
@@ -62,8 +63,7 @@ impl Receipts {
                 (7 * self.usual_wait + shared.now.saturating_sub(self.waiting_since).min(8 * PAUSE_MAX)) / 8;
             self.waiting_since = shared.now;
         }
-        (self.closed, self.verdicts_issued, self.looking_since) =
-            (BatchNumber(*closed), *verdicts_issued, None);
+        (self.closed, self.verdicts_issued, self.looking) = (BatchNumber(*closed), *verdicts_issued, false);
         self.plan_look(shared.now);
     }
 
@@ -110,13 +110,10 @@ impl Receipts {
             shared.wake = shared.wake.min(self.next_look.max(now));
             return Some(CommitStep::Ready);
         }
-        if self.looking_since.is_some()
-            || !(self.ready > self.closed || forwarded)
-            || !shared.is_due(self.next_look)
-        {
+        if self.looking || !(self.ready > self.closed || forwarded) || !shared.is_due(self.next_look) {
             return None;
         }
-        self.looking_since = Some(now);
+        self.looking = true;
         let mut request = outbox.request(view.sequencer(), key, tags::tag(RECEIPT, self.serial, LOOK));
         request.read(BOARD, 2, [board::receipt(stay.seat)]);
         if self.verdicts_issued > self.verdicts_taken {
