@@ -260,8 +260,10 @@ impl Holdings {
                 if found.is_wanted() { (Lock::FREE, self.mine) } else { (*found, found.wanted()) }
             };
             // One that is marked already is only watched, and cannot have been handed over without a cut.
-            if look_again || (swap.0 == *found && !self.failed) {
-                self.swaps.insert(index, swap);
+            let is_due = look_again || (swap.0 == *found && !self.failed);
+            // One that was won, freed and sought again during the last round is listed twice, and a
+            // second answer would replace the copy of its slot with an older one.
+            if is_due && self.swaps.insert(index, swap).is_none() {
                 self.fanout.push(post.map.primary(place.shard), *place, place.offset, index);
             }
         }
