@@ -2,12 +2,14 @@
 
 use crate::ledger::Ledger;
 use crate::map::Map;
-use crate::message::Rejection;
+use crate::message::{self, Rejection};
 use crate::schema;
 use crate::table::{Shape, TableEntry, TableSpec};
 
 /// Keeps the description of the cluster, which every client fetches, small.
 const TABLES_MAX: usize = 1024;
+/// A description or a ledger that outgrew a frame would stop every client and every newcomer.
+const SPECS_WORDS_MAX: usize = farline_fabric::verbs::BODY_WORDS_MAX / 4;
 
 /// The table to create, or `None` if this very order has created it already.
 pub fn admit(map: &Map, ledger: &Ledger, spec: TableSpec) -> Result<Option<TableEntry>, Rejection> {
@@ -20,6 +22,12 @@ pub fn admit(map: &Map, ledger: &Ledger, spec: TableSpec) -> Result<Option<Table
     if ledger.tables.len() >= TABLES_MAX {
         return Err(Rejection::TooLarge(format!(
             "table {name:?}: the cluster has {TABLES_MAX} tables already"
+        )));
+    }
+    if message::encode(&(&ledger.tables, &spec)).len() > SPECS_WORDS_MAX {
+        return Err(Rejection::TooLarge(format!(
+            "table {name:?}: the schemas of all tables together may take {} MiB",
+            SPECS_WORDS_MAX >> 17
         )));
     }
     let shape = Shape {
@@ -43,4 +51,29 @@ pub fn admit(map: &Map, ledger: &Ledger, spec: TableSpec) -> Result<Option<Table
         }
     }
     Ok(Some(TableEntry { spec, shape }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::Epoch;
+    use crate::ledger::Event;
+    use crate::map::Replicas;
+    use crate::schema::{NAME_BYTES_MAX, Schema, Type};
+    use farline_fabric::verbs::BODY_WORDS_MAX;
+
+    #[test]
+    fn tables_are_refused_before_the_ledger_outgrows_a_frame() {
+        let map = Map { cluster: 7, epoch: Epoch(1), members: Vec::new(), shards: vec![Replicas::default()] };
+        let long_name = |field: u32| format!("{field:0NAME_BYTES_MAX$}");
+        let schema = (0..4096).fold(Schema::new(), |schema, field| schema.plain(long_name(field), Type::U8));
+        let mut ledger = Ledger::new(map.cluster);
+        let rejection = (0..).find_map(|nonce: u64| {
+            assert!(message::encode(&ledger).len() < BODY_WORDS_MAX);
+            let spec = TableSpec { name: nonce.to_string(), schema: schema.clone(), record_count: 1, nonce };
+            let create = |entry: Option<TableEntry>| Event::Create(entry.expect("the name is new").into());
+            admit(&map, &ledger, spec).map(|entry| ledger.record(&create(entry))).err()
+        });
+        assert!(matches!(rejection, Some(Rejection::TooLarge(_))));
+    }
 }
