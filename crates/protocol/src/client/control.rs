@@ -95,7 +95,8 @@ impl Control {
     pub fn answer(&mut self, shared: &mut Shared, label: Label, result: Result<&[u64], Fault>) {
         if let Err(Fault::Denied(reason)) = &result {
             let denied = |asking: Asking| Done::Asked(asking.token, Err(Failure::Denied(reason.clone())));
-            shared.done.extend(self.asking.drain(..).map(denied));
+            // One that has been sent may yet be carried out, whoever it was that would not talk.
+            shared.done.extend(self.asking.extract_if(.., |asking| !asking.sent).map(denied));
         }
         let doubted = shared.doubt;
         let answer = parse(shared, result);
@@ -116,7 +117,7 @@ impl Control {
             let token = self.asking.remove(index).token;
             shared.done.push_back(Done::Asked(
                 token,
-                answer.map(Box::new).ok_or_else(|| Failure::TimedOut(shared.trouble.clone())),
+                answer.map(Box::new).ok_or_else(|| Failure::Unknown(shared.trouble.clone())),
             ));
         }
     }
