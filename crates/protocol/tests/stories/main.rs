@@ -1,0 +1,39 @@
+//! Races that a random schedule would seldom find, each told step by step to one state machine.
+
+mod node;
+mod session;
+
+use farline_protocol::ids::{Epoch, MemberIndex, NodeId, TableId};
+use farline_protocol::map::{Map, Member, Replicas};
+use farline_protocol::schema::{Schema, Type};
+use farline_protocol::table::{Shape, TableEntry, TableSpec};
+use std::sync::Arc;
+
+const CLUSTER: u64 = 7;
+const SHAPE: Shape = Shape { table: TableId(16), record_bytes: 8, shard_bits: 0, record_count: 1 };
+
+fn member(number: u16) -> Member {
+    Member {
+        id: NodeId(number.into()),
+        address: ([127, 0, 0, 1], number).into(),
+        machine: number.to_string(),
+        pid: 1,
+        memory_bytes: 1 << 30,
+        draining: false,
+    }
+}
+
+/// A map of one shard, which the first of `members` leads and the first `whole` of them have.
+fn map(epoch: u32, members: &[u16], whole: u8) -> Arc<Map> {
+    let shard =
+        Replicas { members: (0..members.len() as u16).map(MemberIndex).collect(), whole, leaving: None };
+    let members = members.iter().map(|&number| member(number)).collect();
+    Arc::new(Map { cluster: CLUSTER, epoch: Epoch(epoch), members, shards: vec![shard] })
+}
+
+/// A table of one record with one number.
+fn table() -> Arc<TableEntry> {
+    let schema = Schema::new().plain("label", Type::U64);
+    let spec = TableSpec { name: "graph".into(), schema, record_count: 1, nonce: 0 };
+    Arc::new(TableEntry { spec, shape: SHAPE })
+}

@@ -1,0 +1,130 @@
+//! A client, with the test in the place of the nodes.
+
+use crate::{CLUSTER, SHAPE, map, member, table};
+use farline_fabric::verbs::{self, Action, Header};
+use farline_fabric::{Fault, Outbox, Peer, Tag};
+use farline_protocol::Time;
+use farline_protocol::client::{Done, Failure, Session, Snapshot, Token};
+use farline_protocol::ids::{CutNumber, Epoch, Incarnation, Seat};
+use farline_protocol::layout::board;
+use farline_protocol::map::Map;
+use farline_protocol::message::{self, Answer, Description, Order, Question};
+use farline_protocol::slot::Lock;
+use farline_protocol::update::{self, Change, Span, Step};
+use std::sync::Arc;
+
+const TOKEN: Token = Token { serial: 1, tag: 0 };
+const SEAT: Seat = Seat(1);
+
+struct Client {
+    session: Session,
+    outbox: Outbox,
+    now: Time,
+    /// What the nodes say when they are asked for the map.
+    map: Arc<Map>,
+    /// The node that each request has gone to.
+    requested: Vec<u16>,
+}
+
+impl Client {
+    fn connect(map: Arc<Map>) -> Client {
+        let (session, outbox) = (Session::new(0), Outbox::default());
+        let mut client = Client { session, outbox, now: Time::ZERO, map, requested: Vec::new() };
+        client.session.introduce(vec![member(1).address]);
+        client.session.ask(TOKEN, Time::MAX, None, &Question::Order(Order::Describe));
+        client.run(10);
+        assert!(matches!(client.session.next_done(), Some(Done::Asked(_, Ok(_)))));
+        client
+    }
+
+    /// Every request succeeds. The combiner has every lock, and a writer's first batch closes.
+    fn run(&mut self, milliseconds: u32) {
+        for _ in 0..milliseconds {
+            self.now += Time::from_millis(1);
+            self.session.drive(self.now, &mut self.outbox);
+            for (header, body) in self.outbox.frames() {
+                let answer = if header.kind == Header::CALL {
+                    message::encode(&self.answer_call(message::decode(body).expect("it is a question")))
+                } else {
+                    self.requested.push(self.outbox.address(Peer(header.peer)).port());
+                    verbs::parse(body).flatten().flat_map(|verb| answer_verb(verb.action)).collect()
+                };
+                self.session.answer(Tag(header.tag), Ok(&answer));
+            }
+            self.outbox.clear();
+        }
+    }
+
+    fn answer_call(&self, question: Question) -> Answer {
+        let description =
+            Description { version: (self.map.epoch, 1), map: Arc::clone(&self.map), tables: vec![table()] };
+        match question {
+            Question::Order(Order::Join { .. }) => {
+                Answer::Joined { description, seat: SEAT, incarnation: Incarnation(1), account: None }
+            }
+            _ => Answer::Described(description),
+        }
+    }
+
+    fn read_at(&mut self, cluster: u64, epoch: u32) -> Option<Done> {
+        let snapshot = Snapshot { cluster, epoch: Epoch(epoch), cut: CutNumber(100), kept: None };
+        self.session.read(TOKEN, Time::MAX, &[SHAPE.place(0)], Some(snapshot));
+        self.run(100);
+        self.session.next_done()
+    }
+}
+
+fn answer_verb(action: Action) -> Vec<u64> {
+    match action {
+        Action::CompareAndSwap { offsets, .. } => {
+            vec![Lock::combiner(Incarnation::combiner(Epoch(1))).0; offsets.len()]
+        }
+        Action::Read { offsets, .. } if offsets == [board::receipt(SEAT)] => vec![1, 0],
+        _ => vec![0; action.answer_words()],
+    }
+}
+
+#[test]
+fn a_snapshot_of_a_later_epoch_is_not_read_from_a_node_that_was_dropped_before_it() {
+    let mut client = Client::connect(map(1, &[1, 2, 3], 3));
+    client.map = map(2, &[2, 3, 4], 2);
+    assert!(matches!(client.read_at(CLUSTER, 2), Some(Done::Read(_, Ok(_)))));
+    assert_eq!(client.requested, [2]);
+}
+
+#[test]
+fn a_snapshot_of_another_cluster_is_refused() {
+    let mut client = Client::connect(map(1, &[1, 2, 3], 3));
+    assert!(matches!(client.read_at(CLUSTER + 1, 1), Some(Done::Read(_, Err(Failure::SnapshotTooOld)))));
+}
+
+#[test]
+fn a_writer_that_waits_for_a_verdict_from_a_dropped_sequencer_finds_the_new_map() {
+    let mut client = Client::connect(map(1, &[1, 2, 3], 3));
+    let action = update::Action::Plain(Change::Set);
+    let step = Step { place: SHAPE.place(0), operand: 1, span: Span::new(0, 8), action };
+    client.session.update(TOKEN, Time::MAX, [step].into_iter().collect());
+    client.run(50);
+    assert_eq!(client.session.counters().forwarded, 1);
+
+    // The old sequencer has not heard, so its agent goes on showing the same receipt.
+    client.map = map(2, &[2, 3, 4], 2);
+    client.run(1000);
+    assert_eq!(client.session.description().map(|description| description.map.epoch), Some(Epoch(2)));
+}
+
+#[test]
+fn an_order_on_its_way_is_not_called_off_because_a_stranger_has_a_members_address() {
+    let mut client = Client::connect(map(1, &[1, 2, 3], 3));
+    let deadline = Time::from_secs(2);
+    client.session.ask(TOKEN, deadline, None, &Question::Order(Order::Drop(SHAPE.table)));
+    client.session.drive(client.now, &mut client.outbox);
+    client.outbox.clear();
+
+    // The sequencer is slow, so the client asks around for a newer map.
+    client.session.drive(Time::from_secs(1), &mut client.outbox);
+    let (header, _) = client.outbox.frames().next().expect("it asks");
+    client.session.answer(Tag(header.tag), Err(Fault::Denied("the secret is wrong".into())));
+    client.session.drive(deadline, &mut client.outbox);
+    assert!(matches!(client.session.next_done(), Some(Done::Asked(_, Err(Failure::Unknown(_))))));
+}
