@@ -70,8 +70,8 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     let mut endpoint = Endpoint::new(secret);
     endpoint.set_waker(waker.clone());
     let mut settings = Settings { founders: options.founders, ..Settings::default() };
-    (settings.applier_lanes, settings.crew) =
-        (threads.min(LANES_MAX), Some(Arc::new(Threads::start(threads.min(LANES_MAX))?)));
+    settings.applier_lanes = threads.min(LANES_MAX);
+    settings.crew = Some(Arc::new(Threads::start(settings.applier_lanes)?));
     let host = Host {
         agent: Agent::start(listener, agent_options, memory.clone(), waker.clone())?,
         node: Node::new(me, settings, memory),
