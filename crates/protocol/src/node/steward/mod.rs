@@ -256,7 +256,7 @@ impl Steward {
     fn repair(&mut self, shared: &mut Shared, membership: &Membership) {
         let Some(watch) = &self.watch else { return };
         let since = *self.troubled_since.get_or_insert(shared.now);
-        let survivors = watch.survivors();
+        let (survivors, is_second_best) = watch.choice(shared.me.id);
         if let (Err(obstacle), None) = (&survivors, &self.obstacle) {
             tracing::error!("{obstacle}");
         }
@@ -265,7 +265,9 @@ impl Steward {
             && let Some(rank) = members.iter().position(|member| member.id == shared.me.id)
         {
             let dropped = watch.map.members.len() - members.len();
-            let turns = (rank as u32).min(TURNS_MAX) + (dropped as u32).saturating_sub(1).min(TURNS_MAX);
+            let turns = (rank as u32).min(TURNS_MAX)
+                + (dropped as u32).saturating_sub(1).min(TURNS_MAX)
+                + if is_second_best { TURNS_MAX } else { 0 };
             let delay = GATHERING
                 + TURN * turns
                 + if dropped >= members.len() { MINORITY_DELAY } else { Duration::ZERO };

@@ -164,8 +164,28 @@ impl Watch {
 
     /// As many members as can all reach each other, or else why they would not do (R9).
     pub fn survivors(&self) -> Result<Vec<Member>, String> {
+        self.survivors_around(None)
+    }
+
+    /// The members that `me` would keep, and whether that is only second best. The best may be unable to
+    /// reach the register, so nobody waits for them for ever.
+    pub fn choice(&self, me: NodeId) -> (Result<Vec<Member>, String>, bool) {
+        match (self.survivors(), self.survivors_around(self.map.index_of(me))) {
+            (Ok(best), Ok(own)) if own.len() > best.len() => (Ok(own), false),
+            (Ok(best), Ok(own)) if best.iter().all(|member| member.id != me) => (Ok(own), true),
+            (Err(_), Ok(own)) => (Ok(own), false),
+            (best, _) => (best, false),
+        }
+    }
+
+    fn survivors_around(&self, favourite: Option<MemberIndex>) -> Result<Vec<Member>, String> {
         let mut kept: Vec<bool> = self.members.iter().map(|watched| !watched.suspected).collect();
         let quarrels: Vec<_> = self.quarrels().collect();
+        for (one, other) in
+            quarrels.iter().flat_map(|&(accuser, accused)| [(accuser, accused), (accused, accuser)])
+        {
+            kept[other] &= favourite.map(MemberIndex::index) != Some(one);
+        }
         loop {
             let mut counts = vec![0; kept.len()];
             for &(accuser, accused) in
