@@ -5,7 +5,7 @@
 
 use super::watch::Watch;
 use crate::Time;
-use crate::ids::Epoch;
+use crate::ids::{Epoch, NodeId};
 use crate::ledger::Cut;
 use crate::map::{Map, Member, Succession};
 use crate::message::{self, Answer, Question, Sealed};
@@ -19,6 +19,8 @@ use std::time::Duration;
 
 /// The longest that one step may take.
 const STEP_LIMIT: Duration = Duration::from_millis(1600);
+/// Newcomers have just been answering promptly, and others may be waiting to join.
+const ENLISTING_LIMIT: Duration = Duration::from_millis(500);
 /// The longest wait for the last cut to close. Going on without only costs the rebuild its progress.
 const QUIET_LIMIT: Duration = Duration::from_millis(500);
 
@@ -26,6 +28,8 @@ pub enum Progress<'a> {
     UnderWay,
     /// This map can be opened.
     Settled(&'a Map),
+    /// These newcomers do not answer. No member has been disturbed.
+    Unreachable(Vec<NodeId>),
     Failed,
 }
 
@@ -140,6 +144,11 @@ impl Claim {
                 Step::Settled(ref map) => return Ok(Progress::Settled(map)),
             };
             (self.step, self.step_began) = (next, shared.now);
+        }
+        if matches!(self.step, Step::Enlisting) && shared.is_due(self.step_began + ENLISTING_LIMIT) {
+            return Ok(Progress::Unreachable(
+                self.asking.iter().map(|asking| self.members[asking.member].id).collect(),
+            ));
         }
         let is_lost = |suspect| self.asking.iter().any(|asking| self.members[asking.member].id == suspect);
         if shared.is_due(self.step_began + STEP_LIMIT)

@@ -64,6 +64,8 @@ pub struct Steward {
     /// The members of the last opened map that this node knows of.
     watch: Option<Watch>,
     applicants: BTreeMap<NodeId, (Member, Time)>,
+    /// Applicants that can call but not be called, and until when they hold up no other change.
+    shunned: BTreeMap<NodeId, Time>,
     /// How often this node has been dropped lately, and when it last was.
     drops: (u32, Time),
     troubled_since: Option<Time>,
@@ -161,7 +163,10 @@ impl Steward {
         }
         self.next_tick = shared.now + TICK;
         shared.is_due(self.next_tick);
-        self.applicants.retain(|_, (_, heard)| shared.now < *heard + APPLICATION_LASTS);
+        self.shunned.retain(|_, until| shared.now < *until);
+        self.applicants.retain(|id, (_, heard)| {
+            shared.now < *heard + APPLICATION_LASTS && !self.shunned.contains_key(id)
+        });
         let Some(watch) = &mut self.watch else {
             self.look(shared, 2 * TICK);
             return Ok(());
@@ -365,6 +370,11 @@ impl Steward {
                     let opened = Some(map.clone());
                     self.swap(shared, Registered { opened, ..self.known.clone() });
                 }
+            }
+            Progress::Unreachable(newcomers) => {
+                tracing::warn!(epoch = %claim.epoch, "giving the claim up, since a newcomer does not answer");
+                self.shunned.extend(newcomers.into_iter().map(|id| (id, shared.now + PLANNING_PAUSE)));
+                self.claim = None;
             }
             Progress::Failed => {
                 tracing::warn!(epoch = %claim.epoch, "giving the claim up, since a member does not answer");
