@@ -8,7 +8,7 @@
 
 use crate::ids::{ShardId, TableId, Ticket};
 use crate::table::Place;
-use crate::update::{Action, Change, Comparison, Order, Outcome, Span, Step, Steps};
+use crate::update::{Action, Change, Comparison, Order, Outcome, Span, Step};
 use serde::{Deserialize, Serialize};
 
 pub(crate) const STEP_WORDS: usize = 3;
@@ -28,14 +28,19 @@ fn action_code(action: Action) -> u64 {
     }
 }
 
-fn action(code: usize) -> Action {
-    match code {
-        0..24 => Action::Test(COMPARISONS[code / 4], ORDERS[code % 4]),
-        24..27 => Action::Plain(Change::ALL[code - 24]),
-        27..30 => Action::Counter(Change::ALL[code - 27]),
-        _ => Action::TestPrefix,
+/// By code. Looking one up takes no branch.
+const ACTIONS: [Action; 32] = {
+    let (mut actions, mut code) = ([Action::TestPrefix; 32], 0);
+    while code < 30 {
+        actions[code] = match code {
+            0..24 => Action::Test(COMPARISONS[code / 4], ORDERS[code % 4]),
+            24..27 => Action::Plain(Change::ALL[code - 24]),
+            _ => Action::Counter(Change::ALL[code - 27]),
+        };
+        code += 1;
     }
-}
+    actions
+};
 
 /// Adds an update to a parcel.
 pub(crate) fn push(parcel: &mut Vec<u64>, ticket: Ticket, steps: &[Step]) {
@@ -50,25 +55,25 @@ pub(crate) fn push(parcel: &mut Vec<u64>, ticket: Ticket, steps: &[Step]) {
     }
 }
 
-/// The updates in a parcel, up to the first that is cut short. Their places have not been checked.
-pub(crate) fn updates(mut parcel: &[u64]) -> impl Iterator<Item = (Ticket, Steps)> {
-    std::iter::from_fn(move || {
-        let (&heading, rest) = parcel.split_first()?;
-        let steps;
-        (steps, parcel) = rest.split_at_checked(heading as u32 as usize * STEP_WORDS)?;
-        let step = |&[first, second, operand]: &[u64; STEP_WORDS]| Step {
-            place: Place {
-                offset: first >> 16,
-                table: TableId((second >> 32) as u32),
-                shard: ShardId((second >> 20) as u16 & 0xFFF),
-                record_bytes: first as u16,
-            },
-            operand,
-            span: Span((second >> 5) as u16 & 0x7FFF),
-            action: action(second as usize & 31),
-        };
-        Some((Ticket((heading >> 32) as u32), steps.as_chunks().0.iter().map(step).collect()))
-    })
+/// Reads the first update in a parcel into `steps`, unless it is cut short, and returns its ticket and
+/// how many words it took. Its places have not been checked.
+#[inline]
+pub(crate) fn first_update(parcel: &[u64], steps: &mut Vec<Step>) -> Option<(Ticket, usize)> {
+    let (&heading, rest) = parcel.split_first()?;
+    let words = rest.get(..heading as u32 as usize * STEP_WORDS)?;
+    steps.clear();
+    steps.extend(words.as_chunks().0.iter().map(|&[first, second, operand]| Step {
+        place: Place {
+            offset: first >> 16,
+            table: TableId((second >> 32) as u32),
+            shard: ShardId((second >> 20) as u16 & 0xFFF),
+            record_bytes: first as u16,
+        },
+        operand,
+        span: Span((second >> 5) as u16 & 0x7FFF),
+        action: ACTIONS[second as usize & 31],
+    }));
+    Some((Ticket((heading >> 32) as u32), 1 + words.len()))
 }
 
 /// How the combiner decided one update.

@@ -7,11 +7,11 @@
 use super::{BATCH, Pending, Queues};
 use crate::client::{Failure, Shared, View};
 use crate::fanout::Fanout;
-use crate::ids::{BatchNumber, TableId, Ticket};
+use crate::ids::{BatchNumber, TableId};
 use crate::inbox::{Changes, Posts, Stay};
 use crate::slot::{self, LOCK_OFFSET, Lock};
 use crate::update::{Action, Change, Outcome, failed_condition};
-use crate::{Time, layout, parcel, tags};
+use crate::{Time, layout, tags};
 use farline_fabric::{LINE_WORDS, Outbox};
 use smallvec::SmallVec;
 
@@ -71,7 +71,8 @@ pub struct Batch {
     /// For each table, how much of the start of a slot the conditions and additions need.
     fetch_words: SmallVec<[(TableId, usize); 4]>,
     fanout: Fanout,
-    parcel: Vec<u64>,
+    /// The updates that it takes to the combiner.
+    pub parcel: Vec<u64>,
     posts: Posts,
 }
 
@@ -185,19 +186,20 @@ impl Batch {
     ) {
         let mut admitted = std::mem::replace(&mut self.admitted, std::mem::take(&mut self.spare));
         for mut update in admitted.drain(..) {
-            if self.decide(shared, &mut update) && queues.may_forward() {
-                shared.counters.forwarded += 1;
-                queues.last_ticket = Ticket(queues.last_ticket.0.wrapping_add(1));
-                parcel::push(&mut self.parcel, queues.last_ticket, &update.pending.steps);
-                queues.forwarded.insert(queues.last_ticket, update.pending);
+            if self.decide(shared, &mut update) {
+                queues.forward(shared, &mut self.parcel, update.pending);
             } else {
                 self.admitted.push(update);
             }
         }
         self.spare = admitted;
-        // Only the applier may free a lock, so every lock that was taken gets an entry.
-        for wanted in self.wanted.iter().filter(|wanted| wanted.found == Lock::FREE) {
-            self.changes.free_lock(wanted.record);
+        for wanted in &self.wanted {
+            // Only the applier may free a lock, so every lock that was taken gets an entry.
+            if wanted.found == Lock::FREE {
+                self.changes.free_lock(wanted.record);
+            } else if wanted.found.involves_combiner() {
+                queues.hot.note(wanted.place);
+            }
         }
         self.posts.encode(view.map(), stay.incarnation, self.number, &self.changes, &self.parcel);
         self.stage = Stage::Posting;

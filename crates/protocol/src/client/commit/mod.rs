@@ -1,9 +1,10 @@
 //! A writer: it locks, posts, says that it is ready, and waits for its cut to close.
 //!
-//! This file forms batches and outlives evictions. `batch` takes the locks and decides, and `receipt`
-//! is the writer's exchange with the sequencer.
+//! This file forms batches and outlives evictions. `batch` takes the locks and decides, `hot` says
+//! which are not worth trying, and `receipt` is the writer's exchange with the sequencer.
 
 mod batch;
+mod hot;
 mod receipt;
 
 use super::control::{self, RETRY_INTERVAL};
@@ -13,13 +14,14 @@ use crate::inbox::Stay;
 use crate::layout::{BATCHES_IN_FLIGHT, FORWARDED_MAX};
 use crate::ledger::Account;
 use crate::message::{self, Answer, Description, Order, Question, TOO_FEW_MACHINES};
-use crate::parcel::Verdict;
+use crate::parcel::{self, Verdict};
 use crate::tags::{self, Label};
 use crate::update::{Outcome, STEPS_MAX, Steps};
 use crate::{HashMap, Time};
 use batch::{Batch, Stage};
 use farline_fabric::rules::Rule;
 use farline_fabric::{Fault, Outbox};
+use hot::HotRecords;
 use receipt::Receipts;
 use std::collections::VecDeque;
 
@@ -87,9 +89,12 @@ impl Pending {
 #[derive(Debug, Default)]
 struct Queues {
     waiting: VecDeque<Box<Pending>>,
+    /// Bound for the combiner, in order, once this writer has fewer updates with it.
+    overflow: VecDeque<Box<Pending>>,
     /// With the combiner.
     forwarded: HashMap<Ticket, Box<Pending>>,
     last_ticket: Ticket,
+    hot: HotRecords,
 }
 
 impl Queues {
@@ -102,8 +107,31 @@ impl Queues {
         }
     }
 
+    fn retain_unsent(&mut self, mut keep: impl FnMut(&Pending) -> bool) {
+        self.waiting.retain(|pending| keep(pending));
+        self.overflow.retain(|pending| keep(pending));
+    }
+
     fn may_forward(&self) -> bool {
         self.forwarded.len() < FORWARDED_MAX
+    }
+
+    /// Puts an update in `parcel`, or else behind those that wait for their turn.
+    #[inline]
+    fn forward(&mut self, shared: &mut Shared, parcel: &mut Vec<u64>, pending: Box<Pending>) {
+        if self.overflow.is_empty() && self.may_forward() {
+            self.pack(shared, parcel, pending)
+        } else {
+            self.overflow.push_back(pending)
+        }
+    }
+
+    #[inline]
+    fn pack(&mut self, shared: &mut Shared, parcel: &mut Vec<u64>, pending: Box<Pending>) {
+        shared.counters.forwarded += 1;
+        self.last_ticket = Ticket(self.last_ticket.0.wrapping_add(1));
+        parcel::push(parcel, self.last_ticket, &pending.steps);
+        self.forwarded.insert(self.last_ticket, pending);
     }
 
     fn take_verdict(&mut self, shared: &mut Shared, verdict: Verdict) {
@@ -146,7 +174,8 @@ impl Writer {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.queues.waiting.is_empty() && self.batches.is_empty() && self.queues.forwarded.is_empty()
+        let Queues { waiting, overflow, forwarded, .. } = &self.queues;
+        waiting.is_empty() && self.batches.is_empty() && forwarded.is_empty() && overflow.is_empty()
     }
 
     pub fn steps_begun(&mut self) -> impl Iterator<Item = CommitStep> {
@@ -158,7 +187,7 @@ impl Writer {
         shared.doubt |= self.batches.front().is_some_and(|batch| now > batch.started + STALL_BEFORE_DOUBT);
         shared.doubt |= self.joining.is_some() && now > self.next_join + STALL_BEFORE_DOUBT;
         shared.doubt |= !self.queues.forwarded.is_empty() && self.receipts.is_stalled(now);
-        self.queues.waiting.retain(|pending| {
+        self.queues.retain_unsent(|pending| {
             let late = pending.deadline <= now;
             if late {
                 pending.fail(shared, Failure::TimedOut);
@@ -241,7 +270,7 @@ impl Writer {
     pub fn drive(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox) {
         if std::mem::take(&mut self.just_joined) {
             // Dropping a table evicts every writer, so this is the only moment to look.
-            self.queues.waiting.retain(|pending| {
+            self.queues.retain_unsent(|pending| {
                 let missing = view.missing_table(pending.steps.iter().map(|step| step.place));
                 missing
                     .map(|table| {
@@ -291,7 +320,7 @@ impl Writer {
 
     /// Only one batch takes locks at a time. Updates gather meanwhile, so batches grow with the load.
     fn may_start_batch(&self) -> bool {
-        !self.queues.waiting.is_empty()
+        (!self.queues.waiting.is_empty() || (!self.queues.overflow.is_empty() && self.queues.may_forward()))
             && self.batches.len() < BATCHES_IN_FLIGHT
             && self.batches.back().is_none_or(|batch| batch.stage != Stage::Locking)
     }
@@ -300,13 +329,25 @@ impl Writer {
         self.last_batch = self.last_batch.next();
         let mut batch = self.spare_batches.pop().unwrap_or_default();
         batch.begin(shared, self.last_batch);
-        let mut steps = 0;
+        let (queues, mut steps) = (&mut self.queues, 0);
         const { assert!(BATCH_STEPS <= STEPS_MAX) };
-        while let Some(pending) =
-            self.queues.waiting.pop_front_if(|next| steps == 0 || steps + next.steps.len() < BATCH_STEPS)
+        let mut make_room = |next: &Pending| {
+            let fits = steps == 0 || steps + next.steps.len() < BATCH_STEPS;
+            steps += if fits { 1 + next.steps.len() } else { 0 };
+            fits
+        };
+        while queues.may_forward()
+            && let Some(pending) = queues.overflow.pop_front_if(|next| make_room(next))
         {
-            steps += 1 + pending.steps.len();
-            batch.admit(pending);
+            queues.pack(shared, &mut batch.parcel, pending);
+        }
+        queues.hot.expire(shared.now);
+        while let Some(pending) = queues.waiting.pop_front_if(|next| make_room(next)) {
+            if queues.hot.are_locked_by(&pending.steps) {
+                queues.forward(shared, &mut batch.parcel, pending)
+            } else {
+                batch.admit(pending)
+            }
         }
         batch.lock(view, outbox, stay);
         self.steps_begun.push(CommitStep::Lock);

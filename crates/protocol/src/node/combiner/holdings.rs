@@ -12,7 +12,8 @@ use crate::table::Place;
 use crate::tags::{self, Label};
 use crate::{HashMap, Time, layout};
 use farline_fabric::Outbox;
-use std::collections::{BTreeSet, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use std::time::Duration;
 
 /// A lock that is being shared is kept for this long after its last commit.
@@ -22,7 +23,7 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(20);
 /// The most locks that one batch frees, beside its updates.
 const FREED_PER_BATCH: usize = 1 << 14;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct HoldingIndex(u32);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,8 +48,10 @@ struct Holding {
     slot: Vec<u64>,
     /// The steps of waiting updates that need it.
     waiters: u32,
-    /// The steps that have been committed during this hold.
+    /// The updates that have been committed during this hold.
     commits: u32,
+    /// The last batch that changed it, and the number by which that knows it.
+    changed_in: (BatchNumber, u32),
     /// When to let go, once nobody waits.
     keep_until: Time,
     /// Whether it is in `Holdings::idle`.
@@ -62,8 +65,8 @@ pub struct Holdings {
     all: Vec<Holding>,
     vacant: Vec<HoldingIndex>,
     sought: Vec<HoldingIndex>,
-    /// Held, and with no waiter when they were listed.
-    idle: Vec<HoldingIndex>,
+    /// Held, and with no waiter when they were listed; by what `keep_until` was then.
+    idle: BinaryHeap<Reverse<(Time, HoldingIndex)>>,
     leaving: VecDeque<(BatchNumber, HoldingIndex)>,
     /// When to look at every lock that is sought. A cut that closes makes that now.
     next_look: Time,
@@ -87,7 +90,7 @@ impl Holdings {
             all: Vec::new(),
             vacant: Vec::new(),
             sought: Vec::new(),
-            idle: Vec::new(),
+            idle: BinaryHeap::new(),
             leaving: VecDeque::new(),
             next_look: Time::ZERO,
             failed: false,
@@ -108,6 +111,7 @@ impl Holdings {
                 slot: Vec::new(),
                 waiters: 0,
                 commits: 0,
+                changed_in: (BatchNumber(0), 0),
                 keep_until: Time::ZERO,
                 listed_idle: false,
             };
@@ -137,56 +141,71 @@ impl Holdings {
             && holding.state == State::Held
             && !std::mem::replace(&mut holding.listed_idle, true)
         {
-            self.idle.push(index);
+            self.idle.push(Reverse((holding.keep_until, index)));
         }
     }
 
-    /// The copy of a slot, if its lock is held.
     #[inline]
-    pub fn slot(&self, index: HoldingIndex) -> Option<&[u64]> {
-        let holding = &self.all[index.0 as usize];
-        (holding.state == State::Held).then_some(&holding.slot)
+    pub fn is_held(&self, index: HoldingIndex) -> bool {
+        matches!(self.all[index.0 as usize].state, State::Held)
     }
 
     #[inline]
-    pub fn slot_mut(&mut self, index: HoldingIndex) -> &mut [u64] {
-        &mut self.all[index.0 as usize].slot
+    pub fn find_held(&self, place: Place) -> Option<HoldingIndex> {
+        self.index.get(&place).copied().filter(|&index| self.is_held(index))
     }
 
-    /// Notes an update that committed under these locks. A lock is worth keeping if it is shared: by
+    /// The copy of a slot whose lock is held.
+    #[inline]
+    pub fn slot(&self, index: HoldingIndex) -> &[u64] {
+        &self.all[index.0 as usize].slot
+    }
+
+    /// A held record's number in `changes`, which are those of `batch`, and the copy of its slot.
+    #[inline]
+    pub fn change(
+        &mut self,
+        index: HoldingIndex,
+        batch: BatchNumber,
+        changes: &mut Changes,
+    ) -> (u32, &mut [u64]) {
+        let holding = &mut self.all[index.0 as usize];
+        if holding.changed_in.0 != batch {
+            holding.changed_in = (batch, changes.record(holding.place));
+        }
+        (holding.changed_in.1, &mut holding.slot)
+    }
+
+    /// Notes an update that committed under this lock. A lock is worth keeping if it is shared: by
     /// several commits, or with other records, which writers would otherwise lock piecemeal.
     #[inline]
-    pub fn committed(&mut self, indexes: impl Iterator<Item = HoldingIndex> + Clone, now: Time) {
-        let first = indexes.clone().next();
-        let several = indexes.clone().any(|index| Some(index) != first);
-        let mut last = None;
-        for index in indexes.filter(|&index| last.replace(index) != Some(index)) {
-            let holding = &mut self.all[index.0 as usize];
-            holding.commits = holding.commits.saturating_add(1);
-            if several || holding.commits > 2 {
-                holding.keep_until = now + LINGER;
-            }
+    pub fn committed(&mut self, index: HoldingIndex, with_others: bool, now: Time) {
+        let holding = &mut self.all[index.0 as usize];
+        holding.commits = holding.commits.saturating_add(1);
+        if with_others || holding.commits > 2 {
+            holding.keep_until = now + LINGER;
         }
     }
 
     /// Has `batch` free the locks that nobody needs any more.
     pub fn let_go(&mut self, shared: &mut Shared, batch: BatchNumber, changes: &mut Changes) {
         let mut freed = 0;
-        self.idle.retain(|&index| {
+        while freed < FREED_PER_BATCH
+            && let Some(&Reverse((moment, index))) = self.idle.peek()
+            && shared.is_due(moment)
+        {
+            self.idle.pop();
             let holding = &mut self.all[index.0 as usize];
-            if holding.waiters == 0 {
-                if freed == FREED_PER_BATCH || !shared.is_due(holding.keep_until) {
-                    return true;
-                }
+            holding.listed_idle = false;
+            if holding.waiters == 0 && holding.keep_until <= shared.now {
                 let record = changes.record(holding.place);
                 changes.free_lock(record);
                 holding.state = State::Leaving;
                 self.leaving.push_back((batch, index));
                 freed += 1;
             }
-            holding.listed_idle = false;
-            false
-        });
+            self.list_if_idle(index);
+        }
     }
 
     pub fn cut_closed(&mut self, last_batch: BatchNumber) {
@@ -215,7 +234,7 @@ impl Holdings {
         gone.into_iter().for_each(|index| self.vacate(index));
         let remains = |index: &HoldingIndex| self.all[index.0 as usize].state != State::Vacant;
         self.sought.retain(remains);
-        self.idle.retain(remains);
+        self.idle.retain(|Reverse((_, index))| remains(index));
         self.leaving.retain(|(_, index)| remains(index));
         // The round under way may name them, so its answers are not used.
         (self.serial, self.unanswered) = (None, 0);

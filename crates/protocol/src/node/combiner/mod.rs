@@ -2,40 +2,25 @@
 //!
 //! It takes lock words by CAS and posts batches like any writer. But it alone may wait for a lock
 //! while it holds others, so there is no deadlock and nothing starves; and it keeps a hot record's lock
-//! from batch to batch, so that any number of writers' updates share one hold. `holdings` is its locks.
+//! from batch to batch, so that any number of writers' updates share one hold.
+//!
+//! This file posts its batches. `backlog` decides the updates, and `holdings` is its locks.
 
+mod backlog;
 mod holdings;
 
 use super::{Post, RETRY_INTERVAL, Shared, purpose};
 use crate::Time;
-use crate::ids::{BatchNumber, Epoch, Incarnation, MemberIndex, TableId, Ticket};
+use crate::ids::{BatchNumber, Epoch, Incarnation, MemberIndex, TableId};
 use crate::inbox::{Changes, Posts, Stay};
 use crate::layout::{BATCHES_IN_FLIGHT, COMBINER_SEAT};
 use crate::ledger::Ledger;
-use crate::parcel::{self, Verdict};
 use crate::tags::{self, Label};
-use crate::update::{Outcome, STEPS_MAX, Step, Steps, failed_condition};
+use backlog::{Backlog, Decided, Making};
 use farline_fabric::Outbox;
-use holdings::{HoldingIndex, Holdings};
-use smallvec::SmallVec;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use holdings::Holdings;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
-
-/// A batch takes no further update once it has this many steps. It bounds the verdicts in a cut, and
-/// how long the node's thread is away from its applier.
-const BATCH_STEPS: usize = 1 << 15;
-
-/// The verdicts of some batches, by writer.
-pub type Decided = BTreeMap<Stay, Vec<Verdict>>;
-
-#[derive(Debug)]
-struct Forwarded {
-    writer: Stay,
-    ticket: Ticket,
-    steps: Steps,
-    /// For each step that needs a lock, its record.
-    holdings: SmallVec<[Option<HoldingIndex>; 10]>,
-}
 
 /// A batch that is in no cut yet.
 #[derive(Debug)]
@@ -57,10 +42,7 @@ impl Posting {
 #[derive(Debug)]
 pub struct Combiner {
     me: Incarnation,
-    /// In order of arrival.
-    waiting: VecDeque<Forwarded>,
-    /// Whether an update has come, or a lock has been won, since the waiting were last looked at.
-    news: bool,
+    backlog: Backlog,
     holdings: Holdings,
     changes: Changes,
     posting: VecDeque<Posting>,
@@ -73,8 +55,7 @@ impl Combiner {
         let me = Incarnation::combiner(epoch);
         Combiner {
             me,
-            waiting: VecDeque::new(),
-            news: false,
+            backlog: Backlog::default(),
             holdings: Holdings::new(me),
             changes: Changes::default(),
             posting: VecDeque::new(),
@@ -83,37 +64,14 @@ impl Combiner {
         }
     }
 
-    /// Takes the updates that a writer forwarded in a batch. It has only so many out at a time.
-    pub fn take_parcel(&mut self, writer: Stay, parcel: &[u64], ledger: &Ledger) {
-        let mut shape = None;
-        let mut is_sound = |step: &Step| {
-            if shape.is_none_or(|known: crate::table::Shape| known.table != step.place.table) {
-                shape = ledger.tables.get(&step.place.table).map(|entry| entry.shape);
-            }
-            shape.is_some_and(|shape| shape.has(step.place))
-                && step.span.lies_within(step.place.record_words())
-        };
-        for (ticket, steps) in parcel::updates(parcel) {
-            if steps.len() <= STEPS_MAX && steps.iter().all(&mut is_sound) {
-                let holdings = steps
-                    .iter()
-                    .map(|step| step.needs_lock().then(|| self.holdings.want(step.place)))
-                    .collect();
-                self.waiting.push_back(Forwarded { writer, ticket, steps, holdings });
-                self.news = true;
-            }
-        }
+    /// Takes the updates that a writer forwarded in a batch.
+    pub fn take_parcel(&mut self, writer: Stay, parcel: Vec<u64>) {
+        self.backlog.push(writer, parcel);
     }
 
     /// Drops what an evicted writer forwarded and is not decided, so that it never happens.
     pub fn abandon(&mut self, writer: Incarnation) {
-        self.waiting.retain(|update| {
-            let stays = update.writer.incarnation != writer;
-            if !stays {
-                update.holdings.iter().flatten().for_each(|&holding| self.holdings.leave(holding));
-            }
-            stays
-        });
+        self.backlog.abandon(writer, &mut self.holdings);
     }
 
     /// Whether verdicts for any such writer are still on their way to a cut.
@@ -153,7 +111,7 @@ impl Combiner {
 
     pub fn answer(&mut self, shared: &Shared, label: Label, words: Option<&[u64]>) {
         if label.purpose == purpose::LOCK {
-            self.news |= self.holdings.answer(label, words);
+            self.backlog.lock_won |= self.holdings.answer(label, words);
         } else if let Some(batch) = self.posting.iter_mut().find(|batch| batch.serial == label.serial) {
             batch.unanswered -= 1;
             if words.is_none() {
@@ -168,16 +126,17 @@ impl Combiner {
         shared: &mut Shared,
         post: &Post,
         outbox: &mut Outbox,
+        ledger: &Ledger,
         standing: &BTreeSet<Incarnation>,
         running: Duration,
     ) {
-        self.holdings.pursue(shared, post, outbox, standing, running);
         // While one batch is being posted, updates gather for the next.
         if self.posting.back().is_none_or(Posting::is_ready)
             && self.last_batch.0 - self.closed_batch.0 < BATCHES_IN_FLIGHT as u64
         {
-            self.start_batch(shared, post);
+            self.start_batch(shared, post, ledger);
         }
+        self.holdings.pursue(shared, post, outbox, standing, running);
         for batch in &mut self.posting {
             for (member, _) in batch.unsent.extract_if(.., |&mut (_, moment)| shared.is_due(moment)) {
                 let tag = tags::tag(purpose::POST, batch.serial, member.index());
@@ -192,12 +151,20 @@ impl Combiner {
         }
     }
 
-    fn start_batch(&mut self, shared: &mut Shared, post: &Post) {
+    fn start_batch(&mut self, shared: &mut Shared, post: &Post, ledger: &Ledger) {
         let number = self.last_batch.next();
         self.changes.clear();
-        let decided = if std::mem::take(&mut self.news) { self.decide(shared.now) } else { Decided::new() };
+        let decided = self.backlog.decide(Making::new(
+            number,
+            shared.now,
+            ledger,
+            &mut self.holdings,
+            &mut self.changes,
+        ));
         self.holdings.let_go(shared, number, &mut self.changes);
         if decided.is_empty() && self.changes.is_empty() {
+            // A whole batch of updates may have been set aside, and then no answer leads to the rest.
+            shared.wake = if self.backlog.has_news() { shared.now } else { shared.wake };
             return;
         }
         self.last_batch = number;
@@ -212,38 +179,5 @@ impl Combiner {
             unanswered: 0,
             decided,
         });
-    }
-
-    /// Runs the waiting updates that have all their locks, oldest first.
-    fn decide(&mut self, now: Time) -> Decided {
-        let (mut decided, mut steps_taken) = (Decided::new(), 0);
-        self.waiting.retain(|Forwarded { writer, ticket, steps, holdings }| {
-            if steps_taken > 0 && steps_taken + steps.len() > BATCH_STEPS {
-                (self.news, steps_taken) = (true, BATCH_STEPS);
-                return true;
-            }
-            let failed = failed_condition(steps, |step| self.holdings.slot(holdings[step]?));
-            if failed.is_none() {
-                if holdings.iter().flatten().any(|&holding| self.holdings.slot(holding).is_none()) {
-                    return true;
-                }
-                for (step, holding) in steps.iter().zip(holdings).filter(|(step, _)| step.change().is_some())
-                {
-                    let record = self.changes.record(step.place);
-                    self.changes.take(
-                        record,
-                        step,
-                        holding.map_or(&mut [], |holding| self.holdings.slot_mut(holding)),
-                    );
-                }
-                self.holdings.committed(holdings.iter().flatten().copied(), now);
-            }
-            holdings.iter().flatten().for_each(|&holding| self.holdings.leave(holding));
-            let outcome = failed.map_or(Outcome::Committed, |condition| Outcome::Refused { condition });
-            decided.entry(*writer).or_default().push(Verdict { ticket: *ticket, outcome });
-            steps_taken += steps.len().max(1);
-            false
-        });
-        decided
     }
 }

@@ -87,7 +87,7 @@ impl Sequencer {
             }
             let batches = (account.last_batch.0 + 1..=batch.0).map(BatchNumber);
             for posted in batches.filter_map(|batch| Posted::find(&self.inboxes, writer, batch)) {
-                self.combiner.take_parcel(writer, &posted.parcel(&self.inboxes), &self.ledger);
+                self.combiner.take_parcel(writer, posted.parcel(&self.inboxes));
             }
         }
         advances.into_iter().for_each(|advance| self.advance(cut, advance));

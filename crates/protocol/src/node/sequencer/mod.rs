@@ -163,7 +163,7 @@ impl Sequencer {
                     .flush(BOARD);
             }
         }
-        self.combiner.drive(shared, post, outbox, &self.standing, self.running);
+        self.combiner.drive(shared, post, outbox, &self.ledger, &self.standing, self.running);
         if self.open.is_none() && !self.paused && self.combiner.has_ready_batch() {
             shared.wake = shared.now;
         }

@@ -1,0 +1,225 @@
+//! The forwarded updates that are not decided yet, and the deciding.
+//!
+//! This runs on the thread that also applies cuts, so it is made cheap for the usual case: an update
+//! whose locks are all held is decided straight out of its parcel. Only one that must wait is copied.
+
+use super::holdings::{HoldingIndex, Holdings};
+use crate::Time;
+use crate::ids::{BatchNumber, Incarnation, Ticket};
+use crate::inbox::{Changes, Stay};
+use crate::ledger::Ledger;
+use crate::parcel::{self, Verdict};
+use crate::table::{Place, Shape};
+use crate::update::{Outcome, STEPS_MAX, Step, failed_condition};
+use std::collections::{BTreeMap, VecDeque};
+
+/// A batch takes no further update once it has this many steps. It bounds the verdicts in a cut, and
+/// how long the node's thread is away from its applier.
+const BATCH_STEPS: usize = 1 << 15;
+
+/// The verdicts of some batches, by writer.
+pub type Decided = BTreeMap<Stay, Vec<Verdict>>;
+
+#[derive(Debug)]
+struct Parcel {
+    writer: Stay,
+    words: Vec<u64>,
+    /// Where its next update begins.
+    position: usize,
+}
+
+/// An update that lacks a lock. Those that it has are not let go, so it only ever gains.
+#[derive(Debug)]
+struct Blocked {
+    writer: Stay,
+    ticket: Ticket,
+    steps: Vec<Step>,
+    wanted: Vec<HoldingIndex>,
+    /// So many of `wanted`, from the start, are held.
+    held: usize,
+}
+
+/// A writer has only so many updates out at a time, which bounds both queues.
+#[derive(Debug, Default)]
+pub struct Backlog {
+    /// Both in order of arrival.
+    parcels: VecDeque<Parcel>,
+    blocked: Vec<Blocked>,
+    /// Whether a blocked update may have all its locks now.
+    pub lock_won: bool,
+}
+
+/// The batch that is being made.
+pub struct Making<'a> {
+    number: BatchNumber,
+    now: Time,
+    ledger: &'a Ledger,
+    holdings: &'a mut Holdings,
+    changes: &'a mut Changes,
+    steps_taken: usize,
+    /// For each step of the update in hand, its record's holding if that is held.
+    found: Vec<Option<HoldingIndex>>,
+    last_shape: Option<Shape>,
+}
+
+enum Attempt {
+    Over(Outcome),
+    LacksLock,
+    /// No client sends such a thing.
+    Malformed,
+}
+
+impl Backlog {
+    pub fn push(&mut self, writer: Stay, words: Vec<u64>) {
+        if !words.is_empty() {
+            self.parcels.push_back(Parcel { writer, words, position: 0 });
+        }
+    }
+
+    pub fn abandon(&mut self, writer: Incarnation, holdings: &mut Holdings) {
+        self.parcels.retain(|parcel| parcel.writer.incarnation != writer);
+        for update in self.blocked.extract_if(.., |update| update.writer.incarnation == writer) {
+            update.wanted.into_iter().for_each(|index| holdings.leave(index));
+        }
+    }
+
+    /// Whether [`decide`](Self::decide) has anything to look at.
+    pub fn has_news(&self) -> bool {
+        self.lock_won || !self.parcels.is_empty()
+    }
+
+    /// Runs the updates that have all their locks, oldest first, until the batch is full.
+    pub fn decide(&mut self, mut batch: Making) -> Decided {
+        let mut decided = Decided::new();
+        if std::mem::take(&mut self.lock_won) {
+            self.decide_blocked(&mut batch, &mut decided);
+        }
+        // An update that found no room is not overtaken by smaller ones.
+        while !self.lock_won
+            && let Some(mut parcel) = self.parcels.pop_front()
+        {
+            let mut verdicts = decided.remove(&parcel.writer).unwrap_or_default();
+            let finished = self.decide_parcel(&mut batch, &mut parcel, &mut verdicts);
+            decided.extend((!verdicts.is_empty()).then_some((parcel.writer, verdicts)));
+            if !finished {
+                self.parcels.push_front(parcel);
+                break;
+            }
+        }
+        decided
+    }
+
+    fn decide_blocked(&mut self, batch: &mut Making, decided: &mut Decided) {
+        self.blocked.retain_mut(|Blocked { writer, ticket, steps, wanted, held }| {
+            *held += wanted[*held..].iter().take_while(|&&index| batch.holdings.is_held(index)).count();
+            if *held < wanted.len() {
+                return true;
+            }
+            self.lock_won = self.lock_won || !batch.make_room(steps.len());
+            if self.lock_won {
+                return true;
+            }
+            if let Attempt::Over(outcome) = batch.attempt(steps) {
+                decided.entry(*writer).or_default().push(Verdict { ticket: *ticket, outcome });
+            }
+            wanted.iter().for_each(|&index| batch.holdings.leave(index));
+            false
+        });
+    }
+
+    /// Returns whether the batch had room for all of it.
+    fn decide_parcel(
+        &mut self,
+        batch: &mut Making,
+        parcel: &mut Parcel,
+        verdicts: &mut Vec<Verdict>,
+    ) -> bool {
+        let mut steps = Vec::new();
+        while let Some((ticket, words)) = parcel::first_update(&parcel.words[parcel.position..], &mut steps) {
+            if !batch.make_room(steps.len()) {
+                return false;
+            }
+            parcel.position += words;
+            match batch.attempt(&steps) {
+                Attempt::Over(outcome) => verdicts.push(Verdict { ticket, outcome }),
+                Attempt::LacksLock => {
+                    let locked = steps.iter().filter(|step| step.needs_lock());
+                    let wanted = locked.map(|step| batch.holdings.want(step.place)).collect();
+                    let (writer, steps) = (parcel.writer, steps.clone());
+                    self.blocked.push(Blocked { writer, ticket, steps, wanted, held: 0 });
+                }
+                Attempt::Malformed => {}
+            }
+        }
+        true
+    }
+}
+
+impl<'a> Making<'a> {
+    pub fn new(
+        number: BatchNumber,
+        now: Time,
+        ledger: &'a Ledger,
+        holdings: &'a mut Holdings,
+        changes: &'a mut Changes,
+    ) -> Making<'a> {
+        Making { number, now, ledger, holdings, changes, steps_taken: 0, found: Vec::new(), last_shape: None }
+    }
+
+    /// An update of any size fits in an empty batch.
+    fn make_room(&mut self, steps: usize) -> bool {
+        let fits = self.steps_taken == 0 || self.steps_taken + steps < BATCH_STEPS;
+        self.steps_taken += if fits { 1 + steps } else { 0 };
+        fits
+    }
+
+    fn exists(&mut self, place: Place) -> bool {
+        if self.last_shape.is_none_or(|shape| shape.table != place.table) {
+            self.last_shape = self.ledger.tables.get(&place.table).map(|entry| entry.shape);
+        }
+        self.last_shape.is_some_and(|shape| shape.has(place))
+    }
+
+    #[inline]
+    fn attempt(&mut self, steps: &[Step]) -> Attempt {
+        self.found.clear();
+        let (mut lacks_lock, mut first_held, mut several) = (false, None, false);
+        for run in steps.chunk_by(|one, next| one.place == next.place) {
+            let (place, needs_lock) = (run[0].place, run.iter().any(Step::needs_lock));
+            let held = if needs_lock { self.holdings.find_held(place) } else { None };
+            let fits = run.iter().all(|step| step.span.lies_within(place.record_words()));
+            if !(fits && steps.len() <= STEPS_MAX && (held.is_some() || self.exists(place))) {
+                return Attempt::Malformed;
+            }
+            lacks_lock |= needs_lock && held.is_none();
+            first_held = first_held.or(held);
+            several |= held.is_some() && held != first_held;
+            self.found.extend(std::iter::repeat_n(held, run.len()));
+        }
+        if let Some(condition) = failed_condition(steps, |step| Some(self.holdings.slot(self.found[step]?))) {
+            return Attempt::Over(Outcome::Refused { condition });
+        }
+        if lacks_lock {
+            return Attempt::LacksLock;
+        }
+        self.commit(steps, several);
+        Attempt::Over(Outcome::Committed)
+    }
+
+    #[inline]
+    fn commit(&mut self, steps: &[Step], locks_several: bool) {
+        let mut position = 0;
+        for run in steps.chunk_by(|one, next| one.place == next.place) {
+            let held = self.found[position];
+            position += run.len();
+            held.into_iter().for_each(|index| self.holdings.committed(index, locks_several, self.now));
+            if run.iter().any(|step| step.change().is_some()) {
+                let (record, slot) = match held {
+                    Some(index) => self.holdings.change(index, self.number, self.changes),
+                    None => (self.changes.record(run[0].place), &mut [][..]),
+                };
+                run.iter().for_each(|step| self.changes.take(record, step, slot));
+            }
+        }
+    }
+}
