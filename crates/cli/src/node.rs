@@ -36,6 +36,9 @@ pub struct Arguments {
     /// The budget for tables, such as 12GiB [default: most of this machine's memory]
     #[arg(long, value_name = "SIZE", value_parser = parse_bytes)]
     memory: Option<u64>,
+    /// The room for the versions that snapshots read; other reads get a quarter more [default: 512MiB]
+    #[arg(long, value_name = "SIZE", value_parser = parse_bytes)]
+    history: Option<u64>,
     /// How many threads serve remote reads and writes [default: by this machine's cores]
     #[arg(long)]
     agent_threads: Option<std::num::NonZeroUsize>,
@@ -67,6 +70,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         founders: arguments.nodes,
         machine: arguments.machine,
         memory_bytes: arguments.memory,
+        history_bytes: arguments.history,
         agent_threads: arguments.agent_threads.map(usize::from),
         disorder: arguments.disorder,
     })

@@ -20,11 +20,14 @@ pub struct Arguments {
     /// Each node's budget for tables, such as 512MiB [default: a share of this machine's memory]
     #[arg(long, value_name = "SIZE", value_parser = parse_bytes)]
     memory: Option<u64>,
+    /// Each node's room for the versions that snapshots read; other reads get a quarter more [default: 512MiB]
+    #[arg(long, value_name = "SIZE", value_parser = parse_bytes)]
+    history: Option<u64>,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { cluster, nodes, disorder, memory } = arguments;
-    let plan = Plan { nodes, disorder, memory_bytes: memory };
+    let Arguments { cluster, nodes, disorder, memory, history } = arguments;
+    let plan = Plan { nodes, disorder, memory_bytes: memory, history_bytes: history };
     let cluster = LocalCluster::start(&this_program()?, cluster.directory()?, plan)?;
     println!("{nodes} nodes are serving at {0}; `farline down --cluster {0}` stops them", cluster.name());
     cluster.detach();

@@ -39,6 +39,8 @@ pub struct Options {
     pub machine: Option<String>,
     /// What it may spend on tables. The default is nearly all of the machine's memory.
     pub memory_bytes: Option<u64>,
+    /// Its room for the older versions that snapshots read, if not the default.
+    pub history_bytes: Option<u64>,
     /// How many threads the agent serves on, and the applier may use. The default is a third of the cores.
     pub agent_threads: Option<usize>,
     /// How freely the agent reorders and holds back.
@@ -48,6 +50,17 @@ pub struct Options {
 /// Runs a node. It returns when the node has been drained, or with an error.
 pub fn run(options: Options) -> anyhow::Result<()> {
     ensure!((1..=MEMBERS_MAX).contains(&options.founders), "a cluster has from 1 to {MEMBERS_MAX} nodes");
+    let mut settings = Settings { founders: options.founders, ..Settings::default() };
+    if let Some(bytes) = options.history_bytes {
+        let (least, most) = Settings::HISTORY_BYTES.into_inner();
+        ensure!(
+            Settings::HISTORY_BYTES.contains(&bytes),
+            "a node's history takes from {} KiB to {} GiB, not {bytes} bytes",
+            least >> 10,
+            most >> 30
+        );
+        settings = settings.with_history(bytes);
+    }
     let secret = Secret::from_bytes(options.cluster.secret()?);
     let listener =
         TcpListener::bind(options.listen).with_context(|| format!("cannot listen on {}", options.listen))?;
@@ -69,7 +82,6 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     let agent_options = AgentOptions { secret: secret.clone(), threads, disorder: options.disorder };
     let mut endpoint = Endpoint::new(secret);
     endpoint.set_waker(waker.clone());
-    let mut settings = Settings { founders: options.founders, ..Settings::default() };
     settings.applier_lanes = threads.min(LANES_MAX);
     settings.crew = Some(Arc::new(Threads::start(settings.applier_lanes)?));
     let host = Host {

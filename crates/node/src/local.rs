@@ -31,11 +31,13 @@ pub struct Plan {
     pub disorder: Disorder,
     /// Each node's budget for tables. By default the nodes share what one node would take.
     pub memory_bytes: Option<u64>,
+    /// Each node's room for the older versions that snapshots read, if not the default.
+    pub history_bytes: Option<u64>,
 }
 
 impl Default for Plan {
     fn default() -> Self {
-        Self { nodes: 5, disorder: Disorder::default(), memory_bytes: None }
+        Self { nodes: 5, disorder: Disorder::default(), memory_bytes: None, history_bytes: None }
     }
 }
 
@@ -94,7 +96,7 @@ impl LocalCluster {
     /// Starts one more node, as a machine of its own, and returns its process id without waiting for it
     /// to join.
     pub fn add_node(&mut self) -> Result<u32> {
-        let Plan { nodes, disorder, memory_bytes } = self.plan;
+        let Plan { nodes, disorder, memory_bytes, history_bytes } = self.plan;
         let memory_bytes = memory_bytes.unwrap_or_else(|| machine::memory_for_tables_bytes() / nodes as u64);
         let (number, log) = self.directory.create_log()?;
         let child = Command::new(&self.program)
@@ -102,6 +104,7 @@ impl LocalCluster {
             .args(["--nodes", &nodes.to_string()])
             .args(["--machine", &format!("local-{number}")])
             .args(["--memory", &memory_bytes.to_string()])
+            .args(history_bytes.map(|bytes| format!("--history={bytes}")))
             // Half of the cores are left for the workers.
             .args(["--agent-threads", &(machine::cores() / (2 * nodes)).max(1).to_string()])
             .args(["--disorder", &disorder.to_string()])

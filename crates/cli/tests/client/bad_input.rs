@@ -24,7 +24,12 @@ struct Scene {
 
 impl Scene {
     fn new() -> Self {
-        let cluster = cluster_with(Plan { nodes: 3, disorder: Disorder::Mild, memory_bytes: Some(64 << 20) });
+        let cluster = cluster_with(Plan {
+            nodes: 3,
+            disorder: Disorder::Mild,
+            memory_bytes: Some(64 << 20),
+            history_bytes: None,
+        });
         let mut client = connect(&cluster);
         let schema = Schema::new().plain("label", Type::U64).counter("total", Type::I64);
         let table = client.create_table("vertices", &schema.plain("name", Type::Bytes(8)), RECORDS).unwrap();

@@ -20,7 +20,7 @@ use farline_fabric::{Fault, Memory, Outbox, Peer, Region, Tag};
 use membership::Membership;
 use std::collections::VecDeque;
 use std::io;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 use steward::Steward;
@@ -84,6 +84,17 @@ pub struct Settings {
     pub applier_lanes: usize,
     /// Who runs the lanes of a large cut side by side. With none, they run one after another.
     pub crew: Option<Arc<dyn Crew>>,
+}
+
+impl Settings {
+    /// The sizes that the ring of kept versions may have.
+    pub const HISTORY_BYTES: RangeInclusive<u64> = 256 << 10..=128 << 30;
+
+    /// With this much room for kept versions, and a quarter as much again for recent ones.
+    #[must_use]
+    pub fn with_history(self, bytes: u64) -> Settings {
+        Settings { kept_history_bytes: bytes, recent_history_bytes: bytes / 4, ..self }
+    }
 }
 
 impl Default for Settings {
