@@ -6,6 +6,9 @@ mod client {
     mod bad_input;
     mod concurrency;
     mod fields;
+    mod hot_conditions;
     mod pipelining;
+    mod snapshots;
     mod tables;
+    mod transactions;
 }

@@ -1,6 +1,8 @@
 //! A real writer process is stopped at each step of a commit, with locks on three records of three nodes.
 
 mod common;
+#[path = "writer_faults/forwarding.rs"]
+mod forwarding;
 #[path = "writer_faults/writer.rs"]
 mod writer;
 
@@ -132,7 +134,7 @@ fn run_case(test: &str, cluster: &LocalCluster, fate: Fate, step: usize, moment:
         signal(pid, Signal::CONT);
     }
     if matches!(fate, Fate::WakesSoon | Fate::WakesLate) {
-        let account = writer.account();
+        let account: writer::Account = writer.account();
         // A late write of the whole record would have wiped out the rival's change.
         assert_eq!(whole_state(&mut rival, &table, &ids), State { unguarded: 1, afterwards: 1, ..settled });
         let truth =
@@ -148,7 +150,7 @@ fn run_case(test: &str, cluster: &LocalCluster, fate: Fate, step: usize, moment:
 
 /// Runs all cases side by side, each on a thread that bears its name.
 fn run_every_step(test: &str, fate: Fate) {
-    writer::serve_if_ordered();
+    writer::serve_if_ordered(writer::serve);
     let cluster = &cluster(Disorder::Harsh);
     let seen: Vec<Seen> = thread::scope(|scope| {
         let mut cases = Vec::new();
@@ -189,7 +191,7 @@ fn a_killed_writer_is_settled_within_2_s() {
 
 #[test]
 fn every_node_serves_while_every_worker_is_stopped() {
-    writer::serve_if_ordered();
+    writer::serve_if_ordered(writer::serve);
     let cluster = cluster(Disorder::Harsh);
     let mut client = connect(&cluster);
     let table = create_table(&mut client, "shared");

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use farline::{Client, CommitStep, Comparison, Completion, Options, Outcome, Table, Update};
 use rustix::process::{Signal, getpid, kill_process};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::common::PATIENCE;
@@ -56,16 +57,21 @@ pub struct Writer {
 
 impl Writer {
     /// Runs `test` again as the writer, and returns as that is about to stop.
-    pub fn start(test: &str, orders: &Orders) -> Writer {
+    pub fn start(test: &str, orders: &impl Serialize) -> Writer {
+        let mut writer = Writer::spawn(test, orders);
+        assert_eq!(writer.next_line(), "stopping");
+        writer
+    }
+
+    /// Runs `test` again as the writer.
+    pub fn spawn(test: &str, orders: &impl Serialize) -> Writer {
         let mut child = Command::new(env::current_exe().unwrap())
             .args(["--exact", test, "--nocapture"])
             .env(ORDERS_VARIABLE, serde_json::to_string(orders).unwrap())
             .stdout(Stdio::piped())
             .spawn()
             .unwrap();
-        let mut writer = Writer { output: BufReader::new(child.stdout.take().unwrap()), child };
-        assert_eq!(writer.next_line(), "stopping");
-        writer
+        Writer { output: BufReader::new(child.stdout.take().unwrap()), child }
     }
 
     pub fn pid(&self) -> u32 {
@@ -73,7 +79,7 @@ impl Writer {
     }
 
     /// Waits until a writer that was woken has finished.
-    pub fn account(mut self) -> Account {
+    pub fn account<A: DeserializeOwned>(mut self) -> A {
         serde_json::from_str(&self.next_line()).unwrap()
     }
 
@@ -100,21 +106,51 @@ pub fn raise(table: &Table, field: &str, ids: &[u64]) -> Update {
 }
 
 /// Does not return if this process was started as a writer.
-pub fn serve_if_ordered() {
+pub fn serve_if_ordered<O: DeserializeOwned, A: Serialize>(serve: fn(&O) -> A) {
     let Ok(orders) = env::var(ORDERS_VARIABLE) else { return };
     let account = serve(&serde_json::from_str(&orders).unwrap());
     println!("{MARK}{}", serde_json::to_string(&account).unwrap());
     std::process::exit(0);
 }
 
+/// Stops this process once, at a step of a commit.
 #[derive(Default)]
-struct Trap {
+pub struct Trap {
+    disarmed: AtomicBool,
     step_begun: AtomicBool,
     sprung: AtomicBool,
 }
 
 impl Trap {
-    fn spring_if_due(&self) {
+    /// A client that springs the trap at an index into [`CommitStep::ALL`].
+    pub fn connect(self: &Arc<Trap>, cluster: &str, stop_at: Option<(usize, Moment)>) -> Client {
+        let trap = Arc::clone(self);
+        let observer = move |step| {
+            let Some((chosen, moment)) = stop_at else { return };
+            // If answers come quickly, one poll goes on to the next step.
+            trap.spring_if_due();
+            trap.step_begun.fetch_or(trap.is_armed() && step == CommitStep::ALL[chosen], SeqCst);
+            if moment == Moment::BeforeSending {
+                trap.spring_if_due();
+            }
+        };
+        let options = Options { on_commit_step: Some(Box::new(observer)), ..Options::default() };
+        Client::connect_with(cluster, options).unwrap()
+    }
+
+    pub fn is_armed(&self) -> bool {
+        !self.disarmed.load(SeqCst)
+    }
+
+    pub fn set_armed(&self, armed: bool) {
+        self.disarmed.store(!armed, SeqCst);
+    }
+
+    pub fn has_sprung(&self) -> bool {
+        self.sprung.load(SeqCst)
+    }
+
+    pub fn spring_if_due(&self) {
         if self.step_begun.load(SeqCst) && !self.sprung.swap(true, SeqCst) {
             println!("{MARK}stopping");
             kill_process(getpid(), Signal::STOP).unwrap();
@@ -124,21 +160,9 @@ impl Trap {
     }
 }
 
-fn serve(orders: &Orders) -> Account {
-    let (trap, chosen, moment) = (Arc::new(Trap::default()), CommitStep::ALL[orders.step], orders.moment);
-    let observer = {
-        let trap = Arc::clone(&trap);
-        move |step| {
-            // If answers come quickly, one poll goes on to the next step.
-            trap.spring_if_due();
-            trap.step_begun.fetch_or(step == chosen, SeqCst);
-            if moment == Moment::BeforeSending {
-                trap.spring_if_due();
-            }
-        }
-    };
-    let options = Options { on_commit_step: Some(Box::new(observer)), ..Options::default() };
-    let mut client = Client::connect_with(&orders.cluster, options).unwrap();
+pub fn serve(orders: &Orders) -> Account {
+    let (trap, chosen) = (Arc::new(Trap::default()), CommitStep::ALL[orders.step]);
+    let mut client = trap.connect(&orders.cluster, Some((orders.step, orders.moment)));
     let table = client.open_table(&orders.table).unwrap();
 
     let mut guarded = raise(&table, "guarded", &orders.ids);
@@ -147,7 +171,7 @@ fn serve(orders: &Orders) -> Account {
     client.submit_update(1, raise(&table, "unguarded", &orders.ids)).unwrap();
     let (mut outcomes, deadline) = ([None; 2], Instant::now() + PATIENCE);
     // A commit may have steps left when it is acknowledged.
-    while outcomes.contains(&None) || !trap.sprung.load(SeqCst) {
+    while outcomes.contains(&None) || !trap.has_sprung() {
         assert!(Instant::now() < deadline, "the commit never ended, or never came to {chosen:?}");
         client.poll(Duration::ZERO);
         trap.spring_if_due();

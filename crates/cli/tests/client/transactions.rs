@@ -1,0 +1,68 @@
+//! What a transaction may read, and what it sees. Those that race are in `concurrency`.
+
+use farline::{Error, Field, Outcome, Schema, Table, Type, Update};
+use farline_fabric::Disorder;
+use farline_node::local::LocalCluster;
+
+use crate::common::{cluster, connect};
+
+fn open(cluster: &LocalCluster) -> (Table, [Field<i64>; 2]) {
+    let schema = Schema::new().plain("limit", Type::I64).counter("total", Type::I64);
+    let table = connect(cluster).create_table("communities", &schema, 2).unwrap();
+    let fields = ["limit", "total"].map(|name| table.field(name).unwrap());
+    (table, fields)
+}
+
+#[test]
+fn a_counter_can_only_be_read_unchecked() {
+    let cluster = cluster(Disorder::Harsh);
+    let (mut client, mut other) = (connect(&cluster), connect(&cluster));
+    let (table, [limit, total]) = open(&cluster);
+    let checked = client.transact(|transaction| {
+        transaction.set(1, limit, 5);
+        transaction.get(0, total)
+    });
+    let says_why = |text: &String| ["total", "counter", "unchecked"].iter().all(|word| text.contains(word));
+    assert!(matches!(&checked, Err(Error::Invalid(text)) if says_why(text)), "{checked:?}");
+    assert_eq!(client.read(&table, &[1]).unwrap().get(0, limit), 0);
+
+    // A change behind its back goes unnoticed in the counter, and not in the plain field.
+    for (changed, runs_expected) in [(total, 1), (limit, 2)] {
+        let mut runs = 0;
+        let unchecked = client.transact(|transaction| {
+            let room = transaction.get(0, limit)? - transaction.get_unchecked(0, total)?;
+            runs += 1;
+            if runs == 1 {
+                let mut update = Update::new();
+                update.add(0, changed, 3);
+                assert_eq!(other.update(update)?, Outcome::Committed);
+            }
+            transaction.set(1, limit, room);
+            Ok(())
+        });
+        assert_eq!((unchecked.unwrap(), runs), ((), runs_expected));
+    }
+}
+
+#[test]
+fn a_transaction_sees_its_own_changes_and_nobody_else_does_before_it_commits() {
+    let cluster = cluster(Disorder::Harsh);
+    let (mut client, mut other) = (connect(&cluster), connect(&cluster));
+    let (table, fields @ [limit, total]) = open(&cluster);
+    let mut visible = || {
+        let records = other.read(&table, &[0, 1]).unwrap();
+        [0, 1].map(|index| fields.map(|field| records.get(index, field)))
+    };
+    let changes = client.transact(|transaction| {
+        transaction.set(0, limit, 40);
+        transaction.add(0, limit, 2);
+        assert_eq!((transaction.get(0, limit)?, transaction.get(1, limit)?), (42, 0));
+        transaction.add(1, limit, 7);
+        transaction.add(1, total, -5);
+        assert_eq!((transaction.get(1, limit)?, transaction.get_unchecked(1, total)?), (7, -5));
+        assert_eq!(visible(), [[0; 2]; 2]);
+        Ok(())
+    });
+    changes.unwrap();
+    assert_eq!(visible(), [[42, 0], [7, -5]]);
+}
