@@ -16,9 +16,14 @@ use crate::{Time, tags};
 use farline_fabric::Outbox;
 use farline_fabric::rules::Rule;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// Keeps a long read from filling the agents' queues ahead of everybody else.
 const UNANSWERED_WORDS_MAX: usize = 1 << 19;
+/// Every version on the way back costs a trip. After the first few, which may be large, a state that
+/// takes this much longer to reach counts as too old, so that no read is held up for long.
+const WAY_BACK_MAX: Duration = Duration::from_millis(2500);
+const UNTIMED_TRIPS: u32 = 6;
 const RECENT_BITS: u32 = 11;
 
 /// How a round stands.
@@ -85,6 +90,9 @@ pub struct Round {
     /// The state is known to be no earlier than this.
     floor: CutNumber,
     trip: Trip,
+    /// How many trips it has made, and when the last untimed one ended.
+    trips: u32,
+    timed_from: Time,
     /// Its items are starts in the buffer.
     fanout: Fanout,
     /// Members that are asked only how far they are.
@@ -105,6 +113,7 @@ impl Round {
         (self.floor, self.state) = at.map_or((closed, CutNumber(u64::MAX)), |at| (at.cut, at.cut));
         self.buffer.entries.clear();
         self.unsettled.clear();
+        self.trips = 0;
         self.begin_trip(shared, Trip::First);
     }
 
@@ -259,6 +268,13 @@ impl Round {
         if self.unsettled.is_empty() {
             let found = Snapshot::new(map, self.state, None);
             self.end = Some(Progress::Complete(self.at.unwrap_or(found)));
+            return;
+        }
+        self.trips += 1;
+        if self.trips <= UNTIMED_TRIPS {
+            self.timed_from = shared.now;
+        } else if shared.now > self.timed_from + WAY_BACK_MAX {
+            self.end = Some(Progress::TooOld);
             return;
         }
         let torn = self.unsettled.iter().any(|record| record.seen.is_none());
