@@ -1,4 +1,4 @@
-//! `farline down`: stops a cluster on this machine and removes its files.
+//! `farline down`: stops a cluster on this machine and removes its files, but not its checkpoints unasked.
 
 use anyhow::Result;
 use farline_node::local::ClusterDirectory;
@@ -9,12 +9,21 @@ use crate::cluster::ClusterArguments;
 pub struct Arguments {
     #[command(flatten)]
     cluster: ClusterArguments,
+    /// Remove confirmed checkpoints too
+    #[arg(long)]
+    discard_checkpoints: bool,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let path = arguments.cluster.directory()?;
+    let directory = ClusterDirectory::new(path);
     // No cluster is no error, so that a script may call this in any state.
-    match ClusterDirectory::new(path).tear_down()? {
+    match directory.tear_down(arguments.discard_checkpoints)? {
+        Some(nodes) if !directory.checkpoints()?.is_empty() => println!(
+            "stopped {nodes} nodes and kept the checkpoints at {}: `farline up` and `farline restore` \
+             bring one back, and `farline down --discard-checkpoints` removes them",
+            path.display()
+        ),
         Some(nodes) => println!("stopped {nodes} nodes and removed the cluster at {}", path.display()),
         None => println!("there is no cluster at {}", path.display()),
     }

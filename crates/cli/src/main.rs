@@ -1,14 +1,19 @@
 //! The `farline` command. Each subcommand has a file of its own.
 
 mod bench;
+mod checkpoint;
 mod cluster;
 mod down;
+mod drain;
 mod janitor;
 mod louvain;
 mod node;
+mod progress;
+mod restore;
 mod secret;
 mod status;
 mod up;
+mod verify;
 
 use std::process::ExitCode;
 
@@ -24,6 +29,14 @@ enum Command {
     Down(down::Arguments),
     /// Show a cluster's members and health
     Status(status::Arguments),
+    /// Write one committed state of all tables to the nodes' disks, while traffic goes on
+    Checkpoint(checkpoint::Arguments),
+    /// Bring a checkpoint back, on any number of nodes
+    Restore(restore::Arguments),
+    /// Compare all replicas at one committed state
+    Verify(verify::Arguments),
+    /// Move a node's shards to the others, and wait until it has left
+    Drain(drain::Arguments),
     /// Find the communities of a graph
     Louvain(louvain::Arguments),
     /// Run one node of a cluster
@@ -45,6 +58,10 @@ fn main() -> ExitCode {
         Command::Up(arguments) => up::run(arguments),
         Command::Down(arguments) => down::run(arguments),
         Command::Status(arguments) => status::run(arguments),
+        Command::Checkpoint(arguments) => checkpoint::run(arguments),
+        Command::Restore(arguments) => restore::run(arguments),
+        Command::Verify(arguments) => verify::run(arguments),
+        Command::Drain(arguments) => drain::run(arguments),
         Command::Louvain(arguments) => louvain::run(arguments),
         Command::Node(arguments) => node::run(arguments),
         Command::Secret(arguments) => secret::run(arguments),

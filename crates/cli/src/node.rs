@@ -2,7 +2,8 @@
 
 use std::io::IsTerminal;
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
@@ -39,6 +40,9 @@ pub struct Arguments {
     /// The room for the versions that snapshots read; other reads get a quarter more [default: 512MiB]
     #[arg(long, value_name = "SIZE", value_parser = parse_bytes)]
     history: Option<u64>,
+    /// Where this node keeps its part of checkpoints; every node needs one of its own to take any
+    #[arg(long, value_name = "DIRECTORY")]
+    data: Option<PathBuf>,
     /// How many threads serve remote reads and writes [default: by this machine's cores]
     #[arg(long)]
     agent_threads: Option<std::num::NonZeroUsize>,
@@ -59,6 +63,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         .with_writer(std::io::stderr)
         .with_ansi(std::io::stderr().is_terminal())
         .init();
+    // A limit on the size of files should fail a checkpoint, as a full disk does, and not end the node.
+    signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default())?;
     let cluster = arguments.cluster.required()?.clone();
     if let ClusterName::Directory(path) = &cluster {
         end_with_directory(path)?;
@@ -73,6 +79,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         history_bytes: arguments.history,
         agent_threads: arguments.agent_threads.map(usize::from),
         disorder: arguments.disorder,
+        data: arguments.data,
     })
 }
 
@@ -91,7 +98,7 @@ fn end_with_directory(path: &Path) -> Result<()> {
 }
 
 /// Prefers IPv4, since a name often has an IPv6 address too on which nothing listens.
-fn resolve(text: &str) -> Result<SocketAddr> {
+pub fn resolve(text: &str) -> Result<SocketAddr> {
     text.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6).context("the name has no address")
 }
 

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use farline_fabric::Disorder;
-use farline_node::local::{LocalCluster, Plan};
+use farline_node::local::{ClusterDirectory, LocalCluster, Plan};
 
 use crate::cluster::{ClusterArguments, this_program};
 use crate::node::parse_bytes;
@@ -30,6 +30,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let plan = Plan { nodes, disorder, memory_bytes: memory, history_bytes: history };
     let cluster = LocalCluster::start(&this_program()?, cluster.directory()?, plan)?;
     println!("{nodes} nodes are serving at {0}; `farline down --cluster {0}` stops them", cluster.name());
+    if !ClusterDirectory::new(cluster.name().as_ref()).checkpoints()?.is_empty() {
+        println!(
+            "it has no tables; `farline restore --cluster {}` brings back its checkpoint",
+            cluster.name()
+        );
+    }
     cluster.detach();
     Ok(())
 }

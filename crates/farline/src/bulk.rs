@@ -31,19 +31,26 @@ impl Client {
                 "{count} records from id {first_id} are out of range: table {name:?} has {limit}"
             )));
         }
-        let step_records = LOAD_STEP_BYTES / record_bytes.max(64);
-        let mut steps = bytes.chunks(step_records * record_bytes).zip((first_id..).step_by(step_records));
+        self.load_scattered(table, (first_id..table.record_count()).zip(bytes.chunks(record_bytes)))
+    }
+
+    /// As [`load`](Self::load), for records with any ids. One that is out of range or of the wrong size
+    /// is an error only when its turn comes, so others may have been loaded by then.
+    pub fn load_scattered<'a>(
+        &mut self,
+        table: &Table,
+        records: impl IntoIterator<Item = (u64, &'a [u8])>,
+    ) -> Result<()> {
+        let step_records = LOAD_STEP_BYTES / table.record_bytes().max(64);
+        let mut records = records.into_iter().peekable();
         let (mut in_flight, mut loaded, mut failure) = (VecDeque::new(), false, None);
         loop {
-            while failure.is_none()
-                && in_flight.len() < LOADS_IN_FLIGHT
-                && let Some((records, first)) = steps.next()
-            {
+            while failure.is_none() && in_flight.len() < LOADS_IN_FLIGHT && records.peek().is_some() {
                 let (token, mut update) = (self.awaited_token(), Update::new());
                 records
-                    .chunks(record_bytes)
-                    .zip(first..)
-                    .for_each(|(record, id)| _ = update.set_record(table, id, record));
+                    .by_ref()
+                    .take(step_records)
+                    .for_each(|(id, record)| _ = update.set_record(table, id, record));
                 match self.start_update(token, update) {
                     Ok(()) => in_flight.push_back(token),
                     Err(error) => failure = Some(error),

@@ -42,7 +42,7 @@ impl Client {
     }
 
     /// Has the sequencer carry out an order, and returns the tables that there are afterwards.
-    fn order(&mut self, order: Order) -> Result<Vec<Table>> {
+    pub(crate) fn order(&mut self, order: Order) -> Result<Vec<Table>> {
         match self.ask_sequencer(order)? {
             Answer::Described(description) => {
                 let tables: Vec<_> = description.tables.into_iter().map(Table).collect();

@@ -89,7 +89,16 @@ impl Client {
 
     /// As [`connect`](Self::connect), with other options than the defaults.
     pub fn connect_with(cluster: &str, options: Options) -> Result<Client> {
-        let mut client = Client {
+        let mut client = Client::open(cluster, options)?;
+        match client.tables() {
+            Err(Error::TimedOut(reason)) => Err(Error::Connect { cluster: cluster.into(), reason }),
+            other => other.map(|_| client),
+        }
+    }
+
+    /// A client that has yet to hear from a node, and so can only put questions.
+    pub(crate) fn open(cluster: &str, options: Options) -> Result<Client> {
+        Ok(Client {
             connection: Connection::open(cluster, options)?,
             known_tables: BTreeMap::new(),
             last_serial: 0,
@@ -98,11 +107,7 @@ impl Client {
             awaited: BTreeMap::new(),
             late: BTreeMap::new(),
             places: Vec::new(),
-        };
-        match client.tables() {
-            Err(Error::TimedOut(reason)) => Err(Error::Connect { cluster: cluster.into(), reason }),
-            other => other.map(|_| client),
-        }
+        })
     }
 
     /// Sets how long the operations submitted from now on may take.

@@ -9,7 +9,8 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct UpdateId(pub(crate) u64);
 
-/// Every error but [`Unknown`](Error::Unknown) means that nothing has changed, and nothing will.
+/// Every error but [`Unknown`](Error::Unknown) and [`Failed`](Error::Failed) means that nothing has
+/// changed, and nothing will.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {
@@ -50,6 +51,9 @@ pub enum Error {
     /// So much has changed since the snapshot that some of its records are no longer kept.
     #[error("the snapshot is too old: take a new one")]
     SnapshotTooOld,
+    /// A checkpoint, a verification or a restore did not finish. It can be run again.
+    #[error("{0}")]
+    Failed(String),
     /// The caller's sink failed during an export.
     #[error(transparent)]
     Io(#[from] std::io::Error),

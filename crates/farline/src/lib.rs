@@ -26,11 +26,14 @@
 
 mod bulk;
 mod catalog;
+mod checkpoint;
 mod client;
 mod connection;
+mod errands;
 mod error;
 mod field;
 mod records;
+mod restore;
 mod route;
 mod snapshot;
 mod status;
@@ -38,14 +41,17 @@ mod table;
 mod transaction;
 mod update;
 
+pub use checkpoint::{Checkpoint, Difference, Verification};
 pub use client::{Client, Completion, Counters};
 pub use connection::{CLUSTER_VARIABLE, Options};
+pub use errands::Progress;
 pub use error::{Error, Result, UpdateId};
 pub use farline_protocol::client::CommitStep;
 pub use farline_protocol::schema::{FieldSpec, Schema, Type};
 pub use farline_protocol::update::{Comparison, Outcome};
 pub use field::{Bytes, Field, FieldType, Number};
 pub use records::Records;
+pub use restore::{Restore, Restored};
 pub use route::{ROUTE_VARIABLE, Route};
 pub use snapshot::Snapshot;
 pub use status::{NodeStatus, Status};

@@ -1,15 +1,12 @@
 //! What the cluster says of itself.
 
 use crate::{Client, Error, Result};
+use farline_protocol::ids::MemberIndex;
 use farline_protocol::map::{COPIES, Member};
 use farline_protocol::message::{Answer, Question, Report};
 use serde::Serialize;
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
-use std::time::Duration;
-
-/// A node that takes longer to report is shown as not answering.
-const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The state of a cluster.
 #[derive(Clone, Debug, Serialize)]
@@ -35,6 +32,8 @@ pub struct NodeStatus {
     pub answering: bool,
     /// Whether it is handing its shards over, in order to leave.
     pub draining: bool,
+    /// How many shards it holds, whole or not.
+    pub shards: usize,
     /// Its process id, on its machine.
     pub pid: u32,
     /// The processor time that it has used.
@@ -54,7 +53,10 @@ impl Client {
     pub fn status(&mut self) -> Result<Status> {
         self.tables()?;
         let map = self.description().map.clone();
-        let mut nodes: Vec<_> = map.members.iter().zip(self.reports(&map.members)).map(node_status).collect();
+        let describe = |(index, report): (MemberIndex, _)| {
+            node_status(&map.members[index.index()], map.shards_of(index).count(), report)
+        };
+        let mut nodes: Vec<_> = map.indexes().zip(self.reports(&map.members)).map(describe).collect();
         nodes[..=map.sequencer().index()].rotate_right(1);
         Ok(Status {
             epoch: map.epoch.0.into(),
@@ -89,22 +91,16 @@ impl Client {
     }
 
     fn reports(&mut self, members: &[Member]) -> Vec<Option<Report>> {
-        let deadline = self.connection.deadline().min(self.connection.now() + REPORT_TIMEOUT);
-        let ask = |member: &Member| {
-            let token = self.awaited_token();
-            self.connection.session.ask(token, deadline, Some(member.address), &Question::Report);
-            token
-        };
-        let tokens: Vec<_> = members.iter().map(ask).collect();
-        let report = |token| match self.await_answer(token) {
+        let answers = self.ask_each(members.iter().map(|member| (member.address, Question::Report)));
+        let report = |answer| match answer {
             Ok(Answer::Reported(report)) => Some(report),
             _ => None,
         };
-        tokens.into_iter().map(report).collect()
+        answers.into_iter().map(report).collect()
     }
 }
 
-fn node_status((member, report): (&Member, Option<Report>)) -> NodeStatus {
+fn node_status(member: &Member, shards: usize, report: Option<Report>) -> NodeStatus {
     let answering = report.is_some();
     let Report { cpu_seconds, wire_bytes, gaps_opened, writes_held, keys_rejected, .. } =
         report.unwrap_or_default();
@@ -114,6 +110,7 @@ fn node_status((member, report): (&Member, Option<Report>)) -> NodeStatus {
         machine,
         answering,
         draining,
+        shards,
         pid,
         cpu_seconds,
         wire_bytes,

@@ -1,6 +1,7 @@
 //! The node's own thread: it feeds the state machine, and carries out what that asks for.
 
 use crate::crew::Threads;
+use crate::keeper::Keeper;
 use crate::machine;
 use crate::registrar::Registrar;
 use crate::toucher::Toucher;
@@ -15,6 +16,7 @@ use farline_register::ClusterName;
 use std::collections::HashMap;
 use std::net::{SocketAddr, TcpListener};
 use std::ops::ControlFlow;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -45,6 +47,8 @@ pub struct Options {
     pub agent_threads: Option<usize>,
     /// How freely the agent reorders and holds back.
     pub disorder: Disorder,
+    /// Where it keeps its part of checkpoints. Without one, the cluster can take none.
+    pub data: Option<PathBuf>,
 }
 
 /// Runs a node. It returns when the node has been drained, or with an error.
@@ -62,6 +66,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         settings = settings.with_history(bytes);
     }
     let secret = Secret::from_bytes(options.cluster.secret()?);
+    let keeper = Keeper::new(options.cluster.clone(), options.data.as_deref())?;
     let listener =
         TcpListener::bind(options.listen).with_context(|| format!("cannot listen on {}", options.listen))?;
     let address = options.advertise.unwrap_or(listener.local_addr()?);
@@ -89,6 +94,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         node: Node::new(me, settings, memory),
         registrar: Registrar::start(options.cluster.register(), waker)?,
         toucher: Toucher::start()?,
+        keeper,
         endpoint,
         calls: HashMap::new(),
         last_call: 0,
@@ -102,6 +108,7 @@ struct Host {
     endpoint: Endpoint,
     registrar: Registrar,
     toucher: Toucher,
+    keeper: Keeper,
     calls: HashMap<CallId, Call>,
     last_call: u64,
 }
@@ -144,6 +151,11 @@ impl Host {
             Effect::SwapRegister(registered) => self.registrar.swap(registered),
             Effect::Touch(region, range) => self.toucher.touch(&region, range),
             Effect::Release(region) => self.toucher.release(region),
+            Effect::Walk(order, walk) => self.keeper.walk(order, walk),
+            Effect::Errand(call, id, errand) => {
+                let progress = self.keeper.progress(id, errand);
+                self.answer(call, &message::encode(&Answer::Errand(progress)));
+            }
             Effect::Exit => return ControlFlow::Break(()),
         }
         ControlFlow::Continue(())

@@ -4,6 +4,7 @@ pub mod local;
 
 mod crew;
 mod host;
+mod keeper;
 mod machine;
 mod registrar;
 mod toucher;

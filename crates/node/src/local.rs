@@ -1,4 +1,4 @@
-//! A cluster of separate processes on this machine, which leaves nothing behind.
+//! A cluster of separate processes on this machine, which leaves nothing behind but confirmed checkpoints.
 
 mod directory;
 mod janitor;
@@ -53,16 +53,22 @@ pub struct LocalCluster {
     nodes: Vec<(usize, Child)>,
     /// Present while the cluster is ours to remove.
     janitor: Option<Janitor>,
+    /// Whether its checkpoints go with it.
+    is_temporary: bool,
 }
 
 impl LocalCluster {
-    /// Starts a cluster in a new temporary directory. `program` is the `farline` command.
+    /// Starts a cluster in a new temporary directory, whose checkpoints go with it. `program` is the
+    /// `farline` command.
     pub fn temporary(program: &Path, plan: Plan) -> Result<Self> {
         let directory = std::env::temp_dir().join(format!("farline-{:016x}", fastrand::u64(..)));
-        Self::start(program, &directory, plan)
+        let mut cluster = Self::start(program, &directory, plan)?;
+        cluster.is_temporary = true;
+        Ok(cluster)
     }
 
-    /// Starts a cluster in a directory that is missing or empty, and returns once it serves.
+    /// Starts a cluster in a directory that is missing, empty, or left by one that has ended, and
+    /// returns once it serves. It has no tables, whatever checkpoints are there.
     pub fn start(program: &Path, directory: &Path, plan: Plan) -> Result<Self> {
         ensure!(plan.nodes >= 3, "a cluster needs 3 nodes to hold an update, not {}", plan.nodes);
         let mut cluster = Self::attach(program, directory, plan)?;
@@ -79,7 +85,15 @@ impl LocalCluster {
         let path = std::path::absolute(directory)?;
         let name = path.to_str().with_context(|| format!("{} is not UTF-8", path.display()))?.to_owned();
         let directory = ClusterDirectory::new(&path);
-        Ok(Self { program: program.to_owned(), plan, name, directory, nodes: Vec::new(), janitor: None })
+        Ok(Self {
+            program: program.to_owned(),
+            plan,
+            name,
+            directory,
+            nodes: Vec::new(),
+            janitor: None,
+            is_temporary: false,
+        })
     }
 
     /// The cluster's name, which is its directory.
@@ -108,6 +122,8 @@ impl LocalCluster {
             // Half of the cores are left for the workers.
             .args(["--agent-threads", &(machine::cores() / (2 * nodes)).max(1).to_string()])
             .args(["--disorder", &disorder.to_string()])
+            .arg("--data")
+            .arg(self.directory.data_path(number))
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)
             .stderr(log)
@@ -166,7 +182,7 @@ impl Drop for LocalCluster {
         for (_, child) in &mut self.nodes {
             let _ = child.kill();
         }
-        if let Err(error) = self.directory.tear_down() {
+        if let Err(error) = self.directory.tear_down(self.is_temporary) {
             eprintln!("farline: {error:#}");
         }
         for (_, child) in &mut self.nodes {

@@ -50,6 +50,8 @@ ids! {
     BatchNumber(u64);
     /// A writer's number for an update that it has forwarded to the combiner.
     Ticket(u32);
+    /// A piece of long work on a node, drawn at random by the client that starts it.
+    ErrandId(u64);
 }
 
 impl Incarnation {

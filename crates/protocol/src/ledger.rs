@@ -1,5 +1,6 @@
 //! Cuts, and the ledger: the tables and writers that every node knows of after applying them.
 
+use crate::errand::{StateId, WalkOrder};
 use crate::ids::{BatchNumber, CutNumber, Epoch, Incarnation, Seat, TableId};
 use crate::layout::{COMBINER_SEAT, FIRST_TABLE};
 use crate::parcel::Verdict;
@@ -50,6 +51,10 @@ pub enum Event {
     Drop(TableId),
     /// The state after this cut is to stay readable for long.
     Keep(Keep),
+    /// Every node walks over the state after this cut.
+    Walk(WalkOrder),
+    /// These tables hold the whole of this checkpoint, and take these names.
+    Restored(StateId, Vec<(TableId, String)>),
 }
 
 /// How far a cut takes one writer.
@@ -109,6 +114,8 @@ pub struct Ledger {
     /// Evicted writers, which may wake and ask.
     pub departed: BTreeMap<Incarnation, Account>,
     departed_weight: usize,
+    /// The checkpoint that the cluster was last restored from.
+    pub restored_from: Option<StateId>,
 }
 
 impl Ledger {
@@ -124,6 +131,7 @@ impl Ledger {
             next_incarnation: Incarnation(1),
             departed: BTreeMap::new(),
             departed_weight: 0,
+            restored_from: None,
         }
     }
 
@@ -191,7 +199,14 @@ impl Ledger {
                 self.table_changes += 1;
             }
             Event::Drop(table) => self.table_changes += u64::from(self.tables.remove(table).is_some()),
-            Event::Keep(_) => {}
+            Event::Restored(state, names) => {
+                for (table, name) in names {
+                    let entry = self.tables.get_mut(table).expect("only a table that exists is renamed");
+                    Arc::make_mut(entry).spec.name.clone_from(name);
+                }
+                (self.restored_from, self.table_changes) = (Some(*state), self.table_changes + 1);
+            }
+            Event::Keep(_) | Event::Walk(_) => {}
         }
     }
 }

@@ -5,6 +5,7 @@
 //! records. The other modules are what both must agree on.
 
 pub mod client;
+pub mod errand;
 pub mod ids;
 pub mod layout;
 pub mod ledger;

@@ -1,7 +1,8 @@
 //! The calls that a node answers. They concern tables and membership, and no read or update needs one.
 
 use crate::client::Snapshot;
-use crate::ids::{CutNumber, Epoch, Incarnation, NodeId, Seat, TableId};
+use crate::errand::{Errand, Progress, StateId, WalkOrder};
+use crate::ids::{CutNumber, Epoch, ErrandId, Incarnation, NodeId, Seat, TableId};
 use crate::ledger::{Account, Cut, Keep, Ledger};
 use crate::map::{Map, Member};
 use crate::table::{TableEntry, TableSpec};
@@ -50,6 +51,8 @@ pub enum Question {
     },
     /// From a claimant: the register records this map as opened.
     Open(Arc<Map>),
+    /// Any node: how an errand is going, after starting this one if the id is new.
+    Errand(ErrandId, Option<Errand>),
 }
 
 /// What the sequencer can be asked. Asking twice does no harm.
@@ -63,6 +66,10 @@ pub enum Order {
     Create(TableSpec),
     /// Drop a table, if it exists.
     Drop(TableId),
+    /// Have every node walk over the present state.
+    Walk(WalkOrder),
+    /// Give the tables that a checkpoint has been loaded into their names, all at once.
+    Restored(StateId, Vec<(TableId, String)>),
     /// Give this writer a seat.
     Join {
         /// The cluster that its incarnations belong to.
@@ -108,6 +115,8 @@ pub enum Answer {
     Alive(Condition),
     /// The node has sealed.
     Sealed(Sealed),
+    /// How an errand is going.
+    Errand(Progress),
 }
 
 /// How a node is.

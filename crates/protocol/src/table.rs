@@ -95,11 +95,22 @@ impl Shape {
         // Each run of consecutive ids covers every shard once, from a start that differs from run to
         // run, so that ids with a regular stride spread out too.
         let row = id >> self.shard_bits;
-        let turn = row.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 40;
-        let shard = (id + turn) & ((1 << self.shard_bits) - 1);
+        let shard = (id + turn(row)) & ((1 << self.shard_bits) - 1);
         let offset = shard * self.shard_bytes() + row * self.slot_bytes();
         Place { offset, table: self.table, shard: ShardId(shard as u16), record_bytes: self.record_bytes }
     }
+
+    /// The reverse of [`place`](Self::place). In the last row, the id may be out of range.
+    pub(crate) fn occupant(self, offset: u64) -> (ShardId, u64) {
+        let (shard, row) = (offset / self.shard_bytes(), offset % self.shard_bytes() / self.slot_bytes());
+        let column = shard.wrapping_sub(turn(row)) & ((1 << self.shard_bits) - 1);
+        (ShardId(shard as u16), row << self.shard_bits | column)
+    }
+}
+
+#[inline]
+fn turn(row: u64) -> u64 {
+    row.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 40
 }
 
 /// Where one record is, on whichever nodes hold its shard.
@@ -159,6 +170,7 @@ mod tests {
         let places: Vec<_> = (0..1003).map(|id| shape.place(id)).collect();
         assert_eq!(places.iter().map(|place| place.offset).collect::<BTreeSet<_>>().len(), 1003);
         assert!(places.iter().all(|place| shape.shard_range(place.shard).contains(&(place.offset + 127))));
+        assert!(places.iter().zip(0..).all(|(place, id)| shape.occupant(place.offset) == (place.shard, id)));
         assert_eq!(shape.place(1003).id_out_of_range(), Some(1003));
     }
 

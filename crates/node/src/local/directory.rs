@@ -5,8 +5,10 @@
 //! secret, register/ see farline-register
 //! processes/        an empty file for each node process ever started, named after it
 //! logs/             a file for each node that `LocalCluster` started
+//! data/             the data directory of each such node, which outlives it
 //! ```
 
+use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::DirBuilderExt;
@@ -15,14 +17,17 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use farline_protocol::errand::StateId;
 use farline_register::ClusterName;
 use rustix::process::Pid;
 
 use super::process::Process;
+use crate::keeper;
 
 const MARK: &str = "farline-cluster";
 const PROCESSES: &str = "processes";
 const LOGS: &str = "logs";
+const DATA: &str = "data";
 /// The register's files. It drafts each as `NAME.` and six random letters.
 const REGISTER_FILES: [&str; 2] = ["secret", "register"];
 
@@ -109,20 +114,45 @@ impl ClusterDirectory {
         self.path.join(LOGS).join(format!("node-{number}.log"))
     }
 
+    pub(super) fn data_path(&self, number: usize) -> PathBuf {
+        self.path.join(DATA).join(format!("node-{number}"))
+    }
+
+    /// The data directories of all the nodes that have been started here.
+    pub fn data_directories(&self) -> Result<Vec<PathBuf>> {
+        let folder = self.path.join(DATA);
+        let names = list(&folder).with_context(|| format!("cannot list {}", folder.display()))?;
+        Ok(names.iter().map(|name| folder.join(name)).filter(|path| path.is_dir()).collect())
+    }
+
+    /// The confirmed checkpoints of which any part is here.
+    pub fn checkpoints(&self) -> Result<BTreeSet<StateId>> {
+        let mut states = BTreeSet::new();
+        for directory in self.data_directories()? {
+            states.extend(keeper::confirmed_checkpoints(&directory)?);
+        }
+        Ok(states)
+    }
+
     /// Kills every node, waits until they are gone, and removes the cluster's files but nobody else's.
+    /// The data directories stay if they hold a confirmed checkpoint, unless that is to be discarded.
     /// Returns how many nodes were running, or `None` if there was no cluster.
-    pub fn tear_down(&self) -> Result<Option<usize>> {
-        self.stop_and_remove()
+    pub fn tear_down(&self, discard_checkpoints: bool) -> Result<Option<usize>> {
+        self.stop_and_remove(discard_checkpoints)
             .with_context(|| format!("cannot remove the cluster at {}", self.path.display()))
     }
 
-    fn stop_and_remove(&self) -> Result<Option<usize>> {
+    fn stop_and_remove(&self, discard_checkpoints: bool) -> Result<Option<usize>> {
         let mark = match fs::read_to_string(self.path.join(MARK)) {
             Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(None),
             other => other?,
         };
         let stopped = self.stop_processes()?;
         self.remove_contents()?;
+        if !discard_checkpoints && !self.checkpoints()?.is_empty() {
+            return Ok(Some(stopped));
+        }
+        remove(&self.path.join(DATA))?;
         // The mark goes last, so that a removal that is cut short can be done again.
         remove(&self.path.join(MARK))?;
         if mark == MADE_DIRECTORY && list(&self.path)?.is_empty() {
@@ -160,16 +190,17 @@ impl ClusterDirectory {
         Ok(list(&self.path.join(PROCESSES))?.iter().filter_map(|entry| Process::parse(entry)).collect())
     }
 
-    /// Removes all our files but the mark.
+    /// Removes all our files but the mark and the data directories.
     fn remove_contents(&self) -> io::Result<()> {
-        let names = list(&self.path)?.into_iter().filter(|name| is_ours(name) && name != MARK);
+        let names =
+            list(&self.path)?.into_iter().filter(|name| is_ours(name) && name != MARK && name != DATA);
         names.map(|name| self.path.join(name)).try_for_each(|path| remove(&path))
     }
 }
 
 fn is_ours(name: &str) -> bool {
     let is_draft = |(stem, letters): (&str, &str)| REGISTER_FILES.contains(&stem) && letters.len() == 6;
-    [MARK, PROCESSES, LOGS].contains(&name)
+    [MARK, PROCESSES, LOGS, DATA].contains(&name)
         || REGISTER_FILES.contains(&name)
         || name.split_once('.').is_some_and(is_draft)
 }

@@ -54,5 +54,5 @@ pub fn serve_as_janitor(directory: &Path) -> Result<()> {
     };
     // An error in either step means what the end of the pipe does: the owner is gone.
     let _ = writeln!(io::stdout()).and_then(|()| io::stdin().read_exact(&mut [0]));
-    directory.tear_down().map(drop)
+    directory.tear_down(false).map(drop)
 }

@@ -154,6 +154,12 @@ pub struct Registered {
 }
 
 impl Registered {
+    /// Makes the founders the members of a new cluster, whose number is drawn by the caller.
+    pub fn open_first_map(&mut self, cluster: u64) {
+        self.claimed = self.claimed.next();
+        self.opened = Some(Map::first(cluster, self.claimed, std::mem::take(&mut self.founders)));
+    }
+
     /// Where a newcomer can ask about the cluster.
     pub fn addresses(&self) -> Vec<SocketAddr> {
         self.opened.iter().flat_map(|map| &map.members).map(|member| member.address).collect()

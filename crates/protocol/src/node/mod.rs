@@ -11,8 +11,11 @@ mod rebuild;
 mod sequencer;
 mod steward;
 
+pub use applier::{Visited, Walk};
+
 use crate::Time;
-use crate::ids::MemberIndex;
+use crate::errand::{Errand, WalkOrder};
+use crate::ids::{ErrandId, MemberIndex};
 use crate::map::{Map, Member, Registered};
 use crate::message::{self, Answer, Question, Rejection};
 use crate::tags;
@@ -59,6 +62,10 @@ pub enum Effect {
     Touch(Arc<Region>, Range<u64>),
     /// Give this memory back, without holding the node up.
     Release(Arc<Region>),
+    /// Take a walk on another thread, as an errand; or note why this node cannot.
+    Walk(WalkOrder, Result<Box<Walk>, String>),
+    /// Answer a [`Question::Errand`].
+    Errand(CallId, ErrandId, Option<Errand>),
     /// The node has been drained, and its process may end.
     Exit,
 }
@@ -249,6 +256,10 @@ impl Node {
         Ok(Some(match question {
             Question::Report => {
                 shared.effects.push_back(Effect::Report(call));
+                return Ok(None);
+            }
+            Question::Errand(id, errand) => {
+                shared.effects.push_back(Effect::Errand(call, id, errand));
                 return Ok(None);
             }
             Question::Order(order) => return Ok(membership.order(call, order)),

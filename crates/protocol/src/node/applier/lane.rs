@@ -3,6 +3,7 @@
 use super::Store;
 use super::history::History;
 use super::plan::{Plan, Planned};
+use super::walk::Handover;
 use crate::ids::{CutNumber, Incarnation};
 use crate::inbox::{self, Posted};
 use crate::node::Post;
@@ -21,6 +22,7 @@ pub struct Job<'a> {
     pub batches: &'a [(Incarnation, Posted)],
     pub inboxes: &'a Region,
     pub stores: &'a [Store],
+    pub handover: Option<&'a Handover>,
     pub step_records: usize,
 }
 
@@ -76,6 +78,8 @@ impl Lane {
         self.slot.resize(slot::words(record_words), 0);
         let slot = &mut self.slot[..];
         region.read_settled(record.offset, slot);
+        let _held_until_written =
+            job.handover.and_then(|handover| handover.offer(shape.table, record.offset, slot));
         // Only the primary is read, so only it keeps older versions.
         if is_primary {
             let is_kept = kept.is_some_and(|kept| slot[STAMP_WORD] <= kept.0);

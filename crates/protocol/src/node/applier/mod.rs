@@ -8,8 +8,10 @@ mod history;
 mod images;
 mod lane;
 mod plan;
+mod walk;
 
 pub use images::Changed;
+pub use walk::{Visited, Walk};
 
 use super::{Crew, Effect, Post, Settings, Shared};
 use crate::ids::{BatchNumber, CutNumber, Incarnation, ShardId, TableId};
@@ -25,6 +27,7 @@ use plan::Plan;
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use walk::Handover;
 
 /// A smaller cut is over before another thread has woken.
 const SHARED_FROM_BYTES: usize = 16 << 10;
@@ -79,6 +82,8 @@ pub struct Applier {
     epoch_began: CutNumber,
     /// R10: a cut that is applied after the seal grants no key.
     sealed: bool,
+    /// Present while a walk needs the versions that are overwritten.
+    handover: Option<Arc<Handover>>,
 }
 
 impl Applier {
@@ -111,6 +116,7 @@ impl Applier {
             step_records: settings.apply_step_records,
             unconfirmed: BTreeSet::new(),
             sealed: true,
+            handover: None,
         })
     }
 
@@ -146,6 +152,7 @@ impl Applier {
     /// Applies the whole of the cut that this node holds, and then `last` if that comes next.
     pub fn catch_up(&mut self, shared: &mut Shared, post: &Post, mut last: Option<Cut>) -> io::Result<()> {
         self.sealed = true;
+        self.end_walk("the map has changed");
         loop {
             if !self.step(shared, post)? && self.applying.is_none() {
                 let Some(cut) = last.take_if(|cut| cut.number == self.ledger.cut.next()) else {
@@ -160,6 +167,7 @@ impl Applier {
         if post.takes_updates && cut.number > self.epoch_began.next() {
             self.unconfirmed.clear();
         }
+        self.handover.take_if(|handover| handover.has_ended());
         self.batches.clear();
         for advance in &cut.advances {
             let (incarnation, account) = &self.ledger.seats[&advance.seat];
@@ -208,7 +216,8 @@ impl Applier {
 
     fn step_lanes(&mut self, post: &Post, cut: CutNumber) {
         let (batches, inboxes, stores) = (&self.batches, &self.inboxes, &self.stores);
-        let job = &Job { post, cut, batches, inboxes, stores, step_records: self.step_records };
+        let handover = self.handover.as_deref();
+        let job = &Job { post, cut, batches, inboxes, stores, handover, step_records: self.step_records };
         let is_large =
             batches.iter().map(|(_, posted)| posted.entry_bytes).sum::<usize>() >= SHARED_FROM_BYTES;
         let lanes = self.lanes.iter_mut().filter(|lane| !lane.is_finished());
@@ -229,6 +238,7 @@ impl Applier {
             Event::Join(_, writer) if !self.sealed => self.memory.grant(post.map.writer_key(writer)),
             Event::Evict(seat) => self.memory.revoke(post.map.writer_key(self.ledger.seats[&seat].0)),
             Event::Create(ref entry) => {
+                self.make_room_beside_walk(shared, post, entry.shape);
                 let store = Store::new(&self.memory, entry.shape)?;
                 post.map.shards_of(post.me).for_each(|shard| store.touch(shared, shard));
                 self.stores.push(store);
@@ -242,7 +252,12 @@ impl Applier {
                 .iter_mut()
                 .filter(|store| keep.covers(store.shape.table))
                 .for_each(|store| store.kept = Some(cut)),
-            Event::Join(..) | Event::Decided(..) | Event::Forget(_) => {}
+            Event::Walk(order) if !self.sealed => self.start_walk(shared, post, cut, order),
+            Event::Join(..)
+            | Event::Decided(..)
+            | Event::Forget(_)
+            | Event::Walk(_)
+            | Event::Restored(..) => {}
         }
         self.ledger.record(event);
         Ok(())

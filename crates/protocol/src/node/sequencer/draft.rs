@@ -140,6 +140,16 @@ impl Sequencer {
                 self.record(cut, Event::Drop(table));
             }
             Order::Drop(_) => {}
+            Order::Walk(walk) if walk.save && post.map.short_shards() > 0 => {
+                return Err(
+                    Answer::NotNow("a checkpoint needs three whole replicas of every shard".into()).into()
+                );
+            }
+            Order::Walk(walk) => self.record(cut, Event::Walk(walk)),
+            Order::Restored(state, ref names) => {
+                tables::admit_names(&self.ledger, names).map_err(Answer::Rejected)?;
+                self.record(cut, Event::Restored(state, names.clone()));
+            }
             Order::Join { previous, forget, .. } => {
                 if let Some(seat) = previous.and_then(|previous| self.ledger.seat_of(previous)) {
                     self.evict(cut, seat, "it asked to join again");

@@ -1,5 +1,6 @@
-//! Whether a table may be created.
+//! Whether a table may be created, or renamed.
 
+use crate::ids::TableId;
 use crate::ledger::Ledger;
 use crate::map::Map;
 use crate::message::{self, Rejection};
@@ -51,6 +52,23 @@ pub fn admit(map: &Map, ledger: &Ledger, spec: TableSpec) -> Result<Option<Table
         }
     }
     Ok(Some(TableEntry { spec, shape }))
+}
+
+/// Whether these tables may take these names.
+pub fn admit_names(ledger: &Ledger, names: &[(TableId, String)]) -> Result<(), Rejection> {
+    for (index, (table, name)) in names.iter().enumerate() {
+        schema::check_name("table", name).map_err(Rejection::Invalid)?;
+        if !ledger.tables.contains_key(table) {
+            return Err(Rejection::Invalid(format!(
+                "table {name:?} was dropped while it was being restored"
+            )));
+        }
+        let is_taken = ledger.tables.iter().any(|(other, entry)| other != table && entry.spec.name == *name);
+        if is_taken || names[..index].iter().any(|(_, earlier)| earlier == name) {
+            return Err(Rejection::TableExists(name.clone()));
+        }
+    }
+    Ok(())
 }
 
 #[cfg(test)]

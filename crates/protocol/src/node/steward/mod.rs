@@ -245,12 +245,7 @@ impl Steward {
             registered.founders.retain(|founder| founder.address != shared.me.address);
             registered.founders.push(shared.me.clone());
             if registered.founders.len() >= self.founders {
-                registered.claimed = registered.claimed.next();
-                registered.opened = Some(Map::first(
-                    shared.random.u64(..),
-                    registered.claimed,
-                    std::mem::take(&mut registered.founders),
-                ));
+                registered.open_first_map(shared.random.u64(..));
             }
             self.swap(shared, registered);
         }

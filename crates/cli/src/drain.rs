@@ -1,0 +1,59 @@
+//! `farline drain`: has a node hand its shards over while it serves, and waits until it has left.
+
+use std::net::SocketAddr;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use farline::Client;
+
+use crate::cluster::ClusterArguments;
+use crate::node::resolve;
+use crate::progress;
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+/// A move is planned within a second, if there is anywhere to move to.
+const IDLE_LIMIT: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    /// The node, as `farline status` shows it
+    #[arg(value_name = "HOST:PORT", value_parser = resolve)]
+    node: SocketAddr,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let mut client = Client::connect(&arguments.cluster.required()?.to_string())?;
+    let address = arguments.node;
+    client.drain(address)?;
+    let bar = progress::bar("{pos}/{len} shards").with_message("draining");
+    let (mut most_shards, mut last_busy) = (0, Instant::now());
+    loop {
+        let status = client.status()?;
+        let Some(node) = status.nodes.iter().find(|node| node.address == address) else {
+            bar.finish_and_clear();
+            println!("{address} has left the cluster, which has {} nodes", status.nodes.len());
+            let short = status.short_shards;
+            ensure!(
+                short == 0,
+                "a node was lost meanwhile: {short} shards have fewer than three whole replicas"
+            );
+            return Ok(());
+        };
+        most_shards = most_shards.max(node.shards as u64);
+        bar.set_length(most_shards);
+        bar.set_position(most_shards - node.shards as u64);
+        if status.rebuilding {
+            last_busy = Instant::now();
+        }
+        ensure!(
+            last_busy.elapsed() < IDLE_LIMIT,
+            "{address} still holds {} shards, and none is moving: the other nodes may have no room. \
+             It goes on draining once they have",
+            node.shards
+        );
+        thread::sleep(LOOK_INTERVAL);
+    }
+}

@@ -1,0 +1,173 @@
+//! A cluster that can lose its power, with two tables whose totals show any mix of two states.
+
+use std::fs;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::thread;
+use std::time::Duration;
+
+use farline::{Client, Completion, Outcome, Schema, Table, Type, Update};
+use farline_protocol::map::{Map, Registered};
+use farline_register::ClusterName;
+use rustix::process::Signal;
+
+use crate::common::{Sandbox, export, signal, succeed, wait_until};
+
+/// Neither fills its last row of shards, and the first takes several steps of a walk in each.
+const WIDE_RECORDS: u64 = 200_003;
+const NARROW_RECORDS: u64 = 5_001;
+const IN_FLIGHT: usize = 500;
+
+pub struct Lab(pub Sandbox);
+
+/// Counts transfers.
+#[derive(Default)]
+pub struct Traffic {
+    pub submitted: AtomicU64,
+    pub acknowledged: AtomicU64,
+    stopping: AtomicBool,
+}
+
+impl Drop for Stopper<'_> {
+    fn drop(&mut self) {
+        self.0.stopping.store(true, SeqCst);
+    }
+}
+
+/// Ends the traffic even if the test fails.
+struct Stopper<'a>(&'a Traffic);
+
+impl Traffic {
+    /// Returns once more transfers have been acknowledged than were under way.
+    pub fn flows(&self) {
+        let submitted = self.submitted.load(SeqCst);
+        wait_until("transfers are acknowledged", || self.acknowledged.load(SeqCst) > submitted);
+    }
+}
+
+pub fn create_tables(client: &mut Client) {
+    let narrow = Schema::new().counter("balance", Type::I64).counter("transfers", Type::U64);
+    let wide = narrow.clone().plain("filling", Type::Bytes(80));
+    client.create_table("narrow", &narrow, NARROW_RECORDS).unwrap();
+    let wide = client.create_table("wide", &wide, WIDE_RECORDS).unwrap();
+    let mut bytes = vec![0; 96 * WIDE_RECORDS as usize];
+    let mut random = fastrand::Rng::with_seed(1);
+    bytes.chunks_mut(96).for_each(|record| random.fill(&mut record[16..]));
+    client.load(&wide, 0, &bytes).unwrap();
+}
+
+fn tables(client: &mut Client) -> [Table; 2] {
+    ["narrow", "wide"].map(|name| client.open_table(name).unwrap())
+}
+
+impl Lab {
+    pub fn new(nodes: usize) -> Lab {
+        let lab = Lab(Sandbox::new());
+        lab.up(nodes);
+        create_tables(&mut lab.client());
+        lab
+    }
+
+    pub fn name(&self) -> String {
+        self.0.path("lab").to_str().unwrap().to_owned()
+    }
+
+    pub fn farline(&self, arguments: &str) -> std::process::Command {
+        self.0.farline(&format!("{arguments} --cluster lab"))
+    }
+
+    pub fn client(&self) -> Client {
+        Client::connect(&self.name()).unwrap()
+    }
+
+    pub fn map(&self) -> Map {
+        let (_, bytes) = ClusterName::Directory(self.0.path("lab")).register().read().unwrap().unwrap();
+        serde_json::from_slice::<Registered>(&bytes).unwrap().opened.unwrap()
+    }
+
+    pub fn up(&self, nodes: usize) -> String {
+        succeed(&mut self.farline(&format!("up --nodes {nodes} --disorder harsh")))
+    }
+
+    pub fn cut_power(&self) {
+        let pids = self.0.processes();
+        pids.iter().for_each(|&pid| signal(pid, Signal::KILL));
+        // Its threads outlast its environment, by which the sandbox finds it.
+        let has_threads =
+            |pid| fs::read_dir(format!("/proc/{pid}/task")).is_ok_and(|tasks| tasks.count() > 1);
+        wait_until("every node has ended", || !pids.iter().any(has_threads) && self.0.processes().is_empty());
+    }
+
+    pub fn disk(&self, node: usize) -> PathBuf {
+        self.0.path(&format!("lab/data/node-{node}"))
+    }
+
+    /// The checkpoints of which a node has a folder.
+    pub fn folders(&self, node: usize) -> Vec<String> {
+        let names = fs::read_dir(self.disk(node)).unwrap().map(|entry| entry.unwrap().file_name());
+        names.map(|name| name.to_str().unwrap().strip_prefix("checkpoint-").unwrap().to_owned()).collect()
+    }
+
+    pub fn file(&self, node: usize, checkpoint: &str, name: &str) -> PathBuf {
+        self.disk(node).join(format!("checkpoint-{checkpoint}/{name}"))
+    }
+
+    /// Every byte of both tables.
+    pub fn contents(&self) -> [Vec<u8>; 2] {
+        let mut client = self.client();
+        assert_eq!(client.tables().unwrap().len(), 2);
+        tables(&mut client).map(|table| export(&mut client, &table))
+    }
+
+    /// How many transfers the tables hold. Fails the test unless each is there whole.
+    pub fn transfers(&self) -> u64 {
+        let sum = |bytes: &[u8], record_bytes: usize, offset: usize| {
+            let field = |record: &[u8]| i64::from_le_bytes(record[offset..][..8].try_into().unwrap());
+            bytes.chunks(record_bytes).map(field).sum::<i64>()
+        };
+        let [narrow, wide] = self.contents();
+        assert_eq!(sum(&narrow, 16, 0) + sum(&wide, 96, 0), 0, "the balances do not add up");
+        assert_eq!(sum(&narrow, 16, 8), sum(&wide, 96, 8), "the tables are from different states");
+        sum(&wide, 96, 8) as u64
+    }
+
+    /// Runs `test` while transfers go from one table to the other.
+    pub fn under_load<T>(&self, test: impl FnOnce(&Traffic) -> T) -> T {
+        let traffic = Traffic::default();
+        thread::scope(|scope| {
+            let _stopper = Stopper(&traffic);
+            scope.spawn(|| transfer(&mut self.client(), &traffic));
+            traffic.flows();
+            test(&traffic)
+        })
+    }
+}
+
+fn transfer(client: &mut Client, traffic: &Traffic) {
+    let (tables, mut random) = (tables(client), fastrand::Rng::with_seed(2));
+    let fields = tables.map(|table| {
+        (
+            table.record_count(),
+            table.field::<i64>("balance").unwrap(),
+            table.field::<u64>("transfers").unwrap(),
+        )
+    });
+    while client.in_flight() > 0 || !traffic.stopping.load(SeqCst) {
+        while client.in_flight() < IN_FLIGHT && !traffic.stopping.load(SeqCst) {
+            let (mut update, amount) = (Update::new(), random.i64(1..1000));
+            for ((count, balance, transfers), amount) in fields.into_iter().zip([amount, -amount]) {
+                update.add(random.u64(..count), balance, amount).add(random.u64(..count), transfers, 1);
+            }
+            traffic.submitted.fetch_add(1, SeqCst);
+            client.submit_update(0, update).unwrap();
+        }
+        client.poll(Duration::from_millis(10));
+        while let Some(completion) = client.next_completion() {
+            assert!(
+                matches!(completion, Completion::Update { result: Ok(Outcome::Committed), .. }),
+                "{completion:?}"
+            );
+            traffic.acknowledged.fetch_add(1, SeqCst);
+        }
+    }
+}

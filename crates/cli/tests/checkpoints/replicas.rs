@@ -1,0 +1,79 @@
+//! Comparing replicas, and moving them off a node.
+
+use std::time::Duration;
+
+use farline::Difference;
+use farline_fabric::{Endpoint, Outbox, Secret, Tag};
+use farline_protocol::layout::table_region;
+use farline_protocol::message::{self, Answer, Question};
+use farline_register::ClusterName;
+
+use crate::common::{fail, json, succeed, wait_until};
+use crate::lab::Lab;
+
+/// Overwrites the last word of a backup's first slot in a shard, by a WRITE through its agent.
+fn corrupt(lab: &Lab, table: &str, shard: u16) -> Difference {
+    let secret = ClusterName::Directory(lab.0.path("lab")).secret().unwrap();
+    let (mut endpoint, mut outbox) = (Endpoint::new(Secret::from_bytes(secret)), Outbox::default());
+    let mut exchange = |outbox: &mut Outbox| {
+        let mut answer = None;
+        wait_until("the node answers", || {
+            endpoint
+                .poll(outbox, Duration::from_millis(10), |_, result| answer = Some(result.unwrap().to_vec()));
+            answer.is_some()
+        });
+        answer.unwrap()
+    };
+    let (map, shard) = (lab.map(), farline_protocol::ids::ShardId(shard));
+    let address = map.members[map.replicas(shard)[2].index()].address;
+    let peer = outbox.peer(address);
+    outbox.call(peer, Tag(1), &message::encode(&Question::Describe(None)));
+    let Ok(Answer::Described(description)) = message::decode(&exchange(&mut outbox)) else { panic!() };
+    let shape = description.tables.iter().find(|entry| entry.spec.name == table).unwrap().shape;
+    let (region, offset) =
+        (table_region(shape.table), shape.shard_range(shard).start + shape.slot_bytes() - 8);
+    outbox.request(peer, map.member_key(), Tag(2)).write(region, offset, &[0xBAD]).flush(region);
+    exchange(&mut outbox);
+    Difference { table: table.into(), shard: shard.0, odd_nodes: vec![address] }
+}
+
+#[test]
+fn verify_passes_under_load_and_then_names_a_corrupted_replica() {
+    let lab = Lab::new(5);
+    lab.under_load(|traffic| {
+        for _ in 0..10 {
+            let verification = lab.client().verify(|_| {}).unwrap();
+            assert_eq!(
+                (verification.tables, verification.short_shards, verification.differences),
+                (2, 0, vec![])
+            );
+            traffic.flows();
+        }
+    });
+    // While no update is under way, since one could write the slot back as it was.
+    let corrupted = [corrupt(&lab, "wide", 17), corrupt(&lab, "wide", 40)];
+    lab.under_load(|_| {
+        assert_eq!(lab.client().verify(|_| {}).unwrap().differences, corrupted);
+        let output = lab.farline("verify").output().unwrap();
+        assert_eq!(output.status.code(), Some(1));
+        assert!(String::from_utf8_lossy(&output.stdout).contains("table \"wide\" differs in shard 17"));
+        fail(&mut lab.farline("checkpoint"), "the replicas are not the same");
+    });
+}
+
+#[test]
+fn drain_returns_when_the_node_has_left_and_nothing_is_lost() {
+    let lab = Lab::new(4);
+    let sequencer = lab.client().status().unwrap().nodes.remove(0);
+    let traffic = lab.under_load(|traffic| {
+        assert!(succeed(&mut lab.farline(&format!("drain {}", sequencer.address))).contains("has left"));
+        let map = lab.map();
+        assert_eq!((map.members.len(), map.short_shards()), (3, 0));
+        assert_eq!(json(&mut lab.farline("verify"))["short_shards"], 0);
+        traffic.acknowledged.load(std::sync::atomic::Ordering::SeqCst)
+    });
+    assert!(lab.transfers() >= traffic);
+    wait_until("its process has ended", || !lab.0.processes().contains(&sequencer.pid));
+    fail(&mut lab.farline(&format!("drain {}", sequencer.address)), "no member listens");
+    fail(&mut lab.farline(&format!("drain {}", lab.map().members[0].address)), "updates need 3");
+}

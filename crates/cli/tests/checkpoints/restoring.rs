@@ -1,0 +1,143 @@
+//! What a restore refuses, what it makes up for, and how it founds a cluster anew.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Child, Stdio};
+use std::time::Duration;
+
+use farline::{Client, Error, Options, Restore};
+use rustix::process::Signal;
+
+use crate::common::{fail, json, signal, stop, succeed, wait_until};
+use crate::lab::Lab;
+
+fn flip_a_bit(path: &Path, share: f64) {
+    let mut bytes = fs::read(path).unwrap();
+    let index = (bytes.len() as f64 * share) as usize;
+    bytes[index] ^= 4;
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn damage_is_made_up_for_by_other_copies_and_refused_when_there_is_none() {
+    let lab = Lab::new(3);
+    let (name, before) = (lab.client().checkpoint(|_| {}).unwrap().name, lab.contents());
+    let file = |node, file_name| lab.file(node, &name, file_name);
+    lab.cut_power();
+    // No disk is whole, but every shard is whole somewhere. With no traffic the files are alike.
+    flip_a_bit(&file(0, "manifest"), 0.5);
+    let records = fs::read(file(1, "records")).unwrap();
+    fs::write(file(1, "records"), &records[..records.len() / 2]).unwrap();
+    flip_a_bit(&file(2, "records"), 0.1);
+    lab.up(3);
+    let damage = json(&mut lab.farline("restore"))["damage"].to_string();
+    assert!(
+        damage.contains("manifest is damaged") && damage.contains("records is damaged in shard"),
+        "{damage}"
+    );
+    assert!(lab.contents() == before);
+
+    flip_a_bit(&file(2, "records"), 0.9);
+    lab.under_load(|_| {});
+    let live = lab.contents();
+    fail(&mut lab.farline("restore --force"), "has no good copy of shards");
+    assert!(lab.contents() == live, "a refusal costs no table");
+}
+
+#[test]
+fn an_interrupted_restore_shows_no_table_and_can_be_run_again() {
+    let lab = Lab::new(3);
+    succeed(&mut lab.farline("checkpoint"));
+    let before = lab.contents();
+    lab.cut_power();
+    lab.up(4);
+    let interrupted = std::panic::catch_unwind(|| {
+        let mut has_begun = false;
+        Client::restore(&lab.name(), &Restore::default(), |progress| {
+            if progress.stage == "loading" && std::mem::replace(&mut has_begun, true) {
+                std::panic::resume_unwind(Box::new("interrupted"));
+            }
+        })
+    });
+    assert!(interrupted.is_err());
+    for name in ["narrow", "wide"] {
+        assert!(matches!(lab.client().open_table(name), Err(Error::NoSuchTable(_))));
+    }
+    fail(&mut lab.farline("checkpoint"), "unfinished restore");
+    succeed(&mut lab.farline("restore"));
+    assert!(lab.contents() == before);
+}
+
+#[test]
+fn a_cluster_that_serves_or_could_recover_is_not_given_up_unforced() {
+    let lab = Lab::new(3);
+    fail(&mut lab.farline("restore --force"), "no node has a confirmed checkpoint");
+    succeed(&mut lab.farline("checkpoint"));
+    lab.under_load(|_| {});
+    let live = lab.contents();
+    fail(&mut lab.farline("restore"), "is serving");
+
+    let pids = lab.0.processes();
+    pids.iter().copied().for_each(stop);
+    fail(&mut lab.farline("restore"), "could still recover");
+    pids.iter().for_each(|&pid| signal(pid, Signal::CONT));
+    assert!(lab.contents() == live);
+}
+
+/// As on real machines, where nothing clears the register.
+fn restart(lab: &Lab, node: usize, arguments: &str) -> Child {
+    let mut command = lab.farline(&format!("node --agent-threads 1 --machine again-{node} {arguments}"));
+    command.arg("--data").arg(lab.0.path(&format!("disk-{node}"))).stderr(Stdio::null()).spawn().unwrap()
+}
+
+#[test]
+fn after_a_power_cut_the_nodes_wait_until_a_restore_founds_the_cluster_anew() {
+    let lab = Lab::new(5);
+    succeed(&mut lab.farline("checkpoint"));
+    let (before, old_map, mut old_client) = (lab.contents(), lab.map(), lab.client());
+    lab.cut_power();
+    // One machine keeps its disk, and two disks are copied from machines that are gone.
+    for (node, place) in [(0, "disk-0"), (1, "copy-1"), (2, "copy-2")] {
+        fs::rename(lab.disk(node), lab.0.path(place)).unwrap();
+    }
+    fs::remove_dir_all(lab.0.path("lab/data")).unwrap();
+    let listen = |node: usize| format!("--nodes 5 --listen {}", old_map.members[node].address);
+    let nodes = [0, 1, 2].map(|node| restart(&lab, node, &listen(node)));
+    wait_until("the nodes say what is lost", || {
+        let options = Options { timeout: Duration::from_secs(1), ..Options::default() };
+        Client::connect_with(&lab.name(), options)
+            .unwrap_err()
+            .to_string()
+            .contains("no whole replica of shards")
+    });
+
+    fail(&mut lab.farline("restore --nodes 3"), "has no good copy of shards");
+    assert!(lab.map().epoch > old_map.epoch);
+    fail(&mut lab.farline("restore --from copy-1 copy-9"), "no node's machine has a directory");
+    succeed(&mut lab.farline("restore --from copy-1 copy-2"));
+    assert!(lab.contents() == before);
+    old_client.set_timeout(Duration::from_secs(1));
+    let table = lab.client().open_table("wide").unwrap();
+    assert!(old_client.read(&table, &[1]).is_err(), "a client of the old cluster must not carry on");
+
+    lab.cut_power();
+    nodes.into_iter().for_each(|mut node| _ = node.wait());
+}
+
+#[test]
+fn a_forced_restore_takes_in_the_survivors_of_a_cluster_that_waits() {
+    let lab = Lab::new(6);
+    succeed(&mut lab.farline("checkpoint"));
+    let (before, map) = (lab.contents(), lab.map());
+    lab.under_load(|_| {});
+    let holders = map.replicas(farline_protocol::ids::ShardId(0)).iter();
+    let pids: Vec<_> = holders.map(|member| map.members[member.index()].pid).collect();
+    pids.iter().for_each(|&pid| signal(pid, Signal::STOP));
+    succeed(&mut lab.farline("restore --force --nodes 3"));
+    assert!(lab.contents() == before);
+
+    // They hold the later state, and must come back empty.
+    pids.iter().for_each(|&pid| signal(pid, Signal::CONT));
+    wait_until("all have joined", || lab.map().members.len() == 6 && !lab.map().is_rebuilding());
+    assert!(lab.contents() == before);
+}

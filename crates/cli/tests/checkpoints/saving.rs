@@ -1,0 +1,109 @@
+//! What a checkpoint holds, and that one that fails leaves the one before.
+
+use std::fs;
+use std::sync::atomic::Ordering::SeqCst;
+
+use farline::Progress;
+use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
+
+use crate::common::{fail, json, signal, succeed, wait_until};
+use crate::lab::{Lab, create_tables};
+
+#[test]
+fn a_checkpoint_under_load_is_one_state_and_comes_back_on_other_nodes_with_two_disks_missing() {
+    let lab = Lab::new(5);
+    let (name, least, most) = lab.under_load(|traffic| {
+        succeed(&mut lab.farline("checkpoint"));
+        traffic.flows();
+        let least = traffic.acknowledged.load(SeqCst);
+        let checkpoint = json(&mut lab.farline("checkpoint"));
+        let most = traffic.submitted.load(SeqCst);
+        traffic.flows();
+        (checkpoint["name"].as_str().unwrap().to_owned(), least, most)
+    });
+    (0..5).for_each(|node| assert_eq!(lab.folders(node), [name.as_str()], "only the newest is kept"));
+    lab.cut_power();
+    [0, 3].into_iter().for_each(|node| fs::remove_dir_all(lab.disk(node)).unwrap());
+
+    assert!(lab.up(3).contains("farline restore"));
+    assert!(lab.client().tables().unwrap().is_empty(), "a restore is always explicit");
+    assert_eq!(json(&mut lab.farline("restore"))["checkpoint"], name);
+    let transfers = lab.transfers();
+    assert!((least..=most).contains(&transfers), "{transfers} transfers, not {least} to {most}");
+    succeed(&mut lab.farline("verify"));
+
+    let next = lab.client().checkpoint(|_| {}).unwrap();
+    assert_eq!(lab.folders(1), [next.name], "it takes the place of the one that was restored");
+}
+
+#[test]
+fn a_power_cut_at_any_stage_leaves_a_good_checkpoint() {
+    let lab = Lab::new(3);
+    succeed(&mut lab.farline("checkpoint"));
+    for stage in ["saving", "confirming", "tidying"] {
+        let before = lab.contents();
+        lab.under_load(|_| {});
+        let (after, mut client) = (lab.contents(), lab.client());
+        let result = client.checkpoint(|progress: Progress| {
+            if progress.stage == stage {
+                lab.cut_power();
+            }
+        });
+        assert_eq!(result.is_ok(), stage == "tidying", "{stage}: {result:?}");
+        lab.up(3);
+        succeed(&mut lab.farline("restore"));
+        assert!(lab.contents() == if result.is_ok() { after } else { before }, "{stage}");
+    }
+}
+
+#[test]
+fn a_node_that_is_lost_while_saving_fails_the_checkpoint_and_the_next_one_works() {
+    let lab = Lab::new(4);
+    let first = lab.client().checkpoint(|_| {}).unwrap().name;
+    let mut victim = lab.map().members.into_iter().find(|member| member.machine == "local-3");
+    let result = lab
+        .client()
+        .checkpoint(|_| victim.take().into_iter().for_each(|node| signal(node.pid, Signal::KILL)));
+    assert!(result.unwrap_err().to_string().contains("saving failed on node"));
+    wait_until("its files are gone", || (0..3).all(|node| lab.folders(node) == [first.as_str()]));
+    wait_until("three copies are back", || lab.map().members.len() == 3 && lab.map().short_shards() == 0);
+    succeed(&mut lab.farline("checkpoint"));
+}
+
+#[test]
+fn a_full_disk_fails_the_checkpoint_and_leaves_the_one_before() {
+    let lab = Lab::new(3);
+    let (first, before) = (lab.client().checkpoint(|_| {}).unwrap().name, lab.contents());
+    // Writes fail part of the way through the file, as on a full disk, and this needs no mount.
+    let limit = Rlimit { current: Some(3 << 20), maximum: Some(3 << 20) };
+    prlimit(Pid::from_raw(lab.map().members[1].pid as i32), Resource::Fsize, limit).unwrap();
+    lab.under_load(|traffic| {
+        fail(&mut lab.farline("checkpoint"), "File too large");
+        traffic.flows();
+    });
+    assert_eq!(lab.map().members.len(), 3);
+    wait_until("its files are gone", || (0..3).all(|node| lab.folders(node) == [first.as_str()]));
+    succeed(&mut lab.farline("restore --force"));
+    assert!(lab.contents() == before);
+}
+
+#[test]
+fn neither_down_nor_a_cluster_that_was_not_restored_removes_a_checkpoint_unasked() {
+    let lab = Lab::new(3);
+    lab.under_load(|_| {});
+    let (first, before) = (lab.client().checkpoint(|_| {}).unwrap().name, lab.contents());
+    assert!(succeed(&mut lab.farline("down")).contains("kept the checkpoints"));
+    assert!(lab.0.processes().is_empty());
+
+    lab.up(4);
+    fail(&mut lab.farline("checkpoint"), "has no tables");
+    create_tables(&mut lab.client());
+    succeed(&mut lab.farline("checkpoint"));
+    fail(&mut lab.farline("restore --force --checkpoint yesterday"), "not the name of a checkpoint");
+    fail(&mut lab.farline(&format!("restore --force --checkpoint {first}0")), "no node has checkpoint");
+    succeed(&mut lab.farline(&format!("restore --force --checkpoint {first}")));
+    assert!(lab.contents() == before);
+
+    succeed(&mut lab.farline("down --discard-checkpoints"));
+    lab.0.assert_empty();
+}

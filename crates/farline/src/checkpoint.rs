@@ -1,0 +1,163 @@
+//! Checkpoints and verification. Both have every node walk over the same committed state.
+
+use crate::errands::{self, Progress};
+use crate::restore::is_unfinished;
+use crate::{Client, Error, Result};
+use farline_protocol::errand::{Errand, Finding, StateId, WalkOrder};
+use farline_protocol::ids::{ErrandId, ShardId, TableId};
+use farline_protocol::message::{Answer, Description, Order, Question};
+use serde::Serialize;
+use std::collections::BTreeMap;
+use std::fmt;
+use std::net::SocketAddr;
+use std::time::SystemTime;
+
+/// A checkpoint that is synced on three machines.
+#[derive(Clone, Debug, Serialize)]
+pub struct Checkpoint {
+    /// What [`Restore::checkpoint`](crate::Restore::checkpoint) calls it.
+    pub name: String,
+    /// What it takes on all disks together.
+    pub bytes: u64,
+}
+
+/// What a comparison of all whole replicas found.
+#[derive(Clone, Debug, Serialize)]
+pub struct Verification {
+    /// The last cut of the state at which they were compared.
+    pub cut: u64,
+    /// How many tables there were.
+    pub tables: usize,
+    /// How many shards each has.
+    pub shards: usize,
+    /// How many of those had fewer than three whole replicas to compare.
+    pub short_shards: usize,
+    /// Empty if all is well.
+    pub differences: Vec<Difference>,
+}
+
+/// A shard of a table whose replicas are not all the same.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Difference {
+    /// The table's name.
+    pub table: String,
+    /// The shard.
+    pub shard: u16,
+    /// The nodes whose replica agrees with no other.
+    pub odd_nodes: Vec<SocketAddr>,
+}
+
+impl fmt::Display for Difference {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "table {:?} differs in shard {}, on {:?}", self.table, self.shard, self.odd_nodes)
+    }
+}
+
+struct Walked {
+    state: StateId,
+    nodes: Vec<SocketAddr>,
+    saved_bytes: u64,
+    verification: Verification,
+}
+
+impl Client {
+    /// Writes one committed state of all tables to the nodes' disks, while updates go on. The state has
+    /// every update that was acknowledged before this call.
+    ///
+    /// It returns when every shard is synced on three machines, and only then removes the checkpoint
+    /// before. It fails if the map changes, a disk is full or too slow, or replicas differ; the
+    /// checkpoint before is then as good as it was. It has no deadline while the nodes answer.
+    pub fn checkpoint(&mut self, mut observe: impl FnMut(Progress)) -> Result<Checkpoint> {
+        let tables = self.tables()?;
+        // Either would pass for the newest checkpoint at the next restore.
+        if tables.is_empty() || tables.iter().any(is_unfinished) {
+            return Err(Error::Invalid("the cluster has no tables, or an unfinished restore".into()));
+        }
+        let Walked { state, nodes, saved_bytes, .. } = self.walk(true, &mut observe)?;
+        let on_all = |errand: Errand| nodes.iter().map(move |&address| (address, errand.clone()));
+        self.run_errands("confirming", on_all(Errand::Confirm(state)), &mut observe).map_err(|error| {
+            Error::Failed(format!("{error}; a restore may find checkpoint {state} or the one before"))
+        })?;
+        // The checkpoint stands whatever comes of this, and the next one removes what is left.
+        let _ = self.run_errands("tidying", on_all(Errand::Supersede(state)), &mut observe);
+        Ok(Checkpoint { name: state.to_string(), bytes: saved_bytes })
+    }
+
+    /// Compares the records and stamps of all whole replicas at one committed state, while updates go
+    /// on. It fails if the map changes meanwhile.
+    pub fn verify(&mut self, mut observe: impl FnMut(Progress)) -> Result<Verification> {
+        Ok(self.walk(false, &mut observe)?.verification)
+    }
+
+    fn walk(&mut self, save: bool, observe: &mut dyn FnMut(Progress)) -> Result<Walked> {
+        let since_1970 = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let errand = ErrandId(fastrand::u64(..));
+        let order = WalkOrder { errand, save, unix_milliseconds: since_1970.as_millis() as u64 };
+        let description = match self.ask_sequencer(Order::Walk(order)).map_err(Error::harmless)? {
+            Answer::Described(description) => description,
+            other => return Err(Error::unexpected(other)),
+        };
+        let nodes = || description.map.members.iter().map(|member| member.address);
+        let stage = if save { "saving" } else { "comparing" };
+        let walked = self
+            .follow_errands(stage, errand, nodes().map(|address| (address, None)), observe)
+            .and_then(|findings| compare(&description, findings))
+            .and_then(|walked| match walked.verification.differences.first() {
+                Some(first) if save => Err(Error::Failed(format!("the replicas are not the same: {first}"))),
+                _ => Ok(walked),
+            });
+        if walked.is_err() {
+            // A node that misses this finishes in vain, and removes its files at the next checkpoint.
+            let abandon = Question::Errand(errand.next(), Some(Errand::Abandon(errand)));
+            self.ask_each(nodes().map(|address| (address, abandon.clone())));
+        }
+        walked
+    }
+}
+
+fn compare(description: &Description, findings: Vec<Finding>) -> Result<Walked> {
+    let map = &description.map;
+    let nodes: Vec<_> = map.members.iter().map(|member| member.address).collect();
+    let (mut states, mut total_bytes) = (Vec::new(), 0);
+    let mut sums = BTreeMap::<(TableId, ShardId), Vec<(SocketAddr, u64)>>::new();
+    for (&address, finding) in nodes.iter().zip(findings) {
+        let Finding::Walked { state, digests, saved_bytes } = finding else {
+            return Err(errands::unexpected(finding));
+        };
+        states.push(state);
+        total_bytes += saved_bytes;
+        for digest in digests {
+            sums.entry((digest.table, digest.shard)).or_default().push((address, digest.sum));
+        }
+    }
+    // An order that had to be repeated may have started a walk on some nodes the first time.
+    states.dedup();
+    let state = match states[..] {
+        [state] if state.epoch == map.epoch => state,
+        _ => return Err(Error::Failed("the map changed as the nodes were starting".into())),
+    };
+    let differs = |replicas: &[(SocketAddr, u64)]| replicas.iter().any(|(_, sum)| *sum != replicas[0].1);
+    let differences =
+        sums.iter().filter(|(_, replicas)| differs(replicas)).map(|(&(table, shard), replicas)| {
+            let is_odd = |sum: u64| replicas.iter().filter(|(_, other)| *other == sum).count() == 1;
+            Difference {
+                table: description
+                    .table(table)
+                    .map_or_else(|| format!("#{table}"), |entry| entry.spec.name.clone()),
+                shard: shard.0,
+                odd_nodes: replicas
+                    .iter()
+                    .filter(|(_, sum)| is_odd(*sum))
+                    .map(|(address, _)| *address)
+                    .collect(),
+            }
+        });
+    let verification = Verification {
+        cut: state.cut.0,
+        tables: sums.len() / map.shards.len(),
+        shards: map.shards.len(),
+        short_shards: map.short_shards(),
+        differences: differences.collect(),
+    };
+    Ok(Walked { state, nodes, saved_bytes: total_bytes, verification })
+}

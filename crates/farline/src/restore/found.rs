@@ -1,0 +1,116 @@
+//! Founds a cluster anew, when its map names nodes that are gone.
+//!
+//! After a power cut the register still holds the old map, and the restarted nodes wait for its members.
+//! Clearing that map makes every node that looks at the register drop what it holds and found a new one.
+
+use super::Restore;
+use crate::errands::Progress;
+use crate::{Client, Error, Options, Result};
+use farline_protocol::map::{COPIES, Map, Registered};
+use farline_protocol::message::{Answer, Question};
+use farline_register::{ClusterName, Register, Version};
+use std::io::ErrorKind;
+use std::net::{SocketAddr, TcpStream};
+use std::time::{Duration, Instant};
+
+/// Twice what a failover may take.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
+const FOUNDING_TIMEOUT: Duration = Duration::from_secs(30);
+const KNOCK_TIMEOUT: Duration = Duration::from_secs(2);
+
+fn failed(error: impl std::fmt::Display) -> Error {
+    Error::Failed(format!("cannot use the register: {error}"))
+}
+
+fn read(register: &mut Register) -> Result<(Option<Version>, Registered)> {
+    let Some((version, bytes)) = register.read().map_err(failed)? else { return Ok(Default::default()) };
+    Ok((Some(version), serde_json::from_slice(&bytes).map_err(failed)?))
+}
+
+/// Returns whether the register was still at `version`.
+fn swap(register: &mut Register, version: Option<Version>, registered: &Registered) -> Result<bool> {
+    Ok(register.swap(version, &serde_json::to_vec(registered).map_err(failed)?).map_err(failed)?.is_some())
+}
+
+/// A client of the cluster as it is, if that serves, or else of a new one.
+pub fn serving_cluster(
+    cluster: &str,
+    restore: &Restore,
+    observe: &mut dyn FnMut(Progress),
+) -> Result<Client> {
+    if let Some(nodes) = restore.nodes.filter(|&nodes| nodes < COPIES) {
+        return Err(Error::Invalid(format!("a cluster needs {COPIES} nodes to hold an update, not {nodes}")));
+    }
+    let name = cluster.parse::<ClusterName>().map_err(|error| Error::Invalid(error.to_string()))?;
+    let mut register = name.register();
+    let (version, registered) = read(&mut register)?;
+    if let Some(map) = &registered.opened {
+        let mut client = Client::open(cluster, Options { timeout: RECOVERY_TIMEOUT, ..Options::default() })?;
+        if !has_lost_a_shard(&mut client, map)? {
+            match client.tables() {
+                Ok(_) => return Client::connect(cluster),
+                Err(Error::TimedOut(_)) if restore.force => {}
+                Err(Error::TimedOut(reason)) => {
+                    return Err(Error::Invalid(format!(
+                        "the cluster is not serving, but could still recover; only a forced restore gives it up ({reason})"
+                    )));
+                }
+                Err(other) => return Err(other),
+            }
+        }
+        let cleared = Registered { founders: Vec::new(), opened: None, ..registered };
+        if !swap(&mut register, version, &cleared)? {
+            return Err(Error::Failed("the map has just changed, so nothing was done".into()));
+        }
+    }
+    observe(Progress { stage: "founding", done_bytes: 0, total_bytes: 0 });
+    await_founders(&mut register, restore.nodes)?;
+    Client::connect(cluster)
+}
+
+/// Whether every whole replica of some shard is known to have ended. Silence proves nothing: the node may
+/// be paused, or cut off.
+fn has_lost_a_shard(client: &mut Client, map: &Map) -> Result<bool> {
+    let probes = map.members.iter().map(|member| (member.address, Question::Probe { applicant: None }));
+    let answers = client.ask_each(probes);
+    let ended = std::thread::scope(|scope| {
+        let verdicts = map.members.iter().zip(answers).map(|(member, answer)| {
+            scope.spawn(move || match answer {
+                Ok(Answer::Alive(condition)) => Ok(condition.member.id != member.id),
+                Err(denied @ Error::Connect { .. }) => Err(denied),
+                _ => Ok(nothing_listens_at(member.address)),
+            })
+        });
+        let verdicts: Vec<_> = verdicts.collect();
+        verdicts
+            .into_iter()
+            .map(|verdict| verdict.join().expect("it only connects"))
+            .collect::<Result<Vec<_>>>()
+    })?;
+    Ok(map.shards_without(|member| !ended[member.index()]).next().is_some())
+}
+
+fn nothing_listens_at(address: SocketAddr) -> bool {
+    TcpStream::connect_timeout(&address, KNOCK_TIMEOUT)
+        .is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
+}
+
+/// The nodes draw the first map when as many have come as they were told to wait for.
+fn await_founders(register: &mut Register, enough: Option<usize>) -> Result<()> {
+    let started = Instant::now();
+    loop {
+        let (version, mut registered) = read(register)?;
+        let count = registered.founders.len();
+        if registered.opened.is_some() {
+            return Ok(());
+        } else if enough.is_some_and(|enough| count >= enough) {
+            registered.open_first_map(fastrand::u64(..));
+            swap(register, version, &registered)?;
+        } else if started.elapsed() > FOUNDING_TIMEOUT {
+            return Err(Error::Failed(format!(
+                "only {count} nodes have come to found the cluster anew: start more, or say how many will do"
+            )));
+        }
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
