@@ -163,16 +163,19 @@ fn updates_that_wait_in_the_combiner_when_their_writer_is_evicted_happen_once() 
     const COUNT: usize = 100;
     let cluster = cluster(Disorder::Harsh);
     let (mut client, mut dropper) = (connect(&cluster), connect(&cluster));
-    let spare = |dropper: &mut Client| dropper.create_table("spare", &Schema::new().plain("x", Type::U8), 1);
-    wait_until("it was evicted with its updates undecided", || {
-        let spare = spare(&mut dropper).unwrap();
+    wait_until("the combiner has dropped an evicted writer's updates", || {
+        let spare = dropper.create_table("spare", &Schema::new().plain("value", Type::U8), 1).unwrap();
         let scene = Scene::new(&cluster, &mut client);
         let early = scene.queue_up(&mut client, COUNT, COUNT);
         // Its batches close in order, so after this the combiner has the others.
         assert_eq!(client.update(raise(scene.plain, &[COLD])).unwrap(), Outcome::Committed);
         dropper.drop_table(&spare).unwrap();
-        let undecided = dropper.read(&scene.table, &[SHARED]).unwrap().get(0, scene.plain) == 0;
+        // This takes the holder's void lock, and would be behind them had they stayed in the combiner.
+        let mut behind = Update::new();
+        behind.add(HELD, scene.plain, 0);
+        assert_eq!(dropper.update(behind).unwrap(), Outcome::Committed);
+        let abandoned = dropper.read(&scene.table, &[SHARED]).unwrap().get(0, scene.plain) == 0;
         scene.finish(&mut client, early, COUNT, 0);
-        undecided
+        abandoned
     });
 }
