@@ -29,7 +29,7 @@ pub enum Question {
     /// From a node: its [`Condition`].
     Probe {
         /// The asker, if it wants to become a member.
-        applicant: Option<Member>,
+        applicant: Option<Applicant>,
     },
     /// From a claimant: stop taking part in earlier epochs, and say how far it came.
     Seal {
@@ -117,6 +117,15 @@ pub enum Answer {
     Sealed(Sealed),
     /// How an errand is going.
     Errand(Progress),
+}
+
+/// A node that wants to become a member.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Applicant {
+    /// Who it is.
+    pub member: Member,
+    /// Whether it reaches every member. If not, it applies only while the map takes no updates.
+    pub reaches_all: bool,
 }
 
 /// How a node is.

@@ -12,12 +12,12 @@ use super::{Effect, Shared, purpose};
 use crate::Time;
 use crate::ids::{Epoch, NodeId};
 use crate::layout::MEMBERS_MAX;
-use crate::map::{Map, Member, Registered};
-use crate::message::{Answer, Condition};
+use crate::map::{COPIES, Map, Member, Registered};
+use crate::message::{Answer, Applicant, Condition};
 use crate::tags::Label;
 use claim::{Claim, Progress};
 use farline_fabric::Outbox;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -63,7 +63,7 @@ pub struct Steward {
     next_swap: Time,
     /// The members of the last opened map that this node knows of.
     watch: Option<Watch>,
-    applicants: BTreeMap<NodeId, (Member, Time)>,
+    applicants: BTreeMap<NodeId, (Applicant, Time)>,
     /// Applicants that can call but not be called, and until when they hold up no other change.
     shunned: BTreeMap<NodeId, Time>,
     /// How often this node has been dropped lately, and when it last was.
@@ -104,9 +104,9 @@ impl Steward {
         &mut self,
         shared: &Shared,
         membership: &Membership,
-        applicant: Option<Member>,
+        applicant: Option<Applicant>,
     ) -> Condition {
-        self.applicants.extend(applicant.map(|member| (member.id, (member, shared.now))));
+        self.applicants.extend(applicant.map(|applicant| (applicant.member.id, (applicant, shared.now))));
         Condition {
             member: shared.me.clone(),
             sealed: membership.sealed,
@@ -182,6 +182,7 @@ impl Steward {
         } else {
             (self.troubled_since, self.obstacle) = (None, None);
             self.plan(shared, membership);
+            self.regroup(shared);
         }
         Ok(())
     }
@@ -308,7 +309,7 @@ impl Steward {
         let newcomers: Vec<_> = self
             .applicants
             .values()
-            .map(|(member, _)| member)
+            .filter_map(|(applicant, _)| applicant.reaches_all.then_some(&applicant.member))
             .filter(is_new)
             .take(MEMBERS_MAX - members.len())
             .cloned()
@@ -328,6 +329,27 @@ impl Steward {
         };
         members.extend(newcomers);
         self.start_claim(shared, members, reason);
+    }
+
+    /// Two machines may be left that the others can reach only one of. If that one has every shard, it
+    /// goes on with them instead, since updates need three.
+    fn regroup(&mut self, shared: &mut Shared) {
+        let partial = self.applicants.values().filter(|(applicant, _)| !applicant.reaches_all);
+        let mut newcomers: Vec<_> = partial.map(|(applicant, _)| applicant.member.clone()).collect();
+        let Some(map) = self.watch.as_ref().map(|watch| &watch.map) else { return };
+        newcomers.retain(|newcomer| map.members.iter().all(|member| member.address != newcomer.address));
+        newcomers.truncate(MEMBERS_MAX - map.members.len());
+        let machines: BTreeSet<_> = newcomers.iter().chain([&shared.me]).map(|node| &node.machine).collect();
+        let is_here = |member: &Member| member.machine == shared.me.machine;
+        if machines.len() >= COPIES
+            && shared.now >= self.next_plan
+            && !map.takes_updates()
+            && map.shards_without(|member| is_here(&map.members[member.index()])).next().is_none()
+        {
+            let members =
+                map.members.iter().filter(|member| is_here(member)).cloned().chain(newcomers).collect();
+            self.start_claim(shared, members, "other machines can make three");
+        }
     }
 
     fn start_claim(&mut self, shared: &mut Shared, members: Vec<Member>, reason: &str) {
@@ -368,7 +390,7 @@ impl Steward {
             }
             Progress::Unreachable(newcomers) => {
                 tracing::warn!(epoch = %claim.epoch, "giving the claim up, since a newcomer does not answer");
-                self.shunned.extend(newcomers.into_iter().map(|id| (id, shared.now + PLANNING_PAUSE)));
+                self.shunned.extend(newcomers.into_iter().map(|id| (id, shared.now + PLANNING_PAUSE / 2)));
                 self.claim = None;
             }
             Progress::Failed => {

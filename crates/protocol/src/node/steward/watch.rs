@@ -6,7 +6,7 @@
 use crate::Time;
 use crate::ids::{MemberIndex, NodeId};
 use crate::map::{Map, Member};
-use crate::message::{self, Answer, Condition, Question};
+use crate::message::{self, Answer, Applicant, Condition, Question};
 use crate::node::{Shared, purpose};
 use crate::tags::{self, Label};
 use farline_fabric::Outbox;
@@ -81,13 +81,16 @@ impl Watch {
         let is_well = |watched: &Watched| watched.condition.is_some() && watched.unheard < PROMPT;
         self.all_well_since =
             self.all_well_since.or(Some(shared.now)).filter(|_| self.members.iter().all(is_well));
+        let reaches_all = self.all_well_since.is_some_and(|since| shared.now >= since + probation);
         let applies = self.map.index_of(shared.me.id).is_none()
-            && self.all_well_since.is_some_and(|since| shared.now >= since + probation);
+            && (reaches_all || (self.suspects().next().is_some() && !self.map.takes_updates()));
         let interval = PROBE_INTERVAL_MIN.max(PROBE_SPACING * self.members.len() as u32);
         for (index, (watched, member)) in self.members.iter_mut().zip(&self.map.members).enumerate() {
             if watched.probe.is_none() && shared.now >= watched.next_probe {
                 let (serial, peer) = (shared.serials.take(), outbox.peer(member.address));
-                let question = Question::Probe { applicant: applies.then(|| shared.me.clone()) };
+                let applicant = (applies && is_well(watched))
+                    .then(|| Applicant { member: shared.me.clone(), reaches_all });
+                let question = Question::Probe { applicant };
                 outbox.call(peer, tags::tag(purpose::PROBE, serial, index), &message::encode(&question));
                 (watched.probe, watched.next_probe) = (Some((serial, Duration::ZERO)), shared.now + interval);
             }
