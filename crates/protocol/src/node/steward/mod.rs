@@ -71,6 +71,8 @@ pub struct Steward {
     troubled_since: Option<Time>,
     /// Why no map can follow this one.
     obstacle: Option<String>,
+    /// When that was last so. What the members say of the node that ended it is out of date for a while.
+    blocked_at: Option<Time>,
     /// The tables as they were when the map was drawn.
     table_changes: u64,
     next_plan: Time,
@@ -262,6 +264,7 @@ impl Steward {
             tracing::error!("{obstacle}");
         }
         self.obstacle = survivors.as_ref().err().cloned();
+        self.blocked_at = self.obstacle.as_ref().map(|_| shared.now).or(self.blocked_at);
         if let Ok(members) = survivors
             && let Some(rank) = members.iter().position(|member| member.id == shared.me.id)
         {
@@ -279,6 +282,7 @@ impl Steward {
             // A seal shows a claim that this node has yet to see in the register.
             let is_unseen = membership.sealed > self.known.claimed;
             if shared.now >= since + delay
+                && self.blocked_at.is_none_or(|moment| shared.now >= moment + TURN)
                 && !is_unseen
                 && !(is_others && shared.now < self.claim_seen_at + grace)
             {
