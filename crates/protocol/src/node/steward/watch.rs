@@ -22,10 +22,11 @@ const PROBE_SPACING: Duration = Duration::from_micros(1600);
 const SILENCE_LIMIT: Duration = Duration::from_millis(1500);
 /// Or when its links have been refused for so long, which takes a dead process and not a slow one.
 const REFUSAL_LIMIT: Duration = Duration::from_millis(250);
-/// The time that a probe takes beyond this adds to a member's lag, and other time wears the lag off.
-const PROMPT: Duration = Duration::from_millis(200);
+/// A probe that takes longer adds all its time to a member's lag, and other time wears the lag off. A
+/// contended update takes some twenty such trips, so a slower member would break the promise.
+const PROMPT: Duration = Duration::from_millis(150);
 /// A member that lags this much, while most do not, is too slow to keep.
-const LAG_LIMIT: Duration = Duration::from_millis(1400);
+const LAG_LIMIT: Duration = Duration::from_millis(1500);
 /// A longer gap between two looks was this node's own doing, and counts against nobody.
 const OWN_GAP_MAX: Duration = Duration::from_millis(150);
 
@@ -107,12 +108,12 @@ impl Watch {
             if watched.probe.is_none() {
                 watched.refused.iter_mut().for_each(|refused| *refused += elapsed);
             }
-            let is_late = watched.probe.is_some_and(|(_, waited)| waited > PROMPT);
-            watched.lag = if is_late {
-                (watched.lag + elapsed).min(LAG_LIMIT + PROMPT)
-            } else {
-                watched.lag.saturating_sub(elapsed / 4)
+            let lag = match watched.probe {
+                Some((_, waited)) if waited > PROMPT + elapsed => watched.lag + elapsed,
+                Some((_, waited)) if waited > PROMPT => watched.lag + waited,
+                _ => watched.lag.saturating_sub(elapsed / 3),
             };
+            watched.lag = lag.min(LAG_LIMIT + PROMPT);
         }
         let most_are_prompt = 2 * self.members.iter().filter(|watched| watched.lag < LAG_LIMIT / 4).count()
             > self.members.len();
