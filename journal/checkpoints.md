@@ -1,0 +1,92 @@
+# Checkpoints, restore and verify
+
+## The problem
+
+Memory does not survive a power cut. A checkpoint must hold one committed state while updates go on. At
+the customer's size a node has 12 GB of slots and under 1 GiB to spare. Its thread must never wait for a
+disk, since a cut closes only when every node has applied it.
+
+## How the state is held still
+
+Only the last of these was built. The figures for the others are arithmetic.
+
+| option | why not, or why |
+| --- | --- |
+| Pause the cuts | 10 GB a node at 200 MB/s is a stall of 50 s. |
+| `fork` | Moves land all over the table, so nearly every page would be copied within seconds. |
+| A client exports a snapshot | Everything crosses the network three times. The ring of kept versions must hold every record that changes during the whole run. |
+| Each replica walks its own memory | No traffic. It holds only the old versions that are not on disk yet. |
+
+An event in a cut fixes the state. Each node scans the shards of which it is a whole replica, on a thread
+of its own, and takes the slots stamped at or below that cut. Before the applier overwrites such a slot
+ahead of the scan, it hands the old version over, and the walk takes those first. If 96 MiB of them pile
+up, the checkpoint fails and the applier goes on. With no walk under way, the applier pays one branch.
+
+The applier holds the pile's lock until it has written the slot. Otherwise the walk could take the version
+that was handed over and then scan it too, which a sum would count twice. The walk holds that lock only to
+swap two buffers.
+
+`verify` is the same walk with no file: it sums a hash of each record's id, stamp and fields, for each table
+and shard. A checkpoint makes the sums too, and is not confirmed if replicas differ. With the handing over
+taken out, both tests that run under load fail.
+
+## On disk
+
+`crates/node/src/keeper/format.rs` gives the layout. A node writes one file of blocks, and a manifest with
+each block's BLAKE3 hash. It syncs every 8 MiB and drops the pages.
+
+1. Every node saves and syncs.
+2. Then every node marks its folder as confirmed. So one mark proves that three copies were synced.
+3. Then every node removes the checkpoints that this one descends from. Those of another cluster stay,
+   unless this cluster was restored from them: forgetting to restore must not cost the last good one.
+
+So a disk needs room for two checkpoints.
+
+**A wrong guess.** At first each shard's last, partly filled block was written at the end of the walk. A
+test that cut one file in half and flipped a bit in another showed that the short file had lost a piece of
+*every* shard. Now a shard's last block is written as the scan leaves it.
+
+## Restore
+
+1. If the cluster serves and has no tables, it is used as it is. If every whole replica of some shard is
+   known to have ended (another process answers at its address, or nothing listens there), the map in the
+   register is cleared, and the nodes found the cluster anew. Anything else needs `--force`. Silence
+   proves nothing, since a node may only be paused.
+2. The nodes list their data directories and those of `--from`. The newest confirmed checkpoint is taken.
+   An older one is never taken in its place unasked.
+3. One copy of each shard is checked, and another wherever that is damaged. No table is touched before
+   every shard has a good copy.
+4. The nodes load their files as ordinary clients, into tables named `unfinished-restore-...`. So the
+   number of nodes and shards does not matter.
+5. One cut gives all the tables their real names. A second run drops what a first one left.
+
+Any failed load fails the whole restore. If another node took its share over, the first might only have
+been paused, and could overwrite newer updates when it woke.
+
+`farline up` on a directory whose nodes are dead starts an empty cluster and keeps `data/`. `farline down`
+keeps it too if it holds a confirmed checkpoint, and says so.
+
+## Figures
+
+Five nodes on one busy 32-core machine, 20 million records, 1.5 GB of slots a node. They share one virtual
+disk, which took 1.2 GB/s from `dd`. One run each.
+
+| | |
+| --- | --- |
+| `verify`, during `moves` at 300,000 a second | 1.5 s |
+| `checkpoint`, in the same run | 5.8 GiB in 4.7 s; the run's longest stall was 31 ms |
+| the rise in a node's peak memory, and the file's pages left in the cache | 15 MiB, and none |
+| `uniform` at full speed for 10 s | 1.11 M moves/s, p99 9.8 ms |
+| the same with a checkpoint, which took 4.8 s | 1.00 M moves/s, p99 12.5 ms |
+| `restore` onto four nodes | 7.5 s |
+
+## Limits
+
+- It has not been run on 64 machines. There a node changes about 850,000 records a second, so at first up
+  to 90 MB/s of old versions must go to disk, and the pile holds 0.8 s of them. A disk that is slower than
+  that, or stalls for longer, fails the checkpoint.
+- Any change of map fails a checkpoint or verification that is still walking. It is not tried again by itself.
+- A cluster that is not serving is founded anew *before* the files are checked, since restarted nodes cannot
+  be found until then. Its surviving nodes give up their shards even if the restore is then refused.
+- The tests cut the power by killing processes, which loses no unsynced write. They fill a disk by a limit
+  on the size of files.
