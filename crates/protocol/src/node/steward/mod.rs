@@ -146,7 +146,8 @@ impl Steward {
         }
         membership.open(shared, outbox, Arc::clone(&map))?;
         self.table_changes = membership.ledger().map_or(0, |ledger| ledger.table_changes);
-        (self.watch, self.troubled_since, self.obstacle) = (Some(Watch::new(shared, map)), None, None);
+        (self.watch, self.troubled_since, self.obstacle) =
+            (Some(Watch::new(shared, map, self.watch.as_ref())), None, None);
         Ok(())
     }
 

@@ -54,8 +54,17 @@ pub struct Watch {
 }
 
 impl Watch {
-    pub fn new(shared: &Shared, map: Arc<Map>) -> Watch {
-        let members = map.members.iter().map(|_| Watched::default()).collect();
+    /// Lag carries over from the `old` map, or a run of changes would hide a slow member.
+    pub fn new(shared: &Shared, map: Arc<Map>, old: Option<&Watch>) -> Watch {
+        let old = old.filter(|old| old.map.index_of(shared.me.id).is_some());
+        let lag = |id| {
+            old.and_then(|old| Some(old.members[old.map.index_of(id)?.index()].lag.min(LAG_LIMIT - PROMPT)))
+        };
+        let members = map
+            .members
+            .iter()
+            .map(|member| Watched { lag: lag(member.id).unwrap_or_default(), ..Watched::default() })
+            .collect();
         Watch { map, members, last_look: shared.now, all_well_since: None }
     }
 
