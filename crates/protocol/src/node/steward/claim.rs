@@ -141,6 +141,11 @@ impl Claim {
                     Step::Settling
                 }
                 Step::Settling => Step::Settled(self.draw_map(membership)),
+                // The register may have been away for long, and a node that this map drops may by now
+                // have the last copy of a shard.
+                Step::Settled(ref map) if watch.suspects().any(|id| map.index_of(id).is_some()) => {
+                    return Ok(Progress::Failed);
+                }
                 Step::Settled(ref map) => return Ok(Progress::Settled(map)),
             };
             (self.step, self.step_began) = (next, shared.now);
