@@ -91,7 +91,12 @@ impl Client {
     pub fn connect_with(cluster: &str, options: Options) -> Result<Client> {
         let mut client = Client::open(cluster, options)?;
         match client.tables() {
-            Err(Error::TimedOut(reason)) => Err(Error::Connect { cluster: cluster.into(), reason }),
+            Err(Error::TimedOut(mut reason)) => {
+                if let Some(failure) = client.connection.register_failure {
+                    reason = format!("{failure}; and from the nodes that it last named: {reason}");
+                }
+                Err(Error::Connect { cluster: cluster.into(), reason })
+            }
             other => other.map(|_| client),
         }
     }

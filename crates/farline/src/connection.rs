@@ -34,6 +34,8 @@ pub(crate) struct Connection {
     pub endpoint: Endpoint,
     pub options: Options,
     pub name: ClusterName,
+    /// Why the nodes were looked for where they had last been seen, if they were.
+    pub register_failure: Option<String>,
     outbox: Outbox,
     origin: Instant,
     /// The map for which the relay was chosen.
@@ -41,7 +43,7 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    /// Waits until the register names the cluster's nodes.
+    /// Waits until the register names the cluster's nodes. If it is down, those that it last named will do.
     pub fn open(cluster: &str, mut options: Options) -> Result<Connection> {
         options.route = options.route.overridden()?;
         let fail = |reason: &dyn std::fmt::Display| Error::Connect {
@@ -51,18 +53,26 @@ impl Connection {
         let name: ClusterName = cluster.parse().map_err(|error| fail(&error))?;
         let secret = Secret::from_bytes(name.secret().map_err(|error| fail(&error))?);
         let (origin, mut register) = (Instant::now(), name.register());
+        let mut register_failure = None;
         let addresses = loop {
             let reason = match register.read() {
                 Ok(Some((_, bytes))) => {
                     let registered: Registered =
                         serde_json::from_slice(&bytes).map_err(|error| fail(&error))?;
                     if registered.opened.is_some() {
+                        name.remember_addresses(&registered.addresses());
                         break registered.addresses();
                     }
                     format!("only {} of its nodes have started", registered.founders.len())
                 }
                 Ok(None) => "none of its nodes has started".into(),
-                Err(error) => error.to_string(),
+                Err(error) => match name.remembered_addresses() {
+                    none if none.is_empty() => error.to_string(),
+                    addresses => {
+                        register_failure = Some(error.to_string());
+                        break addresses;
+                    }
+                },
             };
             if origin.elapsed() >= options.timeout {
                 return Err(fail(&reason));
@@ -72,7 +82,16 @@ impl Connection {
         let mut session = Session::new(fastrand::u64(..));
         session.introduce(addresses);
         let (endpoint, outbox) = (Endpoint::new(secret), Outbox::default());
-        Ok(Connection { session, endpoint, options, name, outbox, origin, routed_epoch: None })
+        Ok(Connection {
+            session,
+            endpoint,
+            options,
+            name,
+            register_failure,
+            outbox,
+            origin,
+            routed_epoch: None,
+        })
     }
 
     pub fn now(&self) -> Time {

@@ -3,6 +3,7 @@
 //! The register is a directory for a cluster on one machine, and a key in etcd for a real one. It holds
 //! bytes, and knows nothing of what they mean.
 
+mod addresses;
 mod directory;
 mod error;
 mod etcd;
