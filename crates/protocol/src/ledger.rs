@@ -91,13 +91,14 @@ pub struct Account {
 }
 
 impl Account {
-    fn weight(&self) -> usize {
+    pub(crate) fn weight(&self) -> usize {
         4 + self.verdicts.len()
     }
 }
 
 /// What the cuts so far add up to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Ledger {
     /// The last cut that went into it.
     pub cut: CutNumber,
@@ -113,7 +114,7 @@ pub struct Ledger {
     pub next_incarnation: Incarnation,
     /// Evicted writers, which may wake and ask.
     pub departed: BTreeMap<Incarnation, Account>,
-    departed_weight: usize,
+    pub(crate) departed_weight: usize,
     /// The checkpoint that the cluster was last restored from.
     pub restored_from: Option<StateId>,
 }

@@ -18,6 +18,7 @@ pub mod slot;
 pub mod table;
 pub mod update;
 
+mod checks;
 mod fanout;
 mod inbox;
 mod tags;

@@ -25,6 +25,7 @@ pub struct TableSpec {
 
 /// A table that exists.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct TableEntry {
     /// As it was asked for.
     pub spec: TableSpec,
@@ -76,7 +77,7 @@ impl Shape {
         let range = self.shard_range(shard);
         shard.index() >> self.shard_bits == 0
             && range.start <= offset
-            && offset + self.slot_bytes() <= range.end
+            && offset <= range.end - self.slot_bytes()
     }
 
     /// Whether a place that came from the wire is one of this table's.

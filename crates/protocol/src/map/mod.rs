@@ -50,6 +50,7 @@ pub struct Replicas {
 
 /// One epoch's arrangement of the cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Map {
     /// Drawn when the cluster was founded, so that no key of another cluster fits.
     pub cluster: u64,
@@ -142,6 +143,7 @@ impl Map {
 
 /// What the register holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Registered {
     /// The nodes that wait for the first map.
     pub founders: Vec<Member>,

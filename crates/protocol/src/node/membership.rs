@@ -187,6 +187,8 @@ impl Membership {
             if is_first {
                 self.wipe(shared)?;
             }
+        } else if !self.can_adopt(&base) {
+            return Ok(not_now("that map does not suit the node's tables"));
         } else if self.post.as_ref().is_none_or(|post| post.map.epoch < base.epoch) {
             // That map opened, and this node never heard.
             self.adopt(shared, outbox, base)?;
@@ -208,7 +210,11 @@ impl Membership {
         }
         match (&mut self.applier, &self.post, ledger) {
             (Some(applier), Some(post), _) if Rule::R11.holds() => {
-                applier.catch_up(shared, post, Some(last))?
+                let number = last.number;
+                applier.catch_up(shared, post, Some(last))?;
+                if applier.ledger.cut < number {
+                    return Ok(not_now("that cut does not follow from what the node has applied"));
+                }
             }
             (None, _, Some(ledger)) => {
                 self.applier = Some(Applier::new(&self.memory, &self.settings, ledger, last)?)
@@ -230,7 +236,7 @@ impl Membership {
         }
         self.stop(shared)?;
         self.sealed = map.epoch;
-        if map.index_of(shared.me.id).is_none() {
+        if map.index_of(shared.me.id).is_none() || !self.can_adopt(&map) {
             // It keeps its bytes until it is taken back, in case they are the last.
             return Ok(());
         }
@@ -246,6 +252,10 @@ impl Membership {
         self.memory.grant(post.map.member_key());
         self.memory.grant(post.map.reader_key());
         Ok(())
+    }
+
+    fn can_adopt(&self, map: &Map) -> bool {
+        self.ledger().is_none_or(|ledger| ledger.suits(map))
     }
 
     fn adopt(&mut self, shared: &mut Shared, outbox: &mut Outbox, map: Arc<Map>) -> io::Result<()> {

@@ -278,7 +278,11 @@ impl Round {
             return;
         }
         let torn = self.unsettled.iter().any(|record| record.seen.is_none());
-        assert!(!torn || self.trip != Trip::Back, "an older version is whole before anything links to it");
+        if torn && self.trip == Trip::Back {
+            // An older version is whole before anything links to it, so this was not one.
+            self.end = Some(Progress::TooOld);
+            return;
+        }
         self.begin_trip(shared, if torn { Trip::Again } else { Trip::Back });
         shared.counters.extra_trips += 1;
         let mut unsettled = std::mem::take(&mut self.unsettled);

@@ -155,7 +155,7 @@ impl Applier {
         self.end_walk("the map has changed");
         loop {
             if !self.step(shared, post)? && self.applying.is_none() {
-                let Some(cut) = last.take_if(|cut| cut.number == self.ledger.cut.next()) else {
+                let Some(cut) = last.take_if(|cut| self.ledger.can_take(cut, &post.map)) else {
                     return Ok(());
                 };
                 self.start(post, cut);
@@ -181,21 +181,22 @@ impl Applier {
         self.applying = Some(cut);
     }
 
-    fn next_cut(&self) -> io::Result<Option<Cut>> {
+    /// Garbage is passed over, since a cut that ended one node would end them all.
+    fn next_cut(&self, post: &Post) -> Option<Cut> {
         let [number, words, ..] = self.board.read_line(board::CUT_HEADING);
         if number != self.ledger.cut.next().0 || words > CUT_BYTES / 8 {
-            return Ok(None);
+            return None;
         }
         let mut body = vec![0; words as usize];
         self.cuts.read(0, &mut body);
-        message::decode(&body).map(Some).map_err(io::Error::other)
+        message::decode(&body).ok().filter(|cut| self.ledger.can_take(cut, &post.map))
     }
 
     /// Applies some more of the cut, and returns whether that finished it. Going in steps keeps the
     /// node answering while a large cut is under way.
     pub fn step(&mut self, shared: &mut Shared, post: &Post) -> io::Result<bool> {
         if self.applying.is_none()
-            && let Some(cut) = self.next_cut()?
+            && let Some(cut) = self.next_cut(post)
         {
             self.start(post, cut);
         }
