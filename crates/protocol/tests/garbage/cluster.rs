@@ -1,0 +1,251 @@
+//! Nodes and clients in one thread, on a fabric that answers at once.
+
+use crate::vandal::{Channel, Vandal};
+use farline_fabric::verbs::{self, Action, Header};
+use farline_fabric::{Fault, Key, Memory, Outbox, Peer, Tag};
+use farline_protocol::Time;
+use farline_protocol::client::{Done, Session, Token};
+use farline_protocol::ids::NodeId;
+use farline_protocol::layout::{BOARD, CUT, INBOXES};
+use farline_protocol::ledger::Keep;
+use farline_protocol::map::{Member, Registered};
+use farline_protocol::message::{Order, Question};
+use farline_protocol::node::{CallId, Effect, Node, Settings};
+use farline_protocol::schema::{Schema, Type};
+use farline_protocol::table::TableSpec;
+use farline_protocol::update::{self, Change, Comparison, Outcome, Span, Step};
+use std::net::SocketAddr;
+
+pub const STEPS: u32 = 500;
+const STEP: Time = Time::from_millis(4);
+const FOUNDERS: usize = 4;
+/// One more node joins later. The clients are numbered after the nodes.
+const NODES: usize = FOUNDERS + 1;
+const CLIENTS: usize = 3;
+const RECORDS: u64 = 200;
+
+pub struct Cluster {
+    pub vandal: Vandal,
+    now: Time,
+    nodes: Vec<Option<(Node, Memory)>>,
+    clients: Vec<Session>,
+    outboxes: Vec<Outbox>,
+    /// Who made each call.
+    calls: Vec<(usize, Tag)>,
+    register: Registered,
+    /// What each node last read there.
+    last_read: Vec<Registered>,
+    random: fastrand::Rng,
+    last_commit: Time,
+}
+
+fn address(node: usize) -> SocketAddr {
+    ([127, 0, 0, 1], node as u16).into()
+}
+
+fn start_node(index: usize) -> Option<(Node, Memory)> {
+    let (id, address, machine) = (NodeId(1 + index as u64), address(index), index.to_string());
+    let me = Member { id, address, machine, pid: 1, memory_bytes: 1 << 30, draining: false };
+    let (recent_history_bytes, kept_history_bytes, memory) = (1 << 18, 1 << 18, Memory::default());
+    let settings =
+        Settings { founders: FOUNDERS, recent_history_bytes, kept_history_bytes, ..Settings::default() };
+    Some((Node::new(me, settings, memory.clone()), memory))
+}
+
+impl Cluster {
+    pub fn new(vandal: Vandal) -> Cluster {
+        let client = |seed| {
+            let mut session = Session::new(seed as u64);
+            session.introduce((0..NODES).map(address).collect());
+            session
+        };
+        Cluster {
+            vandal,
+            now: Time::ZERO,
+            nodes: (0..FOUNDERS).map(start_node).chain([None]).collect(),
+            clients: (0..CLIENTS).map(client).collect(),
+            outboxes: (0..NODES + CLIENTS).map(|_| Outbox::default()).collect(),
+            calls: Vec::new(),
+            register: Registered::default(),
+            last_read: vec![Registered::default(); NODES],
+            random: fastrand::Rng::with_seed(0),
+            last_commit: Time::ZERO,
+        }
+    }
+
+    /// The sequencer dies early on, and a new node takes its place.
+    pub fn live(&mut self) {
+        for step in 0..STEPS {
+            self.now += STEP;
+            self.vandal.step();
+            if let (100, Some(map)) = (step, &self.register.opened) {
+                let sequencer = map.members[map.sequencer().index()].address;
+                (0..NODES)
+                    .filter(|&node| address(node) == sequencer)
+                    .for_each(|node| self.nodes[node] = None);
+                self.nodes[FOUNDERS] = start_node(FOUNDERS);
+            }
+            (0..CLIENTS).for_each(|client| self.drive_client(client, step));
+            (0..NODES).for_each(|node| self.drive_node(node));
+            (0..NODES + CLIENTS).for_each(|sender| self.carry(sender));
+        }
+    }
+
+    pub fn has_recovered(&self) -> bool {
+        let map = self.register.opened.as_ref().expect("it was founded");
+        let has_newcomer = map.members.iter().any(|member| member.address == address(FOUNDERS));
+        has_newcomer && map.short_shards() == 0 && self.last_commit > self.now - 50 * STEP
+    }
+
+    fn drive_client(&mut self, client: usize, step: u32) {
+        let (session, random) = (&mut self.clients[client], &mut self.random);
+        let (token, deadline) = (Token { serial: step.into(), tag: 0 }, self.now + 150 * STEP);
+        let tables = session.description().map_or(Vec::new(), |description| description.tables.clone());
+        let find = |name: &str| tables.iter().find(|entry| entry.spec.name == name).map(|entry| entry.shape);
+        if step % 40 == 10 {
+            let name = if client == 0 { "graph" } else { "scratch" };
+            let schema = Schema::new().plain("label", Type::U64).plain("rest", Type::Bytes(80));
+            let (schema, name) = (schema.counter("total", Type::I64), name.to_owned());
+            let order = match (client, find(&name)) {
+                (0, Some(_)) => Order::Keep(Keep::ALL),
+                (1, Some(shape)) => Order::Drop(shape.table),
+                _ => Order::Create(TableSpec { name, schema, record_count: RECORDS, nonce: 0 }),
+            };
+            session.ask(token, deadline, None, &Question::Order(order));
+        } else if let Some(shape) = find("graph").filter(|_| step.is_multiple_of(2)) {
+            // Half of the conditions are on one record, which sends them to the combiner.
+            let places =
+                [random.u64(..2) * random.u64(..RECORDS), random.u64(..RECORDS)].map(|id| shape.place(id));
+            let step = |place, offset, action| Step { place, operand: 1, span: Span::new(offset, 8), action };
+            let steps = [
+                step(places[0], 0, update::Action::Test(Comparison::Unequal, update::Order::Float)),
+                step(places[0], 8, update::Action::Plain(Change::AddInteger)),
+                step(places[1], 88, update::Action::Counter(Change::AddInteger)),
+            ];
+            // The client library checks these, against what it has been told.
+            if places.iter().all(|place| place.record_words() == 12) {
+                session.update(token, deadline, steps.into_iter().collect());
+                session.read(token, deadline, &places, None);
+            }
+        }
+        session.drive(self.now, &mut self.outboxes[NODES + client]);
+        session.steps_begun().for_each(drop);
+        while let Some(done) = session.next_done() {
+            if matches!(done, Done::Update(_, Ok(Outcome::Committed))) {
+                self.last_commit = self.now;
+            }
+        }
+    }
+
+    fn drive_node(&mut self, index: usize) {
+        let Some((node, _)) = &mut self.nodes[index] else { return };
+        node.drive(self.now, &mut self.outboxes[index]).expect("the node goes on");
+        for effect in Vec::from_iter(std::iter::from_fn(|| node.next_effect())) {
+            match effect {
+                Effect::Answer(CallId(call), mut words) => {
+                    let (caller, tag) = self.calls[call as usize];
+                    self.vandal.damage_message(answers_to(caller), &mut words);
+                    self.answer(caller, tag, Ok(&words));
+                }
+                Effect::SwapRegister(value) if self.last_read[index] == self.register => {
+                    self.register = *value;
+                    self.read_register(index);
+                }
+                Effect::SwapRegister(_) | Effect::ReadRegister => self.read_register(index),
+                _ => {}
+            }
+        }
+    }
+
+    fn read_register(&mut self, index: usize) {
+        self.last_read[index] = self.register.clone();
+        let mut json = serde_json::to_vec(&self.register).expect("it is plain data");
+        self.vandal.damage_json(&mut json);
+        self.nodes[index]
+            .iter_mut()
+            .for_each(|(node, _)| node.register_holds(serde_json::from_slice(&json).ok()));
+    }
+
+    fn answer(&mut self, asker: usize, tag: Tag, result: Result<&[u64], Fault>) {
+        match self.nodes.get_mut(asker) {
+            Some(Some((node, _))) => node.answer(tag, result),
+            Some(None) => {}
+            None => self.clients[asker - NODES].answer(tag, result),
+        }
+    }
+
+    fn carry(&mut self, sender: usize) {
+        let mut outbox = std::mem::take(&mut self.outboxes[sender]);
+        for (header, body) in outbox.frames() {
+            let (tag, port) = (Tag(header.tag), outbox.address(Peer(header.peer)).port());
+            match self.nodes.get_mut(usize::from(port)).and_then(Option::as_mut) {
+                None => self.answer(sender, tag, Err(Fault::Broken("refused".into()))),
+                Some((node, _)) if header.kind == Header::CALL => {
+                    let mut words = body.to_vec();
+                    let channel = if words[0] == u64::MAX { Channel::Images } else { Channel::Call };
+                    self.vandal.damage_message(channel, &mut words);
+                    node.call(CallId(self.calls.len() as u64), &words);
+                    self.calls.push((sender, tag));
+                }
+                Some((_, memory)) => {
+                    let mut result = serve(memory, Key(header.key), body, &mut self.vandal);
+                    result.iter_mut().for_each(|words| {
+                        self.vandal.damage(answers_to(sender), 256 + words.len().min(20) as u64, words)
+                    });
+                    self.answer(sender, tag, result.as_deref().map_err(Fault::clone));
+                }
+            }
+        }
+        outbox.clear();
+        self.outboxes[sender] = outbox;
+    }
+}
+
+fn answers_to(asker: usize) -> Channel {
+    if asker < NODES { Channel::AnswerToNode } else { Channel::AnswerToClient }
+}
+
+/// Does an agent's work, in order.
+fn serve(memory: &Memory, key: Key, body: &[u64], vandal: &mut Vandal) -> Result<Vec<u64>, Fault> {
+    let (registry, mut answer) = (memory.registry(), Vec::new());
+    for verb in verbs::parse(body) {
+        let verb = verb?;
+        let region =
+            registry.region(verb.region).filter(|_| registry.admits(key)).ok_or(Fault::KeyRejected)?;
+        let check = |offset: u64, words: usize| {
+            let fits = offset.is_multiple_of(8) && offset.saturating_add(8 * words as u64) <= region.bytes();
+            fits.then_some(offset).ok_or(Fault::Invalid("outside the region".into()))
+        };
+        match verb.action {
+            Action::Read { words, offsets } => {
+                for &offset in offsets {
+                    let start = answer.len();
+                    answer.resize(start + words, 0);
+                    region.read(check(offset, words)?, &mut answer[start..]);
+                }
+            }
+            Action::CompareAndSwap { expected, new, offsets } => {
+                for &offset in offsets {
+                    answer.push(region.compare_and_swap(check(offset, 1)?, expected, new));
+                }
+            }
+            Action::Write { words, items } => {
+                for item in items.chunks(1 + words) {
+                    let mut data = item[1..].to_vec();
+                    match (verb.region, &item[1..]) {
+                        (INBOXES, &[_, _, _, parcel_words, ..]) => {
+                            let (entries, parcel) = data.split_at_mut(words - parcel_words as usize);
+                            vandal.damage(Channel::Entries, 0, entries);
+                            vandal.damage(Channel::Parcel, 0, parcel);
+                        }
+                        (CUT, _) => vandal.damage(Channel::Cut, words.min(8) as u64, &mut data),
+                        (BOARD, _) => vandal.damage(Channel::Board, words as u64, &mut data),
+                        _ => {}
+                    }
+                    region.write(check(item[0], words)?, &data);
+                }
+            }
+        }
+    }
+    Ok(answer)
+}

@@ -1,0 +1,117 @@
+//! Decides which messages to damage, and how.
+
+use fastrand::Rng;
+use std::collections::BTreeMap;
+use zerocopy::IntoBytes;
+
+/// A way by which bytes reach a parser.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Channel {
+    Call,
+    Images,
+    AnswerToNode,
+    AnswerToClient,
+    Entries,
+    Parcel,
+    Cut,
+    Board,
+    Register,
+}
+
+impl Channel {
+    pub const ALL: [Channel; 9] = {
+        use Channel::{AnswerToClient, AnswerToNode, Board, Call, Cut, Entries, Images, Parcel, Register};
+        [Call, Images, AnswerToNode, AnswerToClient, Entries, Parcel, Cut, Board, Register]
+    };
+}
+
+pub struct Vandal {
+    target: Option<Channel>,
+    random: Rng,
+    /// How many messages of each channel and kind have passed.
+    seen: BTreeMap<(Channel, u64), u32>,
+    /// Until this step it only watches, so that each stage of the cluster's life gets its share.
+    steps_to_wait: u32,
+}
+
+impl Vandal {
+    pub fn new(target: Option<Channel>, seed: u64) -> Vandal {
+        let mut random = Rng::with_seed(seed);
+        let steps_to_wait = random.u32(..crate::cluster::STEPS).saturating_sub(crate::cluster::STEPS / 3);
+        Vandal { target, random, seen: BTreeMap::new(), steps_to_wait }
+    }
+
+    pub fn step(&mut self) {
+        self.steps_to_wait = self.steps_to_wait.saturating_sub(1);
+    }
+
+    pub fn has_seen(&self, channel: Channel) -> bool {
+        self.seen.keys().any(|&(seen, _)| seen == channel)
+    }
+
+    /// Rare kinds of message are struck about as often as common ones.
+    fn strikes(&mut self, channel: Channel, kind: u64) -> bool {
+        if self.steps_to_wait > 0 {
+            return false;
+        }
+        let seen = self.seen.entry((channel, kind)).or_default();
+        *seen += 1;
+        self.target == Some(channel) && self.random.u32(..4 + *seen / 8) == 0
+    }
+
+    /// The fabric checks the length of what is read and written, so that stays.
+    pub fn damage(&mut self, channel: Channel, kind: u64, words: &mut [u64]) {
+        if !words.is_empty() && self.strikes(channel, kind) {
+            (0..self.random.u8(1..4)).for_each(|_| self.change(words));
+        }
+    }
+
+    /// A call, or its answer, which may have any length.
+    pub fn damage_message(&mut self, channel: Channel, words: &mut Vec<u64>) {
+        if self.strikes(channel, words[0] & 0xFF) {
+            match self.random.u8(..10) {
+                0 => words.truncate(self.random.usize(..words.len())),
+                1 => words.extend_from_within(self.random.usize(..words.len())..),
+                2 => *words = (0..self.random.u8(..40)).map(|_| self.number()).collect(),
+                _ => (0..self.random.u8(1..3)).for_each(|_| self.change(words)),
+            }
+        }
+    }
+
+    pub fn damage_json(&mut self, json: &mut Vec<u8>) {
+        if self.strikes(Channel::Register, 0) {
+            let start = self.random.usize(..json.len());
+            match self.random.u8(..6) {
+                0 => json[start] = self.random.u8(..),
+                1 => drop(json.drain(start..json.len().min(start + self.random.usize(..80)))),
+                _ => {
+                    let start = (start..json.len()).find(|&at| json[at].is_ascii_digit()).unwrap_or(start);
+                    let digits = json[start..].iter().take_while(|byte| byte.is_ascii_digit()).count();
+                    json.splice(start..start + digits, self.number().to_string().into_bytes());
+                }
+            }
+        }
+    }
+
+    fn change(&mut self, words: &mut [u64]) {
+        // Headings are near the start.
+        let reach = if self.random.bool() { words.len() } else { words.len().min(8) };
+        let (at, other) = (self.random.usize(..8 * reach), self.random.usize(..words.len()));
+        match self.random.u8(..8) {
+            0 => words[at / 8] = self.number(),
+            1 => words[at / 8] = words[other],
+            2 => words.as_mut_bytes()[at..].rotate_right(1),
+            3 => words.as_mut_bytes()[at] = self.random.u8(..),
+            4 => words.as_mut_bytes()[at] = self.random.u8(..4),
+            _ => words.as_mut_bytes()[at] ^= 1 << self.random.u8(..8),
+        }
+    }
+
+    fn number(&mut self) -> u64 {
+        match self.random.u8(..4) {
+            0 => self.random.u64(..8),
+            1 => u64::MAX >> (8 * self.random.u8(..8)),
+            _ => self.random.u64(..) >> self.random.u8(..64),
+        }
+    }
+}
