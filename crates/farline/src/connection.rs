@@ -1,23 +1,17 @@
 //! Runs a session on real sockets and a real clock.
 
+use crate::route::{self, Route};
 use crate::{CommitStep, Error, Result};
 use farline_fabric::{Endpoint, Outbox, Secret};
 use farline_protocol::Time;
 use farline_protocol::client::Session;
+use farline_protocol::ids::Epoch;
 use farline_protocol::map::Registered;
 use farline_register::ClusterName;
 use std::time::{Duration, Instant};
 
 /// The environment variable that names a cluster.
 pub const CLUSTER_VARIABLE: &str = "FARLINE_CLUSTER";
-
-/// How a client's requests reach the nodes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Route {
-    /// Over a link of its own to each node.
-    #[default]
-    Direct,
-}
 
 /// How to connect.
 pub struct Options {
@@ -42,11 +36,14 @@ pub(crate) struct Connection {
     pub name: ClusterName,
     outbox: Outbox,
     origin: Instant,
+    /// The map for which the relay was chosen.
+    routed_epoch: Option<Epoch>,
 }
 
 impl Connection {
     /// Waits until the register names the cluster's nodes.
-    pub fn open(cluster: &str, options: Options) -> Result<Connection> {
+    pub fn open(cluster: &str, mut options: Options) -> Result<Connection> {
+        options.route = options.route.overridden()?;
         let fail = |reason: &dyn std::fmt::Display| Error::Connect {
             cluster: cluster.into(),
             reason: reason.to_string(),
@@ -75,7 +72,7 @@ impl Connection {
         let mut session = Session::new(fastrand::u64(..));
         session.introduce(addresses);
         let (endpoint, outbox) = (Endpoint::new(secret), Outbox::default());
-        Ok(Connection { session, endpoint, options, name, outbox, origin })
+        Ok(Connection { session, endpoint, options, name, outbox, origin, routed_epoch: None })
     }
 
     pub fn now(&self) -> Time {
@@ -113,6 +110,11 @@ impl Connection {
 
     fn drive(&mut self, now: Time) -> Time {
         let wake = self.session.drive(now, &mut self.outbox);
+        if let Some(map) = self.session.description().map(|description| &description.map)
+            && self.routed_epoch.replace(map.epoch) != Some(map.epoch)
+        {
+            self.endpoint.set_relay(self.options.route.relay(&map.members, &route::host_name()));
+        }
         for step in self.session.steps_begun() {
             self.options.on_commit_step.iter_mut().for_each(|observer| observer(step));
         }

@@ -1,0 +1,75 @@
+//! Whether a client shares the links of its machine's agent, or has links of its own.
+
+use crate::{Error, Result};
+use farline_protocol::map::Member;
+use std::net::SocketAddr;
+
+/// The environment variable that overrides [`Route::Auto`], with `direct` or `shared`.
+pub const ROUTE_VARIABLE: &str = "FARLINE_ROUTE";
+
+/// How a client's requests reach the nodes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Route {
+    /// As `FARLINE_ROUTE` says. Without that, shared if a member bears this machine's host name, and
+    /// otherwise direct.
+    #[default]
+    Auto,
+    /// Over a link of its own to each node.
+    Direct,
+    /// Through the agent of a member, which sends all its clients' requests over one link to each
+    /// peer. That is a member on this machine if there is one, and otherwise any.
+    Shared,
+}
+
+impl Route {
+    /// Applies the environment's override.
+    pub(crate) fn overridden(self) -> Result<Route> {
+        match std::env::var_os(ROUTE_VARIABLE).filter(|_| self == Route::Auto) {
+            None => Ok(self),
+            Some(value) if value == "direct" => Ok(Route::Direct),
+            Some(value) if value == "shared" => Ok(Route::Shared),
+            Some(value) => {
+                Err(Error::Invalid(format!("{ROUTE_VARIABLE} must be direct or shared, not {value:?}")))
+            }
+        }
+    }
+
+    /// The agent to go through, for a client on `machine`.
+    pub(crate) fn relay(self, members: &[Member], machine: &str) -> Option<SocketAddr> {
+        let neighbour = members.iter().find(|member| member.machine == machine);
+        let member = match self {
+            Route::Direct => None,
+            Route::Auto => neighbour,
+            Route::Shared => neighbour.or_else(|| fastrand::choice(members)),
+        };
+        member.map(|member| member.address)
+    }
+}
+
+/// This machine's name, as a node gives it by default.
+pub(crate) fn host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use farline_protocol::ids::NodeId;
+
+    #[test]
+    fn a_client_goes_through_its_own_machine_and_elsewhere_only_if_told() {
+        let members = [(1, "a"), (2, "b")].map(|(port, machine)| Member {
+            id: NodeId(port.into()),
+            address: ([127, 0, 0, 1], port).into(),
+            machine: machine.into(),
+            memory_bytes: 0,
+        });
+        let port = |route: Route, machine| route.relay(&members, machine).map(|address| address.port());
+        assert_eq!(
+            [Route::Auto, Route::Shared, Route::Direct].map(|route| port(route, "b")),
+            [Some(2), Some(2), None]
+        );
+        assert_eq!(port(Route::Auto, "c"), None);
+        assert!(port(Route::Shared, "c").is_some());
+    }
+}
