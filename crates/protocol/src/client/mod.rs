@@ -7,6 +7,7 @@ mod commit;
 mod control;
 mod fetched;
 mod read;
+mod tuning;
 
 pub use commit::CommitStep;
 pub use fetched::{Fetched, READ_WORDS_MAX};
@@ -23,6 +24,7 @@ use farline_fabric::{Fault, Outbox, Peer, Tag};
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
+use tuning::TUNING;
 
 /// How often deadlines are looked at.
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(20);
@@ -114,6 +116,8 @@ struct Shared {
     doubt: bool,
     /// The last thing that went wrong, to explain a timeout.
     trouble: String,
+    /// When the latest loser tries again.
+    retry_at: Time,
 }
 
 impl Shared {
@@ -127,7 +131,11 @@ impl Shared {
 
     /// When to try again after losing `losses` times in a row.
     fn back_off(&mut self, losses: u32) -> Time {
-        self.now + Duration::from_micros(self.random.u64(0..100 << losses.min(7)))
+        if !TUNING.together || self.retry_at <= self.now {
+            let scale_us = TUNING.back_off_us << losses.min(TUNING.doublings);
+            self.retry_at = self.now + Duration::from_micros(self.random.u64(0..scale_us));
+        }
+        self.retry_at
     }
 }
 
@@ -155,6 +163,7 @@ impl Session {
                 counters: Counters::default(),
                 doubt: false,
                 trouble: String::new(),
+                retry_at: Time::ZERO,
             },
             view: None,
             control: control::Control::default(),

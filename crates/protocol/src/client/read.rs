@@ -5,6 +5,7 @@
 
 use super::commit::Writer;
 use super::fetched::{Buffer, Entry, Fetched};
+use super::tuning::TUNING;
 use super::{Done, Failure, Shared, Token, View};
 use crate::fanout::Fanout;
 use crate::slot::{self, LOCK_WORD, Lock, STAMP_WORD};
@@ -22,8 +23,6 @@ pub const VALIDATE: u8 = 4;
 const ROUNDS_IN_FLIGHT: usize = 4;
 /// A round takes no further read once it has this many records.
 const ROUND_RECORDS: usize = 8192;
-/// A read that has lost so often takes the locks itself.
-const LOSSES_BEFORE_LOCKING: u32 = 4;
 /// A larger set would hold up every writer, and still not get all its locks at once.
 const LOCKING_RECORDS_MAX: usize = 4096;
 /// The stamp and the lock word.
@@ -189,14 +188,14 @@ impl Reader {
                 continue;
             }
             read.losses += 1;
-            if read.losses >= LOSSES_BEFORE_LOCKING
+            if read.losses >= TUNING.losses_before_locking
                 && read.places.len() <= LOCKING_RECORDS_MAX
                 && !round.broken
             {
                 writer.submit_locking_read(read.token, read.deadline, read.places.to_vec());
             } else {
                 // The lock that it keeps meeting may be void by now.
-                shared.doubt |= read.losses >= LOSSES_BEFORE_LOCKING;
+                shared.doubt |= read.losses >= super::commit::LOSSES_BEFORE_DOUBT;
                 read.not_before = shared.back_off(read.losses);
                 self.waiting.push_back(read);
             }

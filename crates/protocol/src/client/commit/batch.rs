@@ -5,6 +5,7 @@
 use super::{CommitStep, Operation, PULSE, STEP, Stay, Verdict, Work};
 use crate::HashMap;
 use crate::client::fetched::{Buffer, Entry, Fetched};
+use crate::client::tuning::TUNING;
 use crate::client::{Failure, Shared, View};
 use crate::fanout::Fanout;
 use crate::ids::BatchNumber;
@@ -19,6 +20,9 @@ use std::sync::Arc;
 
 /// In the log, each slot comes after its offset and a word of table, shard and size.
 pub const LOG_ENTRY_WORDS: usize = 2;
+
+/// An operation that has lost so often is starved.
+const LOSSES_BEFORE_PERSISTING: u32 = 4;
 
 /// What a batch uses of its writer.
 pub struct Context<'a> {
@@ -38,6 +42,8 @@ struct Record {
     /// What the lock word held instead of being free.
     obstacle: Option<Lock>,
     held: bool,
+    /// Whether the next lock round asks for it.
+    wanted: bool,
     changed: bool,
 }
 
@@ -55,6 +61,7 @@ pub struct Batch {
     pub serial: u32,
     step: CommitStep,
     unanswered: usize,
+    lock_rounds: u32,
     admitted: Vec<Admitted>,
     uses: Vec<u32>,
     records: Vec<Record>,
@@ -69,6 +76,7 @@ impl Batch {
             serial,
             step: CommitStep::Lock,
             unanswered: 0,
+            lock_rounds: 0,
             admitted: Vec::new(),
             uses: Vec::new(),
             records: Vec::new(),
@@ -95,7 +103,14 @@ impl Batch {
             let &mut (_, index) = context.claimed.entry(place).or_insert_with(|| {
                 let start = self.slots.len();
                 self.slots.resize(start + place.slot_words(), 0);
-                self.records.push(Record { place, start, obstacle: None, held: false, changed: false });
+                self.records.push(Record {
+                    place,
+                    start,
+                    obstacle: None,
+                    held: false,
+                    wanted: true,
+                    changed: false,
+                });
                 (self.number, self.records.len() as u32 - 1)
             });
             self.uses.push(index);
@@ -134,9 +149,10 @@ impl Batch {
     }
 
     /// Step 1: CAS each lock word, and READ the slot behind it.
-    pub fn lock(mut self, context: &mut Context) -> Batch {
+    pub fn lock(&mut self, context: &mut Context) {
         let lock = self.lock_value(context);
-        self.aim_at_primaries(context.view, |_| true);
+        self.lock_rounds += 1;
+        self.aim_at_primaries(context.view, |record| record.wanted);
         self.post(context, |_, part, request| {
             let region = layout::table_region(part.table);
             request.compare_and_swap(
@@ -157,7 +173,21 @@ impl Batch {
                 tags::tag(PULSE, 0, 0),
             )
             .write(BOARD, board::ready(stay.seat), &[stay.incarnation.0, self.number.0]);
-        self
+    }
+
+    /// Marks the locks that starved operations still lack, and says whether to ask for them again.
+    fn persists(&mut self) -> bool {
+        if self.lock_rounds > TUNING.persist_rounds {
+            return false;
+        }
+        self.records.iter_mut().for_each(|record| record.wanted = false);
+        for admitted in self.admitted.iter().filter(|one| one.operation.losses >= LOSSES_BEFORE_PERSISTING) {
+            for &index in &self.uses[admitted.first_use..][..admitted.operation.places().count()] {
+                let record = &mut self.records[index as usize];
+                record.wanted = !record.held;
+            }
+        }
+        self.records.iter().any(|record| record.wanted)
     }
 
     pub fn answer(&mut self, part: usize, words: &[u64]) {
@@ -178,6 +208,10 @@ impl Batch {
 
     /// Begins the next step, if there is one.
     pub fn advance(&mut self, context: &mut Context) -> Option<CommitStep> {
+        if self.step == CommitStep::Lock && self.persists() {
+            self.lock(context);
+            return Some(CommitStep::Lock);
+        }
         self.step = match self.step {
             CommitStep::Lock => {
                 self.decide(context);

@@ -5,6 +5,7 @@ mod batch;
 
 use super::control::{self, RETRY_INTERVAL};
 use super::fetched::Fetched;
+use super::tuning::TUNING;
 use super::{Done, Failure, Shared, Token, View};
 use crate::ids::{BatchNumber, Incarnation, Seat};
 use crate::layout::{BATCH_BYTES, BATCHES_IN_FLIGHT};
@@ -23,11 +24,9 @@ pub const JOIN: u8 = 5;
 const STEP: u8 = 6;
 const PULSE: u8 = 7;
 
-/// A batch takes no further operation once it has this many records.
-const BATCH_RECORDS: usize = 2048;
 const LOG_WORDS_MAX: usize = BATCH_BYTES as usize / 8 - 8;
 /// After so many losses in a row, the lock may be void without this client knowing.
-const LOSSES_BEFORE_DOUBT: u32 = 8;
+pub const LOSSES_BEFORE_DOUBT: u32 = 8;
 
 /// The steps of a commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -258,7 +257,9 @@ fn form(number: BatchNumber, context: &mut batch::Context) -> Option<Batch> {
             operation.fail(context.shared, Failure::TimedOut("the update does not fit in the log".into()));
         } else {
             log_words += operation.log_words();
-            if !batch.is_empty() && (batch.record_count() >= BATCH_RECORDS || log_words > LOG_WORDS_MAX) {
+            if !batch.is_empty()
+                && (batch.record_count() >= TUNING.batch_records || log_words > LOG_WORDS_MAX)
+            {
                 context.waiting.push_front(operation);
                 break;
             }
@@ -266,5 +267,8 @@ fn form(number: BatchNumber, context: &mut batch::Context) -> Option<Batch> {
             batch.admit(operation, context);
         }
     }
-    (!batch.is_empty()).then(|| batch.lock(context))
+    (!batch.is_empty()).then(|| {
+        batch.lock(context);
+        batch
+    })
 }
