@@ -227,7 +227,10 @@ impl Session {
     pub fn answer(&mut self, tag: Tag, result: Result<&[u64], Fault>) {
         let label = tags::label(tag);
         if let Err(fault) = &result {
-            self.shared.trouble = fault.to_string();
+            // A rejected key is routine for a writer that has been idle, and would hide the real cause.
+            if *fault != Fault::KeyRejected {
+                self.shared.trouble = fault.to_string();
+            }
             // A node that does not answer when asked for the view is no reason to ask again.
             self.shared.doubt |= label.purpose != control::DESCRIBE;
         }

@@ -41,6 +41,11 @@ pub enum CommitStep {
     Unlock,
 }
 
+impl CommitStep {
+    /// Every step, in order.
+    pub const ALL: [CommitStep; 4] = [Self::Lock, Self::Log, Self::Install, Self::Unlock];
+}
+
 #[derive(Debug)]
 #[allow(clippy::large_enum_variant, reason = "nearly all are updates")]
 enum Work {
