@@ -68,6 +68,11 @@ pub fn signal(pid: u32, signal: Signal) {
 /// Stops a process, and returns once all its threads stand still.
 pub fn stop(pid: u32) {
     signal(pid, Signal::STOP);
+    wait_until_stopped(pid);
+}
+
+/// Returns once all of a process's threads stand still.
+pub fn wait_until_stopped(pid: u32) {
     let is_running = |task: fs::DirEntry| {
         fs::read_to_string(task.path().join("status")).is_ok_and(|status| !status.contains("T (stopped)"))
     };

@@ -1,0 +1,217 @@
+//! A real writer process is stopped at each step of a commit, with locks on three records of three nodes.
+
+mod common;
+#[path = "writer_faults/writer.rs"]
+mod writer;
+
+use std::collections::BTreeMap;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use common::{cluster, connect, signal, wait_until_stopped};
+use farline::{Client, CommitStep, Outcome, Schema, Table, Type};
+use farline_fabric::Disorder;
+use farline_node::local::LocalCluster;
+use farline_protocol::ids::TableId;
+use farline_protocol::map::Registered;
+use farline_protocol::table::Shape;
+use farline_register::ClusterName;
+use rustix::process::Signal;
+use writer::{Moment, Orders, Writer, raise};
+
+/// The promise: by then the update is all there or not at all, and others have its records.
+const SETTLING_LIMIT: Duration = Duration::from_secs(2);
+const SHORT_PAUSE: Duration = Duration::from_millis(300);
+const LONG_PAUSE: Duration = Duration::from_secs(3);
+const RECORD_COUNT: u64 = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fate {
+    WakesSoon,
+    WakesLate,
+    NeverWakes,
+    Killed,
+}
+
+/// The fields of a record, which all three must agree on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct State {
+    guarded: u64,
+    unguarded: u64,
+    rival: u64,
+    afterwards: u64,
+}
+
+/// What one case came to, so that a test can tell that its cases were the hard ones.
+struct Seen {
+    rival_met_a_lock: bool,
+    guarded_happened: bool,
+}
+
+/// Its fields are spread over three lines.
+fn create_table(client: &mut Client, name: &str) -> Table {
+    let schema = Schema::new()
+        .plain("guarded", Type::U64)
+        .plain("first_gap", Type::Bytes(48))
+        .plain("rival", Type::U64)
+        .plain("second_gap", Type::Bytes(48))
+        .plain("unguarded", Type::U64)
+        .plain("afterwards", Type::U64);
+    client.create_table(name, &schema, RECORD_COUNT).unwrap()
+}
+
+fn ids_on_three_primaries(cluster: &LocalCluster) -> [u64; 3] {
+    let (_, bytes) = cluster.name().parse::<ClusterName>().unwrap().register().read().unwrap().unwrap();
+    let map = serde_json::from_slice::<Registered>(&bytes).unwrap().opened.unwrap();
+    // A record's shard depends on nothing but its id and the number of shards.
+    let shape = Shape {
+        table: TableId(0),
+        record_bytes: 8,
+        shard_bits: map.shard_bits(),
+        record_count: RECORD_COUNT,
+    };
+    let by_primary: BTreeMap<_, _> =
+        (0..RECORD_COUNT).map(|id| (map.primary(shape.place(id).shard()), id)).collect();
+    *by_primary.into_values().collect::<Vec<_>>().first_chunk().unwrap()
+}
+
+fn whole_state(client: &mut Client, table: &Table, ids: &[u64]) -> State {
+    let records = client.read(table, ids).unwrap();
+    let state = |index| {
+        let [guarded, unguarded, rival, afterwards] = ["guarded", "unguarded", "rival", "afterwards"]
+            .map(|name| records.get(index, table.field::<u64>(name).unwrap()));
+        State { guarded, unguarded, rival, afterwards }
+    };
+    let states: Vec<_> = (0..ids.len()).map(state).collect();
+    assert!(states.iter().all(|state| *state == states[0]), "half an update is visible: {states:?}");
+    states[0]
+}
+
+fn run_case(test: &str, cluster: &LocalCluster, fate: Fate, step: usize, moment: Moment) -> Seen {
+    let (mut rival, mut reader) = (connect(cluster), connect(cluster));
+    let table = create_table(&mut rival, &format!("{:?}-{moment:?}", CommitStep::ALL[step]));
+    let ids = ids_on_three_primaries(cluster);
+    let orders = Orders { cluster: cluster.name().into(), table: table.name().into(), ids, step, moment };
+    let readers_table = reader.open_table(table.name()).unwrap();
+
+    let writer = Writer::start(test, &orders);
+    let (stopped, pid) = (Instant::now(), writer.pid());
+    wait_until_stopped(pid);
+    let sleep_until = |pause: Duration| thread::sleep(pause.saturating_sub(stopped.elapsed()));
+    let settled = thread::scope(|scope| {
+        scope.spawn(|| match fate {
+            Fate::WakesSoon => {
+                sleep_until(SHORT_PAUSE);
+                signal(pid, Signal::CONT);
+            }
+            Fate::Killed => signal(pid, Signal::KILL),
+            Fate::WakesLate | Fate::NeverWakes => {}
+        });
+        // It reads all the time that the writer's fate is being settled.
+        scope.spawn(|| {
+            while whole_state(&mut reader, &readers_table, &ids).rival == 0 {
+                assert!(stopped.elapsed() < SETTLING_LIMIT, "the rival's update is not visible in time");
+                thread::sleep(Duration::from_millis(1));
+            }
+        });
+        assert_eq!(rival.update(raise(&table, "rival", &ids)).unwrap(), Outcome::Committed);
+        whole_state(&mut rival, &table, &ids)
+    });
+    assert!(stopped.elapsed() < SETTLING_LIMIT, "others waited for {:?}", stopped.elapsed());
+    assert!(settled.rival == 1 && settled.guarded <= 1 && settled.unguarded <= 1, "{settled:?}");
+    let seen = Seen {
+        rival_met_a_lock: rival.counters().lock_conflicts > 0,
+        guarded_happened: settled.guarded == 1,
+    };
+
+    if fate != Fate::WakesSoon {
+        sleep_until(LONG_PAUSE);
+        assert_eq!(whole_state(&mut rival, &table, &ids), settled, "it changed after it was settled");
+    }
+    if fate == Fate::WakesLate {
+        signal(pid, Signal::CONT);
+    }
+    if matches!(fate, Fate::WakesSoon | Fate::WakesLate) {
+        let account = writer.account();
+        // A late write of the whole record would have wiped out the rival's change.
+        assert_eq!(whole_state(&mut rival, &table, &ids), State { unguarded: 1, afterwards: 1, ..settled });
+        let truth =
+            if seen.guarded_happened { Outcome::Committed } else { Outcome::Refused { condition: 0 } };
+        assert_eq!((account.guarded, account.unguarded), (truth, Outcome::Committed));
+        let had_writes_to_send = moment == Moment::BeforeSending && step + 1 < CommitStep::ALL.len();
+        if fate == Fate::WakesLate && had_writes_to_send {
+            assert!(account.late_writes_rejected > 0, "no late write was rejected");
+        }
+    }
+    seen
+}
+
+/// Runs all cases side by side, each on a thread that bears its name.
+fn run_every_step(test: &str, fate: Fate) {
+    writer::serve_if_ordered();
+    let cluster = &cluster(Disorder::Harsh);
+    let seen: Vec<Seen> = thread::scope(|scope| {
+        let mut cases = Vec::new();
+        for (index, step) in CommitStep::ALL.iter().enumerate() {
+            for moment in [Moment::BeforeSending, Moment::AfterSending] {
+                let thread = thread::Builder::new().name(format!("{fate:?}, {step:?}, {moment:?}"));
+                cases.push(thread.spawn_scoped(scope, move || run_case(test, cluster, fate, index, moment)));
+            }
+        }
+        cases.into_iter().map(|case| case.unwrap().join().unwrap()).collect()
+    });
+    assert!(seen.iter().any(|seen| seen.rival_met_a_lock), "no writer was stopped with its locks");
+    assert!(seen.iter().any(|seen| seen.guarded_happened), "no writer was stopped late enough to commit");
+    if fate != Fate::WakesSoon {
+        assert!(seen.iter().any(|seen| !seen.guarded_happened), "no writer was stopped early enough to fail");
+    }
+}
+
+#[test]
+fn a_writer_paused_for_300_ms_finishes_exactly_once() {
+    run_every_step("a_writer_paused_for_300_ms_finishes_exactly_once", Fate::WakesSoon);
+}
+
+#[test]
+fn a_writer_paused_for_3_s_is_fenced_off_and_carries_on() {
+    run_every_step("a_writer_paused_for_3_s_is_fenced_off_and_carries_on", Fate::WakesLate);
+}
+
+#[test]
+fn a_writer_paused_for_good_is_settled_within_2_s() {
+    run_every_step("a_writer_paused_for_good_is_settled_within_2_s", Fate::NeverWakes);
+}
+
+#[test]
+fn a_killed_writer_is_settled_within_2_s() {
+    run_every_step("a_killed_writer_is_settled_within_2_s", Fate::Killed);
+}
+
+#[test]
+fn every_node_serves_while_every_worker_is_stopped() {
+    writer::serve_if_ordered();
+    let cluster = cluster(Disorder::Harsh);
+    let mut client = connect(&cluster);
+    let table = create_table(&mut client, "shared");
+    let node_count = cluster.pids().len() as u64;
+    let start = |number: u64| {
+        let orders = Orders {
+            cluster: cluster.name().into(),
+            table: table.name().into(),
+            ids: [0, 1, 2].map(|index| 3 * number + index),
+            step: 1,
+            moment: Moment::BeforeSending,
+        };
+        let worker = Writer::start("every_node_serves_while_every_worker_is_stopped", &orders);
+        wait_until_stopped(worker.pid());
+        worker
+    };
+    let _workers: Vec<Writer> = (0..node_count).map(start).collect();
+
+    // These cover every shard, and so every node.
+    let ids: Vec<u64> = (3 * node_count..RECORD_COUNT).collect();
+    for round in 1..=20 {
+        assert_eq!(client.update(raise(&table, "rival", &ids)).unwrap(), Outcome::Committed);
+        assert_eq!(whole_state(&mut client, &table, &ids).rival, round);
+    }
+}

@@ -1,0 +1,163 @@
+//! A writer in a process of its own, which stops itself in the middle of a commit.
+//!
+//! It sends two updates of the same three records together. The *guarded* one requires that no rival has
+//! been there. The *unguarded* one has no condition. Both add 1, so a repeat would show.
+
+use std::env;
+use std::io::{BufRead, BufReader};
+use std::process::{Child, ChildStdout, Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::{Duration, Instant};
+
+use farline::{Client, CommitStep, Comparison, Completion, Options, Outcome, Table, Update};
+use rustix::process::{Signal, getpid, kill_process};
+use serde::{Deserialize, Serialize};
+
+use crate::common::PATIENCE;
+
+/// Turns the test program into the writer.
+const ORDERS_VARIABLE: &str = "FARLINE_TEST_WRITER";
+/// Tells the writer's lines from those of the test harness around it.
+const MARK: &str = "writer: ";
+
+/// When the writer stops, relative to its step's requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Moment {
+    /// They are ready, and are sent the moment it wakes.
+    BeforeSending,
+    /// They are sent, and those of the next step are not.
+    AfterSending,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Orders {
+    pub cluster: String,
+    pub table: String,
+    pub ids: [u64; 3],
+    /// An index into [`CommitStep::ALL`].
+    pub step: usize,
+    pub moment: Moment,
+}
+
+/// What the writer knows in the end.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Account {
+    pub guarded: Outcome,
+    pub unguarded: Outcome,
+    pub late_writes_rejected: u64,
+}
+
+/// The process, which is killed when this is dropped.
+pub struct Writer {
+    child: Child,
+    output: BufReader<ChildStdout>,
+}
+
+impl Writer {
+    /// Runs `test` again as the writer, and returns as that is about to stop.
+    pub fn start(test: &str, orders: &Orders) -> Writer {
+        let mut child = Command::new(env::current_exe().unwrap())
+            .args(["--exact", test, "--nocapture"])
+            .env(ORDERS_VARIABLE, serde_json::to_string(orders).unwrap())
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap();
+        let mut writer = Writer { output: BufReader::new(child.stdout.take().unwrap()), child };
+        assert_eq!(writer.next_line(), "stopping");
+        writer
+    }
+
+    pub fn pid(&self) -> u32 {
+        self.child.id()
+    }
+
+    /// Waits until a writer that was woken has finished.
+    pub fn account(mut self) -> Account {
+        serde_json::from_str(&self.next_line()).unwrap()
+    }
+
+    fn next_line(&mut self) -> String {
+        let marked = |line: String| line.split_once(MARK).map(|(_, rest)| rest.to_owned());
+        (&mut self.output).lines().map(Result::unwrap).find_map(marked).expect("the writer failed")
+    }
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+/// Adds 1 to `field` in each of the records.
+pub fn raise(table: &Table, field: &str, ids: &[u64]) -> Update {
+    let mut update = Update::new();
+    for &id in ids {
+        update.add(id, table.field::<u64>(field).unwrap(), 1);
+    }
+    update
+}
+
+/// Does not return if this process was started as a writer.
+pub fn serve_if_ordered() {
+    let Ok(orders) = env::var(ORDERS_VARIABLE) else { return };
+    let account = serve(&serde_json::from_str(&orders).unwrap());
+    println!("{MARK}{}", serde_json::to_string(&account).unwrap());
+    std::process::exit(0);
+}
+
+#[derive(Default)]
+struct Trap {
+    step_begun: AtomicBool,
+    sprung: AtomicBool,
+}
+
+impl Trap {
+    fn spring_if_due(&self) {
+        if self.step_begun.load(SeqCst) && !self.sprung.swap(true, SeqCst) {
+            println!("{MARK}stopping");
+            kill_process(getpid(), Signal::STOP).unwrap();
+            // The signal may go to another thread, and this one must not run ahead of it.
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    }
+}
+
+fn serve(orders: &Orders) -> Account {
+    let (trap, chosen, moment) = (Arc::new(Trap::default()), CommitStep::ALL[orders.step], orders.moment);
+    let observer = {
+        let trap = Arc::clone(&trap);
+        move |step| {
+            // If answers come quickly, one poll goes on to the next step.
+            trap.spring_if_due();
+            trap.step_begun.fetch_or(step == chosen, SeqCst);
+            if moment == Moment::BeforeSending {
+                trap.spring_if_due();
+            }
+        }
+    };
+    let options = Options { on_commit_step: Some(Box::new(observer)), ..Options::default() };
+    let mut client = Client::connect_with(&orders.cluster, options).unwrap();
+    let table = client.open_table(&orders.table).unwrap();
+
+    let mut guarded = raise(&table, "guarded", &orders.ids);
+    guarded.require(orders.ids[0], table.field::<u64>("rival").unwrap(), Comparison::Equal, 0);
+    client.submit_update(0, guarded).unwrap();
+    client.submit_update(1, raise(&table, "unguarded", &orders.ids)).unwrap();
+    let (mut outcomes, deadline) = ([None; 2], Instant::now() + PATIENCE);
+    // A commit may have steps left when it is acknowledged.
+    while outcomes.contains(&None) || !trap.sprung.load(SeqCst) {
+        assert!(Instant::now() < deadline, "the commit never ended, or never came to {chosen:?}");
+        client.poll(Duration::ZERO);
+        trap.spring_if_due();
+        while let Some(Completion::Update { tag, result }) = client.next_completion() {
+            assert_eq!(outcomes[tag as usize].replace(result.unwrap()), None, "it was answered twice");
+        }
+        std::thread::sleep(Duration::from_micros(200));
+    }
+
+    assert_eq!(client.update(raise(&table, "afterwards", &orders.ids)).unwrap(), Outcome::Committed);
+    let [guarded, unguarded] = outcomes.map(Option::unwrap);
+    Account { guarded, unguarded, late_writes_rejected: client.counters().late_writes_rejected }
+}
