@@ -15,6 +15,9 @@ pub struct Tuning {
     /// `FARLINE_PERSIST`: for so many rounds, a batch with a starved operation keeps the locks that
     /// it has, and asks again for that operation's others.
     pub persist_rounds: u32,
+    /// `FARLINE_SCOUT`: losers queue behind the lock that they lost on. One CAS asks for it on behalf of
+    /// them all, and only if that wins do they ask for their other locks.
+    pub scout: bool,
     /// `FARLINE_READ_LOSSES`: a read that has lost so often takes the locks itself.
     pub losses_before_locking: u32,
 }
@@ -25,6 +28,7 @@ pub static TUNING: LazyLock<Tuning> = LazyLock::new(|| Tuning {
     together: setting("FARLINE_TOGETHER", false),
     batch_records: setting("FARLINE_BATCH_RECORDS", 2048),
     persist_rounds: setting("FARLINE_PERSIST", 0),
+    scout: setting("FARLINE_SCOUT", false),
     losses_before_locking: setting("FARLINE_READ_LOSSES", 4),
 });
 

@@ -99,7 +99,7 @@ impl Batch {
 
     pub fn admit(&mut self, operation: Operation, context: &mut Context) {
         let first_use = self.uses.len();
-        for place in operation.places() {
+        for (position, place) in operation.places().enumerate() {
             let &mut (_, index) = context.claimed.entry(place).or_insert_with(|| {
                 let start = self.slots.len();
                 self.slots.resize(start + place.slot_words(), 0);
@@ -108,11 +108,13 @@ impl Batch {
                     start,
                     obstacle: None,
                     held: false,
-                    wanted: true,
+                    wanted: false,
                     changed: false,
                 });
                 (self.number, self.records.len() as u32 - 1)
             });
+            self.records[index as usize].wanted |=
+                operation.lost_on.is_none_or(|lost_on| lost_on == position);
             self.uses.push(index);
         }
         self.admitted.push(Admitted { operation, first_use, verdict: None });
@@ -175,14 +177,21 @@ impl Batch {
             .write(BOARD, board::ready(stay.seat), &[stay.incarnation.0, self.number.0]);
     }
 
-    /// Marks the locks that starved operations still lack, and says whether to ask for them again.
+    /// Marks the locks still lacked by starved operations and by those whose scout has just won, and says
+    /// whether there are any.
     fn persists(&mut self) -> bool {
-        if self.lock_rounds > TUNING.persist_rounds {
-            return false;
-        }
         self.records.iter_mut().for_each(|record| record.wanted = false);
-        for admitted in self.admitted.iter().filter(|one| one.operation.losses >= LOSSES_BEFORE_PERSISTING) {
-            for &index in &self.uses[admitted.first_use..][..admitted.operation.places().count()] {
+        for Admitted { operation, first_use, .. } in &self.admitted {
+            let uses = &self.uses[*first_use..][..operation.places().count()];
+            let goes_on = match operation.lost_on {
+                Some(lost_on) => {
+                    self.records[uses[lost_on] as usize].held && self.lock_rounds <= 1 + TUNING.persist_rounds
+                }
+                None => {
+                    operation.losses >= LOSSES_BEFORE_PERSISTING && self.lock_rounds <= TUNING.persist_rounds
+                }
+            };
+            for &index in uses.iter().filter(|_| goes_on) {
                 let record = &mut self.records[index as usize];
                 record.wanted = !record.held;
             }
@@ -244,6 +253,8 @@ impl Batch {
                 let mut operation = admitted.operation;
                 context.shared.counters.lock_conflicts += 1;
                 operation.losses += 1;
+                let is_taken = |&index: &u32| self.records[index as usize].obstacle.is_some();
+                operation.lost_on = uses.iter().position(is_taken).filter(|_| TUNING.scout);
                 operation.not_before = context.shared.back_off(operation.losses);
                 context.waiting.push_back(operation);
                 continue;

@@ -66,6 +66,8 @@ struct Operation {
     deadline: Time,
     work: Work,
     losses: u32,
+    /// With scouting: the position of the record that it last lost on.
+    lost_on: Option<usize>,
     not_before: Time,
 }
 
@@ -133,7 +135,14 @@ impl Writer {
     }
 
     fn enqueue(&mut self, token: Token, deadline: Time, work: Work) {
-        self.waiting.push_back(Operation { token, deadline, work, losses: 0, not_before: Time::ZERO });
+        self.waiting.push_back(Operation {
+            token,
+            deadline,
+            work,
+            losses: 0,
+            lost_on: None,
+            not_before: Time::ZERO,
+        });
     }
 
     pub fn is_idle(&self) -> bool {
