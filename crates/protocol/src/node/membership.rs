@@ -150,7 +150,9 @@ impl Membership {
 
     /// R10: revokes every key, stops the sequencer and the streams, and applies the last cut it holds.
     fn stop(&mut self, shared: &mut Shared) -> io::Result<()> {
-        self.memory.revoke_all();
+        if Rule::R10.holds() {
+            self.memory.revoke_all();
+        }
         let (Some(serving), Some(post), Some(applier)) = (self.serving.take(), &self.post, &mut self.applier)
         else {
             return Ok(());
@@ -179,9 +181,7 @@ impl Membership {
             tracing::info!(%epoch, "sealed");
         }
         self.sealed = epoch;
-        if Rule::R10.holds() {
-            self.stop(shared)?;
-        }
+        self.stop(shared)?;
         if base.index_of(node).is_none() {
             // A copy of the call that was held up on a broken link must not undo Settle.
             if is_first {
