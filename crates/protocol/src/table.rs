@@ -135,6 +135,11 @@ impl Place {
         self.shard
     }
 
+    /// Where the record's slot is in its table's region.
+    pub fn offset(self) -> u64 {
+        self.offset
+    }
+
     /// The id that was asked for, if the table has no such record.
     #[inline]
     pub fn id_out_of_range(self) -> Option<u64> {

@@ -1,0 +1,113 @@
+//! The promises that no client can see, checked in the nodes' memory and the register: three copies,
+//! equal ones, and no healthy node dropped.
+
+use super::network::paths::machine_of;
+use super::stage::ProcessId;
+use super::world::World;
+use crate::history::{Operation, OperationId, Request};
+use farline_fabric::Region;
+use farline_protocol::ids::TableId;
+use farline_protocol::map::{COPIES, Member, Registered};
+use farline_protocol::table::Place;
+use farline_protocol::{layout, slot};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+/// A table's region on one node. It is kept after the node has died, or has been dropped and emptied.
+#[derive(Debug)]
+pub struct Store {
+    node: ProcessId,
+    table: TableId,
+    region: Arc<Region>,
+}
+
+/// The stamp and the record at a place.
+fn held(region: &Region, place: Place) -> (Option<u64>, Vec<u64>) {
+    let mut record = vec![0; place.record_words()];
+    let mut lines = vec![0; slot::words(record.len())];
+    region.read(place.offset(), &mut lines);
+    slot::unpack(&lines, &mut record);
+    (slot::stamp(&lines), record)
+}
+
+impl World {
+    fn region(&self, node: ProcessId, table: TableId) -> Option<Arc<Region>> {
+        self.stage[node].memory.as_ref()?.registry().region(layout::table_region(table)).cloned()
+    }
+
+    /// A node gets and loses the regions of the tables only in a change of map.
+    pub fn remember_stores(&mut self) {
+        for &node in self.hosts.keys() {
+            for table in self.workload.tables.shapes.iter().map(|shape| shape.table) {
+                let is_new = |region: &Arc<Region>| {
+                    self.stores.iter().all(|known| !Arc::ptr_eq(&known.region, region))
+                };
+                let region = self.region(node, table).filter(is_new);
+                self.stores.extend(region.map(|region| Store { node, table, region }));
+            }
+        }
+    }
+
+    /// An update that has just been acknowledged is in memory on three machines, or was until they failed.
+    pub fn audit_copies(&self, update: OperationId) -> Result<(), String> {
+        let Operation { request: Request::Update { additions, .. }, started, .. } =
+            self.history.operation(update)
+        else {
+            return Ok(());
+        };
+        let tables = &self.workload.tables;
+        for &(cell, bit) in additions {
+            let place = tables.place(tables.record_of(cell));
+            // Images that wait for fresh memory are out of sight, so such a node is given the benefit.
+            let has_it = |store: &&Store| {
+                store.table == place.table()
+                    && (tables.field(cell).get(&held(&store.region, place).1) & bit != 0
+                        || self.stage[store.node].backlog_until > *started)
+            };
+            let machines: BTreeSet<_> =
+                self.stores.iter().filter(has_it).map(|store| self.stage[store.node].machine).collect();
+            if machines.len() < COPIES {
+                return Err(format!("{update:?} was acknowledged when {cell:?} had it only on {machines:?}"));
+            }
+        }
+        Ok(())
+    }
+
+    /// A new map leaves out only nodes that have failed or asked to go, unless links have failed too.
+    pub fn audit_drops(&mut self, before: &Registered) -> Result<(), String> {
+        let (Some(old), Some(new)) = (&before.opened, &self.register.holds.opened) else { return Ok(()) };
+        let is_dropped =
+            |member: &&Member| new.index_of(member.id).is_none() && self.addresses.contains(&member.address);
+        for member in old.members.iter().filter(is_dropped) {
+            if self.watch.hurt.insert(machine_of(member.address)) && !self.watch.links_failed {
+                return Err(format!(
+                    "the healthy node at {} was dropped in epoch {}",
+                    member.address, new.epoch
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// In a settled cluster with no update under way, every record is the same on three machines.
+    pub fn audit_replicas(&self) -> Result<(), String> {
+        let map = self.register.holds.opened.as_ref().expect("the cluster is settled");
+        for record in self.workload.tables.records() {
+            let place = self.workload.tables.place(record);
+            let replicas = map.whole_replicas(place.shard()).iter();
+            let nodes: Vec<_> =
+                replicas.filter_map(|member| self.process_of(&map.members[member.index()])).collect();
+            let copies: Vec<_> = nodes
+                .iter()
+                .map(|&node| self.region(node, place.table()).map(|region| held(&region, place)))
+                .collect();
+            let machines: BTreeSet<_> = nodes.iter().map(|&node| self.stage[node].machine).collect();
+            if machines.len() < COPIES || copies.iter().any(|copy| *copy != copies[0]) {
+                return Err(format!(
+                    "the replicas of {record:?} on {nodes:?} ({machines:?}) are {copies:x?}"
+                ));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,333 @@
+//! The faults, and how each of them heals.
+
+use super::diary::Detail;
+use super::dice::millis;
+use super::network::paths::{self, Barrier, REGISTER};
+use super::stage::{Event, Health, Machine, ProcessId};
+use super::world::World;
+use farline_protocol::Time;
+use farline_protocol::client::CommitStep;
+use farline_protocol::map::COPIES;
+use farline_protocol::message::Question;
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+/// No fault lasts longer. It is well over the 5 s that a stall may take.
+const FAULT_MAX: Duration = Duration::from_secs(12);
+const NODES_MAX: usize = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Strike {
+    PauseWorker,
+    KillWorker,
+    LagLink,
+    ResetLink,
+    /// Links are reset again and again.
+    FlapLinks,
+    CrashNode,
+    /// All the processes of a machine, and its links fall silent instead of closing.
+    CrashMachine,
+    CrashTwo,
+    PauseNode,
+    StickNode,
+    SlowNode,
+    Isolate,
+    CutOneWay,
+    CutPartly,
+    StopRegister,
+    FlawRegister,
+    AddNode,
+    DrainNode,
+}
+
+impl Strike {
+    pub const ON_WORKERS: [Strike; 7] = [
+        Strike::PauseWorker,
+        Strike::PauseWorker,
+        Strike::KillWorker,
+        Strike::LagLink,
+        Strike::ResetLink,
+        Strike::FlapLinks,
+        Strike::FlapLinks,
+    ];
+    pub const ON_THE_CLUSTER: [Strike; 14] = {
+        use Strike::*;
+        [
+            CrashNode,
+            CrashMachine,
+            CrashTwo,
+            PauseNode,
+            StickNode,
+            SlowNode,
+            Isolate,
+            Isolate,
+            CutOneWay,
+            CutPartly,
+            StopRegister,
+            FlawRegister,
+            AddNode,
+            DrainNode,
+        ]
+    };
+}
+
+/// How a fault ends.
+#[derive(Clone, Copy, Debug)]
+pub enum Remedy {
+    Wake(ProcessId),
+    ReplaceWorker,
+    Restart(SocketAddr),
+    Reconnect(u64),
+    SteadyLinks,
+    StartRegister,
+    MendRegister,
+    /// A lagging link has caught up by itself.
+    None,
+}
+
+/// Stops a worker as it begins a step of a commit.
+#[derive(Clone, Copy, Debug)]
+pub struct Trap {
+    pub worker: ProcessId,
+    pub step: CommitStep,
+    pub kills: bool,
+}
+
+impl World {
+    pub fn strike(&mut self, strike: Strike) {
+        let until = self.stage.now + self.fault_duration();
+        match strike {
+            Strike::PauseWorker | Strike::KillWorker => self.set_trap(strike == Strike::KillWorker),
+            Strike::LagLink | Strike::ResetLink => self.strike_link(strike, until),
+            Strike::CrashNode | Strike::CrashMachine | Strike::CrashTwo => {
+                for _ in 0..if strike == Strike::CrashTwo { 2 } else { 1 } {
+                    let whole_machine = strike == Strike::CrashMachine
+                        || (strike == Strike::CrashTwo && self.stage.dice.bool());
+                    self.victim().into_iter().for_each(|node| self.crash(node, whole_machine));
+                }
+            }
+            Strike::PauseNode | Strike::StickNode | Strike::SlowNode => {
+                let Some(node) = self.victim() else { return };
+                let (what, health) = match strike {
+                    Strike::PauseNode => ("fault: node paused", Health::Paused),
+                    Strike::StickNode => ("fault: node's thread stuck", Health::Stuck),
+                    _ => ("fault: node slow", Health::Slow(self.stage.dice.time(millis(2), millis(1000)))),
+                };
+                self.hurt(what, self.stage[node].machine, format_args!("{node:?} {health:?}"));
+                self.stage[node].health = health;
+                if health == Health::Paused {
+                    self.network.interrupt(&mut self.stage, node, until);
+                }
+                self.heal_at(until, Remedy::Wake(node));
+            }
+            Strike::Isolate | Strike::CutOneWay | Strike::CutPartly => self.partition(strike, until),
+            Strike::FlapLinks => {
+                self.disturb("fault: links flap", format_args!("until {until:?}"));
+                self.network.flapping += 1;
+                self.watch.links_failed = true;
+                self.heal_at(until, Remedy::SteadyLinks);
+            }
+            Strike::StopRegister => {
+                self.disturb("fault: register down", format_args!("until {until:?}"));
+                self.register.outages += 1;
+                self.heal_at(until, Remedy::StartRegister);
+            }
+            Strike::FlawRegister => {
+                self.disturb("fault: register loses answers", format_args!("until {until:?}"));
+                self.register.flaws += 1;
+                self.heal_at(until, Remedy::MendRegister);
+            }
+            Strike::AddNode if self.hosts.len() + self.remedies_due < NODES_MAX => {
+                let machine = Machine(self.stage.dice.u8(..NODES_MAX as u8));
+                self.disturb("fault: node added", format_args!("on {machine:?}"));
+                self.add_node(machine);
+            }
+            Strike::AddNode => {}
+            Strike::DrainNode => self.drain(),
+        }
+    }
+
+    /// Some end before anybody notices, some just as others act, and some outlast every timeout.
+    fn fault_duration(&mut self) -> Duration {
+        let (least, most) =
+            self.stage.dice.pick(&[(1, 400), (400, 2500), (2500, FAULT_MAX.as_millis() as u64)]);
+        self.stage.dice.time(millis(least), millis(most))
+    }
+
+    fn heal_at(&mut self, moment: Time, remedy: Remedy) {
+        self.watch.faults_in_force += usize::from(!self.concerns_only_a_worker(remedy));
+        self.remedies_due += 1;
+        self.stage.schedule(moment, Event::Heal(remedy));
+    }
+
+    fn concerns_only_a_worker(&self, remedy: Remedy) -> bool {
+        matches!(remedy, Remedy::ReplaceWorker)
+            || matches!(remedy, Remedy::Wake(id) if self.stage[id].memory.is_none())
+    }
+
+    pub fn heal(&mut self, remedy: Remedy) {
+        self.stage.tell(Detail::Faults, format_args!("healing: {remedy:?}"));
+        self.watch.faults_in_force -= usize::from(!self.concerns_only_a_worker(remedy));
+        self.remedies_due -= 1;
+        match remedy {
+            Remedy::Wake(id) if self.stage[id].health != Health::Dead => {
+                (self.stage[id].health, self.stage[id].woke) = (Health::Running, self.stage.now);
+                self.stage.rouse(id);
+            }
+            Remedy::Wake(_) | Remedy::None => {}
+            Remedy::ReplaceWorker => drop(self.add_worker()),
+            Remedy::Restart(address) => {
+                self.stage.diary.count("fault: node restarted");
+                self.start_node(address);
+            }
+            Remedy::Reconnect(fault) => self.network.paths.lower(fault),
+            Remedy::SteadyLinks => self.network.flapping -= 1,
+            Remedy::StartRegister => self.register.outages -= 1,
+            Remedy::MendRegister => self.register.flaws -= 1,
+        }
+        self.network.try_parked(&mut self.stage);
+        self.watch.reconsider();
+        self.start_sprees(2);
+    }
+
+    /// Notes a fault that may hold operations up.
+    fn disturb(&mut self, what: &'static str, detail: std::fmt::Arguments) {
+        self.stage.tell(Detail::Faults, format_args!("{what}: {detail}"));
+        self.stage.diary.count(what);
+        self.watch.disturb(self.stage.now);
+    }
+
+    /// Notes a fault that counts among the two that the data must survive.
+    fn hurt(&mut self, what: &'static str, machine: Machine, detail: std::fmt::Arguments) {
+        self.disturb(what, detail);
+        self.watch.hurt.insert(machine);
+    }
+
+    /// A node to strike, often the sequencer. Now and then it is one more than the data can survive.
+    fn victim(&mut self) -> Option<ProcessId> {
+        let spare = self.watch.hurt.len() < 2 || self.stage.dice.one_in(6);
+        let fit = |&id: &ProcessId| {
+            self.stage[id].health == Health::Running
+                && (spare || self.watch.hurt.contains(&self.stage[id].machine))
+        };
+        let candidates: Vec<_> = self.hosts.keys().copied().filter(fit).collect();
+        let map = self.register.holds.opened.as_ref()?;
+        let sequencer =
+            self.process_of(&map.members[map.sequencer().index()]).filter(|id| candidates.contains(id));
+        let victim =
+            sequencer.filter(|_| self.stage.dice.one_in(3)).or_else(|| self.stage.dice.choice(candidates))?;
+        self.stage.diary.add("fault: struck the sequencer", (Some(victim) == sequencer).into());
+        Some(victim)
+    }
+
+    fn crash(&mut self, node: ProcessId, whole_machine: bool) {
+        let machine = self.stage[node].machine;
+        let what = if whole_machine { "fault: machine crashed" } else { "fault: node crashed" };
+        self.hurt(what, machine, format_args!("{node:?} on {machine:?}"));
+        let processes = self.hosts.keys().chain(self.workers.keys()).copied();
+        let doomed: Vec<_> = processes
+            .filter(|&id| id == node || (whole_machine && self.stage[id].machine == machine))
+            .collect();
+        let until = self.stage.now + self.fault_duration();
+        for id in doomed {
+            self.kill(id, whole_machine, until);
+        }
+    }
+
+    fn kill(&mut self, id: ProcessId, is_dark: bool, replace_at: Time) {
+        self.network.bury(&mut self.stage, id, is_dark);
+        if let Some(host) = self.hosts.remove(&id) {
+            self.heal_at(replace_at, Remedy::Restart(host.member.address));
+        } else if let Some(worker) = self.workers.remove(&id) {
+            worker.account(&mut self.stage);
+            self.watch.stopped(id, self.stage.now..Time::MAX);
+            self.heal_at(replace_at, Remedy::ReplaceWorker);
+        }
+    }
+
+    /// As the client library does, this leaves three machines.
+    fn drain(&mut self) {
+        let address = self.stage.dice.pick(&self.addresses);
+        let staying: Vec<_> = self.addresses.iter().copied().filter(|&other| other != address).collect();
+        let machines: BTreeSet<_> = staying.iter().copied().map(paths::machine_of).collect();
+        if let Some(&worker) =
+            self.stage.dice.choice(self.workers.keys()).filter(|_| machines.len() >= COPIES)
+        {
+            self.disturb("fault: node asked to drain", format_args!("at {address}"));
+            self.addresses = staying;
+            self.direct(worker, |worker| worker.ask(Some(address), Question::Drain));
+        }
+    }
+
+    fn set_trap(&mut self, kills: bool) {
+        let Some(&worker) = self.stage.dice.choice(self.workers.keys()) else { return };
+        match self.stage.dice.one_in(5) {
+            true => self.stop_worker(worker, kills),
+            false => self.traps.push(Trap { worker, step: self.stage.dice.pick(&CommitStep::ALL), kills }),
+        }
+    }
+
+    pub fn stop_worker(&mut self, worker: ProcessId, kills: bool) {
+        if self.stage[worker].health != Health::Running {
+            return;
+        }
+        let until = self.stage.now + self.fault_duration();
+        let what = if kills { "fault: worker killed" } else { "fault: worker paused" };
+        self.stage.tell(Detail::Faults, format_args!("{what}: {worker:?}"));
+        self.stage.diary.count(what);
+        if kills {
+            return self.kill(worker, false, until);
+        }
+        self.stage[worker].health = Health::Paused;
+        self.network.interrupt(&mut self.stage, worker, until);
+        self.watch.stopped(worker, self.stage.now..until);
+        self.heal_at(until, Remedy::Wake(worker));
+    }
+
+    fn strike_link(&mut self, strike: Strike, until: Time) {
+        let Some(link) = self.network.busy_link(&mut self.stage) else { return };
+        if strike == Strike::LagLink {
+            self.disturb("fault: link lags", format_args!("link {link}"));
+            self.network.lag(&mut self.stage, link, until);
+            self.watch.links_failed = true;
+            self.heal_at(until, Remedy::None);
+        } else {
+            self.disturb("fault: link reset", format_args!("link {link}"));
+            self.network.reset(&mut self.stage, link);
+        }
+    }
+
+    /// Cuts one or two machines off, with the workers on them.
+    fn partition(&mut self, strike: Strike, until: Time) {
+        let count = if strike == Strike::Isolate && self.stage.dice.one_in(3) { 2 } else { 1 };
+        let victims: Vec<_> = (0..count).filter_map(|_| self.victim()).collect();
+        let side: Vec<_> = victims.into_iter().map(|node| self.stage[node].machine).collect();
+        let dice = &mut self.stage.dice;
+        let mut others: Vec<_> = (0..NODES_MAX as u8).map(Machine).chain([paths::WORKERS]).collect();
+        others.extend(dice.bool().then_some(REGISTER));
+        others.retain(|other| !side.contains(other) && (strike != Strike::CutPartly || dice.one_in(3)));
+        let one_way = dice.u8(..4);
+        let barriers = |near, far| match (strike, one_way) {
+            (Strike::CutOneWay, 0) => [Barrier::Packets(near, far); 2],
+            (Strike::CutOneWay, 1) => [Barrier::Packets(far, near); 2],
+            (Strike::CutOneWay, 2) => [Barrier::Links(near, far); 2],
+            (Strike::CutOneWay, _) => [Barrier::Links(far, near); 2],
+            _ => [Barrier::Packets(near, far), Barrier::Packets(far, near)],
+        };
+        let what = match strike {
+            Strike::CutOneWay => "fault: machine cut off one way",
+            Strike::CutPartly => "fault: machine cut off from some",
+            _ => "fault: machine cut off",
+        };
+        let fault = self.stage.scheduled;
+        for &near in &side {
+            let mut raised: Vec<_> = others.iter().flat_map(|&far| barriers(near, far)).collect();
+            raised.dedup();
+            self.hurt(what, near, format_args!("{raised:?}"));
+            raised.into_iter().for_each(|barrier| self.network.paths.raise(fault, barrier));
+        }
+        self.watch.links_failed = true;
+        self.heal_at(until, Remedy::Reconnect(fault));
+    }
+}

@@ -1,0 +1,128 @@
+//! One connection: what is on its way in each direction, and what its endpoint is owed.
+
+use super::service::Service;
+use crate::simulator::stage::{Input, ProcessId, Stage};
+use farline_fabric::{Fault, Key, Tag};
+use farline_protocol::Time;
+use farline_protocol::node::CallId;
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+#[derive(Debug)]
+pub enum Outward {
+    Request(Key, Vec<u64>),
+    Call(CallId, Vec<u64>),
+}
+
+#[derive(Debug)]
+pub enum Homeward {
+    /// To the oldest request.
+    Answer(Result<Vec<u64>, Fault>),
+    CallAnswer(CallId, Vec<u64>),
+    Reset,
+}
+
+/// Frames in order, each with the time at which it can arrive.
+pub type Lane<T> = VecDeque<(Time, T)>;
+
+#[derive(Debug)]
+pub struct Link {
+    pub caller: ProcessId,
+    pub address: SocketAddr,
+    /// The node that was listening when the first frame arrived.
+    pub callee: Option<ProcessId>,
+    /// The links before it in its queue, on which something may still land.
+    pub predecessors: Vec<usize>,
+    pub outward: Lane<Outward>,
+    pub homeward: Lane<Homeward>,
+    pub service: Service,
+    /// When the service is to be looked at again.
+    pub service_due: Time,
+    /// An agent that is held up on a link does not read on.
+    pub unread_until: Time,
+    /// Each request's tag, and whether it ends in a WRITE.
+    pub owed: VecDeque<(Tag, bool)>,
+    pub calls: Vec<(CallId, Tag)>,
+    /// Since when the next move has been the other side's.
+    pub silent_since: Time,
+    pub is_watched: bool,
+    /// Whether the endpoint has given it up.
+    pub is_broken: bool,
+    /// Whether the agent may be holding a WRITE that it has answered, and nobody knows of a break.
+    pub unflushed: bool,
+}
+
+impl Link {
+    pub fn new(caller: ProcessId, address: SocketAddr, predecessors: Vec<usize>) -> Link {
+        Link {
+            caller,
+            address,
+            callee: None,
+            predecessors,
+            outward: Lane::new(),
+            homeward: Lane::new(),
+            service: Service::default(),
+            service_due: Time::ZERO,
+            unread_until: Time::ZERO,
+            owed: VecDeque::new(),
+            calls: Vec::new(),
+            silent_since: Time::ZERO,
+            is_watched: false,
+            is_broken: false,
+            unflushed: false,
+        }
+    }
+
+    pub fn owes_answer(&self) -> bool {
+        !self.owed.is_empty() || !self.calls.is_empty()
+    }
+
+    pub fn may_land(&self) -> bool {
+        !self.outward.is_empty() || self.service.is_busy()
+    }
+
+    /// Hands the endpoint what has come back.
+    pub fn deliver(&mut self, stage: &mut Stage, frame: Homeward) {
+        self.silent_since = stage.now;
+        match frame {
+            _ if self.is_broken => {}
+            Homeward::Answer(outcome) => {
+                let (tag, ends_in_write) = self.owed.pop_front().expect("only requests are answered");
+                self.unflushed = if outcome.is_ok() { ends_in_write } else { self.unflushed };
+                stage.give(self.caller, Input::Answer(tag, outcome));
+            }
+            Homeward::CallAnswer(call, answer) => {
+                let index = self.calls.iter().position(|&(made, _)| made == call);
+                let (_, tag) = self.calls.remove(index.expect("a node answers each call once"));
+                stage.give(self.caller, Input::Answer(tag, Ok(answer)));
+            }
+            Homeward::Reset => self.fail(stage, "reset"),
+        }
+    }
+
+    /// Gives the link up, and fails all that it owes.
+    pub fn fail(&mut self, stage: &mut Stage, why: &str) {
+        self.is_broken = true;
+        self.unflushed &= self.owed.is_empty();
+        for tag in self.owed.drain(..).map(|(tag, _)| tag).chain(self.calls.drain(..).map(|(_, tag)| tag)) {
+            stage.give(
+                self.caller,
+                Input::Answer(tag, Err(Fault::Broken(format!("{}: {why}", self.address)))),
+            );
+        }
+    }
+
+    /// Loses all but a first part of the frames that are on their way out.
+    pub fn lose_suffix(&mut self, stage: &mut Stage) {
+        self.outward.truncate(stage.dice.usize(..=self.outward.len()));
+        if stage.dice.one_in(3) {
+            self.revoke();
+        }
+    }
+
+    /// Nothing that it carries will touch memory from now on.
+    pub fn revoke(&mut self) {
+        self.outward.clear();
+        self.service = Service::default();
+    }
+}

@@ -1,0 +1,65 @@
+//! Which machines can reach which.
+
+use crate::simulator::stage::Machine;
+use std::net::{IpAddr, SocketAddr};
+
+/// Where the register runs.
+pub const REGISTER: Machine = Machine(255);
+/// Where workers run that have no node beside them.
+pub const WORKERS: Machine = Machine(254);
+
+/// The address of the node on `machine` that listens on `port`.
+pub fn address(Machine(machine): Machine, port: u16) -> SocketAddr {
+    SocketAddr::from(([10, 0, 0, machine], port))
+}
+
+pub fn machine_of(address: SocketAddr) -> Machine {
+    let IpAddr::V4(ip) = address.ip() else { unreachable!("the simulator gives out every address") };
+    Machine(ip.octets()[3])
+}
+
+/// What a partition stops. It waits, as TCP would have it, until the path heals or its link breaks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Barrier {
+    /// All that the first machine sends to the second, answers included.
+    Packets(Machine, Machine),
+    /// Both directions of the links that the first machine opens to the second.
+    Links(Machine, Machine),
+}
+
+#[derive(Debug, Default)]
+pub struct Paths {
+    /// Each with the number of the fault that raised it.
+    barriers: Vec<(u64, Barrier)>,
+}
+
+impl Paths {
+    pub fn raise(&mut self, fault: u64, barrier: Barrier) {
+        self.barriers.push((fault, barrier));
+    }
+
+    pub fn lower(&mut self, fault: u64) {
+        self.barriers.retain(|&(raised_by, _)| raised_by != fault);
+    }
+
+    pub fn are_clear(&self) -> bool {
+        self.barriers.is_empty()
+    }
+
+    fn lack(&self, barriers: [Barrier; 2]) -> bool {
+        !self.barriers.iter().any(|(_, barrier)| barriers.contains(barrier))
+    }
+
+    pub fn carry_requests(&self, caller: Machine, callee: Machine) -> bool {
+        self.lack([Barrier::Packets(caller, callee), Barrier::Links(caller, callee)])
+    }
+
+    pub fn carry_answers(&self, caller: Machine, callee: Machine) -> bool {
+        self.lack([Barrier::Packets(callee, caller), Barrier::Links(caller, callee)])
+    }
+
+    /// Whether `caller` gets answers from `callee`.
+    pub fn reach(&self, caller: Machine, callee: Machine) -> bool {
+        self.carry_requests(caller, callee) && self.carry_answers(caller, callee)
+    }
+}

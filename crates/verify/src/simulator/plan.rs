@@ -1,0 +1,74 @@
+//! What a seed decides before its run starts. Each run has only some of the faults and some of the kinds
+//! of operation, because a uniform mixture of everything would never hammer any one weakness.
+
+use super::dice::{Dice, micros, millis};
+use super::faults::Strike;
+use super::stage::Machine;
+use farline_protocol::node::Settings;
+use std::time::Duration;
+
+/// How the fabric and the machines behave when there is no fault.
+#[derive(Clone, Debug)]
+pub struct Weather {
+    /// A frame takes from half of this to one and a half times it.
+    pub latency: Duration,
+    /// The longest that a process ordinarily waits for a core.
+    pub step: Duration,
+    /// One request in so many has gaps between its lines, of up to `gap`.
+    pub gap_one_in: u32,
+    pub gap: Duration,
+    /// One frame or turn in so many is late by up to `hiccup`.
+    pub hiccup_one_in: u32,
+    pub hiccup: Duration,
+    /// The longest that a node takes to touch fresh memory.
+    pub touch: Duration,
+}
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub weather: Weather,
+    /// The machine of each founder.
+    pub nodes: Vec<Machine>,
+    pub settings: Settings,
+    pub workers: usize,
+    /// How many operations a worker sends in one spree, at most.
+    pub spree: usize,
+    /// How many times faults strike.
+    pub episodes: usize,
+    pub strikes: Vec<Strike>,
+}
+
+impl Plan {
+    pub fn draw(dice: &mut Dice) -> Plan {
+        let latency = dice.time(micros(30), millis(3));
+        let weather = Weather {
+            latency,
+            step: dice.time(micros(10), 2 * latency),
+            gap_one_in: dice.pick(&[2, 5, 20, 100]),
+            gap: latency * dice.pick(&[1, 4, 12]),
+            hiccup_one_in: dice.pick(&[0, 30, 200, 1000]),
+            hiccup: (latency * dice.pick(&[8, 40, 200])).min(millis(60)),
+            touch: millis(dice.pick(&[0, 0, 0, 400])),
+        };
+        let machines = dice.pick(&[3, 3, 4, 4, 5, 5, 5, 5, 6, 7]);
+        let mut nodes: Vec<_> = (0..machines).map(Machine).collect();
+        if dice.one_in(4) {
+            nodes.extend((0..dice.u8(1..=2)).map(|_| Machine(dice.u8(..machines))));
+        }
+        let settings = Settings {
+            founders: nodes.len(),
+            recent_history_bytes: dice.pick(&[0, 16 << 10, 256 << 10]),
+            kept_history_bytes: dice.pick(&[0, 256 << 10]),
+            apply_step_records: dice.pick(&[1, 3, 16, 1 << 14]),
+            applier_lanes: dice.pick(&[1, 1, 2, 4]),
+            ..Settings::default()
+        };
+        let mut menu = Strike::ON_WORKERS.to_vec();
+        if !dice.one_in(6) {
+            menu.extend(Strike::ON_THE_CLUSTER);
+        }
+        let strikes = (0..dice.usize(1..=8)).map(|_| dice.pick(&menu)).collect();
+        let (workers, episodes) = (dice.usize(2..=6), dice.usize(1..=6));
+        Plan { weather, nodes, settings, workers, spree: dice.spread(8, 64) as usize, episodes, strikes }
+    }
+}

@@ -1,0 +1,69 @@
+//! Runs many seeds on several threads, and adds their reports up.
+
+use super::{Counts, Report};
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::{Mutex, PoisonError};
+use std::time::Duration;
+
+/// The sum of many runs.
+#[derive(Debug, Default)]
+pub struct Summary {
+    /// How many there were.
+    pub runs: u64,
+    /// The seeds that broke a promise, and how.
+    pub violations: BTreeMap<u64, String>,
+    /// Their operations, faults and rare branches.
+    pub counts: Counts,
+    /// Their simulated time.
+    pub simulated: Duration,
+    /// The longest stall of any, and its seed.
+    pub longest_stall: (Duration, u64),
+}
+
+impl Summary {
+    fn add(&mut self, report: Report) {
+        self.runs += 1;
+        self.violations.extend(report.violation.map(|violation| (report.seed, violation)));
+        report.counts.into_iter().for_each(|(what, times)| *self.counts.entry(what).or_default() += times);
+        self.simulated += report.simulated;
+        self.longest_stall = self.longest_stall.max((report.longest_stall, report.seed));
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.counts.iter().try_for_each(|(what, times)| writeln!(formatter, "{times:>14}  {what}"))?;
+        self.violations
+            .iter()
+            .try_for_each(|(seed, violation)| writeln!(formatter, "seed {seed}: {violation}"))?;
+        let (runs, hours, (stall, seed)) =
+            (self.runs, self.simulated.as_secs_f64() / 3600.0, self.longest_stall);
+        write!(
+            formatter,
+            "{runs} runs, {hours:.1} simulated hours, longest stall {stall:.2?} (seed {seed}), "
+        )?;
+        write!(formatter, "{} violations", self.violations.len())
+    }
+}
+
+/// Gives each seed to `run`, on `threads` threads. It starts no more once `violations_max` have failed.
+pub fn sweep(
+    seeds: impl Iterator<Item = u64> + Send,
+    threads: usize,
+    violations_max: usize,
+    run: impl Fn(u64) -> Report + Sync,
+) -> Summary {
+    let shared = Mutex::new((seeds, Summary::default()));
+    let exchange = |report: Option<Report>| {
+        let (seeds, summary) = &mut *shared.lock().unwrap_or_else(PoisonError::into_inner);
+        report.into_iter().for_each(|report| summary.add(report));
+        seeds.next().filter(|_| summary.violations.len() < violations_max)
+    };
+    std::thread::scope(|scope| {
+        for _ in 0..threads {
+            scope.spawn(|| std::iter::successors(exchange(None), |&seed| exchange(Some(run(seed)))).count());
+        }
+    });
+    shared.into_inner().unwrap_or_else(PoisonError::into_inner).1
+}

@@ -1,0 +1,170 @@
+//! What the workers do next. Every update adds bits that are its own, as the history's check requires.
+
+use super::dice::Dice;
+use super::tables::{Record, Tables};
+use crate::history::{Cell, Condition, OperationId};
+use farline_protocol::client::Snapshot;
+use farline_protocol::ledger::Keep;
+use farline_protocol::table::Place;
+use foldhash::HashMap;
+use std::collections::VecDeque;
+
+const SNAPSHOTS_MAX: usize = 16;
+
+/// One operation, before it is sent.
+#[derive(Clone, Debug)]
+pub enum Job {
+    /// Of the state that an earlier operation found, or else of the latest.
+    Read(Vec<Record>, Option<(OperationId, Snapshot)>),
+    /// A read, and then an update on condition that what it saw still holds.
+    Transact(Vec<Record>, Option<(OperationId, Snapshot)>),
+    Update(Vec<Condition>, Vec<(Cell, u64)>),
+    Keep(Keep),
+    /// Create a table that nobody uses, or drop it if it is there.
+    Churn,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Kind {
+    Read,
+    ReadSnapshot,
+    Transact,
+    /// Adds to counters only, and so takes no lock.
+    Count,
+    /// Adds to any fields, with no condition.
+    Add,
+    Keep,
+}
+
+#[derive(Debug)]
+pub struct Workload {
+    pub tables: Tables,
+    mix: Vec<Kind>,
+    /// So many records draw half of all picks, starting from `first_hot`.
+    hot_records: u32,
+    first_hot: u32,
+    wide_one_in: u32,
+    churn_one_in: u32,
+    next_bits: HashMap<Cell, u64>,
+    /// Recent states, which any worker may read again.
+    snapshots: VecDeque<(OperationId, Snapshot)>,
+}
+
+impl Workload {
+    pub fn draw(dice: &mut Dice) -> Workload {
+        use Kind::{Add, Count, Keep, Read, ReadSnapshot, Transact};
+        let mut mix = vec![Read, Transact, Add];
+        let extras =
+            [Read, Read, ReadSnapshot, ReadSnapshot, Transact, Transact, Transact, Count, Count, Add, Keep];
+        mix.extend((0..dice.usize(1..12)).map(|_| dice.pick(&extras)));
+        Workload {
+            tables: Tables::default(),
+            mix,
+            hot_records: dice.pick(&[1, 2, 4, 16, 1000]),
+            first_hot: 0,
+            wide_one_in: dice.pick(&[0, 20, 100]),
+            churn_one_in: dice.pick(&[0, 0, 0, 200]),
+            next_bits: HashMap::default(),
+            snapshots: VecDeque::new(),
+        }
+    }
+
+    pub fn next_job(&mut self, dice: &mut Dice) -> Job {
+        if dice.one_in(self.churn_one_in) {
+            return Job::Churn;
+        }
+        let count = if dice.one_in(self.wide_one_in) { dice.spread(8, 80) } else { dice.u64(1..=4) };
+        let records: Vec<_> = (0..count).map(|_| self.pick_record(dice)).collect();
+        let snapshot = dice.choice(&self.snapshots).copied();
+        match dice.pick(&self.mix) {
+            Kind::Read => Job::Read(records, None),
+            Kind::ReadSnapshot => Job::Read(records, snapshot),
+            Kind::Transact => Job::Transact(records, snapshot.filter(|_| dice.one_in(10))),
+            Kind::Count => Job::Update(Vec::new(), self.additions(dice, &records, true)),
+            Kind::Add => Job::Update(Vec::new(), self.additions(dice, &records, false)),
+            Kind::Keep if dice.bool() => Job::Keep(Keep::ALL),
+            Kind::Keep => Job::Keep(Keep::Table(dice.pick(&self.tables.shapes).table)),
+        }
+    }
+
+    /// A read of a record that is `near`, unless there is hardly any.
+    pub fn local_read(&self, dice: &mut Dice, near: impl Fn(Place) -> bool) -> Option<Job> {
+        let record =
+            (0..40).map(|_| self.pick_record(dice)).find(|&record| near(self.tables.place(record)))?;
+        Some(Job::Read(vec![record], None))
+    }
+
+    /// An update that depends on some of the cells that were read, and changes those or others.
+    pub fn update_after(&mut self, dice: &mut Dice, records: &[Record], seen: &[(Cell, u64)]) -> Job {
+        let (mut conditions, mut additions) = (Vec::new(), Vec::new());
+        let plain: Vec<_> =
+            seen.iter().copied().filter(|&(cell, _)| !self.tables.field(cell).is_counter).collect();
+        for _ in 0..dice.usize(1..=records.len() + 1) {
+            let (cell, value) = dice.pick(&plain);
+            conditions.push(if dice.one_in(4) {
+                Condition::AtLeast(cell, value)
+            } else {
+                Condition::Equal(cell, value)
+            });
+            if !dice.one_in(3) {
+                additions.extend(self.take_bit(dice, cell));
+            }
+        }
+        let others: Vec<_> = (0..dice.usize(..3)).map(|_| self.pick_record(dice)).collect();
+        let counters_only = dice.bool();
+        additions.extend(self.additions(dice, &others, counters_only));
+        Job::Update(conditions, additions)
+    }
+
+    /// An update that needs the lock of every record.
+    pub fn lock_everything(&self) -> Job {
+        let first_cells = self.tables.records().flat_map(|record| self.tables.cells(record).take(1));
+        Job::Update(first_cells.map(|cell| Condition::AtLeast(cell, 0)).collect(), Vec::new())
+    }
+
+    pub fn offer_snapshot(&mut self, dice: &mut Dice, read: OperationId, snapshot: Snapshot) {
+        if snapshot.kept.is_some() || dice.one_in(8) {
+            if self.snapshots.len() == SNAPSHOTS_MAX {
+                self.snapshots.remove(dice.usize(..SNAPSHOTS_MAX));
+            }
+            self.snapshots.push_back((read, snapshot));
+        }
+    }
+
+    fn pick_record(&self, dice: &mut Dice) -> Record {
+        let count = self.tables.records().len() as u32;
+        Record(if dice.bool() {
+            (self.first_hot + dice.u32(..self.hot_records)) % count
+        } else {
+            dice.u32(..count)
+        })
+    }
+
+    /// A bit in a cell or two of each record. Two cells in different lines show a torn record.
+    fn additions(&mut self, dice: &mut Dice, records: &[Record], counters_only: bool) -> Vec<(Cell, u64)> {
+        let mut additions = Vec::new();
+        for &record in records {
+            let fits = |&cell: &Cell| !counters_only || self.tables.field(cell).is_counter;
+            let cells: Vec<_> = self.tables.cells(record).filter(fits).collect();
+            for _ in 0..dice.usize(1..=2).min(cells.len()) {
+                let cell = dice.pick(&cells);
+                additions.extend(self.take_bit(dice, cell));
+            }
+        }
+        additions
+    }
+
+    fn take_bit(&mut self, dice: &mut Dice, cell: Cell) -> Option<(Cell, u64)> {
+        let (next, sole) = (self.next_bits.entry(cell).or_insert(1), self.tables.field(cell).sole_bit());
+        if *next == sole {
+            // A full cell takes no more updates, so the heat moves on.
+            let is_hottest = self.tables.record_of(cell).0 == self.first_hot;
+            self.first_hot = (self.first_hot + u32::from(is_hottest && dice.one_in(20)))
+                % self.tables.records().len() as u32;
+            return None;
+        }
+        let bit = if *next == 1 && dice.one_in(10) { sole } else { *next };
+        *next = if bit == sole { sole } else { 2 * bit };
+        Some((cell, bit))
+    }
+}

@@ -1,0 +1,197 @@
+//! All the processes of a run, and the loop that gives each its turn.
+
+use super::audit::Store;
+use super::diary::{Detail, Diary};
+use super::dice::Dice;
+use super::faults::Trap;
+use super::host::Host;
+use super::network::{Network, paths};
+use super::plan::Plan;
+use super::progress::Watch;
+use super::register::Register;
+use super::stage::{Event, Machine, ProcessId, Stage};
+use super::worker::Worker;
+use super::workload::Workload;
+use crate::history::History;
+use farline_protocol::ids::NodeId;
+use farline_protocol::map::Member;
+use farline_protocol::message::{Order, Question};
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+/// Far more than any run needs, unless its processes keep each other busy for nothing.
+const EVENTS_MAX: u64 = 20_000_000;
+
+#[derive(Debug)]
+pub struct World {
+    pub plan: Plan,
+    pub stage: Stage,
+    pub network: Network,
+    pub register: Register,
+    /// Those that are alive.
+    pub hosts: BTreeMap<ProcessId, Host>,
+    pub workers: BTreeMap<ProcessId, Worker>,
+    /// Every member that there has been, and its process.
+    pub lives: Vec<(NodeId, ProcessId)>,
+    /// Every region in which a node has held a table.
+    pub stores: Vec<Store>,
+    /// Where there are nodes, or will be again, that have not been asked to leave.
+    pub addresses: Vec<SocketAddr>,
+    pub workload: Workload,
+    pub history: History,
+    pub watch: Watch,
+    pub traps: Vec<Trap>,
+    pub remedies_due: usize,
+    /// Whether the workers are to send new operations.
+    pub is_loaded: bool,
+}
+
+impl World {
+    pub fn new(seed: u64, detail: Detail) -> World {
+        let mut dice = Dice::new(seed);
+        let (plan, workload) = (Plan::draw(&mut dice), Workload::draw(&mut dice));
+        World {
+            stage: Stage::new(dice, Diary::new(detail), plan.weather.clone()),
+            plan,
+            network: Network::default(),
+            register: Register::default(),
+            hosts: BTreeMap::new(),
+            workers: BTreeMap::new(),
+            lives: Vec::new(),
+            stores: Vec::new(),
+            addresses: Vec::new(),
+            workload,
+            history: History::default(),
+            watch: Watch::default(),
+            traps: Vec::new(),
+            remedies_due: 0,
+            is_loaded: false,
+        }
+    }
+
+    pub fn add_node(&mut self, machine: Machine) {
+        let address = paths::address(machine, 7000 + self.lives.len() as u16);
+        self.addresses.push(address);
+        self.start_node(address);
+    }
+
+    pub fn start_node(&mut self, address: SocketAddr) {
+        let host = Host::start(&mut self.stage, &mut self.network, address, self.plan.settings.clone());
+        self.stage.tell(Detail::Faults, format_args!("{:?} is a node at {address}", host.id));
+        self.lives.push((host.member.id, host.id));
+        self.hosts.insert(host.id, host);
+    }
+
+    /// Starts a worker, most often beside a node.
+    pub fn add_worker(&mut self) -> ProcessId {
+        let beside = paths::machine_of(self.stage.dice.pick(&self.addresses));
+        let machine = if self.stage.dice.one_in(4) { paths::WORKERS } else { beside };
+        let id = self.stage.spawn(machine, None);
+        self.stage.tell(Detail::Faults, format_args!("{id:?} is a worker on {machine:?}"));
+        let mut worker = Worker::new(&mut self.stage, id, self.register.holds.addresses());
+        worker.ask(None, Question::Order(Order::Describe));
+        if !self.is_loaded {
+            worker.wind_down();
+        }
+        self.workers.insert(id, worker);
+        id
+    }
+
+    /// Has a worker do something now.
+    pub fn direct(&mut self, id: ProcessId, action: impl FnOnce(&mut Worker)) {
+        action(self.workers.get_mut(&id).expect("the worker is alive"));
+        self.stage.rouse(id);
+    }
+
+    /// Puts each worker under load for a while, with a chance of one in so many.
+    pub fn start_sprees(&mut self, one_in: u32) {
+        for (&id, worker) in &mut self.workers {
+            if self.is_loaded && self.stage.dice.one_in(one_in) {
+                worker.spree = self.stage.dice.usize(self.plan.spree / 2..=self.plan.spree);
+                self.stage.rouse(id);
+            }
+        }
+    }
+
+    pub fn process_of(&self, member: &Member) -> Option<ProcessId> {
+        self.lives.iter().find(|&&(id, _)| id == member.id).map(|&(_, process)| process)
+    }
+
+    pub fn run_for(&mut self, duration: Duration) -> Result<(), String> {
+        self.run_until(duration, |_| false).map(drop)
+    }
+
+    /// Runs until `goal` is reached, and returns whether that was within `limit`.
+    pub fn run_until(
+        &mut self,
+        limit: Duration,
+        mut goal: impl FnMut(&mut World) -> bool,
+    ) -> Result<bool, String> {
+        let limit = self.stage.now + limit;
+        while !goal(self) {
+            let Some(event) = self.stage.next_event(limit) else { return Ok(false) };
+            self.handle(event)?;
+            if self.stage.scheduled > EVENTS_MAX {
+                return Err("the processes keep each other busy without end".into());
+            }
+        }
+        Ok(true)
+    }
+
+    fn handle(&mut self, event: Event) -> Result<(), String> {
+        match event {
+            Event::Run(id) if self.stage.take_turn(id) => {
+                let turn = if self.hosts.contains_key(&id) { self.run_host(id) } else { self.run_worker(id) };
+                self.stage.diary.take_logged(self.stage.now, id);
+                turn?;
+            }
+            Event::Run(_) => {}
+            Event::Alarm(id) => self.stage.check_alarm(id),
+            Event::Link(event) => self.network.handle(&mut self.stage, event),
+            Event::Register(visit) => {
+                if let Some(before) = self.register.handle(&mut self.stage, &self.network.paths, *visit) {
+                    self.watch.reconsider();
+                    self.remember_stores();
+                    self.start_sprees(3);
+                    self.audit_drops(&before)?;
+                }
+            }
+            Event::Heal(remedy) => self.heal(remedy),
+            Event::Patrol => self.patrol()?,
+        }
+        Ok(())
+    }
+
+    fn run_host(&mut self, id: ProcessId) -> Result<(), String> {
+        let host = self.hosts.get_mut(&id).expect("a process that runs is alive");
+        host.run(&mut self.stage, &mut self.network, &mut self.register)?;
+        if host.has_left {
+            self.stage.diary.count("node: drained and gone");
+            self.hosts.remove(&id);
+            self.network.bury(&mut self.stage, id, false);
+            self.watch.reconsider();
+        }
+        Ok(())
+    }
+
+    fn run_worker(&mut self, id: ProcessId) -> Result<(), String> {
+        let worker = self.workers.get_mut(&id).expect("a process that runs is alive");
+        if worker.session.needs_introduction() {
+            self.stage.diary.count("session: lost touch with every node");
+            let answers = self.register.is_reached(&self.network.paths, self.stage[id].machine);
+            worker.session.introduce(if answers { self.register.holds.addresses() } else { Vec::new() });
+        }
+        worker.run(&mut self.stage, &mut self.workload, &mut self.history)?;
+        self.network.send(&mut self.stage, id, &mut worker.outbox);
+        let sprung =
+            self.traps.iter().position(|trap| trap.worker == id && worker.steps_begun.contains(&trap.step));
+        std::mem::take(&mut worker.acknowledged)
+            .into_iter()
+            .try_for_each(|update| self.audit_copies(update))?;
+        if let Some(Trap { kills, .. }) = sprung.map(|index| self.traps.remove(index)) {
+            self.stop_worker(id, kills);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,98 @@
+//! The simulator's seeds: fixed ones, those that ever failed, and a few new ones. With the `sabotage`
+//! feature, also that every rule is needed.
+
+use farline_verify::simulator::{Detail, Report, Summary, run, sweep};
+
+const FIXED_SEEDS_PER_CORE: u64 = 200;
+const NEW_SEEDS_PER_CORE: u64 = 10;
+
+/// Things that the fixed seeds must make happen, or their passing would say little.
+const MUST_HAPPEN: &str = include_str!("must-happen.txt");
+/// A seed at the start of each line. One that ever failed stays for good.
+const FAILED_ONCE: &str = include_str!("failed-once.txt");
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(2, |cores| cores.get().max(2))
+}
+
+fn quietly(seed: u64) -> Report {
+    run(seed, Detail::Quiet)
+}
+
+fn require_all_pass(seeds: impl Iterator<Item = u64> + Send) -> Summary {
+    let summary = sweep(seeds, cores(), 5, quietly);
+    assert!(summary.violations.is_empty(), "{summary}\nReplay with: farline-simulate SEED --show operations");
+    summary
+}
+
+#[test]
+fn fixed_seeds_keep_every_promise_and_reach_the_rare_branches() {
+    let summary = require_all_pass(0..FIXED_SEEDS_PER_CORE * cores() as u64);
+    let missed: Vec<_> = MUST_HAPPEN.lines().filter(|&what| !summary.counts.contains_key(what)).collect();
+    assert!(missed.is_empty(), "{summary}\nThese never happened: {missed:#?}");
+}
+
+#[test]
+fn seeds_that_failed_once_pass() {
+    let lines = FAILED_ONCE.lines().filter(|line| !line.starts_with('#'));
+    require_all_pass(lines.flat_map(|line| line.split(' ').next()).map(|seed| seed.parse().expect("a seed")));
+}
+
+#[test]
+fn new_seeds_keep_every_promise() {
+    require_all_pass((0..NEW_SEEDS_PER_CORE * cores() as u64).map(|_| fastrand::u64(..)));
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let reports: Vec<_> = (0..20).map(quietly).collect();
+    let again = std::thread::spawn(|| (0..20).rev().map(quietly).collect::<Vec<_>>()).join().unwrap();
+    assert!(reports.iter().eq(again.iter().rev()));
+    assert!(reports.windows(2).all(|pair| pair[0].fingerprint != pair[1].fingerprint));
+}
+
+#[cfg(feature = "sabotage")]
+mod without {
+    use super::{cores, quietly, sweep};
+    use farline_fabric::rules::Rule;
+
+    const SEEDS_MAX: u64 = 20_000;
+
+    /// A stall or a panic might only show that the code around the rule expects it. These show harm.
+    const HARM: [&str; 3] = ["no serial order", "saw bit", "was acknowledged when"];
+
+    fn some_seed_fails(rule: Rule) {
+        let summary = sweep(0..SEEDS_MAX, cores().min(8), 1, |seed| {
+            let mut report = rule.without(|| quietly(seed));
+            report.violation.take_if(|violation| !HARM.iter().any(|harm| violation.contains(harm)));
+            report
+        });
+        let (&seed, violation) = summary.violations.first_key_value().expect("no seed needs the rule");
+        println!("without {rule:?}, seed {seed}: {violation}");
+        assert_eq!(quietly(seed).violation, None, "seed {seed} fails with {rule:?} in force too");
+    }
+
+    macro_rules! rules {
+        ($($name:ident: $rule:ident,)*) => {$(
+            #[test]
+            fn $name() {
+                some_seed_fails(Rule::$rule);
+            }
+        )*};
+    }
+
+    rules! {
+        r1_keys_checked_at_touch: R1,
+        r3_stamps_agree: R3,
+        r4_ready_only_when_posted: R4,
+        r5_closed_only_when_applied: R5,
+        r6_one_state_per_read: R6,
+        r7_witnesses_of_shard_0: R7,
+        r8_locks_void_only_when_closed: R8,
+        r9_a_whole_replica_of_every_shard: R9,
+        r10_sealed_members_stop: R10,
+        r11_settled_to_the_highest_cut: R11,
+        r12_restarted_means_empty: R12,
+        r13_images_to_rebuilding_replicas: R13,
+    }
+}
