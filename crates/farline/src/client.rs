@@ -214,7 +214,8 @@ impl Client {
             if let Some(outcome) = self.late.remove(&update) {
                 return Ok(outcome);
             }
-            let Some(wait) = deadline.checked_sub(self.connection.now()) else {
+            let left = deadline.checked_sub(self.connection.now());
+            let Some(wait) = left.filter(|_| !self.connection.is_interrupted()) else {
                 return Err(Error::Unknown {
                     reason: "the cluster has not said".into(),
                     update: Some(update),

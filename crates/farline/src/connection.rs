@@ -1,5 +1,6 @@
 //! Runs a session on real sockets and a real clock.
 
+use crate::interrupt::{INTERRUPT_INTERVAL, Interrupt};
 use crate::route::{self, Route};
 use crate::{CommitStep, Error, Result};
 use farline_fabric::{Endpoint, Outbox, Secret};
@@ -21,11 +22,19 @@ pub struct Options {
     pub route: Route,
     /// For tracing and fault tests: called as each step of a commit is about to be sent.
     pub on_commit_step: Option<Box<dyn FnMut(CommitStep) + Send>>,
+    /// Asked about 20 times a second while the client waits, on the caller's thread. While it says yes,
+    /// every operation, submitted ones included, ends at once as though its deadline had passed.
+    pub is_interrupted: Option<Box<dyn FnMut() -> bool + Send>>,
 }
 
 impl Default for Options {
     fn default() -> Options {
-        Options { timeout: Duration::from_secs(30), route: Route::default(), on_commit_step: None }
+        Options {
+            timeout: Duration::from_secs(30),
+            route: Route::default(),
+            on_commit_step: None,
+            is_interrupted: None,
+        }
     }
 }
 
@@ -36,6 +45,7 @@ pub(crate) struct Connection {
     pub name: ClusterName,
     /// Why the nodes were looked for where they had last been seen, if they were.
     pub register_failure: Option<String>,
+    interrupt: Option<Interrupt>,
     outbox: Outbox,
     origin: Instant,
     /// The map for which the relay was chosen.
@@ -53,7 +63,7 @@ impl Connection {
         let name: ClusterName = cluster.parse().map_err(|error| fail(&error))?;
         let secret = Secret::from_bytes(name.secret().map_err(|error| fail(&error))?);
         let (origin, mut register) = (Instant::now(), name.register());
-        let mut register_failure = None;
+        let (mut register_failure, mut interrupt) = (None, options.is_interrupted.take().map(Interrupt::new));
         let addresses = loop {
             let reason = match register.read() {
                 Ok(Some((_, bytes))) => {
@@ -74,7 +84,7 @@ impl Connection {
                     }
                 },
             };
-            if origin.elapsed() >= options.timeout {
+            if origin.elapsed() >= options.timeout || interrupt.as_mut().is_some_and(Interrupt::has_come) {
                 return Err(fail(&reason));
             }
             std::thread::sleep(Duration::from_millis(20));
@@ -88,6 +98,7 @@ impl Connection {
             options,
             name,
             register_failure,
+            interrupt,
             outbox,
             origin,
             routed_epoch: None,
@@ -104,21 +115,33 @@ impl Connection {
         self.now().saturating_add(self.options.timeout)
     }
 
+    pub fn is_interrupted(&mut self) -> bool {
+        self.interrupt.as_mut().is_some_and(Interrupt::has_come)
+    }
+
     /// Sends and receives until something is done, or for `wait`.
     pub fn poll(&mut self, wait: Duration) {
+        if self.is_interrupted() {
+            return self.session.interrupt();
+        }
         if self.session.needs_introduction() {
             self.find_nodes_again();
         }
         let mut now = self.now();
         let until = now.saturating_add(wait);
         let mut wake = self.drive(now);
+        let longest = if self.interrupt.is_some() { INTERRUPT_INTERVAL } else { Duration::from_secs(1) };
         loop {
             let limit =
                 if self.session.has_done() { Duration::ZERO } else { wake.min(until).saturating_sub(now) };
-            self.exchange(limit.min(Duration::from_secs(1)));
+            self.exchange(limit.min(longest));
             now = self.now();
             wake = self.drive(now);
             if self.session.has_done() || now >= until || self.session.needs_introduction() {
+                break;
+            }
+            if self.is_interrupted() {
+                self.session.interrupt();
                 break;
             }
         }

@@ -94,6 +94,9 @@ impl Client {
             pause = (2 * pause).min(PAUSE_MAX);
             let answers = self
                 .ask_each(busy.iter().map(|node| (node.address, Question::Errand(id, node.errand.clone()))));
+            if self.connection.is_interrupted() {
+                return Err(Error::Failed(format!("{stage} was interrupted")));
+            }
             let patience = SILENCE_LIMIT.min(self.connection.options.timeout);
             for (node, answer) in busy.into_iter().zip(answers) {
                 let failed =

@@ -12,7 +12,8 @@ pub struct Field<T> {
     pub(crate) offset: u16,
     pub(crate) bytes: u16,
     pub(crate) counter: bool,
-    pub(crate) kind: PhantomData<T>,
+    pub(crate) kind: Type,
+    pub(crate) seen_as: PhantomData<T>,
 }
 
 impl<T> Clone for Field<T> {
@@ -31,11 +32,18 @@ impl<T> Field<T> {
             offset: self.offset,
             bytes: self.bytes,
             counter: self.counter,
-            kind: PhantomData,
+            kind: self.kind,
+            seen_as: PhantomData,
         }
     }
 
-    pub(crate) fn range(self) -> std::ops::Range<usize> {
+    /// What it was declared to hold.
+    pub fn kind(self) -> Type {
+        self.kind
+    }
+
+    /// Where it lies in the bytes of a record.
+    pub fn range(self) -> std::ops::Range<usize> {
         self.offset.into()..usize::from(self.offset + self.bytes)
     }
 }
@@ -43,6 +51,13 @@ impl<T> Field<T> {
 /// The type of a [`Field`] that was declared as [`Type::Bytes`]. Its values are `&[u8]`.
 #[derive(Clone, Copy, Debug)]
 pub enum Bytes {}
+
+/// The type of a [`Field`] for programs that learn what it holds only as they run, such as bindings.
+///
+/// It fits every field. Its values are `&[u8]`, as they lie in a record, and they are compared and
+/// [added](crate::Update::add_untyped) as what the field was declared to hold.
+#[derive(Clone, Copy, Debug)]
+pub enum Untyped {}
 
 mod sealed {
     pub trait Sealed {}
@@ -53,7 +68,7 @@ pub trait FieldType: sealed::Sealed + Sized {
     /// What is read from and written to such a field.
     type Value<'a>: Copy;
     #[doc(hidden)]
-    const ORDER: Order;
+    fn order(kind: Type) -> Order;
     #[doc(hidden)]
     fn fits(kind: Type) -> bool;
     #[doc(hidden)]
@@ -74,7 +89,11 @@ macro_rules! numbers {
 
         impl FieldType for $number {
             type Value<'a> = $number;
-            const ORDER: Order = Order::$order;
+
+            #[inline]
+            fn order(_: Type) -> Order {
+                Order::$order
+            }
 
             fn fits(kind: Type) -> bool {
                 kind == Type::$kind
@@ -105,7 +124,10 @@ impl sealed::Sealed for Bytes {}
 
 impl FieldType for Bytes {
     type Value<'a> = &'a [u8];
-    const ORDER: Order = Order::Bytes;
+
+    fn order(_: Type) -> Order {
+        Order::Bytes
+    }
 
     fn fits(kind: Type) -> bool {
         matches!(kind, Type::Bytes(_))
@@ -115,6 +137,36 @@ impl FieldType for Bytes {
         bytes
     }
 
+    fn encode<R>(value: &[u8], then: impl FnOnce(&[u8]) -> R) -> R {
+        then(value)
+    }
+}
+
+impl sealed::Sealed for Untyped {}
+
+impl FieldType for Untyped {
+    type Value<'a> = &'a [u8];
+
+    #[inline]
+    fn order(kind: Type) -> Order {
+        match kind {
+            Type::U8 | Type::U16 | Type::U32 | Type::U64 => Order::Unsigned,
+            Type::I8 | Type::I16 | Type::I32 | Type::I64 => Order::Signed,
+            Type::F32 | Type::F64 => Order::Float,
+            Type::Bytes(_) => Order::Bytes,
+        }
+    }
+
+    fn fits(_: Type) -> bool {
+        true
+    }
+
+    #[inline]
+    fn decode(bytes: &[u8]) -> &[u8] {
+        bytes
+    }
+
+    #[inline]
     fn encode<R>(value: &[u8], then: impl FnOnce(&[u8]) -> R) -> R {
         then(value)
     }

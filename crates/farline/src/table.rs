@@ -40,7 +40,7 @@ impl Table {
         RecordId(self.shape().place(id))
     }
 
-    /// The field called `name`, which must have type `T`.
+    /// The field called `name`, which must have type `T`. Any field is [`Untyped`](crate::Untyped).
     pub fn field<T: FieldType>(&self, name: &str) -> Result<Field<T>> {
         let table = self.name();
         let Some((spec, offset)) = self.schema().fields().find(|(spec, _)| spec.name == name) else {
@@ -58,7 +58,14 @@ impl Table {
             )));
         }
         let (offset, bytes) = (offset as u16, spec.kind.bytes() as u16);
-        Ok(Field { shape: self.shape(), offset, bytes, counter: spec.counter, kind: PhantomData })
+        Ok(Field {
+            shape: self.shape(),
+            offset,
+            bytes,
+            counter: spec.counter,
+            kind: spec.kind,
+            seen_as: PhantomData,
+        })
     }
 
     #[inline]

@@ -1,7 +1,8 @@
 //! A closure that reads, decides, and is run again until what it read still holds.
 
 use crate::{
-    Client, Comparison, Error, Field, FieldType, Number, Outcome, RecordId, Records, Result, Snapshot, Update,
+    Client, Comparison, Error, Field, FieldType, Number, Outcome, RecordId, Records, Result, Snapshot,
+    Untyped, Update,
 };
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -109,6 +110,12 @@ impl Transaction<'_> {
     /// Adds to `field` of record `id` when the transaction commits.
     pub fn add<T: Number>(&mut self, id: u64, field: Field<T>, amount: T) {
         self.update.add(id, field, amount);
+        self.changes = true;
+    }
+
+    /// As [`add`](Self::add), for a field whose type is known only at run time.
+    pub fn add_untyped(&mut self, id: u64, field: Field<Untyped>, amount: &[u8]) {
+        self.update.add_untyped(id, field, amount);
         self.changes = true;
     }
 }

@@ -131,7 +131,7 @@ impl Control {
         let stalled =
             |asking: &Asking| asking.node.is_none() && shared.now > asking.next_try + STALL_BEFORE_DOUBT;
         shared.doubt |= self.asking.iter().any(|asking| asking.sent && stalled(asking));
-        for asking in self.asking.extract_if(.., |asking| asking.deadline <= shared.now) {
+        for asking in self.asking.extract_if(.., |asking| asking.deadline <= shared.passed) {
             let failure = if asking.sent { Failure::Unknown } else { Failure::TimedOut };
             shared.done.push_back(Done::Asked(asking.token, Err(failure(shared.trouble.clone()))));
         }

@@ -115,6 +115,8 @@ impl View {
 struct Shared {
     now: Time,
     wake: Time,
+    /// While looking at deadlines: those up to this one have passed.
+    passed: Time,
     random: fastrand::Rng,
     serials: tags::Serials,
     done: VecDeque<Done>,
@@ -155,6 +157,7 @@ impl Session {
             shared: Shared {
                 now: Time::ZERO,
                 wake: Time::MAX,
+                passed: Time::ZERO,
                 random: fastrand::Rng::with_seed(seed),
                 serials: tags::Serials::default(),
                 done: VecDeque::new(),
@@ -250,14 +253,12 @@ impl Session {
         if let Some(description) = self.control.take_learnt() {
             self.adopt(description, outbox);
         }
-        let shared = &mut self.shared;
         if now >= self.next_expiry {
             self.next_expiry = now + EXPIRY_INTERVAL;
-            shared.obstacle.iter().for_each(|obstacle| shared.trouble.clone_from(obstacle));
-            self.control.expire(shared);
-            self.reader.expire(shared);
-            self.writer.expire(shared);
+            self.shared.obstacle.iter().for_each(|obstacle| self.shared.trouble.clone_from(obstacle));
+            self.expire(now);
         }
+        let shared = &mut self.shared;
         if let Some(view) = &self.view {
             self.reader.drive(shared, view, outbox);
             self.writer.drive(shared, view, outbox);
@@ -267,6 +268,20 @@ impl Session {
             shared.is_due(self.next_expiry);
         }
         shared.wake
+    }
+
+    /// Ends every operation as though its deadline had passed.
+    pub fn interrupt(&mut self) {
+        let trouble = std::mem::replace(&mut self.shared.trouble, "interrupted".into());
+        self.expire(Time::MAX);
+        self.shared.trouble = trouble;
+    }
+
+    fn expire(&mut self, passed: Time) {
+        self.shared.passed = passed;
+        self.control.expire(&mut self.shared);
+        self.reader.expire(&mut self.shared);
+        self.writer.expire(&mut self.shared);
     }
 
     fn adopt(&mut self, description: Description, outbox: &mut Outbox) {

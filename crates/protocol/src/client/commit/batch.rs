@@ -242,9 +242,8 @@ impl Batch {
     }
 
     pub fn expire(&mut self, shared: &mut Shared) {
-        let now = shared.now;
         self.admitted.retain_mut(|Admitted { pending, outcome, .. }| {
-            if pending.deadline > now {
+            if pending.deadline > shared.passed {
                 return true;
             }
             let posted = *outcome == Some(Outcome::Committed);

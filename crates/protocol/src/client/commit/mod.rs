@@ -183,12 +183,12 @@ impl Writer {
     }
 
     pub fn expire(&mut self, shared: &mut Shared) {
-        let now = shared.now;
+        let (now, passed) = (shared.now, shared.passed);
         shared.doubt |= self.batches.front().is_some_and(|batch| now > batch.started + STALL_BEFORE_DOUBT);
         shared.doubt |= self.joining.is_some() && now > self.next_join + STALL_BEFORE_DOUBT;
         shared.doubt |= !self.queues.forwarded.is_empty() && self.receipts.is_stalled(now);
         self.queues.retain_unsent(|pending| {
-            let late = pending.deadline <= now;
+            let late = pending.deadline <= passed;
             if late {
                 pending.fail(shared, Failure::TimedOut);
             }
@@ -198,7 +198,7 @@ impl Writer {
         self.queues
             .forwarded
             .values_mut()
-            .filter(|pending| pending.deadline <= now)
+            .filter(|pending| pending.deadline <= passed)
             .for_each(|pending| pending.give_up(shared));
     }
 

@@ -96,13 +96,13 @@ impl Reader {
     }
 
     pub fn expire(&mut self, shared: &mut Shared) {
-        let (now, trouble) = (shared.now, shared.trouble.clone());
+        let (now, passed, trouble) = (shared.now, shared.passed, shared.trouble.clone());
         shared.doubt |= self.rounds.first().is_some_and(|round| now > round.started + STALL_BEFORE_DOUBT);
         shared.doubt |= self
             .keeping
             .iter()
             .any(|keeping| keeping.call.is_some() && now > keeping.next_try + STALL_BEFORE_DOUBT);
-        self.fail(shared, |read| (read.deadline <= now).then(|| Failure::TimedOut(trouble.clone())));
+        self.fail(shared, |read| (read.deadline <= passed).then(|| Failure::TimedOut(trouble.clone())));
     }
 
     pub fn fail_dropped(&mut self, shared: &mut Shared, view: &View) {

@@ -1,0 +1,30 @@
+//! Lets the caller cut a wait short, as Ctrl-C should.
+
+use std::time::{Duration, Instant};
+
+/// How often a client that waits asks whether it should stop.
+pub(crate) const INTERRUPT_INTERVAL: Duration = Duration::from_millis(50);
+
+/// [`Options::is_interrupted`](crate::Options::is_interrupted), which may be too slow to ask at every poll.
+pub(crate) struct Interrupt {
+    question: Box<dyn FnMut() -> bool + Send>,
+    next_asking: Instant,
+}
+
+impl Interrupt {
+    pub fn new(question: Box<dyn FnMut() -> bool + Send>) -> Interrupt {
+        Interrupt { question, next_asking: Instant::now() }
+    }
+
+    /// After a yes it asks every time, so that the call's later steps end too, and the next call's do not.
+    pub fn has_come(&mut self) -> bool {
+        if Instant::now() < self.next_asking {
+            return false;
+        }
+        let has_come = (self.question)();
+        if !has_come {
+            self.next_asking = Instant::now() + INTERRUPT_INTERVAL;
+        }
+        has_come
+    }
+}
