@@ -38,7 +38,7 @@ impl Fanout {
         &self.parts[..self.used]
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, member: MemberIndex, place: Place, offset: u64, item: u32) {
         let row = self.filling.iter().position(|(table, _)| *table == place.table);
         let index = match row.and_then(|row| *self.filling[row].1.get(member.index())?) {

@@ -98,6 +98,8 @@ impl Lines {
                 self.read_with_gap((target, region), span, into, position);
             } else if let (([first, second], []), 2) = (into.as_chunks_mut(), line_count) {
                 self.read_pair(region, offset, [first, second]);
+            } else if let (([only], []), 1) = (into.as_chunks_mut(), line_count) {
+                *only = region.read_line(offset);
             } else {
                 for (offset, part) in self.dice.order(line_count).map(|line| span.part(line)) {
                     region.read(offset, &mut into[part]);

@@ -15,7 +15,7 @@ use indicatif::ProgressBar;
 use smallvec::SmallVec;
 
 use super::group::{Check, Group};
-use super::share::Link;
+use super::share::Edge;
 
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 const LONGEST_LINE_BYTES: u64 = 1 << 20;
@@ -35,7 +35,7 @@ pub struct EdgeList {
 /// One part's edges, in the numbers of the whole graph.
 pub struct Numbered {
     pub vertices: u32,
-    pub edges: Vec<Link>,
+    pub edges: Vec<Edge>,
     /// The vertices that this part answers for in the output: consecutive, from `first_named`.
     pub names: Vec<Name>,
     pub first_named: u32,
@@ -115,7 +115,7 @@ impl EdgeList {
 
         let mut names = vec![Name::new(); numbers.len()];
         numbers.into_iter().for_each(|(name, number)| names[number as usize] = name);
-        let edges = self.edges.into_iter().map(|(from, to, weight)| Link {
+        let edges = self.edges.into_iter().map(|(from, to, weight)| Edge {
             from: global[from as usize],
             to: global[to as usize],
             weight: scale(weight).round() as u64,

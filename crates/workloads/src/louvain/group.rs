@@ -30,12 +30,14 @@ pub struct Group<'a> {
     word: Field<u64>,
     mail: Table,
     window_pages: usize,
+    /// Kept from one exchange to the next, since fresh memory is slow.
+    stream: Vec<u8>,
 }
 
 impl<'a> Group<'a> {
     /// Creates the tables of a group whose members send about `window_bytes` at a time.
     pub fn create(client: &mut Client, name: &str, size: usize, window_bytes: usize) -> Result<()> {
-        let window_pages = window_bytes.max(size * ENTRY_BYTES).div_ceil(PAGE_BYTES);
+        let window_pages = (window_bytes + size * ENTRY_BYTES).div_ceil(PAGE_BYTES);
         let pages = Schema::new().plain("page", Type::Bytes(PAGE_BYTES as _));
         client.create_table(&format!("{name}-mail"), &pages, (2 * size * window_pages) as u64)?;
         let seats = Schema::new().plain("meeting", Type::U64).plain("word", Type::U64);
@@ -60,6 +62,7 @@ impl<'a> Group<'a> {
             meeting: seats.field("meeting")?,
             word: seats.field("word")?,
             window_pages: (mail.record_count() / seats.record_count()) as usize,
+            stream: Vec::new(),
             seats,
             mail,
         })
@@ -104,34 +107,50 @@ impl<'a> Group<'a> {
         self.exchange(vec![value; self.size])
     }
 
-    /// Sends a message to each member, and returns the message from each. Messages may be of any
-    /// size: they form one stream, which passes through the store a window at a time.
+    /// Sends a message to each member, and returns the message from each.
     pub fn exchange<T: Serialize + DeserializeOwned>(&mut self, messages: Vec<T>) -> Result<Vec<T>> {
-        assert_eq!(messages.len(), self.size);
-        let mut stream = vec![0; self.size * ENTRY_BYTES];
-        // Each starts with its own neighbour, so that every window has something for everybody.
-        for receiver in (self.rank + 1..self.size).chain(0..self.rank) {
-            let start = stream.len() as u64;
-            stream = postcard::to_extend(&messages[receiver], stream)?;
-            let entry = [start.to_le_bytes(), (stream.len() as u64).to_le_bytes()];
-            stream[receiver * ENTRY_BYTES..][..ENTRY_BYTES].copy_from_slice(entry.as_flattened());
-        }
-        stream.resize(stream.len().next_multiple_of(PAGE_BYTES), 0);
-        let mut own = messages.into_iter().nth(self.rank);
-
-        let received = if self.size == 1 { vec![Vec::new()] } else { self.swap_streams(&stream)? };
-        drop(stream);
-        let decode = |(sender, bytes): (usize, Vec<u8>)| match own.take_if(|_| sender == self.rank) {
-            Some(message) => Ok(message),
-            None => postcard::from_bytes(&bytes).with_context(|| format!("bad message from member {sender}")),
+        let encode = |message: T| postcard::to_stdvec(&message);
+        let outgoing: Vec<_> = messages.into_iter().map(encode).collect::<Result<_, _>>()?;
+        let mut received = vec![Vec::new(); self.size];
+        self.exchange_bytes(&outgoing, &mut received)?;
+        let decode = |(sender, bytes): (usize, Vec<u8>)| {
+            postcard::from_bytes(&bytes).with_context(|| format!("bad message from member {sender}"))
         };
         received.into_iter().enumerate().map(decode).collect()
     }
 
+    /// How much a member can send in all, for an exchange to take one window.
+    pub fn window_room_bytes(&self) -> usize {
+        self.window_pages * PAGE_BYTES - self.size * ENTRY_BYTES
+    }
+
+    /// Sends bytes to each member, and appends those from each to `received`. They may be any
+    /// number: they form one stream, which passes through the store a window at a time.
+    pub fn exchange_bytes(&mut self, outgoing: &[Vec<u8>], received: &mut [Vec<u8>]) -> Result<()> {
+        assert_eq!(outgoing.len(), self.size);
+        received[self.rank].extend_from_slice(&outgoing[self.rank]);
+        if self.size == 1 {
+            return Ok(());
+        }
+        let mut stream = std::mem::take(&mut self.stream);
+        stream.clear();
+        stream.resize(self.size * ENTRY_BYTES, 0);
+        // Each starts with its own neighbour, so that every window has something for everybody.
+        for receiver in (self.rank + 1..self.size).chain(0..self.rank) {
+            let start = stream.len() as u64;
+            stream.extend_from_slice(&outgoing[receiver]);
+            let entry = [start.to_le_bytes(), (stream.len() as u64).to_le_bytes()];
+            stream[receiver * ENTRY_BYTES..][..ENTRY_BYTES].copy_from_slice(entry.as_flattened());
+        }
+        stream.resize(stream.len().next_multiple_of(PAGE_BYTES), 0);
+        self.swap_streams(&stream, received)?;
+        self.stream = stream;
+        Ok(())
+    }
+
     /// Publishes this member's stream, and collects its piece of every other.
-    fn swap_streams(&mut self, stream: &[u8]) -> Result<Vec<Vec<u8>>> {
+    fn swap_streams(&mut self, stream: &[u8], received: &mut [Vec<u8>]) -> Result<()> {
         let window_bytes = self.window_pages * PAGE_BYTES;
-        let mut received = vec![Vec::new(); self.size];
         let mut pieces = Vec::new();
         let (mut start, mut longest) = (0, 1);
         while start < longest {
@@ -153,10 +172,10 @@ impl<'a> Group<'a> {
             }
             let within = |offset: usize| offset.saturating_sub(start).min(window_bytes);
             let ranges: Vec<_> = pieces.iter().map(|piece| within(piece.start)..within(piece.end)).collect();
-            self.fetch(first_window, &ranges, &mut received)?;
+            self.fetch(first_window, &ranges, received)?;
             start += window_bytes;
         }
-        Ok(received)
+        Ok(())
     }
 
     /// Appends a range of each member's window to that member's buffer.

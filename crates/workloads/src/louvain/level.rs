@@ -14,6 +14,7 @@ use super::share::Share;
 
 /// Records in one read or load of those steps.
 const CHUNK_RECORDS: usize = 32_768;
+const NUMBERS_PER_UPDATE: usize = 2048;
 
 /// What a record holds.
 #[derive(Clone, Copy, Debug)]
@@ -21,6 +22,18 @@ pub struct Entry {
     pub label: u32,
     pub coarse: u32,
     pub total: i64,
+}
+
+impl Entry {
+    /// The fields lie in the order of the schema, with no gaps.
+    fn encode(self) -> [u64; 2] {
+        [u64::from(self.label) | u64::from(self.coarse) << 32, self.total as u64]
+    }
+
+    #[inline]
+    fn decode(words: &[u64]) -> Self {
+        Self { label: words[0] as u32, coarse: (words[0] >> 32) as u32, total: words[1] as i64 }
+    }
 }
 
 /// A handle on a level's table.
@@ -63,11 +76,7 @@ impl Level {
     /// Decodes, and counts as read, everything in `records`.
     pub fn entries(&mut self, records: &Records) -> impl Iterator<Item = Entry> {
         self.reads += records.len() as u64;
-        (0..records.len()).map(|index| Entry {
-            label: records.get(index, self.label),
-            coarse: records.get(index, self.coarse),
-            total: records.get(index, self.total),
-        })
+        (0..records.len()).map(|index| Entry::decode(records.words(index)))
     }
 
     /// The update that moves a vertex and its degree from one community to another.
@@ -95,13 +104,8 @@ impl Level {
     fn write(&self, group: &mut Group, share: &Share, entries: &[Entry]) -> Result<()> {
         for (chunk, first) in entries.chunks(CHUNK_RECORDS).zip(share.vertices.clone().step_by(CHUNK_RECORDS))
         {
-            let mut bytes = Vec::new();
-            for entry in chunk {
-                bytes.extend(entry.label.to_le_bytes());
-                bytes.extend(entry.coarse.to_le_bytes());
-                bytes.extend(entry.total.to_le_bytes());
-            }
-            group.client.load(&self.table, first.into(), &bytes)?;
+            let words = chunk.iter().map(|entry| entry.encode().map(u64::to_le_bytes)).collect::<Vec<_>>();
+            group.client.load(&self.table, first.into(), words.as_flattened().as_flattened())?;
         }
         group.barrier()
     }
@@ -109,7 +113,7 @@ impl Level {
     /// Checks that every total is the sum of its members' degrees, and numbers the communities
     /// that have members.
     pub fn audit(&mut self, group: &mut Group, share: &Share) -> Result<Audited> {
-        let mut entries = self.read(&mut group.client, share.vertices.clone())?;
+        let entries = self.read(&mut group.client, share.vertices.clone())?;
         let mut sums = vec![HashMap::<u32, u64>::default(); group.size];
         for (vertex, entry) in share.vertices.clone().zip(&entries) {
             *sums[share.owners.owner(entry.label)].entry(entry.label).or_default() += share.degree(vertex);
@@ -118,14 +122,25 @@ impl Level {
         let occupied = occupied_rows(share.vertices.clone(), &entries, sums)?;
 
         let counts = group.meet(occupied.len() as u64)?;
-        let first = counts[..group.rank].iter().sum::<u64>() as u32;
-        occupied.iter().zip(first..).for_each(|(&row, coarse)| entries[row].coarse = coarse);
-        Ok(Audited { communities: counts.iter().sum::<u64>() as u32, entries })
+        Ok(Audited {
+            communities: counts.iter().sum::<u64>() as u32,
+            entries,
+            occupied,
+            first_coarse: counts[..group.rank].iter().sum::<u64>() as u32,
+        })
     }
 
     /// Records each community's number on the next level.
-    pub fn publish(&self, group: &mut Group, share: &Share, audited: Audited) -> Result<()> {
-        self.write(group, share, &audited.entries)
+    pub fn publish(&self, group: &mut Group, share: &Share, audited: &Audited) -> Result<()> {
+        let mut numbers = audited.first_coarse..;
+        for rows in audited.occupied.chunks(NUMBERS_PER_UPDATE) {
+            let mut update = Update::new();
+            for (&row, number) in rows.iter().zip(&mut numbers) {
+                update.set(u64::from(share.vertices.start) + row as u64, self.coarse, number);
+            }
+            let _unconditional = group.client.update(update)?;
+        }
+        group.barrier()
     }
 
     /// Gives each vertex the label that its community ended with on the level above. That level
@@ -149,8 +164,11 @@ impl Level {
 pub struct Audited {
     /// Those with members, in the whole level.
     pub communities: u32,
-    /// This worker's records, with `coarse` filled in.
+    /// This worker's records.
     pub entries: Vec<Entry>,
+    /// The rows of those that have members, and the first one's number on the next level.
+    occupied: Vec<usize>,
+    first_coarse: u32,
 }
 
 fn table_name(prefix: &str, depth: usize) -> String {

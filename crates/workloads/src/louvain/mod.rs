@@ -11,14 +11,17 @@
 //! | `moving` | sweeps of visits and moves |
 //! | `block` | the pipelined reads and updates of those visits |
 //! | `level` | one level's table, and the check of its totals |
-//! | `share` | a worker's edges |
+//! | `share`, `dealing` | a worker's edges, and how they reach it |
+//! | `numbering` | the small hash tables of blocks and visits |
 //! | `group` | barriers and messages through the store |
 
 mod block;
+mod dealing;
 mod edge_list;
 mod group;
 mod level;
 mod moving;
+mod numbering;
 mod part;
 mod planted;
 mod pulse;

@@ -1,12 +1,15 @@
 //! Louvain's first phase: sweep over a level, moving each vertex to the community that suits it
 //! best, until that gains too little.
 
+use std::ops::Range;
+
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
-use super::block::{self, Block, Place, Tally, Visit};
+use super::block::{self, Block, Step, Visit};
 use super::group::Group;
 use super::level::Level;
+use super::numbering::Tally;
 use super::share::Share;
 
 /// A sweep that adds less than this to the modularity is the level's last, and a level
@@ -17,6 +20,17 @@ const MOST_SWEEPS: usize = 32;
 const STEPS_PER_SWEEP: usize = 8;
 /// In the sweeps before this one nearly every vertex moves again, and rightly.
 const FIRST_GUARDED_SWEEP: usize = 3;
+/// A level that starts from the labels above may have nothing left to gain, so its first sweep
+/// visits only one vertex in this many, though no fewer than the least for each worker.
+const SAMPLED_ONE_IN: usize = 16;
+const LEAST_SAMPLE: usize = 4096;
+
+/// Where a level's labels come from.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Start {
+    Alone,
+    Inherited,
+}
 
 /// What one sweep did.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -32,22 +46,33 @@ pub fn settle(
     group: &mut Group,
     level: &mut Level,
     share: &Share,
+    start: Start,
     mut swept: impl FnMut(Sweep) -> Result<()>,
 ) -> Result<()> {
     let steps = if share.owners.count == 1 { 1 } else { STEPS_PER_SWEEP };
     let at_once = share.vertices.len().div_ceil(steps);
     let mut awake: Vec<u32> = share.vertices.clone().collect();
     let mut mover = Mover::new(share);
-    for number in 0..MOST_SWEEPS {
+    // The same in every worker, so that all agree on when to stop.
+    let mut visited_share = 1.0;
+    if start == Start::Inherited {
+        let length = share.owners.range_length as usize;
+        visited_share = ((length / SAMPLED_ONE_IN).max(LEAST_SAMPLE) as f64 / length as f64).min(1.0);
         fastrand::shuffle(&mut awake);
+        let sample = (awake.len() as f64 * visited_share) as usize;
+        awake.drain(sample..).for_each(|vertex| mover.wake(vertex, true));
+    }
+    for number in 0..MOST_SWEEPS {
+        mover.order(&mut awake);
         mover.guarded = share.owners.count > 1 && number >= FIRST_GUARDED_SWEEP;
-        block::visit(&mut group.client, level, share, awake, at_once, |level, block, visit| {
-            mover.visit(level, block, &visit);
+        let vertices = awake.iter().map(|&vertex| (vertex, share.links(vertex)));
+        block::visit(&mut group.client, level, share, vertices, at_once, |level, block, visit| {
+            mover.visit(level, block, visit)
         })?;
         let sweep;
         (sweep, awake) = mover.end_sweep(group)?;
         swept(sweep)?;
-        if sweep.gain < LEAST_GAIN {
+        if sweep.gain < LEAST_GAIN * std::mem::replace(&mut visited_share, 1.0) {
             break;
         }
     }
@@ -62,8 +87,11 @@ struct Mover<'a> {
     guarded: bool,
     /// By row: whether the vertex moved on its last visit.
     restless: Vec<bool>,
-    /// By owner, a bit for each of its vertices: those to visit in the next sweep.
-    woken: Vec<Vec<u64>>,
+    /// By row: a hash of where the last visit left the vertex. It sets the order of visits, no more.
+    turns: Vec<u16>,
+    salt: u64,
+    /// A bit for each vertex of the level: those to visit in the next sweep.
+    woken: Vec<u64>,
 }
 
 impl<'a> Mover<'a> {
@@ -74,73 +102,94 @@ impl<'a> Mover<'a> {
             sweep: Sweep::default(),
             guarded: false,
             restless: vec![false; share.vertices.len()],
-            woken: vec![Vec::new(); share.owners.count],
+            turns: vec![0; share.vertices.len()],
+            salt: fastrand::u64(..) | 1,
+            woken: vec![0; share.owners.vertices.div_ceil(64) as usize],
         }
     }
 
-    fn visit(&mut self, level: &Level, block: &mut Block, visit: &Visit) {
+    /// Members of a community share neighbours, so a block that holds them reads fewer records.
+    /// Each worker takes the communities in an order of its own, or all would be in one at once.
+    fn order(&self, vertices: &mut [u32]) {
+        fastrand::shuffle(vertices);
+        vertices.sort_by_cached_key(|&vertex| self.turns[self.share.row(vertex)]);
+    }
+
+    fn visit(&mut self, level: &Level, block: &mut Block, visit: &Visit) -> Step {
+        block.count(visit, self.share, &mut self.tally);
+        let Some((to, gain)) = self.choose(block, visit) else { return Step::Waiting };
+        let (from, row) = (block.label(visit), self.share.row(visit.vertex));
         self.sweep.visits += 1;
-        let restless = std::mem::take(&mut self.restless[self.share.row(visit.vertex)]);
-        let Some((new, gain)) = self.best_move(block, visit) else { return };
-        let old = block.communities[visit.place as usize];
-        let (from, to) = (block.ids[old as usize], block.ids[new as usize]);
         self.sweep.gain += gain;
+        self.turns[row] = (u64::from(to).wrapping_mul(self.salt) >> 48) as u16;
+        let restless = std::mem::take(&mut self.restless[row]);
         // Two neighbours on different workers can each join the other's community at once, for
         // ever. Of two such moves one goes to a higher number, and that one waits a sweep.
         if self.guarded && restless && to > from {
-            return self.wake(visit.vertex);
+            self.wake(visit.vertex, true);
+        } else if to != from {
+            block.commit_move(level, visit, self.share.degree(visit.vertex), to);
+            self.sweep.moves += 1;
+            self.restless[row] = true;
+            // A neighbour in the new community has only more reason to stay.
+            let around = block.labels_around(visit).zip(self.share.neighbours(visit.links.clone()));
+            around.for_each(|(label, &neighbour)| self.wake(neighbour, label != to));
         }
+        Step::Over
+    }
 
+    /// The tallied community that adds most to the modularity, and how much; the vertex's own if
+    /// none is better. If that turns on totals that have not been read, it asks for them instead.
+    ///
+    /// A community's score is at most the weight to it, so the lighter ones seldom need a total.
+    fn choose(&self, block: &mut Block, visit: &Visit) -> Option<(u32, f64)> {
         let degree = self.share.degree(visit.vertex);
-        block.moves.push(level.movement(visit.vertex, degree, from, to));
-        // The block's later visits see this move.
-        block.communities[visit.place as usize] = new;
-        block.entries[old as usize].total -= degree as i64;
-        block.entries[new as usize].total += degree as i64;
-        self.sweep.moves += 1;
-        self.restless[self.share.row(visit.vertex)] = true;
-        // A neighbour in the new community has only more reason to stay.
-        for (&place, &neighbour) in visit.neighbours.iter().zip(self.share.neighbours(visit.vertex)) {
-            if block.communities[place as usize] != new {
-                self.wake(neighbour);
+        let pull = degree as f64 / self.share.graph_degree as f64;
+        let score = |weight: u64, total: i64| weight as f64 - pull * total as f64;
+        let mut others = self.tally.sums();
+        let (own, own_weight) = others.next().expect("the vertex's own is counted first");
+        let heaviest = others.clone().map(|(_, weight)| weight).fold(own_weight, u64::max);
+
+        let Some(own_total) = block.total(own) else {
+            others.filter(|other| other.1 == heaviest).for_each(|(community, _)| _ = block.total(community));
+            return None;
+        };
+        let staying = score(own_weight, own_total - degree as i64);
+        let (mut best, mut best_score, mut complete) = (own, staying, true);
+        for weights in [heaviest..heaviest + 1, 0..heaviest] {
+            for (community, weight) in others.clone() {
+                if weights.contains(&weight) && weight as f64 > best_score {
+                    match block.total(community).map(|total| score(weight, total)) {
+                        Some(score) if score > best_score => (best, best_score) = (community, score),
+                        Some(_) => {}
+                        None => complete = false,
+                    }
+                }
+            }
+            if !complete {
+                return None;
+            }
+            if best_score >= heaviest as f64 - 1.0 {
+                break;
             }
         }
+        Some((best, 2.0 * (best_score - staying) / self.share.graph_degree as f64))
     }
 
-    /// The community that adds most to the modularity, and how much, unless staying is as good.
-    fn best_move(&mut self, block: &Block, visit: &Visit) -> Option<(Place, f64)> {
-        let share = self.share;
-        let degree = share.degree(visit.vertex);
-        let pull = degree as f64 / share.graph_degree as f64;
-        let score = |weight: u64, total: i64| weight as f64 - pull * total as f64;
-        let total = |community: Place| block.entries[community as usize].total;
-
-        let (&(own, own_weight), others) = self.tally.count(block, visit, share).split_first()?;
-        let own_loop = share.neighbours(visit.vertex).binary_search(&visit.vertex);
-        let loop_weight = own_loop.map_or(0, |index| share.weights(visit.vertex)[index]);
-        let staying = score(own_weight - loop_weight, total(own) - degree as i64);
-        let scores = others.iter().map(|&(community, weight)| (community, score(weight, total(community))));
-        let (best, moving) = scores.max_by(|one, other| one.1.total_cmp(&other.1))?;
-        (moving > staying).then(|| (best, 2.0 * (moving - staying) / share.graph_degree as f64))
-    }
-
-    fn wake(&mut self, vertex: u32) {
-        let owners = self.share.owners;
-        let (bits, row) = (&mut self.woken[owners.owner(vertex)], (vertex % owners.range_length) as usize);
-        if bits.is_empty() {
-            bits.resize((owners.range_length as usize).div_ceil(64), 0);
-        }
-        bits[row / 64] |= 1 << (row % 64);
+    fn wake(&mut self, vertex: u32, wanted: bool) {
+        self.woken[vertex as usize / 64] |= u64::from(wanted) << (vertex % 64);
     }
 
     /// Waits for the others. Returns what all did, and this worker's vertices for the next sweep.
     fn end_sweep(&mut self, group: &mut Group) -> Result<(Sweep, Vec<u32>)> {
         let own = std::mem::take(&mut self.sweep);
-        let mut messages: Vec<_> = self.woken.iter_mut().map(|bits| (own, std::mem::take(bits))).collect();
-        messages.resize(group.size, (own, Vec::new()));
+        let words = |vertices: Range<u32>| vertices.start as usize / 64..vertices.end.div_ceil(64) as usize;
+        let message = |worker| (own, self.woken[words(self.share.owners.range(worker))].to_vec());
+        let messages = (0..group.size).map(message).collect();
+        self.woken.fill(0);
 
-        let mut all = Sweep::default();
-        let mut woken = vec![0; self.share.vertices.len().div_ceil(64)];
+        let (mut all, own_words) = (Sweep::default(), words(self.share.vertices.clone()));
+        let mut woken = vec![0; own_words.len()];
         // Every worker adds the gains in the same order, so all agree on when to stop.
         for (sweep, bits) in group.exchange(messages)? {
             all.visits += sweep.visits;
@@ -148,7 +197,8 @@ impl<'a> Mover<'a> {
             all.gain += sweep.gain;
             woken.iter_mut().zip(bits).for_each(|(word, bits)| *word |= bits);
         }
-        let is_woken = |row: usize| woken[row / 64] >> (row % 64) & 1 == 1;
-        Ok((all, self.share.vertices.clone().filter(|&vertex| is_woken(self.share.row(vertex))).collect()))
+        let is_woken =
+            |vertex: &u32| woken[*vertex as usize / 64 - own_words.start] >> (vertex % 64) & 1 == 1;
+        Ok((all, self.share.vertices.clone().filter(is_woken).collect()))
     }
 }

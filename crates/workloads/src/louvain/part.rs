@@ -20,8 +20,9 @@ use crate::workers::{Event, Launcher, Workers};
 
 const TICK: Duration = Duration::from_millis(100);
 const PARTS_WINDOW_BYTES: usize = 1 << 20;
-/// A worker's window has a byte for each of its edges, so dealing them out takes about 15 windows.
-const WORKER_WINDOW_BYTES: std::ops::RangeInclusive<u64> = (32 << 10)..=(8 << 20);
+/// A worker's window has a byte for each of its edges, so dealing them out takes about 10 windows.
+/// A larger one would make a long read, whose state the nodes would have to keep.
+const WORKER_WINDOW_BYTES: std::ops::RangeInclusive<u64> = (32 << 10)..=(2 << 20);
 
 /// Runs one part. `launcher` must start a process that calls [`work`](super::work). Setting
 /// `interrupted` ends the run with an error.

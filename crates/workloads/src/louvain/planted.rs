@@ -12,7 +12,7 @@ use fastrand::Rng;
 use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 
-use super::share::Link;
+use super::share::Edge;
 
 /// The share of edges that join two communities.
 const MIXING: f64 = 0.3;
@@ -61,7 +61,7 @@ impl Planted {
     }
 
     /// One of `shares` shares of the edges.
-    pub(super) fn edges(self, share: usize, shares: usize) -> Result<impl Iterator<Item = Link>> {
+    pub(super) fn edges(self, share: usize, shares: usize) -> Result<impl Iterator<Item = Edge>> {
         self.check()?;
         let layout = Layout::new(self);
         let communities = (share..layout.starts.len() - 1).step_by(shares);
@@ -115,7 +115,7 @@ impl Layout {
         }
     }
 
-    fn edges_of(&self, community: usize) -> Vec<Link> {
+    fn edges_of(&self, community: usize) -> Vec<Edge> {
         let Planted { vertices, edges, seed } = self.planted;
         let edges_before =
             |position| (u128::from(edges) * u128::from(position) / u128::from(vertices)) as usize;
@@ -127,7 +127,7 @@ impl Layout {
             let other = if crosses { self.draw_partner(community, &mut random) } else { community };
             let (from, to) = (self.draw_member(community, &mut random), self.draw_member(other, &mut random));
             if from != to && seen.insert((from.min(to), from.max(to))) {
-                made.push(Link { from, to, weight: 1 });
+                made.push(Edge { from, to, weight: 1 });
             }
         }
         made

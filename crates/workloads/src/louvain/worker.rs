@@ -9,13 +9,17 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
 use super::Summary;
-use super::block::{self, Tally};
+use super::block::{self, Block, Step, Visit};
 use super::group::Group;
 use super::level::{Audited, Level};
-use super::moving;
+use super::moving::{self, Start};
+use super::numbering::Tally;
 use super::planted::Planted;
-use super::share::{Link, Share};
+use super::share::{Edge, Share};
 use crate::workers::Parent;
+
+/// While coarsening, sums are set aside at this many, so that their table stays in the cache.
+const MOST_OPEN_SUMS: usize = 14_000;
 
 /// A worker's only order.
 #[derive(Serialize, Deserialize)]
@@ -31,7 +35,7 @@ pub struct Order {
 /// Any edges of the graph, each given to one worker, in one direction.
 #[derive(Serialize, Deserialize)]
 pub enum Edges {
-    Listed(Vec<Link>),
+    Listed(Vec<Edge>),
     Planted(Planted),
 }
 
@@ -76,9 +80,7 @@ fn detect(order: Order, parent: &mut Parent<Order, Report>) -> Result<Summary> {
     let summary = Summary { vertices: order.vertices.into(), edges: edge_count, ..Summary::default() };
     let mut worker = Worker { group, parent, prefix: order.prefix, started: Instant::now(), summary };
 
-    let link_count = 2 * edges.len();
-    let links = edges.into_iter().flat_map(|edge| [edge, Link { from: edge.to, to: edge.from, ..edge }]);
-    let share = Share::deal(&mut worker.group, order.vertices, link_count, links)?;
+    let share = Share::deal(&mut worker.group, order.vertices, edges)?;
     if share.graph_degree == 0 {
         bail!("the graph has no edge of any weight");
     }
@@ -109,27 +111,34 @@ impl Worker<'_> {
     fn solve(&mut self, share: &Share, depth: usize) -> Result<(Level, Audited)> {
         self.summary.levels += 1;
         let mut level = Level::create(&mut self.group, &self.prefix, depth, share)?;
-        let (audited, gain) = self.settle(&mut level, share, &format!("level {depth}"))?;
+        let (audited, gain) = self.settle(&mut level, share, Start::Alone, &format!("level {depth}"))?;
         let communities = audited.communities;
         if gain < moving::LEAST_GAIN || communities == share.owners.vertices {
             return Ok((level, audited));
         }
-        level.publish(&mut self.group, share, audited)?;
-        let coarse = coarsen(&mut self.group, &mut level, share, communities)?;
+        level.publish(&mut self.group, share, &audited)?;
+        let coarse = coarsen(&mut self.group, &mut level, share, audited)?;
         let (mut above, audited) = self.solve(&coarse, depth + 1)?;
         drop((coarse, audited));
 
         level.inherit(&mut self.group, share, &mut above)?;
         self.summary.reads += above.reads;
-        let (audited, _) = self.settle(&mut level, share, &format!("level {depth} again"))?;
+        let (audited, _) =
+            self.settle(&mut level, share, Start::Inherited, &format!("level {depth} again"))?;
         Ok((level, audited))
     }
 
     /// Sweeps a level and checks its totals. Also returns what that added to the modularity.
-    fn settle(&mut self, level: &mut Level, share: &Share, stage: &str) -> Result<(Audited, f64)> {
+    fn settle(
+        &mut self,
+        level: &mut Level,
+        share: &Share,
+        start: Start,
+        stage: &str,
+    ) -> Result<(Audited, f64)> {
         let began_seconds = self.started.elapsed().as_secs_f64();
         let (mut sweeps, mut moves, mut gain) = (0, 0, 0.0);
-        moving::settle(&mut self.group, level, share, |sweep| {
+        moving::settle(&mut self.group, level, share, start, |sweep| {
             sweeps += 1;
             moves += sweep.moves;
             gain += sweep.gain;
@@ -149,27 +158,55 @@ impl Worker<'_> {
     }
 }
 
+/// Visits every edge once, community by community.
+fn visit_edges(
+    group: &mut Group,
+    level: &mut Level,
+    share: &Share,
+    audited: &Audited,
+    mut visitor: impl FnMut(&Block, &Visit),
+) -> Result<()> {
+    let mut vertices: Vec<u32> = share.vertices.clone().collect();
+    vertices.sort_by_cached_key(|&vertex| audited.entries[share.row(vertex)].label);
+    let vertices = vertices.into_iter().map(|vertex| (vertex, share.leading_links(vertex)));
+    block::visit(&mut group.client, level, share, vertices, usize::MAX, |_, block, visit| {
+        visitor(block, visit);
+        Step::Over
+    })
+}
+
 /// Louvain's second phase: builds the graph whose vertices are this level's communities.
-fn coarsen(group: &mut Group, level: &mut Level, share: &Share, communities: u32) -> Result<Share> {
-    let mut weights = HashMap::<(u32, u32), u64>::default();
-    let mut tally = Tally::default();
-    block::visit(&mut group.client, level, share, share.vertices.clone(), usize::MAX, |_, block, visit| {
-        let coarse = |community: u32| block.entries[community as usize].coarse;
-        let sums = tally.count(block, &visit, share);
-        for &(community, weight) in sums.iter().filter(|&&(_, weight)| weight > 0) {
-            *weights.entry((coarse(sums[0].0), coarse(community))).or_default() += weight;
+fn coarsen(group: &mut Group, level: &mut Level, share: &Share, audited: Audited) -> Result<Share> {
+    let (mut sums, mut edges) = (HashMap::<(u32, u32), u64>::default(), Vec::new());
+    let edge = |((from, to), weight)| Edge { from, to, weight };
+    visit_edges(group, level, share, &audited, |block, visit| {
+        let (own, mut inside) = (block.label(visit), share.loop_weight(visit.vertex));
+        for (label, link) in block.labels_around(visit).zip(visit.links.clone()) {
+            *if label == own { &mut inside } else { sums.entry((own, label)).or_default() } +=
+                share.weight(link);
+        }
+        *sums.entry((own, own)).or_default() += inside;
+        if sums.len() > MOST_OPEN_SUMS {
+            edges.extend(sums.drain().map(edge));
         }
     })?;
-    let link_count = weights.len();
-    let links = weights.into_iter().map(|((from, to), weight)| Link { from, to, weight });
-    Share::deal(group, communities, link_count, links)
+    edges.extend(sums.into_iter().map(edge));
+
+    let mut numbers: HashMap<u32, u32> = HashMap::default();
+    edges.iter().flat_map(|edge| [edge.from, edge.to]).for_each(|label| _ = numbers.insert(label, 0));
+    let entries = level.read(&mut group.client, numbers.keys().copied())?;
+    numbers.values_mut().zip(entries).for_each(|(number, entry)| *number = entry.coarse);
+    edges.iter_mut().for_each(|edge| (edge.from, edge.to) = (numbers[&edge.from], numbers[&edge.to]));
+    Share::deal(group, audited.communities, edges)
 }
 
 /// What this worker's vertices and communities add to the modularity.
 fn modularity_share(group: &mut Group, level: &mut Level, share: &Share, audited: &Audited) -> Result<f64> {
     let (mut inside, mut tally) = (0, Tally::default());
-    block::visit(&mut group.client, level, share, share.vertices.clone(), usize::MAX, |_, block, visit| {
-        inside += tally.count(block, &visit, share)[0].1;
+    visit_edges(group, level, share, audited, |block, visit| {
+        block.count(visit, share, &mut tally);
+        let own_weight = tally.sums().next().map_or(0, |(_, weight)| weight);
+        inside += 2 * (own_weight + share.loop_weight(visit.vertex));
     })?;
     let whole = share.graph_degree as f64;
     let by_chance: f64 = audited.entries.iter().map(|entry| (entry.total as f64 / whole).powi(2)).sum();

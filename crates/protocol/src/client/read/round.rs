@@ -136,6 +136,18 @@ impl Round {
     #[inline]
     pub fn add(&mut self, read: Read, map: &Map, recent: &mut Recent) {
         let first = self.buffer.entries.len();
+        if read.places.len() > recent.cells.len() {
+            // It would overrun the cells, and pay for each look with few finds.
+            let mut start = self.used_words as u32;
+            self.buffer.entries.extend(read.places.iter().map(|&place| {
+                let entry = Entry::new(place, start);
+                self.fanout.push(map.primary(place.shard), place, place.offset, start);
+                start += place.record_words() as u32;
+                entry
+            }));
+            self.used_words = start as usize;
+            return self.reads.push((read, first));
+        }
         for &place in &read.places {
             let cell = &mut recent.cells
                 [(place.offset.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> (64 - RECENT_BITS)) as usize];
