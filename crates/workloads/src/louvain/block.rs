@@ -1,7 +1,7 @@
 //! Visits in blocks: read the labels around some vertices, read the totals that their choices turn
 //! on, decide, and commit the moves. No label or total that a block has read outlives it.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -13,8 +13,10 @@ use super::share::Share;
 
 /// The most visits that one read or snapshot may serve.
 const MOST_VISITS: usize = 4096;
-/// Keeps a block in the cache and its snapshot young. Only a single vertex may have more.
-const MOST_LINKS: usize = 16_384;
+/// A small block stays in the cache. But every trip is a message to each node, so a block grows with
+/// the run, up to what an ordinary read takes. Only a single vertex may have more links.
+const BLOCK_LINKS: RangeInclusive<usize> = 16_384..=60_000;
+const BLOCK_LINKS_PER_WORKER: usize = 512;
 const MOST_LANES: usize = 3;
 const MOST_VERTICES_IN_FLIGHT: usize = 16_384;
 
@@ -143,6 +145,8 @@ pub fn visit(
     let at_once = at_once.clamp(1, MOST_VERTICES_IN_FLIGHT);
     let lane_count = (at_once / 1024).clamp(1, MOST_LANES);
     let block_visits = (at_once / lane_count).min(MOST_VISITS);
+    let most_links =
+        (share.owners.count * BLOCK_LINKS_PER_WORKER).clamp(*BLOCK_LINKS.start(), *BLOCK_LINKS.end());
     let mut lanes: Vec<Block> = (0..lane_count).map(|_| Block::default()).collect();
     let mut waiting = vertices.peekable();
     let mut moves_in_flight = 0;
@@ -155,7 +159,7 @@ pub fn visit(
             let mut row_words = 0;
             while block.visits.len() < block_visits
                 && let Some((vertex, links)) =
-                    waiting.next_if(|(_, links)| row_words == 0 || row_words + links.len() < MOST_LINKS)
+                    waiting.next_if(|(_, links)| row_words == 0 || row_words + links.len() < most_links)
             {
                 row_words += 1 + links.len();
                 block.visits.push(Visit { vertex, links, row_start: 0 });

@@ -84,20 +84,30 @@ impl<'a> Group<'a> {
 
         let started = Instant::now();
         let mut words = vec![word; self.size];
-        let mut absent: Vec<usize> = (0..self.size).filter(|&member| member != self.rank).collect();
+        let mut absent: Vec<usize> = (self.rank + 1..self.size).chain(0..self.rank).collect();
+        let mut asked_count = absent.len();
         while !absent.is_empty() {
             (self.check)()?;
-            // Waiting a share of the time so far keeps short waits short and long ones cheap.
-            let pause = (started.elapsed() / 8).clamp(Duration::from_micros(200), Duration::from_millis(20));
-            self.client.poll(pause);
+            let asked = &absent[..asked_count];
             let records =
-                self.client.read_set(absent.iter().map(|&member| self.seats.record(seat(member))))?;
-            let mut indices = 0..;
+                self.client.read_set(asked.iter().map(|&member| self.seats.record(seat(member))))?;
+            let mut indices = 0..asked_count;
+            let before = absent.len();
             absent.retain(|&member| {
-                let index = indices.next().expect("the range is endless");
+                let Some(index) = indices.next() else { return true };
                 words[member] = records.get(index, self.word);
                 records.get(index, self.meeting) != self.meetings
             });
+            // To ask after all is a message to every node, so it waits for one and then looks round.
+            if asked_count == 1 && absent.len() < before {
+                asked_count = absent.len();
+            } else if !absent.is_empty() {
+                asked_count = 1;
+                // Waiting a share of the time so far keeps short waits short and long ones cheap.
+                self.client.poll(
+                    (started.elapsed() / 16).clamp(Duration::from_micros(200), Duration::from_millis(20)),
+                );
+            }
         }
         Ok(words)
     }
