@@ -14,6 +14,11 @@ pub struct ClusterArguments {
 }
 
 impl ClusterArguments {
+    /// The cluster that was named, if any.
+    pub fn named(&self) -> Option<&ClusterName> {
+        self.cluster.as_ref()
+    }
+
     /// The cluster that was named.
     pub fn required(&self) -> Result<&ClusterName> {
         self.cluster.as_ref().context("name a cluster with --cluster or FARLINE_CLUSTER")

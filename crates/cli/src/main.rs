@@ -1,6 +1,7 @@
 //! The `farline` command. Each subcommand has a file of its own.
 
 mod bench;
+mod chaos;
 mod checkpoint;
 mod cluster;
 mod down;
@@ -45,8 +46,12 @@ enum Command {
     Secret(secret::Arguments),
     /// Measure a workload, with every answer checked
     Bench(bench::Arguments),
+    /// Kill, pause and cut off nodes and workers under load, and check every promise
+    Chaos(chaos::Arguments),
     #[command(hide = true)]
     BenchWorker,
+    #[command(hide = true)]
+    ChaosWorker,
     #[command(hide = true)]
     Janitor(janitor::Arguments),
     #[command(hide = true)]
@@ -67,6 +72,8 @@ fn main() -> ExitCode {
         Command::Secret(arguments) => secret::run(arguments),
         Command::Bench(arguments) => bench::run(arguments),
         Command::BenchWorker => farline_workloads::bench::run_worker(),
+        Command::Chaos(arguments) => chaos::run(arguments),
+        Command::ChaosWorker => farline_chaos::run_worker(),
         Command::Janitor(arguments) => janitor::run(arguments),
         Command::LouvainWorker => farline_workloads::louvain::work(),
     };

@@ -1,7 +1,7 @@
 //! `farline node`: runs one node, until it is killed.
 
 use std::io::IsTerminal;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
@@ -28,6 +28,9 @@ pub struct Arguments {
     /// Where others reach this node [default: where it listens]
     #[arg(long, value_name = "HOST:PORT", value_parser = resolve)]
     advertise: Option<SocketAddr>,
+    /// The address of this machine that its own links leave from [default: the system's choice]
+    #[arg(long, value_name = "IPV4")]
+    source: Option<Ipv4Addr>,
     /// How many nodes a new cluster waits for
     #[arg(long, default_value_t = Plan::default().nodes)]
     nodes: usize,
@@ -65,6 +68,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         .init();
     // A limit on the size of files should fail a checkpoint, as a full disk does, and not end the node.
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default())?;
+    arguments.source.into_iter().for_each(farline_fabric::set_source_address);
     let cluster = arguments.cluster.required()?.clone();
     if let ClusterName::Directory(path) = &cluster {
         end_with_directory(path)?;

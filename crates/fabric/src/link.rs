@@ -6,9 +6,11 @@ use crate::verbs::Header;
 use crate::waker::Readiness;
 use crate::{Fault, Secret, frame};
 use rustix::event::PollFd;
+use rustix::net::{AddressFamily, SocketFlags, SocketType};
 use std::fmt::Display;
 use std::io::{self, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 use zerocopy::IntoBytes;
 
@@ -18,6 +20,8 @@ const SILENCE_LIMIT: Duration = Duration::from_secs(3);
 pub const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// Keeps one busy link from holding up the others.
 const READS_PER_TURN_MAX: usize = 16;
+
+static SOURCE: OnceLock<Ipv4Addr> = OnceLock::new();
 
 #[derive(Debug)]
 pub struct Link {
@@ -195,8 +199,27 @@ impl Link {
     }
 }
 
+/// Makes every link that this process opens from now on leave from `source`, one of this machine's
+/// addresses. Only the first call counts.
+pub fn set_source_address(source: Ipv4Addr) {
+    SOURCE.get_or_init(|| source);
+}
+
+fn connect_from(source: Ipv4Addr, address: SocketAddr) -> io::Result<TcpStream> {
+    let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
+    let socket = rustix::net::socket_with(AddressFamily::INET, SocketType::STREAM, flags, None)?;
+    rustix::net::bind(&socket, &SocketAddr::from((source, 0)))?;
+    match rustix::net::connect(&socket, &address) {
+        Ok(()) | Err(rustix::io::Errno::INPROGRESS) => Ok(socket.into()),
+        Err(error) => Err(error.into()),
+    }
+}
+
 fn connect(address: SocketAddr) -> Result<TcpStream, Fault> {
-    let connecting = mio::net::TcpStream::connect(address).map(TcpStream::from);
+    let connecting = match SOURCE.get() {
+        Some(&source) => connect_from(source, address),
+        None => mio::net::TcpStream::connect(address).map(TcpStream::from),
+    };
     connecting
         .and_then(|stream| stream.set_nodelay(true).map(|()| stream))
         .map_err(|error| broken(address, error))

@@ -5,6 +5,7 @@ mod janitor;
 mod process;
 
 use std::fs;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -41,6 +42,23 @@ impl Default for Plan {
     }
 }
 
+/// Where a node is. What is left out is as for any node of a local cluster.
+#[derive(Clone, Debug, Default)]
+pub struct Site {
+    /// The machine that it counts as being on.
+    pub machine: Option<String>,
+    /// Where it listens.
+    pub listen: Option<SocketAddr>,
+    /// Where others reach it.
+    pub advertise: Option<SocketAddr>,
+    /// Where its own links leave from.
+    pub source: Option<Ipv4Addr>,
+}
+
+fn temporary_directory() -> PathBuf {
+    std::env::temp_dir().join(format!("farline-{:016x}", fastrand::u64(..)))
+}
+
 /// A running cluster. Its processes and files are removed when this is dropped or this process dies,
 /// unless it has been [detached](Self::detach).
 #[derive(Debug)]
@@ -61,18 +79,29 @@ impl LocalCluster {
     /// Starts a cluster in a new temporary directory, whose checkpoints go with it. `program` is the
     /// `farline` command.
     pub fn temporary(program: &Path, plan: Plan) -> Result<Self> {
-        let directory = std::env::temp_dir().join(format!("farline-{:016x}", fastrand::u64(..)));
-        let mut cluster = Self::start(program, &directory, plan)?;
+        let mut cluster = Self::start(program, &temporary_directory(), plan)?;
         cluster.is_temporary = true;
+        Ok(cluster)
+    }
+
+    /// A cluster in a new temporary directory, whose founders the caller is to add.
+    pub fn without_nodes(program: &Path, plan: Plan) -> Result<Self> {
+        let mut cluster = Self::create(program, &temporary_directory(), plan)?;
+        cluster.is_temporary = true;
+        Ok(cluster)
+    }
+
+    fn create(program: &Path, directory: &Path, plan: Plan) -> Result<Self> {
+        ensure!(plan.nodes >= 3, "a cluster needs 3 nodes to hold an update, not {}", plan.nodes);
+        let mut cluster = Self::attach(program, directory, plan)?;
+        cluster.janitor = Some(Janitor::start(program, Path::new(&cluster.name))?);
         Ok(cluster)
     }
 
     /// Starts a cluster in a directory that is missing, empty, or left by one that has ended, and
     /// returns once it serves. It has no tables, whatever checkpoints are there.
     pub fn start(program: &Path, directory: &Path, plan: Plan) -> Result<Self> {
-        ensure!(plan.nodes >= 3, "a cluster needs 3 nodes to hold an update, not {}", plan.nodes);
-        let mut cluster = Self::attach(program, directory, plan)?;
-        cluster.janitor = Some(Janitor::start(program, Path::new(&cluster.name))?);
+        let mut cluster = Self::create(program, directory, plan)?;
         for _ in 0..plan.nodes {
             cluster.add_node()?;
         }
@@ -110,13 +139,21 @@ impl LocalCluster {
     /// Starts one more node, as a machine of its own, and returns its process id without waiting for it
     /// to join.
     pub fn add_node(&mut self) -> Result<u32> {
+        self.add_node_at(Site::default())
+    }
+
+    /// As [`add_node`](Self::add_node), in a given place.
+    pub fn add_node_at(&mut self, site: Site) -> Result<u32> {
         let Plan { nodes, disorder, memory_bytes, history_bytes } = self.plan;
         let memory_bytes = memory_bytes.unwrap_or_else(|| machine::memory_for_tables_bytes() / nodes as u64);
         let (number, log) = self.directory.create_log()?;
         let child = Command::new(&self.program)
             .args(["node", "--detach", "--cluster", &self.name])
             .args(["--nodes", &nodes.to_string()])
-            .args(["--machine", &format!("local-{number}")])
+            .args(["--machine", &site.machine.unwrap_or_else(|| format!("local-{number}"))])
+            .args(site.listen.map(|address| format!("--listen={address}")))
+            .args(site.advertise.map(|address| format!("--advertise={address}")))
+            .args(site.source.map(|address| format!("--source={address}")))
             .args(["--memory", &memory_bytes.to_string()])
             .args(history_bytes.map(|bytes| format!("--history={bytes}")))
             // Half of the cores are left for the workers.
@@ -136,12 +173,18 @@ impl LocalCluster {
         Ok(pid.as_raw_pid().unsigned_abs())
     }
 
+    /// The cluster's files.
+    pub fn directory(&self) -> &ClusterDirectory {
+        &self.directory
+    }
+
     /// Leaves the cluster running, for `farline down` to remove.
     pub fn detach(mut self) {
         self.janitor = None;
     }
 
-    fn wait_until_serving(&mut self) -> Result<()> {
+    /// Fails if a node ends first, or after a minute.
+    pub fn wait_until_serving(&mut self) -> Result<()> {
         let deadline = Instant::now() + START_TIMEOUT;
         // Short at first, to notice a dead node soon; then longer, to let a busy machine get through.
         let mut timeout = Duration::from_millis(500);

@@ -9,7 +9,7 @@ use std::marker::PhantomData;
 use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, TryRecvError};
+use std::sync::mpsc::{self, Receiver, SyncSender, TryRecvError};
 use std::thread;
 use std::time::Duration;
 
@@ -53,6 +53,9 @@ pub enum Event<Report> {
 /// The parent's side: the children, numbered from zero. Dropping it kills them.
 pub struct Workers<Order, Report> {
     children: Vec<Child>,
+    /// How many have yet to be reported as exited.
+    running: usize,
+    sender: SyncSender<(usize, Option<Report>)>,
     /// `None` marks the end of a worker's output.
     reports: Receiver<(usize, Option<Report>)>,
     order: PhantomData<fn(Order)>,
@@ -62,28 +65,39 @@ impl<Order: Serialize, Report: DeserializeOwned + Send + 'static> Workers<Order,
     /// Starts `count` workers. The kernel kills them when the calling *thread* ends.
     pub fn spawn(launcher: &Launcher, count: usize) -> Result<Self> {
         let (sender, reports) = mpsc::sync_channel(WAITING_MESSAGES);
-        let mut workers = Self { children: Vec::new(), reports, order: PhantomData };
+        let mut workers = Self { children: Vec::new(), running: 0, sender, reports, order: PhantomData };
         for worker in 0..count {
-            let mut child = Command::new(&launcher.program)
-                .args(&launcher.arguments)
-                .env(PARENT_VARIABLE, std::process::id().to_string())
-                .stdin(Stdio::piped())
-                .stdout(Stdio::piped())
-                .spawn()
-                .with_context(|| format!("cannot start {}", launcher.program.display()))?;
-            let mut output = BufReader::new(child.stdout.take().expect("the output is piped"));
+            let child = workers.launch(launcher, worker)?;
             workers.children.push(child);
-            let sender = sender.clone();
-            thread::Builder::new().name(format!("worker-{worker}")).spawn(move || {
-                while let Ok(report) = read_message(&mut output) {
-                    if sender.send((worker, Some(report))).is_err() {
-                        return;
-                    }
-                }
-                let _ = sender.send((worker, None));
-            })?;
         }
         Ok(workers)
+    }
+
+    /// Starts a new process in the place of a worker whose [`Event::Exited`] has come.
+    pub fn replace(&mut self, launcher: &Launcher, worker: usize) -> Result<()> {
+        self.launch(launcher, worker).map(|child| self.children[worker] = child)
+    }
+
+    fn launch(&mut self, launcher: &Launcher, worker: usize) -> Result<Child> {
+        let mut child = Command::new(&launcher.program)
+            .args(&launcher.arguments)
+            .env(PARENT_VARIABLE, std::process::id().to_string())
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .spawn()
+            .with_context(|| format!("cannot start {}", launcher.program.display()))?;
+        let mut output = BufReader::new(child.stdout.take().expect("the output is piped"));
+        let sender = self.sender.clone();
+        thread::Builder::new().name(format!("worker-{worker}")).spawn(move || {
+            while let Ok(report) = read_message(&mut output) {
+                if sender.send((worker, Some(report))).is_err() {
+                    return;
+                }
+            }
+            let _ = sender.send((worker, None));
+        })?;
+        self.running += 1;
+        Ok(child)
     }
 
     /// How many workers were started, those that have since ended included.
@@ -112,15 +126,16 @@ impl<Order: Serialize, Report: DeserializeOwned + Send + 'static> Workers<Order,
     /// The next event and whose it is, or `None` if there was none within `wait`. It is an error
     /// to go on waiting after the last worker's exit.
     pub fn receive(&mut self, wait: Duration) -> Result<Option<(usize, Event<Report>)>> {
+        ensure!(self.running > 0, "every worker has ended");
         match self.reports.recv_timeout(wait) {
             Ok((worker, Some(report))) => Ok(Some((worker, Event::Report(report)))),
             Ok((worker, None)) => {
                 // A worker whose output was garbled is still running, and is of no more use.
                 self.kill(worker);
+                self.running -= 1;
                 Ok(Some((worker, Event::Exited(self.children[worker].wait()?))))
             }
-            Err(RecvTimeoutError::Timeout) => Ok(None),
-            Err(RecvTimeoutError::Disconnected) => bail!("every worker has ended"),
+            Err(_) => Ok(None),
         }
     }
 }

@@ -95,6 +95,19 @@ impl ClusterDirectory {
         }
     }
 
+    /// Whether the process with this id is running, and is a node of this cluster.
+    pub fn has_node(&self, pid: Pid) -> bool {
+        Process::running(pid)
+            .is_some_and(|process| self.path.join(PROCESSES).join(process.to_string()).exists())
+    }
+
+    /// Copies the nodes' logs into `folder`, which is made if it is missing.
+    pub fn copy_logs(&self, folder: &Path) -> io::Result<()> {
+        fs::create_dir_all(folder)?;
+        let logs = self.path.join(LOGS);
+        list(&logs)?.iter().try_for_each(|name| fs::copy(logs.join(name), folder.join(name)).map(drop))
+    }
+
     /// Makes the log of a new node, and returns the node's number, which no other has had.
     pub(super) fn create_log(&self) -> Result<(usize, File)> {
         let mut number = 0;

@@ -13,6 +13,7 @@ mod replay;
 mod tests;
 
 use farline_protocol::Time;
+use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -20,7 +21,7 @@ use std::time::Duration;
 pub const SETTLED_WITHIN: Duration = Duration::from_secs(2);
 
 /// One field of one record. Cells are numbered from 0, without large gaps.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Cell(pub u32);
 
 /// An operation's position in its history.
@@ -28,7 +29,7 @@ pub struct Cell(pub u32);
 pub struct OperationId(pub usize);
 
 /// What an update requires. The value is one that the cell had before the update was sent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Condition {
     /// The cell still has this value.
     Equal(Cell, u64),

@@ -1,0 +1,79 @@
+//! `farline chaos`: injects faults into real processes under load, and checks every promise.
+
+use std::fs::File;
+use std::io::Write;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::value_parser;
+use farline_chaos::{Burst, Settings};
+use farline_register::ClusterName;
+use farline_workloads::workers::Launcher;
+use signal_hook::consts::{SIGINT, SIGTERM};
+
+use crate::cluster::ClusterArguments;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    /// For how long new faults begin; the last one is then seen through
+    #[arg(long, default_value_t = 60, value_parser = value_parser!(u64).range(1..=86_400))]
+    seconds: u64,
+    /// The source of the faults and of the operations [default: a new one]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// The most operations to send a second
+    #[arg(long, default_value_t = 10_000, value_parser = value_parser!(u32).range(100..=200_000))]
+    rate: u32,
+    /// Only these kinds of fault, separated by commas [default: all]
+    #[arg(long, value_delimiter = ',', value_name = "KINDS")]
+    faults: Vec<Burst>,
+    /// Draw throughput and faults in this file too
+    #[arg(long, value_name = "FILE.svg")]
+    timeline: Option<PathBuf>,
+    /// End with the figures as one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let directory = match arguments.cluster.named() {
+        None => None,
+        Some(ClusterName::Directory(path)) => Some(path.clone()),
+        Some(other) => bail!(
+            "chaos kills and starts nodes, which it can do only on this machine, and {other} is not a \
+             directory; name one that `farline up` made, or no cluster at all"
+        ),
+    };
+    let create = |path| File::create(path).with_context(|| format!("cannot write {path:?}"));
+    let picture = arguments.timeline.as_ref().map(create).transpose()?;
+    let settings = Settings {
+        directory,
+        duration: Duration::from_secs(arguments.seconds),
+        // Small enough to pass through any JSON reader unchanged.
+        seed: arguments.seed.unwrap_or_else(|| fastrand::u64(..1 << 48)),
+        operations_per_s: arguments.rate,
+        bursts: arguments.faults,
+        interrupted: Arc::default(),
+    };
+    // A node of the user's own cluster must not be left stopped. A second signal ends the run at once.
+    for signal in [SIGINT, SIGTERM].into_iter().filter(|_| settings.directory.is_some()) {
+        signal_hook::flag::register_conditional_default(signal, Arc::clone(&settings.interrupted))?;
+        signal_hook::flag::register(signal, Arc::clone(&settings.interrupted))?;
+    }
+    eprintln!("seed {}", settings.seed);
+
+    let report = farline_chaos::run(&settings, &Launcher::this_program(&["chaos-worker"])?)?;
+    println!("{report}");
+    if arguments.json {
+        println!("{}", serde_json::to_string(&report)?);
+    }
+    if let Some(mut picture) = picture {
+        picture.write_all(report.timeline.svg().as_bytes()).context("cannot write the timeline")?;
+    }
+    ensure!(report.violations == 0, "the store broke a promise; the seed was {}", settings.seed);
+    Ok(())
+}
