@@ -1,11 +1,13 @@
 //! `farline bench` against real clusters: each workload runs clean, each check catches its planted
 //! fault, and a run survives what may happen to its processes.
 
-use std::io::{BufRead, BufReader, Read};
-use std::process::{Child, ChildStderr, Command, Stdio};
+mod common;
+
+use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
+use common::bench::{Run, number};
 use farline::Client;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -20,80 +22,9 @@ fn farline() -> Command {
     command
 }
 
-struct Run {
-    child: Child,
-    errors: BufReader<ChildStderr>,
-}
-
-impl Run {
-    fn start(mut command: Command, arguments: &str) -> Self {
-        command.args(["bench", "--json"]).args(arguments.split_whitespace());
-        let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-        Self { errors: BufReader::new(child.stderr.take().unwrap()), child }
-    }
-
-    fn await_measuring(&mut self) {
-        let mut lines = (&mut self.errors).lines().map(Result::unwrap).inspect(|line| eprintln!("{line}"));
-        assert!(lines.any(|line| line == "measuring"), "the run ended early");
-    }
-
-    /// The workers, oldest first.
-    fn workers(&self) -> Vec<Pid> {
-        let children =
-            std::fs::read_to_string(format!("/proc/{0}/task/{0}/children", self.child.id())).unwrap();
-        let is_worker = |pid: &&str| {
-            std::fs::read_to_string(format!("/proc/{pid}/cmdline"))
-                .is_ok_and(|line| line.contains("bench-worker"))
-        };
-        children
-            .split_whitespace()
-            .filter(is_worker)
-            .filter_map(|pid| Pid::from_raw(pid.parse().ok()?))
-            .collect()
-    }
-
-    /// Whether it succeeded, its JSON, and the rest of its standard error.
-    fn finish(mut self) -> (bool, Value, String) {
-        let (mut errors, mut output) = (String::new(), String::new());
-        self.errors.read_to_string(&mut errors).unwrap();
-        self.child.stdout.take().unwrap().read_to_string(&mut output).unwrap();
-        eprintln!("{errors}{output}");
-        let report = output.lines().last().map_or(Value::Null, |line| serde_json::from_str(line).unwrap());
-        (self.child.wait().unwrap().success(), report, errors)
-    }
-
-    fn finish_clean(self) -> Value {
-        let (succeeded, report, _) = self.finish();
-        assert!(succeeded);
-        assert_eq!(report["violations"], 0);
-        report
-    }
-
-    /// The kinds of violation that it found, in alphabetical order.
-    fn finish_caught(self) -> Vec<String> {
-        let (succeeded, report, _) = self.finish();
-        assert!(!succeeded);
-        assert!(number(&report, "violations") > 0.0);
-        let mut kinds: Vec<String> = report["findings"].as_object().unwrap().keys().cloned().collect();
-        kinds.sort();
-        kinds
-    }
-}
-
-impl Drop for Run {
-    fn drop(&mut self) {
-        let _ = self.child.kill();
-        let _ = self.child.wait();
-    }
-}
-
 /// Starts a run on a temporary cluster.
 fn bench(arguments: &str) -> Run {
     Run::start(farline(), arguments)
-}
-
-fn number(report: &Value, field: &str) -> f64 {
-    report[field].as_f64().unwrap_or_else(|| panic!("{field} is not a number"))
 }
 
 /// A cluster that outlives a run.

@@ -3,6 +3,7 @@
 #![allow(dead_code, reason = "each test program uses a different part")]
 
 pub mod bank;
+pub mod bench;
 
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
@@ -127,8 +128,15 @@ impl Sandbox {
 
     /// The `farline` command with these arguments, which are separated by spaces.
     pub fn farline(&self, arguments: &str) -> Command {
+        let mut command = self.command();
+        command.args(arguments.split(' '));
+        command
+    }
+
+    /// The `farline` command, with no arguments yet.
+    pub fn command(&self) -> Command {
         let mut command = Command::new(FARLINE);
-        command.args(arguments.split(' ')).current_dir(self.0.path()).stdin(Stdio::null());
+        command.current_dir(self.0.path()).stdin(Stdio::null());
         command.env("HOME", self.0.path()).env("TMPDIR", self.0.path());
         command.env_remove("FARLINE_CLUSTER").env_remove(farline_register::SECRET_FILE_VARIABLE);
         command

@@ -20,23 +20,27 @@ pub struct EtcdServer {
 impl EtcdServer {
     /// Returns once it answers.
     pub fn start() -> Self {
+        Self::start_group(1).remove(0)
+    }
+
+    /// The members of one etcd. Returns once all answer.
+    pub fn start_group(count: usize) -> Vec<Self> {
         let deadline = Instant::now() + Duration::from_secs(60);
-        let mut server = Self::spawn();
-        let mut failure = server.probe();
-        while let Some(error) = failure {
-            let ended = server.child.try_wait().unwrap().is_some();
-            let log = fs::read_to_string(server.folder.path().join("log")).unwrap();
+        let mut servers = Self::spawn_group(count);
+        while let Some(error) = servers.iter().find_map(Self::probe) {
+            let ended = servers.iter_mut().any(|server| server.child.try_wait().unwrap().is_some());
+            let read_log = |server: &Self| fs::read_to_string(server.folder.path().join("log")).unwrap();
+            let log: String = servers.iter().map(read_log).collect();
             if ended && log.contains("address already in use") {
                 // Someone took a port between our finding it free and etcd's binding it.
-                server = Self::spawn();
+                servers = Self::spawn_group(count);
             } else {
                 let in_time = !ended && Instant::now() < deadline;
                 assert!(in_time, "etcd did not start (scripts/check installs it): {error}\n{log}");
             }
             thread::sleep(Duration::from_millis(20));
-            failure = server.probe();
         }
-        server
+        servers
     }
 
     /// The name of a cluster in this etcd.
@@ -48,18 +52,27 @@ impl EtcdServer {
         self.cluster("probe").register().read().err()
     }
 
-    fn spawn() -> Self {
+    fn spawn_group(count: usize) -> Vec<Self> {
+        let peers: Vec<_> = (0..count).map(|_| format!("http://{}", free_endpoint())).collect();
+        (0..count).map(|index| Self::spawn(&peers, index)).collect()
+    }
+
+    fn spawn(peers: &[String], index: usize) -> Self {
         // In memory if possible: etcd syncs every write, and a busy disk would make that time out.
         let folder = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
-        let (endpoint, peer) = (free_endpoint(), format!("http://{}", free_endpoint()));
+        let (endpoint, peer) = (free_endpoint(), &peers[index]);
+        let members: Vec<_> =
+            (0..).zip(peers).map(|(name, peer): (usize, _)| format!("{name}={peer}")).collect();
+        // One that is alone starts sooner if it is quick to elect itself. A group keeps etcd's defaults.
+        let haste = ["--heartbeat-interval", "20", "--election-timeout", "100"];
         let child = Command::new("setpriv")
             .args(["--pdeathsig", "KILL", "etcd", "--data-dir"])
             .arg(folder.path().join("data"))
             .args(["--listen-client-urls", &format!("http://{endpoint}")])
             .args(["--advertise-client-urls", &format!("http://{endpoint}")])
-            .args(["--listen-peer-urls", &peer, "--initial-advertise-peer-urls", &peer])
-            .args(["--initial-cluster", &format!("default={peer}")])
-            .args(["--heartbeat-interval", "20", "--election-timeout", "100"])
+            .args(["--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer])
+            .args(["--initial-cluster", &members.join(","), "--name", &index.to_string()])
+            .args(haste.iter().filter(|_| peers.len() == 1))
             .stderr(File::create(folder.path().join("log")).unwrap())
             .spawn()
             .expect("setpriv, from util-linux, runs");

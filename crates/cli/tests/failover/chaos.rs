@@ -1,0 +1,52 @@
+//! `farline chaos` itself: short runs are clean and leave nothing behind, and a removed rule is caught.
+
+use std::fs;
+
+use farline_fabric::Disorder;
+use farline_node::local::Plan;
+
+use crate::common::bench::number;
+use crate::common::{Sandbox, assert_serves, cluster, cluster_with, connect, fail, json};
+use crate::rig::{farline, is_whole, map, share_processors};
+
+#[test]
+fn a_short_run_breaks_no_promise_and_draws_its_timeline() {
+    let (_turn, sandbox) = (share_processors(), Sandbox::new());
+    let report = json(&mut sandbox.farline("chaos --seconds 25 --seed 1 --rate 2000 --timeline run.svg"));
+    assert_eq!(report["violations"], 0);
+    assert!(number(&report, "faults") >= 2.0 && number(&report, "operations_checked") > 0.0, "{report}");
+    assert!(number(&report, "longest_stall_ms") > 1000.0, "no cut was felt: {report}");
+
+    let picture = fs::read_to_string(sandbox.path("run.svg")).unwrap();
+    assert_eq!(report["faults"], picture.matches("<circle").count());
+    fs::remove_file(sandbox.path("run.svg")).unwrap();
+    sandbox.assert_empty();
+}
+
+#[test]
+fn a_cluster_that_is_named_is_left_whole_and_serving() {
+    let (_turn, cluster) = (share_processors(), cluster(Disorder::Mild));
+    let report = json(farline(&cluster).args("chaos --seconds 3 --rate 2000 --faults kill-two".split(' ')));
+    assert_eq!(report["violations"], 0);
+    let after = map(cluster.name());
+    assert!(is_whole(&after, 5) && connect(&cluster).tables().unwrap().is_empty());
+    assert!(after.members.iter().any(|member| !cluster.pids().contains(&member.pid)));
+    assert_serves(cluster.name());
+}
+
+#[test]
+fn what_cannot_be_done_on_a_named_cluster_is_refused() {
+    let _turn = share_processors();
+    fail(&mut Sandbox::new().farline("chaos --cluster etcd://localhost:1/lab"), "only on this machine");
+    fail(farline(&cluster_with(Plan { nodes: 3, ..Plan::default() })).arg("chaos"), "needs 5 or more");
+    fail(farline(&cluster(Disorder::Mild)).args(["chaos", "--faults", "cut"]), "only if no cluster is named");
+}
+
+/// A rebuilding replica then misses the updates that are acknowledged while it is filled.
+#[cfg(feature = "sabotage")]
+#[test]
+fn a_run_without_r13_finds_what_was_lost() {
+    let (_turn, sandbox) = (share_processors(), Sandbox::new());
+    let mut chaos = sandbox.farline("chaos --seconds 60 --seed 1 --faults restart,add-and-drain");
+    fail(chaos.env("FARLINE_WITHOUT", "R13"), "VIOLATION");
+}

@@ -1,0 +1,74 @@
+//! Nodes are killed under load, and nothing that was acknowledged is lost.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use farline_fabric::Disorder;
+use farline_node::local::{LocalCluster, Plan, Site};
+
+use crate::common::{FARLINE, cluster, connect, wait_until};
+use crate::rig::{
+    Numbers, farline, finish_load, kill, map, pids, share_processors, start_load, wait_until_whole,
+};
+
+#[test]
+fn the_sequencer_and_another_node_are_killed_together() {
+    let (_turn, cluster) = (share_processors(), cluster(Disorder::Harsh));
+    let load = start_load(farline(&cluster), 3);
+    kill(&pids(&map(cluster.name()))[..2]);
+    finish_load(load);
+    wait_until_whole(cluster.name(), 3);
+}
+
+#[test]
+fn two_nodes_other_than_the_sequencer_are_killed_together() {
+    let (_turn, cluster) = (share_processors(), cluster(Disorder::Harsh));
+    let load = start_load(farline(&cluster), 3);
+    kill(&pids(&map(cluster.name()))[3..]);
+    finish_load(load);
+    wait_until_whole(cluster.name(), 3);
+}
+
+#[test]
+fn the_sequencer_is_killed_and_then_its_successor_as_the_rebuild_begins() {
+    let (_turn, cluster) = (share_processors(), cluster(Disorder::Harsh));
+    let load = start_load(farline(&cluster), 5);
+    for left in [4, 3] {
+        kill(&pids(&map(cluster.name()))[..1]);
+        wait_until("the map has changed", || map(cluster.name()).members.len() == left);
+    }
+    finish_load(load);
+    wait_until_whole(cluster.name(), 3);
+}
+
+#[test]
+fn nodes_that_share_a_machine_hold_different_shards_and_may_fail_together() {
+    let _turn = share_processors();
+    let mut cluster =
+        LocalCluster::without_nodes(Path::new(FARLINE), Plan { nodes: 7, ..Plan::default() }).unwrap();
+    let mut add =
+        |machine: &str| cluster.add_node_at(Site { machine: Some(machine.into()), ..Site::default() });
+    let pids = ["a", "a", "a", "b", "c", "c", "d"].map(|machine| add(machine).unwrap());
+    let mut client = connect(&cluster);
+    let numbers = Numbers::create(&mut client);
+    let assert_spread = || {
+        let map = map(cluster.name());
+        for shard in map.shard_ids() {
+            let machines =
+                map.whole_replicas(shard).iter().map(|member| &map.members[member.index()].machine);
+            assert_eq!(machines.collect::<BTreeSet<_>>().len(), 3, "shard {shard} of {map:?}");
+        }
+    };
+    assert_spread();
+
+    kill(&pids[..3]);
+    numbers.add_one(&mut client).unwrap();
+    wait_until_whole(cluster.name(), 4);
+    assert_spread();
+
+    // Three nodes are left, but on two machines.
+    kill(&pids[6..]);
+    wait_until("the map has changed", || map(cluster.name()).members.len() == 3);
+    assert!(!map(cluster.name()).takes_updates());
+    assert_eq!(numbers.read(&mut client).unwrap(), 2);
+}

@@ -1,0 +1,112 @@
+//! What the failover tests share.
+
+use std::process::Command;
+use std::sync::{PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
+
+use farline::{Client, Field, Outcome, Result, Schema, Table, Type, Update};
+use farline_node::local::LocalCluster;
+use farline_protocol::map::{Map, Registered};
+use farline_register::ClusterName;
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::common::bench::{Run, number};
+use crate::common::{FARLINE, signal, wait_until};
+
+/// The fifth promise.
+const STALL_MAX_MS: f64 = 5000.0;
+/// Enough for every shard to have some.
+pub const RECORDS: u64 = 1024;
+
+static PROCESSORS: RwLock<()> = RwLock::new(());
+
+/// Held by every test that is timed, so that the one that overloads the machine runs alone.
+pub fn share_processors() -> RwLockReadGuard<'static, ()> {
+    PROCESSORS.read().unwrap_or_else(PoisonError::into_inner)
+}
+
+pub fn take_processors() -> RwLockWriteGuard<'static, ()> {
+    PROCESSORS.write().unwrap_or_else(PoisonError::into_inner)
+}
+
+pub fn farline(cluster: &LocalCluster) -> Command {
+    let mut command = Command::new(FARLINE);
+    command.env("FARLINE_CLUSTER", cluster.name());
+    command
+}
+
+/// Returns when `moves` is under way.
+pub fn start_load(command: Command, seconds: u32) -> Run {
+    let arguments =
+        format!("moves --records 100000 --workers 3 --window 64 --warm-up 0.2 --seconds {seconds}");
+    let mut run = Run::start(command, &arguments);
+    run.await_measuring();
+    run
+}
+
+/// Every answer was right, the audit found nothing lost, and nothing waited longer than is promised.
+#[track_caller]
+pub fn finish_load(run: Run) -> Value {
+    let report = run.finish_clean();
+    assert!(number(&report, "moves_per_s") > 0.0);
+    assert!(number(&report, "longest_stall_ms") <= STALL_MAX_MS, "{report}");
+    report
+}
+
+/// The map that was last opened, straight from the register.
+pub fn map(cluster: &str) -> Map {
+    let (_, bytes) = cluster.parse::<ClusterName>().unwrap().register().read().unwrap().unwrap();
+    serde_json::from_slice::<Registered>(&bytes).unwrap().opened.unwrap()
+}
+
+/// The members' processes, the sequencer first.
+pub fn pids(map: &Map) -> Vec<u32> {
+    let mut pids: Vec<_> = map.members.iter().map(|member| member.pid).collect();
+    pids.swap(0, map.sequencer().index());
+    pids
+}
+
+pub fn kill(pids: &[u32]) {
+    pids.iter().for_each(|&pid| signal(pid, Signal::KILL));
+}
+
+pub fn is_whole(map: &Map, members: usize) -> bool {
+    map.members.len() == members && map.short_shards() == 0 && !map.is_rebuilding()
+}
+
+#[track_caller]
+pub fn wait_until_whole(cluster: &str, members: usize) {
+    wait_until(&format!("{members} members hold three whole copies"), || is_whole(&map(cluster), members));
+}
+
+/// A table in which all records have the same number, which is never zero.
+#[derive(Clone)]
+pub struct Numbers {
+    pub table: Table,
+    pub field: Field<u64>,
+}
+
+impl Numbers {
+    /// They start at 1.
+    pub fn create(client: &mut Client) -> Numbers {
+        let table =
+            client.create_table("numbers", &Schema::new().plain("number", Type::U64), RECORDS).unwrap();
+        let numbers = Numbers { field: table.field("number").unwrap(), table };
+        numbers.add_one(client).unwrap();
+        numbers
+    }
+
+    pub fn add_one(&self, client: &mut Client) -> Result<()> {
+        let mut update = Update::new();
+        (0..RECORDS).for_each(|id| _ = update.add(id, self.field, 1));
+        client.update(update).map(|outcome| assert_eq!(outcome, Outcome::Committed))
+    }
+
+    #[track_caller]
+    pub fn read(&self, client: &mut Client) -> Result<u64> {
+        let records = client.read(&self.table, &Vec::from_iter(0..RECORDS))?;
+        let numbers: Vec<_> = (0..records.len()).map(|index| records.get(index, self.field)).collect();
+        assert!(numbers.iter().all(|&number| number == numbers[0]), "not one state: {numbers:?}");
+        Ok(numbers[0])
+    }
+}

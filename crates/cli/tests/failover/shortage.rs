@@ -1,0 +1,67 @@
+//! More is lost than the promises cover. The cluster says so, and still tells no lie.
+
+use std::time::Duration;
+
+use farline::{Completion, Error};
+use farline_node::local::{Plan, Site};
+use farline_protocol::ids::ShardId;
+use rustix::process::Pid;
+
+use crate::common::{PATIENCE, cluster_with, complete, connect, fail, wait_until};
+use crate::rig::{Numbers, RECORDS, farline, kill, map, pids, share_processors, wait_until_whole};
+
+#[test]
+fn on_two_machines_reads_go_on_and_updates_wait_for_a_third() {
+    let (_turn, mut cluster) = (share_processors(), cluster_with(Plan { nodes: 3, ..Plan::default() }));
+    let mut client = connect(&cluster);
+    let numbers = Numbers::create(&mut client);
+    kill(&pids(&map(cluster.name()))[..1]);
+    assert_eq!(numbers.read(&mut client).unwrap(), 1);
+
+    client.set_timeout(Duration::from_secs(2));
+    let error = numbers.add_one(&mut client).unwrap_err();
+    assert!(matches!(&error, Error::TimedOut(reason) if reason.contains("three machines")), "{error:?}");
+    client.set_timeout(PATIENCE);
+    assert_eq!(numbers.read(&mut client).unwrap(), 1);
+    assert!(client.status().unwrap().short_shards > 0);
+
+    cluster.add_node().unwrap();
+    numbers.add_one(&mut client).unwrap();
+    wait_until_whole(cluster.name(), 3);
+    assert_eq!(numbers.read(&mut client).unwrap(), 2);
+}
+
+#[test]
+fn when_a_shard_has_no_whole_replica_the_cluster_names_it_and_serves_no_zeros() {
+    let (_turn, mut cluster) = (share_processors(), cluster_with(Plan::default()));
+    let mut client = connect(&cluster);
+    let numbers = Numbers::create(&mut client);
+    let before = map(cluster.name());
+    let victims = before.replicas(ShardId(1));
+    let lost: Vec<_> =
+        before.shards_without(|member| !victims.contains(&member)).map(|shard| shard.0).collect();
+    let (victims, lost) =
+        (victims.iter().map(|member| &before.members[member.index()]), format!("shards {lost:?}"));
+
+    kill(&victims.clone().map(|member| member.pid).collect::<Vec<_>>());
+    // Empty nodes at the same addresses must not be taken for the old ones.
+    for victim in victims {
+        let pid = Pid::from_raw(victim.pid as i32).unwrap();
+        wait_until("its address is free", || !cluster.directory().has_node(pid));
+        cluster.add_node_at(Site { listen: Some(victim.address), ..Site::default() }).unwrap();
+    }
+    fail(farline(&cluster).arg("status"), &lost);
+
+    client.set_timeout(Duration::from_secs(3));
+    for error in [numbers.read(&mut client).unwrap_err(), numbers.add_one(&mut client).unwrap_err()] {
+        assert!(error.to_string().contains(&lost), "{error}");
+    }
+    client.set_timeout(Duration::from_secs(1));
+    (0..RECORDS).for_each(|id| client.submit_read(id, [numbers.table.record(id)]).unwrap());
+    for completion in complete(&mut client, RECORDS as usize) {
+        if let Completion::Read { result: Ok(records), .. } = completion {
+            assert_eq!(records.get(0, numbers.field), 1);
+        }
+    }
+    assert_eq!(map(cluster.name()), before);
+}

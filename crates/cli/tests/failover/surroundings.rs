@@ -1,0 +1,86 @@
+//! Things go wrong around a healthy cluster, and it takes no node for dead.
+
+use std::fs;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use farline_fabric::Disorder;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+use crate::common::bench::{Run, number};
+use crate::common::{PATIENCE, Sandbox, cluster, succeed};
+use crate::rig::{
+    farline, finish_load, kill, map, pids, share_processors, start_load, take_processors, wait_until_whole,
+};
+
+fn libfaketime() -> PathBuf {
+    let folders = fs::read_dir("/usr/lib").unwrap().flatten().map(|entry| entry.path());
+    let mut candidates =
+        folders.chain(["/usr/lib64".into()]).map(|folder| folder.join("faketime/libfaketimeMT.so.1"));
+    candidates.find(|path| path.exists()).expect("libfaketime is installed (scripts/check does that)")
+}
+
+#[test]
+fn jumps_of_the_wall_clock_change_nothing_even_during_a_failover() {
+    let (_turn, sandbox) = (share_processors(), Sandbox::new());
+    let (directory, clock) = (sandbox.path("cluster"), sandbox.path("clock"));
+    let set_year = |year: u32| {
+        fs::write(sandbox.path("draft"), format!("@{year}-06-01 12:00:00")).unwrap();
+        fs::rename(sandbox.path("draft"), &clock).unwrap();
+        // Processes look at the file once a second.
+        thread::sleep(Duration::from_millis(1300));
+    };
+    let farline = || {
+        let mut command = sandbox.command();
+        command.env("FARLINE_CLUSTER", &directory).env("LD_PRELOAD", libfaketime());
+        command.env("FAKETIME_TIMESTAMP_FILE", &clock).env("FAKETIME_CACHE_DURATION", "0");
+        command.env("FAKETIME_DONT_FAKE_MONOTONIC", "1");
+        command
+    };
+    set_year(2030);
+    succeed(farline().arg("up"));
+    let name = directory.to_str().unwrap();
+    let (before, load) = (map(name), start_load(farline(), 6));
+
+    set_year(2090);
+    set_year(2010);
+    assert_eq!(map(name), before);
+    kill(&pids(&before)[..1]);
+    set_year(1990);
+    finish_load(load);
+    wait_until_whole(name, 4);
+
+    let read = |log: fs::DirEntry| fs::read_to_string(log.path()).unwrap();
+    let logs: String = fs::read_dir(directory.join("logs")).unwrap().flatten().map(read).collect();
+    assert!(
+        logs.contains("2030-06-01") && logs.contains("1990-06-01"),
+        "the nodes' clocks did not jump:\n{logs}"
+    );
+}
+
+#[test]
+fn full_load_on_two_crowded_cores_gets_no_node_dropped() {
+    let _turn = take_processors();
+    // Threads and processes inherit this.
+    let (allowed, mut two) = (sched_getaffinity(None).unwrap(), CpuSet::new());
+    (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).take(2).for_each(|core| two.set(core));
+    sched_setaffinity(None, &two).unwrap();
+
+    let cluster = cluster(Disorder::Mild);
+    let (before, is_over, began) = (map(cluster.name()), AtomicBool::new(false), std::time::Instant::now());
+    thread::scope(|scope| {
+        for _ in 0..8 {
+            scope.spawn(|| {
+                while !is_over.load(Ordering::Relaxed) && began.elapsed() < PATIENCE {
+                    std::hint::spin_loop()
+                }
+            });
+        }
+        let run = Run::start(farline(&cluster), "moves --records 300000 --workers 16 --seconds 6");
+        assert!(number(&run.finish_clean(), "moves_per_s") > 0.0);
+        is_over.store(true, Ordering::Relaxed);
+    });
+    assert_eq!(map(cluster.name()), before);
+}
