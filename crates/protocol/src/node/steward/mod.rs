@@ -33,7 +33,7 @@ const GATHERING: Duration = Duration::from_millis(120);
 const TURN: Duration = Duration::from_millis(250);
 const TURNS_MAX: u32 = 4;
 const MINORITY_DELAY: Duration = Duration::from_millis(1500);
-/// How long another node's claim is left alone, if it has sealed somebody, and if it has not.
+/// How long another node's claim is left alone, if it has sealed somebody and still answers, and if not.
 const GRACE: Duration = Duration::from_millis(1200);
 const SHORT_GRACE: Duration = Duration::from_millis(400);
 /// A node applies to be a member once all have answered it promptly for this long.
@@ -278,8 +278,10 @@ impl Steward {
                 + if dropped >= members.len() { MINORITY_DELAY } else { Duration::ZERO };
             let anybody_sealed = membership.serving().is_none() || watch.sees_a_change_begun();
             let is_others = self.known.claimed > watch.map.epoch && self.known.claimant != shared.me.id;
-            let grace =
-                if anybody_sealed { GRACE } else { SHORT_GRACE } + TURN * (rank as u32).min(TURNS_MAX);
+            // A node that has just been cut off can still claim, and will get no further.
+            let is_heard = watch.suspects().all(|suspect| suspect != self.known.claimant);
+            let grace = if anybody_sealed && is_heard { GRACE } else { SHORT_GRACE }
+                + TURN * (rank as u32).min(TURNS_MAX);
             // A seal shows a claim that this node has yet to see in the register.
             let is_unseen = membership.sealed > self.known.claimed;
             if shared.now >= since + delay
