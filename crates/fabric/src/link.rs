@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use zerocopy::IntoBytes;
 
 /// A link that owes an answer and says nothing for this long is broken.
-const SILENCE_LIMIT: Duration = Duration::from_secs(3);
+pub const SILENCE_LIMIT: Duration = Duration::from_secs(3);
 /// How often the owner of a link that owes an answer should call [`Link::watch`].
 pub const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// Keeps one busy link from holding up the others.
@@ -187,11 +187,16 @@ impl Link {
     /// Fails if the link has been silent for too long. `looked` is a time before the socket was last
     /// found empty, so a process that was itself paused does not blame the link.
     pub fn watch(&mut self, owes_answer: bool, looked: Instant) -> Result<(), Fault> {
+        self.watch_within(SILENCE_LIMIT, owes_answer, looked)
+    }
+
+    /// As [`watch`](Self::watch), with another limit.
+    pub fn watch_within(&mut self, limit: Duration, owes_answer: bool, looked: Instant) -> Result<(), Fault> {
         match self.silent_since {
             _ if !owes_answer => self.silent_since = None,
             None if !self.can_send() => self.silent_since = Some(Instant::now()),
-            Some(since) if looked.saturating_duration_since(since) > SILENCE_LIMIT => {
-                return Err(broken(self.address, format_args!("silent for {SILENCE_LIMIT:?}")));
+            Some(since) if looked.saturating_duration_since(since) > limit => {
+                return Err(broken(self.address, format_args!("silent for {limit:?}")));
             }
             _ => {}
         }

@@ -3,7 +3,7 @@
 mod queue;
 
 use crate::handshake::{Purpose, random_words};
-use crate::link::{Link, WATCH_INTERVAL};
+use crate::link::{Link, SILENCE_LIMIT, WATCH_INTERVAL};
 use crate::verbs::{BODY_WORDS_MAX, Header};
 use crate::waker::{Readiness, wait_for};
 use crate::{Fault, Outbox, Secret, Tag, Waker, frame};
@@ -15,6 +15,9 @@ use std::time::{Duration, Instant};
 
 /// How long an endpoint does without a relay that failed it.
 const RELAY_RETRY_AFTER: Duration = Duration::from_secs(3);
+/// A relay is given up when its node has failed, and every request waits behind what it still owes.
+/// One that is alive speaks twice in this time.
+const FORMER_RELAY_SILENCE_LIMIT: Duration = Duration::from_secs(1);
 
 trait Deliver: FnMut(Tag, Result<&[u64], Fault>) {}
 impl<F: FnMut(Tag, Result<&[u64], Fault>)> Deliver for F {}
@@ -255,7 +258,9 @@ impl Endpoint {
         let relayed = self.remotes.iter_mut().map(|remote| &mut remote.queue).filter(is_relayed);
         let mut relayed: smallvec::SmallVec<[_; 64]> = relayed.collect();
         let owes_answer = relayed.iter().any(|queue| !queue.owed.is_empty());
-        if let Err(fault) = turned.and_then(|()| link.watch(owes_answer, looked)) {
+        let is_wanted = self.relay_address == Some(link.address());
+        let limit = if is_wanted { SILENCE_LIMIT } else { FORMER_RELAY_SILENCE_LIMIT };
+        if let Err(fault) = turned.and_then(|()| link.watch_within(limit, owes_answer, looked)) {
             // Whatever the relay's reason, it says nothing about the peers behind it.
             let fault = Fault::Broken(format!("the relay failed ({fault})"));
             relayed.iter_mut().for_each(|queue| queue.fail(&fault, deliver));
