@@ -54,17 +54,16 @@ pub struct Watch {
 }
 
 impl Watch {
-    /// Lag carries over from the `old` map, or a run of changes would hide a slow member.
+    /// Lag and silence carry over from the `old` map, or each change would hide a failing member anew.
     pub fn new(shared: &Shared, map: Arc<Map>, old: Option<&Watch>) -> Watch {
         let old = old.filter(|old| old.map.index_of(shared.me.id).is_some());
-        let lag = |id| {
-            old.and_then(|old| Some(old.members[old.map.index_of(id)?.index()].lag.min(LAG_LIMIT - PROMPT)))
+        let carried = |id| {
+            let Watched { lag, unheard, .. } = old?.members[old?.map.index_of(id)?.index()];
+            // The claimant has just heard from it, so it gets another chance.
+            let (lag, unheard) = (lag.min(LAG_LIMIT - PROMPT), unheard.min(SILENCE_LIMIT * 2 / 3));
+            Some(Watched { lag, unheard, ..Watched::default() })
         };
-        let members = map
-            .members
-            .iter()
-            .map(|member| Watched { lag: lag(member.id).unwrap_or_default(), ..Watched::default() })
-            .collect();
+        let members = map.members.iter().map(|member| carried(member.id).unwrap_or_default()).collect();
         Watch { map, members, last_look: shared.now, all_well_since: None }
     }
 
