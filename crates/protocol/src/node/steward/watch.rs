@@ -125,9 +125,12 @@ impl Watch {
         }
         let most_are_prompt = 2 * self.members.iter().filter(|watched| watched.lag < LAG_LIMIT / 4).count()
             > self.members.len();
-        for (watched, member) in self.members.iter_mut().zip(&self.map.members) {
+        for (index, (watched, member)) in self.members.iter_mut().zip(&self.map.members).enumerate() {
             let is_gone = watched.unheard >= SILENCE_LIMIT || watched.refused >= Some(REFUSAL_LIMIT);
-            watched.suspected = member.id != me && (is_gone || (watched.lag >= LAG_LIMIT && most_are_prompt));
+            // A slow member with the last copy of a shard must stay, and accusing it would drop its accusers.
+            let is_spare = || self.map.shards_without(|other| other.index() != index).next().is_none();
+            watched.suspected =
+                member.id != me && (is_gone || (watched.lag >= LAG_LIMIT && most_are_prompt && is_spare()));
         }
     }
 
