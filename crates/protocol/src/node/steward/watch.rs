@@ -86,13 +86,19 @@ impl Watch {
     /// A node that is no member applies to be one, once all have been answering it for `probation`.
     pub fn drive(&mut self, shared: &mut Shared, outbox: &mut Outbox, probation: Duration) {
         self.judge((shared.now - self.last_look).min(OWN_GAP_MAX), shared.me.id);
+        // Slowness on either side keeps a node out, unless updates are waiting for it.
+        let is_choosy = self.map.index_of(shared.me.id).is_some() || self.map.takes_updates();
+        let was_away = is_choosy && shared.now > self.last_look + OWN_GAP_MAX;
         self.last_look = shared.now;
-        let is_well = |watched: &Watched| watched.condition.is_some() && watched.unheard < PROMPT;
-        self.all_well_since =
-            self.all_well_since.or(Some(shared.now)).filter(|_| self.members.iter().all(is_well));
+        let limit = if is_choosy { PROMPT } else { SILENCE_LIMIT };
+        let is_well = |watched: &Watched| watched.condition.is_some() && watched.unheard < limit;
+        self.all_well_since = self
+            .all_well_since
+            .or(Some(shared.now))
+            .filter(|_| !was_away && self.members.iter().all(is_well));
         let reaches_all = self.all_well_since.is_some_and(|since| shared.now >= since + probation);
         let applies = self.map.index_of(shared.me.id).is_none()
-            && (reaches_all || (self.suspects().next().is_some() && !self.map.takes_updates()));
+            && (reaches_all || (self.suspects().next().is_some() && !is_choosy));
         let interval = PROBE_INTERVAL_MIN.max(PROBE_SPACING * self.members.len() as u32);
         for (index, (watched, member)) in self.members.iter_mut().zip(&self.map.members).enumerate() {
             if watched.probe.is_none() && shared.now >= watched.next_probe {
