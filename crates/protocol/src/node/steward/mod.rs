@@ -304,9 +304,11 @@ impl Steward {
 
     /// On a healthy cluster, the sequencer makes the changes that nothing forces.
     fn plan(&mut self, shared: &mut Shared, membership: &mut Membership) {
-        let Some(watch) =
-            self.watch.as_ref().filter(|_| membership.sequencer().is_some() && shared.now >= self.next_plan)
-        else {
+        let Some(watch) = self.watch.as_ref().filter(|watch| {
+            membership.sequencer().is_some()
+                && shared.now >= self.next_plan
+                && !watch.is_recovering(shared.now)
+        }) else {
             return;
         };
         let Ok(mut members) = watch.survivors() else { return };

@@ -27,6 +27,8 @@ const REFUSAL_LIMIT: Duration = Duration::from_millis(250);
 const PROMPT: Duration = Duration::from_millis(150);
 /// A member that lags this much, while most do not, is too slow to keep.
 const LAG_LIMIT: Duration = Duration::from_millis(1500);
+/// With a slow member, updates take up to this long to get over a change of map.
+const RECOVERY: Duration = Duration::from_secs(3);
 /// A longer gap between two looks was this node's own doing, and counts against nobody.
 const OWN_GAP_MAX: Duration = Duration::from_millis(150);
 
@@ -48,6 +50,8 @@ struct Watched {
 pub struct Watch {
     pub map: Arc<Map>,
     members: Vec<Watched>,
+    began: Time,
+    has_seen_lag: bool,
     last_look: Time,
     /// Since when every member has been answering promptly.
     all_well_since: Option<Time>,
@@ -64,7 +68,14 @@ impl Watch {
             Some(Watched { lag, unheard, ..Watched::default() })
         };
         let members = map.members.iter().map(|member| carried(member.id).unwrap_or_default()).collect();
-        Watch { map, members, last_look: shared.now, all_well_since: None }
+        Watch {
+            map,
+            members,
+            began: shared.now,
+            has_seen_lag: false,
+            last_look: shared.now,
+            all_well_since: None,
+        }
     }
 
     pub fn answer(&mut self, label: Label, answer: Option<Answer>) {
@@ -128,6 +139,7 @@ impl Watch {
                 _ => watched.lag.saturating_sub(elapsed / 3),
             };
             watched.lag = lag.min(LAG_LIMIT + PROMPT);
+            self.has_seen_lag |= !lag.is_zero();
         }
         let most_are_prompt = 2 * self.members.iter().filter(|watched| watched.lag < LAG_LIMIT / 4).count()
             > self.members.len();
@@ -138,6 +150,12 @@ impl Watch {
             watched.suspected =
                 member.id != me && (is_gone || (watched.lag >= LAG_LIMIT && most_are_prompt && is_spare()));
         }
+    }
+
+    /// Whether a member was slow so soon after this map opened that updates from before may still be
+    /// under way. Another change would make them start again.
+    pub fn is_recovering(&self, now: Time) -> bool {
+        self.has_seen_lag && now < self.began + RECOVERY && self.map.takes_updates()
     }
 
     pub fn suspects(&self) -> impl Iterator<Item = NodeId> {
