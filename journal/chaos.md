@@ -1,0 +1,95 @@
+# Faults on real processes
+
+The simulator runs the state machines, but not the sockets, threads, relay, register or signals around
+them. `farline chaos` (crates/chaos) and the tests in crates/cli/tests/failover cover those.
+
+All figures are from one 32-core machine that other builds and runs were using, at load averages of 30 to 320.
+
+## How to cut a network
+
+| option | why or why not |
+| --- | --- |
+| network namespaces, nftables | Real packet loss, but it needs privileges that an ordinary user lacks. Not tried. |
+| a switch inside the fabric | Tests a code path that no real cut takes. Not tried. |
+| a proxy in front of each node | Chosen. Real connections fall silent or are reset, for any user. |
+
+A proxy must know who is calling. So each machine has an address of its own in 127/8, and its node
+(`farline node --source`) and its worker bind their links to it. A cut holds the bytes of one direction and
+delivers them when it heals. The register stays within reach of a node that is cut off, which is the harder
+case: that node can still claim.
+
+A cluster named with `--cluster` has no proxies, so it gets every fault but cuts and resets.
+
+## How to check an hour
+
+The simulator's checker needs a whole history in memory. Serial orders that respect real time compose, so the
+workload moves to a fresh *page* of records every second, and no operation touches two. A page's history is
+checked and dropped when its operations are over. Its digest stays, and is compared with later reads. The parent
+process hands out every operation, so a killed worker takes no evidence with it. The simulator's workload is
+written on the protocol's own types, so `chaos` has a smaller one for the public client, without snapshots.
+
+| promise | what breaks it |
+| --- | --- |
+| one state; later reads see it; exactly once | no serial order explains a page |
+| nothing acknowledged is lost | the same, or a closed page changes |
+| a stopped writer settles in 2 s | its update shows later than that, or another operation waits longer |
+| 5 s in a failover | any longer wait, counted from its own start even if a second fault came meanwhile |
+
+At the default 10,000 operations a second, all processes together took 3 cores, and the parent 70 MB.
+
+A wrong guess: the first runs all reported violations, because a killed worker's successor had the same number
+in the history, and its updates were held to the dead one's 2 s.
+
+## Does it catch anything?
+
+Built with `sabotage`, `FARLINE_WITHOUT=RULE farline chaos --seconds 60 --seed 1 --rate 5000`, once each:
+
+| without | result |
+| --- | --- |
+| R3, R6, R13 | no serial order, after 3 s |
+| R4 | a closed page differs, at once |
+| R5 | loading the table fails |
+| R11 | an operation hangs, after 75 s |
+| R12 | a closed page differs, after 20 s |
+| R7 | **not caught**, nor in two runs of 50 s with nothing but cuts |
+
+The likely reason for R7 is that a cut-off worker's reads share rounds with reads that are stuck on other nodes,
+so its own node never answers one alone. R7 rests on the simulator. The suite keeps the run without R13.
+
+## Two of five killed at full load
+
+`scripts/lose-two`: `moves` on 2 million records with 16 workers for 20 s, and the sequencer and one more node
+killed together. Five runs in a row, with no violation. The targets are 2 s and 20 s.
+
+| load average before | moves a second | longest stall | three copies after |
+| --- | --- | --- | --- |
+| 75 | 1,027,000 | 0.85 s | 1.1 s |
+| 99 | 207,000 | 1.04 s | 1.8 s |
+| 191 | 196,000 | 0.99 s | 2.5 s |
+| 272 | 216,000 | 1.05 s | 1.5 s |
+| 321 | 232,000 | 0.96 s | 1.6 s |
+
+These are killed processes, whose links are refused at once. A machine that falls silent is noticed only after
+1.5 s: in `chaos` one costs about 1.8 s, and two in a row about 3.5 s.
+
+## Bugs found
+
+1. **No new client could connect while etcd was down**, though the nodes were serving. Clients now keep the
+   members' addresses beside the secret, and ask those. A machine that has never connected still needs etcd.
+2. **A node that had just been cut off could claim, and the others waited 1.2 s for it** although they
+   suspected it. Two silent faults in a row stalled for up to 4.5 s. They now wait 0.4 s for such a claim. The
+   longest stalls of five seeds went from 4.1 to 4.5 s (150 s each) to 3.1 to 3.5 s (85 s each, on a quieter
+   machine), but for one of 4.4 s, in which the second fault paused a worker's relay.
+3. **A worker waited 3 s for a paused relay**, long after that node had left the map. It now waits 1 s for a
+   relay that it no longer wants. The longest stall of such a pause went from 3.0 s to 1.8 s.
+4. **Garbage ended nodes and clients.** The fuzz test (crates/protocol/tests/garbage) damages a small cluster's own
+   traffic, and found these in its first 240 runs of each channel:
+   - a map with a wrong index or count, in a call or in the register, panicked nodes and clients;
+   - a cut that did not decode ended the node;
+   - a cut or ledger that gave a seat twice panicked it;
+   - an image with a huge offset overflowed a bounds check;
+   - a damaged slot or older version tripped an assertion in the reader.
+
+   Maps, tables, ledgers and the register's value are now checked as they are decoded, and a cut before it is
+   applied. After that, 1,200 runs of each of nine channels passed. A lie that is well formed, from a holder
+   of the secret, can still stall a cluster or spoil its records.
