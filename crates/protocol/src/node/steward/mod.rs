@@ -81,6 +81,10 @@ pub struct Steward {
     next_tick: Time,
 }
 
+fn machines<'a>(members: impl IntoIterator<Item = &'a Member>) -> usize {
+    members.into_iter().map(|member| &member.machine).collect::<BTreeSet<_>>().len()
+}
+
 impl Steward {
     pub fn new(founders: usize) -> Steward {
         Steward { founders, ..Steward::default() }
@@ -275,7 +279,11 @@ impl Steward {
                 + if is_second_best { TURNS_MAX } else { 0 };
             let delay = GATHERING
                 + TURN * turns
-                + if dropped >= members.len() { MINORITY_DELAY } else { Duration::ZERO };
+                + if dropped >= members.len() && machines(&members) < COPIES {
+                    MINORITY_DELAY
+                } else {
+                    Duration::ZERO
+                };
             let anybody_sealed = membership.serving().is_none() || watch.sees_a_change_begun();
             let is_others = self.known.claimed > watch.map.epoch && self.known.claimant != shared.me.id;
             // A node that has just been cut off can still claim, and will get no further.
@@ -348,9 +356,8 @@ impl Steward {
         let Some(map) = self.watch.as_ref().map(|watch| &watch.map) else { return };
         newcomers.retain(|newcomer| map.members.iter().all(|member| member.address != newcomer.address));
         newcomers.truncate(MEMBERS_MAX - map.members.len());
-        let machines: BTreeSet<_> = newcomers.iter().chain([&shared.me]).map(|node| &node.machine).collect();
         let is_here = |member: &Member| member.machine == shared.me.machine;
-        if machines.len() >= COPIES
+        if machines(newcomers.iter().chain([&shared.me])) >= COPIES
             && shared.now >= self.next_plan
             && !map.takes_updates()
             && map.shards_without(|member| is_here(&map.members[member.index()])).next().is_none()

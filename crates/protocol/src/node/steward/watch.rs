@@ -3,6 +3,7 @@
 //! A probe is answered by the node's own thread, through its agent, so it tests the network, the agent
 //! and the applier's thread together. The answer says whom that node suspects.
 
+use super::machines;
 use crate::Time;
 use crate::ids::{MemberIndex, NodeId};
 use crate::map::{Map, Member};
@@ -210,7 +211,9 @@ impl Watch {
     /// reach the register, so nobody waits for them for ever.
     pub fn choice(&self, me: NodeId) -> (Result<Vec<Member>, String>, bool) {
         match (self.survivors(), self.survivors_around(self.map.index_of(me))) {
-            (Ok(best), Ok(own)) if own.len() > best.len() => (Ok(own), false),
+            (Ok(best), Ok(own)) if (machines(&own), own.len()) > (machines(&best), best.len()) => {
+                (Ok(own), false)
+            }
             (Ok(best), Ok(own)) if best.iter().all(|member| member.id != me) => (Ok(own), true),
             (Err(_), Ok(own)) => (Ok(own), false),
             (best, _) => (best, false),
