@@ -348,12 +348,13 @@ impl Steward {
         self.start_claim(shared, members, reason);
     }
 
-    /// Two machines may be left that the others can reach only one of. If that one has every shard, it
-    /// goes on with them instead, since updates need three.
+    /// Of two machines that are left, one may be very slow or out of the applicants' reach. If the other
+    /// has every shard, it goes on with the applicants instead, since updates need three.
     fn regroup(&mut self, shared: &mut Shared) {
-        let partial = self.applicants.values().filter(|(applicant, _)| !applicant.reaches_all);
+        let Some(watch) = &self.watch else { return };
+        let (map, has_laggard) = (&watch.map, watch.has_laggard());
+        let partial = self.applicants.values().filter(|(applicant, _)| !applicant.reaches_all || has_laggard);
         let mut newcomers: Vec<_> = partial.map(|(applicant, _)| applicant.member.clone()).collect();
-        let Some(map) = self.watch.as_ref().map(|watch| &watch.map) else { return };
         newcomers.retain(|newcomer| map.members.iter().all(|member| member.address != newcomer.address));
         newcomers.truncate(MEMBERS_MAX - map.members.len());
         let is_here = |member: &Member| member.machine == shared.me.machine;

@@ -159,6 +159,11 @@ impl Watch {
         self.has_seen_lag && now < self.began + RECOVERY && self.map.takes_updates()
     }
 
+    /// Whether another member is too slow to keep, even if there are too few to tell whose fault it is.
+    pub fn has_laggard(&self) -> bool {
+        self.members.iter().any(|watched| watched.lag >= LAG_LIMIT)
+    }
+
     pub fn suspects(&self) -> impl Iterator<Item = NodeId> {
         self.members
             .iter()
