@@ -140,7 +140,8 @@ impl Watch {
                 _ => watched.lag.saturating_sub(elapsed / 3),
             };
             watched.lag = lag.min(LAG_LIMIT + PROMPT);
-            self.has_seen_lag |= !lag.is_zero();
+            // A slow node finds its probes answered when it wakes, and knows itself only by its gaps.
+            self.has_seen_lag |= !lag.is_zero() || elapsed > OWN_GAP_MAX * 2 / 3;
         }
         let most_are_prompt = 2 * self.members.iter().filter(|watched| watched.lag < LAG_LIMIT / 4).count()
             > self.members.len();
