@@ -352,7 +352,7 @@ impl Steward {
     /// has every shard, it goes on with the applicants instead, since updates need three.
     fn regroup(&mut self, shared: &mut Shared) {
         let Some(watch) = &self.watch else { return };
-        let (map, has_laggard) = (&watch.map, watch.has_laggard());
+        let (map, has_laggard) = (&watch.map, watch.has_laggard(shared.me.id));
         let partial = self.applicants.values().filter(|(applicant, _)| !applicant.reaches_all || has_laggard);
         let mut newcomers: Vec<_> = partial.map(|(applicant, _)| applicant.member.clone()).collect();
         newcomers.retain(|newcomer| map.members.iter().all(|member| member.address != newcomer.address));

@@ -160,9 +160,11 @@ impl Watch {
         self.has_seen_lag && now < self.began + RECOVERY && self.map.takes_updates()
     }
 
-    /// Whether another member is too slow to keep, even if there are too few to tell whose fault it is.
-    pub fn has_laggard(&self) -> bool {
-        self.members.iter().any(|watched| watched.lag >= LAG_LIMIT)
+    /// Whether another member is too slow to keep, though there are too few for a majority to say so.
+    pub fn has_laggard(&self, me: NodeId) -> bool {
+        let is_prompt = |me: MemberIndex| self.members[me.index()].lag < LAG_LIMIT / 4;
+        self.map.index_of(me).is_some_and(is_prompt)
+            && self.members.iter().any(|watched| watched.lag >= LAG_LIMIT)
     }
 
     pub fn suspects(&self) -> impl Iterator<Item = NodeId> {
