@@ -24,6 +24,10 @@ const FIRST_GUARDED_SWEEP: usize = 3;
 /// visits only one vertex in this many, though no fewer than the least for each worker.
 const SAMPLED_ONE_IN: usize = 16;
 const LEAST_SAMPLE: usize = 4096;
+/// The two ways in which a vertex is called to the next sweep.
+const CALL_UNLESS_FIRM: u64 = 1;
+const CALL_ALWAYS: u64 = 2;
+const CALLS_PER_WORD: u32 = 32;
 
 /// Where a level's labels come from.
 #[derive(Clone, Copy, PartialEq)]
@@ -60,7 +64,7 @@ pub fn settle(
         visited_share = ((length / SAMPLED_ONE_IN).max(LEAST_SAMPLE) as f64 / length as f64).min(1.0);
         fastrand::shuffle(&mut awake);
         let sample = (awake.len() as f64 * visited_share) as usize;
-        awake.drain(sample..).for_each(|vertex| mover.wake(vertex, true));
+        awake.drain(sample..).for_each(|vertex| mover.wake(vertex, CALL_ALWAYS));
     }
     for number in 0..MOST_SWEEPS {
         mover.order(&mut awake);
@@ -90,7 +94,10 @@ struct Mover<'a> {
     /// By row: a hash of where the last visit left the vertex. It sets the order of visits, no more.
     turns: Vec<u16>,
     salt: u64,
-    /// A bit for each vertex of the level: those to visit in the next sweep.
+    /// By row: whether most of the vertex's links led into its community at its last visit. Then only
+    /// a neighbour that leaves that community can make another the heavier.
+    firm: Vec<bool>,
+    /// Two bits for each vertex of the level: its calls to the next sweep.
     woken: Vec<u64>,
 }
 
@@ -104,7 +111,8 @@ impl<'a> Mover<'a> {
             restless: vec![false; share.vertices.len()],
             turns: vec![0; share.vertices.len()],
             salt: fastrand::u64(..) | 1,
-            woken: vec![0; share.owners.vertices.div_ceil(64) as usize],
+            firm: vec![false; share.vertices.len()],
+            woken: vec![0; share.owners.vertices.div_ceil(CALLS_PER_WORD) as usize],
         }
     }
 
@@ -122,18 +130,27 @@ impl<'a> Mover<'a> {
         self.sweep.visits += 1;
         self.sweep.gain += gain;
         self.turns[row] = (u64::from(to).wrapping_mul(self.salt) >> 48) as u16;
+        let (inside, all) = self.tally.sums().fold((0, 0), |(inside, all), (community, weight)| {
+            (if community == to { weight } else { inside }, all + weight)
+        });
+        self.firm[row] = 2 * inside > all;
         let restless = std::mem::take(&mut self.restless[row]);
         // Two neighbours on different workers can each join the other's community at once, for
         // ever. Of two such moves one goes to a higher number, and that one waits a sweep.
         if self.guarded && restless && to > from {
-            self.wake(visit.vertex, true);
+            self.wake(visit.vertex, CALL_ALWAYS);
         } else if to != from {
             block.commit_move(level, visit, self.share.degree(visit.vertex), to);
             self.sweep.moves += 1;
             self.restless[row] = true;
             // A neighbour in the new community has only more reason to stay.
             let around = block.labels_around(visit).zip(self.share.neighbours(visit.links.clone()));
-            around.for_each(|(label, &neighbour)| self.wake(neighbour, label != to));
+            for (label, &neighbour) in around {
+                self.wake(
+                    neighbour,
+                    u64::from(label != to) * CALL_UNLESS_FIRM + u64::from(label == from) * CALL_ALWAYS,
+                );
+            }
         }
         Step::Over
     }
@@ -176,14 +193,16 @@ impl<'a> Mover<'a> {
         Some((best, 2.0 * (best_score - staying) / self.share.graph_degree as f64))
     }
 
-    fn wake(&mut self, vertex: u32, wanted: bool) {
-        self.woken[vertex as usize / 64] |= u64::from(wanted) << (vertex % 64);
+    fn wake(&mut self, vertex: u32, calls: u64) {
+        self.woken[(vertex / CALLS_PER_WORD) as usize] |= calls << (vertex % CALLS_PER_WORD * 2);
     }
 
     /// Waits for the others. Returns what all did, and this worker's vertices for the next sweep.
     fn end_sweep(&mut self, group: &mut Group) -> Result<(Sweep, Vec<u32>)> {
         let own = std::mem::take(&mut self.sweep);
-        let words = |vertices: Range<u32>| vertices.start as usize / 64..vertices.end.div_ceil(64) as usize;
+        let words = |vertices: Range<u32>| {
+            (vertices.start / CALLS_PER_WORD) as usize..vertices.end.div_ceil(CALLS_PER_WORD) as usize
+        };
         let message = |worker| (own, self.woken[words(self.share.owners.range(worker))].to_vec());
         let messages = (0..group.size).map(message).collect();
         self.woken.fill(0);
@@ -197,8 +216,11 @@ impl<'a> Mover<'a> {
             all.gain += sweep.gain;
             woken.iter_mut().zip(bits).for_each(|(word, bits)| *word |= bits);
         }
-        let is_woken =
-            |vertex: &u32| woken[*vertex as usize / 64 - own_words.start] >> (vertex % 64) & 1 == 1;
+        let is_woken = |&vertex: &u32| {
+            let calls =
+                woken[(vertex / CALLS_PER_WORD) as usize - own_words.start] >> (vertex % CALLS_PER_WORD * 2);
+            calls & CALL_ALWAYS != 0 || (calls & CALL_UNLESS_FIRM != 0 && !self.firm[self.share.row(vertex)])
+        };
         Ok((all, self.share.vertices.clone().filter(is_woken).collect()))
     }
 }
