@@ -1,8 +1,8 @@
 # Louvain on the store
 
 `farline louvain` must reach the modularity of sequential Louvain while many processes move vertices at
-once, with labels and totals only in the store, on machines that share no disk. All figures are from one
-32-core machine that other jobs were using (load average 6 to 35), so the times are rough.
+once, with labels and totals only in the store, on machines that share no disk. Unless a section says
+otherwise, figures are from one 32-core machine that other jobs were using (load average 6 to 35), so the times are rough.
 
 ## How it works
 
@@ -10,9 +10,10 @@ once, with labels and totals only in the store, on machines that share no disk. 
   are integers (fractions are scaled to sum to 2^51), so totals are exact. Whenever a level settles, each
   total is compared with its members' sum, and a difference fails the run.
 - A worker owns a range of vertices and keeps their edges. It visits them in blocks of at most 4,096: one
-  read for the labels, one for those totals that the first did not bring, then one update for each move.
-  A block's later visits see its earlier moves. Nothing read outlives the block.
-- Between sweeps a worker also keeps two bits for a vertex: whether to visit it, and whether it just moved.
+  read for the labels, more at the same state for the totals that the choices turn on, then one update for
+  each move. A block's later visits see its earlier moves. No label or total outlives the block.
+- Between sweeps a worker keeps only what says whether and when to visit a vertex: a few bits, and a 16-bit
+  hash of where it left it.
 - Barriers and messages go through two tables. The same all-to-all exchange numbers a file's vertices,
   deals out the edges, wakes neighbours and carries coarse edges. Parts and workers both use it, so one
   machine runs the same code as many.
@@ -81,9 +82,80 @@ sweep took 2.3 s. That change was only a test of the explanation: it would leave
 So the target for time rests on a store whose readers neither wait nor lock. Nearly all the work is reading:
 about 120 records for each move, since a block of 65,536 links among 2 M scrambled vertices repeats few.
 
+## Catching up with plain memory
+
+The aim was three times PLM's time on that graph. These are from 32-core machines (AMD EPYC) that ran nothing
+else: five nodes, default settings (16 workers), every run.
+
+    farline louvain --vertices 2000000 --seed 1 --write-graph big.txt
+    tools/plm/plm.py big.txt
+    farline louvain big.txt --json
+
+| | seconds | PLM in the same session | modularity | records read | CPU seconds |
+| --- | --- | --- | --- | --- | --- |
+| design A (`baseline`), one run | first level unfinished at 62 | | | | |
+| design B, before | 11.9, 10.3, 11.4 | 2.9, 2.7, 3.3 | 0.6988 | 380 M | 243 |
+| steps 1 to 7 | 6.6, 7.0, 6.1 | the same | 0.6988 | 225 M | 138 |
+| **and step 8** | **5.2, 4.9, 4.9** | 2.3, 3.2, 2.8 | 0.6988 | 194 M | 116 |
+
+That is 1.7 times PLM by the medians, and 2.2 in the worst pair. PLM's modularity was 0.6983 to 0.6986. The last row
+read the file (7.5 to 8.6 s, timed apart) and the others generated the same graph. It also had another, quieter
+machine and other changes to the store, so step 8 alone explains less than the whole gap.
+
+The first profile was flat: nothing took over 8%, and most of it was paid for each record read. So the steps read
+fewer, and touch less memory. Steps 1 to 7 were not timed one by one.
+
+1. **Only the totals that matter.** A community's score is at most the weight to it. A visit asks for its own total
+   and the heaviest ones, and for more only if one could still win. The choice is the same as with all of them.
+2. **Blocks of 16,384 links**, not 65,536, to fit in the cache. A block no longer waits for its moves' receipts;
+   they count towards the limit in flight instead.
+3. **Vertices in the order of their communities**, so that neighbourhoods overlap. With step 1, one worker read
+   3.4 M records in the second sweep and 2.5 M in the third, for about 3.7 M links.
+4. **Coarsening follows each edge once**, from one end, and reads only labels. The next level's numbers are
+   written and read only for the communities that have members.
+5. **A sample on the way down.** That sweep visited 2 M vertices to make 110 moves. It now starts with a
+   sixteenth, and stops if the gain, scaled up, is too small. Small levels are still swept whole.
+6. **Packed dealing.** A link travels in five bytes, through buffers that are used again, and straight into its
+   row. Weights of one are neither sent nor kept. The time before the first sweep fell from 2.1 s to 1.2.
+7. **Less work for a record.** A small hash table that does not branch on whether a key is new; a long read skips
+   the client's search for repeats; the agent has a short way for a READ of one line.
+8. **Firm vertices sleep.** One with most of its links inside its community is woken only when a neighbour leaves
+   that community. Visits fell from 6.3 M to 5.2 M.
+
+What did not help: **more workers**. After step 7, 24 took 6.4, 6.7 and 6.4 s, and 32 took 6.6, 6.7 and 6.7, reading 236 M and
+251 M records, since each holds less of a community. The default stays at half the cores.
+
+The real graphs lost nothing that five runs can show. With 16 workers, least and median by igraph: soc-slashdot
+0.350, 0.351; email-enron 0.616, 0.618; astro-ph 0.737, 0.737. Before step 8, with 32 workers, the least were 0.349,
+0.610 and 0.735.
+
+What is left of 4.9 s: 1.1 dealing, 2.5 in the first level, 0.5 coarsening, 0.8 above and on the way down. Nearly a
+third of the CPU is the kernel's. A record of 16 bytes crosses the socket as a line of 64.
+
+## Many parts
+
+Side by side on the one busy machine, before step 8, with four workers in each part:
+
+| nodes, parts | vertices, edges | seconds | modularity | largest worker, node |
+| --- | --- | --- | --- | --- |
+| 16, 16 | 8 M, 125 M | 32 | 0.6999 | 99 MiB, 779 MiB |
+| 32, 64 | 4 M, 62.5 M | 104 | 0.6994 | 39 MiB, 693 MiB |
+| the same, with fewer messages | | 42 | 0.6992 | 48 MiB, 626 MiB |
+
+With 256 workers the kernel took more time than the program: every trip and every look at a barrier was a small
+message to each node. Now a block grows with the number of workers, up to 60,000 links, and a waiting worker
+watches one absent member, not all. The machine's load differed between those two runs, but the parts' CPU time fell
+too, from 489 s to 376.
+
+A billion edges take this on machine *n* of 16. A worker should need about 0.8 GiB, at the 52 bytes an edge seen above.
+
+    farline louvain --cluster CLUSTER --run billion --parts 16 --part n --workers 4 \
+        --vertices 64000000 --edges 1000000000 --seed 1 --json
+
 ## Not tried
 
 - Separate machines. Several parts have run only side by side on one.
-- Ordering a worker's vertices by community before coarsening and on the way down, so that blocks repeat more.
-- The bits that wake neighbours cost each worker up to a bit for every vertex of the graph in each sweep.
-  That is 6 MB at 50 M vertices, but would need a sparse form long before 2,000 M.
+- Fetching only the half of a line that holds a small record, skipping through older versions, or another allocator.
+- Dealing vertices out again by community, so that a worker holds whole ones.
+- The bits that wake neighbours cost each worker two for every vertex of the graph in each sweep.
+  That is 16 MB at 64 M vertices, but would need a sparse form long before 2,000 M.
