@@ -46,6 +46,9 @@ pub struct Arguments {
     /// Where this node keeps its part of checkpoints; every node needs one of its own to take any
     #[arg(long, value_name = "DIRECTORY")]
     data: Option<PathBuf>,
+    /// Where to serve /metrics and /health over HTTP, to anybody who asks
+    #[arg(long, value_name = "HOST:PORT", value_parser = resolve)]
+    metrics: Option<SocketAddr>,
     /// How many threads serve remote reads and writes [default: by this machine's cores]
     #[arg(long)]
     agent_threads: Option<std::num::NonZeroUsize>,
@@ -84,6 +87,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         agent_threads: arguments.agent_threads.map(usize::from),
         disorder: arguments.disorder,
         data: arguments.data,
+        metrics: arguments.metrics,
     })
 }
 

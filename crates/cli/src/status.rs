@@ -37,15 +37,16 @@ fn print_table(status: &Status) {
         short => format!("{short} shards have fewer than three whole replicas"),
     };
     println!("epoch {}, {} nodes, {health}\n", status.epoch, status.nodes.len());
-    println!("{:<22} {:<16} {:>8} {:>10} {:>11}", "address", "machine", "pid", "CPU", "wire");
+    println!("{:<22} {:<16} {:>8} {:>10} {:>11}  metrics", "address", "machine", "pid", "CPU", "wire");
     for (index, node) in status.nodes.iter().enumerate() {
         println!(
-            "{:<22} {:<16} {:>8} {:>8.1} s {:>11}{}{}",
+            "{:<22} {:<16} {:>8} {:>8.1} s {:>11}  {}{}{}",
             node.address,
             node.machine,
             node.pid,
             node.cpu_seconds,
             ByteSize(node.wire_bytes),
+            node.metrics.map_or("-".into(), |address| format!("http://{address}/metrics")),
             if index == 0 { "  sequencer" } else { "" },
             if node.answering { "" } else { "  not answering" },
         );

@@ -47,6 +47,7 @@ pub use client::{Client, Completion, Counters};
 pub use connection::{CLUSTER_VARIABLE, Options};
 pub use errands::Progress;
 pub use error::{Error, Result, UpdateId};
+pub use farline_protocol::activity::{Activity, BusyRecord, Eviction, Totals, Waits};
 pub use farline_protocol::client::CommitStep;
 pub use farline_protocol::schema::{FieldSpec, Schema, Type};
 pub use farline_protocol::update::{Comparison, Outcome};

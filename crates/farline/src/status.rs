@@ -1,6 +1,6 @@
 //! What the cluster says of itself.
 
-use crate::{Client, Error, Result};
+use crate::{Activity, Client, Error, Result};
 use farline_protocol::ids::MemberIndex;
 use farline_protocol::map::{COPIES, Member};
 use farline_protocol::message::{Answer, Question, Report};
@@ -46,6 +46,14 @@ pub struct NodeStatus {
     pub writes_held: u64,
     /// Requests that its agent has rejected for their key.
     pub keys_rejected: u64,
+    /// Lines that its agent has fetched for READs.
+    pub lines_read: u64,
+    /// What it may spend on tables.
+    pub memory_bytes: u64,
+    /// Where it serves `/metrics` and `/health`, if it does.
+    pub metrics: Option<SocketAddr>,
+    /// What it has done, and how it stands.
+    pub activity: Activity,
 }
 
 impl Client {
@@ -102,9 +110,18 @@ impl Client {
 
 fn node_status(member: &Member, shards: usize, report: Option<Report>) -> NodeStatus {
     let answering = report.is_some();
-    let Report { cpu_seconds, wire_bytes, gaps_opened, writes_held, keys_rejected, .. } =
-        report.unwrap_or_default();
-    let Member { address, machine, pid, draining, .. } = member.clone();
+    let Report {
+        cpu_seconds,
+        wire_bytes,
+        gaps_opened,
+        writes_held,
+        keys_rejected,
+        lines_read,
+        metrics,
+        activity,
+        ..
+    } = report.unwrap_or_default();
+    let Member { address, machine, pid, draining, memory_bytes, .. } = member.clone();
     NodeStatus {
         address,
         machine,
@@ -117,5 +134,9 @@ fn node_status(member: &Member, shards: usize, report: Option<Report>) -> NodeSt
         gaps_opened,
         writes_held,
         keys_rejected,
+        lines_read,
+        memory_bytes,
+        metrics,
+        activity: *activity,
     }
 }

@@ -3,6 +3,7 @@
 use crate::crew::Threads;
 use crate::keeper::Keeper;
 use crate::machine;
+use crate::metrics::Metrics;
 use crate::registrar::Registrar;
 use crate::toucher::Toucher;
 use anyhow::{Context, ensure};
@@ -49,6 +50,8 @@ pub struct Options {
     pub disorder: Disorder,
     /// Where it keeps its part of checkpoints. Without one, the cluster can take none.
     pub data: Option<PathBuf>,
+    /// Where it serves `/metrics` and `/health`, if anywhere.
+    pub metrics: Option<SocketAddr>,
 }
 
 /// Runs a node. It returns when the node has been drained, or with an error.
@@ -79,6 +82,10 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         draining: false,
         memory_bytes: options.memory_bytes.unwrap_or_else(machine::memory_for_tables_bytes),
     };
+    let mut metrics = options.metrics.map(Metrics::start).transpose()?;
+    if let Some(metrics) = metrics.as_mut().filter(|metrics| metrics.address.ip().is_unspecified()) {
+        metrics.address.set_ip(address.ip());
+    }
     tracing::info!(%address, machine = me.machine, memory_mib = me.memory_bytes >> 20, "starting");
 
     machine::allow_many_links();
@@ -91,6 +98,8 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     settings.crew = Some(Arc::new(Threads::start(settings.applier_lanes)?));
     let host = Host {
         agent: Agent::start(listener, agent_options, memory.clone(), waker.clone())?,
+        memory_bytes: me.memory_bytes,
+        metrics,
         node: Node::new(me, settings, memory),
         registrar: Registrar::start(options.cluster.register(), waker)?,
         toucher: Toucher::start()?,
@@ -109,6 +118,8 @@ struct Host {
     registrar: Registrar,
     toucher: Toucher,
     keeper: Keeper,
+    metrics: Option<Metrics>,
+    memory_bytes: u64,
     calls: HashMap<CallId, Call>,
     last_call: u64,
 }
@@ -128,7 +139,12 @@ impl Host {
                     return Ok(());
                 }
             }
-            let wait = wake.saturating_sub(origin.elapsed()).min(Duration::from_secs(1));
+            let now = origin.elapsed();
+            if self.metrics.as_ref().is_some_and(|metrics| metrics.is_due(now)) {
+                let report = self.report();
+                self.metrics.as_mut().expect("it is due").publish(now, report);
+            }
+            let wait = wake.saturating_sub(now).min(Duration::from_secs(1));
             self.endpoint.poll(&mut outbox, wait, |tag, result| self.node.answer(tag, result));
         }
     }
@@ -146,7 +162,10 @@ impl Host {
     fn carry_out(&mut self, effect: Effect) -> ControlFlow<()> {
         match effect {
             Effect::Answer(call, answer) => self.answer(call, &answer),
-            Effect::Report(call) => self.answer(call, &message::encode(&Answer::Reported(self.report()))),
+            Effect::Report(call) => {
+                let report = self.report();
+                self.answer(call, &message::encode(&Answer::Reported(report)));
+            }
             Effect::ReadRegister => self.registrar.read(),
             Effect::SwapRegister(registered) => self.registrar.swap(registered),
             Effect::Touch(region, range) => self.toucher.touch(&region, range),
@@ -165,7 +184,7 @@ impl Host {
         self.calls.remove(&call).expect("the node answers each call once").answer(answer);
     }
 
-    fn report(&self) -> Report {
+    fn report(&mut self) -> Report {
         let agent = self.agent.counters();
         Report {
             cpu_seconds: machine::cpu_seconds_used(),
@@ -174,6 +193,11 @@ impl Host {
             gaps_opened: agent.gaps_opened,
             writes_held: agent.writes_held,
             keys_rejected: agent.keys_rejected,
+            lines_read: agent.lines_read,
+            links_denied: agent.links_denied,
+            memory_bytes: self.memory_bytes,
+            metrics: self.metrics.as_ref().map(|metrics| metrics.address),
+            activity: Box::new(self.node.activity()),
         }
     }
 }

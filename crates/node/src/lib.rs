@@ -6,6 +6,7 @@ mod crew;
 mod host;
 mod keeper;
 mod machine;
+mod metrics;
 mod registrar;
 mod toucher;
 

@@ -159,6 +159,7 @@ impl LocalCluster {
             // Half of the cores are left for the workers.
             .args(["--agent-threads", &(machine::cores() / (2 * nodes)).max(1).to_string()])
             .args(["--disorder", &disorder.to_string()])
+            .args(["--metrics", "127.0.0.1:0"])
             .arg("--data")
             .arg(self.directory.data_path(number))
             .stdin(Stdio::null())

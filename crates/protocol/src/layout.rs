@@ -82,7 +82,7 @@ pub mod board {
     }
 
     /// On the sequencer, from a writer: its incarnation, its last ready batch, the verdicts that it has
-    /// taken, and a pulse that changes with every write.
+    /// taken, a pulse that changes with every write, and four words of figures for operators.
     pub fn ready(seat: Seat) -> u64 {
         READY + LINE_BYTES * u64::from(seat.0)
     }

@@ -4,6 +4,7 @@
 //! [`client::Session`] is the side of a worker, and [`node::Node`] the side of a machine that holds
 //! records. The other modules are what both must agree on.
 
+pub mod activity;
 pub mod client;
 pub mod errand;
 pub mod ids;

@@ -1,5 +1,6 @@
 //! The calls that a node answers. They concern tables and membership, and no read or update needs one.
 
+use crate::activity::Activity;
 use crate::client::Snapshot;
 use crate::errand::{Errand, Progress, StateId, WalkOrder};
 use crate::ids::{CutNumber, Epoch, ErrandId, Incarnation, NodeId, Seat, TableId};
@@ -8,6 +9,7 @@ use crate::map::{Map, Member};
 use crate::table::{TableEntry, TableSpec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use zerocopy::IntoBytes;
 
@@ -213,6 +215,16 @@ pub struct Report {
     pub writes_held: u64,
     /// Requests that its agent has rejected for their key.
     pub keys_rejected: u64,
+    /// Lines that its agent has fetched for READs.
+    pub lines_read: u64,
+    /// Connections that did not know the secret.
+    pub links_denied: u64,
+    /// What it may spend on tables.
+    pub memory_bytes: u64,
+    /// Where it serves metrics, if it does.
+    pub metrics: Option<SocketAddr>,
+    /// What the node itself says.
+    pub activity: Box<Activity>,
 }
 
 /// Encodes a message as words.

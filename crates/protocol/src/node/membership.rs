@@ -8,6 +8,7 @@ use super::rebuild::Rebuild;
 use super::sequencer::Sequencer;
 use super::{CallId, Post, Settings, Shared, purpose};
 use crate::Time;
+use crate::activity::Activity;
 use crate::ids::{CutNumber, Epoch, NodeId};
 use crate::layout::{BOARD, board};
 use crate::ledger::{Cut, Ledger};
@@ -79,6 +80,25 @@ impl Membership {
 
     pub fn sequencer(&mut self) -> Option<&mut Sequencer> {
         self.serving.as_mut()?.sequencer.as_mut()
+    }
+
+    /// Those figures that follow from its place in the map.
+    pub fn standing(&self) -> Activity {
+        let (Some(serving), Some(post), Some(applier)) = (&self.serving, &self.post, &self.applier) else {
+            return Activity::default();
+        };
+        Activity {
+            epoch: Some(post.map.epoch.0),
+            takes_updates: post.takes_updates,
+            short_shards: post.map.short_shards() as u64,
+            writers: serving.sequencer.as_ref().map(Sequencer::writer_count),
+            table_bytes: applier
+                .ledger
+                .shard_bytes()
+                .saturating_mul(post.map.shards_of(post.me).count() as u64),
+            rebuild_left_bytes: serving.rebuild.left_bytes(),
+            ..Activity::default()
+        }
     }
 
     pub fn describe(&self, known: Option<Version>) -> Answer {

@@ -5,6 +5,7 @@
 //! also makes the cuts (`sequencer`) and runs the updates on hot records (`combiner`).
 
 mod applier;
+mod busiest;
 mod combiner;
 mod membership;
 mod rebuild;
@@ -14,11 +15,13 @@ mod steward;
 pub use applier::{Visited, Walk};
 
 use crate::Time;
+use crate::activity::{Activity, Totals};
 use crate::errand::{Errand, WalkOrder};
 use crate::ids::{ErrandId, MemberIndex};
 use crate::map::{Map, Member, Registered};
 use crate::message::{self, Answer, Question, Rejection};
 use crate::tags;
+use busiest::Busiest;
 use farline_fabric::{Fault, Memory, Outbox, Peer, Region, Tag};
 use membership::Membership;
 use std::collections::VecDeque;
@@ -128,6 +131,9 @@ struct Shared {
     effects: VecDeque<Effect>,
     /// Whether the host is still busy with an [`Effect::Touch`].
     touching: bool,
+    totals: Totals,
+    hottest: Busiest,
+    most_contended: Busiest,
 }
 
 impl Shared {
@@ -186,6 +192,9 @@ impl Node {
                 serials: tags::Serials::default(),
                 effects: VecDeque::new(),
                 touching: false,
+                totals: Totals::default(),
+                hottest: Busiest::default(),
+                most_contended: Busiest::default(),
                 me,
             },
             steward: Steward::new(settings.founders),
@@ -207,6 +216,22 @@ impl Node {
     /// Says whether the host is still busy with an [`Effect::Touch`].
     pub fn set_touching(&mut self, touching: bool) {
         self.shared.touching = touching;
+    }
+
+    /// What it has done and how it stands, as of the last time that it was driven.
+    pub fn activity(&mut self) -> Activity {
+        let Shared { now, totals, hottest, most_contended, .. } = &mut self.shared;
+        let list = |busiest: &mut Busiest| {
+            self.membership.ledger().map_or(Vec::new(), |ledger| busiest.list(*now, ledger))
+        };
+        Activity {
+            uptime_seconds: now.as_secs_f64(),
+            obstacle: self.steward.obstacle(),
+            totals: totals.clone(),
+            hottest: list(hottest),
+            most_contended: list(most_contended),
+            ..self.membership.standing()
+        }
     }
 
     /// Takes a call from a client or another node. [`drive`](Self::drive) must follow.

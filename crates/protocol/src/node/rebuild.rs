@@ -101,6 +101,10 @@ impl Rebuild {
         self.complete
     }
 
+    pub fn left_bytes(&self) -> u64 {
+        self.unfetched.iter().map(|part| part.range.end.saturating_sub(part.range.start)).sum()
+    }
+
     pub fn owes_nothing(&self) -> bool {
         self.owed.is_empty()
     }

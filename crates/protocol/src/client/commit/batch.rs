@@ -5,6 +5,7 @@
 //! already false, and otherwise tries once more and then goes to the combiner.
 
 use super::{BATCH, Pending, Queues};
+use crate::activity::Testimony;
 use crate::client::{Failure, Shared, View};
 use crate::fanout::Fanout;
 use crate::ids::{BatchNumber, TableId};
@@ -263,6 +264,14 @@ impl Batch {
                 Some(outcome) => pending.report(shared, outcome),
                 None => queues.try_again(shared, pending),
             }
+        }
+    }
+
+    /// Counts the updates that it has decided.
+    pub fn testify(&self, testimony: &mut Testimony) {
+        for Admitted { outcome, .. } in &self.admitted {
+            testimony.committed += u64::from(*outcome == Some(Outcome::Committed));
+            testimony.refused += u64::from(matches!(outcome, Some(Outcome::Refused { .. })));
         }
     }
 

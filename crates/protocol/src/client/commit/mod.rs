@@ -287,6 +287,7 @@ impl Writer {
         }
         let Some(stay) = self.stay else { return self.join(shared, view, outbox) };
         while let Some(mut batch) = self.batches.pop_front_if(|batch| batch.number <= self.receipts.closed) {
+            self.receipts.testimony.commit_microseconds = (shared.now - batch.started).as_micros() as u64;
             batch.report(shared, &mut self.queues);
             self.spare_batches.push(batch);
         }
@@ -296,7 +297,9 @@ impl Writer {
         let mut all_posted = true;
         for batch in &mut self.batches {
             if batch.stage == Stage::Locking && batch.is_answered() {
+                let conflicts = shared.counters.lock_conflicts;
                 batch.decide_and_post(shared, view, outbox, stay, &mut self.queues);
+                self.receipts.testimony.lock_conflicts += shared.counters.lock_conflicts - conflicts;
                 self.steps_begun.push(CommitStep::Post);
                 shared.wake = if self.queues.waiting.is_empty() { shared.wake } else { shared.now };
             }
@@ -305,6 +308,7 @@ impl Writer {
             if all_posted && batch.stage == Stage::Posting {
                 batch.stage = Stage::Ready;
                 self.receipts.ready = batch.number;
+                batch.testify(&mut self.receipts.testimony);
             }
         }
         let busy = !self.is_idle();

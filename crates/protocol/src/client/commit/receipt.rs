@@ -2,6 +2,7 @@
 //! its receipt and the combiner's verdicts.
 
 use super::{CommitStep, Queues, RECEIPT};
+use crate::activity::Testimony;
 use crate::client::{STALL_BEFORE_DOUBT, Shared, View};
 use crate::ids::BatchNumber;
 use crate::inbox::Stay;
@@ -29,6 +30,7 @@ pub struct Receipts {
     pub ready: BatchNumber,
     /// The last batch whose cut has closed.
     pub closed: BatchNumber,
+    pub testimony: Testimony,
     verdicts_issued: u64,
     verdicts_taken: u64,
     /// The ready batch and verdicts taken, as last written.
@@ -102,7 +104,12 @@ impl Receipts {
                 .write(
                     BOARD,
                     board::ready(stay.seat),
-                    &[stay.incarnation.0, self.ready.0, self.verdicts_taken, self.pulse],
+                    &self.testimony.after([
+                        stay.incarnation.0,
+                        self.ready.0,
+                        self.verdicts_taken,
+                        self.pulse,
+                    ]),
                 )
                 .flush(BOARD);
         }

@@ -207,6 +207,10 @@ impl Applier {
             (self.applying, shared.wake) = (Some(cut), shared.now);
             return Ok(false);
         }
+        for Lane { plan, .. } in &self.lanes {
+            shared.totals.slots_applied += plan.records().len() as u64;
+            shared.hottest.note(shared.now, plan.sample(post));
+        }
         cut.advances.iter().for_each(|&advance| self.ledger.advance(advance));
         cut.events.iter().try_for_each(|event| self.apply_event(shared, post, cut.number, event))?;
         self.ledger.cut = cut.number;

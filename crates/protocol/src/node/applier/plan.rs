@@ -5,6 +5,7 @@ use super::{Changed, Store, find_store};
 use crate::HashMap;
 use crate::ids::{Incarnation, ShardId, TableId};
 use crate::inbox::{self, Entry};
+use crate::node::{Post, busiest};
 use std::ops::Range;
 use zerocopy::IntoBytes;
 
@@ -48,6 +49,9 @@ pub struct Plan {
     runs: Vec<Run>,
     /// The table of each store, as they were before the cut's events.
     tables: Vec<TableId>,
+    /// The records of a sample of the runs, and the runs of earlier cuts.
+    sampled: Vec<u32>,
+    earlier_runs: u32,
 }
 
 impl Plan {
@@ -66,6 +70,13 @@ impl Plan {
             offset: record.offset,
         };
         self.records.iter().filter(|record| record.has_edits()).map(changed)
+    }
+
+    /// A sample of the changes to the records that this node leads.
+    pub fn sample(&self, post: &Post) -> impl Iterator<Item = (TableId, u64)> {
+        let records = self.sampled.iter().map(|&index| &self.records[index as usize]);
+        let led = records.filter(|record| post.map.primary(record.shard) == post.me);
+        led.map(|record| (self.tables[usize::from(record.store)], record.offset))
     }
 
     pub fn bytes(&self) -> &[u8] {
@@ -88,6 +99,8 @@ impl Plan {
             self.index.shrink_to(2 * self.records.len());
         }
         self.records.clear();
+        self.earlier_runs = self.earlier_runs.wrapping_add(self.runs.len() as u32);
+        self.sampled.clear();
         self.runs.clear();
         self.tables.clear();
     }
@@ -140,6 +153,9 @@ impl Plan {
                 None => record.first_run = run,
             }
             record.last_run = run;
+            if busiest::is_sampled(self.earlier_runs.wrapping_add(run)) {
+                self.sampled.push(index);
+            }
             self.runs.push(Run { start: entry.edits.start, bytes: entry.edits.len() as u32, next: END });
         }
     }

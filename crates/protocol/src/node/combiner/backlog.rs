@@ -8,6 +8,7 @@ use crate::Time;
 use crate::ids::{BatchNumber, Incarnation, Ticket};
 use crate::inbox::{Changes, Stay};
 use crate::ledger::Ledger;
+use crate::node::busiest;
 use crate::parcel::{self, Verdict};
 use crate::table::{Place, Shape};
 use crate::update::{Outcome, STEPS_MAX, Step, failed_condition};
@@ -47,6 +48,8 @@ pub struct Backlog {
     blocked: Vec<Blocked>,
     /// Whether a blocked update may have all its locks now.
     pub lock_won: bool,
+    /// The locks that a sample of the last batch's updates needed.
+    pub sampled: Vec<Place>,
 }
 
 /// The batch that is being made.
@@ -140,6 +143,11 @@ impl Backlog {
                 return false;
             }
             parcel.position += words;
+            if busiest::is_sampled(ticket.0) {
+                let runs = steps.chunk_by(|one, next| one.place == next.place);
+                self.sampled
+                    .extend(runs.filter(|run| run.iter().any(Step::needs_lock)).map(|run| run[0].place));
+            }
             match batch.attempt(&steps) {
                 Attempt::Over(outcome) => verdicts.push(Verdict { ticket, outcome }),
                 Attempt::LacksLock => {

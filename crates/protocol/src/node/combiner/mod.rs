@@ -161,6 +161,8 @@ impl Combiner {
             &mut self.holdings,
             &mut self.changes,
         ));
+        let sample = self.backlog.sampled.drain(..).map(|place| (place.table, place.offset));
+        shared.most_contended.note(shared.now, sample);
         self.holdings.let_go(shared, number, &mut self.changes);
         if decided.is_empty() && self.changes.is_empty() {
             // A whole batch of updates may have been set aside, and then no answer leads to the rest.

@@ -1,12 +1,14 @@
 //! What goes in the next cut: ready batches, the combiner's verdicts, evictions, and clients' orders.
 
 use super::{OpenCut, Owed, Sequencer, Watched, tables};
+use crate::activity::{Eviction, Testimony, Totals};
 use crate::ids::{BatchNumber, Seat};
 use crate::inbox::{Posted, Stay};
 use crate::layout::{BATCHES_IN_FLIGHT, COMBINER_SEAT, SEATS, board};
 use crate::ledger::{Advance, Cut, Event, Keep};
 use crate::message::{Answer, FOUNDED_ANEW, Order, TOO_FEW_MACHINES};
 use crate::node::{Post, Shared};
+use crate::update::Outcome;
 use farline_fabric::rules::Rule;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,17 +27,29 @@ impl Sequencer {
         if let Some((batch, decided)) = self.combiner.take_ready_batches() {
             self.advance(&mut cut, Advance { seat: COMBINER_SEAT, batch, verdicts_taken: 0 });
             for (Stay { seat, incarnation }, verdicts) in decided {
+                let committed =
+                    verdicts.iter().filter(|verdict| verdict.outcome == Outcome::Committed).count();
+                shared.totals.updates_combined += verdicts.len() as u64;
+                shared.totals.updates_committed += committed as u64;
+                shared.totals.updates_refused += (verdicts.len() - committed) as u64;
                 self.record(&mut cut, Event::Decided(seat, incarnation, verdicts));
             }
         }
-        for seat in self.take_ready_lines(&mut cut) {
-            self.evict(&mut cut, seat, "it has been silent");
+        for seat in self.take_ready_lines(&mut shared.totals, &mut cut) {
+            let awaited = self.combiner.holders_waited_for_since(Some(self.running));
+            let has_lock = awaited.contains(&self.writers[&seat].incarnation);
+            self.evict(
+                shared,
+                &mut cut,
+                seat,
+                if has_lock { Eviction::SilentWithLock } else { Eviction::Silent },
+            );
         }
         for holder in self.combiner.holders_waited_for_since(self.running.checked_sub(PATIENCE)) {
             self.ledger
                 .seat_of(holder)
                 .into_iter()
-                .for_each(|seat| self.evict(&mut cut, seat, "it has held a lock for too long"));
+                .for_each(|seat| self.evict(shared, &mut cut, seat, Eviction::SlowWithLock));
         }
         let mut owed = Vec::new();
         for _ in 0..self.orders.len() {
@@ -44,7 +58,7 @@ impl Sequencer {
             else {
                 break;
             };
-            match self.carry_out(post, &mut cut, &order) {
+            match self.carry_out(shared, post, &mut cut, &order) {
                 Ok(Some(debt)) => owed.push((call, debt)),
                 Ok(None) => self.orders.push_back((call, order)),
                 Err(answer) => shared.answer(call, &answer),
@@ -68,10 +82,11 @@ impl Sequencer {
     }
 
     /// Includes every batch that is ready, and returns the writers that have been silent for too long.
-    fn take_ready_lines(&mut self, cut: &mut Cut) -> Vec<Seat> {
+    fn take_ready_lines(&mut self, totals: &mut Totals, cut: &mut Cut) -> Vec<Seat> {
         let (mut silent, mut advances) = (Vec::new(), Vec::new());
         for (&seat, watched) in &mut self.writers {
-            let [incarnation, ready, verdicts_taken, pulse, ..] = self.board.read_line(board::ready(seat));
+            let line @ [incarnation, ready, verdicts_taken, pulse, ..] =
+                self.board.read_line(board::ready(seat));
             if incarnation != watched.incarnation.0 || pulse == watched.pulse {
                 silent.extend((self.running >= watched.heard + PATIENCE).then_some(seat));
                 continue;
@@ -82,6 +97,10 @@ impl Sequencer {
             let batch = BatchNumber(
                 ready.clamp(account.last_batch.0, account.last_batch.0 + BATCHES_IN_FLIGHT as u64),
             );
+            if batch > account.last_batch {
+                let testimony = Testimony::from_line(line);
+                totals.hear(std::mem::replace(&mut watched.testimony, testimony), testimony);
+            }
             if batch > account.last_batch || verdicts_taken > account.verdicts_taken {
                 advances.push(Advance { seat, batch, verdicts_taken });
             }
@@ -94,9 +113,9 @@ impl Sequencer {
         silent
     }
 
-    fn evict(&mut self, cut: &mut Cut, seat: Seat, reason: &str) {
+    fn evict(&mut self, shared: &mut Shared, cut: &mut Cut, seat: Seat, reason: Eviction) {
         if let Some(Watched { incarnation, .. }) = self.writers.remove(&seat) {
-            tracing::info!(writer = %incarnation, cut = %cut.number, reason, "evicting a writer");
+            self.evictions.note(shared, incarnation, cut.number, reason);
             self.combiner.abandon(incarnation);
             self.record(cut, Event::Evict(seat));
             if !Rule::R8.holds() {
@@ -106,7 +125,13 @@ impl Sequencer {
     }
 
     /// `Ok(None)` means that the order must wait for a later cut.
-    fn carry_out(&mut self, post: &Post, cut: &mut Cut, order: &Order) -> Result<Option<Owed>, Box<Answer>> {
+    fn carry_out(
+        &mut self,
+        shared: &mut Shared,
+        post: &Post,
+        cut: &mut Cut,
+        order: &Order,
+    ) -> Result<Option<Owed>, Box<Answer>> {
         match *order {
             Order::Describe => {}
             // Joining tells a writer the outcome of its last updates, which acknowledges them.
@@ -131,7 +156,7 @@ impl Sequencer {
             Order::Drop(table) if self.ledger.tables.contains_key(&table) => {
                 // An update that only adds to counters would never notice that its table is gone.
                 while let Some((&seat, _)) = self.writers.first_key_value() {
-                    self.evict(cut, seat, "a table is being dropped");
+                    self.evict(shared, cut, seat, Eviction::TableDropped);
                 }
                 if self.combiner.owes(|_| true) {
                     return Ok(None);
@@ -152,7 +177,7 @@ impl Sequencer {
             }
             Order::Join { previous, forget, .. } => {
                 if let Some(seat) = previous.and_then(|previous| self.ledger.seat_of(previous)) {
-                    self.evict(cut, seat, "it asked to join again");
+                    self.evict(shared, cut, seat, Eviction::Rejoining);
                 }
                 // Its account is not final while the combiner has decisions on their way to a cut. And a
                 // writer that joins before a table goes would only be evicted again.
@@ -167,8 +192,16 @@ impl Sequencer {
                 let incarnation = self.ledger.next_incarnation;
                 forget.into_iter().for_each(|known| self.record(cut, Event::Forget(known)));
                 self.record(cut, Event::Join(seat, incarnation));
-                self.writers
-                    .insert(seat, Watched { incarnation, pulse: 0, heard: self.running, verdicts_issued: 0 });
+                self.writers.insert(
+                    seat,
+                    Watched {
+                        incarnation,
+                        pulse: 0,
+                        heard: self.running,
+                        verdicts_issued: 0,
+                        testimony: Testimony::default(),
+                    },
+                );
                 return Ok(Some(Owed::Seat { stay: Stay { seat, incarnation }, previous }));
             }
         }

@@ -3,12 +3,14 @@
 //! This file sends cuts and closes them. `draft` decides what goes in one.
 
 mod draft;
+mod evictions;
 mod tables;
 
 use super::applier::Applier;
 use super::combiner::Combiner;
 use super::{CallId, Post, RETRY_INTERVAL, Shared, purpose};
 use crate::Time;
+use crate::activity::Testimony;
 use crate::client::Snapshot;
 use crate::ids::{CutNumber, Incarnation, MemberIndex, Seat};
 use crate::inbox::Stay;
@@ -16,6 +18,7 @@ use crate::layout::{self, BOARD, COMBINER_SEAT, CUT, VERDICTS, VERDICTS_BYTES, b
 use crate::ledger::{Cut, Event, Keep, Ledger};
 use crate::message::{self, Answer, Description, Order};
 use crate::tags::{self, Label};
+use evictions::Evictions;
 use farline_fabric::rules::Rule;
 use farline_fabric::{Memory, Outbox, Region};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -38,6 +41,7 @@ enum Owed {
 struct OpenCut {
     cut: Cut,
     serial: u32,
+    made: Time,
     body: Vec<u64>,
     owed: Vec<(CallId, Owed)>,
     /// The members to which it has yet to be posted, and when.
@@ -54,6 +58,7 @@ struct Watched {
     /// When the pulse last changed, by `Sequencer::running`.
     heard: Duration,
     verdicts_issued: u64,
+    testimony: Testimony,
 }
 
 #[derive(Debug)]
@@ -67,6 +72,7 @@ pub struct Sequencer {
     open: Option<OpenCut>,
     orders: VecDeque<(CallId, Order)>,
     writers: BTreeMap<Seat, Watched>,
+    evictions: Evictions,
     /// R8: the writers whose locks stand. One leaves only when the cut that evicts it has closed.
     standing: BTreeSet<Incarnation>,
     /// A clock that runs only while cuts advance.
@@ -96,6 +102,7 @@ impl Sequencer {
             open: None,
             orders: VecDeque::new(),
             writers: BTreeMap::new(),
+            evictions: Evictions::default(),
             standing: BTreeSet::new(),
             running: Duration::ZERO,
             last_closed_at: shared.now,
@@ -107,6 +114,10 @@ impl Sequencer {
         self.orders.push_back((call, order));
     }
 
+    pub fn writer_count(&self) -> u64 {
+        self.writers.len() as u64
+    }
+
     /// Stops or resumes the making of cuts, and returns whether none is open.
     pub fn set_paused(&mut self, paused: bool) -> bool {
         self.paused = paused;
@@ -114,7 +125,8 @@ impl Sequencer {
     }
 
     /// Ends with the epoch, and returns the last cut that closed.
-    pub fn resign(self, shared: &mut Shared) -> CutNumber {
+    pub fn resign(mut self, shared: &mut Shared) -> CutNumber {
+        self.evictions.log();
         let waiting = self.open.into_iter().flat_map(|open| open.owed).map(|(call, _)| call);
         for call in waiting.chain(self.orders.into_iter().map(|(call, _)| call)) {
             shared.answer(call, &Answer::NotNow("the map is changing".into()));
@@ -163,13 +175,15 @@ impl Sequencer {
                     .flush(BOARD);
             }
         }
+        self.evictions.log_if_due(shared.now);
         self.combiner.drive(shared, post, outbox, &self.ledger, &self.standing, self.running);
         if self.open.is_none() && !self.paused && self.combiner.has_ready_batch() {
             shared.wake = shared.now;
         }
     }
 
-    fn close(&mut self, shared: &mut Shared, post: &Post, OpenCut { cut, owed, .. }: OpenCut) {
+    fn close(&mut self, shared: &mut Shared, post: &Post, OpenCut { cut, owed, made, .. }: OpenCut) {
+        shared.totals.cuts.note(shared.now - made);
         self.running += (shared.now - self.last_closed_at).min(TICK_MAX);
         self.last_closed_at = shared.now;
         // Before any receipt, so that a read that follows an acknowledgement sees the update.
@@ -226,6 +240,14 @@ impl Sequencer {
     fn open(&mut self, shared: &mut Shared, post: &Post, cut: Cut, owed: Vec<(CallId, Owed)>) -> OpenCut {
         self.ledger.cut = cut.number;
         let unsent = post.map.indexes().map(|member| (member, shared.now)).collect();
-        OpenCut { serial: shared.serials.take(), body: message::encode(&cut), cut, owed, unsent, applied: 0 }
+        OpenCut {
+            serial: shared.serials.take(),
+            made: shared.now,
+            body: message::encode(&cut),
+            cut,
+            owed,
+            unsent,
+            applied: 0,
+        }
     }
 }

@@ -144,7 +144,9 @@ impl Steward {
             shared.effects.push_back(Effect::Exit);
         }
         let (members, short_shards) = (map.members.len(), map.short_shards());
-        tracing::info!(epoch = %map.epoch, members, short_shards, member = includes_me(&map), "a map has opened");
+        let (lost, joined) = old.map(|old| (only_in(old, &map), only_in(&map, old))).unwrap_or_default();
+        let (member, rebuilding) = (includes_me(&map), map.is_rebuilding());
+        tracing::info!(epoch = %map.epoch, members, ?lost, ?joined, short_shards, rebuilding, member, "a map has opened");
         if old.is_some_and(|old| old.cluster != map.cluster) && membership.sealed < map.epoch {
             membership.wipe(shared)?;
         }
@@ -419,4 +421,13 @@ impl Steward {
         }
         Ok(())
     }
+}
+
+/// The addresses of the members that `map` has and `other` has not.
+fn only_in(map: &Map, other: &Map) -> Vec<std::net::SocketAddr> {
+    map.members
+        .iter()
+        .filter(|member| other.index_of(member.id).is_none())
+        .map(|member| member.address)
+        .collect()
 }

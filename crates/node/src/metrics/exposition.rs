@@ -1,0 +1,87 @@
+//! A report as Prometheus metrics. `docs/operations.md` says which to watch.
+
+use farline_protocol::activity::{Eviction, Waits};
+use farline_protocol::message::Report;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet, text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+use std::fmt;
+
+pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub fn render(report: &Report, healthy: bool) -> String {
+    let (mut registry, mut text) = (Registry::with_prefix("farline"), String::new());
+    registry.register_collector(Box::new(Scrape { report: report.clone(), healthy }));
+    text::encode(&mut text, &registry).expect("a string takes anything");
+    text
+}
+
+#[derive(Debug)]
+struct Scrape {
+    report: Report,
+    healthy: bool,
+}
+
+impl Collector for Scrape {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let (encoder, report) = (&mut encoder, &self.report);
+        let (activity, totals) = (&report.activity, &report.activity.totals);
+        for (name, help, value) in [
+            ("healthy", "Whether /health says so.", self.healthy.into()),
+            ("epoch", "The epoch that it serves in, or 0.", activity.epoch.unwrap_or(0).into()),
+            ("sequencer", "Whether it is the sequencer.", activity.writers.is_some().into()),
+            ("writers", "Writers with a seat.", activity.writers.unwrap_or(0)),
+            ("short_shards", "Shards with fewer than three whole replicas.", activity.short_shards),
+            ("rebuild_left_bytes", "What it has yet to fetch.", activity.rebuild_left_bytes),
+            ("table_bytes", "The memory that its shards take.", activity.table_bytes),
+            ("budget_bytes", "The memory that its shards may take.", report.memory_bytes),
+        ] {
+            single(encoder, name, help, ConstGauge::new(value as i64))?;
+        }
+        for (name, help, value) in [
+            ("lines_read", "Lines that its agent fetched for READs.", report.lines_read),
+            ("wire_bytes", "Bytes that its agent received and sent.", report.wire_bytes),
+            ("keys_rejected", "Requests of evicted writers or old epochs.", report.keys_rejected),
+            ("links_denied", "Connections that did not know the secret.", report.links_denied),
+            ("slots_applied", "Slots written or unlocked.", totals.slots_applied),
+            ("updates_combined", "Updates that the combiner decided.", totals.updates_combined),
+            ("lock_conflicts", "Times that an update found a lock taken.", totals.lock_conflicts),
+        ] {
+            single(encoder, name, help, ConstCounter::new(value))?;
+        }
+        single(encoder, "cpu_seconds", "Processor time used.", ConstCounter::new(report.cpu_seconds))?;
+        let outcomes = [("committed", totals.updates_committed), ("refused", totals.updates_refused)];
+        family(encoder, "updates", "Updates decided.", "outcome", outcomes)?;
+        let evictions = Eviction::ALL.map(Eviction::name).into_iter().zip(totals.evictions);
+        family(encoder, "evictions", "Writers evicted.", "reason", evictions)?;
+        histogram(encoder, "cut_seconds", "From the making of a cut to its closing.", &totals.cuts)?;
+        histogram(encoder, "commit_seconds", "From the start of a batch to its receipt.", &totals.commits)
+    }
+}
+
+fn single(encoder: &mut DescriptorEncoder, name: &str, help: &str, metric: impl EncodeMetric) -> fmt::Result {
+    metric.encode(encoder.encode_descriptor(name, help, None, metric.metric_type())?)
+}
+
+fn family(
+    encoder: &mut DescriptorEncoder,
+    name: &str,
+    help: &str,
+    label: &str,
+    counts: impl IntoIterator<Item = (&'static str, u64)>,
+) -> fmt::Result {
+    let mut family = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
+    counts.into_iter().try_for_each(|(value, count)| {
+        ConstCounter::new(count).encode(family.encode_family(&[(label, value)])?)
+    })
+}
+
+fn histogram(encoder: &mut DescriptorEncoder, name: &str, help: &str, waits: &Waits) -> fmt::Result {
+    let limits = (0..Waits::BUCKETS - 1).map(Waits::limit_seconds).chain([f64::MAX]);
+    let buckets: Vec<_> = limits.zip(waits.buckets).collect();
+    let mut histogram = encoder.encode_descriptor(name, help, None, MetricType::Histogram)?;
+    histogram.encode_histogram::<NoLabelSet>(waits.sum_seconds, waits.count(), &buckets, None)
+}

@@ -1,0 +1,81 @@
+//! Prometheus metrics and a health check, on a thread of their own.
+//!
+//! The node's thread leaves a report here a few times a second, and never waits for a reader. A report
+//! that has grown old shows that the thread is stuck.
+
+mod exposition;
+mod http;
+
+use anyhow::Context;
+use farline_protocol::message::Report;
+use http::Response;
+use std::net::{SocketAddr, TcpListener};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+const PUBLISH_INTERVAL: Duration = Duration::from_millis(200);
+/// Longer than the node ever sleeps, and than its peers wait before they drop it.
+const STUCK_AFTER: Duration = Duration::from_secs(2);
+
+type Published = Mutex<(Instant, Arc<Report>)>;
+
+pub struct Metrics {
+    pub address: SocketAddr,
+    published: Arc<Published>,
+    /// By the node's clock.
+    next_report: Duration,
+}
+
+impl Metrics {
+    pub fn start(listen: SocketAddr) -> anyhow::Result<Metrics> {
+        let listener =
+            TcpListener::bind(listen).with_context(|| format!("cannot serve metrics on {listen}"))?;
+        listener.set_nonblocking(true)?;
+        let (address, published) =
+            (listener.local_addr()?, Arc::new(Mutex::new((Instant::now(), Arc::default()))));
+        let source = Arc::clone(&published);
+        let serve = move || http::serve(&listener, |path| respond(&source, path));
+        std::thread::Builder::new().name("metrics".into()).spawn(serve)?;
+        Ok(Metrics { address, published, next_report: Duration::ZERO })
+    }
+
+    pub fn is_due(&self, now: Duration) -> bool {
+        now >= self.next_report
+    }
+
+    pub fn publish(&mut self, now: Duration, report: Report) {
+        self.next_report = now + PUBLISH_INTERVAL;
+        if let Ok(mut published) = self.published.try_lock() {
+            *published = (Instant::now(), Arc::new(report));
+        }
+    }
+}
+
+fn respond(published: &Published, path: &str) -> Response {
+    let (moment, report) = published.lock().expect("nobody panics with this lock").clone();
+    let ailment = ailment(moment.elapsed(), &report);
+    match (path, ailment) {
+        ("/metrics", _) => Response {
+            status: "200 OK",
+            content_type: exposition::CONTENT_TYPE,
+            body: exposition::render(report.as_ref(), ailment.is_none()),
+        },
+        ("/health", None) => Response::text("200 OK", "serving"),
+        ("/health", Some(ailment)) => Response::text("503 Service Unavailable", ailment),
+        _ => Response::text("404 Not Found", "there are /metrics and /health"),
+    }
+}
+
+fn ailment(age: Duration, Report { activity, .. }: &Report) -> Option<&str> {
+    if age > STUCK_AFTER {
+        Some("the node's thread is stuck")
+    } else if let Some(obstacle) = &activity.obstacle {
+        Some(obstacle)
+    } else if activity.epoch.is_none() {
+        Some("the node is waiting for a map that includes it")
+    } else if !activity.takes_updates {
+        Some("updates wait, since fewer than three machines have room for them")
+    } else {
+        None
+    }
+}
