@@ -4,7 +4,6 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
-use farline::Client;
 
 use crate::cluster::ClusterArguments;
 use crate::progress;
@@ -19,7 +18,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let mut client = Client::connect(&arguments.cluster.required()?.to_string())?;
+    let mut client = arguments.cluster.connect()?;
     let started = Instant::now();
     let checkpoint = client.checkpoint(progress::observer()).context("the checkpoint is not confirmed")?;
     if arguments.json {

@@ -3,13 +3,14 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
+use farline::Client;
 use farline_node::local::{LocalCluster, Plan};
 use farline_register::ClusterName;
 
 #[derive(clap::Args, Clone, Debug)]
 pub struct ClusterArguments {
     /// The cluster: a directory, or etcd://host:port,.../name
-    #[arg(long, env = "FARLINE_CLUSTER")]
+    #[arg(long, env = "FARLINE_CLUSTER", global = true)]
     cluster: Option<ClusterName>,
 }
 
@@ -22,6 +23,11 @@ impl ClusterArguments {
     /// The cluster that was named.
     pub fn required(&self) -> Result<&ClusterName> {
         self.cluster.as_ref().context("name a cluster with --cluster or FARLINE_CLUSTER")
+    }
+
+    /// A client of the cluster that was named.
+    pub fn connect(&self) -> Result<Client> {
+        Ok(Client::connect(&self.required()?.to_string())?)
     }
 
     /// The directory that was named, for subcommands that act on this machine's processes.

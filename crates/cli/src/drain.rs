@@ -5,7 +5,6 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use farline::Client;
 
 use crate::cluster::ClusterArguments;
 use crate::node::resolve;
@@ -25,7 +24,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let mut client = Client::connect(&arguments.cluster.required()?.to_string())?;
+    let mut client = arguments.cluster.connect()?;
     let address = arguments.node;
     client.drain(address)?;
     let bar = progress::bar("{pos}/{len} shards").with_message("draining");

@@ -6,19 +6,28 @@ mod checkpoint;
 mod cluster;
 mod down;
 mod drain;
+mod export;
+mod files;
+mod get;
 mod janitor;
+mod load;
 mod louvain;
 mod node;
 mod progress;
 mod restore;
 mod secret;
 mod status;
+mod table;
+mod top;
 mod up;
+mod update;
+mod value;
 mod verify;
 
+use std::io::Write;
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 
 /// A remote-memory record store with atomic reads and updates of many records.
 #[derive(Parser)]
@@ -30,6 +39,18 @@ enum Command {
     Down(down::Arguments),
     /// Show a cluster's members and health
     Status(status::Arguments),
+    /// Watch a cluster's rates, waits, nodes and busiest records
+    Top(top::Arguments),
+    /// Create, list, describe or drop tables
+    Table(table::Arguments),
+    /// Print records from one committed state
+    Get(get::Arguments),
+    /// Change records as one step, if some conditions hold
+    Update(update::Arguments),
+    /// Overwrite a table's records from a .npy, CSV or Parquet file
+    Load(load::Arguments),
+    /// Write one committed state of a table to a .npy, CSV or Parquet file
+    Export(export::Arguments),
     /// Write one committed state of all tables to the nodes' disks, while traffic goes on
     Checkpoint(checkpoint::Arguments),
     /// Bring a checkpoint back, on any number of nodes
@@ -48,6 +69,8 @@ enum Command {
     Bench(bench::Arguments),
     /// Kill, pause and cut off nodes and workers under load, and check every promise
     Chaos(chaos::Arguments),
+    /// Print a script that completes this command in a shell
+    Completions { shell: clap_complete::Shell },
     #[command(hide = true)]
     BenchWorker,
     #[command(hide = true)]
@@ -59,10 +82,23 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let result = match Command::parse() {
+    run(Command::parse()).unwrap_or_else(|error| {
+        eprintln!("farline: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+fn run(command: Command) -> anyhow::Result<ExitCode> {
+    let result = match command {
         Command::Up(arguments) => up::run(arguments),
         Command::Down(arguments) => down::run(arguments),
         Command::Status(arguments) => status::run(arguments),
+        Command::Top(arguments) => top::run(arguments),
+        Command::Table(arguments) => table::run(arguments),
+        Command::Get(arguments) => get::run(arguments),
+        Command::Update(arguments) => return update::run(arguments),
+        Command::Load(arguments) => load::run(arguments),
+        Command::Export(arguments) => export::run(arguments),
         Command::Checkpoint(arguments) => checkpoint::run(arguments),
         Command::Restore(arguments) => restore::run(arguments),
         Command::Verify(arguments) => verify::run(arguments),
@@ -71,17 +107,18 @@ fn main() -> ExitCode {
         Command::Node(arguments) => node::run(arguments),
         Command::Secret(arguments) => secret::run(arguments),
         Command::Bench(arguments) => bench::run(arguments),
+        Command::Completions { shell } => print_completions(shell),
         Command::BenchWorker => farline_workloads::bench::run_worker(),
         Command::Chaos(arguments) => chaos::run(arguments),
         Command::ChaosWorker => farline_chaos::run_worker(),
         Command::Janitor(arguments) => janitor::run(arguments),
         Command::LouvainWorker => farline_workloads::louvain::work(),
     };
-    match result {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("farline: {error:#}");
-            ExitCode::FAILURE
-        }
-    }
+    result.map(|()| ExitCode::SUCCESS)
+}
+
+fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Command::command(), "farline", &mut script);
+    Ok(std::io::stdout().write_all(&script)?)
 }

@@ -11,6 +11,13 @@ pub fn bar(template: &str) -> ProgressBar {
         .with_finish(ProgressFinish::AndClear)
 }
 
+/// A bar for a stage of the work on so many records.
+pub fn records(stage: &'static str, count: u64) -> ProgressBar {
+    let bar = bar("{human_pos}/{human_len} records").with_message(stage);
+    bar.set_length(count);
+    bar
+}
+
 /// What to give to `Client::checkpoint` and its like.
 pub fn observer() -> impl FnMut(Progress) {
     let bar = bar("{bytes}/{total_bytes}");

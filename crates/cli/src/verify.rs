@@ -1,7 +1,7 @@
 //! `farline verify`: compares all replicas at one committed state, and fails if any differ.
 
 use anyhow::{Result, ensure};
-use farline::{Client, Verification};
+use farline::Verification;
 
 use crate::cluster::ClusterArguments;
 use crate::progress;
@@ -16,7 +16,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let mut client = Client::connect(&arguments.cluster.required()?.to_string())?;
+    let mut client = arguments.cluster.connect()?;
     let verification = client.verify(progress::observer())?;
     let Verification { cut, tables, shards, short_shards, differences } = &verification;
     if arguments.json {

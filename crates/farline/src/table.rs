@@ -34,6 +34,11 @@ impl Table {
         self.shape().record_bytes.into()
     }
 
+    /// The memory that one copy of a record takes on a node.
+    pub fn slot_bytes(&self) -> u64 {
+        self.shape().slot_bytes()
+    }
+
     /// Names record `id`. An id that is out of range is an error when it is used.
     #[inline]
     pub fn record(&self, id: u64) -> RecordId {

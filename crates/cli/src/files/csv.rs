@@ -1,0 +1,70 @@
+//! CSV, with the fields' names in the first line.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+
+use anyhow::{Context, Result, ensure};
+use csv::{ReaderBuilder, StringRecord, Trim};
+use farline::Schema;
+
+use super::{Column, PIECE_BYTES, Sink};
+use crate::value;
+
+pub fn read(file: File, schema: &Schema, sink: Sink) -> Result<()> {
+    // Nothing else would show that the last number has lost digits.
+    let mut last = [0];
+    file.read_exact_at(&mut last, file.metadata()?.len().checked_sub(1).context("it is empty")?)?;
+    ensure!(last == *b"\n", "its last line has no end, so it may be truncated");
+
+    let mut reader = ReaderBuilder::new().trim(Trim::Headers).from_reader(file);
+    let columns = Column::named(schema, reader.headers()?)?;
+    let (mut row, mut piece, record_bytes) = (StringRecord::new(), Vec::new(), schema.record_bytes());
+    while reader.read_record(&mut row)? {
+        let start = piece.len();
+        piece.resize(start + record_bytes, 0);
+        for (Column { name, kind, range }, text) in columns.iter().zip(&row) {
+            value::parse(*kind, text.trim_ascii(), &mut piece[start..][range.clone()]).with_context(
+                || format!("line {}, column {name:?}", row.position().map_or(0, |at| at.line())),
+            )?;
+        }
+        if piece.len() >= PIECE_BYTES {
+            sink(&piece)?;
+            piece.clear();
+        }
+    }
+    sink(&piece)
+}
+
+pub struct Writer {
+    writer: csv::Writer<File>,
+    columns: Vec<Column>,
+    record_bytes: usize,
+}
+
+impl Writer {
+    pub fn new(file: File, schema: &Schema) -> Result<Writer> {
+        let mut writer = csv::WriterBuilder::new().buffer_capacity(1 << 20).from_writer(file);
+        let columns = Column::all(schema);
+        writer.write_record(columns.iter().map(|column| &column.name))?;
+        Ok(Writer { writer, columns, record_bytes: schema.record_bytes() })
+    }
+}
+
+impl super::Writer for Writer {
+    fn write(&mut self, records: &[u8]) -> Result<()> {
+        let mut text = String::new();
+        for record in records.chunks(self.record_bytes) {
+            for Column { kind, range, .. } in &self.columns {
+                text.clear();
+                value::write(*kind, &record[range.clone()], &mut text);
+                self.writer.write_field(&text)?;
+            }
+            self.writer.write_record(None::<&str>)?;
+        }
+        Ok(())
+    }
+
+    fn finish(mut self: Box<Self>) -> Result<()> {
+        Ok(self.writer.flush()?)
+    }
+}

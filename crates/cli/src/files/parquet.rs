@@ -1,0 +1,184 @@
+//! Parquet with flat columns and no nulls: plain, Snappy or Zstandard. It works column by column, which
+//! saves building Arrow.
+
+use std::fs::File;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use farline::{Schema, Type};
+use parquet::basic::{Compression, ConvertedType, LogicalType, Repetition, Type as Physical};
+use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
+use parquet::column::writer::{ColumnWriter, ColumnWriterImpl};
+use parquet::data_type::DataType;
+use parquet::file::properties::WriterProperties;
+use parquet::file::reader::{FileReader, SerializedFileReader};
+use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::types::{ColumnDescriptor, Type as Node};
+
+use super::{Column, PIECE_BYTES, Sink};
+use crate::value::NUMBERS;
+
+const ROW_GROUP_BYTES: usize = 32 << 20;
+
+fn encoding(kind: Type) -> (Physical, ConvertedType) {
+    match kind {
+        Type::U8 => (Physical::INT32, ConvertedType::UINT_8),
+        Type::U16 => (Physical::INT32, ConvertedType::UINT_16),
+        Type::U32 => (Physical::INT32, ConvertedType::UINT_32),
+        Type::U64 => (Physical::INT64, ConvertedType::UINT_64),
+        Type::I8 => (Physical::INT32, ConvertedType::INT_8),
+        Type::I16 => (Physical::INT32, ConvertedType::INT_16),
+        Type::I32 => (Physical::INT32, ConvertedType::NONE),
+        Type::I64 => (Physical::INT64, ConvertedType::NONE),
+        Type::F32 => (Physical::FLOAT, ConvertedType::NONE),
+        Type::F64 => (Physical::DOUBLE, ConvertedType::NONE),
+        Type::Bytes(_) => (Physical::FIXED_LEN_BYTE_ARRAY, ConvertedType::NONE),
+    }
+}
+
+fn kind_of(column: &ColumnDescriptor) -> Option<Type> {
+    let converted = match column.converted_type() {
+        ConvertedType::INT_32 | ConvertedType::INT_64 => ConvertedType::NONE,
+        other => other,
+    };
+    let is_plain = matches!(column.logical_type_ref(), None | Some(LogicalType::Integer(_)));
+    let mut kinds = NUMBERS.into_iter().chain(column.type_length().try_into().map(Type::Bytes));
+    kinds.find(|&kind| {
+        is_plain && column.max_rep_level() == 0 && encoding(kind) == (column.physical_type(), converted)
+    })
+}
+
+pub fn read(file: File, schema: &Schema, sink: Sink) -> Result<()> {
+    // The library panics on some damaged pages.
+    catch_unwind(AssertUnwindSafe(|| read_groups(file, schema, sink))).ok().context("it is damaged")?
+}
+
+fn read_groups(file: File, schema: &Schema, sink: Sink) -> Result<()> {
+    let reader = SerializedFileReader::new(file).context("it is truncated, or is not Parquet")?;
+    let found = reader.metadata().file_metadata().schema_descr().columns();
+    let names: Vec<_> = found.iter().map(|column| column.path().string()).collect();
+    let columns = Column::named(schema, names.iter().map(String::as_str))?;
+    for (column, found) in columns.iter().zip(found) {
+        let meaning = found.logical_type_ref().map_or(String::new(), |logical| format!(" ({logical:?})"));
+        column.expect(kind_of(found), &format!("{}{meaning}", found.physical_type()))?;
+    }
+    let record_bytes = schema.record_bytes();
+    let (step, mut piece) = (PIECE_BYTES / record_bytes, Vec::new());
+    for number in 0..reader.num_row_groups() {
+        let group = reader.get_row_group(number)?;
+        let rows = usize::try_from(group.metadata().num_rows())?;
+        let mut sources =
+            (0..columns.len()).map(|index| group.get_column_reader(index)).collect::<Result<Vec<_>, _>>()?;
+        for first in (0..rows).step_by(step) {
+            piece.resize(step.min(rows - first) * record_bytes, 0);
+            for (source, Column { name, range, .. }) in sources.iter_mut().zip(&columns) {
+                let cells = piece.chunks_mut(record_bytes).map(|record| &mut record[range.clone()]);
+                match source {
+                    ColumnReader::Int32ColumnReader(source) => fill(source, cells),
+                    ColumnReader::Int64ColumnReader(source) => fill(source, cells),
+                    ColumnReader::FloatColumnReader(source) => fill(source, cells),
+                    ColumnReader::DoubleColumnReader(source) => fill(source, cells),
+                    ColumnReader::FixedLenByteArrayColumnReader(source) => fill(source, cells),
+                    _ => bail!("column {name:?} is not of the type that the footer gives"),
+                }
+                .with_context(|| format!("row group {number}, column {name:?}"))?;
+            }
+            sink(&piece)?;
+        }
+    }
+    Ok(())
+}
+
+fn fill<'a, T: DataType>(
+    source: &mut ColumnReaderImpl<T>,
+    cells: impl ExactSizeIterator<Item = &'a mut [u8]>,
+) -> Result<()> {
+    use parquet::data_type::AsBytes;
+    let mut values = Vec::new();
+    let (rows, ..) = source.read_records(cells.len(), Some(&mut Vec::new()), None, &mut values)?;
+    ensure!(rows == cells.len(), "it ends too soon");
+    ensure!(values.len() == rows, "it has nulls");
+    // A small integer is the low bytes of a wider one, and those come first.
+    cells.zip(&values).for_each(|(cell, value)| cell.copy_from_slice(&value.as_bytes()[..cell.len()]));
+    Ok(())
+}
+
+pub struct Writer {
+    writer: SerializedFileWriter<File>,
+    columns: Vec<Column>,
+    record_bytes: usize,
+    /// The records of the next row group.
+    group: Vec<u8>,
+}
+
+impl Writer {
+    pub fn new(file: File, schema: &Schema) -> Result<Writer> {
+        let columns = Column::all(schema);
+        let leaf = |Column { name, kind, .. }: &Column| {
+            let (physical, converted) = encoding(*kind);
+            let length = if let Type::Bytes(bytes) = *kind { bytes.into() } else { -1 };
+            let builder = Node::primitive_type_builder(name, physical).with_repetition(Repetition::REQUIRED);
+            builder.with_converted_type(converted).with_length(length).build().map(Arc::new)
+        };
+        let leaves = columns.iter().map(leaf).collect::<Result<_, _>>()?;
+        let root = Node::group_type_builder("record").with_fields(leaves).build()?;
+        // Hashing every value for a dictionary would hold the snapshot for longer.
+        let properties =
+            WriterProperties::builder().set_compression(Compression::SNAPPY).set_dictionary_enabled(false);
+        let writer = SerializedFileWriter::new(file, root.into(), properties.build().into())?;
+        Ok(Writer { writer, columns, record_bytes: schema.record_bytes(), group: Vec::new() })
+    }
+
+    fn write_group(&mut self) -> Result<()> {
+        let mut group = self.writer.next_row_group()?;
+        for Column { kind, range, .. } in &self.columns {
+            let mut column = group.next_column()?.expect("each field has a column");
+            let cells = self.group.chunks(self.record_bytes).map(|record| &record[range.clone()]);
+            let word = |cell| widen(*kind, cell);
+            match column.untyped() {
+                ColumnWriter::Int32ColumnWriter(sink) => drain(sink, cells.map(|cell| word(cell) as i32)),
+                ColumnWriter::Int64ColumnWriter(sink) => drain(sink, cells.map(|cell| word(cell) as i64)),
+                ColumnWriter::FloatColumnWriter(sink) => {
+                    drain(sink, cells.map(|cell| f32::from_bits(word(cell) as u32)))
+                }
+                ColumnWriter::DoubleColumnWriter(sink) => drain(sink, cells.map(word).map(f64::from_bits)),
+                ColumnWriter::FixedLenByteArrayColumnWriter(sink) => {
+                    drain(sink, cells.map(|cell| cell.to_vec().into()))
+                }
+                _ => unreachable!("no field is encoded otherwise"),
+            }?;
+            column.close()?;
+        }
+        group.close()?;
+        self.group.clear();
+        Ok(())
+    }
+}
+
+fn widen(kind: Type, cell: &[u8]) -> u64 {
+    let is_negative = matches!(kind, Type::I8 | Type::I16) && cell[cell.len() - 1] >= 0x80;
+    let mut word = [if is_negative { 0xFF } else { 0 }; 8];
+    word[..cell.len()].copy_from_slice(cell);
+    u64::from_le_bytes(word)
+}
+
+fn drain<T: DataType>(sink: &mut ColumnWriterImpl<T>, values: impl Iterator<Item = T::T>) -> Result<usize> {
+    Ok(sink.write_batch(&values.collect::<Vec<_>>(), None, None)?)
+}
+
+impl super::Writer for Writer {
+    fn write(&mut self, records: &[u8]) -> Result<()> {
+        if self.group.len() >= ROW_GROUP_BYTES {
+            self.write_group()?;
+        }
+        self.group.extend_from_slice(records);
+        Ok(())
+    }
+
+    fn finish(mut self: Box<Self>) -> Result<()> {
+        self.write_group()?;
+        self.writer.close()?;
+        Ok(())
+    }
+}

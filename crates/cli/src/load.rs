@@ -1,0 +1,71 @@
+//! `farline load`: overwrites records with a file's rows.
+//!
+//! The file is read twice, first only to check it. So a fault in its last line changes nothing.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+
+use crate::cluster::ClusterArguments;
+use crate::files::Format;
+use crate::progress;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    table: String,
+    /// With a column for each of the table's fields, of the same name and type
+    file: PathBuf,
+    /// Load a part of the table, from this id on [default: the file must have a row for every record]
+    #[arg(long, value_name = "ID")]
+    first_id: Option<u64>,
+    /// [default: by the file's ending]
+    #[arg(long)]
+    format: Option<Format>,
+}
+
+pub fn run(Arguments { cluster, table, file, first_id, format }: Arguments) -> Result<()> {
+    let format = format.map_or_else(|| Format::of(&file), Ok)?;
+    let mut client = cluster.connect()?;
+    let table = client.open_table(&table)?;
+    let (name, limit, record_bytes) = (table.name(), table.record_count(), table.record_bytes());
+    let bar = progress::records("checking", limit);
+
+    let check = || {
+        format.read(&file, table.schema(), &mut |records| {
+            bar.inc((records.len() / record_bytes) as u64);
+            Ok(())
+        })?;
+        let rows = bar.position();
+        match first_id {
+            None => ensure!(
+                rows == limit,
+                "it has {rows} rows, and table {name:?} has {limit} records; --first-id loads a part"
+            ),
+            Some(first) => ensure!(
+                first.checked_add(rows).is_some_and(|end| end <= limit),
+                "its {rows} rows do not fit from id {first} on: table {name:?} has {limit} records"
+            ),
+        }
+        Ok(rows)
+    };
+    let rows = check().with_context(|| format!("nothing was loaded from {}", file.display()))?;
+
+    bar.finish_and_clear();
+    let (bar, first_id) = (progress::records("loading", rows), first_id.unwrap_or(0));
+    let loaded = format.read(&file, table.schema(), &mut |records| {
+        let count = (records.len() / record_bytes) as u64;
+        ensure!(bar.position() + count <= rows, "the file has grown");
+        client.load(&table, first_id + bar.position(), records)?;
+        bar.inc(count);
+        Ok(())
+    });
+    let done = bar.position();
+    loaded
+        .and_then(|()| (done == rows).then_some(()).context("the file has shrunk"))
+        .with_context(|| format!("the load stopped after {done} of {rows} records, and can be run again"))?;
+    bar.finish_and_clear();
+    println!("loaded {rows} records into {name}");
+    Ok(())
+}

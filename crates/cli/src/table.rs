@@ -1,0 +1,97 @@
+//! `farline table`: creates, lists, describes and drops tables.
+
+use std::io::Write;
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use farline::{FieldSpec, Schema, Table};
+use serde_json::{Value, json};
+
+use crate::cluster::ClusterArguments;
+use crate::value;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    /// Print JSON
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Create a table, all zeros
+    Create {
+        name: String,
+        /// How many records; their ids run from 0
+        #[arg(long, value_name = "COUNT")]
+        records: u64,
+        /// Such as label:u32, total:f64:counter or name:bytes16
+        #[arg(required = true, value_name = "FIELD:TYPE[:counter]", value_parser = parse_field)]
+        fields: Vec<FieldSpec>,
+    },
+    /// List the tables
+    List,
+    /// Show a table's fields
+    Describe { name: String },
+    /// Drop a table and free its memory
+    Drop { name: String },
+}
+
+pub fn run(Arguments { cluster, json, action }: Arguments) -> Result<()> {
+    let mut client = cluster.connect()?;
+    let (object, text) = match action {
+        Action::Create { name, records, fields } => {
+            let add = |schema: Schema, FieldSpec { name, kind, counter }| {
+                if counter { schema.counter(name, kind) } else { schema.plain(name, kind) }
+            };
+            let table = client.create_table(&name, &fields.into_iter().fold(Schema::new(), add), records)?;
+            (to_json(&table), format!("created {}", summary(&table)))
+        }
+        Action::List => {
+            let tables = client.tables()?;
+            (tables.iter().map(to_json).collect(), tables.iter().map(summary).collect())
+        }
+        Action::Describe { name } => {
+            let table = client.open_table(&name)?;
+            (to_json(&table), description(&table))
+        }
+        Action::Drop { name } => {
+            let table = client.open_table(&name)?;
+            client.drop_table(&table)?;
+            (to_json(&table), format!("dropped {name}\n"))
+        }
+    };
+    let output = if json { format!("{object}\n") } else { text };
+    Ok(std::io::stdout().write_all(output.as_bytes())?)
+}
+
+fn parse_field(text: &str) -> Result<FieldSpec> {
+    let counter = text.strip_suffix(":counter");
+    let (name, kind) = counter.unwrap_or(text).rsplit_once(':').context("write a field like label:u32")?;
+    Ok(FieldSpec { name: name.into(), kind: value::parse_type(kind)?, counter: counter.is_some() })
+}
+
+fn summary(table: &Table) -> String {
+    let (count, bytes) = (table.record_count(), table.record_bytes());
+    let memory = ByteSize(count * table.slot_bytes());
+    format!("{}: {count} records of {bytes} bytes, {memory} for each of three copies\n", table.name())
+}
+
+fn description(table: &Table) -> String {
+    let width = table.schema().fields().map(|(field, _)| field.name.chars().count()).max().unwrap_or(0);
+    let line = |(FieldSpec { name, kind, counter }, offset): (&FieldSpec, usize)| {
+        let role = if *counter { "counter" } else { "plain" };
+        format!("  {name:width$}  {:9} {role:7}  at byte {offset}\n", kind.to_string())
+    };
+    summary(table) + &table.schema().fields().map(line).collect::<String>()
+}
+
+fn to_json(table: &Table) -> Value {
+    let field = |(FieldSpec { name, kind, counter }, offset): (&FieldSpec, usize)| json!({ "name": name, "type": kind.to_string(), "counter": counter, "offset": offset });
+    let fields: Value = table.schema().fields().map(field).collect();
+    json!({ "name": table.name(), "records": table.record_count(), "record_bytes": table.record_bytes(), "fields": fields })
+}

@@ -1,0 +1,158 @@
+//! What happened between two looks at a cluster.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use farline::{Activity, BusyRecord, Eviction, NodeStatus, Status, Totals, Waits};
+use serde::Serialize;
+
+const LISTED_MAX: usize = 10;
+
+#[derive(Serialize)]
+pub struct Rates {
+    pub epoch: u64,
+    pub short_shards: usize,
+    pub rebuilding: bool,
+    pub rebuild_left_bytes: u64,
+    pub writers: u64,
+    pub committed_per_second: f64,
+    pub refused_per_second: f64,
+    pub combined_per_second: f64,
+    pub lock_conflicts_per_second: f64,
+    pub lines_read_per_second: f64,
+    pub commits: Durations,
+    pub cuts: Durations,
+    /// By reason, since the present members started.
+    pub evictions: BTreeMap<&'static str, u64>,
+    pub nodes: Vec<NodeRates>,
+    pub hottest: Vec<BusyRecord>,
+    pub most_contended: Vec<BusyRecord>,
+}
+
+#[derive(Serialize)]
+pub struct NodeRates {
+    pub address: SocketAddr,
+    pub machine: String,
+    pub state: &'static str,
+    pub healthy: bool,
+    pub shards: usize,
+    pub table_bytes: u64,
+    pub memory_bytes: u64,
+    pub rebuild_left_bytes: u64,
+    pub cores: f64,
+    pub wire_bytes_per_second: f64,
+    pub lines_read_per_second: f64,
+    pub slots_applied_per_second: f64,
+}
+
+#[derive(Serialize)]
+pub struct Durations {
+    pub per_second: f64,
+    pub mean_seconds: Option<f64>,
+    /// The limit of the bucket that holds the 99th percentile, which is up to twice that.
+    pub p99_below_seconds: Option<f64>,
+}
+
+/// One node, at both looks.
+struct Span<'a> {
+    before: &'a NodeStatus,
+    after: &'a NodeStatus,
+}
+
+impl Span<'_> {
+    /// By the node's own clock, so a slow answer from another does not bend it.
+    fn rate(&self, count: impl Fn(&NodeStatus) -> f64) -> f64 {
+        let seconds = self.after.activity.uptime_seconds - self.before.activity.uptime_seconds;
+        if seconds > 0.0 { (count(self.after) - count(self.before)) / seconds } else { 0.0 }
+    }
+
+    fn node_rates(&self) -> NodeRates {
+        let node = self.after;
+        let (state, healthy) = match &node.activity {
+            _ if !node.answering => ("not answering", false),
+            Activity { obstacle: Some(_), .. } => ("blocked", false),
+            Activity { epoch: None, .. } => ("changing map", false),
+            Activity { takes_updates: false, .. } => ("reads only", false),
+            Activity { rebuild_left_bytes: 1.., .. } => ("rebuilding", true),
+            _ if node.draining => ("draining", true),
+            Activity { writers: Some(_), .. } => ("sequencer", true),
+            _ => ("serving", true),
+        };
+        NodeRates {
+            address: node.address,
+            machine: node.machine.clone(),
+            state,
+            healthy,
+            shards: node.shards,
+            table_bytes: node.activity.table_bytes,
+            memory_bytes: node.memory_bytes,
+            rebuild_left_bytes: node.activity.rebuild_left_bytes,
+            cores: self.rate(|node| node.cpu_seconds),
+            wire_bytes_per_second: self.rate(|node| node.wire_bytes as f64),
+            lines_read_per_second: self.rate(|node| node.lines_read as f64),
+            slots_applied_per_second: self.rate(|node| node.activity.totals.slots_applied as f64),
+        }
+    }
+}
+
+impl Rates {
+    /// A node that did not answer both times, as the same process, counts as having done nothing.
+    pub fn between<'a>(before: &'a Status, after: &'a Status) -> Rates {
+        let span = |after: &'a NodeStatus| {
+            let is_same = |before: &&NodeStatus| {
+                (before.address, before.pid, before.answering) == (after.address, after.pid, true)
+            };
+            Span { before: before.nodes.iter().find(is_same).unwrap_or(after), after }
+        };
+        let spans: Vec<_> = after.nodes.iter().map(span).collect();
+        let activities = || after.nodes.iter().map(|node| &node.activity);
+        let rate = |count: fn(&Totals) -> u64| sum(&spans, |totals| count(totals) as f64);
+        let evictions = |(index, reason): (usize, Eviction)| {
+            (reason.name(), activities().map(|activity| activity.totals.evictions[index]).sum())
+        };
+        let mut nodes: Vec<_> = spans.iter().map(Span::node_rates).collect();
+        // Trouble comes first, since a large cluster does not fit on the screen.
+        nodes.sort_by_key(|node| node.healthy);
+        Rates {
+            epoch: after.epoch,
+            short_shards: after.short_shards,
+            rebuilding: after.rebuilding,
+            rebuild_left_bytes: activities().map(|activity| activity.rebuild_left_bytes).sum(),
+            writers: activities().filter_map(|activity| activity.writers).sum(),
+            committed_per_second: rate(|totals| totals.updates_committed),
+            refused_per_second: rate(|totals| totals.updates_refused),
+            combined_per_second: rate(|totals| totals.updates_combined),
+            lock_conflicts_per_second: rate(|totals| totals.lock_conflicts),
+            lines_read_per_second: nodes.iter().map(|node| node.lines_read_per_second).sum(),
+            commits: durations(&spans, |totals| &totals.commits),
+            cuts: durations(&spans, |totals| &totals.cuts),
+            evictions: Eviction::ALL.into_iter().enumerate().map(evictions).collect(),
+            nodes,
+            hottest: busiest(activities().flat_map(|activity| &activity.hottest)),
+            most_contended: busiest(activities().flat_map(|activity| &activity.most_contended)),
+        }
+    }
+}
+
+fn sum(spans: &[Span], count: impl Fn(&Totals) -> f64) -> f64 {
+    spans.iter().map(|span| span.rate(|node| count(&node.activity.totals))).sum()
+}
+
+fn durations(spans: &[Span], waits: fn(&Totals) -> &Waits) -> Durations {
+    let up_to =
+        |bucket: usize| sum(spans, |totals| waits(totals).buckets[..=bucket].iter().sum::<u64>() as f64);
+    let per_second = up_to(Waits::BUCKETS - 1);
+    let p99 = (0..Waits::BUCKETS).find(|&bucket| per_second > 0.0 && up_to(bucket) >= 0.99 * per_second);
+    Durations {
+        per_second,
+        mean_seconds: p99.map(|_| sum(spans, |totals| waits(totals).sum_seconds) / per_second),
+        p99_below_seconds: p99.map(Waits::limit_seconds),
+    }
+}
+
+fn busiest<'a>(records: impl Iterator<Item = &'a BusyRecord>) -> Vec<BusyRecord> {
+    let mut records: Vec<_> = records.cloned().collect();
+    records.sort_by(|one, other| other.per_second.total_cmp(&one.per_second));
+    records.truncate(LISTED_MAX);
+    records
+}

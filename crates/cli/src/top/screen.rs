@@ -1,0 +1,158 @@
+//! Draws a cluster's rates, for a terminal or as plain text.
+
+use bytesize::ByteSize;
+use farline::{BusyRecord, Eviction};
+use ratatui::buffer::Buffer;
+use ratatui::layout::Constraint::{Fill, Length, Max, Min};
+use ratatui::layout::{Layout, Rect};
+use ratatui::style::{Style, Stylize};
+use ratatui::text::Line;
+use ratatui::widgets::{Block, Borders, Paragraph, RenderDirection, Row, Sparkline, Table, Widget};
+
+use super::rates::{Durations, NodeRates, Rates};
+
+const SUMMARY_LINES: u16 = 6;
+const TEXT_COLUMNS: u16 = 110;
+
+pub struct Screen<'a> {
+    pub rates: &'a Rates,
+    /// On a terminal: the rates of commits so far, newest first.
+    pub history: Option<&'a [u64]>,
+    pub trouble: Option<String>,
+    /// How far the list of nodes has been scrolled.
+    pub first_node: usize,
+}
+
+pub fn as_text(rates: &Rates) -> String {
+    let records = rates.hottest.len().max(rates.most_contended.len());
+    let area = Rect::new(0, 0, TEXT_COLUMNS, SUMMARY_LINES + (rates.nodes.len() + 2 + records + 2) as u16);
+    let mut buffer = Buffer::empty(area);
+    Screen { rates, history: None, trouble: None, first_node: 0 }.render(area, &mut buffer);
+    let line = |cells: &[ratatui::buffer::Cell]| {
+        cells.iter().map(|cell| cell.symbol()).collect::<String>().trim_end().to_owned()
+    };
+    buffer.content.chunks(TEXT_COLUMNS.into()).map(line).collect::<Vec<_>>().join("\n")
+}
+
+impl Widget for Screen<'_> {
+    fn render(self, area: Rect, buffer: &mut Buffer) {
+        let Screen { rates, history, trouble, first_node } = self;
+        let chart_lines = if history.is_some() { 4 } else { 0 };
+        let room = area.height.saturating_sub(SUMMARY_LINES + chart_lines);
+        let node_lines = rates.nodes.len() as u16 + 2;
+        // On a terminal, the records keep some room however many nodes there are.
+        let node_lines =
+            if history.is_some() { node_lines.min(room - (room / 2).min(12)) } else { node_lines };
+        let [top, chart, nodes, records] =
+            Layout::vertical([Length(SUMMARY_LINES), Length(chart_lines), Length(node_lines), Fill(1)])
+                .areas(area);
+        summary(rates, trouble).render(top, buffer);
+        if let Some(history) = history {
+            let peak = history.iter().take(area.width.into()).max().map_or(0.0, |&peak| peak as f64);
+            let keys = Line::from(" ↑↓ nodes, q ends ").right_aligned();
+            let block = titled(&format!("commits a second, up to {}", short(peak))).title(keys);
+            let line = Sparkline::default().data(history).direction(RenderDirection::RightToLeft);
+            line.block(block).style(Style::new().cyan()).render(chart, buffer);
+        }
+        node_table(&rates.nodes[first_node..], area.width).render(nodes, buffer);
+        let [left, right] = Layout::horizontal([Fill(1), Fill(1)]).spacing(2).areas(records);
+        record_table("hottest", "batches/s", &rates.hottest).render(left, buffer);
+        record_table("most contended", "updates/s", &rates.most_contended).render(right, buffer);
+    }
+}
+
+fn summary(rates: &Rates, trouble: Option<String>) -> Paragraph<'static> {
+    let left = ByteSize(rates.rebuild_left_bytes);
+    let health = match (rates.short_shards, rates.rebuilding) {
+        (0, false) => "every shard has three whole replicas".to_owned().green(),
+        (0, true) => format!("moving shards, {left} to go").yellow(),
+        (short, true) => format!("rebuilding {short} shards, {left} to go").yellow(),
+        (short, false) => format!("{short} shards have fewer than three whole replicas").red(),
+    };
+    let heading = format!("epoch {}, {} nodes, {} writers, ", rates.epoch, rates.nodes.len(), rates.writers);
+    let line = |name: &str, text: String| Line::from_iter([format!("{name:10}").bold(), text.into()]);
+    let evicted = |routine| -> u64 {
+        let reasons = Eviction::ALL.into_iter().filter(|reason| reason.is_routine() == routine);
+        reasons.map(|reason| rates.evictions[reason.name()]).sum()
+    };
+    let updates = format!(
+        "{}/s committed, {}/s refused, {}/s by the combiner",
+        short(rates.committed_per_second),
+        short(rates.refused_per_second),
+        short(rates.combined_per_second)
+    );
+    let (conflicts, troubled, routine) =
+        (short(rates.lock_conflicts_per_second), evicted(false), evicted(true));
+    Paragraph::new(vec![
+        trouble.map_or(Line::from_iter([heading.bold(), health]), |trouble| trouble.red().bold().into()),
+        line("updates", updates),
+        line("reads", format!("{}/s lines of 64 bytes", short(rates.lines_read_per_second))),
+        line("batches", waits(&rates.commits)),
+        line("cuts", waits(&rates.cuts)),
+        line(
+            "writers",
+            format!("{conflicts}/s lock conflicts; evicted: {troubled} in trouble, {routine} routine"),
+        ),
+    ])
+}
+
+fn waits(durations: &Durations) -> String {
+    let Some((mean, p99)) = durations.mean_seconds.zip(durations.p99_below_seconds) else {
+        return "none".into();
+    };
+    format!(
+        "{}/s, taking {:.2} ms on average, 99% within {} ms",
+        short(durations.per_second),
+        mean * 1e3,
+        p99 * 1e3
+    )
+}
+
+fn node_table(nodes: &[NodeRates], width: u16) -> Table<'static> {
+    let row = |node: &NodeRates| {
+        let cells = [
+            node.address.to_string(),
+            node.state.into(),
+            format!("{:.2}", node.cores),
+            short(node.wire_bytes_per_second),
+            short(node.lines_read_per_second),
+            short(node.slots_applied_per_second),
+            format!("{:.0}%", 100.0 * node.table_bytes as f64 / node.memory_bytes.max(1) as f64),
+            node.shards.to_string(),
+            short(node.rebuild_left_bytes as f64),
+            node.machine.clone(),
+        ];
+        Row::new(cells).style(if node.healthy { Style::new() } else { Style::new().red() })
+    };
+    let names = [
+        "address", "state", "cores", "bytes/s", "lines/s", "slots/s", "memory", "shards", "to fetch",
+        "machine",
+    ];
+    // A narrow terminal loses the last columns, so that the others stay whole.
+    let widths = [21, 13, 5, 7, 7, 7, 6, 6, 8].map(Length).into_iter().chain([Min(7)]);
+    let widths = widths.take(if width < 96 { 7 } else { names.len() });
+    Table::new(nodes.iter().map(row), widths).header(Row::new(names).bold()).block(titled("nodes"))
+}
+
+fn record_table(title: &str, unit: &'static str, records: &[BusyRecord]) -> Table<'static> {
+    let row = |record: &BusyRecord| {
+        Row::new([short(record.per_second), record.id.to_string(), record.table.clone()])
+    };
+    let table = Table::new(records.iter().map(row), [Length(9), Max(12), Fill(1)]);
+    table.header(Row::new([unit, "id", "table"]).bold()).block(titled(title))
+}
+
+fn titled(title: &str) -> Block<'static> {
+    Block::new().borders(Borders::TOP).title(format!("{title} "))
+}
+
+/// A figure in at most five characters.
+fn short(figure: f64) -> String {
+    let units = [(1e9, "G"), (1e6, "M"), (1e3, "k")];
+    match units.into_iter().find(|&(unit, _)| figure >= unit) {
+        Some((unit, letter)) => {
+            format!("{:.*}{letter}", 2 - ((figure / unit).log10() as usize).min(2), figure / unit)
+        }
+        None => format!("{:.0}", figure.abs()),
+    }
+}

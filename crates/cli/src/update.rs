@@ -1,0 +1,101 @@
+//! `farline update`: changes records as one step, if its conditions hold.
+
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use farline::{Comparison, Field, Outcome, Table, Untyped, Update};
+
+use crate::cluster::ClusterArguments;
+use crate::value;
+
+/// Apart from 1, for an error, and 2, for a wrong command line.
+const REFUSED: u8 = 3;
+
+/// In both lists, a sign comes before those that are a part of it.
+const COMPARISONS: [(&str, Comparison); 7] = [
+    ("==", Comparison::Equal),
+    ("!=", Comparison::Unequal),
+    ("<=", Comparison::LessOrEqual),
+    (">=", Comparison::GreaterOrEqual),
+    ("=", Comparison::Equal),
+    ("<", Comparison::Less),
+    (">", Comparison::Greater),
+];
+const CHANGES: [(&str, Change); 3] = [("+=", Change::Add), ("-=", Change::Subtract), ("=", Change::Set)];
+
+#[derive(Clone, Copy)]
+enum Change {
+    Add,
+    Subtract,
+    Set,
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "The exit status is 0 if the update was committed, and 3 if a condition refused it.")]
+pub struct Arguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    table: String,
+    /// Such as 7.label=42, 42.total+=5 or 0.total-=5
+    #[arg(required = true, value_name = "ID.FIELD=VALUE")]
+    changes: Vec<String>,
+    /// Such as 7.label==0 or '7.weight>=5', on a plain field; may be repeated
+    #[arg(long = "if", value_name = "CONDITION")]
+    conditions: Vec<String>,
+}
+
+pub fn run(Arguments { cluster, table, changes, conditions }: Arguments) -> Result<ExitCode> {
+    let mut client = cluster.connect()?;
+    let (table, mut update) = (client.open_table(&table)?, Update::new());
+    for text in &conditions {
+        let Term { id, field, sign, value } =
+            Term::parse(&table, text, &COMPARISONS).context(text.clone())?;
+        update.require(id, field, sign, &value);
+    }
+    for text in &changes {
+        let Term { id, field, sign, mut value } =
+            Term::parse(&table, text, &CHANGES).context(text.clone())?;
+        match sign {
+            Change::Set => update.set(id, field, &value),
+            Change::Add => update.add_untyped(id, field, &value),
+            Change::Subtract => {
+                value::negate(field.kind(), &mut value);
+                update.add_untyped(id, field, &value)
+            }
+        };
+    }
+    match client.update(update)? {
+        Outcome::Committed => println!("committed"),
+        Outcome::Refused { condition } => {
+            println!("refused: {} does not hold", conditions[condition]);
+            return Ok(REFUSED.into());
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// `ID.FIELD`, a sign, and a value.
+struct Term<Sign> {
+    id: u64,
+    field: Field<Untyped>,
+    sign: Sign,
+    value: Vec<u8>,
+}
+
+impl<Sign: Copy> Term<Sign> {
+    fn parse(table: &Table, text: &str, signs: &[(&str, Sign)]) -> Result<Self> {
+        let split = |&(symbol, sign): &(&str, Sign)| {
+            let (place, value) = text.rsplit_once(symbol)?;
+            let (id, name) = place.split_once('.')?;
+            Some((id.trim().parse().ok()?, name.trim(), sign, value.trim()))
+        };
+        let (id, name, sign, text) = signs.iter().find_map(split).with_context(|| {
+            let symbols: Vec<_> = signs.iter().map(|&(symbol, _)| symbol).collect();
+            format!("expected ID.FIELD, one of {}, and a value", symbols.join(" "))
+        })?;
+        let field = table.field::<Untyped>(name)?;
+        let mut value = vec![0; field.kind().bytes()];
+        value::parse(field.kind(), text, &mut value)?;
+        Ok(Term { id, field, sign, value })
+    }
+}

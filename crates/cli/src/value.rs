@@ -1,0 +1,83 @@
+//! Fields' types and values as text. Bytes are written in hexadecimal.
+
+use std::fmt::Write;
+
+use anyhow::{Context, Result, anyhow};
+use farline::Type;
+
+/// Every type but bytes.
+pub const NUMBERS: [Type; 10] = [
+    Type::U8,
+    Type::U16,
+    Type::U32,
+    Type::U64,
+    Type::I8,
+    Type::I16,
+    Type::I32,
+    Type::I64,
+    Type::F32,
+    Type::F64,
+];
+
+/// Evaluates `$numbers` with `$number` as the Rust type of `$kind`, or else `$bytes`.
+macro_rules! by_type {
+    ($kind:expr, $number:ident => $numbers:expr, $bytes:expr) => {
+        by_type!($kind, $number => $numbers, $bytes;
+            U8 u8, U16 u16, U32 u32, U64 u64, I8 i8, I16 i16, I32 i32, I64 i64, F32 f32, F64 f64)
+    };
+    ($kind:expr, $number:ident => $numbers:expr, $bytes:expr; $($name:ident $rust:ty),*) => {
+        match $kind {
+            $(Type::$name => {
+                type $number = $rust;
+                $numbers
+            })*
+            Type::Bytes(_) => $bytes,
+        }
+    };
+}
+
+/// `u64`, `f32` and so on, or `bytes16`.
+pub fn parse_type(text: &str) -> Result<Type> {
+    let length = text.strip_prefix("bytes").and_then(|rest| rest.trim_matches(['(', ')']).parse().ok());
+    let kind = length.map(Type::Bytes).or(NUMBERS.into_iter().find(|kind| kind.to_string() == text));
+    kind.with_context(|| {
+        format!("{text:?} is not a type: there are u8 to u64, i8 to i64, f32, f64 and bytesN")
+    })
+}
+
+/// Fills `value`, which has the size of `kind`.
+pub fn parse(kind: Type, text: &str, value: &mut [u8]) -> Result<()> {
+    by_type!(
+        kind,
+        Number => {
+            let number: Number = text.parse().map_err(|_| anyhow!("{text:?} is not a number of type {kind}"))?;
+            value.copy_from_slice(&number.to_le_bytes());
+            Ok(())
+        },
+        hex::decode_to_slice(text, value)
+            .map_err(|_| anyhow!("{text:?} is not {} hexadecimal digits", 2 * kind.bytes()))
+    )
+}
+
+/// Appends what [`parse`] turns into `value` again.
+pub fn write(kind: Type, value: &[u8], text: &mut String) {
+    by_type!(
+        kind,
+        Number => write!(text, "{:?}", Number::from_le_bytes(value.try_into().expect("it has this type"))),
+        text.write_str(&hex::encode(value))
+    )
+    .expect("a string takes anything");
+}
+
+/// Turns a number into the one whose addition subtracts it. Integers wrap around.
+pub fn negate(kind: Type, value: &mut [u8]) {
+    let (mut word, bytes) = ([0; 8], value.len().min(8));
+    word[..bytes].copy_from_slice(&value[..bytes]);
+    let bits = u64::from_le_bytes(word);
+    let negated = if matches!(kind, Type::F32 | Type::F64) {
+        bits ^ (1 << (8 * bytes - 1))
+    } else {
+        bits.wrapping_neg()
+    };
+    value[..bytes].copy_from_slice(&negated.to_le_bytes()[..bytes]);
+}
