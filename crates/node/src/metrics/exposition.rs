@@ -80,7 +80,7 @@ fn family(
 }
 
 fn histogram(encoder: &mut DescriptorEncoder, name: &str, help: &str, waits: &Waits) -> fmt::Result {
-    let limits = (0..Waits::BUCKETS - 1).map(Waits::limit_seconds).chain([f64::MAX]);
+    let limits = (0..Waits::BUCKETS - 1).map(Waits::limit_seconds).chain([f64::INFINITY]);
     let buckets: Vec<_> = limits.zip(waits.buckets).collect();
     let mut histogram = encoder.encode_descriptor(name, help, None, MetricType::Histogram)?;
     histogram.encode_histogram::<NoLabelSet>(waits.sum_seconds, waits.count(), &buckets, None)

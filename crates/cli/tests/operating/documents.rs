@@ -1,0 +1,54 @@
+//! Runs the `console` blocks of the documents, each document's in one shell, and compares what they print.
+
+use std::path::Path;
+use std::process::Command;
+
+use crate::common::{FARLINE, Sandbox, succeed};
+
+pub const GUIDE: &str = include_str!("../../../../docs/guide.md");
+const OPERATIONS: &str = include_str!("../../../../docs/operations.md");
+const SEPARATOR: &str = "--next-command--";
+
+/// The fenced blocks in one language.
+pub fn blocks<'a>(document: &'a str, language: &str) -> impl Iterator<Item = &'a str> {
+    document
+        .split("```")
+        .skip(1)
+        .step_by(2)
+        .filter_map(move |block| block.strip_prefix(language)?.strip_prefix('\n'))
+}
+
+/// In `shown`, three dots stand for anything.
+fn is_like(printed: &str, shown: &str) -> bool {
+    let Some((start, rest)) = shown.split_once("...") else { return printed == shown };
+    let Some(printed) = printed.strip_prefix(start) else { return false };
+    (0..=printed.len()).any(|skipped| printed.get(skipped..).is_some_and(|printed| is_like(printed, rest)))
+}
+
+fn run_session(document: &str) {
+    let text: String = blocks(document, "console").collect();
+    let steps = format!("\n{text}");
+    let steps: Vec<_> =
+        steps.split("\n$ ").skip(1).map(|step| step.split_once('\n').unwrap_or((step, ""))).collect();
+    assert!(!steps.is_empty());
+    let script: String = steps.iter().map(|(command, _)| format!("{command}\necho {SEPARATOR}\n")).collect();
+    let (sandbox, mut shell) = (Sandbox::new(), Command::new("bash"));
+    let path =
+        format!("{}:{}", Path::new(FARLINE).parent().unwrap().display(), std::env::var("PATH").unwrap());
+    shell.args(["-c", &format!("exec 2>&1\n{script}")]).current_dir(sandbox.path(""));
+    let output = succeed(shell.env("PATH", path).env("TMPDIR", sandbox.path("").components().as_path()));
+    assert_eq!(output.matches(SEPARATOR).count(), steps.len(), "{output}");
+    for ((command, shown), printed) in steps.iter().zip(output.split(SEPARATOR)) {
+        assert!(is_like(printed.trim(), shown.trim()), "$ {command}\nprinted:{printed}\nand not:\n{shown}");
+    }
+}
+
+#[test]
+fn the_commands_of_the_guide_print_what_it_shows() {
+    run_session(GUIDE);
+}
+
+#[test]
+fn the_commands_for_operators_print_what_is_shown() {
+    run_session(OPERATIONS);
+}

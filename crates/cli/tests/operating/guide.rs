@@ -1,0 +1,96 @@
+//! The Rust examples of `docs/guide.md`. One test runs them, and another holds the guide to this text.
+
+use std::time::Duration;
+
+use farline::Comparison::{Equal, GreaterOrEqual};
+use farline::{Client, Completion, Error, Outcome, Schema, Type, Update};
+
+use super::documents::{GUIDE, blocks};
+use super::lab::Lab;
+
+#[test]
+fn the_examples_of_the_guide_are_those_below() {
+    let squeeze = |text: &str| text.split_whitespace().collect::<String>();
+    let source = include_str!("guide.rs");
+    assert!(blocks(GUIDE, "rust").count() > 0);
+    for block in blocks(GUIDE, "rust") {
+        assert!(squeeze(source).contains(&squeeze(block)), "this example is not tested:\n{block}");
+    }
+}
+
+#[test]
+fn the_examples_of_the_guide_run() -> farline::Result<()> {
+    let lab = Lab::new();
+    let cluster = lab.cluster.name();
+
+    let mut client = Client::connect(cluster)?;
+    let schema = Schema::new().plain("label", Type::U64).plain("weight", Type::I64);
+    let graph = client.create_table("graph", &schema.counter("total", Type::I64), 100_000)?;
+    let label = graph.field::<u64>("label")?;
+    let weight = graph.field::<i64>("weight")?;
+    let total = graph.field::<i64>("total")?;
+
+    // Every vertex weighs 5, and starts in a community of its own.
+    let bytes: Vec<u8> = (0..100_000).flat_map(|id| [id, 5, 5]).flat_map(u64::to_le_bytes).collect();
+    client.load(&graph, 0, &bytes)?;
+
+    let records = client.read(&graph, &[7, 42])?;
+    let (old, amount) = (records.get(0, label), records.get(0, weight));
+    assert_eq!((old, amount, records.get(1, total)), (7, 5, 5));
+
+    let mut update = Update::new();
+    update.require(7, label, Equal, old).require(7, weight, Equal, amount);
+    update.set(7, label, 42).add(old, total, -amount).add(42, total, amount);
+    assert_eq!(client.update(update.clone())?, Outcome::Committed);
+    // The label is no longer what was read, so the same move cannot happen twice.
+    assert_eq!(client.update(update)?, Outcome::Refused { condition: 0 });
+
+    let vertex = client.read(&graph, &[7])?;
+    let community = client.read_at(vertex.snapshot(), [graph.record(vertex.get(0, label))])?;
+    assert_eq!(community.get(0, total), 10);
+
+    let snapshot = client.snapshot_of(&graph)?;
+    let mut update = Update::new();
+    update.set(9, weight, 6).add(9, total, 1);
+    assert_eq!(client.update(update)?, Outcome::Committed);
+    assert_eq!(client.read_at(snapshot, [graph.record(9)])?.get(0, weight), 5);
+
+    let left = client.transact(|transaction| {
+        let (old, amount) = (transaction.get(8, label)?, transaction.get(8, weight)?);
+        let new = transaction.get(7, label)?; // vertex 8 follows vertex 7
+        transaction.set(8, label, new);
+        transaction.add(old, total, -amount);
+        transaction.add(new, total, amount);
+        Ok(old)
+    })?;
+    assert_eq!(left, 8);
+
+    let (mut ids, mut committed) = (1000..21_000, 0);
+    while !ids.is_empty() || client.in_flight() > 0 {
+        for id in ids.by_ref().take(4096 - client.in_flight()) {
+            let mut update = Update::new();
+            update.require(id, label, Equal, id).set(id, label, 42);
+            update.add(id, total, -5).add(42, total, 5);
+            client.submit_update(id, update)?;
+        }
+        client.poll(Duration::from_millis(10));
+        while let Some(completion) = client.next_completion() {
+            if let Completion::Update { result, .. } = completion {
+                committed += i64::from(result? == Outcome::Committed);
+            }
+        }
+    }
+    assert_eq!(client.read(&graph, &[42])?.get(0, total), 15 + 5 * committed);
+    assert_eq!(committed, 20_000);
+
+    let mut update = Update::new();
+    update.require(9, weight, GreaterOrEqual, 1).add(9, weight, -1).add(9, total, -1);
+    let outcome = match client.update(update) {
+        Ok(outcome) => Some(outcome),
+        Err(Error::TimedOut(_)) => None, // it did not happen, and never will
+        Err(Error::Unknown { update: Some(id), .. }) => client.outcome(id)?,
+        Err(other) => return Err(other),
+    };
+    assert_eq!(outcome, Some(Outcome::Committed));
+    Ok(())
+}
