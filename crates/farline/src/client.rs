@@ -56,7 +56,7 @@ pub enum Completion {
 }
 
 /// What a client has seen so far.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, serde::Serialize)]
 #[non_exhaustive]
 pub struct Counters {
     /// Records that arrived torn, and were fetched again.

@@ -1,0 +1,44 @@
+"""The client of farline, a remote-memory record store, on NumPy arrays.
+
+A program reads any set of records from one committed state, and updates several records on other
+machines as one atomic step, which is acknowledged once three machines hold it.
+"""
+
+import os
+
+from . import _native
+from ._client import Client
+from ._command import restore
+from ._local import LocalCluster
+from ._native import UpdateId
+from ._outcomes import OUTCOME, Outcome, PendingUpdates
+from ._reads import PendingRead, Snapshot
+from ._reports import Checkpoint, Counters, Difference, NodeStatus, Restored, Status, Verification
+from ._table import Field, Table
+from ._transaction import Transaction
+from ._update import Comparison, Update
+from .errors import (
+    BusyError,
+    ConnectError,
+    Error,
+    FailedError,
+    ForkedError,
+    IncompleteError,
+    InvalidError,
+    NoSuchTableError,
+    SnapshotTooOldError,
+    TableExistsError,
+    TimedOutError,
+    TooLargeError,
+    UnknownError,
+)
+
+__all__ = [
+    "OUTCOME", "BusyError", "Checkpoint", "Client", "Comparison", "ConnectError", "Counters", "Difference",
+    "Error", "FailedError", "Field", "ForkedError", "IncompleteError", "InvalidError", "LocalCluster",
+    "NoSuchTableError", "NodeStatus", "Outcome", "PendingRead", "PendingUpdates", "Restored", "Snapshot",
+    "SnapshotTooOldError", "Status", "Table", "TableExistsError", "TimedOutError", "TooLargeError",
+    "Transaction", "UnknownError", "Update", "UpdateId", "Verification", "restore",
+]  # fmt: skip
+
+os.register_at_fork(after_in_child=lambda: _native.reseed(int.from_bytes(os.urandom(8), "little")))

@@ -1,0 +1,179 @@
+"""A connection to a cluster."""
+
+from __future__ import annotations
+
+import json
+import os
+from collections.abc import Callable, Iterable
+from typing import NoReturn, TypeAlias, TypeVar, cast
+
+import numpy as np
+from numpy.typing import ArrayLike, DTypeLike
+
+from . import _arrays, _native
+from ._arrays import Array
+from ._command import cluster_name
+from ._outcomes import DID_NOT_HAPPEN, Outcome, PendingUpdates, outcome_of
+from ._reads import Reader, Snapshot
+from ._reports import Checkpoint, Counters, Status, Verification
+from ._table import Table
+from ._transaction import Transaction
+from ._update import Update
+from .errors import ForkedError, InvalidError
+
+T = TypeVar("T")
+Observer: TypeAlias = Callable[[str, int, int], object]
+"""Is told the stage, the bytes that are done, and the bytes in all."""
+
+
+class Client(Reader):
+    """Connects to a directory or `etcd://host:port,.../name`; by default, to what FARLINE_CLUSTER names.
+
+    Every call gives up the GIL while it waits. Threads that share a client take turns, so give each its
+    own. A forked process must make its own. Ctrl-C ends all that is in flight as its deadline would, and
+    the KeyboardInterrupt's `__cause__` says whether a change may have happened.
+    """
+
+    def __init__(self, cluster: str | os.PathLike[str] | None = None, *, timeout_seconds: float = 30) -> None:
+        self._client = _native.Client(cluster_name(cluster), timeout_seconds)
+
+    def close(self) -> None:
+        """Closes the connections. Each update that is still in flight happens whole or not at all."""
+        self._client.close()
+
+    def __enter__(self) -> Client:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def __reduce__(self) -> NoReturn:
+        raise ForkedError("a Client cannot be sent to another process; make one there")
+
+    def set_timeout(self, seconds: float) -> None:
+        """Sets how long the operations submitted from now on may take."""
+        self._client.set_timeout(seconds)
+
+    def create_table(
+        self, name: str, dtype: DTypeLike, record_count: int, *, counters: Iterable[str] = ()
+    ) -> Table:
+        """Creates a table of records that are all zeros, from a structured dtype.
+
+        The fields named in `counters` are added to without a lock, but no condition can test them.
+        """
+        fields = _arrays.declarations(np.dtype(dtype))
+        counters = {counters} if isinstance(counters, str) else set(counters)
+        if strangers := counters - {field for field, _ in fields}:
+            raise InvalidError(f"the counters {sorted(strangers)} are not fields of the dtype")
+        _arrays.check_integers(np.asarray(record_count), 0, 2**64 - 1, "counts of records")
+        declarations = [(field, kind, field in counters) for field, kind in fields]
+        return Table(self._client.create_table(name, declarations, record_count))
+
+    def open_table(self, name: str) -> Table:
+        """Opens the table called `name`."""
+        return Table(self._client.open_table(name))
+
+    def tables(self) -> list[Table]:
+        """All the tables, oldest first."""
+        return [Table(table) for table in self._client.tables()]
+
+    def drop_table(self, table: Table) -> None:
+        """Drops a table and frees its memory. A table that is gone already is no error."""
+        self._client.drop_table(table._native)
+
+    def snapshot(self) -> Snapshot:
+        """The latest committed state, kept for long. It costs about as much as one update."""
+        return Snapshot(self._client, self._client.snapshot(None))
+
+    def snapshot_of(self, table: Table) -> Snapshot:
+        """As `snapshot`, but only `table` is kept for long, so that changes to others do not age it."""
+        return Snapshot(self._client, self._client.snapshot(table._native))
+
+    def update(self, update: Update) -> Outcome:
+        """Carries out the whole of `update` as one step, however long its arrays are."""
+        return outcome_of(self._client.update(update._steps))
+
+    def update_each(self, update: Update) -> Array:
+        """Carries out each row of `update` as a step of its own, in any order.
+
+        It returns an array of OUTCOME, in which each row is committed or refused. Otherwise it raises
+        IncompleteError, which has that array.
+        """
+        pending = PendingUpdates(self._client, update._rows())
+        pending._run(update._steps, wait=True)
+        return pending._finish()
+
+    def submit_update_each(self, update: Update) -> PendingUpdates:
+        """As `update_each`, but returns as soon as the last row is queued.
+
+        Rows move only while the client waits for something, or is polled. A client that stays away for a
+        second with updates in flight is evicted, so that it holds nobody up, and later carries on by itself.
+        """
+        pending = PendingUpdates(self._client, update._rows())
+        pending._run(update._steps, wait=False)
+        return pending
+
+    def poll(self, seconds: float = 0) -> None:
+        """Sends all that is queued, and receives, until some operation is over or the time has passed."""
+        self._client.poll(seconds)
+
+    def outcome(self, update: _native.UpdateId) -> Outcome | None:
+        """What became of an update that ended as unknown; None if it did not happen. It is told once."""
+        code = self._client.outcome(update)
+        return None if code == DID_NOT_HAPPEN else outcome_of(code)
+
+    def transact(self, body: Callable[[Transaction], T]) -> T:
+        """Runs `body`, and commits its changes on condition that every field it read is still the same.
+
+        Otherwise it runs `body` again, until the deadline. An exception from `body` changes nothing.
+        """
+        return self._client.transact(lambda native: body(Transaction(native)))
+
+    def load(self, table: Table, first_id: int, records: Array) -> None:
+        """Overwrites consecutive records. Each changes as one step, but the load as a whole does not.
+
+        After an UnknownError a part may have happened, and loading again does no harm.
+        """
+        _arrays.check_integers(np.asarray(first_id), 0, table.record_count, "first ids")
+        self._client.load(table._native, first_id, _arrays.raw(table._records(records)))
+
+    def load_scattered(self, table: Table, ids: ArrayLike, records: Array) -> None:
+        """As `load`, for records with any ids."""
+        ids, records = table._ids(ids), table._records(records)
+        if ids.size != records.size:
+            raise InvalidError(f"there are {ids.size} ids but {records.size} records")
+        self._client.load_scattered(table._native, ids.reshape(-1), _arrays.raw(records))
+
+    def export(self, table: Table) -> Array:
+        """The whole table from one committed state. Updates go on meanwhile."""
+        records = np.empty(table.record_count, table.dtype)
+
+        def keep(first_id: int, piece: Array) -> None:
+            _arrays.raw(records[first_id : first_id + len(piece)])[:] = _arrays.raw(piece)
+
+        self.export_to(table, keep)
+        return records
+
+    def export_to(self, table: Table, sink: Callable[[int, Array], object]) -> None:
+        """As `export`, in order and in pieces: `sink` is given the first id of each, and its records."""
+        self._client.export(table._native, lambda first_id, piece: sink(first_id, piece.view(table.dtype)))
+
+    def status(self) -> Status:
+        """Asks the cluster how it is."""
+        return cast(Status, json.loads(self._client.status()))
+
+    def counters(self) -> Counters:
+        """What this client has seen so far."""
+        return cast(Counters, json.loads(self._client.counters()))
+
+    def checkpoint(self, observe: Observer = lambda *_: None) -> Checkpoint:
+        """Writes one committed state of all tables to the nodes' disks, while updates go on."""
+        return cast(Checkpoint, json.loads(self._client.checkpoint(observe)))
+
+    def verify(self, observe: Observer = lambda *_: None) -> Verification:
+        """Compares all whole replicas at one committed state, while updates go on."""
+        return cast(Verification, json.loads(self._client.verify(observe)))
+
+    def drain(self, address: str) -> None:
+        """Has the member at `address` hand its shards over to the others, and then leave."""
+        self._client.drain(address)

@@ -1,0 +1,42 @@
+"""The `farline` command, which comes with the package."""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+from typing import cast
+
+from ._reports import Restored
+from .errors import FailedError, InvalidError
+
+PROGRAM = Path(__file__).parent / "bin" / "farline"
+
+
+def main() -> None:
+    os.execv(PROGRAM, ["farline", *sys.argv[1:]])
+
+
+def cluster_name(cluster: str | os.PathLike[str] | None) -> str:
+    name = os.environ.get("FARLINE_CLUSTER") if cluster is None else os.fspath(cluster)
+    if not name:
+        raise InvalidError("name a cluster, or set FARLINE_CLUSTER")
+    return name
+
+
+def restore(
+    cluster: str | os.PathLike[str] | None = None,
+    *,
+    checkpoint: str | None = None,
+    directories: list[str | os.PathLike[str]] | None = None,
+    nodes: int | None = None,
+    force: bool = False,
+) -> Restored:
+    """Runs `farline restore`, whose `--from` is `directories`. Tables must be opened again afterwards."""
+    command = [str(PROGRAM), "restore", "--json", f"--cluster={cluster_name(cluster)}"]
+    options = [("checkpoint", checkpoint), ("nodes", nodes), *(("from", path) for path in directories or ())]
+    command += [f"--{name}={value}" for name, value in options if value is not None]
+    ended = subprocess.run(command + ["--force"] * force, capture_output=True, text=True)
+    if ended.returncode != 0:
+        raise FailedError(ended.stderr.strip())
+    return cast(Restored, json.loads(ended.stdout))

@@ -1,0 +1,82 @@
+"""How updates ended."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass
+from typing import TYPE_CHECKING
+
+import numpy as np
+
+from . import _native
+from ._arrays import Array
+from .errors import Error, IncompleteError
+
+if TYPE_CHECKING:
+    from ._native import _Step
+
+# As in src/flights.rs. A code from 0 up is the condition that refused the update.
+COMMITTED, DID_NOT_HAPPEN, UNKNOWN = -1, -2, -3
+
+OUTCOME = np.dtype([("committed", "?"), ("refused", "?"), ("unknown", "?"), ("condition", "i4")], align=True)
+"""The dtype of an array of outcomes. `condition` is as in Outcome, and -1 unless the update was refused."""
+
+
+@dataclass(frozen=True)
+class Outcome:
+    """How an update ended. It is true if the update was committed, and is in memory on three machines."""
+
+    committed: bool
+    condition: int | None = None
+    """If it was refused: a condition that did not hold, counting from 0 in the order they were given."""
+
+    def __bool__(self) -> bool:
+        return self.committed
+
+
+def outcome_of(code: int) -> Outcome:
+    return Outcome(True) if code == COMMITTED else Outcome(False, code)
+
+
+class PendingUpdates:
+    """An array of updates in flight. See `Client.submit_update_each`."""
+
+    def __init__(self, client: _native.Client, rows: int) -> None:
+        self._client = client
+        self._batch = _native.Batch(rows)
+
+    def is_over(self) -> bool:
+        """Whether `result` would return without waiting."""
+        return self._batch.is_over()
+
+    def result(self) -> Array:
+        """Waits, and returns what `Client.update_each` would."""
+        self._run(None, wait=True)
+        return self._finish()
+
+    def _run(self, steps: list[_Step] | None, wait: bool) -> None:
+        try:
+            self._client.run_batch(self._batch, steps, wait)
+        except Error:
+            raise
+        except BaseException as interruption:
+            raise interruption from self._incomplete("interrupted")
+
+    def _finish(self) -> Array:
+        if failure := self._batch.failure():
+            raise self._incomplete(f"the first failure was: {failure}") from failure
+        return self._outcomes()
+
+    def _outcomes(self) -> Array:
+        codes = self._batch.codes()
+        outcomes = np.zeros(len(codes), OUTCOME)
+        outcomes["committed"] = codes == COMMITTED
+        outcomes["refused"] = codes >= 0
+        outcomes["unknown"] = codes == UNKNOWN
+        outcomes["condition"] = np.maximum(codes, -1)
+        return outcomes
+
+    def _incomplete(self, reason: str) -> IncompleteError:
+        outcomes = self._outcomes()
+        counts = ", ".join(f"{outcomes[name].sum()} {name}" for name in ("committed", "refused", "unknown"))
+        message = f"{len(outcomes)} updates: {counts}, and the rest did not happen; {reason}"
+        return IncompleteError(message, outcomes, dict(self._batch.unknown()))

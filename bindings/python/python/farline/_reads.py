@@ -1,0 +1,91 @@
+"""Reads, from the latest committed state or from a snapshot."""
+
+from __future__ import annotations
+
+from numpy.typing import ArrayLike
+
+from . import _native
+from ._arrays import Array
+from ._table import Table
+from .errors import InvalidError
+
+
+class PendingRead:
+    """A read in flight. See `Client.submit_read`."""
+
+    def __init__(
+        self, client: _native.Client, at: _native.Snapshot | None, *parts: tuple[Table, ArrayLike]
+    ) -> None:
+        checked = [(table, table._ids(ids)) for table, ids in parts]
+        self._client = client
+        self._parts = [(table.dtype, ids.shape, ids.size) for table, ids in checked]
+        self._read = client.submit_read(at, [(table._native, ids.reshape(-1)) for table, ids in checked])
+
+    def is_over(self) -> bool:
+        """Whether `result` would return without waiting."""
+        return self._read.is_over()
+
+    def result(self) -> Array:
+        """Waits, and returns what `Client.read` would."""
+        return self._results()[0]
+
+    def snapshot(self) -> Snapshot:
+        """The state that the records are from, for further reads that depend on them.
+
+        It costs nothing, and under full load lasts a few tenths of a second.
+        """
+        self._client.await_read(self._read)
+        return Snapshot(self._client, self._read.snapshot())
+
+    def _results(self) -> list[Array]:
+        self._client.await_read(self._read)
+        arrays, start = [], 0
+        for dtype, shape, count in self._parts:
+            records = self._read.bytes(start, start + count).view(dtype)
+            arrays.append(records if shape else records[0])
+            start += count
+        return arrays
+
+
+class Reader:
+    """The reads that a client and a snapshot both have."""
+
+    _client: _native.Client
+
+    def _state(self) -> _native.Snapshot | None:
+        return None
+
+    def read(self, table: Table, ids: ArrayLike) -> Array:
+        """Records of `table.dtype` from one committed state, in the order of `ids`. One id gives one."""
+        return self.submit_read(table, ids).result()
+
+    def read_set(self, *parts: tuple[Table, ArrayLike]) -> list[Array]:
+        """An array for each pair of a table and ids, all from one committed state."""
+        return PendingRead(self._client, self._state(), *parts)._results()
+
+    def submit_read(self, table: Table, ids: ArrayLike) -> PendingRead:
+        """Queues a read. It moves whenever the client waits for anything, or is polled."""
+        return PendingRead(self._client, self._state(), (table, ids))
+
+
+class Snapshot(Reader):
+    """One committed state, for several reads. It blocks nobody, and ends with its `with` block.
+
+    Once it has grown too old, or the map has changed, a read gives either the right records or
+    SnapshotTooOldError, never a mix.
+    """
+
+    def __init__(self, client: _native.Client, native: _native.Snapshot) -> None:
+        self._client = client
+        self._native: _native.Snapshot | None = native
+
+    def __enter__(self) -> Snapshot:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._native = None
+
+    def _state(self) -> _native.Snapshot:
+        if self._native is None:
+            raise InvalidError("the snapshot's `with` block is over")
+        return self._native

@@ -1,0 +1,74 @@
+"""What the cluster says of itself: the same objects that the `farline` command prints with --json."""
+
+from typing import TypedDict
+
+
+class NodeStatus(TypedDict):
+    """One member. Its figures are zero if it did not answer."""
+
+    address: str
+    machine: str
+    answering: bool
+    draining: bool
+    shards: int
+    pid: int
+    cpu_seconds: float
+    wire_bytes: int
+    gaps_opened: int
+    writes_held: int
+    keys_rejected: int
+
+
+class Status(TypedDict):
+    """`short_shards` have fewer than three whole replicas. The sequencer is the first of `nodes`."""
+
+    epoch: int
+    short_shards: int
+    rebuilding: bool
+    nodes: list[NodeStatus]
+
+
+class Counters(TypedDict):
+    """What one client has seen so far."""
+
+    torn_reads: int
+    extra_trips: int
+    forwarded: int
+    lock_conflicts: int
+    evictions: int
+    late_writes_rejected: int
+    wire_bytes: int
+
+
+class Checkpoint(TypedDict):
+    """A checkpoint that is synced on three machines."""
+
+    name: str
+    bytes: int
+
+
+class Difference(TypedDict):
+    """A shard of a table whose replicas are not all the same."""
+
+    table: str
+    shard: int
+    odd_nodes: list[str]
+
+
+class Verification(TypedDict):
+    """All is well if there are no `differences`."""
+
+    cut: int
+    tables: int
+    shards: int
+    short_shards: int
+    differences: list[Difference]
+
+
+class Restored(TypedDict):
+    """Other copies made up for the `damage`."""
+
+    checkpoint: str
+    unix_milliseconds: int
+    tables: list[str]
+    damage: list[str]

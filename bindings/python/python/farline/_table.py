@@ -1,0 +1,73 @@
+"""Handles on tables and fields. Any client of the same cluster may use them, in a forked process too."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from . import _arrays, _native
+from ._arrays import Array
+from .errors import InvalidError
+
+
+class Table:
+    """Fixed-size records whose ids run from 0 to one below `record_count`.
+
+    `dtype` has the fields that were declared, laid out as a C compiler would.
+    """
+
+    def __init__(self, native: _native.Table) -> None:
+        self._native = native
+        self.name = native.name()
+        self.record_count = native.record_count()
+        fields = native.declarations()
+        self.counters = tuple(name for (name, _, counter), _ in fields if counter)
+        self.dtype: np.dtype[np.void] = np.dtype(
+            {
+                "names": [name for (name, _, _), _ in fields],
+                "formats": [kind for (_, kind, _), _ in fields],
+                "offsets": [offset for _, offset in fields],
+                "itemsize": native.record_bytes(),
+                "aligned": True,
+            }
+        )
+
+    def field(self, name: str) -> "Field":
+        """The field called `name`, for updates and transactions."""
+        return Field(self, name)
+
+    def __repr__(self) -> str:
+        return f"<farline.Table {self.name!r}: {self.record_count} records of {self.dtype}>"
+
+    def _ids(self, given: ArrayLike) -> NDArray[np.uint64]:
+        """A copy, so that the ids that were checked are the ids that are used."""
+        what = f"ids of table {self.name!r}"
+        ids = _arrays.flat(given, what)
+        _arrays.check_integers(ids, 0, self.record_count - 1, what)
+        return ids.astype(np.uint64, order="C")
+
+    def _records(self, given: ArrayLike) -> Array:
+        """Whole records in the table's layout. Only their padding may differ from it."""
+        records = _arrays.flat(given, "records")
+        found, wanted = _arrays.declarations(records.dtype), _arrays.declarations(self.dtype)
+        if found != wanted:
+            raise InvalidError(f"records of table {self.name!r} have the fields {wanted}, not {found}")
+        if records.dtype == self.dtype:
+            return records
+        padded = np.zeros(records.shape, self.dtype)
+        for name, kind in wanted:
+            padded[name] = records[name].view(kind)
+        return padded
+
+
+class Field:
+    """One field of one table. Get it from `Table.field`."""
+
+    def __init__(self, table: Table, name: str) -> None:
+        self._native = table._native.field(name)
+        self.table = table
+        self.name = name
+        self.dtype: np.dtype[Any] = table.dtype[name]
+
+    def __repr__(self) -> str:
+        return f"field {self.name!r} of table {self.table.name!r}"

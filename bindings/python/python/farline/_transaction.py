@@ -1,0 +1,45 @@
+"""What the closure of `Client.transact` works with."""
+
+from typing import Any
+
+from numpy.typing import ArrayLike
+
+from . import _native
+from ._table import Field, Table
+from ._update import step
+
+
+class Transaction:
+    """Reads show one committed state, with the transaction's own changes on top.
+
+    Ids and values are single ones or arrays. A single id gives a Python number, or bytes.
+    """
+
+    def __init__(self, native: _native.Transaction) -> None:
+        self._native = native
+
+    def get(self, ids: ArrayLike, field: Field) -> Any:
+        """Reads a field that is no counter. The transaction commits only if it still has this value."""
+        return self._get(ids, field, checked=True)
+
+    def get_unchecked(self, ids: ArrayLike, field: Field) -> Any:
+        """Reads any field. The transaction commits even if it has changed since."""
+        return self._get(ids, field, checked=False)
+
+    def fetch(self, table: Table, ids: ArrayLike) -> None:
+        """Fetches records in one round trip, so that reading their fields afterwards takes none."""
+        self._native.fetch(table._native, table._ids(ids).reshape(-1))
+
+    def set(self, ids: ArrayLike, field: Field, values: ArrayLike) -> None:
+        """Overwrites the field when the transaction commits."""
+        self._native.change(step("set", ids, field, values)[0])
+
+    def add(self, ids: ArrayLike, field: Field, amounts: ArrayLike) -> None:
+        """Adds to the field when the transaction commits."""
+        self._native.change(step("add", ids, field, amounts)[0])
+
+    def _get(self, ids: ArrayLike, field: Field, checked: bool) -> Any:
+        id_array = field.table._ids(ids)
+        self.fetch(field.table, id_array)
+        values = self._native.get(field._native, id_array.reshape(-1), checked).view(field.dtype)
+        return values if id_array.ndim else values.item()

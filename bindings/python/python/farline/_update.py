@@ -1,0 +1,78 @@
+"""Building an update, or an array of them."""
+
+from __future__ import annotations
+
+from typing import TYPE_CHECKING, Literal, TypeAlias
+
+from numpy.typing import ArrayLike
+
+from . import _arrays
+from ._arrays import Array
+from ._table import Field, Table
+from .errors import InvalidError
+
+if TYPE_CHECKING:
+    from ._native import _Step
+
+Comparison: TypeAlias = Literal["==", "!=", "<", "<=", ">", ">="]
+
+
+def step(action: str, ids: ArrayLike, field: Field, values: ArrayLike) -> tuple[_Step, int | None]:
+    """Checks one condition or change. With it comes the length of its arrays, if it has any."""
+    if not isinstance(field, Field):
+        raise InvalidError(f"{field!r} is no field; get one from Table.field")
+    id_array = field.table._ids(ids)
+    value_array = _arrays.values(values, field.dtype, f"values for {field}", amounts=action == "add")
+    if id_array.ndim and value_array.ndim and len(id_array) != len(value_array):
+        raise InvalidError(f"{field} is given {len(id_array)} ids but {len(value_array)} values")
+    length = next((len(array) for array in (id_array, value_array) if array.ndim), None)
+    return (action, field._native, id_array.reshape(-1), _arrays.raw(value_array)), length
+
+
+class Update:
+    """Conditions and changes on any records of any tables.
+
+    Ids and values are single ones or arrays, and are copied. `Client.update` carries out all of it as one
+    step. `Client.update_each` makes a step of each row, in which a single id or value is repeated.
+
+    Every condition sees the state before the step. The changes take effect in the order given.
+    """
+
+    def __init__(self) -> None:
+        self._steps: list[_Step] = []
+        self._lengths: list[tuple[Field, int]] = []
+
+    def require(self, ids: ArrayLike, field: Field, comparison: Comparison, values: ArrayLike) -> Update:
+        """Refuses the update unless the field compares with the value as given. It must be no counter."""
+        return self._push(f"require {comparison}", ids, field, values)
+
+    def set(self, ids: ArrayLike, field: Field, values: ArrayLike) -> Update:
+        """Overwrites the field."""
+        return self._push("set", ids, field, values)
+
+    def add(self, ids: ArrayLike, field: Field, amounts: ArrayLike) -> Update:
+        """Adds to the field. Integers wrap around."""
+        return self._push("add", ids, field, amounts)
+
+    def set_record(self, table: Table, ids: ArrayLike, records: Array) -> Update:
+        """Overwrites every field."""
+        records = table._records(records)
+        for name in table.dtype.names or ():
+            self.set(ids, table.field(name), records[name])
+        return self
+
+    def _push(self, action: str, ids: ArrayLike, field: Field, values: ArrayLike) -> Update:
+        checked, length = step(action, ids, field, values)
+        self._steps.append(checked)
+        if length is not None:
+            self._lengths.append((field, length))
+        return self
+
+    def _rows(self) -> int:
+        if not self._lengths:
+            return 1
+        first, rows = self._lengths[0]
+        for field, length in self._lengths:
+            if length != rows:
+                raise InvalidError(f"the arrays for {first} have {rows} rows, but those for {field} {length}")
+        return rows

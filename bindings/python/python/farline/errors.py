@@ -1,0 +1,85 @@
+"""What can go wrong, and whether anything changed."""
+
+from __future__ import annotations
+
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from ._arrays import Array
+    from ._native import UpdateId
+
+
+class Error(Exception):
+    """Every error but UnknownError, IncompleteError and FailedError means that nothing has changed."""
+
+
+class InvalidError(Error, ValueError):
+    """The call makes no sense: an id out of range, a wrong dtype, arrays of different lengths."""
+
+
+class NoSuchTableError(Error, LookupError):
+    """There is no such table, or it has been dropped."""
+
+
+class TableExistsError(Error):
+    """The name is taken."""
+
+
+class TooLargeError(Error):
+    """The table does not fit in the nodes' memory."""
+
+
+class BusyError(Error):
+    """Too many reads are in flight. Wait for some of them first."""
+
+
+class ConnectError(Error, ConnectionError):
+    """The cluster was not found, or does not accept this client's secret or version."""
+
+
+class TimedOutError(Error, TimeoutError):
+    """The deadline passed, and the operation did not happen."""
+
+
+class SnapshotTooOldError(Error):
+    """So much has changed since the snapshot that some of its records are no longer kept."""
+
+
+class FailedError(Error):
+    """A checkpoint, a verification, a restore or the start of a local cluster did not finish."""
+
+
+class ForkedError(Error, RuntimeError):
+    """The object belongs to the process that this one was forked from."""
+
+
+class UnknownError(Error):
+    """The deadline passed while the cluster could not be reached. The change happened whole or not at all.
+
+    For an update, `Client.outcome(error.update)` says which. It is no TimeoutError, so that code which
+    tries again after those does not apply an update twice.
+    """
+
+    def __init__(self, message: str, update: UpdateId | None = None) -> None:
+        super().__init__(message)
+        self.update = update
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        # A process pool pickles what its workers raise. The id means nothing to another process.
+        return type(self), (str(self),)
+
+
+class IncompleteError(Error):
+    """Some updates of an array were neither committed nor refused. Its cause says why.
+
+    `outcomes` has a row for every update. `unknown` maps the rows that are marked so to what
+    `Client.outcome` takes. Rows that are not committed, refused or unknown did not happen, and never will.
+    """
+
+    def __init__(self, message: str, outcomes: Array, unknown: dict[int, UpdateId]) -> None:
+        super().__init__(message)
+        self.outcomes = outcomes
+        self.unknown = unknown
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return type(self), (str(self), self.outcomes, {})

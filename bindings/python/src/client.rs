@@ -1,0 +1,236 @@
+//! The client's calls. Each gives up the GIL, and ends soon after a signal handler raises something.
+
+use crate::error::{InvalidError, UpdateId, exception};
+use crate::flights::{Batch, Flights, Read, code};
+use crate::guarded::{Guarded, Interruption};
+use crate::steps::{Given, Step};
+use crate::table::{Declaration, Table, schema};
+use crate::transaction;
+use farline::{Options, Progress, Result, Update};
+use numpy::{PyArray1, PyReadonlyArray1};
+use pyo3::prelude::*;
+use std::time::Duration;
+
+#[pyclass(frozen, module = "farline._native")]
+pub struct Snapshot(pub farline::Snapshot);
+
+#[pyclass(frozen, module = "farline._native")]
+pub struct Client {
+    flights: Guarded<Flights>,
+    interruption: Interruption,
+}
+
+impl Client {
+    fn fly<R: Send>(
+        &self,
+        python: Python<'_>,
+        work: impl FnOnce(&mut Flights) -> Result<R> + Send,
+    ) -> PyResult<R> {
+        self.flights.with(python, |flights| self.interruption.end(work(flights).map_err(exception)))
+    }
+
+    fn call<R: Send>(
+        &self,
+        python: Python<'_>,
+        work: impl FnOnce(&mut farline::Client) -> Result<R> + Send,
+    ) -> PyResult<R> {
+        self.fly(python, |flights| work(&mut flights.client))
+    }
+
+    fn observer(&self, observe: Py<PyAny>) -> impl FnMut(Progress) {
+        move |Progress { stage, done_bytes, total_bytes }| {
+            self.interruption
+                .attempt(|python| observe.call1(python, (stage, done_bytes, total_bytes)).map(drop))
+        }
+    }
+}
+
+fn duration(seconds: f64) -> PyResult<Duration> {
+    Duration::try_from_secs_f64(seconds)
+        .map_err(|_| InvalidError::new_err(format!("{seconds} is not a number of seconds to wait")))
+}
+
+fn json(report: impl serde::Serialize) -> String {
+    serde_json::to_string(&report).expect("a report is plain data")
+}
+
+fn steps<'a>(given: &'a [Given<'_>]) -> PyResult<Vec<Step<'a>>> {
+    given.iter().map(Step::new).collect()
+}
+
+#[pymethods]
+impl Client {
+    #[new]
+    fn new(python: Python<'_>, cluster: &str, timeout_seconds: f64) -> PyResult<Client> {
+        let interruption = Interruption::default();
+        let asked = interruption.clone();
+        let options = Options {
+            timeout: duration(timeout_seconds)?,
+            is_interrupted: Some(Box::new(move || asked.has_come())),
+            ..Options::default()
+        };
+        let connected = python.detach(|| farline::Client::connect_with(cluster, options));
+        let client = interruption.end(connected.map_err(exception))?;
+        Ok(Client { flights: Guarded::new("client", Flights::new(client)), interruption })
+    }
+
+    fn close(&self, python: Python<'_>) -> PyResult<()> {
+        self.flights.close(python)
+    }
+
+    fn set_timeout(&self, python: Python<'_>, seconds: f64) -> PyResult<()> {
+        let timeout = duration(seconds)?;
+        self.call(python, |client| {
+            client.set_timeout(timeout);
+            Ok(())
+        })
+    }
+
+    fn create_table(
+        &self,
+        python: Python<'_>,
+        name: &str,
+        declarations: Vec<Declaration>,
+        record_count: u64,
+    ) -> PyResult<Table> {
+        let schema = schema(declarations)?;
+        self.call(python, |client| client.create_table(name, &schema, record_count).map(Table))
+    }
+
+    fn open_table(&self, python: Python<'_>, name: &str) -> PyResult<Table> {
+        self.call(python, |client| client.open_table(name).map(Table))
+    }
+
+    fn tables(&self, python: Python<'_>) -> PyResult<Vec<Table>> {
+        self.call(python, |client| Ok(client.tables()?.into_iter().map(Table).collect()))
+    }
+
+    fn drop_table(&self, python: Python<'_>, table: &Table) -> PyResult<()> {
+        self.call(python, |client| client.drop_table(&table.0))
+    }
+
+    fn snapshot(&self, python: Python<'_>, table: Option<&Table>) -> PyResult<Snapshot> {
+        let keep = |client: &mut farline::Client| match table {
+            Some(table) => client.snapshot_of(&table.0),
+            None => client.snapshot(),
+        };
+        self.call(python, keep).map(Snapshot)
+    }
+
+    fn submit_read(
+        &self,
+        python: Python<'_>,
+        snapshot: Option<&Snapshot>,
+        parts: Vec<(Bound<'_, Table>, PyReadonlyArray1<'_, u64>)>,
+    ) -> PyResult<Read> {
+        let parts = parts.iter().map(|(table, ids)| Ok((&table.get().0, ids.as_slice()?)));
+        let parts = parts.collect::<PyResult<Vec<_>>>()?;
+        let records = parts.iter().flat_map(|(table, ids)| ids.iter().map(|&id| table.record(id)));
+        self.fly(python, |flights| flights.submit_read(snapshot.map(|snapshot| snapshot.0), records))
+    }
+
+    fn await_read(&self, python: Python<'_>, read: &Read) -> PyResult<()> {
+        self.fly(python, |flights| {
+            flights.wait_until(|_| read.is_over());
+            Ok(())
+        })
+    }
+
+    /// With no steps, it only waits for a batch that was submitted before.
+    fn run_batch(
+        &self,
+        python: Python<'_>,
+        batch: &Batch,
+        given: Option<Vec<Given<'_>>>,
+        wait: bool,
+    ) -> PyResult<()> {
+        let steps = given.as_deref().map(steps).transpose()?;
+        self.fly(python, |flights| {
+            steps.map_or(Ok(()), |steps| flights.submit_batch(batch, &steps))?;
+            flights.wait_until(|_| !wait || batch.is_over());
+            Ok(())
+        })
+    }
+
+    fn poll(&self, python: Python<'_>, seconds: f64) -> PyResult<()> {
+        let wait = duration(seconds)?;
+        self.fly(python, |flights| {
+            flights.poll(if flights.client.in_flight() > 0 { wait } else { Duration::ZERO });
+            Ok(())
+        })
+    }
+
+    fn update(&self, python: Python<'_>, given: Vec<Given<'_>>) -> PyResult<i32> {
+        let steps = steps(&given)?;
+        self.call(python, |client| {
+            let mut update = Update::new();
+            steps.iter().for_each(|step| step.add_all_to(&mut update));
+            client.update(update).map(Some).map(code)
+        })
+    }
+
+    fn outcome(&self, python: Python<'_>, update: &UpdateId) -> PyResult<i32> {
+        self.call(python, |client| client.outcome(update.0).map(code))
+    }
+
+    fn transact(&self, python: Python<'_>, body: Py<PyAny>) -> PyResult<Py<PyAny>> {
+        self.call(python, |client| {
+            client.transact(|lent| transaction::attempt(lent, &body, &self.interruption))
+        })
+    }
+
+    fn load(
+        &self,
+        python: Python<'_>,
+        table: &Table,
+        first_id: u64,
+        bytes: PyReadonlyArray1<'_, u8>,
+    ) -> PyResult<()> {
+        let bytes = bytes.as_slice()?;
+        self.call(python, |client| client.load(&table.0, first_id, bytes))
+    }
+
+    fn load_scattered(
+        &self,
+        python: Python<'_>,
+        table: &Table,
+        ids: PyReadonlyArray1<'_, u64>,
+        bytes: PyReadonlyArray1<'_, u8>,
+    ) -> PyResult<()> {
+        let records = ids.as_slice()?.iter().copied().zip(bytes.as_slice()?.chunks(table.0.record_bytes()));
+        self.call(python, |client| client.load_scattered(&table.0, records))
+    }
+
+    fn export(&self, python: Python<'_>, table: &Table, sink: Py<PyAny>) -> PyResult<()> {
+        let hand_over = |first_id: u64, bytes: &[u8]| {
+            Python::attach(|python| {
+                sink.call1(python, (first_id, PyArray1::from_slice(python, bytes))).map(drop)
+            })
+            .map_err(std::io::Error::other)
+        };
+        self.call(python, |client| client.export(&table.0, hand_over))
+    }
+
+    fn status(&self, python: Python<'_>) -> PyResult<String> {
+        self.call(python, |client| client.status().map(json))
+    }
+
+    fn counters(&self, python: Python<'_>) -> PyResult<String> {
+        self.call(python, |client| Ok(json(client.counters())))
+    }
+
+    fn checkpoint(&self, python: Python<'_>, observe: Py<PyAny>) -> PyResult<String> {
+        self.call(python, |client| client.checkpoint(self.observer(observe)).map(json))
+    }
+
+    fn verify(&self, python: Python<'_>, observe: Py<PyAny>) -> PyResult<String> {
+        self.call(python, |client| client.verify(self.observer(observe)).map(json))
+    }
+
+    fn drain(&self, python: Python<'_>, address: &str) -> PyResult<()> {
+        let unfit =
+            |_| InvalidError::new_err(format!("{address:?} is not an address such as status() gives"));
+        let address = address.parse().map_err(unfit)?;
+        self.call(python, |client| client.drain(address))
+    }
+}

@@ -1,0 +1,54 @@
+//! The client's errors as the exceptions of `farline.errors`.
+
+use farline::Error;
+use pyo3::prelude::*;
+use pyo3::{PyTypeInfo, import_exception};
+
+import_exception!(farline.errors, BusyError);
+import_exception!(farline.errors, ConnectError);
+import_exception!(farline.errors, FailedError);
+import_exception!(farline.errors, ForkedError);
+import_exception!(farline.errors, InvalidError);
+import_exception!(farline.errors, NoSuchTableError);
+import_exception!(farline.errors, SnapshotTooOldError);
+import_exception!(farline.errors, TableExistsError);
+import_exception!(farline.errors, TimedOutError);
+import_exception!(farline.errors, TooLargeError);
+import_exception!(farline.errors, UnknownError);
+
+/// Names an update whose outcome was unknown, to the client that sent it.
+#[pyclass(frozen, module = "farline._native")]
+pub struct UpdateId(pub farline::UpdateId);
+
+pub fn exception(error: Error) -> PyErr {
+    match error {
+        // It carries an exception of the caller's own through the client.
+        Error::Io(error) => error.into(),
+        other => exception_like(&other),
+    }
+}
+
+pub fn exception_like(error: &Error) -> PyErr {
+    let message = error.to_string();
+    match error {
+        Error::Invalid(_) => InvalidError::new_err(message),
+        Error::NoSuchTable(_) => NoSuchTableError::new_err(message),
+        Error::TableExists(_) => TableExistsError::new_err(message),
+        Error::TooLarge(_) => TooLargeError::new_err(message),
+        Error::Busy => BusyError::new_err(message),
+        Error::Connect { .. } => ConnectError::new_err(message),
+        Error::TimedOut(_) => TimedOutError::new_err(message),
+        Error::Unknown { update, .. } => UnknownError::new_err((message, update.map(UpdateId))),
+        Error::SnapshotTooOld => SnapshotTooOldError::new_err(message),
+        _ => FailedError::new_err(message),
+    }
+}
+
+/// For an exception from a callback. A transaction is run again if its snapshot was too old.
+pub fn from_callback(python: Python<'_>, raised: PyErr) -> Error {
+    if raised.is_instance(python, &SnapshotTooOldError::type_object(python)) {
+        Error::SnapshotTooOld
+    } else {
+        Error::Io(std::io::Error::other(raised))
+    }
+}

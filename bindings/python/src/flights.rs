@@ -1,0 +1,210 @@
+//! Reads and arrays of updates that are in flight, and where their results go.
+
+use crate::client::Snapshot;
+use crate::error::{UpdateId, exception_like};
+use crate::steps::Step;
+use farline::{Completion, Error, Outcome, RecordId, Records, Result, Update};
+use numpy::PyArray1;
+use parking_lot::Mutex;
+use pyo3::prelude::*;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+/// The most operations in flight. A longer array of updates is fed in as room appears.
+const WINDOW: usize = 1 << 14;
+
+/// What became of an update. A code from 0 up is the condition that refused it.
+const COMMITTED: i32 = -1;
+const DID_NOT_HAPPEN: i32 = -2;
+const UNKNOWN: i32 = -3;
+
+pub fn code(outcome: Option<Outcome>) -> i32 {
+    match outcome {
+        Some(Outcome::Committed) => COMMITTED,
+        Some(Outcome::Refused { condition }) => condition as i32,
+        None => DID_NOT_HAPPEN,
+    }
+}
+
+/// One read, of any number of records.
+#[pyclass(frozen, module = "farline._native")]
+#[derive(Default)]
+pub struct Read(Arc<OnceLock<Result<Records>>>);
+
+impl Read {
+    fn records(&self) -> PyResult<&Records> {
+        self.0.get().expect("it is waited for first").as_ref().map_err(exception_like)
+    }
+}
+
+#[pymethods]
+impl Read {
+    pub fn is_over(&self) -> bool {
+        self.0.get().is_some()
+    }
+
+    /// The records from `start` up to `end`, which are of one table.
+    fn bytes<'py>(
+        &self,
+        python: Python<'py>,
+        start: usize,
+        end: usize,
+    ) -> PyResult<Bound<'py, PyArray1<u8>>> {
+        let records = self.records()?;
+        Ok(PyArray1::from_vec(python, python.detach(|| concatenate(records, start..end))))
+    }
+
+    fn snapshot(&self) -> PyResult<Snapshot> {
+        Ok(Snapshot(self.records()?.snapshot()))
+    }
+}
+
+fn concatenate(records: &Records, range: Range<usize>) -> Vec<u8> {
+    let record_bytes = range.clone().next().map_or(0, |first| records.bytes(first).len());
+    let mut bytes = Vec::with_capacity(range.len() * record_bytes);
+    range.for_each(|index| bytes.extend_from_slice(records.bytes(index)));
+    bytes
+}
+
+/// An array of updates, each atomic on its own.
+#[pyclass(frozen, module = "farline._native")]
+pub struct Batch(Arc<Mutex<Outcomes>>);
+
+#[derive(Default)]
+struct Outcomes {
+    codes: Vec<i32>,
+    in_flight: usize,
+    unknown: Vec<(usize, farline::UpdateId)>,
+    /// The first, after which no more are submitted.
+    failure: Option<Error>,
+}
+
+impl Outcomes {
+    fn record(&mut self, row: usize, result: Result<Outcome>) {
+        match result {
+            Ok(outcome) => self.codes[row] = code(Some(outcome)),
+            Err(error) => {
+                match error {
+                    Error::Unknown { update, .. } => self.unknown.extend(update.map(|update| (row, update))),
+                    _ => self.codes[row] = DID_NOT_HAPPEN,
+                }
+                self.failure.get_or_insert(error);
+            }
+        }
+    }
+}
+
+#[pymethods]
+impl Batch {
+    #[new]
+    fn new(count: usize) -> Batch {
+        Batch(Arc::new(Mutex::new(Outcomes { codes: vec![DID_NOT_HAPPEN; count], ..Outcomes::default() })))
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.0.lock().in_flight == 0
+    }
+
+    fn codes<'py>(&self, python: Python<'py>) -> Bound<'py, PyArray1<i32>> {
+        let codes = self.0.lock().codes.clone();
+        PyArray1::from_vec(python, codes)
+    }
+
+    fn unknown(&self) -> Vec<(usize, UpdateId)> {
+        self.0.lock().unknown.iter().map(|&(row, update)| (row, UpdateId(update))).collect()
+    }
+
+    fn failure(&self) -> Option<PyErr> {
+        self.0.lock().failure.as_ref().map(exception_like)
+    }
+}
+
+/// A client, and who waits for each of its tags.
+pub struct Flights {
+    pub client: farline::Client,
+    next_tag: u64,
+    reads: BTreeMap<u64, Arc<OnceLock<Result<Records>>>>,
+    /// By the tag of the first row.
+    batches: BTreeMap<u64, Arc<Mutex<Outcomes>>>,
+}
+
+impl Flights {
+    pub fn new(client: farline::Client) -> Flights {
+        Flights { client, next_tag: 0, reads: BTreeMap::new(), batches: BTreeMap::new() }
+    }
+
+    pub fn submit_read(
+        &mut self,
+        snapshot: Option<farline::Snapshot>,
+        records: impl Iterator<Item = RecordId>,
+    ) -> Result<Read> {
+        let (tag, read) = (self.take_tags(1), Read::default());
+        match snapshot {
+            Some(snapshot) => self.client.submit_read_at(tag, snapshot, records)?,
+            None => self.client.submit_read(tag, records)?,
+        }
+        self.reads.insert(tag, read.0.clone());
+        Ok(read)
+    }
+
+    /// Returns once the last row is in flight, or one has failed. The rows differ only in their values
+    /// and in ids that have been checked, so a mistake shows in the first, and is returned as an error.
+    pub fn submit_batch(&mut self, batch: &Batch, steps: &[Step<'_>]) -> Result<()> {
+        let count = batch.0.lock().codes.len();
+        let (first_tag, mut row) = (self.take_tags(count), 0);
+        while row < count {
+            self.wait_until(|flights| flights.client.in_flight() < WINDOW);
+            if batch.0.lock().failure.is_some() {
+                break;
+            }
+            let (start, end) = (row, count.min(row + WINDOW - self.client.in_flight()));
+            // No lock is held here, since the client may take the GIL to look for signals.
+            let submitted = (start..end).try_for_each(|_| {
+                let mut update = Update::new();
+                steps.iter().for_each(|step| step.add_row_to(&mut update, row));
+                self.client.submit_update(first_tag + row as u64, update).map(|()| row += 1)
+            });
+            if row == 0 {
+                return submitted;
+            }
+            self.batches.insert(first_tag, batch.0.clone());
+            let mut outcomes = batch.0.lock();
+            outcomes.codes[start..row].fill(UNKNOWN);
+            outcomes.in_flight += row - start;
+            outcomes.failure = submitted.err();
+        }
+        Ok(())
+    }
+
+    /// Every operation has a deadline, and ends at once after Ctrl-C.
+    pub fn wait_until(&mut self, condition: impl Fn(&Flights) -> bool) {
+        while !condition(self) {
+            self.poll(Duration::MAX);
+        }
+    }
+
+    pub fn poll(&mut self, wait: Duration) {
+        self.client.poll(wait);
+        while let Some(completion) = self.client.next_completion() {
+            match completion {
+                Completion::Read { tag, result } => {
+                    self.reads.remove(&tag).expect("the tag is a read's").get_or_init(|| result);
+                }
+                Completion::Update { tag, result } => {
+                    let (first_tag, batch) = self.batches.range(..=tag).next_back().expect("it has a batch");
+                    let mut outcomes = batch.lock();
+                    outcomes.in_flight -= 1;
+                    outcomes.record((tag - first_tag) as usize, result);
+                }
+            }
+        }
+        self.batches.retain(|_, batch| batch.lock().in_flight > 0);
+    }
+
+    fn take_tags(&mut self, count: usize) -> u64 {
+        self.next_tag += count as u64;
+        self.next_tag - count as u64
+    }
+}

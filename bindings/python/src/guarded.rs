@@ -1,0 +1,110 @@
+//! Keeps a client or a cluster safe from what Python programs do: threads, forks, signals and callbacks.
+
+use crate::error::{ForkedError, InvalidError};
+use parking_lot::{Mutex, ReentrantMutex};
+use pyo3::prelude::*;
+use std::cell::RefCell;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// How often a thread that waits for its turn looks for Ctrl-C.
+const SIGNAL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A value that one thread of one process uses at a time, until it is closed.
+pub struct Guarded<T> {
+    /// What errors call it.
+    noun: &'static str,
+    pid: u32,
+    value: ReentrantMutex<RefCell<Option<T>>>,
+}
+
+impl<T: Send> Guarded<T> {
+    pub fn new(noun: &'static str, value: T) -> Self {
+        Guarded { noun, pid: std::process::id(), value: ReentrantMutex::new(RefCell::new(Some(value))) }
+    }
+
+    /// Runs `work` without the GIL.
+    pub fn with<R: Send>(
+        &self,
+        python: Python<'_>,
+        work: impl FnOnce(&mut T) -> PyResult<R> + Send,
+    ) -> PyResult<R> {
+        let closed = || InvalidError::new_err(format!("the {} is closed", self.noun));
+        self.take_turn(python, |value| work(value.as_mut().ok_or_else(closed)?))
+    }
+
+    /// In a forked child this does nothing, so that leaving a `with` block there harms nobody.
+    pub fn close(&self, python: Python<'_>) -> PyResult<()> {
+        if self.is_inherited() {
+            return Ok(());
+        }
+        self.take_turn(python, |value| {
+            *value = None;
+            Ok(())
+        })
+    }
+
+    fn take_turn<R: Send>(
+        &self,
+        python: Python<'_>,
+        work: impl FnOnce(&mut Option<T>) -> PyResult<R> + Send,
+    ) -> PyResult<R> {
+        let Guarded { noun, pid, value } = self;
+        if self.is_inherited() {
+            return Err(ForkedError::new_err(format!(
+                "this {noun} belongs to process {pid}; a forked process must make a Client of its own"
+            )));
+        }
+        let nested = |_| InvalidError::new_err(format!("the {noun} cannot be used inside its own call"));
+        python.detach(|| {
+            loop {
+                match value.try_lock_for(SIGNAL_INTERVAL) {
+                    Some(turn) => return work(&mut *turn.try_borrow_mut().map_err(nested)?),
+                    None => Python::attach(|python| python.check_signals())?,
+                }
+            }
+        })
+    }
+}
+
+impl<T> Guarded<T> {
+    fn is_inherited(&self) -> bool {
+        self.pid != std::process::id()
+    }
+}
+
+impl<T> Drop for Guarded<T> {
+    fn drop(&mut self) {
+        if self.is_inherited() {
+            // Its sockets and processes are still the parent's.
+            std::mem::forget(self.value.get_mut().get_mut().take());
+        }
+    }
+}
+
+/// What a signal handler or an observer has raised during the current call, which must therefore end.
+#[derive(Clone, Default)]
+pub struct Interruption(Arc<Mutex<Option<PyErr>>>);
+
+impl Interruption {
+    /// Runs Python's signal handlers, unless one has already raised something.
+    pub fn has_come(&self) -> bool {
+        self.attempt(|python| python.check_signals());
+        self.0.lock().is_some()
+    }
+
+    pub fn attempt(&self, callback: impl FnOnce(Python<'_>) -> PyResult<()>) {
+        if self.0.lock().is_none()
+            && let Some(Err(raised)) = Python::try_attach(callback)
+        {
+            *self.0.lock() = Some(raised);
+        }
+    }
+
+    /// Ends a call. If it was interrupted, its own error becomes the cause, and says what happened.
+    pub fn end<R>(&self, result: PyResult<R>) -> PyResult<R> {
+        let Some(raised) = self.0.lock().take() else { return result };
+        Python::attach(|python| raised.set_cause(python, result.err()));
+        Err(raised)
+    }
+}

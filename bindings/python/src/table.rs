@@ -1,0 +1,70 @@
+//! Tables, their fields, and schemas as NumPy spells them.
+
+use crate::error::{InvalidError, exception};
+use farline::{Schema, Type, Untyped};
+use pyo3::prelude::*;
+
+/// A field's name, its NumPy type such as `<u8`, and whether it is a counter.
+pub type Declaration = (String, String, bool);
+
+const NUMBERS: [(Type, &str); 10] = [
+    (Type::U8, "|u1"),
+    (Type::U16, "<u2"),
+    (Type::U32, "<u4"),
+    (Type::U64, "<u8"),
+    (Type::I8, "|i1"),
+    (Type::I16, "<i2"),
+    (Type::I32, "<i4"),
+    (Type::I64, "<i8"),
+    (Type::F32, "<f4"),
+    (Type::F64, "<f8"),
+];
+
+pub fn schema(declarations: Vec<Declaration>) -> PyResult<Schema> {
+    declarations.into_iter().try_fold(Schema::new(), |schema, (name, format, counter)| {
+        let number = NUMBERS.iter().find(|(_, known)| *known == format).map(|&(kind, _)| kind);
+        let Some(kind) = number.or_else(|| format.strip_prefix("|S")?.parse().ok().map(Type::Bytes)) else {
+            return Err(InvalidError::new_err(format!(
+                "field {name:?} is {format}, but a field holds one little-endian integer, float32, \
+                 float64, or bytes such as S16"
+            )));
+        };
+        Ok(if counter { schema.counter(name, kind) } else { schema.plain(name, kind) })
+    })
+}
+
+fn format(kind: Type) -> String {
+    let number = NUMBERS.iter().find(|(known, _)| *known == kind);
+    number.map_or_else(|| format!("|S{}", kind.bytes()), |&(_, format)| format.into())
+}
+
+#[pyclass(frozen, module = "farline._native")]
+pub struct Table(pub farline::Table);
+
+#[pymethods]
+impl Table {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn record_count(&self) -> u64 {
+        self.0.record_count()
+    }
+
+    fn record_bytes(&self) -> usize {
+        self.0.record_bytes()
+    }
+
+    /// Each with its offset.
+    fn declarations(&self) -> Vec<(Declaration, usize)> {
+        let fields = self.0.schema().fields();
+        fields.map(|(spec, offset)| ((spec.name.clone(), format(spec.kind), spec.counter), offset)).collect()
+    }
+
+    fn field(&self, name: &str) -> PyResult<Field> {
+        self.0.field(name).map(Field).map_err(exception)
+    }
+}
+
+#[pyclass(frozen, module = "farline._native")]
+pub struct Field(pub farline::Field<Untyped>);

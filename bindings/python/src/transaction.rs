@@ -1,0 +1,98 @@
+//! The transaction closure. Python may keep the object that it is handed, so that object holds only a
+//! number, and the Rust transaction is lent to the thread for as long as the closure runs.
+
+use crate::error::{InvalidError, exception, from_callback};
+use crate::guarded::Interruption;
+use crate::steps::{Given, Step};
+use crate::table::{Field, Table};
+use numpy::{PyArray1, PyReadonlyArray1};
+use pyo3::prelude::*;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+type Work<'a> = &'a mut dyn FnMut(&mut farline::Transaction<'_>);
+
+/// Does work on the transaction that is running, if that has the given number.
+type Lender<'a> = dyn FnMut(u64, Work<'_>) + 'a;
+
+scoped_tls_hkt::scoped_thread_local!(static mut LENDER: for<'a> &'a mut Lender<'a>);
+
+static NEXT_NUMBER: AtomicU64 = AtomicU64::new(0);
+
+#[pyclass(frozen, module = "farline._native")]
+pub struct Transaction {
+    number: u64,
+    interruption: Interruption,
+}
+
+/// One attempt at a transaction.
+pub fn attempt(
+    transaction: &mut farline::Transaction<'_>,
+    body: &Py<PyAny>,
+    interruption: &Interruption,
+) -> farline::Result<Py<PyAny>> {
+    let number = NEXT_NUMBER.fetch_add(1, Ordering::Relaxed);
+    let handle = Transaction { number, interruption: interruption.clone() };
+    let mut lender = |asked: u64, work: Work<'_>| {
+        if asked == number {
+            work(transaction);
+        }
+    };
+    LENDER.set(&mut lender, || {
+        Python::attach(|python| body.call1(python, (handle,)).map_err(|raised| from_callback(python, raised)))
+    })
+}
+
+impl Transaction {
+    fn with<R: Send>(
+        &self,
+        python: Python<'_>,
+        mut work: impl FnMut(&mut farline::Transaction<'_>) -> farline::Result<R> + Send,
+    ) -> PyResult<R> {
+        let mut result = None;
+        python.detach(|| {
+            if LENDER.is_set() {
+                LENDER
+                    .with(|lender| lender(self.number, &mut |transaction| result = Some(work(transaction))));
+            }
+        });
+        let stray = || InvalidError::new_err("a transaction works only in its own closure, on that thread");
+        self.interruption.end(result.ok_or_else(stray)?.map_err(exception))
+    }
+}
+
+#[pymethods]
+impl Transaction {
+    fn fetch(&self, python: Python<'_>, table: &Table, ids: PyReadonlyArray1<'_, u64>) -> PyResult<()> {
+        let ids = ids.as_slice()?;
+        self.with(python, |transaction| transaction.fetch(ids.iter().map(|&id| table.0.record(id))))
+    }
+
+    fn get<'py>(
+        &self,
+        python: Python<'py>,
+        field: &Field,
+        ids: PyReadonlyArray1<'_, u64>,
+        checked: bool,
+    ) -> PyResult<Bound<'py, PyArray1<u8>>> {
+        let (ids, mut bytes) = (ids.as_slice()?, Vec::new());
+        self.with(python, |transaction| {
+            ids.iter().try_for_each(|&id| {
+                let value = if checked {
+                    transaction.get(id, field.0)
+                } else {
+                    transaction.get_unchecked(id, field.0)
+                };
+                value.map(|value| bytes.extend_from_slice(value))
+            })
+        })?;
+        Ok(PyArray1::from_vec(python, bytes))
+    }
+
+    fn change(&self, python: Python<'_>, given: Given<'_>) -> PyResult<()> {
+        let step = Step::new(&given)?;
+        self.with(python, |transaction| {
+            step.change(transaction);
+            Ok(())
+        })
+    }
+}

@@ -1,0 +1,94 @@
+"""Each mistake gets an error that says what and where, and changes nothing."""
+
+import numpy as np
+import pytest
+from conftest import VERTEX, VERTICES
+
+import farline
+
+# More than one window of updates, so that a mistake near the end would come after some had been sent.
+MANY = np.arange(40_000) % VERTICES
+
+
+@pytest.mark.parametrize("call", ["update", "update_each"])
+@pytest.mark.parametrize(
+    ("action", "ids", "field", "values", "complaint"),
+    [
+        ("set", MANY, "label", MANY[1:], "40000 ids but 39999 values"),
+        ("set", MANY, "label", [1], "40000 ids but 1 values"),
+        ("set", MANY, "label", MANY * 1.0, "'label' .* must be integers .* not float64"),
+        ("set", MANY, "label", "7", "must be integers"),
+        ("set", MANY, "label", 2**64, "must be integers from 0 to"),
+        ("set", MANY, "label", -1, "must be from 0 to .* is -1"),
+        ("add", MANY, "weight", np.r_[MANY[1:], 2**31], "item 39999 is 2147483648"),
+        ("set", MANY * 1.0, "label", 1, "ids of table .* not float64"),
+        ("set", MANY > 5, "label", 1, "ids of table .* not bool"),
+        ("set", np.r_[MANY[1:], VERTICES], "label", 1, "from 0 to 999, but item 39999 is 1000"),
+        ("set", np.r_[MANY[1:], -1], "label", 1, "item 39999 is -1"),
+        ("set", MANY.reshape(2, -1), "label", 1, "shape"),
+        ("set", MANY, "colour", 1, "has no field"),
+        ("==", MANY, "total", 1, "is a counter"),
+        ("=", MANY, "label", 1, "the comparisons are"),
+    ],
+)
+def test_a_wrong_update(client, graph, call, action, ids, field, values, complaint):
+    before, update = client.export(graph), farline.Update().add(MANY, graph.field("total"), 1)
+    with pytest.raises(farline.InvalidError, match=complaint):
+        if action in ("set", "add"):
+            getattr(update, action)(ids, graph.field(field), values)
+        else:
+            update.require(ids, graph.field(field), action, values)
+        getattr(client, call)(update)
+    assert np.array_equal(client.export(graph), before)
+
+
+def test_wrong_loads_and_rows(client, graph):
+    before, label, ones = client.export(graph), graph.field("label"), np.ones(3, VERTEX)
+    retyped = np.ones(3, [("label", "f8"), ("weight", "i4"), ("total", "i8")])
+    uneven = farline.Update().set([1, 2], label, 0).add([1, 2, 3], graph.field("total"), 1)
+    for mistake, complaint in [
+        (lambda: client.update_each(uneven), "'label' .* have 2 rows, but .*'total' .* 3"),
+        (lambda: client.load(graph, 0, retyped), "'<u8'.* not .*'<f8'"),
+        (lambda: client.load(graph, 0, ones[["total", "weight", "label"]]), "have the fields"),
+        (lambda: client.load(graph, 0, np.ones(3)), "structured dtype"),
+        (lambda: client.load(graph, VERTICES - 2, ones), "out of range"),
+        (lambda: client.load(graph, -1, ones), "is -1"),
+        (lambda: client.load_scattered(graph, [1, 2], ones), "2 ids but 3 records"),
+        (lambda: client.load_scattered(graph, [1, 2, VERTICES], ones), "item 2 is 1000"),
+        (lambda: client.transact(lambda transaction: transaction.set([1, 2], label, [3])), "2 ids but 1"),
+        (lambda: farline.Update().set(1, "label", 1), "Table.field"),
+        (lambda: client.set_timeout(-1), "seconds"),
+    ]:
+        with pytest.raises(farline.InvalidError, match=complaint):
+            mistake()
+    assert np.array_equal(client.export(graph), before)
+
+
+@pytest.mark.parametrize("kind", [">u8", "U4", "O", "f2", "?", "M8[s]", ("u8", 2), [("inner", "u8")]])
+def test_a_dtype_that_no_table_can_hold(client, name, kind):
+    with pytest.raises(farline.InvalidError, match='field "odd" is'):
+        client.create_table(name, [("odd", kind)], 1)
+    assert name not in [table.name for table in client.tables()]
+
+
+def test_bytes_are_neither_cut_nor_added_to(client, name):
+    with pytest.raises(farline.InvalidError, match="are not fields"):
+        client.create_table(name, [("tag", "S4")], 1, counters=["gat"])
+    tag = client.create_table(name, [("tag", "S4")], 1).field("tag")
+    with pytest.raises(farline.InvalidError, match="at most 4 bytes"):
+        farline.Update().set(0, tag, b"12345")
+    with pytest.raises(farline.InvalidError, match="cannot be added to"):
+        client.update(farline.Update().add(0, tag, b"1"))
+
+
+def test_no_cluster(tmp_path, monkeypatch, client):
+    monkeypatch.delenv("FARLINE_CLUSTER", raising=False)
+    with pytest.raises(farline.InvalidError, match="FARLINE_CLUSTER"):
+        farline.Client()
+    with pytest.raises(farline.ConnectError, match=tmp_path.name):
+        farline.Client(tmp_path, timeout_seconds=0.1)
+    with pytest.raises(farline.FailedError, match="needs 3 nodes"):
+        farline.LocalCluster(2)
+    client.close()
+    with pytest.raises(farline.InvalidError, match="closed"):
+        client.tables()

@@ -1,0 +1,123 @@
+"""Nodes that die or stop, and Ctrl-C."""
+
+import os
+import pickle
+import signal
+import threading
+from contextlib import contextmanager
+
+import numpy as np
+import pytest
+from conftest import VERTICES, assert_totals_match_labels, moves, stopped, wait_until
+
+import farline
+
+EVERY_ID = np.arange(VERTICES)
+
+
+@pytest.fixture
+def cluster():
+    with farline.LocalCluster() as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize("victim", [0, 3], ids=["the sequencer", "another node"])
+def test_a_killed_node_loses_and_repeats_no_move(client, graph, victim):
+    random, pid = np.random.default_rng(victim), client.status()["nodes"][victim]["pid"]
+    labels = EVERY_ID
+    for turn in range(20):
+        records = client.read(graph, EVERY_ID)
+        assert np.array_equal(records["label"], labels)
+        assert_totals_match_labels(records)
+        labels = random.integers(10, size=VERTICES)
+        pending = client.submit_update_each(moves(graph, EVERY_ID, records, labels))
+        if turn == 10:
+            client.poll()
+            os.kill(pid, signal.SIGKILL)
+        assert pending.result()["committed"].all()
+    assert pid not in [node["pid"] for node in client.status()["nodes"]]
+
+
+def assert_all_is_accounted_for(client, graph, before, error):
+    """After an IncompleteError from adding 1 to every total in turn."""
+    client.set_timeout(60)
+    happened = error.outcomes["committed"].copy()
+    assert set(error.unknown) == set(np.flatnonzero(error.outcomes["unknown"]))
+    for row, update in error.unknown.items():
+        happened[row] = bool(client.outcome(update))
+    added = np.bincount(np.flatnonzero(happened) % VERTICES, minlength=VERTICES)
+    assert np.array_equal(client.export(graph)["total"], before["total"] + added)
+
+
+def test_unknown_outcomes_are_learnt_later(cluster, client, graph):
+    total = graph.field("total")
+    # A client that has joined sends an update that takes no lock without waiting for any answer.
+    client.update(farline.Update().add(0, total, 0))
+    before = client.export(graph)
+    client.set_timeout(0.2)
+    with stopped(cluster):
+        with pytest.raises(farline.UnknownError) as single:
+            client.update(farline.Update().add(0, total, 1))
+        with pytest.raises(farline.IncompleteError, match="50000 updates: 0 committed") as array:
+            client.update_each(farline.Update().add(np.arange(50_000) % VERTICES, total, 1))
+        with pytest.raises(farline.TimedOutError):
+            client.read(graph, [0])
+    client.set_timeout(60)
+    before["total"][0] += bool(client.outcome(single.value.update))
+    assert_all_is_accounted_for(client, graph, before, array.value)
+    for error in (single.value, array.value):
+        assert str(pickle.loads(pickle.dumps(error))) == str(error)
+
+
+@contextmanager
+def interrupted(condition=lambda: True):
+    """The signal comes from a Python thread, which can run only if the call has given up the GIL."""
+    timer = threading.Timer(0.2, lambda: (wait_until(condition), os.kill(os.getpid(), signal.SIGINT)))
+    # A shell has the jobs that it starts in the background ignore this signal.
+    handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        with pytest.raises(KeyboardInterrupt) as interruption:
+            timer.start()
+            yield interruption
+    finally:
+        timer.join()
+        signal.signal(signal.SIGINT, handler)
+
+
+def test_ctrl_c_ends_calls_that_would_wait_for_an_hour(cluster, client, graph):
+    label, before = graph.field("label"), client.export(graph)
+    client.set_timeout(3600)
+    with stopped(cluster):
+        for call in [
+            lambda: client.read(graph, [0]),
+            lambda: client.update(farline.Update().set(0, label, 0)),
+            lambda: client.transact(lambda transaction: transaction.get(0, label)),
+            lambda: client.load(graph, 0, before),
+            lambda: client.export(graph),
+            lambda: farline.Client(cluster, timeout_seconds=3600),
+            client.status,
+            client.checkpoint,
+        ]:
+            with interrupted():
+                call()
+    client.set_timeout(60)
+    assert np.array_equal(client.export(graph), before)
+
+
+def test_ctrl_c_in_a_long_array_says_what_happened(cluster, client, graph):
+    before, watcher = client.export(graph), farline.Client(cluster)
+    update = farline.Update().add(np.arange(10_000_000) % VERTICES, graph.field("total"), 1)
+    with interrupted(lambda: watcher.read(graph, 0)["total"] > 50) as interruption:
+        client.update_each(update)
+    error = interruption.value.__cause__
+    assert 0 < error.outcomes["committed"].sum() < len(error.outcomes)
+    assert_all_is_accounted_for(client, graph, before, error)
+
+
+def test_a_checkpoint_is_restored(cluster, client, graph):
+    before, checkpoint = client.export(graph), client.checkpoint()
+    client.update(farline.Update().set(EVERY_ID, graph.field("label"), 0))
+    with pytest.raises(farline.FailedError, match="forced"):
+        farline.restore(cluster)
+    assert farline.restore(cluster, force=True)["checkpoint"] == checkpoint["name"]
+    assert np.array_equal(client.export(client.open_table(graph.name)), before)

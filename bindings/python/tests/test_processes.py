@@ -1,0 +1,83 @@
+"""Forks, local clusters, and the examples as a user would run them."""
+
+import multiprocessing
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from conftest import thread_states, wait_until
+
+import farline
+
+PACKAGE = Path(__file__).parent.parent
+
+
+def test_forked_children_need_clients_of_their_own(cluster, client, graph):
+    increment = farline.Update().add([0] * 100, graph.field("label"), 1)
+
+    def child():
+        with pytest.raises(farline.ForkedError, match=f"belongs to process {os.getppid()}"):
+            client.update_each(increment)
+        client.close()
+        cluster.close()
+        assert farline.Client(cluster).update_each(increment)["committed"].all()
+
+    pending = client.submit_update_each(increment)
+    children = [multiprocessing.get_context("fork").Process(target=child) for _ in range(3)]
+    for process in children:
+        process.start()
+    assert pending.result()["committed"].all()
+    for process in children:
+        process.join()
+        assert process.exitcode == 0
+    assert client.read(graph, 0)["label"] == 400
+
+
+def test_a_forked_child_that_ends_leaves_its_parents_objects_alone():
+    script = """
+import os, sys, farline
+cluster = farline.LocalCluster(3)
+client = farline.Client(cluster)
+if os.fork() == 0:
+    del client, cluster
+    sys.exit()
+os.wait()
+assert all(node["answering"] for node in client.status()["nodes"])
+"""
+    subprocess.run([sys.executable, "-c", script], check=True)
+
+
+@pytest.mark.parametrize("ending", ["pass", "os.kill(os.getpid(), 9)"])
+def test_a_local_cluster_needs_only_the_package_and_leaves_nothing(tmp_path, ending):
+    script = f"""
+import os, farline
+with farline.LocalCluster(3) as cluster:
+    cluster.add_node()
+    print(*cluster.pids(), flush=True)
+    {ending}
+"""
+    environment = {"TMPDIR": str(tmp_path), "PATH": ""}
+    ended = subprocess.run([sys.executable, "-c", script], env=environment, cwd="/", stdout=subprocess.PIPE)
+    pids = ended.stdout.split()
+    assert len(pids) == 4
+    wait_until(lambda: not any(tmp_path.iterdir()) and all(thread_states(int(pid)) <= {"Z"} for pid in pids))
+
+
+def test_the_command_is_installed(cluster):
+    command = [Path(sys.executable).with_name("farline"), "status", "--json", "--cluster", cluster]
+    assert b'"short_shards"' in subprocess.check_output(command)
+
+
+def test_label_propagation(cluster):
+    command = [sys.executable, PACKAGE / "examples/label_propagation.py"]
+    output = subprocess.check_output(command, env={**os.environ, "FARLINE_CLUSTER": cluster.name}, text=True)
+    assert "every total and count is right" in output
+
+
+def test_the_readme():
+    blocks = re.findall(r"```python\n(.*?)```", (PACKAGE / "README.md").read_text(), re.DOTALL)
+    assert blocks
+    subprocess.run([sys.executable, "-c", "\n".join(blocks)], check=True)
