@@ -1,5 +1,5 @@
 //! Measures the fabric alone on loopback: slots a second from one serving thread, and the idle
-//! round trip. Run it with `cargo run --release -p farline-fabric --example wire [mild|harsh]`.
+//! round trip. Run it with `cargo run --release -p farline-fabric --example wire [mild|harsh] [tls]`.
 
 use farline_fabric::{
     Agent, AgentOptions, Disorder, Endpoint, Key, Memory, Outbox, Region, RegionId, Secret, Tag, Waker,
@@ -20,13 +20,13 @@ const ENDPOINT_COUNT: usize = 4;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let disorder: Disorder = std::env::args().nth(1).map_or(Ok(Disorder::Mild), |text| text.parse())?;
-    let secret = Secret::generate();
+    let secret = Secret::generate().with_tls(std::env::args().nth(2).is_some_and(|word| word == "tls"));
     let region = Region::new(SLOT_COUNT * SLOT_BYTES)?;
     region.touch(0..region.bytes());
     let memory = Memory::default();
     memory.register(REGION, Arc::new(region));
     memory.grant(KEY);
-    let options = AgentOptions { secret: secret.clone(), threads: 1, disorder };
+    let options = AgentOptions { secret: secret.clone(), advertised: None, threads: 1, disorder };
     let agent = Agent::start(TcpListener::bind("127.0.0.1:0")?, options, memory, Waker::new()?)?;
 
     for (name, relay) in [("direct", None), ("relayed", Some(agent.address()))] {

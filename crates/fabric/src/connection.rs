@@ -3,6 +3,7 @@
 //! The buffers hold words and are seen as bytes only by the kernel, so frames are parsed and answers
 //! are built where they lie. A buffer is zeroed only when it grows.
 
+use crate::tls::Tls;
 use crate::verbs::{BODY_WORDS_MAX, HEADER_WORDS, Header};
 use crate::{Fault, frame};
 use rustix::event::{PollFd, PollFlags};
@@ -21,24 +22,38 @@ pub struct Connection {
     pub outbound: Outbound,
     /// The socket took less than it was offered, and has not been writable since.
     pub blocked: bool,
+    pub tls: Option<Box<Tls>>,
     wire_bytes: u64,
 }
 
 impl Connection {
     pub fn new(stream: TcpStream) -> Connection {
         let (inbound, outbound) = Default::default();
-        Connection { stream, inbound, outbound, blocked: false, wire_bytes: 0 }
+        Connection { stream, inbound, outbound, blocked: false, tls: None, wire_bytes: 0 }
     }
 
     /// Reads once, and says whether the socket may hold more. Whole frames must have been taken.
     pub fn receive(&mut self) -> io::Result<bool> {
-        let (bytes, filled) = self.inbound.fill(&self.stream)?;
+        let was_shaking_hands = self.is_shaking_hands();
+        let (bytes, filled) = match &mut self.tls {
+            None => self.inbound.fill(&self.stream)?,
+            Some(tls) => tls.receive(&self.stream, &mut self.inbound)?,
+        };
         self.wire_bytes += bytes as u64;
+        if was_shaking_hands {
+            self.send()?;
+        }
         Ok(filled)
     }
 
     /// Offers the socket everything unsent in one write, and returns how many bytes it took.
     pub fn send(&mut self) -> io::Result<usize> {
+        if let Some(tls) = &mut self.tls {
+            let bytes = tls.send(&self.stream, &mut self.outbound)?;
+            self.blocked = tls.has_unsent();
+            self.wire_bytes += bytes as u64;
+            return Ok(bytes);
+        }
         if self.outbound.unsent_bytes() == 0 {
             return Ok(0);
         }
@@ -49,10 +64,20 @@ impl Connection {
         Ok(bytes)
     }
 
+    /// Whether frames must wait for TLS to finish its handshake.
+    pub fn is_shaking_hands(&self) -> bool {
+        self.tls.as_ref().is_some_and(|tls| tls.is_shaking_hands())
+    }
+
     /// Tells the other side why the connection is about to be dropped, if the socket has room.
     pub fn send_closing(&mut self, fault: &Fault) {
         self.outbound.push_fault(frame::header(frame::CLOSING, 0, 0), fault);
         let _ = self.send();
+    }
+
+    /// What [`take_wire_bytes`](Self::take_wire_bytes) would return.
+    pub fn wire_bytes(&self) -> u64 {
+        self.wire_bytes
     }
 
     /// The bytes received and sent since the last call.
@@ -95,7 +120,7 @@ pub struct Inbound {
 
 impl Inbound {
     /// Reads once. Returns how many bytes came, and whether they filled the buffer.
-    fn fill(&mut self, source: impl Read) -> io::Result<(usize, bool)> {
+    pub fn fill(&mut self, source: impl Read) -> io::Result<(usize, bool)> {
         let was_filled = self.end_bytes == 8 * self.words.len();
         if self.start_words > 0 {
             self.words.copy_within(self.start_words..self.end_bytes.div_ceil(8), 0);
@@ -181,7 +206,7 @@ impl Outbound {
         8 * self.end_words - self.sent_bytes
     }
 
-    fn unsent(&self) -> &[u8] {
+    pub fn unsent(&self) -> &[u8] {
         &self.words[..self.end_words].as_bytes()[self.sent_bytes..]
     }
 
@@ -192,7 +217,7 @@ impl Outbound {
         &mut self.words[self.end_words..][..words]
     }
 
-    fn advance(&mut self, bytes: usize) {
+    pub fn advance(&mut self, bytes: usize) {
         self.sent_bytes += bytes;
         // Moving the rest down only once it is the smaller part keeps the copying linear.
         if self.sent_bytes >= self.unsent_bytes() {
@@ -221,6 +246,18 @@ mod tests {
             }
         }
         Ok(bodies)
+    }
+
+    #[test]
+    fn the_length_in_a_header_claims_no_memory() {
+        let header = Header { body_words: BODY_WORDS_MAX as u32, ..frame::header(Header::REQUEST, 0, 0) };
+        let mut inbound = Inbound::default();
+        inbound.fill(header.as_bytes()).unwrap();
+        for _ in 0..1000 {
+            assert!(inbound.next_frame().unwrap().is_none());
+            inbound.fill(&[0u8][..]).unwrap();
+        }
+        assert_eq!(inbound.words.len(), INBOUND_FIRST_WORDS);
     }
 
     proptest! {

@@ -7,7 +7,8 @@
 //! ```
 //!
 //! A proof is a keyed hash of who gives it and all that went before. The secret never travels, but
-//! what follows the handshake is neither encrypted nor signed.
+//! what follows the handshake is neither encrypted nor signed, unless both ends use TLS. That starts
+//! behind the endpoint's proof, so a stranger never costs an agent a signature.
 
 use crate::Fault;
 use std::fmt;
@@ -16,6 +17,8 @@ use zerocopy::IntoBytes;
 
 const MAGIC: u64 = u64::from_le_bytes(*b"farline\n");
 const VERSION: u64 = 1;
+/// Set beside the purpose by an endpoint that uses TLS.
+const TLS_FLAG: u64 = 1 << 8;
 
 pub const HELLO_WORDS: usize = 7;
 pub const PROOF_WORDS: usize = 4;
@@ -27,26 +30,35 @@ type Nonce = [u64; 4];
 
 /// What every member and client of one cluster knows, and nobody else.
 #[derive(Clone)]
-pub struct Secret([u8; 32]);
+pub struct Secret {
+    bytes: [u8; 32],
+    pub(crate) uses_tls: bool,
+}
 
 impl Secret {
     /// A new secret from the operating system's randomness.
     pub fn generate() -> Secret {
-        Secret(zerocopy::transmute!(random_words::<4>()))
+        Secret::from_bytes(zerocopy::transmute!(random_words::<4>()))
     }
 
     /// The secret that [`to_bytes`](Self::to_bytes) gave.
     pub fn from_bytes(bytes: [u8; 32]) -> Secret {
-        Secret(bytes)
+        Secret { bytes, uses_tls: false }
+    }
+
+    /// Says whether the links made with this secret use TLS. Both ends of a link must agree.
+    #[must_use]
+    pub fn with_tls(self, uses_tls: bool) -> Secret {
+        Secret { uses_tls, ..self }
     }
 
     /// The secret, for storing where only its owner can read it.
     pub fn to_bytes(&self) -> [u8; 32] {
-        self.0
+        self.bytes
     }
 
     fn prove(&self, prover: &str, hello: &Hello, nonce: &Nonce) -> Proof {
-        let mut hasher = blake3::Hasher::new_keyed(&self.0);
+        let mut hasher = blake3::Hasher::new_keyed(&self.bytes);
         hasher.update(hello.0.as_bytes()).update(nonce.as_bytes()).update(prover.as_bytes());
         zerocopy::transmute!(*hasher.finalize().as_bytes())
     }
@@ -78,9 +90,10 @@ pub enum Purpose {
 pub struct Hello(pub [u64; HELLO_WORDS]);
 
 impl Hello {
-    pub fn new(purpose: Purpose) -> Hello {
+    pub fn new(purpose: Purpose, secret: &Secret) -> Hello {
         let mut words = random_words();
-        words[..3].copy_from_slice(&[MAGIC, VERSION, purpose as u64]);
+        let flags = if secret.uses_tls { TLS_FLAG } else { 0 };
+        words[..3].copy_from_slice(&[MAGIC, VERSION, purpose as u64 | flags]);
         Hello(words)
     }
 
@@ -97,8 +110,20 @@ impl Hello {
         }
     }
 
+    /// Neither end ever falls back to the other's choice.
+    pub fn check_tls(&self, secret: &Secret) -> Result<(), Fault> {
+        let (with, without) = match (self.0[2] & TLS_FLAG != 0, secret.uses_tls) {
+            (true, false) => ("endpoint", "agent"),
+            (false, true) => ("agent", "endpoint"),
+            _ => return Ok(()),
+        };
+        Err(Fault::Denied(format!(
+            "the {with} uses TLS and the {without} does not: FARLINE_TLS must be the same for both"
+        )))
+    }
+
     pub fn purpose(&self) -> Purpose {
-        if self.0[2] == Purpose::Relay as u64 { Purpose::Relay } else { Purpose::Serve }
+        if self.0[2] & !TLS_FLAG == Purpose::Relay as u64 { Purpose::Relay } else { Purpose::Serve }
     }
 
     /// The agent's challenge, and the proof that it must get back.

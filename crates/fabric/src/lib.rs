@@ -27,6 +27,7 @@ mod memory;
 mod region;
 mod relay;
 pub mod rules;
+mod tls;
 pub mod verbs;
 mod waker;
 

@@ -2,6 +2,7 @@
 
 use crate::connection::{Connection, Outbound, unless_blocked};
 use crate::handshake::{HANDSHAKE_LIMIT, Hello, PROOF_WORDS, Purpose};
+use crate::tls::Tls;
 use crate::verbs::Header;
 use crate::waker::Readiness;
 use crate::{Fault, Secret, frame};
@@ -50,7 +51,7 @@ impl Link {
         connection.outbound.push_words(&[0; PROOF_WORDS]);
         let handshake = Handshake {
             secret: secret.clone(),
-            hello: Hello::new(purpose),
+            hello: Hello::new(purpose, secret),
             hello_sent: false,
             started: Instant::now(),
         };
@@ -77,7 +78,7 @@ impl Link {
     pub fn can_send(&self) -> bool {
         let has_more = match &self.handshake {
             Some(handshake) => !handshake.hello_sent,
-            None => self.connection.outbound.unsent_bytes() > 0,
+            None => self.connection.outbound.unsent_bytes() > 0 && !self.connection.is_shaking_hands(),
         };
         has_more && !self.connection.blocked && self.send_error.is_none()
     }
@@ -139,12 +140,12 @@ impl Link {
         on_frame: &mut impl FnMut(Header, &[u64]) -> Result<(), Fault>,
     ) -> Result<bool, Fault> {
         let address = self.address;
-        let waiting_bytes = self.connection.inbound.waiting_bytes();
+        let wire_bytes = self.connection.wire_bytes();
         let more = self
             .connection
             .receive()
             .map_err(|error| broken(address, self.send_error.take().unwrap_or(error)))?;
-        if self.connection.inbound.waiting_bytes() > waiting_bytes {
+        if self.connection.wire_bytes() > wire_bytes {
             self.silent_since = None;
         }
         self.take_frames(on_frame).map_err(|fault| match fault {
@@ -171,9 +172,18 @@ impl Link {
                 }
                 _ => return Err(Fault::Denied("what listens there is not a farline agent".into())),
             };
-            self.connection.outbound.replace_start(&proof);
+            if !handshake.secret.uses_tls {
+                self.connection.outbound.replace_start(&proof);
+            } else if self.connection.inbound.waiting_bytes() > 0 {
+                // They would pass for frames that had come through TLS.
+                return Err(Fault::Broken("bytes came between the challenge and TLS".into()));
+            } else {
+                self.connection.outbound.advance(size_of_val(&proof));
+                let tls = Tls::for_endpoint(&handshake.secret, self.address, proof.as_bytes());
+                self.connection.tls = Some(Box::new(tls));
+            }
             self.handshake = None;
-            self.send();
+            self.write();
         }
         while let Some((header, body)) = self.connection.inbound.next_frame()? {
             if header.kind == frame::CLOSING {
@@ -242,7 +252,12 @@ mod tests {
 
     #[test]
     fn a_handshake_left_too_long_starts_again_and_loses_no_frame() {
-        let options = AgentOptions { secret: Secret::generate(), threads: 1, disorder: Disorder::Mild };
+        let options = AgentOptions {
+            secret: Secret::generate(),
+            advertised: None,
+            threads: 1,
+            disorder: Disorder::Mild,
+        };
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let agent =
             Agent::start(listener, options.clone(), Memory::default(), Waker::new().unwrap()).unwrap();

@@ -61,7 +61,8 @@ impl Connection {
             reason: reason.to_string(),
         };
         let name: ClusterName = cluster.parse().map_err(|error| fail(&error))?;
-        let secret = Secret::from_bytes(name.secret().map_err(|error| fail(&error))?);
+        let secret = Secret::from_bytes(name.secret().map_err(|error| fail(&error))?)
+            .with_tls(name.uses_tls().map_err(|error| fail(&error))?);
         let (origin, mut register) = (Instant::now(), name.register());
         let (mut register_failure, mut interrupt) = (None, options.is_interrupted.take().map(Interrupt::new));
         let addresses = loop {

@@ -68,7 +68,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         );
         settings = settings.with_history(bytes);
     }
-    let secret = Secret::from_bytes(options.cluster.secret()?);
+    let secret = Secret::from_bytes(options.cluster.secret()?).with_tls(options.cluster.uses_tls()?);
     let keeper = Keeper::new(options.cluster.clone(), options.data.as_deref())?;
     let listener =
         TcpListener::bind(options.listen).with_context(|| format!("cannot listen on {}", options.listen))?;
@@ -91,7 +91,12 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     machine::allow_many_links();
     let (memory, waker) = (Memory::default(), Waker::new()?);
     let threads = options.agent_threads.unwrap_or_else(|| machine::cores().div_ceil(3));
-    let agent_options = AgentOptions { secret: secret.clone(), threads, disorder: options.disorder };
+    let agent_options = AgentOptions {
+        secret: secret.clone(),
+        advertised: Some(address),
+        threads,
+        disorder: options.disorder,
+    };
     let mut endpoint = Endpoint::new(secret);
     endpoint.set_waker(waker.clone());
     settings.applier_lanes = threads.min(LANES_MAX);

@@ -30,6 +30,9 @@ pub enum Error {
     /// No endpoint of etcd gave a usable answer.
     #[error("no answer from etcd: {0}")]
     Etcd(String),
+    /// The environment's settings for TLS are unusable.
+    #[error("{0}")]
+    Tls(String),
     /// The secret's file is missing.
     #[error(
         "the cluster's secret is not at {0}; for an etcd cluster, make it once with `farline secret` and \

@@ -7,7 +7,7 @@ use std::time::Duration;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 
-use crate::{Error, Version};
+use crate::{Error, Version, tls};
 
 /// Short, because a failover has five seconds in all and must get past a dead endpoint within them.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -16,6 +16,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
 #[derive(Debug)]
 pub(crate) struct Etcd {
     http: ureq::Agent,
+    /// Or what is wrong with the certificates.
+    uses_tls: Result<bool, String>,
     endpoints: Vec<String>,
     /// The endpoint to ask first: the last that answered.
     preferred: usize,
@@ -31,14 +33,18 @@ struct Answer {
 
 impl Etcd {
     pub(crate) fn new(endpoints: &[String], name: &str) -> Self {
+        let tls = tls::etcd_config();
+        let uses_tls = tls.clone().map(|config| config.is_some());
         let http = ureq::Agent::config_builder()
             .timeout_connect(Some(CONNECT_TIMEOUT))
             .timeout_global(Some(REQUEST_TIMEOUT))
             .proxy(None)
+            .max_redirects(0)
+            .tls_config(tls.ok().flatten().unwrap_or_default())
             .build()
             .into();
         let key = BASE64_STANDARD.encode(format!("/farline/{name}/map"));
-        Self { http, endpoints: endpoints.to_vec(), preferred: 0, key }
+        Self { http, uses_tls, endpoints: endpoints.to_vec(), preferred: 0, key }
     }
 
     pub(crate) fn read(&mut self) -> Result<Option<(Version, Vec<u8>)>, Error> {
@@ -70,11 +76,13 @@ impl Etcd {
 
     /// Tries each endpoint once.
     fn ask(&mut self, call: &str, request: &Value) -> Result<Answer, Error> {
+        let uses_tls = self.uses_tls.clone().map_err(Error::Tls)?;
+        let scheme = if uses_tls { "https" } else { "http" };
         let mut failures = Vec::new();
         let mut maybe_repeated = false;
         for _ in 0..self.endpoints.len() {
             let endpoint = &self.endpoints[self.preferred];
-            let response = self.http.post(format!("http://{endpoint}/v3/kv/{call}")).send_json(request);
+            let response = self.http.post(format!("{scheme}://{endpoint}/v3/kv/{call}")).send_json(request);
             match response.and_then(|mut response| response.body_mut().read_json::<Value>()) {
                 Ok(body) if body.get("header").is_some() => return Ok(Answer { body, maybe_repeated }),
                 Ok(_) => failures.push(format!("{endpoint}: what answers there is not etcd")),
@@ -85,7 +93,7 @@ impl Etcd {
             }
             self.preferred = (self.preferred + 1) % self.endpoints.len();
         }
-        Err(Error::Etcd(failures.join("; ")))
+        Err(Error::Etcd(format!("{} ({})", failures.join("; "), tls::hint(uses_tls))))
     }
 }
 

@@ -9,10 +9,12 @@ mod error;
 mod etcd;
 mod name;
 mod secret;
+mod tls;
 
 pub use error::Error;
 pub use name::ClusterName;
 pub use secret::SECRET_FILE_VARIABLE;
+pub use tls::TLS_VARIABLE;
 
 /// Names one value that the register has held. Versions rise, not always by one, and never repeat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

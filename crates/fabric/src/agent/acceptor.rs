@@ -3,19 +3,23 @@
 use super::Shared;
 use crate::connection::{Connection, read_some, unless_blocked};
 use crate::handshake::{HANDSHAKE_LIMIT, Hello, Proof, Purpose, check_proof};
+use crate::tls::Tls;
 use crate::waker::{lock, wait_for};
 use crate::{Fault, Secret, frame};
 use rustix::event::{PollFd, PollFlags};
 use rustix::net::sockopt;
+use rustix::process::{Resource, getrlimit};
 use std::collections::VecDeque;
 use std::io;
-use std::net::{TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use zerocopy::IntoBytes;
 
 /// Beyond this the oldest is dropped, so that idle strangers cannot lock anybody out.
-const STRANGERS_MAX: usize = 512;
+const STRANGERS_MAX: u64 = 512;
+/// Nor may they hold more than one in so many of the descriptors that the process is allowed.
+const DESCRIPTORS_PER_STRANGER: u64 = 4;
 /// Few enough that a crowd of real endpoints finishes its handshakes before it is pushed out.
 const ACCEPTS_PER_TURN_MAX: usize = 16;
 /// All the workers of a large cluster may connect at once.
@@ -28,7 +32,9 @@ const KEEPALIVE_AFTER: Duration = Duration::from_secs(60);
 pub struct Acceptor {
     listener: TcpListener,
     shared: Arc<Shared>,
+    advertised: SocketAddr,
     strangers: VecDeque<Stranger>,
+    strangers_max: usize,
 }
 
 /// A connection that has proved nothing yet.
@@ -47,7 +53,10 @@ impl Acceptor {
     pub fn new(listener: TcpListener, shared: Arc<Shared>) -> io::Result<Acceptor> {
         listener.set_nonblocking(true)?;
         rustix::net::listen(&listener, LISTEN_BACKLOG)?;
-        Ok(Acceptor { listener, shared, strangers: VecDeque::new() })
+        let advertised = shared.options.advertised.unwrap_or(listener.local_addr()?);
+        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let strangers_max = STRANGERS_MAX.min(descriptors / DESCRIPTORS_PER_STRANGER) as usize;
+        Ok(Acceptor { listener, shared, advertised, strangers: VecDeque::new(), strangers_max })
     }
 
     pub fn run(mut self) {
@@ -74,7 +83,7 @@ impl Acceptor {
         for _ in 0..ACCEPTS_PER_TURN_MAX {
             let Some((stream, _)) = unless_blocked(|| self.listener.accept())? else { break };
             let newcomer = Stranger::new(stream)?;
-            if self.strangers.len() == STRANGERS_MAX
+            if self.strangers.len() == self.strangers_max
                 && let Some(oldest) = self.strangers.pop_front()
             {
                 self.deny(oldest, &Fault::Broken("too many connections are shaking hands".into()));
@@ -96,12 +105,14 @@ impl Acceptor {
 
     fn admit(&self, stranger: Stranger) {
         lock(&self.shared.counters).links_accepted += 1;
-        let stream = stranger.connection.stream;
+        let (mut connection, secret) =
+            (Connection::new(stranger.connection.stream), &self.shared.options.secret);
+        connection.tls = secret.uses_tls.then(|| Box::new(Tls::for_agent(secret, self.advertised)));
         match stranger.hello.purpose() {
-            Purpose::Relay => self.shared.relay_mailbox.send(stream),
+            Purpose::Relay => self.shared.relay_mailbox.send(connection),
             Purpose::Serve => {
                 let idlest = self.shared.servers.iter().min_by_key(|server| server.load());
-                idlest.expect("an agent has a serving thread").adopt(stream);
+                idlest.expect("an agent has a serving thread").adopt(connection);
             }
         }
     }
@@ -144,6 +155,7 @@ impl Stranger {
         }
         self.hello.check_start(self.arrived_bytes)?;
         if is_whole {
+            self.hello.check_tls(secret)?;
             let (challenge, expected) = self.hello.challenge(secret);
             (self.expected_proof, self.arrived_bytes) = (Some(expected), 0);
             self.connection.outbound.push(frame::header(frame::CHALLENGE, 0, 0), &challenge);

@@ -16,6 +16,7 @@ mod server;
 pub use call::Call;
 pub use counters::AgentCounters;
 
+use crate::connection::Connection;
 use crate::relay::Relay;
 use crate::waker::{Mailbox, lock};
 use crate::{Disorder, Memory, Secret, Waker};
@@ -24,7 +25,7 @@ use pass::Lineages;
 use server::{Server, ServerHandle};
 use std::collections::VecDeque;
 use std::io;
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpListener};
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 
@@ -33,6 +34,8 @@ use std::thread::JoinHandle;
 pub struct AgentOptions {
     /// What a link must prove that it knows.
     pub secret: Secret,
+    /// Where others reach the agent, if not where it listens. Under TLS no other address will do.
+    pub advertised: Option<SocketAddr>,
     /// How many threads serve links. There is always at least one.
     pub threads: usize,
     /// See [`Disorder`].
@@ -56,7 +59,7 @@ struct Shared {
     lineages: Lineages,
     calls: Mutex<VecDeque<Call>>,
     servers: Vec<Arc<ServerHandle>>,
-    relay_mailbox: Mailbox<TcpStream>,
+    relay_mailbox: Mailbox<Connection>,
     /// Those of the acceptor and the relay. Each serving thread has its own.
     counters: Mutex<AgentCounters>,
     stop_accepting: Waker,

@@ -13,7 +13,6 @@ use foldhash::HashMap;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use std::io;
-use std::net::TcpStream;
 use std::os::fd::AsRawFd;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -31,7 +30,7 @@ const CALLS_MAX: usize = 4096;
 /// What other threads send to a serving thread.
 #[derive(Debug)]
 pub enum Mail {
-    Link(TcpStream),
+    Link(Connection),
     CallAnswer { link: usize, header: Header, outcome: Result<Vec<u64>, Fault> },
 }
 
@@ -56,9 +55,9 @@ impl ServerHandle {
         self.link_count.load(Relaxed)
     }
 
-    pub fn adopt(&self, stream: TcpStream) {
+    pub fn adopt(&self, connection: Connection) {
         self.link_count.fetch_add(1, Relaxed);
-        self.mailbox.send(Mail::Link(stream));
+        self.mailbox.send(Mail::Link(connection));
     }
 }
 
@@ -142,7 +141,7 @@ impl Server {
 
     fn open(&mut self, mail: Mail) {
         match mail {
-            Mail::Link(stream) => self.adopt(stream),
+            Mail::Link(connection) => self.adopt(connection),
             Mail::CallAnswer { link: token, header, outcome } => {
                 let Some(link) = self.links.get_mut(&token) else { return };
                 match outcome {
@@ -154,15 +153,17 @@ impl Server {
         }
     }
 
-    fn adopt(&mut self, stream: TcpStream) {
+    fn adopt(&mut self, connection: Connection) {
         // Tokens never repeat, so a late answer to a call cannot reach the wrong link.
         self.links_adopted += 1;
         let token = self.links_adopted;
         let interest = Interest::READABLE | Interest::WRITABLE;
-        let registered =
-            self.poll.registry().register(&mut SourceFd(&stream.as_raw_fd()), Token(token), interest);
+        let registered = self.poll.registry().register(
+            &mut SourceFd(&connection.stream.as_raw_fd()),
+            Token(token),
+            interest,
+        );
         let (origin, held) = Default::default();
-        let connection = Connection::new(stream);
         self.links.insert(
             token,
             ServedLink {

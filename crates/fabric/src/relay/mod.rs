@@ -18,7 +18,7 @@ use foldhash::HashMap;
 use pacing::{ANSWER_WRITES_PER_SECOND, LastWrite, Pacer, UPLINK_WRITES_PER_SECOND};
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
-use std::net::{SocketAddr, TcpStream};
+use std::net::SocketAddr;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
@@ -79,7 +79,7 @@ impl Relay {
     }
 
     /// Serves the clients that come through `mailbox` until it is closed.
-    pub fn run(mut self, mailbox: &Mailbox<TcpStream>, totals: &Mutex<AgentCounters>) {
+    pub fn run(mut self, mailbox: &Mailbox<Connection>, totals: &Mutex<AgentCounters>) {
         let mut timeout = Duration::MAX;
         loop {
             let looked = Instant::now();
@@ -100,18 +100,18 @@ impl Relay {
             });
             self.break_failed_queues();
             if next().readable {
-                let Some(streams) = mailbox.take() else { return };
-                streams.into_iter().for_each(|stream| self.adopt(stream));
+                let Some(connections) = mailbox.take() else { return };
+                connections.into_iter().for_each(|connection| self.adopt(connection));
             }
             timeout = self.send_requests().min(self.send_answers());
             *lock(totals) += std::mem::take(&mut self.counters);
         }
     }
 
-    fn adopt(&mut self, stream: TcpStream) {
+    fn adopt(&mut self, connection: Connection) {
         self.clients_adopted += 1;
         let client = Client {
-            connection: Connection::new(stream),
+            connection,
             queues: HashMap::default(),
             outstanding: 0,
             last_write: LastWrite::default(),

@@ -2,9 +2,11 @@
 
 mod atomicity;
 mod bad_input;
+mod exhaustion;
 mod links;
 mod ordering;
 mod proxy;
 mod relay;
 mod revocation;
 mod rig;
+mod tls;

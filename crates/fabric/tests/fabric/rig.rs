@@ -35,12 +35,18 @@ pub struct Node {
 
 impl Node {
     pub fn start(disorder: Disorder) -> Node {
+        Node::start_with(
+            listener(),
+            AgentOptions { secret: secret(), advertised: None, threads: 2, disorder },
+        )
+    }
+
+    pub fn start_with(listener: TcpListener, options: AgentOptions) -> Node {
         let (memory, waker) = (Memory::default(), Waker::new().unwrap());
         let region = Arc::new(Region::new(REGION_BYTES).unwrap());
         memory.register(REGION, region.clone());
         memory.grant(KEY);
-        let options = AgentOptions { secret: secret(), threads: 2, disorder };
-        let agent = Agent::start(listener(), options, memory.clone(), waker.clone()).unwrap();
+        let agent = Agent::start(listener, options, memory.clone(), waker.clone()).unwrap();
         Node { agent, memory, region, waker }
     }
 

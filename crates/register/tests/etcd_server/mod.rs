@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::net::TcpListener;
+use std::path::Path;
 use std::process::{Child, Command};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -13,6 +14,9 @@ use tempfile::TempDir;
 pub struct EtcdServer {
     /// Where clients reach it, as `host:port`.
     pub endpoint: String,
+    /// Where they reach it by TLS, if it was given certificates.
+    #[allow(dead_code, reason = "only some test programs use TLS")]
+    pub tls_endpoint: String,
     child: Child,
     folder: TempDir,
 }
@@ -25,15 +29,20 @@ impl EtcdServer {
 
     /// The members of one etcd. Returns once all answer.
     pub fn start_group(count: usize) -> Vec<Self> {
+        Self::start_with_tls(count, None)
+    }
+
+    /// `tls` is the authority that vouches for clients, and etcd's own certificate and key.
+    pub fn start_with_tls(count: usize, tls: Option<[&Path; 3]>) -> Vec<Self> {
         let deadline = Instant::now() + Duration::from_secs(60);
-        let mut servers = Self::spawn_group(count);
+        let mut servers = Self::spawn_group(count, tls);
         while let Some(error) = servers.iter().find_map(Self::probe) {
             let ended = servers.iter_mut().any(|server| server.child.try_wait().unwrap().is_some());
             let read_log = |server: &Self| fs::read_to_string(server.folder.path().join("log")).unwrap();
             let log: String = servers.iter().map(read_log).collect();
             if ended && log.contains("address already in use") {
                 // Someone took a port between our finding it free and etcd's binding it.
-                servers = Self::spawn_group(count);
+                servers = Self::spawn_group(count, tls);
             } else {
                 let in_time = !ended && Instant::now() < deadline;
                 assert!(in_time, "etcd did not start (scripts/check installs it): {error}\n{log}");
@@ -52,12 +61,12 @@ impl EtcdServer {
         self.cluster("probe").register().read().err()
     }
 
-    fn spawn_group(count: usize) -> Vec<Self> {
+    fn spawn_group(count: usize, tls: Option<[&Path; 3]>) -> Vec<Self> {
         let peers: Vec<_> = (0..count).map(|_| format!("http://{}", free_endpoint())).collect();
-        (0..count).map(|index| Self::spawn(&peers, index)).collect()
+        (0..count).map(|index| Self::spawn(&peers, index, tls)).collect()
     }
 
-    fn spawn(peers: &[String], index: usize) -> Self {
+    fn spawn(peers: &[String], index: usize, tls: Option<[&Path; 3]>) -> Self {
         // In memory if possible: etcd syncs every write, and a busy disk would make that time out.
         let folder = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
         let (endpoint, peer) = (free_endpoint(), &peers[index]);
@@ -65,10 +74,19 @@ impl EtcdServer {
             (0..).zip(peers).map(|(name, peer): (usize, _)| format!("{name}={peer}")).collect();
         // One that is alone starts sooner if it is quick to elect itself. A group keeps etcd's defaults.
         let haste = ["--heartbeat-interval", "20", "--election-timeout", "100"];
+        let (tls_endpoint, mut urls, mut tls_options) =
+            (free_endpoint(), format!("http://{endpoint}"), Vec::new());
+        if let Some(files) = tls {
+            urls += &format!(",https://{tls_endpoint}");
+            let options = ["trusted-ca-file", "cert-file", "key-file"].into_iter().zip(files);
+            tls_options.extend(options.map(|(option, file)| format!("--{option}={}", file.display())));
+            tls_options.push("--client-cert-auth".into());
+        }
         let child = Command::new("setpriv")
             .args(["--pdeathsig", "KILL", "etcd", "--data-dir"])
             .arg(folder.path().join("data"))
-            .args(["--listen-client-urls", &format!("http://{endpoint}")])
+            .args(["--listen-client-urls", &urls])
+            .args(tls_options)
             .args(["--advertise-client-urls", &format!("http://{endpoint}")])
             .args(["--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer])
             .args(["--initial-cluster", &members.join(","), "--name", &index.to_string()])
@@ -76,7 +94,7 @@ impl EtcdServer {
             .stderr(File::create(folder.path().join("log")).unwrap())
             .spawn()
             .expect("setpriv, from util-linux, runs");
-        Self { endpoint, child, folder }
+        Self { endpoint, tls_endpoint, child, folder }
     }
 }
 
