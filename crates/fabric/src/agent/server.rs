@@ -225,13 +225,15 @@ impl Worker {
             link.readable = link.connection.receive()? || link.ending;
         }
         let served = self.serve_frames(token, link);
+        if let Err(fault) = &served {
+            self.executor.lines.counters.count_fault(fault);
+        }
         // Before the answers leave, so that whoever has an answer finds it counted.
         self.report();
         match served {
             Ok(()) if link.connection.blocked => Ok(()),
             Ok(()) => link.connection.send().map(drop),
             Err(fault) => {
-                self.executor.lines.counters.count_fault(&fault);
                 link.connection.send_closing(&fault);
                 Err(io::ErrorKind::InvalidData.into())
             }
