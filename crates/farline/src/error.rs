@@ -9,6 +9,18 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct UpdateId(pub(crate) u64);
 
+impl From<UpdateId> for u64 {
+    fn from(id: UpdateId) -> u64 {
+        id.0
+    }
+}
+
+impl From<u64> for UpdateId {
+    fn from(number: u64) -> UpdateId {
+        UpdateId(number)
+    }
+}
+
 /// Every error but [`Unknown`](Error::Unknown) and [`Failed`](Error::Failed) means that nothing has
 /// changed, and nothing will.
 #[derive(Debug, thiserror::Error)]

@@ -29,10 +29,16 @@ impl Records {
         Snapshot(self.0.snapshot())
     }
 
+    /// Whether the record at `index` is in the table of `field`.
+    #[inline]
+    pub fn has_field<T>(&self, index: usize, field: Field<T>) -> bool {
+        self.0.table(index) == field.shape.table
+    }
+
     /// One field of the record at `index`. It panics if the field belongs to another table.
     #[inline]
     pub fn get<T: FieldType>(&self, index: usize, field: Field<T>) -> T::Value<'_> {
-        assert!(self.0.table(index) == field.shape.table, "record {index} is not in the table of this field");
+        assert!(self.has_field(index, field), "record {index} is not in the table of this field");
         T::decode(&self.bytes(index)[field.range()])
     }
 

@@ -8,7 +8,7 @@ use farline_protocol::message::{Answer, Order};
 ///
 /// It holds nothing and blocks nobody, so it needs no closing. Once it has grown too old, or the map
 /// has changed, a read gives either the right records or [`Error::SnapshotTooOld`], never a mix.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Snapshot(pub(crate) farline_protocol::client::Snapshot);
 
 impl Client {

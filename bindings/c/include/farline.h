@@ -1,0 +1,592 @@
+// The client of farline, a remote-memory record store. Generated from bindings/c/src by `make header`.
+//
+// - A call that can fail returns a FarlineError, and farline_last_error() then says what was wrong. It
+//   writes its results only if it returns FARLINE_OK, unless it says otherwise.
+// - A null pointer gets FARLINE_INVALID. Only a `context`, an array of length 0 and what is called
+//   optional may be null, and the argument of a function that frees.
+// - Any other pointer must be aligned and point to what its type and length say. Text is UTF-8, and
+//   ends with a zero. Nothing that a pointer names is kept after the call, unless the call says so.
+// - A value is passed as its address and size, which must be the size of its field.
+// - A client serves one call at a time; another, from a callback or a second thread, gets FARLINE_INVALID.
+//   Do not use a client across fork(). Threads may share tables, fields, records and snapshots.
+// - A callback must return: no exception or longjmp may leave it.
+
+#ifndef FARLINE_H
+#define FARLINE_H
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+// A connection to a cluster. It has no thread of its own: operations move only during its calls.
+typedef struct FarlineClient FarlineClient;
+
+// One field of one table. It lasts as long as the table's handle.
+typedef struct FarlineField FarlineField;
+
+// Records from one committed state, in the order they were asked for.
+typedef struct FarlineRecords FarlineRecords;
+
+// A table of fixed-size records with dense ids. Any client of the same cluster may use the handle.
+typedef struct FarlineTable FarlineTable;
+
+// What the body of farline_transact works with, until it returns. Reads show one committed state, with
+// the transaction's own changes on top.
+typedef struct FarlineTransaction FarlineTransaction;
+
+// Conditions and changes on any records of any tables, to be carried out as one step. Every condition
+// sees the state before the update.
+//
+// If a call that builds it fails, carrying it out fails too, so that a part is never taken for the
+// whole. Some mistakes, such as an id out of range, are reported only then.
+typedef struct FarlineUpdate FarlineUpdate;
+
+// Every error but FARLINE_UNKNOWN, FARLINE_FAILED and FARLINE_BUG means that nothing has changed, and
+// nothing will.
+typedef int32_t FarlineError;
+
+// How a client's requests reach the nodes.
+typedef uint32_t FarlineRoute;
+
+// A step of a commit.
+typedef uint32_t FarlineCommitStep;
+
+// How to connect. Start from farline_default_options().
+typedef struct FarlineOptions {
+  // How long any call may take.
+  double timeout_seconds;
+  // How requests reach the nodes.
+  FarlineRoute route;
+  // Optional, for tracing and fault tests: called as each step of a commit is about to be sent.
+  void (*on_commit_step)(void *context, FarlineCommitStep step);
+  // Optional: asked about 20 times a second while the client waits. While it says yes, every operation
+  // ends at once as though its deadline had passed.
+  bool (*is_interrupted)(void *context);
+  // Passed to both, on the thread that is calling the client, for as long as the client lives.
+  void *context;
+} FarlineOptions;
+
+// What a client has seen so far.
+typedef struct FarlineCounters {
+  // Records that arrived torn, and were fetched again.
+  uint64_t torn_reads;
+  // Extra round trips that reads made, for records that were changing.
+  uint64_t extra_trips;
+  // Updates on contended records that were handed to the combiner.
+  uint64_t forwarded;
+  // Times that an update found a lock taken.
+  uint64_t lock_conflicts;
+  // Times that this client had to join again with updates in flight.
+  uint64_t evictions;
+  // Requests that a node rejected because this client had been evicted.
+  uint64_t late_writes_rejected;
+  // Bytes sent and received.
+  uint64_t wire_bytes;
+} FarlineCounters;
+
+// Told how far long work has come. It is always optional.
+typedef void (*FarlineObserver)(void *context, const char *stage, uint64_t done_bytes, uint64_t total_bytes);
+
+// What to restore, and how. All zeros is the default.
+typedef struct FarlineRestore {
+  // Optional: the checkpoint's name. The default is the newest that was confirmed.
+  const char *checkpoint;
+  // Copies of other nodes' data directories. Each node looks for these paths on its own machine.
+  const char *const *from;
+  // How many there are.
+  size_t from_count;
+  // Unless 0: if the cluster has to be founded anew, go ahead with so many nodes.
+  size_t nodes;
+  // Give up what the cluster holds, even if it is serving or could still recover.
+  bool force;
+} FarlineRestore;
+
+// One record of one table.
+typedef struct FarlineRecordId {
+  // The table.
+  const struct FarlineTable *table;
+  // The record's id in it.
+  uint64_t id;
+} FarlineRecordId;
+
+// One committed state, which any client of the cluster can read for as long as the nodes keep it. It
+// needs no freeing, and may be sent to another process as it is.
+typedef struct FarlineSnapshot {
+  // They mean nothing to the caller.
+  uint8_t bytes[48];
+} FarlineSnapshot;
+
+// What a completion is of.
+typedef uint32_t FarlineCompletionKind;
+
+// How an update ended. If neither flag is set, it did not happen, or the error is FARLINE_UNKNOWN.
+typedef struct FarlineOutcome {
+  // All of it happened, and is in memory on three machines.
+  bool committed;
+  // None of it happened, because a condition did not hold.
+  bool refused;
+  // That condition, counting from 0 in the order they were given.
+  size_t condition;
+  // With FARLINE_UNKNOWN: what to ask farline_outcome about later.
+  uint64_t update_id;
+} FarlineOutcome;
+
+// A submitted operation that is over.
+typedef struct FarlineCompletion {
+  // What it was.
+  FarlineCompletionKind kind;
+  // The operation's own error. farline_last_error() has its message.
+  FarlineError error;
+  // As submitted.
+  uint64_t tag;
+  // For a read that succeeded: the records, which the caller must free. Otherwise null.
+  struct FarlineRecords *records;
+  // For an update.
+  struct FarlineOutcome outcome;
+} FarlineCompletion;
+
+// What a field holds.
+typedef uint32_t FarlineType;
+
+// One field of a schema. Fields lie in a record as the members of a struct would.
+typedef struct FarlineFieldSpec {
+  // Unique within the schema.
+  const char *name;
+  // What it holds.
+  FarlineType kind;
+  // Its size. For a number this may be left 0.
+  uint16_t bytes;
+  // A counter can be read, added to and overwritten, but not tested by a condition.
+  bool counter;
+} FarlineFieldSpec;
+
+// What a table is. The pointers last as long as the table's handle.
+typedef struct FarlineDescription {
+  // Its name.
+  const char *name;
+  // Ids run from 0 to one below this.
+  uint64_t record_count;
+  // The size of a record, padding included.
+  size_t record_bytes;
+  // The fields of its records.
+  const struct FarlineFieldSpec *schema;
+  // How many there are.
+  size_t field_count;
+} FarlineDescription;
+
+// What a condition requires of a field, against a given value.
+typedef uint32_t FarlineComparison;
+
+// As FARLINE_ROUTE says; without that, shared if a node runs on this machine, and otherwise direct.
+#define FARLINE_ROUTE_AUTO 0
+
+// Over a link of its own to each node.
+#define FARLINE_ROUTE_DIRECT 1
+
+// Through the agent of one node.
+#define FARLINE_ROUTE_SHARED 2
+
+// Take the locks.
+#define FARLINE_STEP_LOCK 0
+
+// Write the changes to every replica.
+#define FARLINE_STEP_POST 1
+
+// Tell the sequencer.
+#define FARLINE_STEP_READY 2
+
+// Ask whether the cut has closed.
+#define FARLINE_STEP_WAIT 3
+
+// No error.
+#define FARLINE_OK 0
+
+// The call makes no sense: a null pointer, a wrong length or type, an id out of range.
+#define FARLINE_INVALID 1
+
+// There is no such table, or it has been dropped.
+#define FARLINE_NO_SUCH_TABLE 2
+
+// The name is taken.
+#define FARLINE_TABLE_EXISTS 3
+
+// The table does not fit in the nodes' memory.
+#define FARLINE_TOO_LARGE 4
+
+// Too many operations are in flight. Poll, and take some completions first.
+#define FARLINE_BUSY 5
+
+// The cluster was not found, or does not accept this client.
+#define FARLINE_CONNECT 6
+
+// The deadline passed, and the operation did not happen.
+#define FARLINE_TIMED_OUT 7
+
+// The deadline passed while the cluster could not be reached. The change happened whole or not at all.
+#define FARLINE_UNKNOWN 8
+
+// Some of the snapshot's records are no longer kept.
+#define FARLINE_SNAPSHOT_TOO_OLD 9
+
+// A checkpoint, a verification or a restore did not finish. It can be run again.
+#define FARLINE_FAILED 10
+
+// The caller's own callback asked to stop.
+#define FARLINE_STOPPED 11
+
+// The library panicked. If the call had a client, that can only be freed.
+#define FARLINE_BUG 12
+
+// No operation is over.
+#define FARLINE_COMPLETION_NONE 0
+
+// A read.
+#define FARLINE_COMPLETION_READ 1
+
+// An update.
+#define FARLINE_COMPLETION_UPDATE 2
+
+// uint8_t
+#define FARLINE_U8 0
+
+// uint16_t
+#define FARLINE_U16 1
+
+// uint32_t
+#define FARLINE_U32 2
+
+// uint64_t
+#define FARLINE_U64 3
+
+// int8_t
+#define FARLINE_I8 4
+
+// int16_t
+#define FARLINE_I16 5
+
+// int32_t
+#define FARLINE_I32 6
+
+// int64_t
+#define FARLINE_I64 7
+
+// float
+#define FARLINE_F32 8
+
+// double
+#define FARLINE_F64 9
+
+// So many bytes, which compare as a dictionary orders words.
+#define FARLINE_BYTES 10
+
+// field == value
+#define FARLINE_EQUAL 0
+
+// field != value
+#define FARLINE_UNEQUAL 1
+
+// field < value
+#define FARLINE_LESS 2
+
+// field <= value
+#define FARLINE_LESS_OR_EQUAL 3
+
+// field > value
+#define FARLINE_GREATER 4
+
+// field >= value
+#define FARLINE_GREATER_OR_EQUAL 5
+
+#ifdef __cplusplus
+extern "C" {
+#endif // __cplusplus
+
+// Overwrites consecutive records from `first_id` on. Each record changes as one step, but the load as a
+// whole does not: if it fails midway the error is FARLINE_UNKNOWN, and loading again does no harm.
+FarlineError farline_load(const struct FarlineClient *client,
+                          const struct FarlineTable *table,
+                          uint64_t first_id,
+                          const void *records,
+                          size_t records_bytes);
+
+// As farline_load, for `count` records with any ids.
+FarlineError farline_load_scattered(const struct FarlineClient *client,
+                                    const struct FarlineTable *table,
+                                    const uint64_t *ids,
+                                    size_t count,
+                                    const void *records,
+                                    size_t records_bytes);
+
+// Hands `sink` the whole table from one committed state, in order and in pieces, which need not be
+// aligned. Updates go on meanwhile. If `sink` returns anything but 0, the error is FARLINE_STOPPED.
+FarlineError farline_export(const struct FarlineClient *client,
+                            const struct FarlineTable *table,
+                            int32_t (*sink)(void *context,
+                                            uint64_t first_id,
+                                            const void *records,
+                                            size_t records_bytes),
+                            void *context);
+
+// The options that farline_connect uses.
+struct FarlineOptions farline_default_options(void);
+
+// Connects to the cluster that FARLINE_CLUSTER names.
+FarlineError farline_from_environment(struct FarlineClient **client);
+
+// Connects to a cluster: a directory, or `etcd://host:port,.../name`. It waits until that serves.
+FarlineError farline_connect(const char *cluster, struct FarlineClient **client);
+
+// As farline_connect, with other options than the defaults.
+FarlineError farline_connect_with(const char *cluster,
+                                  const struct FarlineOptions *options,
+                                  struct FarlineClient **client);
+
+// Ends a client, which must be in no call. Updates in flight happen whole or not at all.
+void farline_client_free(struct FarlineClient *client);
+
+// Sets how long the operations submitted from now on may take.
+FarlineError farline_set_timeout(const struct FarlineClient *client, double seconds);
+
+// What this client has seen so far.
+FarlineError farline_counters(const struct FarlineClient *client, struct FarlineCounters *counters);
+
+// Frees the `json` that one of the functions below gave.
+void farline_json_free(char *json);
+
+// Asks the cluster how it is.
+FarlineError farline_status(const struct FarlineClient *client, char **json);
+
+// Has the node at `address`, as the status gives it, hand its shards over and leave.
+FarlineError farline_drain(const struct FarlineClient *client, const char *address);
+
+// Saves all tables at one committed state, and returns when that is synced on three machines.
+FarlineError farline_checkpoint(const struct FarlineClient *client,
+                                FarlineObserver observe,
+                                void *context,
+                                char **json);
+
+// Compares all replicas at one committed state. The report's `differences` is empty if all is well.
+FarlineError farline_verify(const struct FarlineClient *client,
+                            FarlineObserver observe,
+                            void *context,
+                            char **json);
+
+// Brings back a checkpoint's tables. Clients must connect or open their tables again.
+FarlineError farline_restore(const char *cluster,
+                             const struct FarlineRestore *restore,
+                             FarlineObserver observe,
+                             void *context,
+                             char **json);
+
+// What this thread's last error was. The text lasts until its next error.
+const char *farline_last_error(void);
+
+// Queues a read. Unless this fails, one completion with `tag` will follow. Operations that are in flight
+// together may take effect in any order.
+FarlineError farline_submit_read(const struct FarlineClient *client,
+                                 uint64_t tag,
+                                 const struct FarlineRecordId *set,
+                                 size_t count);
+
+// As farline_submit_read, from the state of `snapshot`.
+FarlineError farline_submit_read_at(const struct FarlineClient *client,
+                                    uint64_t tag,
+                                    const struct FarlineSnapshot *snapshot,
+                                    const struct FarlineRecordId *set,
+                                    size_t count);
+
+// Queues a copy of an update. Unless this fails, one completion with `tag` will follow.
+FarlineError farline_submit_update(const struct FarlineClient *client,
+                                   uint64_t tag,
+                                   const struct FarlineUpdate *update);
+
+// Sends all that is queued, and receives. It returns once a completion is waiting, or after the wait.
+FarlineError farline_poll(const struct FarlineClient *client, double wait_seconds);
+
+// The next operation that is over, without waiting.
+FarlineError farline_next_completion(const struct FarlineClient *client,
+                                     struct FarlineCompletion *completion);
+
+// How many submitted operations have not been taken as completions.
+FarlineError farline_in_flight(const struct FarlineClient *client, size_t *count);
+
+// Reads records of one table from one committed state.
+FarlineError farline_read(const struct FarlineClient *client,
+                          const struct FarlineTable *table,
+                          const uint64_t *ids,
+                          size_t count,
+                          struct FarlineRecords **records);
+
+// Reads records of any tables from one committed state.
+FarlineError farline_read_set(const struct FarlineClient *client,
+                              const struct FarlineRecordId *set,
+                              size_t count,
+                              struct FarlineRecords **records);
+
+// Reads records of any tables from the state of `snapshot`.
+FarlineError farline_read_at(const struct FarlineClient *client,
+                             const struct FarlineSnapshot *snapshot,
+                             const struct FarlineRecordId *set,
+                             size_t count,
+                             struct FarlineRecords **records);
+
+// The latest committed state, kept for long. It costs about as much as one update.
+FarlineError farline_snapshot(const struct FarlineClient *client, struct FarlineSnapshot *snapshot);
+
+// As farline_snapshot, but only `table` is kept for long.
+FarlineError farline_snapshot_of(const struct FarlineClient *client,
+                                 const struct FarlineTable *table,
+                                 struct FarlineSnapshot *snapshot);
+
+// The state that the records are from, for further reads. It is free, and short-lived.
+FarlineError farline_records_snapshot(const struct FarlineRecords *records, struct FarlineSnapshot *snapshot);
+
+// How many records there are.
+FarlineError farline_records_count(const struct FarlineRecords *records, size_t *count);
+
+// Copies out one field of the record at `index`.
+FarlineError farline_records_get(const struct FarlineRecords *records,
+                                 size_t index,
+                                 const struct FarlineField *field,
+                                 void *value,
+                                 size_t value_bytes);
+
+// Copies out `count` whole records from `index` on, one behind the other, as into an array of structs.
+FarlineError farline_records_bytes(const struct FarlineRecords *records,
+                                   size_t index,
+                                   size_t count,
+                                   void *into,
+                                   size_t into_bytes);
+
+// Frees records.
+void farline_records_free(struct FarlineRecords *records);
+
+// Creates a table of `record_count` records, all zeros.
+FarlineError farline_create_table(const struct FarlineClient *client,
+                                  const char *name,
+                                  const struct FarlineFieldSpec *schema,
+                                  size_t field_count,
+                                  uint64_t record_count,
+                                  struct FarlineTable **table);
+
+// Opens the table called `name`.
+FarlineError farline_open_table(const struct FarlineClient *client,
+                                const char *name,
+                                struct FarlineTable **table);
+
+// Hands `take` a new handle on each table, oldest first, which it must free. It may use the client.
+FarlineError farline_tables(const struct FarlineClient *client,
+                            void (*take)(void *context, struct FarlineTable *table),
+                            void *context);
+
+// Drops a table and frees its memory on the nodes. The handle is still to be freed.
+FarlineError farline_drop_table(const struct FarlineClient *client, const struct FarlineTable *table);
+
+// Frees a handle and its fields. The table stays.
+void farline_table_free(struct FarlineTable *table);
+
+// Says what a table is.
+FarlineError farline_table_describe(const struct FarlineTable *table, struct FarlineDescription *description);
+
+// The field called `name`, which must have type `kind`.
+FarlineError farline_table_field(const struct FarlineTable *table,
+                                 const char *name,
+                                 FarlineType kind,
+                                 const struct FarlineField **field);
+
+// Runs `body`, and commits its changes on condition that every field it read is still the same. Otherwise
+// it runs `body` again, until the deadline.
+//
+// Nothing changes if a call on the transaction fails, or if `body` returns anything but 0, which gives
+// FARLINE_STOPPED. `outcome` is optional, and is written even if this fails.
+FarlineError farline_transact(const struct FarlineClient *client,
+                              int32_t (*body)(void *context, struct FarlineTransaction *transaction),
+                              void *context,
+                              struct FarlineOutcome *outcome);
+
+// Reads a plain `field` of record `id`. The transaction commits only if it still has this value.
+FarlineError farline_transaction_get(struct FarlineTransaction *transaction,
+                                     uint64_t id,
+                                     const struct FarlineField *field,
+                                     void *value,
+                                     size_t value_bytes);
+
+// Reads any `field` of record `id`, a counter too. The transaction commits even if it has changed since.
+FarlineError farline_transaction_get_unchecked(struct FarlineTransaction *transaction,
+                                               uint64_t id,
+                                               const struct FarlineField *field,
+                                               void *value,
+                                               size_t value_bytes);
+
+// Fetches records in one round trip, so that reading their fields afterwards takes none.
+FarlineError farline_transaction_fetch(struct FarlineTransaction *transaction,
+                                       const struct FarlineRecordId *set,
+                                       size_t count);
+
+// Overwrites `field` of record `id` when the transaction commits.
+FarlineError farline_transaction_set(struct FarlineTransaction *transaction,
+                                     uint64_t id,
+                                     const struct FarlineField *field,
+                                     const void *value,
+                                     size_t value_bytes);
+
+// Adds `value` to `field` of record `id` when the transaction commits.
+FarlineError farline_transaction_add(struct FarlineTransaction *transaction,
+                                     uint64_t id,
+                                     const struct FarlineField *field,
+                                     const void *value,
+                                     size_t value_bytes);
+
+// An update that does nothing yet.
+struct FarlineUpdate *farline_update_new(void);
+
+// Makes an update as good as new.
+FarlineError farline_update_clear(struct FarlineUpdate *update);
+
+// Frees an update. One that was submitted goes on.
+void farline_update_free(struct FarlineUpdate *update);
+
+// Refuses the update unless `field` of record `id` compares with `value` as given.
+FarlineError farline_update_require(struct FarlineUpdate *update,
+                                    uint64_t id,
+                                    const struct FarlineField *field,
+                                    FarlineComparison comparison,
+                                    const void *value,
+                                    size_t value_bytes);
+
+// Overwrites `field` of record `id`.
+FarlineError farline_update_set(struct FarlineUpdate *update,
+                                uint64_t id,
+                                const struct FarlineField *field,
+                                const void *value,
+                                size_t value_bytes);
+
+// Adds `value` to `field` of record `id`. Integers wrap around.
+FarlineError farline_update_add(struct FarlineUpdate *update,
+                                uint64_t id,
+                                const struct FarlineField *field,
+                                const void *value,
+                                size_t value_bytes);
+
+// Overwrites the whole of record `id`.
+FarlineError farline_update_set_record(struct FarlineUpdate *update,
+                                       const struct FarlineTable *table,
+                                       uint64_t id,
+                                       const void *record,
+                                       size_t record_bytes);
+
+// Carries out an update as one step, and waits. A refusal is no error. `outcome` is written even if this fails.
+FarlineError farline_update(const struct FarlineClient *client,
+                            const struct FarlineUpdate *update,
+                            struct FarlineOutcome *outcome);
+
+// What became of an update that ended with FARLINE_UNKNOWN. Each update's answer is given once.
+FarlineError farline_outcome(const struct FarlineClient *client,
+                             uint64_t update_id,
+                             struct FarlineOutcome *outcome);
+
+#ifdef __cplusplus
+}  // extern "C"
+#endif  // __cplusplus
+
+#endif  /* FARLINE_H */

@@ -1,0 +1,78 @@
+//! Loading and exporting whole tables.
+
+use crate::arguments::{array, bytes, given, invalid};
+use crate::client::{FarlineClient, enter};
+use crate::error::{FarlineError, guard, stopped};
+use crate::table::FarlineTable;
+use std::ffi::c_void;
+
+/// Overwrites consecutive records from `first_id` on. Each record changes as one step, but the load as a
+/// whole does not: if it fails midway the error is FARLINE_UNKNOWN, and loading again does no harm.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn farline_load(
+    client: Option<&FarlineClient>,
+    table: Option<&FarlineTable>,
+    first_id: u64,
+    records: *const c_void,
+    records_bytes: usize,
+) -> FarlineError {
+    guard(|| {
+        // SAFETY: by the header's rules it has that many bytes.
+        let records = unsafe { bytes("records", records, records_bytes) }?;
+        enter(client)?.load(&given("table", table)?.table, first_id, records)
+    })
+}
+
+/// As farline_load, for `count` records with any ids.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn farline_load_scattered(
+    client: Option<&FarlineClient>,
+    table: Option<&FarlineTable>,
+    ids: *const u64,
+    count: usize,
+    records: *const c_void,
+    records_bytes: usize,
+) -> FarlineError {
+    guard(|| {
+        // SAFETY: by the header's rules they are arrays of those lengths.
+        let (ids, records) =
+            unsafe { (array("ids", ids, count)?, bytes("records", records, records_bytes)?) };
+        let table = &given("table", table)?.table;
+        let (name, record_bytes, limit) = (table.name(), table.record_bytes(), table.record_count());
+        if count.checked_mul(record_bytes) != Some(records_bytes) {
+            return invalid(format!("{count} records of {record_bytes} bytes do not take {records_bytes}"));
+        }
+        // The client would find it only after it had loaded those before it.
+        if let Some(id) = ids.iter().find(|&&id| id >= limit) {
+            return invalid(format!("id {id} is out of range: table {name:?} has {limit} records"));
+        }
+        enter(client)?.load_scattered(table, ids.iter().copied().zip(records.chunks(record_bytes)))
+    })
+}
+
+/// Hands `sink` the whole table from one committed state, in order and in pieces, which need not be
+/// aligned. Updates go on meanwhile. If `sink` returns anything but 0, the error is FARLINE_STOPPED.
+#[unsafe(no_mangle)]
+pub extern "C" fn farline_export(
+    client: Option<&FarlineClient>,
+    table: Option<&FarlineTable>,
+    sink: Option<
+        extern "C" fn(
+            context: *mut c_void,
+            first_id: u64,
+            records: *const c_void,
+            records_bytes: usize,
+        ) -> i32,
+    >,
+    context: *mut c_void,
+) -> FarlineError {
+    guard(|| {
+        let sink = given("sink", sink)?;
+        enter(client)?.export(&given("table", table)?.table, |first_id, records| {
+            match sink(context, first_id, records.as_ptr().cast(), records.len()) {
+                0 => Ok(()),
+                code => Err(stopped("sink", code)),
+            }
+        })
+    })
+}

@@ -1,0 +1,129 @@
+//! The cluster as a whole: status, draining, checkpoints. Reports are JSON, as the command prints them.
+
+use crate::arguments::{array, given, invalid, text};
+use crate::client::{FarlineClient, enter};
+use crate::error::{FarlineError, c_text, guard};
+use farline::{Client, Progress, Restore, Result};
+use std::ffi::{CString, c_char, c_void};
+use std::mem::MaybeUninit;
+
+/// Told how far long work has come. It is always optional.
+pub type FarlineObserver =
+    Option<extern "C" fn(context: *mut c_void, stage: *const c_char, done_bytes: u64, total_bytes: u64)>;
+
+/// What to restore, and how. All zeros is the default.
+#[repr(C)]
+pub struct FarlineRestore {
+    /// Optional: the checkpoint's name. The default is the newest that was confirmed.
+    pub checkpoint: *const c_char,
+    /// Copies of other nodes' data directories. Each node looks for these paths on its own machine.
+    pub from: *const *const c_char,
+    /// How many there are.
+    pub from_count: usize,
+    /// Unless 0: if the cluster has to be founded anew, go ahead with so many nodes.
+    pub nodes: usize,
+    /// Give up what the cluster holds, even if it is serving or could still recover.
+    pub force: bool,
+}
+
+fn report<T: serde::Serialize>(
+    json: Option<&mut MaybeUninit<*mut c_char>>,
+    work: impl FnOnce() -> Result<T>,
+) -> FarlineError {
+    guard(|| {
+        let (json, text) = (given("json", json)?, serde_json::to_string(&work()?));
+        json.write(c_text(&text.expect("a report has only text for keys")).into_raw());
+        Ok(())
+    })
+}
+
+fn observer(observe: FarlineObserver, context: *mut c_void) -> impl FnMut(Progress) {
+    move |progress| {
+        if let Some(observe) = observe {
+            observe(context, c_text(progress.stage).as_ptr(), progress.done_bytes, progress.total_bytes);
+        }
+    }
+}
+
+/// Frees the `json` that one of the functions below gave.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn farline_json_free(json: *mut c_char) {
+    if !json.is_null() {
+        // SAFETY: it came from `into_raw` in `report`, and the caller gives it up.
+        drop(unsafe { CString::from_raw(json) });
+    }
+}
+
+/// Asks the cluster how it is.
+#[unsafe(no_mangle)]
+pub extern "C" fn farline_status(
+    client: Option<&FarlineClient>,
+    json: Option<&mut MaybeUninit<*mut c_char>>,
+) -> FarlineError {
+    report(json, || enter(client)?.status())
+}
+
+/// Has the node at `address`, as the status gives it, hand its shards over and leave.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn farline_drain(
+    client: Option<&FarlineClient>,
+    address: *const c_char,
+) -> FarlineError {
+    guard(|| {
+        // SAFETY: by the header's rules it is text.
+        let address = unsafe { text("address", address) }?;
+        let address =
+            address.parse().or_else(|_| invalid(format!("{address:?} is not an IP address and port")))?;
+        enter(client)?.drain(address)
+    })
+}
+
+/// Saves all tables at one committed state, and returns when that is synced on three machines.
+#[unsafe(no_mangle)]
+pub extern "C" fn farline_checkpoint(
+    client: Option<&FarlineClient>,
+    observe: FarlineObserver,
+    context: *mut c_void,
+    json: Option<&mut MaybeUninit<*mut c_char>>,
+) -> FarlineError {
+    report(json, || enter(client)?.checkpoint(observer(observe, context)))
+}
+
+/// Compares all replicas at one committed state. The report's `differences` is empty if all is well.
+#[unsafe(no_mangle)]
+pub extern "C" fn farline_verify(
+    client: Option<&FarlineClient>,
+    observe: FarlineObserver,
+    context: *mut c_void,
+    json: Option<&mut MaybeUninit<*mut c_char>>,
+) -> FarlineError {
+    report(json, || enter(client)?.verify(observer(observe, context)))
+}
+
+/// Brings back a checkpoint's tables. Clients must connect or open their tables again.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn farline_restore(
+    cluster: *const c_char,
+    restore: Option<&FarlineRestore>,
+    observe: FarlineObserver,
+    context: *mut c_void,
+    json: Option<&mut MaybeUninit<*mut c_char>>,
+) -> FarlineError {
+    report(json, || {
+        let &FarlineRestore { checkpoint, from, from_count, nodes, force } = given("restore", restore)?;
+        // SAFETY: by the header's rules each pointer passed to this is text.
+        let text = |name, start| unsafe { text(name, start) };
+        // SAFETY: by the header's rules it is an array of that length.
+        let from = unsafe { array("from", from, from_count) }?;
+        let restore = Restore {
+            checkpoint: (!checkpoint.is_null())
+                .then(|| text("checkpoint", checkpoint))
+                .transpose()?
+                .map(Into::into),
+            from: from.iter().map(|&path| text("from[]", path).map(Into::into)).collect::<Result<_>>()?,
+            nodes: (nodes > 0).then_some(nodes),
+            force,
+        };
+        Client::restore(text("cluster", cluster)?, &restore, observer(observe, context))
+    })
+}

@@ -1,0 +1,209 @@
+//! Creating, opening, listing and dropping tables, and finding their fields.
+
+use crate::arguments::{array, chosen, given, invalid, text};
+use crate::client::{FarlineClient, enter};
+use crate::error::{FarlineError, c_text, guard};
+use farline::{Field, Result, Schema, Table, Type, Untyped};
+use std::ffi::{CString, c_char, c_void};
+use std::mem::MaybeUninit;
+
+/// A table of fixed-size records with dense ids. Any client of the same cluster may use the handle.
+pub struct FarlineTable {
+    pub(crate) table: Table,
+    name: CString,
+    fields: Vec<FarlineField>,
+    /// Their names point into `fields`.
+    specs: Vec<FarlineFieldSpec>,
+}
+
+/// One field of one table. It lasts as long as the table's handle.
+pub struct FarlineField {
+    pub(crate) field: Field<Untyped>,
+    name: CString,
+}
+
+/// What a field holds.
+pub type FarlineType = u32;
+/// uint8_t
+pub const FARLINE_U8: FarlineType = 0;
+/// uint16_t
+pub const FARLINE_U16: FarlineType = 1;
+/// uint32_t
+pub const FARLINE_U32: FarlineType = 2;
+/// uint64_t
+pub const FARLINE_U64: FarlineType = 3;
+/// int8_t
+pub const FARLINE_I8: FarlineType = 4;
+/// int16_t
+pub const FARLINE_I16: FarlineType = 5;
+/// int32_t
+pub const FARLINE_I32: FarlineType = 6;
+/// int64_t
+pub const FARLINE_I64: FarlineType = 7;
+/// float
+pub const FARLINE_F32: FarlineType = 8;
+/// double
+pub const FARLINE_F64: FarlineType = 9;
+/// So many bytes, which compare as a dictionary orders words.
+pub const FARLINE_BYTES: FarlineType = 10;
+
+/// One field of a schema. Fields lie in a record as the members of a struct would.
+#[repr(C)]
+pub struct FarlineFieldSpec {
+    /// Unique within the schema.
+    pub name: *const c_char,
+    /// What it holds.
+    pub kind: FarlineType,
+    /// Its size. For a number this may be left 0.
+    pub bytes: u16,
+    /// A counter can be read, added to and overwritten, but not tested by a condition.
+    pub counter: bool,
+}
+
+/// What a table is. The pointers last as long as the table's handle.
+#[repr(C)]
+pub struct FarlineDescription {
+    /// Its name.
+    pub name: *const c_char,
+    /// Ids run from 0 to one below this.
+    pub record_count: u64,
+    /// The size of a record, padding included.
+    pub record_bytes: usize,
+    /// The fields of its records.
+    pub schema: *const FarlineFieldSpec,
+    /// How many there are.
+    pub field_count: usize,
+}
+
+/// The types in the order of their constants, for a field of so many bytes.
+fn types(bytes: u16) -> [Type; 11] {
+    use Type::*;
+    [U8, U16, U32, U64, I8, I16, I32, I64, F32, F64, Bytes(bytes)]
+}
+
+fn boxed(table: Table) -> Result<Box<FarlineTable>> {
+    let (mut fields, mut specs) = (Vec::new(), Vec::new());
+    for (spec, _) in table.schema().fields() {
+        let (name, bytes) = (c_text(&spec.name), spec.kind.bytes() as u16);
+        let kind = types(bytes).iter().position(|&kind| kind == spec.kind).expect("every type is listed");
+        specs.push(FarlineFieldSpec { name: name.as_ptr(), kind: kind as u32, bytes, counter: spec.counter });
+        fields.push(FarlineField { field: table.field(&spec.name)?, name });
+    }
+    Ok(Box::new(FarlineTable { name: c_text(table.name()), table, fields, specs }))
+}
+
+/// Creates a table of `record_count` records, all zeros.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn farline_create_table(
+    client: Option<&FarlineClient>,
+    name: *const c_char,
+    schema: *const FarlineFieldSpec,
+    field_count: usize,
+    record_count: u64,
+    table: Option<&mut MaybeUninit<Box<FarlineTable>>>,
+) -> FarlineError {
+    guard(|| {
+        // SAFETY: by the header's rules they are text, and an array of that length.
+        let (name, specs) = unsafe { (text("name", name)?, array("schema", schema, field_count)?) };
+        let mut schema = Schema::new();
+        for (index, spec) in specs.iter().enumerate() {
+            // SAFETY: by the header's rules it is text.
+            let field = unsafe { text(&format!("schema[{index}].name"), spec.name) }?;
+            let kind = chosen(&format!("schema[{index}].kind"), &types(spec.bytes), spec.kind)?;
+            if ![0, kind.bytes()].contains(&spec.bytes.into()) {
+                return invalid(format!(
+                    "field {field:?} is {kind}, which does not take {} bytes",
+                    spec.bytes
+                ));
+            }
+            schema = if spec.counter { schema.counter(field, kind) } else { schema.plain(field, kind) };
+        }
+        given("table", table)?.write(boxed(enter(client)?.create_table(name, &schema, record_count)?)?);
+        Ok(())
+    })
+}
+
+/// Opens the table called `name`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn farline_open_table(
+    client: Option<&FarlineClient>,
+    name: *const c_char,
+    table: Option<&mut MaybeUninit<Box<FarlineTable>>>,
+) -> FarlineError {
+    guard(|| {
+        // SAFETY: by the header's rules it is text.
+        let name = unsafe { text("name", name) }?;
+        given("table", table)?.write(boxed(enter(client)?.open_table(name)?)?);
+        Ok(())
+    })
+}
+
+/// Hands `take` a new handle on each table, oldest first, which it must free. It may use the client.
+#[unsafe(no_mangle)]
+pub extern "C" fn farline_tables(
+    client: Option<&FarlineClient>,
+    take: Option<extern "C" fn(context: *mut c_void, table: Box<FarlineTable>)>,
+    context: *mut c_void,
+) -> FarlineError {
+    guard(|| {
+        let (take, tables) = (given("take", take)?, enter(client)?.tables()?);
+        tables.into_iter().try_for_each(|table| boxed(table).map(|table| take(context, table)))
+    })
+}
+
+/// Drops a table and frees its memory on the nodes. The handle is still to be freed.
+#[unsafe(no_mangle)]
+pub extern "C" fn farline_drop_table(
+    client: Option<&FarlineClient>,
+    table: Option<&FarlineTable>,
+) -> FarlineError {
+    guard(|| enter(client)?.drop_table(&given("table", table)?.table))
+}
+
+/// Frees a handle and its fields. The table stays.
+#[unsafe(no_mangle)]
+pub extern "C" fn farline_table_free(table: Option<Box<FarlineTable>>) {
+    drop(table);
+}
+
+/// Says what a table is.
+#[unsafe(no_mangle)]
+pub extern "C" fn farline_table_describe(
+    table: Option<&FarlineTable>,
+    description: Option<&mut MaybeUninit<FarlineDescription>>,
+) -> FarlineError {
+    guard(|| {
+        let FarlineTable { table, name, specs, .. } = given("table", table)?;
+        given("description", description)?.write(FarlineDescription {
+            name: name.as_ptr(),
+            record_count: table.record_count(),
+            record_bytes: table.record_bytes(),
+            schema: specs.as_ptr(),
+            field_count: specs.len(),
+        });
+        Ok(())
+    })
+}
+
+/// The field called `name`, which must have type `kind`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn farline_table_field<'a>(
+    table: Option<&'a FarlineTable>,
+    name: *const c_char,
+    kind: FarlineType,
+    field: Option<&mut MaybeUninit<&'a FarlineField>>,
+) -> FarlineError {
+    guard(|| {
+        // SAFETY: by the header's rules it is text.
+        let name = unsafe { text("name", name) }?;
+        let FarlineTable { table, fields, .. } = given("table", table)?;
+        let declared = table.field::<Untyped>(name)?.kind();
+        let asked = chosen("kind", &types(declared.bytes() as u16), kind)?;
+        if asked != declared {
+            return invalid(format!("field {name:?} of table {:?} is {declared}, not {asked}", table.name()));
+        }
+        let found = fields.iter().find(|field| field.name.as_bytes() == name.as_bytes());
+        given("field", field)?.write(found.expect("the table has this field"));
+        Ok(())
+    })
+}

@@ -1,0 +1,148 @@
+//! A callback that reads, decides, and is run again until what it read still holds.
+
+use crate::arguments::{given, room};
+use crate::client::{FarlineClient, enter};
+use crate::error::{FARLINE_BUG, FARLINE_OK, FarlineError, guard, report, stopped};
+use crate::read::{FarlineRecordId, record_set};
+use crate::table::FarlineField;
+use crate::update::{FarlineOutcome, operand};
+use farline::{Error, Outcome, Result, Transaction};
+use std::ffi::c_void;
+use std::mem::MaybeUninit;
+
+/// What the body of farline_transact works with, until it returns. Reads show one committed state, with
+/// the transaction's own changes on top.
+pub struct FarlineTransaction<'a, 'client> {
+    transaction: &'a mut Transaction<'client>,
+    /// The first call that failed, which ends this run whatever the body makes of it.
+    failure: Option<Error>,
+}
+
+/// Runs `body`, and commits its changes on condition that every field it read is still the same. Otherwise
+/// it runs `body` again, until the deadline.
+///
+/// Nothing changes if a call on the transaction fails, or if `body` returns anything but 0, which gives
+/// FARLINE_STOPPED. `outcome` is optional, and is written even if this fails.
+#[unsafe(no_mangle)]
+pub extern "C" fn farline_transact(
+    client: Option<&FarlineClient>,
+    body: Option<extern "C" fn(context: *mut c_void, transaction: &mut FarlineTransaction) -> i32>,
+    context: *mut c_void,
+    outcome: Option<&mut MaybeUninit<FarlineOutcome>>,
+) -> FarlineError {
+    let run = || {
+        let body = given("body", body)?;
+        enter(client)?.transact(|transaction| {
+            let mut transaction = FarlineTransaction { transaction, failure: None };
+            match (body(context, &mut transaction), transaction.failure) {
+                (_, Some(failure)) => Err(failure),
+                (0, None) => Ok(Outcome::Committed),
+                (code, None) => Err(stopped("body", code).into()),
+            }
+        })
+    };
+    guard(|| {
+        let result = run();
+        outcome.map(|outcome| outcome.write(FarlineOutcome::of(result.as_ref())));
+        result.map(drop)
+    })
+}
+
+fn act(
+    transaction: Option<&mut FarlineTransaction>,
+    step: impl FnOnce(&mut Transaction) -> Result<()>,
+) -> FarlineError {
+    let Some(FarlineTransaction { transaction, failure }) = transaction else {
+        return guard(|| given("transaction", None));
+    };
+    if failure.is_none() {
+        let code = guard(|| {
+            *failure = step(transaction).err();
+            Ok(())
+        });
+        if code == FARLINE_BUG {
+            *failure = Some(Error::Invalid("a call on the transaction met a bug".into()));
+            return code;
+        }
+    }
+    failure.as_ref().map_or(FARLINE_OK, report)
+}
+
+/// Reads a plain `field` of record `id`. The transaction commits only if it still has this value.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn farline_transaction_get(
+    transaction: Option<&mut FarlineTransaction>,
+    id: u64,
+    field: Option<&FarlineField>,
+    value: *mut c_void,
+    value_bytes: usize,
+) -> FarlineError {
+    act(transaction, |transaction| {
+        let field = given("field", field)?.field;
+        // SAFETY: by the header's rules it has that many bytes.
+        let value = unsafe { room("value", value, value_bytes, field.range().len()) }?;
+        value.write_copy_of_slice(transaction.get(id, field)?);
+        Ok(())
+    })
+}
+
+/// Reads any `field` of record `id`, a counter too. The transaction commits even if it has changed since.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn farline_transaction_get_unchecked(
+    transaction: Option<&mut FarlineTransaction>,
+    id: u64,
+    field: Option<&FarlineField>,
+    value: *mut c_void,
+    value_bytes: usize,
+) -> FarlineError {
+    act(transaction, |transaction| {
+        let field = given("field", field)?.field;
+        // SAFETY: by the header's rules it has that many bytes.
+        let value = unsafe { room("value", value, value_bytes, field.range().len()) }?;
+        value.write_copy_of_slice(transaction.get_unchecked(id, field)?);
+        Ok(())
+    })
+}
+
+/// Fetches records in one round trip, so that reading their fields afterwards takes none.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn farline_transaction_fetch(
+    transaction: Option<&mut FarlineTransaction>,
+    set: *const FarlineRecordId,
+    count: usize,
+) -> FarlineError {
+    // SAFETY: by the header's rules it is an array of that length.
+    act(transaction, |transaction| transaction.fetch(unsafe { record_set(set, count) }?))
+}
+
+/// Overwrites `field` of record `id` when the transaction commits.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn farline_transaction_set(
+    transaction: Option<&mut FarlineTransaction>,
+    id: u64,
+    field: Option<&FarlineField>,
+    value: *const c_void,
+    value_bytes: usize,
+) -> FarlineError {
+    act(transaction, |transaction| {
+        // SAFETY: by the header's rules it has that many bytes.
+        unsafe { operand(field, value, value_bytes) }.map(|(field, value)| transaction.set(id, field, value))
+    })
+}
+
+/// Adds `value` to `field` of record `id` when the transaction commits.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn farline_transaction_add(
+    transaction: Option<&mut FarlineTransaction>,
+    id: u64,
+    field: Option<&FarlineField>,
+    value: *const c_void,
+    value_bytes: usize,
+) -> FarlineError {
+    act(transaction, |transaction| {
+        // SAFETY: by the header's rules it has that many bytes.
+        let (field, value) = unsafe { operand(field, value, value_bytes) }?;
+        transaction.add_untyped(id, field, value);
+        Ok(())
+    })
+}

@@ -1,0 +1,120 @@
+// Nodes are killed under load, a wait is interrupted, and a checkpoint is restored. This needs a cluster
+// of five nodes on this machine, and leaves it with three.
+
+#include "rig.h"
+#include <signal.h>
+#include <unistd.h>
+
+enum { TRANSFERS = 20000, WINDOW = 200 };
+
+static bool status_says(const Bank *bank, const char *words) {
+    char *json;
+    OK(farline_status(bank->client, &json));
+    const bool found = strstr(json, words);
+    farline_json_free(json);
+    return found;
+}
+
+// The status names the sequencer first.
+static pid_t sequencer(const Bank *bank) {
+    char *json;
+    OK(farline_status(bank->client, &json));
+    const pid_t pid = atoi(strstr(json, "\"pid\":") + strlen("\"pid\":"));
+    farline_json_free(json);
+    EXPECT(pid > 1);
+    return pid;
+}
+
+static void await_rebuild(const Bank *bank) {
+    for (int tries = 0; !status_says(bank, "\"short_shards\":0,\"rebuilding\":false"); usleep(50000))
+        EXPECT(++tries < 1200);
+}
+
+// Every acknowledged transfer must be there exactly once, and no other.
+static void transfers_survive_the_sequencer(Bank *bank, FarlineUpdate *update) {
+    Account expected[ACCOUNTS], found[ACCOUNTS];
+    export_accounts(bank, expected);
+    const pid_t victim = sequencer(bank);
+    int committed_since = 0;
+    for (uint64_t sent = 0, done = 0; done < TRANSFERS; done++) {
+        for (; sent < TRANSFERS && sent < done + WINDOW; sent++) {
+            transfer(bank, update, sent % ACCOUNTS, sent / 7 % ACCOUNTS, 3);
+            OK(farline_submit_update(bank->client, sent, update));
+        }
+        const FarlineCompletion completion = await_completion(bank->client);
+        OK(completion.error);
+        if (completion.outcome.committed) {
+            Account *from = &expected[completion.tag % ACCOUNTS], *to = &expected[completion.tag / 7 % ACCOUNTS];
+            from->balance -= 3, to->balance += 3, to->visits++;
+            committed_since += completion.tag > TRANSFERS / 2 + WINDOW;
+        }
+        if (done == TRANSFERS / 2) EXPECT(kill(victim, SIGKILL) == 0);
+    }
+    export_accounts(bank, found);
+    EXPECT(committed_since > 0 && sequencer(bank) != victim && !memcmp(expected, found, sizeof found));
+    await_rebuild(bank);
+}
+
+typedef struct {
+    pid_t victim;
+    bool is_interrupted;
+} Trap;
+
+static void spring(void *context, FarlineCommitStep step) {
+    Trap *trap = context;
+    if (step != FARLINE_STEP_READY || !trap->victim) return;
+    EXPECT(kill(trap->victim, SIGKILL) == 0);
+    *trap = (Trap){.is_interrupted = true};
+}
+
+static bool is_interrupted(void *trap) { return ((Trap *)trap)->is_interrupted; }
+
+// The sequencer dies as it is about to hear of an update, and the caller stops waiting.
+static void an_unknown_outcome_is_learned_later(Bank *bank, FarlineUpdate *update) {
+    Account before[ACCOUNTS], after[ACCOUNTS];
+    export_accounts(bank, before);
+    Trap trap = {.victim = sequencer(bank)};
+    FarlineOptions options = farline_default_options();
+    options.on_commit_step = spring, options.is_interrupted = is_interrupted, options.context = &trap;
+    FarlineClient *client;
+    FarlineOutcome outcome;
+    OK(farline_connect_with(getenv("FARLINE_CLUSTER"), &options, &client));
+    transfer(bank, update, 0, 1, 0);
+    FAILS(farline_update(client, update, &outcome), FARLINE_UNKNOWN, "may or may not");
+    trap.is_interrupted = false;
+    OK(farline_outcome(client, outcome.update_id, &outcome));
+    export_accounts(bank, after);
+    EXPECT(after[1].visits == before[1].visits + outcome.committed);
+    farline_client_free(client);
+    await_rebuild(bank);
+}
+
+static void note_progress(void *stages, const char *stage, uint64_t done_bytes, uint64_t total_bytes) {
+    (void)done_bytes, (void)total_bytes;
+    *(int *)stages += strlen(stage) > 0;
+}
+
+static void a_checkpoint_is_restored(Bank *bank) {
+    Account saved[ACCOUNTS], found[ACCOUNTS] = {0};
+    char *verified, *checkpoint, *restored;
+    int stages = 0;
+    export_accounts(bank, saved);
+    OK(farline_verify(bank->client, NULL, NULL, &verified));
+    OK(farline_checkpoint(bank->client, note_progress, &stages, &checkpoint));
+    OK(farline_load(bank->client, bank->table, 0, found, sizeof found));
+    OK(farline_restore(getenv("FARLINE_CLUSTER"), &(FarlineRestore){.force = true}, NULL, NULL, &restored));
+    EXPECT(strstr(verified, "\"differences\":[]") && stages > 0 && strstr(restored, "\"bank\""));
+    farline_json_free(verified), farline_json_free(checkpoint), farline_json_free(restored);
+    farline_table_free(bank->table);
+    OK(farline_open_table(bank->client, "bank", &bank->table));
+    export_accounts(bank, found);
+    EXPECT(!memcmp(saved, found, sizeof found));
+}
+
+void test_faults(Bank *bank) {
+    FarlineUpdate *update = farline_update_new();
+    transfers_survive_the_sequencer(bank, update);
+    an_unknown_outcome_is_learned_later(bank, update);
+    a_checkpoint_is_restored(bank);
+    farline_update_free(update);
+}
