@@ -83,7 +83,11 @@ enum Command {
 
 fn main() -> ExitCode {
     run(Command::parse()).unwrap_or_else(|error| {
-        eprintln!("farline: {error:#}");
+        // A reader such as `head` has seen enough.
+        let is_closed_pipe = |cause: &std::io::Error| cause.kind() == std::io::ErrorKind::BrokenPipe;
+        if error.chain().count() > 1 || !error.downcast_ref().is_some_and(is_closed_pipe) {
+            eprintln!("farline: {error:#}");
+        }
         ExitCode::FAILURE
     })
 }
