@@ -5,15 +5,19 @@
 
 use crate::tls::Tls;
 use crate::verbs::{BODY_WORDS_MAX, HEADER_WORDS, Header};
-use crate::{Fault, frame};
+use crate::{Fault, frame, packing};
 use rustix::event::{PollFd, PollFlags};
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::TcpStream;
+use std::ops::Range;
 use zerocopy::IntoBytes;
 
 const INBOUND_FIRST_WORDS: usize = 2 << 10;
 /// A buffer that reads keep filling doubles up to this. Only a longer frame takes it further.
 const INBOUND_AMPLE_WORDS: usize = 64 << 10;
+
+/// Packing less than this saves less than its own frame costs.
+const PACKED_WORDS_MIN: usize = 16;
 
 #[derive(Debug)]
 pub struct Connection {
@@ -57,6 +61,9 @@ impl Connection {
         if self.outbound.unsent_bytes() == 0 {
             return Ok(0);
         }
+        // Whoever sends packed frames is answered in kind. Under TLS nothing is packed, since the lengths
+        // would give away how large the numbers are.
+        self.outbound.pack(self.inbound.has_unpacked());
         let bytes = unless_blocked(|| self.stream.write(self.outbound.unsent()))?.unwrap_or(0);
         self.outbound.advance(bytes);
         self.blocked = self.outbound.unsent_bytes() > 0;
@@ -116,6 +123,9 @@ pub struct Inbound {
     start_words: usize,
     end_bytes: usize,
     frames_taken: u64,
+    /// The frames that came in the last packed one, and which of its words are still to be taken.
+    unpacked: Vec<u64>,
+    untaken: Range<usize>,
 }
 
 impl Inbound {
@@ -139,8 +149,33 @@ impl Inbound {
 
     /// Takes the next frame, if all of it has arrived.
     pub fn next_frame(&mut self) -> Result<Option<(Header, &[u64])>, Fault> {
-        let arrived = &self.words[self.start_words..self.end_bytes / 8];
-        let Some(header) = Header::parse(arrived) else { return Ok(None) };
+        while self.untaken.is_empty() {
+            let Some((header, body)) = self.first_frame(&self.words[self.start_words..self.end_bytes / 8])?
+            else {
+                return Ok(None);
+            };
+            let body = self.start_words + body.start..self.start_words + body.end;
+            (self.start_words, self.frames_taken) = (body.end, self.frames_taken + 1);
+            if header.kind != frame::PACKED {
+                return Ok(Some((header, &self.words[body])));
+            }
+            // Half a byte for each word at least, so that here too a length alone claims no memory.
+            let words = (header.tag as usize).min(16 * body.len() + 1).min(BODY_WORDS_MAX + 1);
+            self.unpacked.resize(words.max(self.unpacked.len()), 0);
+            packing::unpack(&self.words[body], &mut self.unpacked[..words])
+                .ok_or_else(|| self.invalid("is packed wrongly"))?;
+            self.untaken = 0..words;
+        }
+        let frame = self.first_frame(&self.unpacked[self.untaken.clone()])?;
+        let (header, body) = frame.ok_or_else(|| self.invalid("ends within a frame that is packed in it"))?;
+        let body = self.untaken.start + body.start..self.untaken.start + body.end;
+        self.untaken.start = body.end;
+        Ok(Some((header, &self.unpacked[body])))
+    }
+
+    /// The header of the first frame in `words` and where its body is, if it is whole.
+    fn first_frame(&self, words: &[u64]) -> Result<Option<(Header, Range<usize>)>, Fault> {
+        let Some(header) = Header::parse(words) else { return Ok(None) };
         let body_words = header.body_words as usize;
         if body_words > BODY_WORDS_MAX {
             return Err(Fault::Invalid(format!(
@@ -148,10 +183,16 @@ impl Inbound {
                 self.frames_taken + 1
             )));
         }
-        let Some(body) = arrived[HEADER_WORDS..].get(..body_words) else { return Ok(None) };
-        self.start_words += HEADER_WORDS + body_words;
-        self.frames_taken += 1;
-        Ok(Some((header, body)))
+        Ok((HEADER_WORDS + body_words <= words.len())
+            .then_some((header, HEADER_WORDS..HEADER_WORDS + body_words)))
+    }
+
+    fn invalid(&self, complaint: &str) -> Fault {
+        Fault::Invalid(format!("frame {} of the link {complaint}", self.frames_taken))
+    }
+
+    fn has_unpacked(&self) -> bool {
+        !self.unpacked.is_empty()
     }
 
     pub fn waiting_bytes(&self) -> usize {
@@ -165,6 +206,11 @@ pub struct Outbound {
     words: Vec<u64>,
     sent_bytes: usize,
     end_words: usize,
+    /// Whether this side packs even if the other does not.
+    pub packs: bool,
+    /// The frames from here on have not been offered to the socket, and may still be packed.
+    fresh_words: usize,
+    packed: Vec<u64>,
 }
 
 impl Outbound {
@@ -197,13 +243,30 @@ impl Outbound {
         self.end_words += words.len();
     }
 
-    /// Replaces the first words, before anything has been sent.
+    /// Replaces the first words, which are no frame, before anything has been sent.
     pub fn replace_start(&mut self, words: &[u64]) {
         self.words[..words.len()].copy_from_slice(words);
+        self.fresh_words = words.len();
     }
 
     pub fn unsent_bytes(&self) -> usize {
         8 * self.end_words - self.sent_bytes
+    }
+
+    /// Replaces the frames that were queued since the last send by one packed frame, if that is shorter.
+    fn pack(&mut self, other_side_packs: bool) {
+        let fresh = self.fresh_words..self.end_words;
+        if (self.packs || other_side_packs) && (PACKED_WORDS_MIN..=BODY_WORDS_MAX).contains(&fresh.len()) {
+            let mut packed = std::mem::take(&mut self.packed);
+            packed.resize(packing::room_words(fresh.len()).max(packed.len()), 0);
+            let words = packing::pack(&self.words[fresh.clone()], &mut packed);
+            if HEADER_WORDS + words < fresh.len() {
+                self.end_words = fresh.start;
+                self.push(frame::header(frame::PACKED, 0, fresh.len() as u64), &packed[..words]);
+            }
+            self.packed = packed;
+        }
+        self.fresh_words = self.end_words;
     }
 
     pub fn unsent(&self) -> &[u8] {
@@ -224,6 +287,7 @@ impl Outbound {
             let sent_words = self.sent_bytes / 8;
             self.words.copy_within(sent_words..self.end_words, 0);
             self.end_words -= sent_words;
+            self.fresh_words = self.fresh_words.saturating_sub(sent_words);
             self.sent_bytes %= 8;
         }
     }
@@ -265,10 +329,12 @@ mod tests {
         fn frames_survive_any_cutting(
             lengths in prop::collection::vec(prop_oneof![0..4u64, 0..6000u64], 0..8),
             piece_bytes in prop::collection::vec(prop_oneof![1..30usize, 1..50_000usize], 1..6),
+            packed: bool,
         ) {
-            let bodies: Vec<Vec<u64>> = lengths.iter().map(|&length| (0..length).map(|word| !word).collect()).collect();
+            let bodies: Vec<Vec<u64>> = lengths.iter().map(|&length| (0..length).map(|word| !word >> (word % 64)).collect()).collect();
             let mut outbound = Outbound::default();
             bodies.iter().for_each(|body| outbound.push(frame::header(frame::ANSWER, 0, 0), body));
+            outbound.pack(packed);
             prop_assert_eq!(carry(outbound, &piece_bytes), Ok(bodies));
         }
 

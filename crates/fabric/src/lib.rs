@@ -24,6 +24,7 @@ mod frame;
 mod handshake;
 mod link;
 mod memory;
+mod packing;
 mod region;
 mod relay;
 pub mod rules;

@@ -234,7 +234,8 @@ impl Uplinks {
             Entry::Vacant(_) if self.failed.iter().any(|failure| failure.0 == address) => None,
             Entry::Vacant(entry) => {
                 let opened = Link::open(address, &self.secret, Purpose::Serve);
-                let link = opened.map_err(|fault| self.failed.push((address, fault))).ok()?;
+                let mut link = opened.map_err(|fault| self.failed.push((address, fault))).ok()?;
+                link.outbound().packs = true;
                 Some(entry.insert(Uplink {
                     link,
                     askers: VecDeque::new(),
