@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 
 /// For all uplinks together. A machine was measured to manage about 20,000 requests and answers a
 /// second, and it also has to answer as many as it sends.
-pub const UPLINK_WRITES_PER_SECOND: u32 = 16_000;
+pub const UPLINK_WRITES_PER_SECOND: u32 = 8_000;
 /// For all local endpoints together. An endpoint's last outstanding answer never waits.
-pub const ANSWER_WRITES_PER_SECOND: u32 = 8_000;
+pub const ANSWER_WRITES_PER_SECOND: u32 = 3_000;
 /// How far a relay that has been quiet may run ahead of its budget: two rounds to 64 machines.
 const BURST_WRITES: u32 = 128;
 /// With this much waiting, gathering more would save nothing.

@@ -16,6 +16,8 @@ use super::tally::Count;
 const READ_SIZES: [usize; 3] = [6, 7, 7];
 /// In `hot-total`, one move in this many goes to the hot community.
 const HOT_PERIOD: u32 = 4;
+/// Waking for every arrival would cost more than the arrival. Its wait still runs from when it was due.
+const SLEEP_MIN_NS: u64 = 1_000_000;
 
 #[derive(Clone, Copy, Default)]
 struct Visit {
@@ -93,7 +95,7 @@ impl Moves {
             if let Some(arrivals) = &mut self.arrivals {
                 due_ns = arrivals.due_ns(arrivals.started);
                 if due_ns > driver.now_ns {
-                    return Ok(Some(due_ns));
+                    return Ok(Some(due_ns.max(driver.now_ns + SLEEP_MIN_NS)));
                 }
                 arrivals.started += 1;
             }
