@@ -39,7 +39,7 @@ memory. This was caught on paper.
 | --- | --- | --- |
 | links refused | 250 ms | Only a dead process refuses. A reset link is reopened well within this. |
 | a probe unanswered | 1.5 s | A pause, a cut or a dead machine look the same. It leaves 3.5 s of the promise. |
-| probes slower than 200 ms, added up | 1.4 s | A node that answers each probe in a second would never be silent, yet a commit through it takes six. It counts only while most others are prompt. |
+| probes slower than 150 ms, added up | 1.5 s | A node that answers each probe in a second would never be silent, yet a commit through it takes six. It counts only while most others are prompt. |
 
 Every node probes every other, since a cut between two nodes that both reach the sequencer stops commits just
 as well. Time that a node itself lost, by being paused or starved, counts against nobody.
