@@ -38,6 +38,8 @@ const GRACE: Duration = Duration::from_millis(1200);
 const SHORT_GRACE: Duration = Duration::from_millis(400);
 /// A node applies to be a member once all have answered it promptly for this long.
 const PROBATION: Duration = Duration::from_millis(300);
+/// A drained node may have opened the map that lets it go, and stays until the news has left.
+const FAREWELL: Duration = Duration::from_millis(300);
 /// An applicant counts for this long after its last probe.
 const APPLICATION_LASTS: Duration = Duration::from_millis(600);
 /// A change that nothing forces is not tried again sooner after it has failed.
@@ -79,6 +81,7 @@ pub struct Steward {
     intent: Option<Intent>,
     claim: Option<Claim>,
     next_tick: Time,
+    exit_at: Option<Time>,
 }
 
 fn machines<'a>(members: impl IntoIterator<Item = &'a Member>) -> usize {
@@ -141,7 +144,7 @@ impl Steward {
             self.drops = (if lately { self.drops.0 + 1 } else { 0 }, shared.now);
         }
         if shared.me.draining && !includes_me(&map) {
-            shared.effects.push_back(Effect::Exit);
+            self.exit_at.get_or_insert(shared.now + FAREWELL);
         }
         let (members, short_shards) = (map.members.len(), map.short_shards());
         let (lost, joined) = old.map(|old| (only_in(old, &map), only_in(&map, old))).unwrap_or_default();
@@ -167,6 +170,9 @@ impl Steward {
             self.learn(shared, membership, outbox, registered)?;
         }
         self.pursue_claim(shared, membership, outbox)?;
+        if self.exit_at.is_some_and(|moment| shared.is_due(moment)) {
+            shared.effects.push_back(Effect::Exit);
+        }
         if !shared.is_due(self.next_tick) {
             return Ok(());
         }
