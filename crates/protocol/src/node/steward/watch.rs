@@ -53,6 +53,8 @@ pub struct Watch {
     members: Vec<Watched>,
     began: Time,
     has_seen_lag: bool,
+    /// Until when this node counts itself as slow.
+    slow_until: Time,
     last_look: Time,
     /// Since when every member has been answering promptly.
     all_well_since: Option<Time>,
@@ -74,6 +76,7 @@ impl Watch {
             members,
             began: shared.now,
             has_seen_lag: false,
+            slow_until: Time::ZERO,
             last_look: shared.now,
             all_well_since: None,
         }
@@ -140,8 +143,11 @@ impl Watch {
                 _ => watched.lag.saturating_sub(elapsed / 3),
             };
             watched.lag = lag.min(LAG_LIMIT + PROMPT);
-            // A slow node finds its probes answered when it wakes, and knows itself only by its gaps.
-            self.has_seen_lag |= !lag.is_zero() || elapsed > OWN_GAP_MAX * 2 / 3;
+            self.has_seen_lag |= !lag.is_zero();
+        }
+        // A slow node finds its probes answered when it wakes, and knows itself only by its gaps.
+        if elapsed > OWN_GAP_MAX * 2 / 3 {
+            (self.has_seen_lag, self.slow_until) = (true, self.last_look + SILENCE_LIMIT);
         }
         let most_are_prompt = 2 * self.members.iter().filter(|watched| watched.lag < LAG_LIMIT / 4).count()
             > self.members.len();
@@ -219,6 +225,8 @@ impl Watch {
     /// reach the register, so nobody waits for them for ever.
     pub fn choice(&self, me: NodeId) -> (Result<Vec<Member>, String>, bool) {
         match (self.survivors(), self.survivors_around(self.map.index_of(me))) {
+            // The accusers of a node that knows itself to be slow are right.
+            (Ok(best), _) if self.last_look < self.slow_until => (Ok(best), false),
             (Ok(best), Ok(own)) if (machines(&own), own.len()) > (machines(&best), best.len()) => {
                 (Ok(own), false)
             }
