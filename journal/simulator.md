@@ -111,6 +111,11 @@ map and the line locks, and an early comparison found them nearly three times as
 72,076 of these struck the sequencer, and 61,113 came within 100 ms of a change in the register. In 1,879 runs three or more
 machines failed or were dropped and a shard was lost; nothing wrong was served.
 
+Then 60,000 new seeds, from 1,000,000, found two more. In 1048860 a drained node exited before it had announced its last
+map, while the register was down; it now stays for 300 ms. In 1050362 a slow node dropped the healthy one that accused
+it; a node that sees its own gaps no longer argues. The long sweep has not been repeated since these two fixes. Expect
+another such failure in every few tens of thousands of new seeds.
+
 ## What it does not see
 
 A node's turn is atomic, so the order of the applier's own writes is not tested, nor are the real agent, relay and
