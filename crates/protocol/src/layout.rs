@@ -3,6 +3,7 @@
 use crate::ids::{BatchNumber, Incarnation, MemberIndex, Seat, TableId};
 use crate::map::Map;
 use farline_fabric::{Key, LINE_BYTES, RegionId};
+use std::ops::Range;
 
 /// The most writers at one time. A client that only reads takes no seat.
 pub const SEATS: usize = 2048;
@@ -16,6 +17,8 @@ pub const BATCHES_IN_FLIGHT: usize = 8;
 pub const BATCH_BYTES: u64 = 6 << 20;
 /// The most updates that one writer has with the combiner.
 pub const FORWARDED_MAX: usize = 8192;
+/// A writer forwards no further update while those with the combiner have this many steps, of 24 bytes each.
+pub const FORWARDED_STEPS_MAX: usize = 1 << 14;
 /// The room for one encoded cut.
 pub const CUT_BYTES: u64 = 16 << 20;
 
@@ -46,6 +49,12 @@ pub fn table_region(table: TableId) -> RegionId {
 /// Where a batch goes in [`INBOXES`].
 pub fn batch_offset(seat: Seat, batch: BatchNumber) -> u64 {
     (seat.index() * BATCHES_IN_FLIGHT + batch.index() % BATCHES_IN_FLIGHT) as u64 * BATCH_BYTES
+}
+
+/// All of a seat's places in [`INBOXES`].
+pub fn inbox_range(seat: Seat) -> Range<u64> {
+    let start = batch_offset(seat, BatchNumber(0));
+    start..start + BATCHES_IN_FLIGHT as u64 * BATCH_BYTES
 }
 
 /// Where a writer's verdict of a given number goes in [`VERDICTS`].

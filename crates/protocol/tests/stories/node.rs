@@ -2,14 +2,14 @@
 
 use crate::{CLUSTER, SHAPE, map, member, table};
 use farline_fabric::verbs::Header;
-use farline_fabric::{Memory, Outbox, Peer};
+use farline_fabric::{Fault, Memory, Outbox, Peer, Tag};
 use farline_protocol::Time;
-use farline_protocol::ids::{CutNumber, Epoch};
-use farline_protocol::layout::{BOARD, CUT, board};
+use farline_protocol::ids::{BatchNumber, CutNumber, Epoch, Incarnation, Seat};
+use farline_protocol::layout::{self, BATCH_BYTES, BATCHES_IN_FLIGHT, BOARD, CUT, INBOXES, board};
 use farline_protocol::ledger::{Cut, Event, Ledger};
 use farline_protocol::map::{Map, Registered};
-use farline_protocol::message::{self, Question};
-use farline_protocol::node::{CallId, Node, Settings};
+use farline_protocol::message::{self, Answer, Condition, Question};
+use farline_protocol::node::{CallId, Effect, Node, Settings};
 use std::sync::Arc;
 
 const ME: u16 = 9;
@@ -46,6 +46,24 @@ impl Newcomer {
         self.call(&message::encode(&Question::Seal { node: member(ME).id, epoch, base: Arc::clone(base) }));
     }
 
+    /// Answers the probes of a serving cluster, in which `dead` refuses them.
+    fn answer_probes(&mut self, epoch: Epoch, dead: u16) {
+        for (header, body) in self.outbox.frames().filter(|(header, _)| header.kind == Header::CALL) {
+            let Ok(Question::Probe { .. }) = message::decode(body) else { continue };
+            let number = self.outbox.address(Peer(header.peer)).port();
+            let alive = message::encode(&Answer::Alive(Condition {
+                member: member(number),
+                sealed: epoch,
+                serving: Some(epoch),
+                rebuilt: false,
+                suspects: Vec::new(),
+            }));
+            let refused = Fault::Broken("refused".into());
+            self.node.answer(Tag(header.tag), if number == dead { Err(refused) } else { Ok(&alive) });
+        }
+        self.outbox.clear();
+    }
+
     fn settle(&mut self, epoch: Epoch) {
         let mut ledger = Ledger::new(CLUSTER);
         ledger.record(&Event::Create(table()));
@@ -64,8 +82,9 @@ impl Newcomer {
         self.open(new);
     }
 
-    fn apply_empty_cut(&mut self, number: CutNumber) {
-        let (body, registry) = (message::encode(&Cut { number, ..Cut::default() }), self.memory.registry());
+    fn apply_cut(&mut self, number: CutNumber, events: Vec<Event>) {
+        let cut = Cut { number, events, ..Cut::default() };
+        let (body, registry) = (message::encode(&cut), self.memory.registry());
         registry.region(CUT).expect("it has settled").write(0, &body);
         let heading = [number.0, body.len() as u64];
         registry.region(BOARD).expect("it has settled").write_words(board::CUT_HEADING, &heading);
@@ -111,9 +130,59 @@ fn a_replica_rebuilt_on_two_machines_passes_the_settled_cut_on_to_the_third() {
 
     // Once the next cut closes, the writer is told that its update is on three machines.
     newcomer.change_map(&maps[1], &maps[2]);
-    newcomer.apply_empty_cut(LAST.next());
+    newcomer.apply_cut(LAST.next(), Vec::new());
     let outbox = &newcomer.outbox;
     assert!(outbox.frames().any(|(header, body)| {
         header.kind == Header::CALL && outbox.address(Peer(header.peer)).port() == 4 && body.ends_with(&image)
     }));
+}
+
+#[test]
+fn a_writers_inbox_is_given_back_when_it_is_evicted_or_its_epoch_ends() {
+    let maps = [map(1, &[1, 2, 3], 3), map(2, &[1, 2, ME], 2), map(3, &[1, 2, ME], 2)];
+    let mut newcomer = Newcomer::start();
+    newcomer.change_map(&maps[0], &maps[1]);
+    let seats = [1, 2, 3].map(Seat);
+    newcomer.apply_cut(LAST.next(), seats.map(|seat| Event::Join(seat, Incarnation(seat.0.into()))).into());
+    let inboxes = Arc::clone(newcomer.memory.registry().region(INBOXES).expect("it has settled"));
+    let ends = |seat| {
+        let places =
+            (0..BATCHES_IN_FLIGHT as u64).map(move |batch| layout::batch_offset(seat, BatchNumber(batch)));
+        places.flat_map(|start| [start, start + BATCH_BYTES - 8])
+    };
+    seats.into_iter().flat_map(ends).for_each(|offset| inboxes.store(offset, 1));
+    let words_kept = || seats.map(|seat| ends(seat).filter(|&offset| inboxes.load(offset) == 1).count());
+
+    newcomer.apply_cut(LAST.next().next(), vec![Event::Evict(seats[1])]);
+    assert_eq!(words_kept(), [2 * BATCHES_IN_FLIGHT, 0, 2 * BATCHES_IN_FLIGHT]);
+    newcomer.seal(maps[2].epoch, &maps[1]);
+    newcomer.open(&maps[2]);
+    assert_eq!(words_kept(), [0; 3]);
+}
+
+/// Node 1 is dead. Returns how long this node leaves a claim of `claimant` alone, after it was sealed for it.
+fn wait_for_claim_of(claimant: u16) -> Time {
+    let (mut newcomer, old, new) = (Newcomer::start(), map(1, &[1, 2, 3], 3), map(2, &[1, 2, ME], 2));
+    newcomer.change_map(&old, &new);
+    let (claimed, claimant, opened) = (new.epoch.next(), member(claimant).id, Some(Map::clone(&new)));
+    let registered = Registered { claimed, claimant, opened, ..Registered::default() };
+    newcomer.seal(claimed, &new);
+    for now in (0..5000).map(Time::from_millis) {
+        newcomer.node.drive(now, &mut newcomer.outbox).expect("the node goes on");
+        newcomer.answer_probes(new.epoch, 1);
+        while let Some(effect) = newcomer.node.next_effect() {
+            match effect {
+                Effect::ReadRegister => newcomer.node.register_holds(Some(registered.clone())),
+                Effect::SwapRegister(_) => return now,
+                _ => {}
+            }
+        }
+    }
+    panic!("it never claims");
+}
+
+#[test]
+fn the_claim_of_a_suspected_node_is_not_waited_for_like_that_of_a_live_one() {
+    let waits = [1, 2].map(wait_for_claim_of);
+    assert!(waits[0] < Time::from_millis(800) && waits[1] > Time::from_millis(1200), "{waits:?}");
 }

@@ -6,7 +6,7 @@ use farline_fabric::{Fault, Outbox, Peer, Tag};
 use farline_protocol::Time;
 use farline_protocol::client::{Done, Failure, Session, Snapshot, Token};
 use farline_protocol::ids::{CutNumber, Epoch, Incarnation, Seat};
-use farline_protocol::layout::board;
+use farline_protocol::layout::{FORWARDED_MAX, FORWARDED_STEPS_MAX, board};
 use farline_protocol::map::Map;
 use farline_protocol::message::{self, Answer, Description, Order, Question};
 use farline_protocol::slot::Lock;
@@ -66,6 +66,13 @@ impl Client {
         }
     }
 
+    /// Submits an update that needs the record's lock.
+    fn update(&mut self, steps: usize) {
+        let action = update::Action::Plain(Change::Set);
+        let step = Step { place: SHAPE.place(0), operand: 1, span: Span::new(0, 8), action };
+        self.session.update(TOKEN, Time::MAX, std::iter::repeat_n(step, steps).collect());
+    }
+
     fn read_at(&mut self, cluster: u64, epoch: u32) -> Option<Done> {
         let snapshot = Snapshot { cluster, epoch: Epoch(epoch), cut: CutNumber(100), kept: None };
         self.session.read(TOKEN, Time::MAX, &[SHAPE.place(0)], Some(snapshot));
@@ -101,9 +108,7 @@ fn a_snapshot_of_another_cluster_is_refused() {
 #[test]
 fn a_writer_that_waits_for_a_verdict_from_a_dropped_sequencer_finds_the_new_map() {
     let mut client = Client::connect(map(1, &[1, 2, 3], 3));
-    let action = update::Action::Plain(Change::Set);
-    let step = Step { place: SHAPE.place(0), operand: 1, span: Span::new(0, 8), action };
-    client.session.update(TOKEN, Time::MAX, [step].into_iter().collect());
+    client.update(1);
     client.run(50);
     assert_eq!(client.session.counters().forwarded, 1);
 
@@ -127,4 +132,14 @@ fn an_order_on_its_way_is_not_called_off_because_a_stranger_has_a_members_addres
     client.session.answer(Tag(header.tag), Err(Fault::Denied("the secret is wrong".into())));
     client.session.drive(deadline, &mut client.outbox);
     assert!(matches!(client.session.next_done(), Some(Done::Asked(_, Err(Failure::Unknown(_))))));
+}
+
+#[test]
+fn what_a_writer_has_with_the_combiner_is_bounded_in_number_and_in_size() {
+    for (steps, share) in [(1, FORWARDED_MAX), (FORWARDED_STEPS_MAX / 4, 4), (FORWARDED_STEPS_MAX + 1, 1)] {
+        let mut client = Client::connect(map(1, &[1, 2, 3], 3));
+        (0..2 * share).for_each(|_| client.update(steps));
+        client.run(50);
+        assert_eq!(client.session.counters().forwarded, share as u64, "with {steps} steps each");
+    }
 }

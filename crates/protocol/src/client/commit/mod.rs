@@ -11,7 +11,7 @@ use super::control::{self, RETRY_INTERVAL};
 use super::{Done, Failure, STALL_BEFORE_DOUBT, Shared, Token, View};
 use crate::ids::{BatchNumber, Epoch, Incarnation, Ticket};
 use crate::inbox::Stay;
-use crate::layout::{BATCHES_IN_FLIGHT, FORWARDED_MAX};
+use crate::layout::{BATCHES_IN_FLIGHT, FORWARDED_MAX, FORWARDED_STEPS_MAX};
 use crate::ledger::Account;
 use crate::message::{self, Answer, Description, Order, Question, TOO_FEW_MACHINES};
 use crate::parcel::{self, Verdict};
@@ -93,6 +93,7 @@ struct Queues {
     overflow: VecDeque<Box<Pending>>,
     /// With the combiner.
     forwarded: HashMap<Ticket, Box<Pending>>,
+    forwarded_steps: usize,
     last_ticket: Ticket,
     hot: HotRecords,
 }
@@ -113,7 +114,7 @@ impl Queues {
     }
 
     fn may_forward(&self) -> bool {
-        self.forwarded.len() < FORWARDED_MAX
+        self.forwarded.len() < FORWARDED_MAX && self.forwarded_steps < FORWARDED_STEPS_MAX
     }
 
     /// Puts an update in `parcel`, or else behind those that wait for their turn.
@@ -131,11 +132,13 @@ impl Queues {
         shared.counters.forwarded += 1;
         self.last_ticket = Ticket(self.last_ticket.0.wrapping_add(1));
         parcel::push(parcel, self.last_ticket, &pending.steps);
+        self.forwarded_steps += pending.steps.len();
         self.forwarded.insert(self.last_ticket, pending);
     }
 
     fn take_verdict(&mut self, shared: &mut Shared, verdict: Verdict) {
         if let Some(pending) = self.forwarded.remove(&verdict.ticket) {
+            self.forwarded_steps -= pending.steps.len();
             pending.report(shared, verdict.outcome);
         }
     }
@@ -262,6 +265,7 @@ impl Writer {
             .iter()
             .flat_map(|account| &account.verdicts)
             .for_each(|&verdict| self.queues.take_verdict(shared, verdict));
+        self.queues.forwarded_steps = 0;
         for (_, mut pending) in std::mem::take(&mut self.queues.forwarded) {
             if account.is_some() { self.queues.try_again(shared, pending) } else { pending.give_up(shared) }
         }

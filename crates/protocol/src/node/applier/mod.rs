@@ -132,6 +132,8 @@ impl Applier {
                 _ => {}
             }
         }
+        // Every writer leaves with its epoch, and no key is granted yet.
+        self.ledger.seats.keys().for_each(|&seat| self.inboxes.discard(layout::inbox_range(seat)));
         self.ledger.begin(post.map.epoch);
         (self.epoch_began, self.sealed) = (self.ledger.cut, false);
         for Lane { plan, history, .. } in &mut self.lanes {
@@ -241,7 +243,11 @@ impl Applier {
     ) -> io::Result<()> {
         match *event {
             Event::Join(_, writer) if !self.sealed => self.memory.grant(post.map.writer_key(writer)),
-            Event::Evict(seat) => self.memory.revoke(post.map.writer_key(self.ledger.seats[&seat].0)),
+            Event::Evict(seat) => {
+                self.memory.revoke(post.map.writer_key(self.ledger.seats[&seat].0));
+                // Its last batches are applied, and the seat's next writer has no key yet.
+                self.inboxes.discard(layout::inbox_range(seat));
+            }
             Event::Create(ref entry) => {
                 self.make_room_beside_walk(shared, post, entry.shape);
                 let store = Store::new(&self.memory, entry.shape)?;

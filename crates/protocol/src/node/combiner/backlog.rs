@@ -40,7 +40,7 @@ struct Blocked {
     held: usize,
 }
 
-/// A writer has only so many updates out at a time, which bounds both queues.
+/// A writer has only so many updates and steps out at a time, which bounds both queues.
 #[derive(Debug, Default)]
 pub struct Backlog {
     /// Both in order of arrival.

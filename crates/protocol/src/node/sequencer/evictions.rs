@@ -1,4 +1,4 @@
-//! Counts and logs evictions. Every writer that rests for a second is evicted, so the routine ones share
+//! Counts and logs evictions. Every writer that rests for 800 ms is evicted, so the routine ones share
 //! a line, and the few that mean trouble stand out.
 
 use crate::Time;
