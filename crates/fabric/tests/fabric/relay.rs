@@ -136,3 +136,22 @@ fn a_paused_endpoint_holds_up_nobody_and_is_dropped_in_the_end() {
     other.flush().unwrap();
     assert_fault(&paused.collect(REQUESTS)[REQUESTS - 1].1, "the relay failed");
 }
+
+#[test]
+fn a_paused_relay_is_given_up_sooner_once_it_is_no_longer_wanted() {
+    for (is_wanted, complaint) in [(false, "silent for 1s"), (true, "silent for 3s")] {
+        let (relay, node) = (Node::start(Disorder::Mild), Node::start(Disorder::Mild));
+        let proxy = Proxy::start(relay.address());
+        let mut client = node.client();
+        client.endpoint.set_relay(Some(proxy.address));
+        client.flush().unwrap();
+        proxy.start_capturing();
+        client.post(1).flush(REGION);
+        client.poll();
+        client.endpoint.set_relay(is_wanted.then_some(proxy.address));
+        let outcome = client.outcome();
+        assert_fault(&outcome, "the relay failed");
+        assert_fault(&outcome, complaint);
+        client.flush().unwrap();
+    }
+}
