@@ -3,12 +3,15 @@
 
 mod common;
 
+use std::fs::{self, File};
 use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
 use common::bench::{Run, number};
+use common::{wait_until, wait_until_stopped};
 use farline::Client;
+use farline_workloads::bench::updates_in_doubt;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -144,19 +147,39 @@ fn a_doubled_update_is_caught() {
     assert_eq!(planted("moves", "doubled-update"), ["wrong_fingerprint", "wrong_receipt", "wrong_totals"]);
 }
 
+/// Leaves a worker stopped at a moment when it has updates in flight, and returns how many. At other
+/// moments its whole window is reads.
+fn catch_with_updates_in_flight(worker: Pid) -> u32 {
+    let mut files = fs::read_dir(format!("/proc/{worker}/fd")).unwrap().map(|entry| entry.unwrap().path());
+    let ledger = files
+        .find(|path| fs::read_link(path).is_ok_and(|name| name.to_string_lossy().contains("farline-ledger")));
+    let (ledger, mut in_doubt) = (File::open(ledger.unwrap()).unwrap(), 0);
+    wait_until("the worker has updates in flight", || {
+        kill_process(worker, Signal::STOP).unwrap();
+        wait_until_stopped(worker.as_raw_pid() as u32);
+        in_doubt = updates_in_doubt(&ledger).unwrap();
+        if in_doubt == 0 {
+            kill_process(worker, Signal::CONT).unwrap();
+        }
+        in_doubt > 0
+    });
+    in_doubt
+}
+
 #[test]
 fn a_run_survives_a_killed_worker_and_a_stopped_one() {
     let mut run = bench(&format!("uniform {SMALL} --seconds 5"));
     run.await_measuring();
     let [killed, stopped] = run.workers()[..] else { panic!("there are two workers") };
     sleep(Duration::from_millis(300));
+    let in_doubt = catch_with_updates_in_flight(killed);
     kill_process(killed, Signal::KILL).unwrap();
     kill_process(stopped, Signal::STOP).unwrap();
     sleep(Duration::from_secs(3));
     kill_process(stopped, Signal::CONT).unwrap();
     let report = run.finish_clean();
     assert_eq!(report["workers_lost"], 1);
-    assert!(number(&report, "updates_in_doubt") > 0.0);
+    assert!(number(&report, "updates_in_doubt") >= in_doubt.into());
     // The stop is in the waits, but is no stall of the store's.
     let longest_wait_ms = number(&report, "move_max_ms").max(number(&report, "read_max_ms"));
     assert!(longest_wait_ms > 2900.0 && number(&report, "longest_stall_ms") < longest_wait_ms);

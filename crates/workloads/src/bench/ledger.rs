@@ -73,6 +73,11 @@ impl Page {
     }
 }
 
+/// How many updates a worker would leave in doubt if it died now, by the `file` that holds its ledger.
+pub fn updates_in_doubt(file: &File) -> io::Result<u32> {
+    Ok(Page::read_all(file)?.iter().map(|page| page.in_doubt.count_ones()).sum())
+}
+
 /// Where an update is entered.
 #[derive(Clone, Copy, Default)]
 pub struct Ticket {

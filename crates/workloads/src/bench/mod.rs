@@ -28,6 +28,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use farline::Client;
 
+pub use ledger::updates_in_doubt;
 pub use report::Report;
 pub use settings::{Plant, Settings, Workload};
 pub use worker::run_worker;
