@@ -10,12 +10,15 @@ use std::collections::BTreeMap;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use common::wire::Wire;
 use common::{cluster, connect, signal, wait_until_stopped};
 use farline::{Client, CommitStep, Outcome, Schema, Table, Type};
 use farline_fabric::Disorder;
 use farline_node::local::LocalCluster;
 use farline_protocol::ids::TableId;
-use farline_protocol::map::Registered;
+use farline_protocol::layout::table_region;
+use farline_protocol::map::{Map, Registered};
+use farline_protocol::slot::{LOCK_OFFSET, Lock};
 use farline_protocol::table::Shape;
 use farline_register::ClusterName;
 use rustix::process::Signal;
@@ -62,9 +65,12 @@ fn create_table(client: &mut Client, name: &str) -> Table {
     client.create_table(name, &schema, RECORD_COUNT).unwrap()
 }
 
-fn ids_on_three_primaries(cluster: &LocalCluster) -> [u64; 3] {
+fn map_of(cluster: &LocalCluster) -> Map {
     let (_, bytes) = cluster.name().parse::<ClusterName>().unwrap().register().read().unwrap().unwrap();
-    let map = serde_json::from_slice::<Registered>(&bytes).unwrap().opened.unwrap();
+    serde_json::from_slice::<Registered>(&bytes).unwrap().opened.unwrap()
+}
+
+fn ids_on_three_primaries(map: &Map) -> [u64; 3] {
     // A record's shard depends on nothing but its id and the number of shards.
     let shape = Shape {
         table: TableId(0),
@@ -75,6 +81,29 @@ fn ids_on_three_primaries(cluster: &LocalCluster) -> [u64; 3] {
     let by_primary: BTreeMap<_, _> =
         (0..RECORD_COUNT).map(|id| (map.primary(shape.place(id).shard()), id)).collect();
     *by_primary.into_values().collect::<Vec<_>>().first_chunk().unwrap()
+}
+
+/// How many of its three locks the stopped writer must hold, unless that is up to a race: its CASes may
+/// be on their way, and once the sequencer has been told, a cut frees them.
+fn locks_due(step: CommitStep, moment: Moment) -> Option<usize> {
+    match (step, moment) {
+        (CommitStep::Lock, Moment::BeforeSending) => Some(0),
+        (CommitStep::Post, _) | (CommitStep::Ready, Moment::BeforeSending) => Some(3),
+        _ => None,
+    }
+}
+
+/// Reads the lock words themselves.
+fn locks_held(wire: &mut Wire, map: &Map, shape: Shape, ids: &[u64]) -> usize {
+    let is_held = |&&id: &&u64| {
+        let place = shape.place(id);
+        let primary = map.members[map.primary(place.shard()).index()].address;
+        let word = wire.request(primary, map.reader_key(), |request| {
+            request.read(table_region(shape.table), 1, [place.offset() + LOCK_OFFSET]);
+        });
+        word != [Lock::FREE.0]
+    };
+    ids.iter().filter(is_held).count()
 }
 
 fn whole_state(client: &mut Client, table: &Table, ids: &[u64]) -> State {
@@ -92,13 +121,20 @@ fn whole_state(client: &mut Client, table: &Table, ids: &[u64]) -> State {
 fn run_case(test: &str, cluster: &LocalCluster, fate: Fate, step: usize, moment: Moment) -> Seen {
     let (mut rival, mut reader) = (connect(cluster), connect(cluster));
     let table = create_table(&mut rival, &format!("{:?}-{moment:?}", CommitStep::ALL[step]));
-    let ids = ids_on_three_primaries(cluster);
+    let (map, mut wire) = (map_of(cluster), Wire::to(&cluster.name().parse().unwrap()));
+    let ids = ids_on_three_primaries(&map);
+    let shape = wire.shape(map.members[map.sequencer().index()].address, table.name());
+    // This also opens the links, before the clock runs.
+    assert_eq!(locks_held(&mut wire, &map, shape, &ids), 0);
     let orders = Orders { cluster: cluster.name().into(), table: table.name().into(), ids, step, moment };
     let readers_table = reader.open_table(table.name()).unwrap();
 
     let writer = Writer::start(test, &orders);
     let (stopped, pid) = (Instant::now(), writer.pid());
     wait_until_stopped(pid);
+    if let Some(due) = locks_due(CommitStep::ALL[step], moment) {
+        assert_eq!(locks_held(&mut wire, &map, shape, &ids), due, "the writer stopped with other locks");
+    }
     let sleep_until = |pause: Duration| thread::sleep(pause.saturating_sub(stopped.elapsed()));
     let settled = thread::scope(|scope| {
         scope.spawn(|| match fate {

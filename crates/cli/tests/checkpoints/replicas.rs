@@ -1,39 +1,24 @@
 //! Comparing replicas, and moving them off a node.
 
-use std::time::Duration;
-
 use farline::Difference;
-use farline_fabric::{Endpoint, Outbox, Secret, Tag};
 use farline_protocol::layout::table_region;
-use farline_protocol::message::{self, Answer, Question};
 use farline_register::ClusterName;
 
+use crate::common::wire::Wire;
 use crate::common::{fail, json, succeed, wait_until};
 use crate::lab::Lab;
 
 /// Overwrites the last word of a backup's first slot in a shard, by a WRITE through its agent.
 fn corrupt(lab: &Lab, table: &str, shard: u16) -> Difference {
-    let secret = ClusterName::Directory(lab.0.path("lab")).secret().unwrap();
-    let (mut endpoint, mut outbox) = (Endpoint::new(Secret::from_bytes(secret)), Outbox::default());
-    let mut exchange = |outbox: &mut Outbox| {
-        let mut answer = None;
-        wait_until("the node answers", || {
-            endpoint
-                .poll(outbox, Duration::from_millis(10), |_, result| answer = Some(result.unwrap().to_vec()));
-            answer.is_some()
-        });
-        answer.unwrap()
-    };
+    let mut wire = Wire::to(&ClusterName::Directory(lab.0.path("lab")));
     let (map, shard) = (lab.map(), farline_protocol::ids::ShardId(shard));
     let address = map.members[map.replicas(shard)[2].index()].address;
-    let peer = outbox.peer(address);
-    outbox.call(peer, Tag(1), &message::encode(&Question::Describe(None)));
-    let Ok(Answer::Described(description)) = message::decode(&exchange(&mut outbox)) else { panic!() };
-    let shape = description.tables.iter().find(|entry| entry.spec.name == table).unwrap().shape;
+    let shape = wire.shape(address, table);
     let (region, offset) =
         (table_region(shape.table), shape.shard_range(shard).start + shape.slot_bytes() - 8);
-    outbox.request(peer, map.member_key(), Tag(2)).write(region, offset, &[0xBAD]).flush(region);
-    exchange(&mut outbox);
+    wire.request(address, map.member_key(), |request| {
+        _ = request.write(region, offset, &[0xBAD]).flush(region)
+    });
     Difference { table: table.into(), shard: shard.0, odd_nodes: vec![address] }
 }
 

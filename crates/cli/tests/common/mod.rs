@@ -4,6 +4,7 @@
 
 pub mod bank;
 pub mod bench;
+pub mod wire;
 
 use std::fs;
 use std::os::unix::ffi::OsStrExt;

@@ -11,9 +11,9 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use farline::{Client, CommitStep, Comparison, Completion, Options, Outcome, Table, Update};
-use rustix::process::{Signal, getpid, kill_process};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use signal_hook::{consts::SIGSTOP, low_level};
 
 use crate::common::PATIENCE;
 
@@ -153,9 +153,8 @@ impl Trap {
     pub fn spring_if_due(&self) {
         if self.step_begun.load(SeqCst) && !self.sprung.swap(true, SeqCst) {
             println!("{MARK}stopping");
-            kill_process(getpid(), Signal::STOP).unwrap();
-            // The signal may go to another thread, and this one must not run ahead of it.
-            std::thread::sleep(Duration::from_millis(50));
+            // This signals the calling thread, which so cannot run ahead of the stop.
+            low_level::raise(SIGSTOP).unwrap();
         }
     }
 }
