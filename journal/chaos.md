@@ -93,3 +93,6 @@ These are killed processes, whose links are refused at once. A machine that fall
    Maps, tables, ledgers and the register's value are now checked as they are decoded, and a cut before it is
    applied. After that, 1,200 runs of each of nine channels passed. A lie that is well formed, from a holder
    of the secret, can still stall a cluster or spoil its records.
+
+The tests of 2 and 3 are `the_claim_of_a_suspected_node_is_not_waited_for_like_that_of_a_live_one` and
+`a_paused_relay_is_given_up_sooner_once_it_is_no_longer_wanted`. Each fails with its fix taken out.

@@ -14,7 +14,7 @@ const EXPORT_STEP_BYTES: usize = 1 << 20;
 impl Client {
     /// Overwrites consecutive records from `first_id` on with `bytes`, which holds them whole.
     ///
-    /// Each record changes as one step, but the load as a whole does not. If it fails after a part of
+    /// Each record changes as one step, but the load as a whole does not. If it times out after a part of
     /// it has happened, the error is [`Error::Unknown`], and loading again does no harm.
     pub fn load(&mut self, table: &Table, first_id: u64, bytes: &[u8]) -> Result<()> {
         let (name, record_bytes) = (table.name(), table.record_bytes());
@@ -35,7 +35,8 @@ impl Client {
     }
 
     /// As [`load`](Self::load), for records with any ids. One that is out of range or of the wrong size
-    /// is an error only when its turn comes, so others may have been loaded by then.
+    /// is an error only when its turn comes, so others may have been loaded by then. The error is
+    /// [`Error::Invalid`] all the same.
     pub fn load_scattered<'a>(
         &mut self,
         table: &Table,

@@ -19,8 +19,8 @@ const AWAITED: u64 = 1 << 63;
 /// A connection to a cluster, for one thread.
 ///
 /// It has no thread of its own: operations move only while one of its methods runs. A client that
-/// stays away for a second with updates in flight is evicted, so that it holds nobody up, and
-/// carries on by itself when it is next polled.
+/// stays away for 800 ms with updates in flight is evicted, so that it holds nobody up. When it is next
+/// polled, it learns which of them happened, and submits the others afresh.
 pub struct Client {
     pub(crate) connection: Connection,
     /// Every table that this client has heard of, dropped ones too, so that errors can name them.

@@ -22,7 +22,8 @@ impl From<u64> for UpdateId {
 }
 
 /// Every error but [`Unknown`](Error::Unknown) and [`Failed`](Error::Failed) means that nothing has
-/// changed, and nothing will.
+/// changed, and nothing will. A load is many updates, though, and any error may stop it after some have
+/// happened: see [`Client::load_scattered`](crate::Client::load_scattered).
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {
@@ -72,7 +73,7 @@ pub enum Error {
 }
 
 impl Error {
-    /// Whether the change that was asked for may have happened.
+    /// Whether the whole change that was asked for may have happened, because this is [`Unknown`](Error::Unknown).
     pub fn may_have_happened(&self) -> bool {
         matches!(self, Error::Unknown { .. })
     }
