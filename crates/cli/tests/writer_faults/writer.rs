@@ -85,7 +85,8 @@ impl Writer {
 
     fn next_line(&mut self) -> String {
         let marked = |line: String| line.split_once(MARK).map(|(_, rest)| rest.to_owned());
-        (&mut self.output).lines().map(Result::unwrap).find_map(marked).expect("the writer failed")
+        let line = (&mut self.output).lines().map(Result::unwrap).find_map(marked);
+        line.unwrap_or_else(|| panic!("the writer failed: {:?}", self.child.wait()))
     }
 }
 
