@@ -43,8 +43,9 @@ unknown. With all nodes stopped, 20 interrupts took 23 ms in the median and 48 m
 cluster, and a request to etcd, are not cut short.
 
 **After a fork the parent's client refuses to work**, and is leaked rather than dropped, since its sockets and
-its epoll set are still the parent's. Reconnecting unasked would lose what was in flight without a word. The
-random generator is seeded again in the child, or else all children would draw the same seeds and names.
+its epoll set are still the parent's. Reconnecting unasked would lose what was in flight without a word.
+Children would also draw the same nonces and names from an inherited generator. The package at first seeded it again
+after a fork, which left C programs exposed, so the Rust client now draws them from the operating system.
 
 **The wheel holds the real `farline` command**, put there by a small wrapper round maturin. Nodes could have run
 inside the extension, but the command starts its workers as its own executable, which would then be Python.

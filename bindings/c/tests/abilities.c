@@ -1,6 +1,8 @@
 // What the Rust client can do, C can.
 
 #include "rig.h"
+#include <sys/wait.h>
+#include <unistd.h>
 
 static int64_t balance_in(const Bank *bank, FarlineRecords *records, size_t index) {
     int64_t balance;
@@ -150,11 +152,29 @@ static void transactions(Bank *bank, FarlineUpdate *update) {
     farline_client_free(race.rival);
 }
 
+// If both drew the same nonce, the parent's order would pass for the child's, sent again.
+static void a_forked_child_is_not_taken_for_its_parent(Bank *bank) {
+    const pid_t child = fork();
+    int status = 0;
+    EXPECT(child == 0 || (waitpid(child, &status, 0) == child && status == 0));
+    FarlineClient *client;
+    FarlineTable *table;
+    OK(farline_from_environment(&client));
+    const FarlineError error = farline_create_table(client, "twin", bank_schema, 4, 1, &table);
+    if (child == 0) _exit(error);
+    EXPECT(error == FARLINE_TABLE_EXISTS);
+    farline_client_free(client);
+    OK(farline_open_table(bank->client, "twin", &table));
+    OK(farline_drop_table(bank->client, table));
+    farline_table_free(table);
+}
+
 void test_abilities(Bank *bank) {
     FarlineUpdate *update = farline_update_new();
     tables(bank);
     updates(bank, update);
     snapshots_and_pipelining(bank, update);
     transactions(bank, update);
+    a_forked_child_is_not_taken_for_its_parent(bank);
     farline_update_free(update);
 }

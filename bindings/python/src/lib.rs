@@ -13,12 +13,6 @@ mod transaction;
 
 use pyo3::prelude::*;
 
-/// Without this, forked children would all draw the same "random" names and seeds.
-#[pyfunction]
-fn reseed(seed: u64) {
-    fastrand::seed(seed);
-}
-
 #[pymodule]
 mod _native {
     #[pymodule_export]
@@ -27,7 +21,6 @@ mod _native {
         error::UpdateId,
         flights::{Batch, Read},
         local::LocalCluster,
-        reseed,
         table::{Field, Table},
         transaction::Transaction,
     };

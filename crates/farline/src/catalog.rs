@@ -1,6 +1,6 @@
 //! Creating, opening, listing and dropping tables.
 
-use crate::{Client, Error, Result, Schema, Table};
+use crate::{Client, Error, Result, Schema, Table, random};
 use farline_protocol::client::{Done, Token};
 use farline_protocol::ids::TableId;
 use farline_protocol::message::{Answer, Description, Order, Question};
@@ -15,7 +15,7 @@ impl Client {
     pub fn create_table(&mut self, name: &str, schema: &Schema, record_count: u64) -> Result<Table> {
         let started = Instant::now();
         let spec =
-            TableSpec { name: name.into(), schema: schema.clone(), record_count, nonce: fastrand::u64(..) };
+            TableSpec { name: name.into(), schema: schema.clone(), record_count, nonce: random::draw() };
         let table = find(self.order(Order::Create(spec))?, name)?;
         let mut pause = Duration::from_millis(1);
         while started.elapsed() < self.connection.options.timeout && self.is_touching_memory() {

@@ -2,7 +2,7 @@
 
 use crate::errands::{self, Progress};
 use crate::restore::is_unfinished;
-use crate::{Client, Error, Result};
+use crate::{Client, Error, Result, random};
 use farline_protocol::errand::{Errand, Finding, StateId, WalkOrder};
 use farline_protocol::ids::{ErrandId, ShardId, TableId};
 use farline_protocol::message::{Answer, Description, Order, Question};
@@ -91,7 +91,7 @@ impl Client {
 
     fn walk(&mut self, save: bool, observe: &mut dyn FnMut(Progress)) -> Result<Walked> {
         let since_1970 = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        let errand = ErrandId(fastrand::u64(..));
+        let errand = ErrandId(random::draw());
         let order = WalkOrder { errand, save, unix_milliseconds: since_1970.as_millis() as u64 };
         let description = match self.ask_sequencer(Order::Walk(order)).map_err(Error::harmless)? {
             Answer::Described(description) => description,

@@ -2,7 +2,7 @@
 
 use crate::interrupt::{INTERRUPT_INTERVAL, Interrupt};
 use crate::route::{self, Route};
-use crate::{CommitStep, Error, Result};
+use crate::{CommitStep, Error, Result, random};
 use farline_fabric::{Endpoint, Outbox, Secret};
 use farline_protocol::Time;
 use farline_protocol::client::Session;
@@ -90,7 +90,7 @@ impl Connection {
             }
             std::thread::sleep(Duration::from_millis(20));
         };
-        let mut session = Session::new(fastrand::u64(..));
+        let mut session = Session::new(random::draw());
         session.introduce(addresses);
         let (endpoint, outbox) = (Endpoint::new(secret), Outbox::default());
         Ok(Connection {

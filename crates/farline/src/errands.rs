@@ -1,6 +1,6 @@
 //! Starts long work on many nodes, and waits for all of it.
 
-use crate::{Client, Error, Result};
+use crate::{Client, Error, Result, random};
 use farline_protocol::errand::{self, Errand, Finding};
 use farline_protocol::ids::ErrandId;
 use farline_protocol::message::{Answer, Question};
@@ -58,7 +58,7 @@ impl Client {
         observe: &mut dyn FnMut(Progress),
     ) -> Result<Vec<Finding>> {
         let errands = errands.into_iter().map(|(address, errand)| (address, Some(errand)));
-        self.follow_errands(stage, ErrandId(fastrand::u64(..)), errands, observe)
+        self.follow_errands(stage, ErrandId(random::draw()), errands, observe)
     }
 
     /// As [`run_errands`](Self::run_errands), where `None` is one that has been started already. It ends

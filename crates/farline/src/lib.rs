@@ -33,6 +33,7 @@ mod errands;
 mod error;
 mod field;
 mod interrupt;
+mod random;
 mod records;
 mod restore;
 mod route;

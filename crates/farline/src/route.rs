@@ -1,6 +1,6 @@
 //! Whether a client shares the links of its machine's agent, or has links of its own.
 
-use crate::{Error, Result};
+use crate::{Error, Result, random};
 use farline_protocol::map::Member;
 use std::net::SocketAddr;
 
@@ -40,7 +40,9 @@ impl Route {
         let member = match self {
             Route::Direct => None,
             Route::Auto => neighbour,
-            Route::Shared => neighbour.or_else(|| fastrand::choice(members)),
+            Route::Shared => {
+                neighbour.or_else(|| members.get((random::draw() as usize).checked_rem(members.len())?))
+            }
         };
         member.map(|member| member.address)
     }

@@ -2,7 +2,7 @@
 
 use crate::{
     Client, Comparison, Error, Field, FieldType, Number, Outcome, RecordId, Records, Result, Snapshot,
-    Untyped, Update,
+    Untyped, Update, random,
 };
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -48,7 +48,7 @@ impl Client {
             if started.elapsed() >= self.connection.options.timeout {
                 break;
             }
-            std::thread::sleep(Duration::from_micros(fastrand::u64(0..50 << losses.min(8))));
+            std::thread::sleep(Duration::from_micros(random::draw() % (50 << losses.min(8))));
         }
         Err(Error::TimedOut("other updates kept changing what the transaction read".into()))
     }

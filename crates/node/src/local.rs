@@ -55,8 +55,10 @@ pub struct Site {
     pub source: Option<Ipv4Addr>,
 }
 
-fn temporary_directory() -> PathBuf {
-    std::env::temp_dir().join(format!("farline-{:016x}", fastrand::u64(..)))
+/// The name is drawn from the operating system, so that forked children do not all choose the same.
+fn temporary_directory() -> Result<PathBuf> {
+    let tag = getrandom::u64().map_err(anyhow::Error::msg)?;
+    Ok(std::env::temp_dir().join(format!("farline-{tag:016x}")))
 }
 
 /// A running cluster. Its processes and files are removed when this is dropped or this process dies,
@@ -79,14 +81,14 @@ impl LocalCluster {
     /// Starts a cluster in a new temporary directory, whose checkpoints go with it. `program` is the
     /// `farline` command.
     pub fn temporary(program: &Path, plan: Plan) -> Result<Self> {
-        let mut cluster = Self::start(program, &temporary_directory(), plan)?;
+        let mut cluster = Self::start(program, &temporary_directory()?, plan)?;
         cluster.is_temporary = true;
         Ok(cluster)
     }
 
     /// A cluster in a new temporary directory, whose founders the caller is to add.
     pub fn without_nodes(program: &Path, plan: Plan) -> Result<Self> {
-        let mut cluster = Self::create(program, &temporary_directory(), plan)?;
+        let mut cluster = Self::create(program, &temporary_directory()?, plan)?;
         cluster.is_temporary = true;
         Ok(cluster)
     }

@@ -4,9 +4,6 @@ A program reads any set of records from one committed state, and updates several
 machines as one atomic step, which is acknowledged once three machines hold it.
 """
 
-import os
-
-from . import _native
 from ._client import Client
 from ._command import restore
 from ._local import LocalCluster
@@ -40,5 +37,3 @@ __all__ = [
     "SnapshotTooOldError", "Status", "Table", "TableExistsError", "TimedOutError", "TooLargeError",
     "Transaction", "UnknownError", "Update", "UpdateId", "Verification", "restore",
 ]  # fmt: skip
-
-os.register_at_fork(after_in_child=lambda: _native.reseed(int.from_bytes(os.urandom(8), "little")))

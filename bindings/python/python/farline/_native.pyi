@@ -9,7 +9,6 @@ from .errors import Error
 
 __all__ = [
     "Batch", "Client", "Field", "LocalCluster", "Read", "Snapshot", "Table", "Transaction", "UpdateId",
-    "reseed",
 ]  # fmt: skip
 
 _T = TypeVar("_T")
@@ -17,8 +16,6 @@ _Ids: TypeAlias = NDArray[np.uint64]
 _Bytes: TypeAlias = NDArray[np.uint8]
 _Declaration: TypeAlias = tuple[str, str, bool]
 _Step: TypeAlias = tuple[str, Field, _Ids, _Bytes]
-
-def reseed(seed: int) -> None: ...
 
 @final
 class UpdateId: ...

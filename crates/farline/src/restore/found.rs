@@ -5,7 +5,7 @@
 
 use super::Restore;
 use crate::errands::Progress;
-use crate::{Client, Error, Options, Result};
+use crate::{Client, Error, Options, Result, random};
 use farline_protocol::map::{COPIES, Map, Registered};
 use farline_protocol::message::{Answer, Question};
 use farline_register::{ClusterName, Register, Version};
@@ -104,7 +104,7 @@ fn await_founders(register: &mut Register, enough: Option<usize>) -> Result<()> 
         if registered.opened.is_some() {
             return Ok(());
         } else if enough.is_some_and(|enough| count >= enough) {
-            registered.open_first_map(fastrand::u64(..));
+            registered.open_first_map(random::draw());
             swap(register, version, &registered)?;
         } else if started.elapsed() > FOUNDING_TIMEOUT {
             return Err(Error::Failed(format!(

@@ -8,7 +8,7 @@ mod found;
 mod sources;
 
 use crate::errands::Progress;
-use crate::{Client, Error, Result, Table};
+use crate::{Client, Error, Result, Table, random};
 use farline_protocol::errand::Errand;
 use farline_protocol::message::Order;
 use serde::Serialize;
@@ -66,7 +66,7 @@ impl Client {
 
         // This also stops the loaders of an earlier attempt.
         old_tables.iter().try_for_each(|table| client.drop_table(table))?;
-        let (attempt, mut tables, mut names) = (fastrand::u64(..), Vec::new(), Vec::new());
+        let (attempt, mut tables, mut names) = (random::draw(), Vec::new(), Vec::new());
         for (index, spec) in sources.tables.iter().enumerate() {
             observe(Progress { stage: "creating", done_bytes: 0, total_bytes: 0 });
             tables.push(format!("{UNFINISHED}{attempt:016x}-{index}"));
