@@ -77,7 +77,8 @@ def test_label_propagation(cluster):
     assert "every total and count is right" in output
 
 
-def test_the_readme():
-    blocks = re.findall(r"```python\n(.*?)```", (PACKAGE / "README.md").read_text(), re.DOTALL)
+@pytest.mark.parametrize("readme", ["README.md", "../../README.md"])
+def test_the_readmes(readme):
+    blocks = re.findall(r"```python\n(.*?)```", (PACKAGE / readme).read_text(), re.DOTALL)
     assert blocks
     subprocess.run([sys.executable, "-c", "\n".join(blocks)], check=True)

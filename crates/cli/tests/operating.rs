@@ -8,6 +8,7 @@ mod operating {
     mod guide;
     mod lab;
     mod metrics;
+    mod readme;
     mod records;
     mod top;
 }

@@ -6,16 +6,26 @@ use std::process::Command;
 use crate::common::{FARLINE, Sandbox, succeed};
 
 pub const GUIDE: &str = include_str!("../../../../docs/guide.md");
+pub const README: &str = include_str!("../../../../README.md");
 const OPERATIONS: &str = include_str!("../../../../docs/operations.md");
 const SEPARATOR: &str = "--next-command--";
 
 /// The fenced blocks in one language.
-pub fn blocks<'a>(document: &'a str, language: &str) -> impl Iterator<Item = &'a str> {
+fn blocks<'a>(document: &'a str, language: &str) -> impl Iterator<Item = &'a str> {
     document
         .split("```")
         .skip(1)
         .step_by(2)
         .filter_map(move |block| block.strip_prefix(language)?.strip_prefix('\n'))
+}
+
+/// Every `rust` block of the document must stand in `source`, white space aside.
+pub fn assert_rust_is_in(document: &str, source: &str) {
+    let squeeze = |text: &str| text.split_whitespace().collect::<String>();
+    assert!(blocks(document, "rust").count() > 0);
+    for block in blocks(document, "rust") {
+        assert!(squeeze(source).contains(&squeeze(block)), "this example is not tested:\n{block}");
+    }
 }
 
 /// In `shown`, three dots stand for anything.
@@ -41,6 +51,11 @@ fn run_session(document: &str) {
     for ((command, shown), printed) in steps.iter().zip(output.split(SEPARATOR)) {
         assert!(is_like(printed.trim(), shown.trim()), "$ {command}\nprinted:{printed}\nand not:\n{shown}");
     }
+}
+
+#[test]
+fn the_commands_of_the_readme_print_what_it_shows() {
+    run_session(README);
 }
 
 #[test]

@@ -5,17 +5,12 @@ use std::time::Duration;
 use farline::Comparison::{Equal, GreaterOrEqual};
 use farline::{Client, Completion, Error, Outcome, Schema, Type, Update};
 
-use super::documents::{GUIDE, blocks};
+use super::documents::{GUIDE, assert_rust_is_in};
 use super::lab::Lab;
 
 #[test]
 fn the_examples_of_the_guide_are_those_below() {
-    let squeeze = |text: &str| text.split_whitespace().collect::<String>();
-    let source = include_str!("guide.rs");
-    assert!(blocks(GUIDE, "rust").count() > 0);
-    for block in blocks(GUIDE, "rust") {
-        assert!(squeeze(source).contains(&squeeze(block)), "this example is not tested:\n{block}");
-    }
+    assert_rust_is_in(GUIDE, include_str!("guide.rs"));
 }
 
 #[test]

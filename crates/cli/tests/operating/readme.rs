@@ -1,0 +1,47 @@
+//! The Rust example of the README. One test runs it, and another holds the README to this text.
+
+use std::env;
+use std::process::Command;
+
+use super::documents::{README, assert_rust_is_in};
+use super::lab::Lab;
+use crate::common::succeed;
+
+const CHILD_VARIABLE: &str = "FARLINE_TEST_README";
+
+#[test]
+fn the_example_of_the_readme_is_the_one_below() {
+    assert_rust_is_in(README, include_str!("readme.rs"));
+}
+
+/// The example finds its cluster in the environment, so it needs a process of its own.
+#[test]
+fn the_example_of_the_readme_runs() {
+    if env::var_os(CHILD_VARIABLE).is_some() {
+        return main().unwrap();
+    }
+    let (lab, mut child) = (Lab::new(), Command::new(env::current_exe().unwrap()));
+    child.args(["--exact", "operating::readme::the_example_of_the_readme_runs", "--nocapture"]);
+    let output = succeed(child.env(CHILD_VARIABLE, "1").env("FARLINE_CLUSTER", lab.cluster.name()));
+    assert!(output.contains("Committed"), "{output}");
+    assert_eq!(lab.run("get graph 7").trim(), "7: label=42 weight=0 total=0");
+}
+
+use farline::{Client, Comparison::Equal, Schema, Type, Update};
+
+fn main() -> farline::Result<()> {
+    let mut client = Client::from_environment()?;
+    let schema = Schema::new().plain("label", Type::U64).plain("weight", Type::I64);
+    let graph = client.create_table("graph", &schema.counter("total", Type::I64), 1000)?;
+    let (label, weight) = (graph.field::<u64>("label")?, graph.field::<i64>("weight")?);
+    let total = graph.field::<i64>("total")?;
+
+    // Move vertex 7 to community 42, unless its label changes first.
+    let vertex = client.read(&graph, &[7])?;
+    let (old, amount) = (vertex.get(0, label), vertex.get(0, weight));
+    let mut update = Update::new();
+    update.require(7, label, Equal, old).set(7, label, 42);
+    update.add(old, total, -amount).add(42, total, amount);
+    println!("{:?}", client.update(update)?); // Committed, or Refused
+    Ok(())
+}
