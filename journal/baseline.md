@@ -1,4 +1,4 @@
-# The baseline: the brief's design, measured
+# The baseline: design A, measured
 
 The tag `baseline` is commit `51cda9fb7bab90d0adb0f5978a521119e6ebd017`. It is design A: writers lock, log
 and install, and readers fetch and then validate. It is batched and pipelined, the updates of a batch share

@@ -3,7 +3,7 @@
 ## The problem
 
 Memory does not survive a power cut. A checkpoint must hold one committed state while updates go on. At
-the customer's size a node has 12 GB of slots and under 1 GiB to spare. Its thread must never wait for a
+the target size a node has 12 GB of slots and under 1 GiB to spare. Its thread must never wait for a
 disk, since a cut closes only when every node has applied it.
 
 ## How the state is held still

@@ -1,7 +1,7 @@
 # Where design A stops
 
 **The problem.** The target is 6 million moves a second on 64 machines. By arithmetic, design A misses that by
-orders of magnitude on hot records. The customer named that design, so we measured it, and tried to help it.
+orders of magnitude on hot records. It was the design first asked for, so we measured it, and tried to help it.
 
 **The answer.** On 64 machines it commits 1.6 million moves a second without skew, and 34,000 with it. The best
 remedy raises that to 44,000. Most moves then still wait for seconds.

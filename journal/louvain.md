@@ -91,7 +91,7 @@ else: five nodes, default settings (16 workers), every run.
     tools/plm/plm.py big.txt
     farline louvain big.txt --json
 
-| | seconds | PLM in the same session | modularity | records read | CPU seconds |
+| | seconds | PLM at the same time | modularity | records read | CPU seconds |
 | --- | --- | --- | --- | --- | --- |
 | design A (`baseline`), one run | first level unfinished at 62 | | | | |
 | design B, before | 11.9, 10.3, 11.4 | 2.9, 2.7, 3.3 | 0.6988 | 380 M | 243 |

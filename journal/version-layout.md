@@ -6,7 +6,7 @@ from the bytes alone, whether they are one version of the record.
 
 ## What published systems do
 
-*Checked* means that we read the system's source. The rest is *second-hand*: from a digest of the papers,
+*Checked* means that we read the system's source. The rest is *second-hand*: from a summary of the papers,
 which were not at hand.
 
 | scheme | used by | when lines are reordered |
@@ -25,7 +25,7 @@ The verdicts are our own reasoning. The two wrong schemes fail like this:
   fetches both ends. They agree. On exactly two lines this scheme is a stamp in every line, so tests must
   also use records of three lines and more.
 
-The digest says that Sherman's README lists this bug. The version of the README that we found does not.
+The summary says that Sherman's README lists this bug. The version of the README that we found does not.
 
 ## What we chose
 

@@ -1,4 +1,4 @@
-//! Programs that use the store as a customer would: through the public client API alone, from
+//! Programs that use the store as a user would: through the public client API alone, from
 //! several worker processes.
 
 pub mod bench;

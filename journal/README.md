@@ -1,0 +1,34 @@
+# Journal
+
+One entry for each key decision: the problem, the options with their numbers, what failed, and why one was chosen.
+An entry tells of the code as it was then. [docs/design.md](../docs/design.md) tells of it as it is.
+
+**The design**
+
+- [version-layout.md](version-layout.md): how published systems detect torn reads, and why every line carries a stamp.
+- [fabric.md](fabric.md): the agent's whole lines, disorder and broken queues, and what each costs.
+- [baseline.md](baseline.md): design A, in which writers lock, log and install, measured on one machine.
+- [design-a-limits.md](design-a-limits.md): where design A stops on many machines, and the remedies that did not save it.
+- [race.md](race.md): design A against the design that ships.
+- [older-versions.md](older-versions.md): two rings and a horizon, so that a reader never waits.
+- [hot-conditions.md](hot-conditions.md): back-off, turns and a combiner, raced on contended locks.
+- [failover.md](failover.md): the choices in failover that the model leaves open, or that were changed.
+- [checkpoints.md](checkpoints.md): holding a state still while updates go on, and restoring it.
+
+**Speed**
+
+- [one-machine-speed.md](one-machine-speed.md): the work on speed on one machine.
+- [many-machines.md](many-machines.md): the runs on separate machines.
+- [louvain.md](louvain.md): Louvain on the store, against sequential Louvain and plain memory.
+
+**Evidence**
+
+- [simulator.md](simulator.md): the simulator, its checker, the bugs that they found, and what they do not see.
+- [chaos.md](chaos.md): faults on real processes, and the bugs that they found.
+
+**Using it**
+
+- [local-clusters.md](local-clusters.md): a register in a directory, and leaving nothing behind.
+- [python.md](python.md): the Python package's speed, and its handling of Ctrl-C and forks.
+- [watching.md](watching.md): figures for operators, when no node sees an operation go by.
+- [tls.md](tls.md): TLS with no certificate authority, and its cost.
