@@ -10,8 +10,8 @@
 //! Each batch in flight has a place of its own in the inbox, with the heading at its start. A node
 //! that a batch does not concern finds an older heading there, and old entries are never read as one.
 
-use crate::HashMap;
 use crate::ids::{BatchNumber, Incarnation, MemberIndex, Seat, ShardId, TableId};
+use crate::index::Index;
 use crate::layout::{self, BATCH_BYTES, BOARD, INBOXES};
 use crate::map::Map;
 use crate::table::Place;
@@ -58,14 +58,14 @@ struct Touched {
 /// The changes of one batch, summed for each record.
 #[derive(Debug, Default)]
 pub struct Changes {
-    index: HashMap<Place, u32>,
+    index: Index,
     records: Vec<Touched>,
     edits: Vec<Edit>,
 }
 
 impl Changes {
     pub fn clear(&mut self) {
-        self.index.clear();
+        self.index.reset(self.records.len());
         self.records.clear();
         self.edits.clear();
     }
@@ -77,7 +77,7 @@ impl Changes {
     /// The number by which this batch knows a record. They are given out from 0 up.
     #[inline]
     pub fn record(&mut self, place: Place) -> u32 {
-        *self.index.entry(place).or_insert_with(|| {
+        self.index.find_or_note(&self.records, |touched| touched.place, place).unwrap_or_else(|| {
             self.records.push(Touched {
                 place,
                 first_edit: NO_EDIT,

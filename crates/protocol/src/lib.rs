@@ -22,6 +22,7 @@ pub mod update;
 mod checks;
 mod fanout;
 mod inbox;
+mod index;
 mod tags;
 
 /// A moment on a clock that never goes back, counted from any origin.

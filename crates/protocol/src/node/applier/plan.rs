@@ -2,9 +2,9 @@
 
 use super::lane::Job;
 use super::{Changed, Store, find_store};
-use crate::HashMap;
 use crate::ids::{Incarnation, ShardId, TableId};
 use crate::inbox::{self, Entry};
+use crate::index::Index;
 use crate::node::{Post, busiest};
 use std::ops::Range;
 use zerocopy::IntoBytes;
@@ -44,7 +44,7 @@ pub struct Plan {
     lane: (u64, u64),
     /// A copy of the entries.
     words: Vec<u64>,
-    index: HashMap<u64, u32>,
+    index: Index,
     records: Vec<Planned>,
     runs: Vec<Run>,
     /// The table of each store, as they were before the cut's events.
@@ -93,11 +93,7 @@ impl Plan {
     }
 
     pub fn clear(&mut self) {
-        // After one huge cut, clearing its table would slow every small one.
-        self.index.clear();
-        if self.index.capacity() > 16 * self.records.len().max(1024) {
-            self.index.shrink_to(2 * self.records.len());
-        }
+        self.index.reset(self.records.len());
         self.records.clear();
         self.earlier_runs = self.earlier_runs.wrapping_add(self.runs.len() as u32);
         self.sampled.clear();
@@ -130,8 +126,14 @@ impl Plan {
         else {
             return;
         };
-        let index = *self.index.entry(entry.offset | (store as u64) << 48).or_insert_with(|| {
-            let (offset, store, shard) = (entry.offset, store as u16, entry.shard);
+        let (offset, store, shard) = (entry.offset, store as u16, entry.shard);
+        let key = |offset: u64, store: u16| offset | u64::from(store) << 48;
+        let known = self.index.find_or_note(
+            &self.records,
+            |record| key(record.offset, record.store),
+            key(offset, store),
+        );
+        let index = known.unwrap_or_else(|| {
             self.records.push(Planned {
                 offset,
                 lock_holder: None,
