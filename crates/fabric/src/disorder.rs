@@ -130,7 +130,7 @@ impl Dice {
     /// The numbers below `count`, from a random one on, in a random direction. That is every order
     /// of up to three lines, and still lets the processor stream a long operation.
     #[inline]
-    pub fn order(&mut self, count: usize) -> impl Iterator<Item = usize> + use<> {
+    pub fn order(&mut self, count: usize) -> impl Iterator<Item = usize> + Clone + use<> {
         let bits = self.random.u64(..);
         let mut next = (((bits >> 32) * count as u64) >> 32) as usize;
         let step = if bits & 1 == 0 { 1 } else { count.saturating_sub(1) };

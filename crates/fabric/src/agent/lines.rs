@@ -173,7 +173,14 @@ impl Lines {
     ) -> Result<Pass<'a>, Fault> {
         let span = Span { offset, words: words.len() };
         self.doorbell_due |= target.has_doorbell;
-        for (turn, line) in self.dice.order(span.line_count()).enumerate() {
+        let order = self.dice.order(span.line_count());
+        let mut ahead = order.clone();
+        for (turn, line) in order.enumerate() {
+            // A line's lock waits for the stores before it, so they had better not miss the cache.
+            if turn.is_multiple_of(PREFETCH_BURST) {
+                let burst = ahead.by_ref().take(PREFETCH_BURST);
+                burst.for_each(|line| target.region.prefetch_to_change(span.part(line).0));
+            }
             if turn > 0 && self.takes_pause() {
                 self.counters.gaps_opened += 1;
                 pass = self.stretch(pass)?;
