@@ -90,6 +90,10 @@ impl Batch {
         self.parcel.clear();
     }
 
+    pub fn updates(&self) -> usize {
+        self.admitted.len()
+    }
+
     pub fn is_answered(&self) -> bool {
         self.unanswered == 0
     }

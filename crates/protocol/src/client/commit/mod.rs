@@ -31,6 +31,8 @@ const RECEIPT: u8 = 7;
 
 /// A batch takes no further update once it has this many steps.
 const BATCH_STEPS: usize = 1 << 15;
+/// No batch starts while the updates under way outnumber the waiting ones by more than this.
+const UNDER_WAY_PER_WAITING_MAX: usize = 4;
 
 /// The steps of a commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -329,8 +331,16 @@ impl Writer {
     /// Only one batch takes locks at a time. Updates gather meanwhile, so batches grow with the load.
     fn may_start_batch(&self) -> bool {
         (!self.queues.waiting.is_empty() || (!self.queues.overflow.is_empty() && self.queues.may_forward()))
+            && self.is_worth_a_batch()
             && self.batches.len() < BATCHES_IN_FLIGHT
             && self.batches.back().is_none_or(|batch| batch.stage != Stage::Locking)
+    }
+
+    /// A batch costs the same messages however small it is, so a few updates wait for company while
+    /// many are under way.
+    fn is_worth_a_batch(&self) -> bool {
+        let under_way: usize = self.batches.iter().map(Batch::updates).sum();
+        (self.queues.waiting.len() + self.queues.overflow.len()) * UNDER_WAY_PER_WAITING_MAX >= under_way
     }
 
     fn start_batch(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox, stay: Stay) {

@@ -71,7 +71,7 @@ impl Receipts {
 
     /// Looking more often than a few times for each cut would only load the sequencer's agent.
     fn plan_look(&mut self, now: Time) {
-        let pause = (self.usual_wait.max(now.saturating_sub(self.waiting_since)) / 6).min(PAUSE_MAX);
+        let pause = (self.usual_wait.max(now.saturating_sub(self.waiting_since)) / 3).min(PAUSE_MAX);
         self.next_look =
             if pause < PAUSE_MIN || self.verdicts_issued > self.verdicts_taken { now } else { now + pause };
     }

@@ -23,8 +23,6 @@ pub const ROUND: u8 = 3;
 pub const KEEP: u8 = 4;
 
 const ROUNDS_IN_FLIGHT: usize = 8;
-/// While this many rounds are on their first trip, new reads gather, so that messages stay large.
-const FIRST_TRIPS_IN_FLIGHT: usize = 2;
 /// A round takes no further read once it has this many records.
 const ROUND_RECORDS: usize = 1 << 14;
 /// A read of more than this takes long enough that it should have its state kept.
@@ -177,10 +175,9 @@ impl Reader {
         }
     }
 
+    /// While a short round is on its first trip, new reads gather, so that messages stay large.
     fn may_start_round(&self) -> bool {
-        let gathering =
-            self.rounds.iter().filter(|round| round.is_short_first_trip()).count() >= FIRST_TRIPS_IN_FLIGHT;
-        self.rounds.len() < ROUNDS_IN_FLIGHT && !gathering
+        self.rounds.len() < ROUNDS_IN_FLIGHT && !self.rounds.iter().any(Round::is_short_first_trip)
     }
 
     /// Takes the reads at the head of the queue that are of the same state.
