@@ -18,7 +18,7 @@ pub struct Arguments {
     /// How many records of 96 bytes; `contended` uses at most 1,000
     #[arg(long, default_value_t = 10_000_000)]
     records: u64,
-    /// How many worker processes to start on this machine [default: half its cores, and at least 4]
+    /// How many worker processes to start on this machine [default: 3/8 of its cores, and at least 4]
     #[arg(long)]
     workers: Option<usize>,
     /// How long to measure
@@ -30,7 +30,7 @@ pub struct Arguments {
     /// Offer this many moves a second in all, whether or not the store keeps up
     #[arg(long)]
     rate: Option<u64>,
-    /// How many moves, with their reads, each worker may have in flight [default: up to 1024]
+    /// How many moves, with their reads, each worker may have in flight [default: up to 2800]
     #[arg(long)]
     window: Option<usize>,
     /// The source of the data and of every draw [default: a new one]
@@ -60,7 +60,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let Arguments { workload, json, .. } = arguments;
     let default_workers = match workload {
         Workload::Lone => 1,
-        _ => std::thread::available_parallelism().map_or(1, NonZero::get).div_ceil(2).max(4),
+        _ => (3 * std::thread::available_parallelism().map_or(1, NonZero::get)).div_ceil(8).max(4),
     };
     let (workers, parts) = (arguments.workers.unwrap_or(default_workers), arguments.parts.unwrap_or(1));
     let records_per_worker = arguments.records / workers.saturating_mul(parts).max(1) as u64;

@@ -158,8 +158,8 @@ impl LocalCluster {
             .args(site.source.map(|address| format!("--source={address}")))
             .args(["--memory", &memory_bytes.to_string()])
             .args(history_bytes.map(|bytes| format!("--history={bytes}")))
-            // Half of the cores are left for the workers.
-            .args(["--agent-threads", &(machine::cores() / (2 * nodes)).max(1).to_string()])
+            // Each counts twice, since the applier gets as many, and the workers need cores too.
+            .args(["--agent-threads", &(machine::cores() / (3 * nodes)).max(1).to_string()])
             .args(["--disorder", &disorder.to_string()])
             .args(["--metrics", "127.0.0.1:0"])
             .arg("--data")

@@ -32,7 +32,7 @@ impl Workload {
             Self::Lone => 1,
             Self::Contended => 256,
             Self::Moves | Self::Uniform | Self::HotTotal | Self::BigReads => {
-                (records_per_worker / 20).clamp(8, 1024) as usize
+                (records_per_worker / 20).clamp(8, 2800) as usize
             }
         }
     }
