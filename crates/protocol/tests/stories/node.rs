@@ -111,6 +111,22 @@ fn a_seal_that_arrives_again_after_settle_does_not_empty_a_newcomer() {
 }
 
 #[test]
+fn a_node_sealed_for_a_later_epoch_takes_no_step_of_an_earlier_one() {
+    let maps = [map(1, &[1, 2, 3], 3), map(2, &[1, 2, ME], 2), map(3, &[1, 2, ME], 2)];
+    let mut newcomer = Newcomer::start();
+    newcomer.change_map(&maps[0], &maps[1]);
+    newcomer.seal(maps[2].epoch.next(), &maps[1]);
+    while newcomer.node.next_effect().is_some() {}
+
+    newcomer.change_map(&maps[1], &maps[2]);
+    let refusals = std::iter::from_fn(|| newcomer.node.next_effect()).filter(|effect| {
+        matches!(effect, Effect::Answer(_, words) if matches!(message::decode(words), Ok(Answer::NotNow(_))))
+    });
+    assert_eq!(refusals.count(), 2, "of Seal and Settle");
+    assert_eq!([newcomer.serves(&maps[1]), newcomer.serves(&maps[2])], [None; 2]);
+}
+
+#[test]
 fn a_node_emptied_for_a_new_cluster_ignores_late_news_of_the_old_one() {
     let (mut newcomer, old, new) = (Newcomer::start(), map(1, &[1, 2, 3], 3), map(2, &[1, 2, ME], 2));
     newcomer.change_map(&old, &new);

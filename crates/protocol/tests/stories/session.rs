@@ -1,16 +1,17 @@
 //! A client, with the test in the place of the nodes.
 
 use crate::{CLUSTER, SHAPE, map, member, table};
-use farline_fabric::verbs::{self, Action, Header};
+use farline_fabric::verbs::{self, Action, Header, Verb};
 use farline_fabric::{Fault, Outbox, Peer, Tag};
 use farline_protocol::Time;
 use farline_protocol::client::{Done, Failure, Session, Snapshot, Token};
 use farline_protocol::ids::{CutNumber, Epoch, Incarnation, Seat};
-use farline_protocol::layout::{FORWARDED_MAX, FORWARDED_STEPS_MAX, board};
+use farline_protocol::layout::{BOARD, FORWARDED_MAX, FORWARDED_STEPS_MAX, HISTORY, board};
 use farline_protocol::map::Map;
 use farline_protocol::message::{self, Answer, Description, Order, Question};
-use farline_protocol::slot::Lock;
-use farline_protocol::update::{self, Change, Span, Step};
+use farline_protocol::slot::{self, Lock, Ring};
+use farline_protocol::table::Shape;
+use farline_protocol::update::{self, Change, Comparison, Outcome, Span, Step};
 use std::sync::Arc;
 
 const TOKEN: Token = Token { serial: 1, tag: 0 };
@@ -39,6 +40,10 @@ impl Client {
 
     /// Every request succeeds. The combiner has every lock, and a writer's first batch closes.
     fn run(&mut self, milliseconds: u32) {
+        self.run_with(milliseconds, answer_verb);
+    }
+
+    fn run_with(&mut self, milliseconds: u32, mut agent: impl FnMut(Verb) -> Vec<u64>) {
         for _ in 0..milliseconds {
             self.now += Time::from_millis(1);
             self.session.drive(self.now, &mut self.outbox);
@@ -47,7 +52,7 @@ impl Client {
                     message::encode(&self.answer_call(message::decode(body).expect("it is a question")))
                 } else {
                     self.requested.push(self.outbox.address(Peer(header.peer)).port());
-                    verbs::parse(body).flatten().flat_map(|verb| answer_verb(verb.action)).collect()
+                    verbs::parse(body).flatten().flat_map(&mut agent).collect()
                 };
                 self.session.answer(Tag(header.tag), Ok(&answer));
             }
@@ -81,7 +86,7 @@ impl Client {
     }
 }
 
-fn answer_verb(action: Action) -> Vec<u64> {
+fn answer_verb(Verb { action, .. }: Verb) -> Vec<u64> {
     match action {
         Action::CompareAndSwap { offsets, .. } => {
             vec![Lock::combiner(Incarnation::combiner(Epoch(1))).0; offsets.len()]
@@ -142,4 +147,50 @@ fn what_a_writer_has_with_the_combiner_is_bounded_in_number_and_in_size() {
         client.run(50);
         assert_eq!(client.session.counters().forwarded, share as u64, "with {steps} steps each");
     }
+}
+
+#[test]
+fn an_older_version_that_is_overwritten_just_before_it_is_fetched_is_not_returned() {
+    let mut client = Client::connect(map(1, &[1, 2, 3], 3));
+    let snapshot = Snapshot { cluster: CLUSTER, epoch: Epoch(1), cut: CutNumber(100), kept: None };
+    client.session.read(TOKEN, Time::MAX, &[SHAPE.place(0)], Some(snapshot));
+    let stamped = |stamp| [stamp, 0, 0, 0, 0, 0, 0, 0].to_vec();
+    client.run_with(10, |verb| match (verb.region, verb.action) {
+        // The ring laps in the middle of the request, and this is now a version of another record.
+        (HISTORY, _) => stamped(99),
+        // Without a fence, the horizon may be fetched first, and so before the lap.
+        (BOARD, Action::Read { offsets, .. }) if offsets == [board::horizon(Ring::Recent)] => {
+            vec![if verb.fence { 101 } else { 0 }]
+        }
+        _ => stamped(101),
+    });
+    assert!(matches!(client.session.next_done(), Some(Done::Read(_, Err(Failure::SnapshotTooOld)))));
+}
+
+/// Requires that 8 bytes at the end of a record's first line and 8 at the start of its second are not
+/// both zero, while another holds the lock. The lines are fetched as zeros, with these stamps.
+fn outcome_without_the_lock(stamps: [u64; 2]) -> Option<Outcome> {
+    let mut client = Client::connect(map(1, &[1, 2, 3], 3));
+    let place = Shape { record_bytes: 96, ..SHAPE }.place(0);
+    let step = |offset, action| Step { place, operand: 0, span: Span::new(offset, 8), action };
+    let unequal = update::Action::Test(Comparison::Unequal, update::Order::Bytes);
+    let steps = [step(40, update::Action::TestPrefix), step(48, unequal)];
+    client.session.update(TOKEN, Time::MAX, steps.into_iter().collect());
+    client.run_with(50, |verb| match verb.action {
+        Action::Read { words, .. } if words == slot::words(12) => {
+            stamps.into_iter().flat_map(|stamp| [stamp, 0, 0, 0, 0, 0, 0, 0]).collect()
+        }
+        _ => answer_verb(verb),
+    });
+    match client.session.next_done()? {
+        Done::Update(_, Ok(outcome)) => Some(outcome),
+        other => panic!("it ended as {other:?}"),
+    }
+}
+
+#[test]
+fn an_update_is_refused_on_one_version_of_a_record_but_not_on_halves_of_two() {
+    assert_eq!(outcome_without_the_lock([5, 5]), Some(Outcome::Refused { condition: 0 }));
+    // The field went from (0, 1) to (1, 0), so the condition held all along. The combiner must decide.
+    assert_eq!(outcome_without_the_lock([5, 6]), None);
 }
