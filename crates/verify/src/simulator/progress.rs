@@ -21,7 +21,8 @@ pub const PATROL_INTERVAL: Duration = millis(50);
 /// What the faults in force leave possible. It is worked out from them alone, and the register.
 #[derive(Debug, Default)]
 pub struct Outlook {
-    /// The healthy nodes that are in a connected group with a whole replica of every shard.
+    /// The healthy nodes that are in a connected group with a whole replica of every shard, and that
+    /// the cluster may rightly choose.
     pub can_read: Vec<ProcessId>,
     /// Whether such a group has three machines.
     pub can_update: bool,
@@ -109,8 +110,8 @@ impl World {
                 .all(|index| all_members >> index & 1 == 0 || neighbours[index] & all_members == all_members);
         let register_works = self.register.outages == 0 && self.register.flaws == 0;
         let near_register = set_of(&|id| register_works && paths.reach(machine(id), REGISTER));
-        let mut outlook = Outlook::default();
-        let (mut able, mut can_read) = (0, false);
+        // By how many machines a group has, up to three: the nodes that are in such a group.
+        let (mut able, mut most_machines) = ([0; COPIES + 1], None);
         for group in 1..1u32 << healthy.len() {
             let inside = || (0..healthy.len()).filter(move |index| group >> index & 1 == 1);
             // Any other group than the present one needs a new map, and so the register.
@@ -123,24 +124,23 @@ impl World {
             if inside().all(|index| neighbours[index] & group == group)
                 && holders.iter().all(|shard| shard & group != 0)
             {
-                able |= group;
-                can_read |= may_form;
-                outlook.can_update |= may_form
-                    && inside().map(|index| machine(healthy[index])).collect::<BTreeSet<_>>().len() >= COPIES;
+                let machines: BTreeSet<_> = inside().map(|index| machine(healthy[index])).collect();
+                let machines = machines.len().min(COPIES);
+                able[machines] |= group;
+                most_machines = most_machines.max(may_form.then_some(machines));
             }
         }
-        outlook.can_read = (0..)
-            .zip(&healthy)
-            .filter(|(index, _)| can_read && able >> index & 1 == 1)
-            .map(|(_, &id)| id)
-            .collect();
-        outlook.is_settled = is_intact
+        // The cluster has no right to choose fewer machines than it could have.
+        let able = most_machines.map_or(0, |most| able[most..].iter().fold(0, |all, group| all | group));
+        let can_read =
+            (0..).zip(&healthy).filter(|(index, _)| able >> index & 1 == 1).map(|(_, &id)| id).collect();
+        let is_settled = is_intact
             && map.members.len() == self.hosts.len()
             && map.short_shards() == 0
             && !map.is_rebuilding()
             && map.members.iter().all(|member| !member.draining)
             && paths.are_clear();
-        outlook
+        Outlook { can_read, can_update: most_machines == Some(COPIES), is_settled }
     }
 
     pub fn patrol(&mut self) -> Result<(), String> {
@@ -180,9 +180,11 @@ impl World {
                 let since =
                     open.sent.max(process.woke).max(self.watch.struck).max(excused[usize::from(needs_cut)]);
                 let limit = if self.watch.was_calm(since..now) { SETTLED_WITHIN } else { STALL_MAX };
-                self.watch.longest_stall = self.watch.longest_stall.max(now.saturating_sub(since));
-                if now > since + limit {
-                    return Err(format!("{id:?} has stalled for over {limit:?}, since {since:?}, on {open}"));
+                // It may end just before the next patrol.
+                let stall = (now + PATROL_INTERVAL).saturating_sub(since);
+                self.watch.longest_stall = self.watch.longest_stall.max(stall);
+                if stall > limit {
+                    return Err(format!("{id:?} has stalled for {limit:?}, since {since:?}, on {open}"));
                 }
             }
         }
