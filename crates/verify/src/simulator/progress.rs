@@ -1,6 +1,7 @@
 //! The promises about time: nothing waits over 5 s while the cluster can serve, nothing waits over 2 s
 //! for a stopped writer, and deadlines are kept.
 
+use super::diary::Detail;
 use super::dice::millis;
 use super::network::paths::REGISTER;
 use super::stage::{Event, Health, Machine, ProcessId};
@@ -182,6 +183,10 @@ impl World {
                 let limit = if self.watch.was_calm(since..now) { SETTLED_WITHIN } else { STALL_MAX };
                 // It may end just before the next patrol.
                 let stall = (now + PATROL_INTERVAL).saturating_sub(since);
+                if stall.as_secs() > self.watch.longest_stall.as_secs() {
+                    self.stage
+                        .tell(Detail::Faults, format_args!("{id:?} has waited since {since:?} on {open}"));
+                }
                 self.watch.longest_stall = self.watch.longest_stall.max(stall);
                 if stall > limit {
                     return Err(format!("{id:?} has stalled for {limit:?}, since {since:?}, on {open}"));
