@@ -147,10 +147,6 @@ impl World {
     pub fn patrol(&mut self) -> Result<(), String> {
         let now = self.stage.now;
         self.stage.schedule(now + PATROL_INTERVAL, Event::Patrol);
-        if self.network.flapping > 0 {
-            // Every reset is a new fault.
-            self.watch.struck = now;
-        }
         if self.outlook().is_settled && self.watch.faults_in_force == 0 {
             if self.watch.was_calm(now..now) && (self.watch.links_failed || !self.watch.hurt.is_empty()) {
                 self.watch.links_failed = false;
