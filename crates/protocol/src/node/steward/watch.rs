@@ -100,7 +100,7 @@ impl Watch {
 
     /// A node that is no member applies to be one, once all have been answering it for `probation`.
     pub fn drive(&mut self, shared: &mut Shared, outbox: &mut Outbox, probation: Duration) {
-        self.judge((shared.now - self.last_look).min(OWN_GAP_MAX), shared.me.id);
+        self.judge(shared.now, shared.me.id);
         // Slowness on either side keeps a node out, unless updates are waiting for it.
         let is_choosy = self.map.index_of(shared.me.id).is_some() || self.map.takes_updates();
         let was_away = is_choosy && shared.now > self.last_look + OWN_GAP_MAX;
@@ -127,7 +127,8 @@ impl Watch {
         }
     }
 
-    fn judge(&mut self, elapsed: Duration, me: NodeId) {
+    fn judge(&mut self, now: Time, me: NodeId) {
+        let elapsed = (now - self.last_look).min(OWN_GAP_MAX);
         for watched in &mut self.members {
             watched.probe.iter_mut().for_each(|(_, waited)| *waited += elapsed);
             if watched.probe.is_some() || watched.refused.is_some() {
@@ -147,7 +148,7 @@ impl Watch {
         }
         // A slow node finds its probes answered when it wakes, and knows itself only by its gaps.
         if elapsed > OWN_GAP_MAX * 2 / 3 {
-            (self.has_seen_lag, self.slow_until) = (true, self.last_look + SILENCE_LIMIT);
+            (self.has_seen_lag, self.slow_until) = (true, now + SILENCE_LIMIT);
         }
         let most_are_prompt = 2 * self.members.iter().filter(|watched| watched.lag < LAG_LIMIT / 4).count()
             > self.members.len();
