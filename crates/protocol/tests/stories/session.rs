@@ -79,11 +79,21 @@ impl Client {
     }
 
     fn read_at(&mut self, cluster: u64, epoch: u32) -> Option<Done> {
-        let snapshot = Snapshot { cluster, epoch: Epoch(epoch), cut: CutNumber(100), kept: None };
-        self.session.read(TOKEN, Time::MAX, &[SHAPE.place(0)], Some(snapshot));
+        self.begin_read_at(cluster, epoch);
         self.run(100);
         self.session.next_done()
     }
+
+    /// Submits a read of the state of cut 100.
+    fn begin_read_at(&mut self, cluster: u64, epoch: u32) {
+        let snapshot = Snapshot { cluster, epoch: Epoch(epoch), cut: CutNumber(100), kept: None };
+        self.session.read(TOKEN, Time::MAX, &[SHAPE.place(0)], Some(snapshot));
+    }
+}
+
+/// A line of zeros with a stamp.
+fn stamped(stamp: u64) -> Vec<u64> {
+    vec![stamp, 0, 0, 0, 0, 0, 0, 0]
 }
 
 fn answer_verb(Verb { action, .. }: Verb) -> Vec<u64> {
@@ -152,9 +162,7 @@ fn what_a_writer_has_with_the_combiner_is_bounded_in_number_and_in_size() {
 #[test]
 fn an_older_version_that_is_overwritten_just_before_it_is_fetched_is_not_returned() {
     let mut client = Client::connect(map(1, &[1, 2, 3], 3));
-    let snapshot = Snapshot { cluster: CLUSTER, epoch: Epoch(1), cut: CutNumber(100), kept: None };
-    client.session.read(TOKEN, Time::MAX, &[SHAPE.place(0)], Some(snapshot));
-    let stamped = |stamp| [stamp, 0, 0, 0, 0, 0, 0, 0].to_vec();
+    client.begin_read_at(CLUSTER, 1);
     client.run_with(10, |verb| match (verb.region, verb.action) {
         // The ring laps in the middle of the request, and this is now a version of another record.
         (HISTORY, _) => stamped(99),
@@ -165,6 +173,24 @@ fn an_older_version_that_is_overwritten_just_before_it_is_fetched_is_not_returne
         _ => stamped(101),
     });
     assert!(matches!(client.session.next_done(), Some(Done::Read(_, Err(Failure::SnapshotTooOld)))));
+}
+
+#[test]
+fn a_read_that_loses_its_link_on_the_way_back_goes_on_from_there() {
+    let mut client = Client::connect(map(1, &[1, 2, 3], 3));
+    client.begin_read_at(CLUSTER, 1);
+    client.run_with(1, |_| stamped(101));
+    client.session.drive(client.now, &mut client.outbox);
+    let (header, _) = client.outbox.frames().next().expect("it asks for the older version");
+    client.session.answer(Tag(header.tag), Err(Fault::Broken("reset".into())));
+    client.outbox.clear();
+
+    client.run_with(20, |verb| match verb.region {
+        HISTORY => stamped(100),
+        BOARD => vec![0],
+        _ => panic!("it has started again from the slot"),
+    });
+    assert!(matches!(client.session.next_done(), Some(Done::Read(_, Ok(_)))));
 }
 
 /// Requires that 8 bytes at the end of a record's first line and 8 at the start of its second are not
@@ -178,7 +204,7 @@ fn outcome_without_the_lock(stamps: [u64; 2]) -> Option<Outcome> {
     client.session.update(TOKEN, Time::MAX, steps.into_iter().collect());
     client.run_with(50, |verb| match verb.action {
         Action::Read { words, .. } if words == slot::words(12) => {
-            stamps.into_iter().flat_map(|stamp| [stamp, 0, 0, 0, 0, 0, 0, 0]).collect()
+            stamps.into_iter().flat_map(stamped).collect()
         }
         _ => answer_verb(verb),
     });

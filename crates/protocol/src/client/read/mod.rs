@@ -131,7 +131,7 @@ impl Reader {
     pub fn answer(&mut self, shared: &mut Shared, label: Label, result: Result<&[u64], Fault>) {
         if label.purpose == ROUND {
             if let Some(round) = self.rounds.iter_mut().find(|round| round.serial == label.serial) {
-                round.answer(shared, label.part, result.ok());
+                round.answer(shared, label.part, result);
             }
         } else if let Some(index) = self.keeping.iter().position(|keeping| keeping.call == Some(label.serial))
         {

@@ -3,7 +3,7 @@
 //! R6: the round's state is the least of the sequencer's `closed` and of `applied` on each node that
 //! it asks. A slot with a later stamp is followed back through its older versions to that state.
 
-use super::{ROUND, ROUND_RECORDS, Read};
+use super::{PAUSE_AFTER_FAULT, ROUND, ROUND_RECORDS, Read};
 use crate::client::fetched::{Buffer, Entry, Fetched, Snapshot};
 use crate::client::{Done, Shared, View};
 use crate::fanout::Fanout;
@@ -13,8 +13,8 @@ use crate::map::Map;
 use crate::slot::{self, Ring};
 use crate::table::Place;
 use crate::{Time, tags};
-use farline_fabric::Outbox;
 use farline_fabric::rules::Rule;
+use farline_fabric::{Fault, Outbox};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -101,6 +101,9 @@ pub struct Round {
     posted: usize,
     unanswered: usize,
     unanswered_words: usize,
+    /// Unanswered requests whose link broke, and when to post them again.
+    failed: Vec<usize>,
+    next_try: Time,
     unsettled: Vec<Unsettled>,
     buffer: Buffer,
     used_words: usize,
@@ -122,6 +125,7 @@ impl Round {
         (self.posted, self.unanswered, self.unanswered_words) = (0, 0, 0);
         self.fanout.clear();
         self.probes.clear();
+        self.failed.clear();
     }
 
     #[inline]
@@ -196,7 +200,7 @@ impl Round {
             if let Some(end) = self.end.take() {
                 return end;
             }
-            self.post(view, outbox);
+            self.post(shared, view, outbox);
             if self.unanswered > 0 {
                 return Progress::UnderWay;
             }
@@ -204,39 +208,53 @@ impl Round {
         }
     }
 
-    fn post(&mut self, view: &View, outbox: &mut Outbox) {
+    fn post(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox) {
+        if !self.failed.is_empty() && shared.is_due(self.next_try) {
+            std::mem::take(&mut self.failed).into_iter().for_each(|index| self.request(view, outbox, index));
+        }
         let parts = self.fanout.parts();
         while self.posted < parts.len() + self.probes.len() && self.unanswered_words < UNANSWERED_WORDS_MAX {
-            let part = parts.get(self.posted);
-            let member = part.map_or_else(|| self.probes[self.posted - parts.len()], |part| part.member);
-            let mut request = outbox.request(
-                view.peer(member),
-                view.map().reader_key(),
-                tags::tag(ROUND, self.serial, self.posted),
-            );
-            if self.finds_state() {
-                request.read(BOARD, 2, [board::APPLIED]).fence();
-            }
-            if let Some(part) = part {
-                let offsets = part.offsets.iter().copied();
-                if self.trip == Trip::Back {
-                    // Read afterwards, the horizon shows that nothing was overwritten meanwhile.
-                    request.read(HISTORY, part.slot_words, offsets).fence();
-                    request.read(BOARD, 1, [board::horizon(self.ring(part.place))]);
-                } else {
-                    request.read(layout::table_region(part.place.table), part.slot_words, offsets);
-                }
-                self.unanswered_words += part.slot_words * part.items.len();
-            }
+            self.request(view, outbox, self.posted);
+            self.unanswered_words +=
+                parts.get(self.posted).map_or(0, |part| part.slot_words * part.items.len());
             self.posted += 1;
             self.unanswered += 1;
         }
     }
 
-    pub fn answer(&mut self, shared: &mut Shared, index: usize, words: Option<&[u64]>) {
-        let Some(mut words) = words else {
-            self.end = Some(Progress::Broken);
-            return;
+    #[inline]
+    fn request(&self, view: &View, outbox: &mut Outbox, index: usize) {
+        let parts = self.fanout.parts();
+        let part = parts.get(index);
+        let member = part.map_or_else(|| self.probes[index - parts.len()], |part| part.member);
+        let mut request =
+            outbox.request(view.peer(member), view.map().reader_key(), tags::tag(ROUND, self.serial, index));
+        if self.finds_state() {
+            request.read(BOARD, 2, [board::APPLIED]).fence();
+        }
+        let Some(part) = part else { return };
+        let offsets = part.offsets.iter().copied();
+        if self.trip == Trip::Back {
+            // Read afterwards, the horizon shows that nothing was overwritten meanwhile.
+            request.read(HISTORY, part.slot_words, offsets).fence();
+            request.read(BOARD, 1, [board::horizon(self.ring(part.place))]);
+        } else {
+            request.read(layout::table_region(part.place.table), part.slot_words, offsets);
+        }
+    }
+
+    pub fn answer(&mut self, shared: &mut Shared, index: usize, words: Result<&[u64], Fault>) {
+        let mut words = match words {
+            Ok(words) => words,
+            // Starting again at every reset, a long way back might never end.
+            Err(Fault::Broken(_)) if self.trip == Trip::Back && !self.reads.is_empty() => {
+                self.next_try = shared.now + PAUSE_AFTER_FAULT;
+                return self.failed.push(index);
+            }
+            Err(_) => {
+                self.end = Some(Progress::Broken);
+                return;
+            }
         };
         self.unanswered -= 1;
         let part = self.fanout.parts().get(index);
