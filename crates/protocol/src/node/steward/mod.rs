@@ -153,6 +153,10 @@ impl Steward {
         if old.is_some_and(|old| old.cluster != map.cluster) && membership.sealed < map.epoch {
             membership.wipe(shared)?;
         }
+        if !map.takes_updates() {
+            // Updates wait for newcomers, and whatever failed was tried with other members.
+            self.next_plan = Time::ZERO;
+        }
         membership.open(shared, outbox, Arc::clone(&map))?;
         self.table_changes = membership.ledger().map_or(0, |ledger| ledger.table_changes);
         (self.watch, self.troubled_since, self.obstacle) =
