@@ -31,6 +31,9 @@ pub struct Link {
     handshake: Option<Handshake>,
     /// Since when the next move has been the other side's.
     silent_since: Option<Instant>,
+    /// While this is set, the answer to a call breaks no silence: the call may be far older than the
+    /// requests, and so says nothing of the way out.
+    pub awaits_requests: bool,
     /// Reported only once all has been read, because the other side may have said why it closed.
     send_error: Option<io::Error>,
 }
@@ -55,7 +58,14 @@ impl Link {
             hello_sent: false,
             started: Instant::now(),
         };
-        Ok(Link { address, connection, handshake: Some(handshake), silent_since: None, send_error: None })
+        Ok(Link {
+            address,
+            connection,
+            handshake: Some(handshake),
+            silent_since: None,
+            awaits_requests: false,
+            send_error: None,
+        })
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -145,15 +155,21 @@ impl Link {
             .connection
             .receive()
             .map_err(|error| broken(address, self.send_error.take().unwrap_or(error)))?;
-        if self.connection.wire_bytes() > wire_bytes {
-            self.silent_since = None;
-        }
-        self.take_frames(on_frame).map_err(|fault| match fault {
+        let mut only_calls = None;
+        let mut on_frame = |header: Header, body: &[u64]| {
+            *only_calls.get_or_insert(true) &= header.kind == frame::CALL_ANSWER;
+            on_frame(header, body)
+        };
+        let has_come = self.connection.wire_bytes() > wire_bytes;
+        self.take_frames(&mut on_frame).map_err(|fault| match fault {
             Fault::Denied(why) => Fault::Denied(format!("{address}: {why}")),
             Fault::Broken(why) => broken(address, why),
             // Other requests on the link may have been carried out, which only `Broken` allows for.
             other => broken(address, other),
         })?;
+        if has_come && !(self.awaits_requests && only_calls == Some(true)) {
+            self.silent_since = None;
+        }
         Ok(more)
     }
 

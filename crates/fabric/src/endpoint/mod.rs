@@ -282,7 +282,8 @@ impl Remote {
             }
             _ => Err(frame::unexpected(header)),
         });
-        let owes_answer = !calls.is_empty() || (is_direct && !queue.owed.is_empty());
+        link.awaits_requests = is_direct && !queue.owed.is_empty();
+        let owes_answer = !calls.is_empty() || link.awaits_requests;
         if let Err(fault) = turned.and_then(|()| link.watch(owes_answer, looked)) {
             if is_direct {
                 queue.fail(&fault, deliver);

@@ -95,6 +95,24 @@ fn silence_breaks_a_link() {
 }
 
 #[test]
+fn late_answers_to_calls_do_not_keep_a_link_whose_requests_are_stuck() {
+    const CALLS: u64 = 20;
+    let node = Node::start(Disorder::Mild);
+    let proxy = Proxy::start(node.address());
+    let mut client = Client::new(proxy.address);
+    (1..=CALLS).for_each(|tag| client.call(tag, &[]));
+    client.flush().unwrap();
+    proxy.start_capturing();
+    drop(client.post(0));
+    while client.answers.iter().all(|&(tag, _)| tag != Tag(0)) {
+        node.agent.next_call().expect("the link breaks before the calls run out").answer(&[]);
+        std::thread::sleep(Duration::from_millis(300));
+        client.poll();
+    }
+    assert_fault(&client.answers.pop().unwrap().1, "silent for 3s");
+}
+
+#[test]
 fn an_endpoint_that_was_away_does_not_blame_the_link() {
     let node = Node::start(Disorder::Mild);
     let mut clients = [node.client(), node.client()];

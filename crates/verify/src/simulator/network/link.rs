@@ -83,7 +83,9 @@ impl Link {
 
     /// Hands the endpoint what has come back.
     pub fn deliver(&mut self, stage: &mut Stage, frame: Homeward) {
-        self.silent_since = stage.now;
+        if self.owed.is_empty() || !matches!(frame, Homeward::CallAnswer(..)) {
+            self.silent_since = stage.now;
+        }
         match frame {
             _ if self.is_broken => {}
             Homeward::Answer(outcome) => {
