@@ -39,24 +39,24 @@ impl ClusterArguments {
     }
 
     /// The cluster that was named, or else a new one on this machine.
-    pub fn open_or_temporary(&self) -> Result<Session> {
+    pub fn open_or_temporary(&self) -> Result<ClusterInUse> {
         if let Some(name) = &self.cluster {
-            return Ok(Session { name: name.to_string(), _temporary: None });
+            return Ok(ClusterInUse { name: name.to_string(), _temporary: None });
         }
         let plan = Plan::default();
         eprintln!("no cluster is named, so starting a temporary one of {} nodes", plan.nodes);
         let temporary = LocalCluster::temporary(&this_program()?, plan)?;
-        Ok(Session { name: temporary.name().to_owned(), _temporary: Some(temporary) })
+        Ok(ClusterInUse { name: temporary.name().to_owned(), _temporary: Some(temporary) })
     }
 }
 
-/// A cluster in use. A temporary one is removed when this is dropped, or when the process dies.
-pub struct Session {
+/// A temporary cluster is removed when this is dropped, or when the process dies.
+pub struct ClusterInUse {
     name: String,
     _temporary: Option<LocalCluster>,
 }
 
-impl Session {
+impl ClusterInUse {
     /// What to give to `Client::connect`.
     pub fn name(&self) -> &str {
         &self.name

@@ -1,4 +1,4 @@
-//! `farline node`: runs one node, until it is killed.
+//! `farline node`: runs one node, until it is drained or killed.
 
 use std::io::IsTerminal;
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};

@@ -1,14 +1,14 @@
 //! Runs a session on real sockets and a real clock.
 
 use crate::interrupt::{INTERRUPT_INTERVAL, Interrupt};
-use crate::route::{self, Route};
+use crate::route::Route;
 use crate::{CommitStep, Error, Result, random};
 use farline_fabric::{Endpoint, Outbox, Secret};
 use farline_protocol::Time;
 use farline_protocol::client::Session;
 use farline_protocol::ids::Epoch;
 use farline_protocol::map::Registered;
-use farline_register::ClusterName;
+use farline_register::{ClusterName, host_name};
 use std::time::{Duration, Instant};
 
 /// The environment variable that names a cluster.
@@ -167,7 +167,7 @@ impl Connection {
         if let Some(map) = self.session.description().map(|description| &description.map)
             && self.routed_epoch.replace(map.epoch) != Some(map.epoch)
         {
-            self.endpoint.set_relay(self.options.route.relay(&map.members, &route::host_name()));
+            self.endpoint.set_relay(self.options.route.relay(&map.members, &host_name()));
         }
         for step in self.session.steps_begun() {
             self.options.on_commit_step.iter_mut().for_each(|observer| observer(step));

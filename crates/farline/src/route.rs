@@ -48,11 +48,6 @@ impl Route {
     }
 }
 
-/// This machine's name, as a node gives it by default.
-pub(crate) fn host_name() -> String {
-    rustix::system::uname().nodename().to_string_lossy().into_owned()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -13,7 +13,7 @@ use farline_protocol::layout::MEMBERS_MAX;
 use farline_protocol::map::Member;
 use farline_protocol::message::{self, Answer, Report};
 use farline_protocol::node::{CallId, Effect, Node, Settings};
-use farline_register::ClusterName;
+use farline_register::{ClusterName, host_name};
 use std::collections::HashMap;
 use std::net::{SocketAddr, TcpListener};
 use std::ops::ControlFlow;
@@ -77,7 +77,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     let me = Member {
         id: NodeId(getrandom::u64().map_err(anyhow::Error::msg)?),
         address,
-        machine: options.machine.unwrap_or_else(machine::name),
+        machine: options.machine.unwrap_or_else(host_name),
         pid: std::process::id(),
         draining: false,
         memory_bytes: options.memory_bytes.unwrap_or_else(machine::memory_for_tables_bytes),

@@ -6,10 +6,6 @@ use rustix::time::{ClockId, clock_gettime};
 /// Left for the node's own needs, the workers beside it and the system, on all but small machines.
 const MEMORY_RESERVE_BYTES: u64 = 2 << 30;
 
-pub fn name() -> String {
-    rustix::system::uname().nodename().to_string_lossy().into_owned()
-}
-
 pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, Into::into)
 }

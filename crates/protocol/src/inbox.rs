@@ -2,8 +2,8 @@
 //!
 //! ```text
 //! heading   incarnation, batch, bytes of entries, words of parcel                    (4 words)
-//! entry     line of the slot (40 bits), bytes of edits (24), table (32), shard (15), free the lock (1)
-//! edit      span (16 bits), change (4), bytes of operand (4), operand with its sign to be extended
+//! entry     line of the slot (40 bits), bytes of edits (24), table (32), free the lock (1), shard (15)
+//! edit      span (16 bits), bytes of operand (4), change (4), operand with its sign to be extended
 //! parcel    see `parcel`; only on the sequencer
 //! ```
 //!

@@ -5,7 +5,7 @@ use crate::map::Map;
 use farline_fabric::{Key, LINE_BYTES, RegionId};
 use std::ops::Range;
 
-/// The most writers at one time. A client that only reads takes no seat.
+/// The most writers at one time, the combiner included. A client that only reads takes no seat.
 pub const SEATS: usize = 2048;
 /// The most members of a map.
 pub const MEMBERS_MAX: usize = 1024;

@@ -104,7 +104,7 @@ pub struct Ledger {
     pub cut: CutNumber,
     /// The tables that exist.
     pub tables: BTreeMap<TableId, Arc<TableEntry>>,
-    /// How many times a table has been created or dropped.
+    /// How many times tables have been created, dropped or renamed.
     pub table_changes: u64,
     /// The id of the next table.
     pub next_table: TableId,

@@ -1,4 +1,4 @@
-//! The calls that a node answers. They concern tables and membership, and no read or update needs one.
+//! The calls that a node answers. An ordinary read, or a commit by a seated writer, needs none.
 
 use crate::activity::Activity;
 use crate::client::Snapshot;
@@ -170,7 +170,7 @@ pub enum Rejection {
     Invalid(String),
 }
 
-/// Orders descriptions: the epoch, and how many times a table has been created or dropped.
+/// Orders descriptions: the epoch, and how many times tables have been created, dropped or renamed.
 pub type Version = (Epoch, u64);
 
 /// What a client needs to know of the cluster.

@@ -50,3 +50,8 @@ impl Register {
         }
     }
 }
+
+/// This machine's name. A node goes by it unless told otherwise, and a client finds the node beside it by it.
+pub fn host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
