@@ -3,7 +3,7 @@
 //! No processor promises that a 64-byte copy is atomic, so every line is guarded by a sequence
 //! lock. The locks are striped: one per line would add to every record, and one per region would
 //! make all threads queue. All access is through atomic words, so there is no data race even when a
-//! reader has to try again. This file holds the project's only `unsafe` code.
+//! reader has to try again. This file holds the only `unsafe` code outside the C binding.
 #![allow(unsafe_code)]
 
 use crate::rules::Rule;
