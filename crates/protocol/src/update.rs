@@ -12,6 +12,9 @@ use std::cmp::Ordering;
 /// The most steps in one update, and in one batch.
 pub const STEPS_MAX: usize = 1 << 17;
 
+/// How far [`is_a_race`] looks for conditions, so that it takes linear time.
+const RACE_STEPS_MAX: usize = 8;
+
 /// The steps of one update. Its conditions all see the state before it.
 pub type Steps = SmallVec<[Step; 10]>;
 
@@ -267,4 +270,17 @@ pub fn failed_condition<'a>(
         }
     }
     None
+}
+
+/// Whether the update overwrites a field on condition that it is as read. Of several such updates on one
+/// record only the first commits, so sharing a hold of the lock gains them nothing.
+pub fn is_a_race(steps: &[Step]) -> bool {
+    let tests = steps
+        .iter()
+        .take(RACE_STEPS_MAX)
+        .filter(|step| matches!(step.action, Action::Test(Comparison::Equal, _)));
+    let mut fields = tests.map(|step| (step.place, step.span));
+    let is_changed =
+        |field| steps.iter().any(|step| (step.place, step.span) == field && step.change().is_some());
+    fields.any(is_changed)
 }

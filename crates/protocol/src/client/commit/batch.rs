@@ -11,13 +11,15 @@ use crate::fanout::Fanout;
 use crate::ids::{BatchNumber, TableId};
 use crate::inbox::{Changes, Posts, Stay};
 use crate::slot::{self, LOCK_OFFSET, Lock};
-use crate::update::{Action, Change, Outcome, failed_condition};
+use crate::update::{Action, Change, Outcome, failed_condition, is_a_race};
 use crate::{Time, layout, tags};
 use farline_fabric::{LINE_WORDS, Outbox};
 use smallvec::SmallVec;
 
 /// By its second try the holder that it met has finished, so a further loss means a hot record.
 const LOSSES_BEFORE_FORWARDING: u8 = 2;
+/// The loser of a race is nearly always refused on its next try, which costs the combiner nothing.
+const RACE_LOSSES_BEFORE_FORWARDING: u8 = 4;
 const NOT_LOCKED: u32 = u32::MAX;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -233,9 +235,13 @@ impl Batch {
             || (0..steps.len()).filter(|&step| steps[step].needs_lock()).map(|step| wanted(step).found);
         if locks().any(|lock| lock != Lock::FREE) {
             shared.counters.lock_conflicts += 1;
-            let hot = locks().any(Lock::involves_combiner);
+            let patience = match (is_a_race(steps), locks().any(Lock::involves_combiner)) {
+                (true, _) => RACE_LOSSES_BEFORE_FORWARDING,
+                (false, true) => 0,
+                (false, false) => LOSSES_BEFORE_FORWARDING,
+            };
             update.pending.losses = update.pending.losses.saturating_add(1);
-            return hot || update.pending.losses >= LOSSES_BEFORE_FORWARDING;
+            return update.pending.losses >= patience;
         }
         for (step, &record) in steps.iter().zip(uses) {
             let start =
@@ -244,6 +250,16 @@ impl Batch {
         }
         update.outcome = Some(Outcome::Committed);
         false
+    }
+
+    /// Lets the updates that missed a lock try again. By the time that their next CAS arrives, about as
+    /// long has passed as a lock is held.
+    pub fn release_losers(&mut self, shared: &mut Shared, queues: &mut Queues) {
+        let losers = self.admitted.extract_if(.., |update| update.outcome.is_none());
+        losers.for_each(|update| queues.try_again(shared, update.pending));
+        if !queues.waiting.is_empty() {
+            shared.wake = shared.now;
+        }
     }
 
     pub fn expire(&mut self, shared: &mut Shared) {

@@ -16,7 +16,7 @@ use crate::ledger::Account;
 use crate::message::{self, Answer, Description, Order, Question, TOO_FEW_MACHINES};
 use crate::parcel::{self, Verdict};
 use crate::tags::{self, Label};
-use crate::update::{Outcome, STEPS_MAX, Steps};
+use crate::update::{Outcome, STEPS_MAX, Steps, is_a_race};
 use crate::{HashMap, Time};
 use batch::{Batch, Stage};
 use farline_fabric::rules::Rule;
@@ -315,6 +315,7 @@ impl Writer {
                 batch.stage = Stage::Ready;
                 self.receipts.ready = batch.number;
                 batch.testify(&mut self.receipts.testimony);
+                batch.release_losers(shared, &mut self.queues);
             }
         }
         let busy = !self.is_idle();
@@ -361,7 +362,7 @@ impl Writer {
         }
         queues.hot.expire(shared.now);
         while let Some(pending) = queues.waiting.pop_front_if(|next| make_room(next)) {
-            if queues.hot.are_locked_by(&pending.steps) {
+            if queues.hot.are_locked_by(&pending.steps) && !is_a_race(&pending.steps) {
                 queues.forward(shared, &mut batch.parcel, pending)
             } else {
                 batch.admit(pending)

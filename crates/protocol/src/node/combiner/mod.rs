@@ -48,6 +48,8 @@ pub struct Combiner {
     posting: VecDeque<Posting>,
     last_batch: BatchNumber,
     closed_batch: BatchNumber,
+    /// Whether the last batch left updates over that could have run.
+    is_behind: bool,
 }
 
 impl Combiner {
@@ -61,6 +63,7 @@ impl Combiner {
             posting: VecDeque::new(),
             last_batch: BatchNumber(0),
             closed_batch: BatchNumber(0),
+            is_behind: false,
         }
     }
 
@@ -130,11 +133,12 @@ impl Combiner {
         standing: &BTreeSet<Incarnation>,
         running: Duration,
     ) {
-        // While one batch is being posted, updates gather for the next.
-        if self.posting.back().is_none_or(Posting::is_ready)
+        // While one batch is being posted, updates gather for the next, unless that is full already.
+        if (self.is_behind || self.posting.back().is_none_or(Posting::is_ready))
             && self.last_batch.0 - self.closed_batch.0 < BATCHES_IN_FLIGHT as u64
         {
             self.start_batch(shared, post, ledger);
+            self.is_behind = self.backlog.has_news();
         }
         self.holdings.pursue(shared, post, outbox, standing, running);
         for batch in &mut self.posting {

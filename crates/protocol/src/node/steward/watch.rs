@@ -156,8 +156,12 @@ impl Watch {
             let is_gone = watched.unheard >= SILENCE_LIMIT || watched.refused >= Some(REFUSAL_LIMIT);
             // A slow member with the last copy of a shard must stay, and accusing it would drop its accusers.
             let is_spare = || self.map.shards_without(|other| other.index() != index).next().is_none();
-            watched.suspected =
+            let suspected =
                 member.id != me && (is_gone || (watched.lag >= LAG_LIMIT && most_are_prompt && is_spare()));
+            if !std::mem::replace(&mut watched.suspected, suspected) && suspected {
+                let Watched { unheard, refused, lag, .. } = watched;
+                tracing::info!(member = %member.address, ?unheard, ?refused, ?lag, "suspecting a member");
+            }
         }
     }
 
