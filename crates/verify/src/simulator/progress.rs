@@ -158,12 +158,18 @@ impl World {
         }
         let Outlook { can_read, can_update, .. } = self.outlook();
         let (can_read, can_update) = (can_read.clone(), *can_update);
+        // The cluster may keep a member that is only a little slow, and then a worker needs that one too.
+        let members = self.register.holds.opened.iter().flat_map(|map| &map.members);
+        let slow: Vec<_> = members
+            .filter_map(|member| self.process_of(member))
+            .filter(|&id| matches!(self.stage[id].health, Health::Slow(_)))
+            .collect();
         for (&id, worker) in self.workers.iter().filter(|&(&id, _)| self.stage[id].health == Health::Running)
         {
             let (process, excused) = (&self.stage[id], self.watch.excused.entry(id).or_default());
             let reaches =
                 |&node: &ProcessId| self.network.paths.reach(process.machine, self.stage[node].machine);
-            if can_read.is_empty() || !can_read.iter().all(reaches) {
+            if can_read.is_empty() || !can_read.iter().chain(&slow).all(reaches) {
                 *excused = [now + PATROL_INTERVAL; 2];
             } else if !can_update {
                 excused[1] = now + PATROL_INTERVAL;
