@@ -4,7 +4,7 @@
 //! client hears from it.
 
 use super::applier::Applier;
-use super::rebuild::Rebuild;
+use super::rebuild::{Backlog, Rebuild};
 use super::sequencer::Sequencer;
 use super::{CallId, Post, Settings, Shared, purpose};
 use crate::Time;
@@ -43,6 +43,7 @@ pub struct Membership {
     serving: Option<Serving>,
     /// What it had done under that map when it stopped serving.
     rebuilt: bool,
+    backlog: Backlog,
     closed: Option<CutNumber>,
 }
 
@@ -60,6 +61,7 @@ impl Membership {
             post: None,
             serving: None,
             rebuilt: false,
+            backlog: Backlog::new(),
             closed: None,
         }
     }
@@ -145,6 +147,7 @@ impl Membership {
             serving.rebuild.cut_applied(shared, post, applier);
         }
         serving.rebuild.drive(shared, post, applier, outbox);
+        applier.discard_some(shared);
         // R13: a cut counts as applied only once the rebuilding replicas have its images.
         let applied = applier.ledger.cut;
         if serving.told < applied && serving.rebuild.owes_nothing() && shared.is_due(serving.next_tell) {
@@ -178,7 +181,7 @@ impl Membership {
             return Ok(());
         };
         self.closed = serving.sequencer.map(|sequencer| sequencer.resign(shared));
-        self.rebuilt = serving.rebuild.stop(shared, post, applier);
+        (self.rebuilt, self.backlog) = serving.rebuild.stop(shared, post, applier);
         applier.catch_up(shared, post, None)
     }
 
@@ -267,7 +270,7 @@ impl Membership {
         let is_sequencer = post.map.sequencer() == post.me;
         let sequencer =
             is_sequencer.then(|| Sequencer::new(shared, post, applier, &self.memory)).transpose()?;
-        let rebuild = Rebuild::new(post, applier, &self.settings);
+        let rebuild = Rebuild::new(post, applier, &self.settings, std::mem::take(&mut self.backlog));
         self.serving = Some(Serving { sequencer, rebuild, told: applier.ledger.cut, next_tell: Time::ZERO });
         self.memory.grant(post.map.member_key());
         self.memory.grant(post.map.reader_key());
@@ -300,7 +303,7 @@ impl Membership {
     pub fn wipe(&mut self, shared: &mut Shared) -> io::Result<()> {
         self.stop(shared)?;
         self.applier.take().into_iter().for_each(|applier| applier.release(shared));
-        (self.post, self.rebuilt, self.closed) = (None, false, None);
+        (self.post, self.rebuilt, self.closed, self.backlog) = (None, false, None, Backlog::new());
         Ok(())
     }
 }

@@ -33,6 +33,9 @@ pub fn is_images(words: &[u64]) -> bool {
     words.len() >= HEADING_WORDS && words[0] == MARKER
 }
 
+/// Images that have been acknowledged, and are not installed yet.
+pub type Backlog = VecDeque<Vec<u64>>;
+
 /// Images on their way to one member.
 #[derive(Debug)]
 struct Owed {
@@ -57,7 +60,7 @@ pub struct Rebuild {
     owed: Vec<Owed>,
     /// Images of a cut that this node has not applied yet.
     early: Vec<(CallId, Vec<u64>)>,
-    backlog: VecDeque<Vec<u64>>,
+    backlog: Backlog,
     backlog_words: usize,
     unfetched: VecDeque<Unfetched>,
     chunk_records: u64,
@@ -70,7 +73,7 @@ pub struct Rebuild {
 }
 
 impl Rebuild {
-    pub fn new(post: &Post, applier: &Applier, settings: &Settings) -> Rebuild {
+    pub fn new(post: &Post, applier: &Applier, settings: &Settings, backlog: Backlog) -> Rebuild {
         let shards =
             post.map.shard_ids().filter(|&shard| post.map.rebuilding_replicas(shard).contains(&post.me));
         let tables = applier.ledger.tables.values().map(|entry| entry.shape);
@@ -85,8 +88,8 @@ impl Rebuild {
             epoch: post.map.epoch,
             owed: Vec::new(),
             early: Vec::new(),
-            backlog: VecDeque::new(),
-            backlog_words: 0,
+            backlog_words: backlog.iter().map(Vec::len).sum(),
+            backlog,
             unfetched: shards.flat_map(parts).collect(),
             chunk_records: settings.apply_step_records as u64,
             fetching: None,
@@ -230,12 +233,14 @@ impl Rebuild {
         }
     }
 
-    /// Ends with the epoch, and returns whether it was complete.
-    pub fn stop(mut self, shared: &mut Shared, post: &Post, applier: &mut Applier) -> bool {
+    /// Ends with the epoch. Returns whether it was complete, and the images that still wait for their memory.
+    pub fn stop(mut self, shared: &mut Shared, post: &Post, applier: &mut Applier) -> (bool, Backlog) {
         self.early
             .drain(..)
             .for_each(|(call, _)| shared.answer(call, &Answer::NotNow("the node has been sealed".into())));
-        self.install_backlog(post, applier, 0);
-        self.complete
+        if self.complete || !shared.touching {
+            self.install_backlog(post, applier, 0);
+        }
+        (self.complete, self.backlog)
     }
 }

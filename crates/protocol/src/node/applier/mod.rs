@@ -26,11 +26,13 @@ use lane::{Job, Lane};
 use plan::Plan;
 use std::collections::BTreeSet;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use walk::Handover;
 
 /// A smaller cut is over before another thread has woken.
 const SHARED_FROM_BYTES: usize = 16 << 10;
+const DISCARD_STEP_BYTES: u64 = 8 << 20;
 
 /// A table's memory on this node.
 #[derive(Debug)]
@@ -78,6 +80,8 @@ pub struct Applier {
     /// What the last cuts of earlier epochs changed. Writers learn of those when the first cut of an
     /// epoch that takes updates has closed, so their images go out with that cut's.
     unconfirmed: BTreeSet<Changed>,
+    /// Memory of shards that this node no longer holds, which it has yet to give back.
+    unheld: Vec<(TableId, ShardId, Range<u64>)>,
     /// The last cut before this epoch.
     epoch_began: CutNumber,
     /// R10: a cut that is applied after the seal grants no key.
@@ -115,6 +119,7 @@ impl Applier {
             batches: Vec::new(),
             step_records: settings.apply_step_records,
             unconfirmed: BTreeSet::new(),
+            unheld: Vec::new(),
             sealed: true,
             handover: None,
         })
@@ -125,10 +130,16 @@ impl Applier {
         let holds = |post: &Post, shard| post.map.replicas(shard).contains(&post.me);
         for shard in post.map.shard_ids() {
             match (old.is_some_and(|old| holds(old, shard)), holds(post, shard)) {
-                (false, true) => self.stores.iter().for_each(|store| store.touch(shared, shard)),
-                (true, false) => {
-                    self.stores.iter().for_each(|store| store.region.discard(store.shape.shard_range(shard)))
+                (false, true) => {
+                    // What is left of an earlier stay is older than what will be sent, and so harmless.
+                    self.unheld.retain(|(_, unheld, _)| *unheld != shard);
+                    self.stores.iter().for_each(|store| store.touch(shared, shard));
                 }
+                (true, false) => self.unheld.extend(
+                    self.stores
+                        .iter()
+                        .map(|store| (store.shape.table, shard, store.shape.shard_range(shard))),
+                ),
                 _ => {}
             }
         }
@@ -144,6 +155,19 @@ impl Applier {
         }
         self.stores.iter_mut().for_each(|store| store.kept = None);
         self.board.store(board::APPLIED, self.ledger.cut.0);
+    }
+
+    /// Gives back some more of the shards that have moved away. All at once would take so long that the
+    /// node looked too slow to keep.
+    pub fn discard_some(&mut self, shared: &mut Shared) {
+        let Some((table, _, range)) = self.unheld.last_mut() else { return };
+        let end = range.end.min((range.start + 1).next_multiple_of(DISCARD_STEP_BYTES));
+        find_store(&self.stores, *table)
+            .into_iter()
+            .for_each(|store| self.stores[store].region.discard(range.start..end));
+        range.start = end;
+        self.unheld.pop_if(|(_, _, range)| range.is_empty());
+        shared.wake = shared.now;
     }
 
     /// Gives all the tables' memory back.
