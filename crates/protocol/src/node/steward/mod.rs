@@ -33,6 +33,9 @@ const GATHERING: Duration = Duration::from_millis(120);
 const TURN: Duration = Duration::from_millis(250);
 const TURNS_MAX: u32 = 4;
 const MINORITY_DELAY: Duration = Duration::from_millis(1500);
+/// Among the thousands of links of a large cluster, one stalls for a second or two every few minutes.
+/// Waiting it out costs two machines that long, where a drop costs everybody a rebuild.
+const LINK_PATIENCE: Duration = Duration::from_millis(1800);
 /// How long another node's claim is left alone, if it has sealed somebody and still answers, and if not.
 const GRACE: Duration = Duration::from_millis(1200);
 const SHORT_GRACE: Duration = Duration::from_millis(400);
@@ -291,6 +294,7 @@ impl Steward {
                 + if is_second_best { TURNS_MAX } else { 0 };
             let delay = GATHERING
                 + TURN * turns
+                + if watch.blames_only_links() { LINK_PATIENCE } else { Duration::ZERO }
                 + if dropped >= members.len() && machines(&members) < COPIES {
                     MINORITY_DELAY
                 } else {

@@ -30,6 +30,8 @@ const PROMPT: Duration = Duration::from_millis(150);
 const LAG_LIMIT: Duration = Duration::from_millis(1500);
 /// With a slow member, updates take up to this long to get over a change of map.
 const RECOVERY: Duration = Duration::from_secs(3);
+/// A node of which at most one in so many members complain is not itself at fault.
+const MEMBERS_PER_BAD_LINK: usize = 12;
 /// A longer gap between two looks was this node's own doing, and counts against nobody.
 const OWN_GAP_MAX: Duration = Duration::from_millis(150);
 
@@ -204,6 +206,14 @@ impl Watch {
                 .iter()
                 .filter_map(move |&suspect| Some((index, self.map.index_of(suspect)?.index())))
         })
+    }
+
+    /// Whether only a few members complain of any one, so that links are at fault and no node.
+    pub fn blames_only_links(&self) -> bool {
+        let mut accusers = vec![0; self.members.len()];
+        self.quarrels().for_each(|(_, accused)| accusers[accused] += 1);
+        let most = accusers.into_iter().max().unwrap_or(0).max(self.suspects().take(1).count());
+        (1..=self.members.len() / MEMBERS_PER_BAD_LINK).contains(&most) && !self.sees_a_change_begun()
     }
 
     pub fn sees_a_change_begun(&self) -> bool {
