@@ -183,9 +183,15 @@ fn wait_for_claim_of(claimant: u16) -> Time {
     let (claimed, claimant, opened) = (new.epoch.next(), member(claimant).id, Some(Map::clone(&new)));
     let registered = Registered { claimed, claimant, opened, ..Registered::default() };
     newcomer.seal(claimed, &new);
+    time_of_claim(newcomer, &registered)
+}
+
+/// Node 1 refuses this node's probes, and no other member complains of it.
+fn time_of_claim(mut newcomer: Newcomer, registered: &Registered) -> Time {
+    let epoch = registered.opened.as_ref().expect("a map has opened").epoch;
     for now in (0..5000).map(Time::from_millis) {
         newcomer.node.drive(now, &mut newcomer.outbox).expect("the node goes on");
-        newcomer.answer_probes(new.epoch, 1);
+        newcomer.answer_probes(epoch, 1);
         while let Some(effect) = newcomer.node.next_effect() {
             match effect {
                 Effect::ReadRegister => newcomer.node.register_holds(Some(registered.clone())),
@@ -201,4 +207,16 @@ fn wait_for_claim_of(claimant: u16) -> Time {
 fn the_claim_of_a_suspected_node_is_not_waited_for_like_that_of_a_live_one() {
     let waits = [1, 2].map(wait_for_claim_of);
     assert!(waits[0] < Time::from_millis(800) && waits[1] > Time::from_millis(1200), "{waits:?}");
+}
+
+#[test]
+fn one_bad_link_is_waited_out_for_longer_in_a_large_cluster_but_within_the_promise() {
+    let waits = [3, 24].map(|size| {
+        let members: Vec<u16> = [ME, 1].into_iter().chain(20..).take(size).collect();
+        let (mut newcomer, old, new) = (Newcomer::start(), map(1, &members[1..], 2), map(2, &members, 3));
+        newcomer.change_map(&old, &new);
+        let opened = Some(Map::clone(&new));
+        time_of_claim(newcomer, &Registered { claimed: new.epoch, opened, ..Registered::default() })
+    });
+    assert!(waits[0] < Time::from_millis(800) && (1800..2500).contains(&waits[1].as_millis()), "{waits:?}");
 }
