@@ -20,6 +20,7 @@ pub mod update;
 mod fanout;
 mod inbox;
 mod tags;
+mod way;
 
 /// A moment on a clock that never goes back, counted from any origin.
 pub type Time = std::time::Duration;

@@ -11,12 +11,15 @@ use crate::ids::{BatchNumber, TableId};
 use crate::inbox::{Changes, Posts, Stay};
 use crate::slot::{self, LOCK_OFFSET, Lock};
 use crate::update::{Action, Change, Outcome, failed_condition};
+use crate::way::{WAY, Way};
 use crate::{Time, layout, tags};
 use farline_fabric::{LINE_WORDS, Outbox};
 use smallvec::SmallVec;
 
 /// By its second try the holder that it met has finished, so a further loss means a hot record.
 const LOSSES_BEFORE_FORWARDING: u8 = 2;
+/// With no combiner for live locks, an update is forwarded only if one hold has lasted so long.
+const STUCK_AFTER: std::time::Duration = std::time::Duration::from_millis(300);
 const NOT_LOCKED: u32 = u32::MAX;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -197,7 +200,7 @@ impl Batch {
             // Only the applier may free a lock, so every lock that was taken gets an entry.
             if wanted.found == Lock::FREE {
                 self.changes.free_lock(wanted.record);
-            } else if wanted.found.involves_combiner() {
+            } else if WAY.combines() && wanted.found.involves_combiner() {
                 queues.hot.note(wanted.place);
             }
         }
@@ -230,6 +233,13 @@ impl Batch {
             shared.counters.lock_conflicts += 1;
             let hot = locks().any(Lock::involves_combiner);
             update.pending.losses = update.pending.losses.saturating_add(1);
+            if !WAY.combines() {
+                let met = locks().find(|&lock| lock != Lock::FREE).unwrap_or(Lock::FREE);
+                if met != update.pending.met.0 {
+                    update.pending.met = (met, shared.now);
+                }
+                return shared.now > update.pending.met.1 + STUCK_AFTER;
+            }
             return hot || update.pending.losses >= LOSSES_BEFORE_FORWARDING;
         }
         for (step, &record) in steps.iter().zip(uses) {
@@ -262,7 +272,18 @@ impl Batch {
         for Admitted { pending, outcome, .. } in self.admitted.drain(..) {
             match outcome {
                 Some(outcome) => pending.report(shared, outcome),
-                None => queues.try_again(shared, pending),
+                None => match *WAY {
+                    Way::BackOff { longest } if pending.losses > 1 => {
+                        let limit = longest
+                            .min(std::time::Duration::from_micros(250) * (1 << pending.losses.min(16)));
+                        let due = shared.now + limit.mul_f64(shared.random.f64());
+                        queues.resting.insert((due, pending.token.serial), pending);
+                    }
+                    Way::Turns if pending.losses >= LOSSES_BEFORE_FORWARDING => {
+                        queues.for_turn.push_back(pending)
+                    }
+                    _ => queues.try_again(shared, pending),
+                },
             }
         }
     }

@@ -13,21 +13,24 @@ const HINTS_MAX: usize = 4096;
 
 #[derive(Debug, Default)]
 pub struct HotRecords {
-    places: HashMap<Place, ()>,
+    /// Whether each has been used since the last expiry.
+    places: HashMap<Place, bool>,
     expiry: Time,
 }
 
 impl HotRecords {
     pub fn note(&mut self, place: Place) {
         if self.places.len() < HINTS_MAX {
-            self.places.insert(place, ());
+            self.places.insert(place, true);
         }
     }
 
     pub fn expire(&mut self, now: Time) {
         if now >= self.expiry {
-            self.places.clear();
-            self.expiry = now + LIFETIME;
+            // Under turns nobody loses a lock any more, so a record stays hot for as long as it is in use.
+            let turns = *crate::way::WAY == crate::way::Way::Turns;
+            self.places.retain(|_, used| std::mem::take(used) && turns);
+            self.expiry = now + if turns { 5 * LIFETIME } else { LIFETIME };
         }
     }
 

@@ -17,6 +17,7 @@ use crate::message::{self, Answer, Description, Order, Question, TOO_FEW_MACHINE
 use crate::parcel::{self, Verdict};
 use crate::tags::{self, Label};
 use crate::update::{Outcome, STEPS_MAX, Steps};
+use crate::way::{WAY, Way};
 use crate::{HashMap, Time};
 use batch::{Batch, Stage};
 use farline_fabric::rules::Rule;
@@ -59,6 +60,8 @@ struct Pending {
     steps: Steps,
     /// How often it has found a lock taken.
     losses: u8,
+    /// The hold that it last lost to, and since when.
+    met: (crate::slot::Lock, Time),
     /// The caller has been told that the outcome is unknown, so it must never be tried again.
     overdue: bool,
 }
@@ -95,6 +98,10 @@ struct Queues {
     forwarded: HashMap<Ticket, Box<Pending>>,
     last_ticket: Ticket,
     hot: HotRecords,
+    /// Backing off, by when they try again.
+    resting: std::collections::BTreeMap<(Time, u64), Box<Pending>>,
+    /// Waiting for this writer's turn.
+    for_turn: VecDeque<Box<Pending>>,
 }
 
 impl Queues {
@@ -110,6 +117,8 @@ impl Queues {
     fn retain_unsent(&mut self, mut keep: impl FnMut(&Pending) -> bool) {
         self.waiting.retain(|pending| keep(pending));
         self.overflow.retain(|pending| keep(pending));
+        self.resting.retain(|_, pending| keep(pending));
+        self.for_turn.retain(|pending| keep(pending));
     }
 
     fn may_forward(&self) -> bool {
@@ -169,13 +178,19 @@ impl Writer {
             deadline,
             steps,
             losses: 0,
+            met: (crate::slot::Lock::FREE, Time::ZERO),
             overdue: false,
         }));
     }
 
     pub fn is_idle(&self) -> bool {
         let Queues { waiting, overflow, forwarded, .. } = &self.queues;
-        waiting.is_empty() && self.batches.is_empty() && forwarded.is_empty() && overflow.is_empty()
+        waiting.is_empty()
+            && self.batches.is_empty()
+            && forwarded.is_empty()
+            && overflow.is_empty()
+            && self.queues.resting.is_empty()
+            && self.queues.for_turn.is_empty()
     }
 
     pub fn steps_begun(&mut self) -> impl Iterator<Item = CommitStep> {
@@ -290,6 +305,28 @@ impl Writer {
             batch.report(shared, &mut self.queues);
             self.spare_batches.push(batch);
         }
+        while let Some(first) = self.queues.resting.first_entry()
+            && shared.is_due(first.key().0)
+        {
+            self.queues.waiting.push_back(first.remove());
+        }
+        if *WAY == Way::Turns {
+            let Queues { waiting, hot, for_turn, .. } = &mut self.queues;
+            hot.expire(shared.now);
+            if self.batches.back().is_none_or(|batch| batch.stage != Stage::Locking) {
+                for _ in 0..waiting.len() {
+                    let Some(pending) = waiting.pop_front() else { break };
+                    if hot.are_locked_by(&pending.steps) {
+                        for_turn.push_back(pending)
+                    } else {
+                        waiting.push_back(pending)
+                    }
+                }
+            }
+            if !for_turn.is_empty() {
+                self.receipts.ask_for_turn();
+            }
+        }
         if self.may_start_batch() {
             self.start_batch(shared, view, outbox, stay);
         }
@@ -320,7 +357,9 @@ impl Writer {
 
     /// Only one batch takes locks at a time. Updates gather meanwhile, so batches grow with the load.
     fn may_start_batch(&self) -> bool {
-        (!self.queues.waiting.is_empty() || (!self.queues.overflow.is_empty() && self.queues.may_forward()))
+        (!self.queues.waiting.is_empty()
+            || self.receipts.has_turn()
+            || (!self.queues.overflow.is_empty() && self.queues.may_forward()))
             && self.batches.len() < BATCHES_IN_FLIGHT
             && self.batches.back().is_none_or(|batch| batch.stage != Stage::Locking)
     }
@@ -341,9 +380,20 @@ impl Writer {
         {
             queues.pack(shared, &mut batch.parcel, pending);
         }
+        if self.receipts.has_turn() {
+            self.receipts.use_turn(self.last_batch);
+            while let Some(pending) = queues.for_turn.pop_front_if(|next| make_room(next)) {
+                pending
+                    .steps
+                    .iter()
+                    .filter(|step| step.needs_lock())
+                    .for_each(|step| queues.hot.note(step.place));
+                batch.admit(pending);
+            }
+        }
         queues.hot.expire(shared.now);
         while let Some(pending) = queues.waiting.pop_front_if(|next| make_room(next)) {
-            if queues.hot.are_locked_by(&pending.steps) {
+            if WAY.combines() && queues.hot.are_locked_by(&pending.steps) {
                 queues.forward(shared, &mut batch.parcel, pending)
             } else {
                 batch.admit(pending)

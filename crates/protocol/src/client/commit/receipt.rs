@@ -42,11 +42,35 @@ pub struct Receipts {
     /// How long it usually does.
     usual_wait: Duration,
     announced_wait: BatchNumber,
+    turns_asked: u64,
+    told_turns_asked: u64,
+    /// The batch that each of the last two turns was used for, by the turn's number.
+    turns_used: [(u64, BatchNumber); 2],
+    /// Its place in the queue for turns, as last seen.
+    place: Option<u32>,
 }
 
 impl Receipts {
     pub fn new(shared: &mut Shared) -> Receipts {
         Receipts { serial: shared.serials.take(), told_at: shared.now, ..Receipts::default() }
+    }
+
+    fn wants_turn(&self) -> bool {
+        self.turns_asked > self.turns_used[0].0
+    }
+
+    pub fn ask_for_turn(&mut self) {
+        if !self.wants_turn() {
+            (self.turns_asked, self.place) = (self.turns_asked + 1, None);
+        }
+    }
+
+    pub fn has_turn(&self) -> bool {
+        self.wants_turn() && self.place == Some(0)
+    }
+
+    pub fn use_turn(&mut self, batch: BatchNumber) {
+        self.turns_used = [(self.turns_asked, batch), self.turns_used[0]];
     }
 
     /// Silence is not the only sign: a sequencer that does not know that it was dropped still answers.
@@ -55,7 +79,8 @@ impl Receipts {
     }
 
     pub fn answer(&mut self, shared: &mut Shared, part: usize, words: &[u64], queues: &mut Queues) {
-        let (LOOK, [closed, verdicts_issued, verdicts @ ..]) = (part, words) else { return };
+        let (LOOK, [closed, verdicts_issued, turn, verdicts @ ..]) = (part, words) else { return };
+        self.place = (turn >> 16 == self.turns_asked).then_some(*turn as u16 as u32);
         verdicts.iter().for_each(|&word| queues.take_verdict(shared, Verdict::from_word(word)));
         self.verdicts_taken += verdicts.len() as u64;
         if *closed > self.closed.0 || *verdicts_issued > self.verdicts_issued {
@@ -70,6 +95,12 @@ impl Receipts {
     /// Looking more often than a few times for each cut would only load the sequencer's agent.
     fn plan_look(&mut self, now: Time) {
         let pause = (self.usual_wait.max(now.saturating_sub(self.waiting_since)) / 6).min(PAUSE_MAX);
+        // The nearer its turn, the more often it looks, so that the hand-over loses no time.
+        let pause = match self.place.filter(|_| self.wants_turn()) {
+            Some(place) if self.ready == self.closed => place.saturating_sub(1) * Duration::from_micros(200),
+            Some(place) => pause.min(place.saturating_sub(1) * Duration::from_micros(200)),
+            None => pause,
+        };
         self.next_look =
             if pause < PAUSE_MIN || self.verdicts_issued > self.verdicts_taken { now } else { now + pause };
     }
@@ -95,14 +126,24 @@ impl Receipts {
         } else {
             self.verdicts_taken > self.told.1
         };
-        if newly_ready || is_due {
+        let newly_asked = std::mem::replace(&mut self.told_turns_asked, self.turns_asked) < self.turns_asked;
+        if newly_ready || is_due || newly_asked {
+            let finished =
+                self.turns_used.iter().find(|(_, batch)| *batch <= self.ready).map_or(0, |used| used.0);
             (self.told, self.told_at, self.pulse) = ((self.ready, self.verdicts_taken), now, self.pulse + 1);
             outbox
                 .request(view.sequencer(), key, tags::tag(RECEIPT, self.serial, TELL))
                 .write(
                     BOARD,
                     board::ready(stay.seat),
-                    &[stay.incarnation.0, self.ready.0, self.verdicts_taken, self.pulse],
+                    &[
+                        stay.incarnation.0,
+                        self.ready.0,
+                        self.verdicts_taken,
+                        self.pulse,
+                        self.turns_asked,
+                        finished,
+                    ],
                 )
                 .flush(BOARD);
         }
@@ -110,12 +151,15 @@ impl Receipts {
             shared.wake = shared.wake.min(self.next_look.max(now));
             return Some(CommitStep::Ready);
         }
-        if self.looking || !(self.ready > self.closed || forwarded) || !shared.is_due(self.next_look) {
+        if self.looking
+            || !(self.ready > self.closed || forwarded || self.wants_turn())
+            || !shared.is_due(self.next_look)
+        {
             return None;
         }
         self.looking = true;
         let mut request = outbox.request(view.sequencer(), key, tags::tag(RECEIPT, self.serial, LOOK));
-        request.read(BOARD, 2, [board::receipt(stay.seat)]);
+        request.read(BOARD, 3, [board::receipt(stay.seat)]);
         if self.verdicts_issued > self.verdicts_taken {
             let before_wrapping = FORWARDED_MAX - self.verdicts_taken as usize % FORWARDED_MAX;
             let count = before_wrapping.min((self.verdicts_issued - self.verdicts_taken) as usize);

@@ -182,7 +182,7 @@ impl Holdings {
     pub fn committed(&mut self, index: HoldingIndex, with_others: bool, now: Time) {
         let holding = &mut self.all[index.0 as usize];
         holding.commits = holding.commits.saturating_add(1);
-        if with_others || holding.commits > 2 {
+        if *crate::way::WAY == crate::way::Way::Combiner && (with_others || holding.commits > 2) {
             holding.keep_until = now + LINGER;
         }
     }

@@ -71,12 +71,14 @@ impl Sequencer {
     fn take_ready_lines(&mut self, cut: &mut Cut) -> Vec<Seat> {
         let (mut silent, mut advances) = (Vec::new(), Vec::new());
         for (&seat, watched) in &mut self.writers {
-            let [incarnation, ready, verdicts_taken, pulse, ..] = self.board.read_line(board::ready(seat));
+            let [incarnation, ready, verdicts_taken, pulse, turns_asked, turns_finished, ..] =
+                self.board.read_line(board::ready(seat));
             if incarnation != watched.incarnation.0 || pulse == watched.pulse {
                 silent.extend((self.running >= watched.heard + PATIENCE).then_some(seat));
                 continue;
             }
             (watched.pulse, watched.heard) = (pulse, self.running);
+            self.turns.hear(seat, turns_asked, turns_finished);
             let (writer, account) =
                 (Stay { seat, incarnation: watched.incarnation }, &self.ledger.seats[&seat].1);
             let batch = BatchNumber(
@@ -98,6 +100,7 @@ impl Sequencer {
         if let Some(Watched { incarnation, .. }) = self.writers.remove(&seat) {
             tracing::info!(writer = %incarnation, cut = %cut.number, reason, "evicting a writer");
             self.combiner.abandon(incarnation);
+            self.turns.evict(seat);
             self.record(cut, Event::Evict(seat));
             if !Rule::R8.holds() {
                 self.standing.remove(&incarnation);

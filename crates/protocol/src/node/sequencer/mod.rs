@@ -4,6 +4,7 @@
 
 mod draft;
 mod tables;
+mod turns;
 
 use super::applier::Applier;
 use super::combiner::Combiner;
@@ -73,6 +74,7 @@ pub struct Sequencer {
     running: Duration,
     last_closed_at: Time,
     paused: bool,
+    turns: turns::Turns,
 }
 
 impl Sequencer {
@@ -100,6 +102,7 @@ impl Sequencer {
             running: Duration::ZERO,
             last_closed_at: shared.now,
             paused: false,
+            turns: turns::Turns::default(),
         })
     }
 
@@ -163,6 +166,7 @@ impl Sequencer {
                     .flush(BOARD);
             }
         }
+        self.turns.publish(&self.board);
         self.combiner.drive(shared, post, outbox, &self.ledger, &self.standing, self.running);
         if self.open.is_none() && !self.paused && self.combiner.has_ready_batch() {
             shared.wake = shared.now;
@@ -175,6 +179,7 @@ impl Sequencer {
         // Before any receipt, so that a read that follows an acknowledgement sees the update.
         self.board.store(board::CLOSED, cut.number.0);
         self.issue_receipts(&cut);
+        self.turns.cut_closed();
         self.combiner.cut_closed(self.ledger.seats[&COMBINER_SEAT].1.last_batch);
         if cut.events.iter().any(|event| matches!(event, Event::Join(..) | Event::Evict(_))) {
             self.standing = self.writers.values().map(|watched| watched.incarnation).collect();
@@ -197,7 +202,10 @@ impl Sequencer {
         let mut seats: Vec<Seat> = cut.advances.iter().map(|advance| advance.seat).collect();
         for event in &cut.events {
             match *event {
-                Event::Join(seat, _) => seats.push(seat),
+                Event::Join(seat, _) => {
+                    self.board.store(board::receipt(seat) + 16, 0);
+                    seats.push(seat)
+                }
                 Event::Decided(seat, writer, ref verdicts) => {
                     let Some(watched) =
                         self.writers.get_mut(&seat).filter(|watched| watched.incarnation == writer)
