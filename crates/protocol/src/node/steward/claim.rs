@@ -3,6 +3,7 @@
 //! It may fail at any step, and be overtaken at any step. Nothing is discarded before the register
 //! records the map as opened, so another claim simply starts again, perhaps with other members.
 
+use super::announce;
 use super::watch::Watch;
 use crate::Time;
 use crate::ids::{Epoch, NodeId};
@@ -230,11 +231,7 @@ impl Claim {
             sequencer.set_paused(false);
         }
         if opened.epoch == self.epoch {
-            let message = message::encode(&Question::Open(Arc::clone(opened)));
-            for member in &self.members {
-                let peer = outbox.peer(member.address);
-                outbox.call(peer, tags::tag(purpose::CLAIM, 0, 0), &message);
-            }
+            announce(outbox, opened, &self.members);
         }
     }
 }

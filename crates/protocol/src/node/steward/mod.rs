@@ -13,8 +13,8 @@ use crate::Time;
 use crate::ids::{Epoch, NodeId};
 use crate::layout::MEMBERS_MAX;
 use crate::map::{COPIES, Map, Member, Registered};
-use crate::message::{Answer, Applicant, Condition};
-use crate::tags::Label;
+use crate::message::{self, Answer, Applicant, Condition, Question};
+use crate::tags::{self, Label};
 use claim::{Claim, Progress};
 use farline_fabric::Outbox;
 use std::collections::{BTreeMap, BTreeSet};
@@ -89,6 +89,15 @@ pub struct Steward {
 
 fn machines<'a>(members: impl IntoIterator<Item = &'a Member>) -> usize {
     members.into_iter().map(|member| &member.machine).collect::<BTreeSet<_>>().len()
+}
+
+/// Tells `members` that the register records `map` as opened. Nobody waits for their answers.
+fn announce<'a>(outbox: &mut Outbox, map: &Arc<Map>, members: impl IntoIterator<Item = &'a Member>) {
+    let message = message::encode(&Question::Open(Arc::clone(map)));
+    for member in members {
+        let peer = outbox.peer(member.address);
+        outbox.call(peer, tags::tag(purpose::CLAIM, 0, 0), &message);
+    }
 }
 
 impl Steward {

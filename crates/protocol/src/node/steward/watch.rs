@@ -3,7 +3,7 @@
 //! A probe is answered by the node's own thread, through its agent, so it tests the network, the agent
 //! and the applier's thread together. The answer says whom that node suspects.
 
-use super::machines;
+use super::{announce, machines};
 use crate::Time;
 use crate::ids::{MemberIndex, NodeId};
 use crate::map::{Map, Member};
@@ -32,6 +32,8 @@ const LAG_LIMIT: Duration = Duration::from_millis(1500);
 const RECOVERY: Duration = Duration::from_secs(3);
 /// A node of which at most one in so many members complain is not itself at fault.
 const MEMBERS_PER_BAD_LINK: usize = 12;
+/// A member that has not heard by now that the map has opened is told, since the register may be down.
+const NEWS_LIMIT: Duration = Duration::from_millis(500);
 /// A longer gap between two looks was this node's own doing, and counts against nobody.
 const OWN_GAP_MAX: Duration = Duration::from_millis(150);
 
@@ -124,6 +126,12 @@ impl Watch {
                     .then(|| Applicant { member: shared.me.clone(), reaches_all });
                 let question = Question::Probe { applicant };
                 outbox.call(peer, tags::tag(purpose::PROBE, serial, index), &message::encode(&question));
+                let is_waiting =
+                    |condition: &Condition| condition.sealed == self.map.epoch && condition.serving.is_none();
+                if shared.now > self.began + NEWS_LIMIT && watched.condition.as_ref().is_some_and(is_waiting)
+                {
+                    announce(outbox, &self.map, [member]);
+                }
                 (watched.probe, watched.next_probe) = (Some((serial, Duration::ZERO)), shared.now + interval);
             }
         }
