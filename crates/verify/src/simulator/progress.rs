@@ -121,7 +121,8 @@ impl World {
                     && is_intact
                     && self.watch.hurt.is_empty()
                     && !self.watch.links_failed
-                    && self.register.holds.claimed == map.epoch);
+                    && self.register.holds.claimed == map.epoch
+                    && self.register.is_known());
             if inside().all(|index| neighbours[index] & group == group)
                 && holders.iter().all(|shard| shard & group != 0)
             {

@@ -35,6 +35,11 @@ impl Register {
         self.outages == 0 && paths.reach(from, REGISTER)
     }
 
+    /// Whether it has told anybody what it now holds. A swap whose answer is lost leaves that a secret.
+    pub fn is_known(&self) -> bool {
+        self.known.values().any(|&version| version == self.version)
+    }
+
     /// Returns what the register held before, if that has changed.
     pub fn handle(&mut self, stage: &mut Stage, paths: &Paths, visit: Visit) -> Option<Registered> {
         let mut before = None;

@@ -150,6 +150,9 @@ impl World {
             Event::Alarm(id) => self.stage.check_alarm(id),
             Event::Link(event) => self.network.handle(&mut self.stage, event),
             Event::Register(visit) => {
+                if !self.register.is_known() {
+                    self.watch.reconsider();
+                }
                 if let Some(before) = self.register.handle(&mut self.stage, &self.network.paths, *visit) {
                     self.watch.reconsider();
                     self.remember_stores();
