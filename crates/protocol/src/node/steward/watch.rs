@@ -75,12 +75,13 @@ impl Watch {
             Some(Watched { lag, unheard, ..Watched::default() })
         };
         let members = map.members.iter().map(|member| carried(member.id).unwrap_or_default()).collect();
+        let slow_until = old.map_or(Time::ZERO, |old| old.slow_until);
         Watch {
             map,
             members,
             began: shared.now,
-            has_seen_lag: false,
-            slow_until: Time::ZERO,
+            has_seen_lag: shared.now < slow_until,
+            slow_until,
             last_look: shared.now,
             all_well_since: None,
         }
