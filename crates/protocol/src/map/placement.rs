@@ -111,6 +111,8 @@ struct Loads {
     /// How many more there is memory for meanwhile.
     room: Vec<u64>,
     moves_left: Vec<u64>,
+    /// How many it is being sent.
+    incoming: Vec<usize>,
     fair_share: usize,
     order: Vec<usize>,
     random: fastrand::Rng,
@@ -122,7 +124,11 @@ impl Loads {
         let room = |(member, &held): (&Member, _)| {
             (member.memory_bytes / shard_bytes.max(1)).saturating_sub(held as u64)
         };
+        let rebuilding = |member| {
+            map.shard_ids().filter(|&shard| map.rebuilding_replicas(shard).contains(&member)).count()
+        };
         Loads {
+            incoming: map.indexes().map(rebuilding).collect(),
             room: map.members.iter().zip(&eventual).map(room).collect(),
             moves_left: vec![(MOVED_BYTES_MAX / shard_bytes.max(1)).max(1); eventual.len()],
             fair_share: COPIES * map.shards.len()
@@ -133,7 +139,7 @@ impl Loads {
         }
     }
 
-    /// The least loaded member that `suits`, has room, and is on a machine apart from `others`.
+    /// The least burdened member that `suits`, has room, and is on a machine apart from `others`.
     fn lightest(
         &mut self,
         members: &[Member],
@@ -149,12 +155,14 @@ impl Loads {
             .iter()
             .copied()
             .filter(|&node| self.room[node] > 0 && suits(self, node) && is_apart(node));
-        eligible.min_by_key(|&node| (members[node].draining, self.eventual[node]))
+        // A member that is sent much at once holds up every cut, however little it holds so far.
+        eligible.min_by_key(|&node| (members[node].draining, self.incoming[node], self.eventual[node]))
     }
 
     fn add(&mut self, replicas: &mut Replicas, node: usize) {
         replicas.members.push(MemberIndex(node as u16));
         self.eventual[node] += 1;
+        self.incoming[node] += 1;
         self.room[node] -= 1;
     }
 
@@ -234,6 +242,17 @@ mod tests {
         let second = follow(&first, first.members[2..].to_vec(), false);
         assert!(second.takes_updates() && second.short_shards() > 0 && heaviest(&second) <= 50);
         assert_eq!(settle(second).short_shards(), 0);
+    }
+
+    #[test]
+    fn a_member_that_is_still_empty_is_not_sent_all_that_a_lost_one_held() {
+        let first = Map::first(7, Epoch(1), (0..63).map(|number| member(number, number)).collect());
+        let second =
+            follow(&first, first.members[1..].iter().cloned().chain([member(63, 63)]).collect(), false);
+        let sent = |member| {
+            second.shard_ids().filter(|&shard| second.rebuilding_replicas(shard).contains(&member)).count()
+        };
+        assert!(second.short_shards() > 40 && second.indexes().all(|member| sent(member) <= 2));
     }
 
     #[test]

@@ -348,12 +348,14 @@ impl Steward {
         let is_new = |applicant: &&Member| {
             members.iter().all(|member| member.id != applicant.id && member.address != applicant.address)
         };
+        // A change of map starts the streams again, and restoring three copies comes first.
+        let is_restoring = watch.map.short_shards() > 0 && watch.map.takes_updates() && !watch.all_rebuilt();
         let newcomers: Vec<_> = self
             .applicants
             .values()
             .filter_map(|(applicant, _)| applicant.reaches_all.then_some(&applicant.member))
             .filter(is_new)
-            .take(MEMBERS_MAX - members.len())
+            .take(if is_restoring { 0 } else { MEMBERS_MAX - members.len() })
             .cloned()
             .collect();
         let tables_changed =
