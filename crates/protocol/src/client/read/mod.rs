@@ -30,6 +30,7 @@ const LONG_READ_WORDS: usize = 1 << 19;
 /// Buffers up to this size are used again, once the caller has let go of their records.
 const SPARE_BUFFER_WORDS_MAX: usize = 1 << 21;
 const SPARE_BUFFERS_MAX: usize = 16;
+const LONG_TRIP: Duration = Duration::from_millis(6);
 const PAUSE_AFTER_FAULT: Duration = Duration::from_millis(5);
 
 #[derive(Debug)]
@@ -161,7 +162,7 @@ impl Reader {
                 keeping.next_try = shared.now + RETRY_INTERVAL;
             }
         }
-        while !self.waiting.is_empty() && self.may_start_round() && shared.is_due(self.not_before) {
+        while !self.waiting.is_empty() && self.may_start_round(shared) && shared.is_due(self.not_before) {
             if self.waiting[0].at.is_some_and(|at| at.epoch > view.map().epoch) {
                 // Another client took the snapshot, under a map that this one has yet to learn.
                 shared.doubt = true;
@@ -175,9 +176,16 @@ impl Reader {
         }
     }
 
-    /// While a short round is on its first trip, new reads gather, so that messages stay large.
-    fn may_start_round(&self) -> bool {
-        self.rounds.len() < ROUNDS_IN_FLIGHT && !self.rounds.iter().any(Round::is_short_first_trip)
+    /// While a short round is on its first trip, new reads gather, so that messages stay large. Only
+    /// where trips are long is that wait worth a second round.
+    fn may_start_round(&self, shared: &mut Shared) -> bool {
+        let mut short = self.rounds.iter().filter(|round| round.is_short_first_trip());
+        self.rounds.len() < ROUNDS_IN_FLIGHT
+            && match (short.next(), short.next()) {
+                (None, _) => true,
+                (Some(round), None) => shared.is_due(round.started + LONG_TRIP),
+                (Some(_), Some(_)) => false,
+            }
     }
 
     /// Takes the reads at the head of the queue that are of the same state.
