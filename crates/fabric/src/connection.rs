@@ -195,8 +195,9 @@ impl Inbound {
         !self.unpacked.is_empty()
     }
 
+    /// What has arrived and is not taken, the rest of a packed frame included.
     pub fn waiting_bytes(&self) -> usize {
-        self.end_bytes - 8 * self.start_words
+        self.end_bytes - 8 * self.start_words + 8 * self.untaken.len()
     }
 }
 

@@ -44,10 +44,10 @@ impl QueueName {
     }
 }
 
-/// A header whose length is filled in when the frame is queued.
 /// Either way: whole frames, packed. The tag is their number of words.
 pub const PACKED: u16 = 16;
 
+/// A header whose length is filled in when the frame is queued.
 pub fn header(kind: u16, peer: u16, tag: u64) -> Header {
     Header { body_words: 0, kind, peer, tag, key: 0 }
 }

@@ -88,8 +88,8 @@ fn one_agent_cannot_be_passed_off_as_another() {
     assert_eq!(node.agent.counters().requests, 0);
 }
 
-#[test]
-fn frames_slipped_in_before_tls_starts_are_not_taken() {
+/// Passes on a true challenge with a forged answer behind it, both in the form that `wrap` gives them.
+fn assert_forgery_is_refused(wrap: fn(Vec<u8>) -> Vec<u8>) {
     let (node, middle) = (node(listener(), None, true), listener());
     let mut client = client(middle.local_addr().unwrap(), true);
     client.post(0).flush(REGION);
@@ -101,8 +101,21 @@ fn frames_slipped_in_before_tls_starts_are_not_taken() {
     far.write_all(&hello).unwrap();
     far.read_exact(&mut challenge).unwrap();
     let answer = [1 | 3 << 32, 0, 0, MARK];
-    near.write_all(&[&challenge, answer.as_bytes()].concat()).unwrap();
+    near.write_all(&wrap([&challenge, answer.as_bytes()].concat())).unwrap();
     assert_fault(&client.outcome(), "bytes came between the challenge and TLS");
+}
+
+#[test]
+fn frames_slipped_in_before_tls_starts_are_not_taken() {
+    assert_forgery_is_refused(|frames| frames);
+}
+
+#[test]
+fn frames_packed_in_with_the_challenge_are_not_taken() {
+    // A packed frame of fifteen words: its header, their lengths of eight bytes each, and a word to spare.
+    assert_forgery_is_refused(|frames| {
+        [[17u64 | 16 << 32, 15, 0].as_bytes(), &[0x88; 8], &frames, &[0; 8]].concat()
+    });
 }
 
 #[test]
