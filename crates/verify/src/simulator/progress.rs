@@ -102,9 +102,8 @@ impl World {
             .shard_ids()
             .map(|shard| map.whole_replicas(shard).iter().map(|member| of_member[member.index()]).sum())
             .collect();
-        let linked =
-            |near, far| paths.reach(machine(near), machine(far)) && paths.reach(machine(far), machine(near));
-        let neighbours: Vec<u32> = healthy.iter().map(|&near| set_of(&|far| linked(near, far))).collect();
+        let neighbours: Vec<u32> =
+            healthy.iter().map(|&near| set_of(&|far| self.are_linked(near, far))).collect();
         let all_members = of_member.iter().sum::<u32>();
         let is_intact = !of_member.contains(&0)
             && (0..healthy.len())
@@ -145,6 +144,23 @@ impl World {
         Outlook { can_read, can_update: most_machines == Some(COPIES), is_settled }
     }
 
+    /// The cluster may keep a member that is only slow, and then a worker needs that one too. One that is
+    /// also cut off from a healthy member excuses nobody: the cluster has 5 s to part the two.
+    fn slow_members_fit_to_keep(&self, can_read: &[ProcessId]) -> Vec<ProcessId> {
+        let members = self.register.holds.opened.iter().flat_map(|map| &map.members);
+        let members = members.filter_map(|member| self.process_of(member));
+        let healthy = members.clone().filter(|id| can_read.contains(id));
+        members
+            .filter(|&id| matches!(self.stage[id].health, Health::Slow(_)))
+            .filter(|&id| healthy.clone().all(|other| self.are_linked(id, other)))
+            .collect()
+    }
+
+    fn are_linked(&self, near: ProcessId, far: ProcessId) -> bool {
+        let (near, far) = (self.stage[near].machine, self.stage[far].machine);
+        self.network.paths.reach(near, far) && self.network.paths.reach(far, near)
+    }
+
     pub fn patrol(&mut self) -> Result<(), String> {
         let now = self.stage.now;
         self.stage.schedule(now + PATROL_INTERVAL, Event::Patrol);
@@ -159,12 +175,7 @@ impl World {
         }
         let Outlook { can_read, can_update, .. } = self.outlook();
         let (can_read, can_update) = (can_read.clone(), *can_update);
-        // The cluster may keep a member that is only a little slow, and then a worker needs that one too.
-        let members = self.register.holds.opened.iter().flat_map(|map| &map.members);
-        let slow: Vec<_> = members
-            .filter_map(|member| self.process_of(member))
-            .filter(|&id| matches!(self.stage[id].health, Health::Slow(_)))
-            .collect();
+        let slow = self.slow_members_fit_to_keep(&can_read);
         for (&id, worker) in self.workers.iter().filter(|&(&id, _)| self.stage[id].health == Health::Running)
         {
             let (process, excused) = (&self.stage[id], self.watch.excused.entry(id).or_default());
