@@ -43,6 +43,10 @@ const SHORT_GRACE: Duration = Duration::from_millis(400);
 const PROBATION: Duration = Duration::from_millis(300);
 /// A drained node may have opened the map that lets it go, and stays until the news has left.
 const FAREWELL: Duration = Duration::from_millis(300);
+/// A node that has been away for this long at a time takes no newcomers for a while. It would keep the
+/// members sealed for seconds, and of two members neither is dropped for being slow.
+const CRAWLING_GAP: Duration = Duration::from_millis(500);
+const CRAWLING_LASTS: Duration = Duration::from_millis(1500);
 /// An applicant counts for this long after its last probe.
 const APPLICATION_LASTS: Duration = Duration::from_millis(600);
 /// A change that nothing forces is not tried again sooner after it has failed.
@@ -84,6 +88,8 @@ pub struct Steward {
     intent: Option<Intent>,
     claim: Option<Claim>,
     next_tick: Time,
+    last_tick: Time,
+    crawling_until: Time,
     exit_at: Option<Time>,
 }
 
@@ -192,7 +198,10 @@ impl Steward {
         if !shared.is_due(self.next_tick) {
             return Ok(());
         }
-        self.next_tick = shared.now + TICK;
+        if shared.now > self.last_tick + CRAWLING_GAP {
+            self.crawling_until = shared.now + CRAWLING_LASTS;
+        }
+        (self.last_tick, self.next_tick) = (shared.now, shared.now + TICK);
         shared.is_due(self.next_tick);
         self.shunned.retain(|_, until| shared.now < *until);
         self.applicants.retain(|id, (_, heard)| {
@@ -354,7 +363,7 @@ impl Steward {
             .applicants
             .values()
             .filter_map(|(applicant, _)| applicant.reaches_all.then_some(&applicant.member))
-            .filter(is_new)
+            .filter(|applicant| is_new(applicant) && shared.now >= self.crawling_until)
             .take(if is_restoring { 0 } else { MEMBERS_MAX - members.len() })
             .cloned()
             .collect();
