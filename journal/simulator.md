@@ -49,7 +49,8 @@ R2 needs real threads, and is tested in the fabric.
 Eight changes by hand, 2,400 seeds each, before node faults were added: it caught no fence after `applied`, no flush
 after a post, a horizon off by one, joining while verdicts were owed, not abandoning an evicted writer's updates, and
 2.1 s of patience with a writer. It missed no fence before the horizon, which needs a ring to lap within one request.
-It also missed refusing on a torn slot, which matters only to a condition on two lines of one record.
+It also missed refusing on a torn slot, which matters only to a condition on two lines of one record. Each of those two
+now has a story in `crates/protocol/tests/stories/session.rs`, which fails with the change made.
 
 R7 first failed 1 seed in 2,400, because a cut-off client's reads queued behind others that could not finish. Workers
 that read only from their own machine made it 14 in 1,800. R10 was first taken out by not stopping at Seal, which
@@ -68,6 +69,7 @@ Wrong answers and lost copies:
 | 828 | A cut-off client read another's snapshot, of a later epoch, from a dropped node. | A snapshot names its epoch. |
 | 761 | After a spell on two machines, a new primary did not know which records still needed a third copy. (Also found and fixed apart from the simulator.) | The duty travels with the images. |
 | 26123 | The register was down for 8 s, two members died, and the waiting map then dropped the last copy of a shard. | Give the claim up. |
+| 1050362, 2114922 | A node that was slow, or had just woken, dropped the healthy ones that accused it. | It does not argue for 1.5 s after the end of its own gap. |
 | 11362, 52391 | Healthy nodes were dropped for accusing a node that could not be spared: one that had just woken, or was slow. | Wait for fresh suspicions; never call the last copy too slow. |
 
 Stalls over 5 s:
@@ -81,13 +83,57 @@ Stalls over 5 s:
 | 1414, 12730, 59762 | A node that added some 200 ms to every step was kept, hid behind changes of map, or was taken back. | A late probe counts whole, from 150 ms; lag and silence carry over. |
 | 61592, 79343, 82949, 96494 | With a slow member, each unforced change restarted the updates that the last had restarted. | They wait 3 s. |
 | 275 | An old snapshot was 5 s of trips away on a slow node. | After 2.5 s it is too old. |
+| 1048860 | A drained node exited before it had announced its last map, while the register was down. | It stays for 300 ms. |
+| 2200810 and five more | While links flapped, the way back to a snapshot began again at every reset. | Post only the failed request again. |
+| 2304467 | Two machines sat out the 2 s after a failed change, though the member that had failed it was gone. | A map with too few machines ends the pause. |
+| 2306616 | The late answer to an old call gave a stalled link another 3 s. | It does not count while requests are owed. |
+| 2412173 | A claimant never heard that its map had opened, and then the register went down. | Those who know tell it. |
+| 2405487 | A slow sequencer made two changes of map in a row. | Its own slowness carries over. |
+| 2409065 | A failover, then a contended update through a member that was just quick enough to be kept. | **None.** See "The slack". |
 
 Design B without node faults passed its first 30,000 seeds.
 
-Four failures were the simulator's own, and its model was changed. Links that are reset for ever count as a new fault
-each time. Calls overtook a stalled link's requests, which kept it from breaking. A slow node lost its core after
-every line and every one-record step while its probes sailed through; now frames and wake-ups are slow alike. A client
-is excused if it cannot reach a group that the cluster may rightly choose, even one that has no way to the register.
+## Changes to the model after a failure
+
+Each was reviewed by somebody who had not made it, except the last.
+
+| change | verdict |
+| --- | --- |
+| While links flap, every reset was a new fault, so no wait was timed. | **It hid a bug**: 6 of 15,750 seeds failed without it (2200810). Removed. |
+| Calls no longer overtake a stalled link's requests. | Right: the agent takes both from one stream, in order. The same trouble remained for calls already taken, and was real (2306616). |
+| A slow node's frames and wake-ups are slow alike, and it keeps its core between steps. | Fair for a starved process. It leaves out a node whose applier is slow while its probes are prompt. |
+| A client was excused if it could not reach every group that had all shards. | **Too wide**: two machines that were cut off with a copy of everything excused the other three's clients. Now only groups with as many machines as can be had, up to three, count. |
+| A client that is cut off from a slow member is excused (1824). | Right: it would be if that member were healthy. |
+| R10 is taken out by leaving the old keys in force. | Sound, but half the rule. A story now covers ignoring Seal, Settle and Open of an earlier epoch, and fails without any one of the three. |
+| Three lines of `must-happen.txt` were renamed. | Stricter: one became two, and both are required. |
+| No service is expected when the register opened a map, lost the answer and went down (2423762). | No node can know that map, and the 5 s need the register. Not reviewed. |
+
+The review also found that waits were looked at every 50 ms and rounded down, so the 4.95 s of an earlier sweep may
+have been 5. They are now rounded up.
+
+## The slack
+
+The longest stalls are of three kinds.
+
+- Fewer than three machines are left. They wait 1.5 s longer before they claim, so reads stall for 3.4 to 4.1 s.
+- A link between two of only three nodes stalls. One is dropped, and can be taken back only when the link breaks: 3.7 to 4 s.
+- A member adds up to 110 to 200 ms to every step, which is too little to be dropped soon. A contended update then takes
+  up to 3 s, and a failover before it 2 s more. **This can pass 5 s.** The seeds that did were stopped there.
+
+To study the last kind, a scratch build made half the faults slow nodes, of 80 to 300 ms. With 8,000 seeds each:
+
+| | stalls over 5 s | the longest of 250 seeds, median |
+| --- | --- | --- |
+| as it is | 1 | 3.89 s |
+| a probe is late from 100 ms, not 150 | 0 | 3.49 s |
+| as it was before losers of a lock tried again sooner | 1 | 4.05 s |
+| as it was, with 100 ms | 1 | 3.55 s |
+| as it was, with the combiner after one lost lock | 0 | 3.77 s |
+| the same, but only for updates that have waited through a fault | 4 | 3.96 s |
+
+None was taken. The 100 ms would make a busy node likelier to be dropped, and there was no time to try that on real
+machines. These runs also showed a healthy node dropped for accusing two or three slow ones at once, and a read of an
+old snapshot that took over 5 s on a slow node behind a stalled link. Neither is fixed.
 
 ## The last sweep
 
@@ -121,3 +167,4 @@ another such failure in every few tens of thousands of new seeds.
 A node's turn is atomic, so the order of the applier's own writes is not tested, nor are the real agent, relay and
 threads: `journal/chaos.md` covers those. It takes no checkpoint. It uses unsigned integers and two comparisons only.
 Images that wait for fresh memory are counted as held without being seen. Clocks run at the same rate.
+It has at most 10 nodes, so it never reaches the longer patience with one bad link, which starts at 12 members.
