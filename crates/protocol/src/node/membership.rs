@@ -75,9 +75,12 @@ impl Membership {
         self.applier.as_ref().map(|applier| &applier.ledger)
     }
 
-    /// Whether it has the whole of every shard that the map gives it.
+    /// Whether it has the whole of every shard that the map gives it, and is ready for the next map. That
+    /// would end a checkpoint, so one that merely evens things out waits.
     pub fn is_rebuilt(&self) -> bool {
-        self.serving.as_ref().is_some_and(|serving| serving.rebuild.is_complete())
+        let may_wait = || self.post.as_ref().is_some_and(|post| post.map.short_shards() == 0);
+        let holds_back = self.applier.as_ref().is_some_and(Applier::is_walking) && may_wait();
+        self.serving.as_ref().is_some_and(|serving| serving.rebuild.is_complete()) && !holds_back
     }
 
     pub fn sequencer(&mut self) -> Option<&mut Sequencer> {

@@ -4,7 +4,8 @@ use crate::{CLUSTER, SHAPE, map, member, table};
 use farline_fabric::verbs::Header;
 use farline_fabric::{Fault, Memory, Outbox, Peer, Tag};
 use farline_protocol::Time;
-use farline_protocol::ids::{BatchNumber, CutNumber, Epoch, Incarnation, Seat};
+use farline_protocol::errand::WalkOrder;
+use farline_protocol::ids::{BatchNumber, CutNumber, Epoch, ErrandId, Incarnation, Seat};
 use farline_protocol::layout::{self, BATCH_BYTES, BATCHES_IN_FLIGHT, BOARD, CUT, INBOXES, board};
 use farline_protocol::ledger::{Cut, Event, Ledger};
 use farline_protocol::map::{Map, Registered};
@@ -219,4 +220,24 @@ fn one_bad_link_is_waited_out_for_longer_in_a_large_cluster_but_within_the_promi
         time_of_claim(newcomer, &Registered { claimed: new.epoch, opened, ..Registered::default() })
     });
     assert!(waits[0] < Time::from_millis(800) && (1800..2500).contains(&waits[1].as_millis()), "{waits:?}");
+}
+
+#[test]
+fn a_change_of_map_that_only_evens_things_out_waits_for_a_checkpoint() {
+    let mut newcomer = Newcomer::start();
+    newcomer.change_map(&map(1, &[1, 2, 3], 3), &map(2, &[1, 2, ME], 3));
+    newcomer.apply_cut(LAST.next(), Vec::new());
+    let order = WalkOrder { errand: ErrandId(1), save: true, unix_milliseconds: 0 };
+    newcomer.apply_cut(LAST.next().next(), vec![Event::Walk(order)]);
+    let walks: Vec<_> = std::iter::from_fn(|| newcomer.node.next_effect()).collect();
+    let mut says_it_is_ready = || {
+        newcomer.call(&message::encode(&Question::Probe { applicant: None }));
+        std::iter::from_fn(|| newcomer.node.next_effect()).any(|effect| {
+            let Effect::Answer(_, words) = effect else { return false };
+            matches!(message::decode(&words), Ok(Answer::Alive(Condition { rebuilt: true, .. })))
+        })
+    };
+    assert!(!says_it_is_ready());
+    drop(walks);
+    assert!(says_it_is_ready());
 }

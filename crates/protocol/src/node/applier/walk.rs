@@ -69,8 +69,12 @@ impl Handover {
 }
 
 impl Applier {
+    pub fn is_walking(&self) -> bool {
+        self.handover.as_ref().is_some_and(|handover| !handover.has_ended())
+    }
+
     pub(super) fn start_walk(&mut self, shared: &mut Shared, post: &Post, cut: CutNumber, order: WalkOrder) {
-        let walk = if self.handover.as_ref().is_some_and(|handover| !handover.has_ended()) {
+        let walk = if self.is_walking() {
             Err("another checkpoint or verification is under way".into())
         } else {
             let (map, unix_milliseconds) = (&post.map, order.unix_milliseconds);
