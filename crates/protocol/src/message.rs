@@ -100,6 +100,8 @@ pub enum Answer {
         seat: Seat,
         /// Its new incarnation.
         incarnation: Incarnation,
+        /// The first incarnation of this epoch. The locks of earlier ones are void.
+        first_of_epoch: Incarnation,
         /// What became of the previous one, unless that is too long ago.
         account: Option<Account>,
     },

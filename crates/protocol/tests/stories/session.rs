@@ -64,9 +64,13 @@ impl Client {
         let description =
             Description { version: (self.map.epoch, 1), map: Arc::clone(&self.map), tables: vec![table()] };
         match question {
-            Question::Order(Order::Join { .. }) => {
-                Answer::Joined { description, seat: SEAT, incarnation: Incarnation(1), account: None }
-            }
+            Question::Order(Order::Join { .. }) => Answer::Joined {
+                description,
+                seat: SEAT,
+                incarnation: Incarnation(1),
+                first_of_epoch: Incarnation(1),
+                account: None,
+            },
             _ => Answer::Described(description),
         }
     }

@@ -8,7 +8,7 @@ use super::{BATCH, Pending, Queues};
 use crate::activity::Testimony;
 use crate::client::{Failure, Shared, View};
 use crate::fanout::Fanout;
-use crate::ids::{BatchNumber, TableId};
+use crate::ids::{BatchNumber, Incarnation, TableId};
 use crate::inbox::{Changes, Posts, Stay};
 use crate::slot::{self, LOCK_OFFSET, Lock};
 use crate::update::{Action, Change, Outcome, failed_condition, is_a_race};
@@ -213,6 +213,29 @@ impl Batch {
         for member in self.posts.members() {
             let (key, tag) = (view.map().writer_key(stay.incarnation), tags::tag(BATCH, self.serial, 0));
             self.posts.post(member, stay.seat, self.number, &mut outbox.request(view.peer(member), key, tag));
+            self.unanswered += 1;
+        }
+    }
+
+    /// Frees the locks that it met which were taken in earlier epochs, for its next try. A failover leaves
+    /// hundreds of thousands behind, which the combiner alone would take seconds to clear.
+    pub fn free_void_locks(
+        &mut self,
+        view: &View,
+        outbox: &mut Outbox,
+        stay: Stay,
+        first_of_epoch: Incarnation,
+    ) {
+        let is_void = |wanted: &&Wanted| wanted.found != Lock::FREE && wanted.found.holder() < first_of_epoch;
+        for Wanted { place, found, .. } in self.wanted.iter().filter(is_void) {
+            let (peer, key) =
+                (view.peer(view.map().primary(place.shard)), view.map().writer_key(stay.incarnation));
+            outbox.request(peer, key, tags::tag(BATCH, self.serial, 0)).compare_and_swap(
+                layout::table_region(place.table),
+                found.0,
+                Lock::FREE.0,
+                [place.offset + LOCK_OFFSET],
+            );
             self.unanswered += 1;
         }
     }

@@ -153,6 +153,7 @@ pub struct Writer {
     incarnations: [Option<Incarnation>; 2],
     /// The epoch in which it last joined.
     epoch: Epoch,
+    first_of_epoch: Incarnation,
     joining: Option<u32>,
     next_join: Time,
     /// Whether the waiting updates have yet to be checked against the tables that there are.
@@ -236,12 +237,14 @@ impl Writer {
         result: Result<&[u64], Fault>,
     ) -> Option<Description> {
         self.joining.take_if(|serial| *serial == label.serial)?;
-        let Answer::Joined { description, seat, incarnation, account } = control::parse(shared, result)?
+        let Answer::Joined { description, seat, incarnation, first_of_epoch, account } =
+            control::parse(shared, result)?
         else {
             return None;
         };
         self.settle(shared, account);
         self.stay = Some(Stay { seat, incarnation });
+        self.first_of_epoch = first_of_epoch;
         self.incarnations = [Some(incarnation), self.incarnations[0]];
         (self.last_batch, self.just_joined, self.next_join) = (BatchNumber(0), true, Time::ZERO);
         (self.receipts, self.epoch) = (Receipts::new(shared), description.map.epoch);
@@ -305,6 +308,7 @@ impl Writer {
             if batch.stage == Stage::Locking && batch.is_answered() {
                 let conflicts = shared.counters.lock_conflicts;
                 batch.decide_and_post(shared, view, outbox, stay, &mut self.queues);
+                batch.free_void_locks(view, outbox, stay, self.first_of_epoch);
                 self.receipts.testimony.lock_conflicts += shared.counters.lock_conflicts - conflicts;
                 self.steps_begun.push(CommitStep::Post);
                 shared.wake = if self.queues.waiting.is_empty() { shared.wake } else { shared.now };

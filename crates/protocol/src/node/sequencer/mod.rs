@@ -79,6 +79,7 @@ pub struct Sequencer {
     running: Duration,
     last_closed_at: Time,
     paused: bool,
+    first_of_epoch: Incarnation,
 }
 
 impl Sequencer {
@@ -107,6 +108,7 @@ impl Sequencer {
             running: Duration::ZERO,
             last_closed_at: shared.now,
             paused: false,
+            first_of_epoch: applier.ledger.next_incarnation,
         })
     }
 
@@ -200,7 +202,13 @@ impl Sequencer {
                 Owed::Snapshot(keep) => Answer::Kept(Snapshot::new(&post.map, cut.number, Some(keep))),
                 Owed::Seat { stay: Stay { seat, incarnation }, previous } => {
                     let account = previous.and_then(|previous| self.ledger.departed.get(&previous).cloned());
-                    Answer::Joined { description: description(), seat, incarnation, account }
+                    Answer::Joined {
+                        description: description(),
+                        seat,
+                        incarnation,
+                        first_of_epoch: self.first_of_epoch,
+                        account,
+                    }
                 }
             };
             shared.answer(call, &answer);
