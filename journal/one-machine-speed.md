@@ -57,7 +57,7 @@ An earlier, noisier session had pointed the same way, with a window of 2,048: on
 
 | tried | with | without |
 | --- | --- | --- |
-| Holding a client's writes while its link owes answers | 1.30, 1.36, 1.31 | no better than the rows of that session above |
+| Holding a client's writes while its link owes answers | 1.30, 1.36, 1.31 | 1.15 to 1.47, with one lane or three |
 | The same, on top of fewer threads, trips and looks | 1.46, 1.50, 1.71 | 1.47, 1.43, 1.66 |
 | Sending a cut before the combiner works | 2.36, under the profiler | 2.63 |
 | One batch of the combiner for each cut | 2.55; 1.71 with 14 workers | 2.36, 2.60; 1.83 |
