@@ -59,3 +59,18 @@ On 2 million vertices B takes 6.2, 5.6 and 5.1 s, and [A did not finish](louvain
 The job is millions of moves a second on skewed data, so half a millisecond on a lone update is the smaller loss.
 
 ## Many machines
+
+Moves a second, one run each. [A's runs](design-a-limits.md) were on machines of 4 cores, and so is the first row of B.
+
+| machines | design | `uniform` | `moves` | `hot-total` | `contended` | lone move |
+| --- | --- | --: | --: | --: | --: | --: |
+| 16 | A | 705 k | 17 k | 4.2 k | 1.4 k | 2.1 ms |
+| 16 | B as first built | 1,973 k | 1,425 k | 1,611 k | 408 k | 5.6 ms |
+| 16 of 8 cores | B | 3,989 k | 4,739 k | 4,582 k | 605 k | 6.8 ms |
+| 64 | A | 1,635 k | 34 k | 5.0 k | | |
+| 64 of 8 cores | B, window 2,048 | 9,758 k | 6,772 k | | | |
+
+B's `uniform` on 16 machines of 8 cores met a stall of 2 s. On 8 such machines, with none, `moves` reached 86% of
+`uniform` and `hot-total` 88%. On 64 the row is from before [races were kept from the combiner](many-machines.md); with
+2,000 M records `moves` has since reached 11.8 M. A's Louvain timed out on 8 and 16 machines, and B's took 76 s for a
+billion edges on 32.
