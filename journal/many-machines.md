@@ -62,8 +62,8 @@ The nodes' logs showed four causes:
 - **A machine loses many peers at once**, for more than 1.5 s. That is a real partial outage, and it is still dropped.
 - **A change of map was slow on a node that was being sent shards.** It gave back gigabytes and installed its whole
   backlog on the thread that answers probes, so it was dropped again. Both now go in steps.
-- **The emptiest node was sent everything.** After one drop, a node that had just rejoined was given most of 49 short
-  shards, and every cut waited for it: ten seconds at a tenth of the rate, and 66 s until three copies. A rebuild is now
+- **The emptiest node was sent everything.** After one drop, the rule of the least loaded gave the short shards to a
+  node that had just rejoined, and every cut waits for such a node: ten seconds at a tenth of the rate, and 66 s until three copies. A rebuild is now
   spread over all members, and nobody joins until it is done. The next two such drops had three copies again in 9 s.
 
 The five-minute run has not been repeated since the last of these fixes. The two shorter runs below have.
