@@ -72,6 +72,26 @@ killed together. Five runs in a row, with no violation. The targets are 2 s and 
 These are killed processes, whose links are refused at once. A machine that falls silent is noticed only after
 1.5 s: in `chaos` one costs about 1.8 s, and two in a row about 3.5 s.
 
+## An hour
+
+One run, built from 7f50a8f, with seed 87142258924237: **no violation**, and the longest stall was 3.35 s. Of its
+28,149,627 operations, 15,029,315 were reads, 10,925,543 committed and 1,309,098 were refused. 883,985 timed out (one in 16
+is given a deadline of under a second). 1,686 ended as unknown, of which 1,048 proved committed and 638 void.
+
+| fault | times | fault | times |
+| --- | --- | --- | --- |
+| kill | 130 | cut | 67 |
+| two kills at once | 48 | one-way cut | 80 |
+| power off | 69 | partial cut | 48 |
+| pause | 77 | two cut off together | 48 |
+| slow node | 67 | link resets | 48 |
+| restart at once | 48 | add | 48 |
+| restart at the same address | 148 | drain | 48 |
+| restart at a new address | 147 | worker killed | 119 |
+| worker paused | 113 | **all** | 1,353 |
+
+The hour was not repeated after later commits, which include the last of the simulator's fixes.
+
 ## Bugs found
 
 1. **No new client could connect while etcd was down**, though the nodes were serving. Clients now keep the

@@ -89,6 +89,7 @@ Stalls over 5 s:
 | 2306616 | The late answer to an old call gave a stalled link another 3 s. | It does not count while requests are owed. |
 | 2412173 | A claimant never heard that its map had opened, and then the register went down. | Those who know tell it. |
 | 2405487 | A slow sequencer made two changes of map in a row. | Its own slowness carries over. |
+| 3051559 | A very slow sequencer, one of two members, kept both sealed for seconds to take a newcomer. | After a gap of 500 ms it takes none for 1.5 s. |
 | 2409065 | A failover, then a contended update through a member that was just quick enough to be kept. | **None.** See "The slack". |
 
 Design B without node faults passed its first 30,000 seeds.
@@ -103,7 +104,7 @@ Each was reviewed by somebody who had not made it, except the last.
 | Calls no longer overtake a stalled link's requests. | Right: the agent takes both from one stream, in order. The same trouble remained for calls already taken, and was real (2306616). |
 | A slow node's frames and wake-ups are slow alike, and it keeps its core between steps. | Fair for a starved process. It leaves out a node whose applier is slow while its probes are prompt. |
 | A client was excused if it could not reach every group that had all shards. | **Too wide**: two machines that were cut off with a copy of everything excused the other three's clients. Now only groups with as many machines as can be had, up to three, count. |
-| A client that is cut off from a slow member is excused (1824). | Right: it would be if that member were healthy. |
+| A client that is cut off from a slow member is excused (1824). | Right: it would be if that member were healthy. Since narrowed to a member that the others can reach. |
 | R10 is taken out by leaving the old keys in force. | Sound, but half the rule. A story now covers ignoring Seal, Settle and Open of an earlier epoch, and fails without any one of the three. |
 | Three lines of `must-happen.txt` were renamed. | Stricter: one became two, and both are required. |
 | No service is expected when the register opened a map, lost the answer and went down (2423762). | No node can know that map, and the 5 s need the register. Not reviewed. |
@@ -118,7 +119,7 @@ The longest stalls are of three kinds.
 - Fewer than three machines are left. They wait 1.5 s longer before they claim, so reads stall for 3.4 to 4.1 s.
 - A link between two of only three nodes stalls. One is dropped, and can be taken back only when the link breaks: 3.7 to 4 s.
 - A member adds up to 110 to 200 ms to every step, which is too little to be dropped soon. A contended update then takes
-  up to 3 s, and a failover before it 2 s more. **This can pass 5 s.** The seeds that did were stopped there.
+  up to 3 s, and a failover before it 2 s more. **This can pass 5 s.** A run stops at 5 s, so by how much is not known.
 
 To study the last kind, a scratch build made half the faults slow nodes, of 80 to 300 ms. With 8,000 seeds each:
 
@@ -137,30 +138,27 @@ old snapshot that took over 5 s on a slow node behind a stalled link. Neither is
 
 ## The last sweep
 
-Seeds 0 to 100,007 at commit 7409811: no violation in 450 simulated hours, with 27.8 M updates committed, 3.3 M refused
-and 46.8 M reads. That took 7.5 minutes as 12 processes on a busy machine, or 54 ms a seed. (Threads share a memory
-map and the line locks, and an early comparison found them nearly three times as costly.) The longest stall was
-4.95 s, so there is little slack. Most of these seeds had been run while the bugs above were being fixed.
+Seeds 3,000,000 to 3,099,999 at commit d5fcd64: no violation in 450 simulated hours, with 27.7 M updates committed,
+3.4 M refused and 46.9 M reads. That took 5 minutes as 16 processes on a busy machine. (Threads share a memory map and
+the line locks, and an early comparison found them nearly three times as costly.) The longest stall was 4.37 s.
+
+These seeds were not new. They had been run once before, at 3a1402c, where one failed (3051559) and was fixed. Before
+that, 13 of some 120,000 other seeds had failed, while the checks were tightened and the bugs above were fixed.
 
 | fault | times | fault | times |
 | --- | --- | --- | --- |
-| worker paused | 40,460 | machine cut off | 44,643 |
-| worker killed | 20,169 | cut off one way | 16,836 |
-| node crashed | 31,897 | cut off from some | 16,391 |
-| machine crashed | 32,362 | a link lags | 25,406 |
-| node restarted | 68,701 | a link reset | 24,108 |
-| node paused | 16,514 | links flap | 49,300 |
-| node's thread stuck | 16,408 | register down | 15,447 |
-| node slow | 15,723 | register loses answers | 15,803 |
-| node added | 16,887 | node drained | 11,019 |
+| worker paused | 40,843 | machine cut off | 44,351 |
+| worker killed | 20,257 | cut off one way | 16,699 |
+| node crashed | 32,081 | cut off from some | 16,522 |
+| machine crashed | 31,827 | a link lags | 24,742 |
+| node restarted | 68,211 | a link reset | 24,277 |
+| node paused | 16,588 | links flap | 48,745 |
+| node's thread stuck | 16,444 | register down | 15,978 |
+| node slow | 15,531 | register loses answers | 16,083 |
+| node added | 16,890 | node asked to drain | 11,913 |
 
-72,076 of these struck the sequencer, and 61,113 came within 100 ms of a change in the register. In 1,879 runs three or more
+72,093 of these struck the sequencer, and 61,352 came within 100 ms of a change in the register. In 1,881 runs three or more
 machines failed or were dropped and a shard was lost; nothing wrong was served.
-
-Then 60,000 new seeds, from 1,000,000, found two more. In 1048860 a drained node exited before it had announced its last
-map, while the register was down; it now stays for 300 ms. In 1050362 a slow node dropped the healthy one that accused
-it; a node that sees its own gaps no longer argues. The long sweep has not been repeated since these two fixes. Expect
-another such failure in every few tens of thousands of new seeds.
 
 ## What it does not see
 
