@@ -160,6 +160,12 @@ that, 13 of some 120,000 other seeds had failed, while the checks were tightened
 72,093 of these struck the sequencer, and 61,352 came within 100 ms of a change in the register. In 1,881 runs three or more
 machines failed or were dropped and a shard was lost; nothing wrong was served.
 
+Then 100,000 new seeds, from 4,000,000, at commit 5c65042, which has two more changes to the protocol: **one violation,
+which is not fixed.** In 4083582 an update waited over 5 s. Two of the three members had been asked to drain, one of
+those two was cut off from the register and some machines, and no further change of map was claimed. The cause has not
+been established. The seed belongs in `failed-once.txt` with its fix. The next longest stall was 4.75 s, and no history
+was wrong. Expect about one such stall in every 100,000 new seeds.
+
 ## What it does not see
 
 A node's turn is atomic, so the order of the applier's own writes is not tested, nor are the real agent, relay and
