@@ -105,6 +105,8 @@ what changed, instead of 12 GB; and send a request round a stalled link through 
 
 ## 1,000 machines, on paper
 
+A run on 256 machines was prepared, and so many were not to be had. Everything beyond 64 here is arithmetic.
+
 Each machine can afford about 8,000 writes a second, and at the target rate carries 94,000 moves a second.
 
 | | 64 | 256 | 1,000 |
