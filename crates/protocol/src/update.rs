@@ -12,11 +12,33 @@ use std::cmp::Ordering;
 /// The most steps in one update, and in one batch.
 pub const STEPS_MAX: usize = 1 << 17;
 
+/// A batch takes no further update once it has this many steps. In the combiner, that bounds the verdicts
+/// in a cut, and how long the node's thread is away from its applier.
+const BATCH_STEPS: usize = 1 << 15;
+const _: () = assert!(BATCH_STEPS <= STEPS_MAX);
+
 /// How far [`is_a_race`] looks for conditions, so that it takes linear time.
 const RACE_STEPS_MAX: usize = 8;
 
 /// The steps of one update. Its conditions all see the state before it.
 pub type Steps = SmallVec<[Step; 10]>;
+
+/// Says when a batch is full, for a writer and for the combiner alike.
+#[derive(Debug, Default)]
+pub(crate) struct BatchRoom {
+    /// An update counts for one more than its steps, so that empty ones fill a batch too.
+    steps_taken: usize,
+}
+
+impl BatchRoom {
+    /// Takes room for an update of `steps` steps, if there is any. An update of any size fits in an empty batch.
+    #[inline]
+    pub fn take(&mut self, steps: usize) -> bool {
+        let fits = self.steps_taken == 0 || self.steps_taken + steps < BATCH_STEPS;
+        self.steps_taken += if fits { 1 + steps } else { 0 };
+        fits
+    }
+}
 
 /// How an update ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

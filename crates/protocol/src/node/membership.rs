@@ -6,7 +6,7 @@
 use super::applier::Applier;
 use super::rebuild::{Backlog, Rebuild};
 use super::sequencer::Sequencer;
-use super::{CallId, Post, Settings, Shared, purpose};
+use super::{CallId, Role, Settings, Shared, purpose};
 use crate::Time;
 use crate::activity::Activity;
 use crate::ids::{CutNumber, Epoch, NodeId};
@@ -39,7 +39,7 @@ pub struct Membership {
     /// The node's records. A newcomer gets one at Settle.
     applier: Option<Applier>,
     /// Its place in the last opened map that it has acted on.
-    post: Option<Post>,
+    role: Option<Role>,
     serving: Option<Serving>,
     /// What it had done under that map when it stopped serving.
     rebuilt: bool,
@@ -58,7 +58,7 @@ impl Membership {
             settings,
             sealed: Epoch(0),
             applier: None,
-            post: None,
+            role: None,
             serving: None,
             rebuilt: false,
             backlog: Backlog::new(),
@@ -68,7 +68,7 @@ impl Membership {
 
     /// The epoch that it serves in.
     pub fn serving(&self) -> Option<Epoch> {
-        self.serving.as_ref().and(self.post.as_ref()).map(|post| post.map.epoch)
+        self.serving.as_ref().and(self.role.as_ref()).map(|role| role.map.epoch)
     }
 
     pub fn ledger(&self) -> Option<&Ledger> {
@@ -78,7 +78,7 @@ impl Membership {
     /// Whether it has the whole of every shard that the map gives it, and is ready for the next map. That
     /// would end a checkpoint, so one that merely evens things out waits.
     pub fn is_rebuilt(&self) -> bool {
-        let may_wait = || self.post.as_ref().is_some_and(|post| post.map.short_shards() == 0);
+        let may_wait = || self.role.as_ref().is_some_and(|role| role.map.short_shards() == 0);
         let holds_back = self.applier.as_ref().is_some_and(Applier::is_walking) && may_wait();
         self.serving.as_ref().is_some_and(|serving| serving.rebuild.is_complete()) && !holds_back
     }
@@ -89,29 +89,29 @@ impl Membership {
 
     /// Those figures that follow from its place in the map.
     pub fn standing(&self) -> Activity {
-        let (Some(serving), Some(post), Some(applier)) = (&self.serving, &self.post, &self.applier) else {
+        let (Some(serving), Some(role), Some(applier)) = (&self.serving, &self.role, &self.applier) else {
             return Activity::default();
         };
         Activity {
-            epoch: Some(post.map.epoch.0),
-            takes_updates: post.takes_updates,
-            short_shards: post.map.short_shards() as u64,
+            epoch: Some(role.map.epoch.0),
+            takes_updates: role.takes_updates,
+            short_shards: role.map.short_shards() as u64,
             writers: serving.sequencer.as_ref().map(Sequencer::writer_count),
             table_bytes: applier
                 .ledger
                 .shard_bytes()
-                .saturating_mul(post.map.shards_of(post.me).count() as u64),
+                .saturating_mul(role.map.shards_of(role.me).count() as u64),
             rebuild_left_bytes: serving.rebuild.left_bytes(),
             ..Activity::default()
         }
     }
 
     pub fn describe(&self, known: Option<Version>) -> Answer {
-        let (Some(_), Some(post), Some(applier)) = (&self.serving, &self.post, &self.applier) else {
+        let (Some(_), Some(role), Some(applier)) = (&self.serving, &self.role, &self.applier) else {
             return not_now("the node is waiting for a map that includes it");
         };
-        let is_news = Some((post.map.epoch, applier.ledger.table_changes)) > known;
-        if is_news { Answer::Described(Description::new(&post.map, &applier.ledger)) } else { Answer::NoNews }
+        let is_news = Some((role.map.epoch, applier.ledger.table_changes)) > known;
+        if is_news { Answer::Described(Description::new(&role.map, &applier.ledger)) } else { Answer::NoNews }
     }
 
     pub fn order(&mut self, call: CallId, order: Order) -> Option<Answer> {
@@ -142,34 +142,34 @@ impl Membership {
     }
 
     pub fn drive(&mut self, shared: &mut Shared, outbox: &mut Outbox) -> io::Result<()> {
-        let (Some(serving), Some(post), Some(applier)) = (&mut self.serving, &self.post, &mut self.applier)
+        let (Some(serving), Some(role), Some(applier)) = (&mut self.serving, &self.role, &mut self.applier)
         else {
             return Ok(());
         };
-        if applier.step(shared, post)? {
-            serving.rebuild.cut_applied(shared, post, applier);
+        if applier.step(shared, role)? {
+            serving.rebuild.cut_applied(shared, role, applier);
         }
-        serving.rebuild.drive(shared, post, applier, outbox);
+        serving.rebuild.drive(shared, role, applier, outbox);
         applier.discard_some(shared);
         // R13: a cut counts as applied only once the rebuilding replicas have its images.
         let applied = applier.ledger.cut;
         if serving.told < applied && serving.rebuild.owes_nothing() && shared.is_due(serving.next_tell) {
             serving.told = applied;
             if serving.sequencer.is_some() {
-                applier.board.store(board::applied_by(post.me), applied.0);
+                applier.board.store(board::applied_by(role.me), applied.0);
             } else {
                 outbox
                     .request(
-                        post.peer(post.map.sequencer()),
-                        post.map.member_key(),
+                        role.peer(role.map.sequencer()),
+                        role.map.member_key(),
                         tags::tag(purpose::APPLIED, 0, 0),
                     )
-                    .write(BOARD, board::applied_by(post.me), &[applied.0])
+                    .write(BOARD, board::applied_by(role.me), &[applied.0])
                     .flush(BOARD);
             }
         }
         if let Some(sequencer) = &mut serving.sequencer {
-            sequencer.drive(shared, post, outbox);
+            sequencer.drive(shared, role, outbox);
         }
         Ok(())
     }
@@ -179,13 +179,13 @@ impl Membership {
         if Rule::R10.holds() {
             self.memory.revoke_all();
         }
-        let (Some(serving), Some(post), Some(applier)) = (self.serving.take(), &self.post, &mut self.applier)
+        let (Some(serving), Some(role), Some(applier)) = (self.serving.take(), &self.role, &mut self.applier)
         else {
             return Ok(());
         };
         self.closed = serving.sequencer.map(|sequencer| sequencer.resign(shared));
-        (self.rebuilt, self.backlog) = serving.rebuild.stop(shared, post, applier);
-        applier.catch_up(shared, post, None)
+        (self.rebuilt, self.backlog) = serving.rebuild.stop(shared, role, applier);
+        applier.catch_up(shared, role, None)
     }
 
     pub fn seal(
@@ -215,7 +215,7 @@ impl Membership {
             }
         } else if !self.can_adopt(&base) {
             return Ok(not_now("that map does not suit the node's tables"));
-        } else if self.post.as_ref().is_none_or(|post| post.map.epoch < base.epoch) {
+        } else if self.role.as_ref().is_none_or(|role| role.map.epoch < base.epoch) {
             // That map opened, and this node never heard.
             self.adopt(shared, outbox, base)?;
         }
@@ -234,10 +234,10 @@ impl Membership {
         if epoch != self.sealed || self.serving() == Some(epoch) {
             return Ok(not_now("a later step has come first"));
         }
-        match (&mut self.applier, &self.post, ledger) {
-            (Some(applier), Some(post), _) if Rule::R11.holds() => {
+        match (&mut self.applier, &self.role, ledger) {
+            (Some(applier), Some(role), _) if Rule::R11.holds() => {
                 let number = last.number;
-                applier.catch_up(shared, post, Some(last))?;
+                applier.catch_up(shared, role, Some(last))?;
                 if applier.ledger.cut < number {
                     return Ok(not_now("that cut does not follow from what the node has applied"));
                 }
@@ -253,7 +253,7 @@ impl Membership {
 
     /// Acts on a map that the register records as opened.
     pub fn open(&mut self, shared: &mut Shared, outbox: &mut Outbox, map: Arc<Map>) -> io::Result<()> {
-        if map.epoch < self.sealed || self.post.as_ref().is_some_and(|post| post.map.epoch >= map.epoch) {
+        if map.epoch < self.sealed || self.role.as_ref().is_some_and(|role| role.map.epoch >= map.epoch) {
             return Ok(());
         }
         if map.epoch == self.sealed && self.applier.is_none() {
@@ -267,16 +267,16 @@ impl Membership {
             return Ok(());
         }
         self.adopt(shared, outbox, map)?;
-        let (Some(post), Some(applier)) = (&self.post, &self.applier) else {
+        let (Some(role), Some(applier)) = (&self.role, &self.applier) else {
             unreachable!("it has adopted a map")
         };
-        let is_sequencer = post.map.sequencer() == post.me;
+        let is_sequencer = role.map.sequencer() == role.me;
         let sequencer =
-            is_sequencer.then(|| Sequencer::new(shared, post, applier, &self.memory)).transpose()?;
-        let rebuild = Rebuild::new(post, applier, &self.settings, std::mem::take(&mut self.backlog));
+            is_sequencer.then(|| Sequencer::new(shared, role, applier, &self.memory)).transpose()?;
+        let rebuild = Rebuild::new(role, applier, &self.settings, std::mem::take(&mut self.backlog));
         self.serving = Some(Serving { sequencer, rebuild, told: applier.ledger.cut, next_tell: Time::ZERO });
-        self.memory.grant(post.map.member_key());
-        self.memory.grant(post.map.reader_key());
+        self.memory.grant(role.map.member_key());
+        self.memory.grant(role.map.reader_key());
         Ok(())
     }
 
@@ -296,9 +296,9 @@ impl Membership {
             )?),
         };
         let me = map.index_of(shared.me.id).expect("a node adopts only a map that includes it");
-        let post = Post::new(map, me, outbox);
-        applier.begin(shared, self.post.as_ref(), &post);
-        (self.post, self.rebuilt, self.closed) = (Some(post), false, None);
+        let role = Role::new(map, me, outbox);
+        applier.begin(shared, self.role.as_ref(), &role);
+        (self.role, self.rebuilt, self.closed) = (Some(role), false, None);
         Ok(())
     }
 
@@ -306,7 +306,7 @@ impl Membership {
     pub fn wipe(&mut self, shared: &mut Shared) -> io::Result<()> {
         self.stop(shared)?;
         self.applier.take().into_iter().for_each(|applier| applier.release(shared));
-        (self.post, self.rebuilt, self.closed, self.backlog) = (None, false, None, Backlog::new());
+        (self.role, self.rebuilt, self.closed, self.backlog) = (None, false, None, Backlog::new());
         Ok(())
     }
 }

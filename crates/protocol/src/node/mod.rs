@@ -150,9 +150,9 @@ impl Shared {
     }
 }
 
-/// A node's place in one map.
+/// What one map makes of this node: which member it is, and so which shards it holds and leads.
 #[derive(Debug)]
-struct Post {
+struct Role {
     map: Arc<Map>,
     me: MemberIndex,
     peers: Vec<Peer>,
@@ -161,10 +161,10 @@ struct Post {
     is_rebuilding: bool,
 }
 
-impl Post {
-    fn new(map: Arc<Map>, me: MemberIndex, outbox: &mut Outbox) -> Post {
+impl Role {
+    fn new(map: Arc<Map>, me: MemberIndex, outbox: &mut Outbox) -> Role {
         let peers = map.members.iter().map(|member| outbox.peer(member.address)).collect();
-        Post { takes_updates: map.takes_updates(), is_rebuilding: map.is_rebuilding(), map, me, peers }
+        Role { takes_updates: map.takes_updates(), is_rebuilding: map.is_rebuilding(), map, me, peers }
     }
 
     fn peer(&self, member: MemberIndex) -> Peer {

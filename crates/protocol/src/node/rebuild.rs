@@ -9,7 +9,7 @@
 //! ```
 
 use super::applier::{Applier, Changed};
-use super::{CallId, Post, RETRY_INTERVAL, Settings, Shared, purpose};
+use super::{CallId, RETRY_INTERVAL, Role, Settings, Shared, purpose};
 use crate::ids::{CutNumber, Epoch, MemberIndex, ShardId, TableId};
 use crate::message::{self, Answer};
 use crate::tags::{self, Label};
@@ -73,9 +73,9 @@ pub struct Rebuild {
 }
 
 impl Rebuild {
-    pub fn new(post: &Post, applier: &Applier, settings: &Settings, backlog: Backlog) -> Rebuild {
+    pub fn new(role: &Role, applier: &Applier, settings: &Settings, backlog: Backlog) -> Rebuild {
         let shards =
-            post.map.shard_ids().filter(|&shard| post.map.rebuilding_replicas(shard).contains(&post.me));
+            role.map.shard_ids().filter(|&shard| role.map.rebuilding_replicas(shard).contains(&role.me));
         let tables = applier.ledger.tables.values().map(|entry| entry.shape);
         let parts = |shard| {
             tables.clone().map(move |shape| Unfetched {
@@ -85,7 +85,7 @@ impl Rebuild {
             })
         };
         Rebuild {
-            epoch: post.map.epoch,
+            epoch: role.map.epoch,
             owed: Vec::new(),
             early: Vec::new(),
             backlog_words: backlog.iter().map(Vec::len).sum(),
@@ -113,8 +113,8 @@ impl Rebuild {
     }
 
     /// Sends the images of the cut that has just been applied, for the shards that this node leads.
-    pub fn cut_applied(&mut self, shared: &mut Shared, post: &Post, applier: &Applier) {
-        if !post.is_rebuilding || !Rule::R13.holds() {
+    pub fn cut_applied(&mut self, shared: &mut Shared, role: &Role, applier: &Applier) {
+        if !role.is_rebuilding || !Rule::R13.holds() {
             return;
         }
         let heading = [MARKER, self.epoch.0.into(), applier.ledger.cut.0];
@@ -122,8 +122,8 @@ impl Rebuild {
         let mut owe = |member, words| {
             self.owed.push(Owed { member, words, serial: shared.serials.take(), send_at: Some(shared.now) })
         };
-        for record in applier.changed().filter(|record| post.map.primary(record.shard) == post.me) {
-            for &member in post.map.rebuilding_replicas(record.shard) {
+        for record in applier.changed().filter(|record| role.map.primary(record.shard) == role.me) {
+            for &member in role.map.rebuilding_replicas(record.shard) {
                 let words = filling.entry(member).or_insert_with(|| heading.to_vec());
                 applier.append_image(record, words);
                 if words.len() >= MESSAGE_WORDS {
@@ -162,10 +162,10 @@ impl Rebuild {
         }
     }
 
-    pub fn drive(&mut self, shared: &mut Shared, post: &Post, applier: &mut Applier, outbox: &mut Outbox) {
+    pub fn drive(&mut self, shared: &mut Shared, role: &Role, applier: &mut Applier, outbox: &mut Outbox) {
         for owed in &mut self.owed {
             if owed.send_at.take_if(|&mut moment| shared.is_due(moment)).is_some() {
-                outbox.call(post.peer(owed.member), tags::tag(purpose::IMAGES, owed.serial, 0), &owed.words);
+                outbox.call(role.peer(owed.member), tags::tag(purpose::IMAGES, owed.serial, 0), &owed.words);
             }
         }
         // It takes nothing stamped above the last cut it holds, so that at Seal it reports every cut
@@ -177,18 +177,18 @@ impl Rebuild {
         }
         let may_wait = if shared.touching { BACKLOG_WORDS_MAX } else { 0 };
         let keep = may_wait.max(self.backlog_words.saturating_sub(4 * MESSAGE_WORDS)).min(BACKLOG_WORDS_MAX);
-        self.install_backlog(post, applier, keep);
+        self.install_backlog(role, applier, keep);
         if self.backlog_words > may_wait {
             shared.wake = shared.now;
         }
         if self.fetching.is_none() {
-            self.fetch(shared, post, applier, outbox);
+            self.fetch(shared, role, applier, outbox);
         }
         self.complete |=
             self.unfetched.is_empty() && self.backlog.is_empty() && applier.ledger.cut >= self.complete_from;
     }
 
-    fn fetch(&mut self, shared: &mut Shared, post: &Post, applier: &Applier, outbox: &mut Outbox) {
+    fn fetch(&mut self, shared: &mut Shared, role: &Role, applier: &Applier, outbox: &mut Outbox) {
         let tables = &applier.ledger.tables;
         while self
             .unfetched
@@ -201,7 +201,7 @@ impl Rebuild {
             let bytes =
                 (self.chunk_records.min(CHUNK_BYTES / slot_bytes) * slot_bytes).min(range.end - range.start);
             let tag = tags::tag(purpose::STREAM, *self.fetching.insert(shared.serials.take()), 0);
-            outbox.request(post.peer(post.map.primary(*shard)), post.map.member_key(), tag).read(
+            outbox.request(role.peer(role.map.primary(*shard)), role.map.member_key(), tag).read(
                 layout::table_region(*table),
                 bytes as usize / 8,
                 [range.start],
@@ -209,7 +209,7 @@ impl Rebuild {
         }
     }
 
-    fn install_backlog(&mut self, post: &Post, applier: &mut Applier, keep_words: usize) {
+    fn install_backlog(&mut self, role: &Role, applier: &mut Applier, keep_words: usize) {
         while let Some(words) = self.backlog.pop_front_if(|_| self.backlog_words > keep_words) {
             self.backlog_words -= words.len();
             let mut rest = &words[HEADING_WORDS..];
@@ -221,10 +221,10 @@ impl Rebuild {
                     shard: ShardId(*place as u16),
                     offset: *offset,
                 };
-                if applier.has(record) && post.map.rebuilding_replicas(record.shard).contains(&post.me) {
+                if applier.has(record) && role.map.rebuilding_replicas(record.shard).contains(&role.me) {
                     applier.install(record.table, record.offset, slot);
                     // Then its writer has yet to be told, and by that time this node may lead the shard.
-                    if !post.takes_updates {
+                    if !role.takes_updates {
                         applier.add_unconfirmed(record);
                     }
                 }
@@ -234,12 +234,12 @@ impl Rebuild {
     }
 
     /// Ends with the epoch. Returns whether it was complete, and the images that still wait for their memory.
-    pub fn stop(mut self, shared: &mut Shared, post: &Post, applier: &mut Applier) -> (bool, Backlog) {
+    pub fn stop(mut self, shared: &mut Shared, role: &Role, applier: &mut Applier) -> (bool, Backlog) {
         self.early
             .drain(..)
             .for_each(|(call, _)| shared.answer(call, &Answer::NotNow("the node has been sealed".into())));
         if self.complete || !shared.touching {
-            self.install_backlog(post, applier, 0);
+            self.install_backlog(role, applier, 0);
         }
         (self.complete, self.backlog)
     }

@@ -16,7 +16,7 @@ use crate::ledger::Account;
 use crate::message::{self, Answer, Description, Order, Question, TOO_FEW_MACHINES};
 use crate::parcel::{self, Verdict};
 use crate::tags::{self, Label};
-use crate::update::{Outcome, STEPS_MAX, Steps, is_a_race};
+use crate::update::{BatchRoom, Outcome, Steps, is_a_race};
 use crate::{HashMap, Time};
 use batch::{Batch, Stage};
 use farline_fabric::rules::Rule;
@@ -29,8 +29,6 @@ pub const JOIN: u8 = 5;
 const BATCH: u8 = 6;
 const RECEIPT: u8 = 7;
 
-/// A batch takes no further update once it has this many steps.
-const BATCH_STEPS: usize = 1 << 15;
 /// No batch starts while the updates under way outnumber the waiting ones by more than this.
 const UNDER_WAY_PER_WAITING_MAX: usize = 4;
 
@@ -352,20 +350,14 @@ impl Writer {
         self.last_batch = self.last_batch.next();
         let mut batch = self.spare_batches.pop().unwrap_or_default();
         batch.begin(shared, self.last_batch);
-        let (queues, mut steps) = (&mut self.queues, 0);
-        const { assert!(BATCH_STEPS <= STEPS_MAX) };
-        let mut make_room = |next: &Pending| {
-            let fits = steps == 0 || steps + next.steps.len() < BATCH_STEPS;
-            steps += if fits { 1 + next.steps.len() } else { 0 };
-            fits
-        };
+        let (queues, mut room) = (&mut self.queues, BatchRoom::default());
         while queues.may_forward()
-            && let Some(pending) = queues.overflow.pop_front_if(|next| make_room(next))
+            && let Some(pending) = queues.overflow.pop_front_if(|next| room.take(next.steps.len()))
         {
             queues.pack(shared, &mut batch.parcel, pending);
         }
         queues.hot.expire(shared.now);
-        while let Some(pending) = queues.waiting.pop_front_if(|next| make_room(next)) {
+        while let Some(pending) = queues.waiting.pop_front_if(|next| room.take(next.steps.len())) {
             if queues.hot.are_locked_by(&pending.steps) && !is_a_race(&pending.steps) {
                 queues.forward(shared, &mut batch.parcel, pending)
             } else {

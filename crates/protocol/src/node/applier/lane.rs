@@ -6,7 +6,7 @@ use super::plan::{Plan, Planned};
 use super::walk::Handover;
 use crate::ids::{CutNumber, Incarnation};
 use crate::inbox::{self, Posted};
-use crate::node::Post;
+use crate::node::Role;
 use crate::slot::{self, LOCK_WORD, Lock, STAMP_WORD};
 use farline_fabric::{LINE_BYTES, Region};
 
@@ -16,7 +16,7 @@ const PREFETCH_BURST: usize = 32;
 
 /// What all lanes need to know of the cut that is being applied.
 pub struct Job<'a> {
-    pub post: &'a Post,
+    pub role: &'a Role,
     pub cut: CutNumber,
     /// The batches that concern this node, in order.
     pub batches: &'a [(Incarnation, Posted)],
@@ -63,9 +63,9 @@ impl Lane {
 
     #[inline]
     fn apply(&mut self, job: &Job, index: usize) {
-        let (record, map) = (&self.plan.records()[index], &job.post.map);
+        let (record, map) = (&self.plan.records()[index], &job.role.map);
         let Store { shape, region, kept } = &job.stores[usize::from(record.store)];
-        let is_primary = map.primary(record.shard) == job.post.me;
+        let is_primary = map.primary(record.shard) == job.role.me;
         let next_lock = |word: u64| match Lock(word) {
             lock if !is_primary || record.lock_holder != Some(lock.holder()) => lock.0,
             lock if lock.is_wanted() => Lock::combiner(Incarnation::combiner(map.epoch)).0,

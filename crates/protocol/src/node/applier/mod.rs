@@ -13,7 +13,7 @@ mod walk;
 pub use images::Changed;
 pub use walk::{Visited, Walk};
 
-use super::{Crew, Effect, Post, Settings, Shared};
+use super::{Crew, Effect, Role, Settings, Shared};
 use crate::ids::{BatchNumber, CutNumber, Incarnation, ShardId, TableId};
 use crate::inbox::{Posted, Stay};
 use crate::layout::{self, BOARD, CUT, CUT_BYTES, INBOXES, INBOXES_BYTES, board};
@@ -126,10 +126,10 @@ impl Applier {
     }
 
     /// Takes up this node's place in a map that has opened, after `old`.
-    pub fn begin(&mut self, shared: &mut Shared, old: Option<&Post>, post: &Post) {
-        let holds = |post: &Post, shard| post.map.replicas(shard).contains(&post.me);
-        for shard in post.map.shard_ids() {
-            match (old.is_some_and(|old| holds(old, shard)), holds(post, shard)) {
+    pub fn begin(&mut self, shared: &mut Shared, old: Option<&Role>, role: &Role) {
+        let holds = |role: &Role, shard| role.map.replicas(shard).contains(&role.me);
+        for shard in role.map.shard_ids() {
+            match (old.is_some_and(|old| holds(old, shard)), holds(role, shard)) {
                 (false, true) => {
                     // What is left of an earlier stay is older than what will be sent, and so harmless.
                     self.unheld.retain(|(_, unheld, _)| *unheld != shard);
@@ -145,7 +145,7 @@ impl Applier {
         }
         // Every writer leaves with its epoch, and no key is granted yet.
         self.ledger.seats.keys().for_each(|&seat| self.inboxes.discard(layout::inbox_range(seat)));
-        self.ledger.begin(post.map.epoch);
+        self.ledger.begin(role.map.epoch);
         (self.epoch_began, self.sealed) = (self.ledger.cut, false);
         for Lane { plan, history, .. } in &mut self.lanes {
             self.unconfirmed.extend(plan.changed());
@@ -176,21 +176,21 @@ impl Applier {
     }
 
     /// Applies the whole of the cut that this node holds, and then `last` if that comes next.
-    pub fn catch_up(&mut self, shared: &mut Shared, post: &Post, mut last: Option<Cut>) -> io::Result<()> {
+    pub fn catch_up(&mut self, shared: &mut Shared, role: &Role, mut last: Option<Cut>) -> io::Result<()> {
         self.sealed = true;
         self.end_walk("the map has changed");
         loop {
-            if !self.step(shared, post)? && self.applying.is_none() {
-                let Some(cut) = last.take_if(|cut| self.ledger.can_take(cut, &post.map)) else {
+            if !self.step(shared, role)? && self.applying.is_none() {
+                let Some(cut) = last.take_if(|cut| self.ledger.can_take(cut, &role.map)) else {
                     return Ok(());
                 };
-                self.start(post, cut);
+                self.start(role, cut);
             }
         }
     }
 
-    fn start(&mut self, post: &Post, cut: Cut) {
-        if post.takes_updates && cut.number > self.epoch_began.next() {
+    fn start(&mut self, role: &Role, cut: Cut) {
+        if role.takes_updates && cut.number > self.epoch_began.next() {
             self.unconfirmed.clear();
         }
         self.handover.take_if(|handover| handover.has_ended());
@@ -208,26 +208,26 @@ impl Applier {
     }
 
     /// Garbage is passed over, since a cut that ended one node would end them all.
-    fn next_cut(&self, post: &Post) -> Option<Cut> {
+    fn next_cut(&self, role: &Role) -> Option<Cut> {
         let [number, words, ..] = self.board.read_line(board::CUT_HEADING);
         if number != self.ledger.cut.next().0 || words > CUT_BYTES / 8 {
             return None;
         }
         let mut body = vec![0; words as usize];
         self.cuts.read(0, &mut body);
-        message::decode(&body).ok().filter(|cut| self.ledger.can_take(cut, &post.map))
+        message::decode(&body).ok().filter(|cut| self.ledger.can_take(cut, &role.map))
     }
 
     /// Applies some more of the cut, and returns whether that finished it. Going in steps keeps the
     /// node answering while a large cut is under way.
-    pub fn step(&mut self, shared: &mut Shared, post: &Post) -> io::Result<bool> {
+    pub fn step(&mut self, shared: &mut Shared, role: &Role) -> io::Result<bool> {
         if self.applying.is_none()
-            && let Some(cut) = self.next_cut(post)
+            && let Some(cut) = self.next_cut(role)
         {
-            self.start(post, cut);
+            self.start(role, cut);
         }
         let Some(cut) = self.applying.take() else { return Ok(false) };
-        self.step_lanes(post, cut.number);
+        self.step_lanes(role, cut.number);
         self.lanes.iter_mut().for_each(|lane| lane.history.touch_ahead(shared));
         if !self.lanes.iter().all(Lane::is_finished) {
             (self.applying, shared.wake) = (Some(cut), shared.now);
@@ -235,20 +235,20 @@ impl Applier {
         }
         for Lane { plan, .. } in &self.lanes {
             shared.totals.slots_applied += plan.records().len() as u64;
-            shared.hottest.note(shared.now, plan.sample(post));
+            shared.hottest.note(shared.now, plan.sample(role));
         }
         cut.advances.iter().for_each(|&advance| self.ledger.advance(advance));
-        cut.events.iter().try_for_each(|event| self.apply_event(shared, post, cut.number, event))?;
+        cut.events.iter().try_for_each(|event| self.apply_event(shared, role, cut.number, event))?;
         self.ledger.cut = cut.number;
         self.board.store(board::APPLIED, cut.number.0);
         self.last_cut = cut;
         Ok(true)
     }
 
-    fn step_lanes(&mut self, post: &Post, cut: CutNumber) {
+    fn step_lanes(&mut self, role: &Role, cut: CutNumber) {
         let (batches, inboxes, stores) = (&self.batches, &self.inboxes, &self.stores);
         let handover = self.handover.as_deref();
-        let job = &Job { post, cut, batches, inboxes, stores, handover, step_records: self.step_records };
+        let job = &Job { role, cut, batches, inboxes, stores, handover, step_records: self.step_records };
         let is_large =
             batches.iter().map(|(_, posted)| posted.entry_bytes).sum::<usize>() >= SHARED_FROM_BYTES;
         let lanes = self.lanes.iter_mut().filter(|lane| !lane.is_finished());
@@ -261,21 +261,21 @@ impl Applier {
     fn apply_event(
         &mut self,
         shared: &mut Shared,
-        post: &Post,
+        role: &Role,
         cut: CutNumber,
         event: &Event,
     ) -> io::Result<()> {
         match *event {
-            Event::Join(_, writer) if !self.sealed => self.memory.grant(post.map.writer_key(writer)),
+            Event::Join(_, writer) if !self.sealed => self.memory.grant(role.map.writer_key(writer)),
             Event::Evict(seat) => {
-                self.memory.revoke(post.map.writer_key(self.ledger.seats[&seat].0));
+                self.memory.revoke(role.map.writer_key(self.ledger.seats[&seat].0));
                 // Its last batches are applied, and the seat's next writer has no key yet.
                 self.inboxes.discard(layout::inbox_range(seat));
             }
             Event::Create(ref entry) => {
-                self.make_room_beside_walk(shared, post, entry.shape);
+                self.make_room_beside_walk(shared, role, entry.shape);
                 let store = Store::new(&self.memory, entry.shape)?;
-                post.map.shards_of(post.me).for_each(|shard| store.touch(shared, shard));
+                role.map.shards_of(role.me).for_each(|shard| store.touch(shared, shard));
                 self.stores.push(store);
             }
             Event::Drop(table) => {
@@ -287,7 +287,7 @@ impl Applier {
                 .iter_mut()
                 .filter(|store| keep.covers(store.shape.table))
                 .for_each(|store| store.kept = Some(cut)),
-            Event::Walk(order) if !self.sealed => self.start_walk(shared, post, cut, order),
+            Event::Walk(order) if !self.sealed => self.start_walk(shared, role, cut, order),
             Event::Join(..)
             | Event::Decided(..)
             | Event::Forget(_)

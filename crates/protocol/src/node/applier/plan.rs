@@ -5,7 +5,7 @@ use super::{Changed, Store, find_store};
 use crate::ids::{Incarnation, ShardId, TableId};
 use crate::inbox::{self, Entry};
 use crate::index::Index;
-use crate::node::{Post, busiest};
+use crate::node::{Role, busiest};
 use std::ops::Range;
 use zerocopy::IntoBytes;
 
@@ -73,9 +73,9 @@ impl Plan {
     }
 
     /// A sample of the changes to the records that this node leads.
-    pub fn sample(&self, post: &Post) -> impl Iterator<Item = (TableId, u64)> {
+    pub fn sample(&self, role: &Role) -> impl Iterator<Item = (TableId, u64)> {
         let records = self.sampled.iter().map(|&index| &self.records[index as usize]);
-        let led = records.filter(|record| post.map.primary(record.shard) == post.me);
+        let led = records.filter(|record| role.map.primary(record.shard) == role.me);
         led.map(|record| (self.tables[usize::from(record.store)], record.offset))
     }
 

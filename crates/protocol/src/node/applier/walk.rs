@@ -7,7 +7,7 @@
 use super::Applier;
 use crate::errand::{Digest, StateId, WalkOrder};
 use crate::ids::{CutNumber, ShardId, TableId};
-use crate::node::{Effect, Post, Shared};
+use crate::node::{Effect, Role, Shared};
 use crate::slot::{self, STAMP_WORD};
 use crate::table::{Shape, TableEntry};
 use farline_fabric::Region;
@@ -73,13 +73,13 @@ impl Applier {
         self.handover.as_ref().is_some_and(|handover| !handover.has_ended())
     }
 
-    pub(super) fn start_walk(&mut self, shared: &mut Shared, post: &Post, cut: CutNumber, order: WalkOrder) {
+    pub(super) fn start_walk(&mut self, shared: &mut Shared, role: &Role, cut: CutNumber, order: WalkOrder) {
         let walk = if self.is_walking() {
             Err("another checkpoint or verification is under way".into())
         } else {
-            let (map, unix_milliseconds) = (&post.map, order.unix_milliseconds);
+            let (map, unix_milliseconds) = (&role.map, order.unix_milliseconds);
             let state = StateId { unix_milliseconds, cluster: map.cluster, epoch: map.epoch, cut };
-            let shards = map.shard_ids().filter(|&shard| map.whole_replicas(shard).contains(&post.me));
+            let shards = map.shard_ids().filter(|&shard| map.whole_replicas(shard).contains(&role.me));
             let regions = self.stores.iter().map(|store| Arc::clone(&store.region));
             let tables = self.ledger.tables.values().cloned().zip(regions).collect();
             let mut walk = Walk::new(state, tables, shards.collect(), HANDED_BYTES_MAX / 8);
@@ -97,13 +97,13 @@ impl Applier {
     }
 
     /// A walk keeps a dropped table in memory, which the sequencer counts as free.
-    pub(super) fn make_room_beside_walk(&mut self, shared: &Shared, post: &Post, new: Shape) {
+    pub(super) fn make_room_beside_walk(&mut self, shared: &Shared, role: &Role, new: Shape) {
         let walked = self.handover.iter().flat_map(|handover| &handover.shapes);
         let dropped = walked.filter(|shape| !self.ledger.tables.contains_key(&shape.table));
         let shard_bytes = dropped.map(|shape| shape.shard_bytes()).sum::<u64>()
             + self.ledger.shard_bytes()
             + new.shard_bytes();
-        if shard_bytes * post.map.shards_of(post.me).count() as u64 > shared.me.memory_bytes {
+        if shard_bytes * role.map.shards_of(role.me).count() as u64 > shared.me.memory_bytes {
             self.end_walk("a new table needs the memory of one that was dropped meanwhile");
         }
     }

@@ -11,12 +11,8 @@ use crate::ledger::Ledger;
 use crate::node::busiest;
 use crate::parcel::{self, Verdict};
 use crate::table::{Place, Shape};
-use crate::update::{Outcome, STEPS_MAX, Step, failed_condition};
+use crate::update::{BatchRoom, Outcome, STEPS_MAX, Step, failed_condition};
 use std::collections::{BTreeMap, VecDeque};
-
-/// A batch takes no further update once it has this many steps. It bounds the verdicts in a cut, and
-/// how long the node's thread is away from its applier.
-const BATCH_STEPS: usize = 1 << 15;
 
 /// The verdicts of some batches, by writer.
 pub type Decided = BTreeMap<Stay, Vec<Verdict>>;
@@ -59,7 +55,7 @@ pub struct Making<'a> {
     ledger: &'a Ledger,
     holdings: &'a mut Holdings,
     changes: &'a mut Changes,
-    steps_taken: usize,
+    room: BatchRoom,
     /// For each step of the update in hand, its record's holding if that is held.
     found: Vec<Option<HoldingIndex>>,
     last_shape: Option<Shape>,
@@ -118,7 +114,7 @@ impl Backlog {
             if *held < wanted.len() {
                 return true;
             }
-            self.lock_won = self.lock_won || !batch.make_room(steps.len());
+            self.lock_won = self.lock_won || !batch.room.take(steps.len());
             if self.lock_won {
                 return true;
             }
@@ -139,7 +135,7 @@ impl Backlog {
     ) -> bool {
         let mut steps = Vec::new();
         while let Some((ticket, words)) = parcel::first_update(&parcel.words[parcel.position..], &mut steps) {
-            if !batch.make_room(steps.len()) {
+            if !batch.room.take(steps.len()) {
                 return false;
             }
             parcel.position += words;
@@ -171,14 +167,8 @@ impl<'a> Making<'a> {
         holdings: &'a mut Holdings,
         changes: &'a mut Changes,
     ) -> Making<'a> {
-        Making { number, now, ledger, holdings, changes, steps_taken: 0, found: Vec::new(), last_shape: None }
-    }
-
-    /// An update of any size fits in an empty batch.
-    fn make_room(&mut self, steps: usize) -> bool {
-        let fits = self.steps_taken == 0 || self.steps_taken + steps < BATCH_STEPS;
-        self.steps_taken += if fits { 1 + steps } else { 0 };
-        fits
+        let room = BatchRoom::default();
+        Making { number, now, ledger, holdings, changes, room, found: Vec::new(), last_shape: None }
     }
 
     fn exists(&mut self, place: Place) -> bool {

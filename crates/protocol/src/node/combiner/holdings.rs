@@ -6,7 +6,7 @@
 use crate::fanout::Fanout;
 use crate::ids::{BatchNumber, Incarnation, TableId};
 use crate::inbox::Changes;
-use crate::node::{Post, Shared, purpose};
+use crate::node::{Role, Shared, purpose};
 use crate::slot::{LOCK_OFFSET, Lock};
 use crate::table::Place;
 use crate::tags::{self, Label};
@@ -252,7 +252,7 @@ impl Holdings {
     pub fn pursue(
         &mut self,
         shared: &mut Shared,
-        post: &Post,
+        role: &Role,
         outbox: &mut Outbox,
         standing: &BTreeSet<Incarnation>,
         running: Duration,
@@ -283,7 +283,7 @@ impl Holdings {
             // One that was won, freed and sought again during the last round is listed twice, and a
             // second answer would replace the copy of its slot with an older one.
             if is_due && self.swaps.insert(index, swap).is_none() {
-                self.fanout.push(post.map.primary(place.shard), *place, place.offset, index);
+                self.fanout.push(role.map.primary(place.shard), *place, place.offset, index);
             }
         }
         if look_again {
@@ -295,8 +295,8 @@ impl Holdings {
         for (position, part) in self.fanout.parts().iter().enumerate() {
             let region = layout::table_region(part.place.table);
             let mut request = outbox.request(
-                post.peer(part.member),
-                post.map.member_key(),
+                role.peer(part.member),
+                role.map.member_key(),
                 tags::tag(purpose::LOCK, serial, position),
             );
             for (index, offset) in part.items.iter().zip(&part.offsets) {

@@ -9,7 +9,7 @@
 mod backlog;
 mod holdings;
 
-use super::{Post, RETRY_INTERVAL, Shared, purpose};
+use super::{RETRY_INTERVAL, Role, Shared, purpose};
 use crate::Time;
 use crate::ids::{BatchNumber, Epoch, Incarnation, MemberIndex, TableId};
 use crate::inbox::{Changes, Posts, Stay};
@@ -127,7 +127,7 @@ impl Combiner {
     pub fn drive(
         &mut self,
         shared: &mut Shared,
-        post: &Post,
+        role: &Role,
         outbox: &mut Outbox,
         ledger: &Ledger,
         standing: &BTreeSet<Incarnation>,
@@ -137,10 +137,10 @@ impl Combiner {
         if (self.is_behind || self.posting.back().is_none_or(Posting::is_ready))
             && self.last_batch.0 - self.closed_batch.0 < BATCHES_IN_FLIGHT as u64
         {
-            self.start_batch(shared, post, ledger);
+            self.start_batch(shared, role, ledger);
             self.is_behind = self.backlog.has_news();
         }
-        self.holdings.pursue(shared, post, outbox, standing, running);
+        self.holdings.pursue(shared, role, outbox, standing, running);
         for batch in &mut self.posting {
             for (member, _) in batch.unsent.extract_if(.., |&mut (_, moment)| shared.is_due(moment)) {
                 let tag = tags::tag(purpose::POST, batch.serial, member.index());
@@ -148,14 +148,14 @@ impl Combiner {
                     member,
                     COMBINER_SEAT,
                     batch.number,
-                    &mut outbox.request(post.peer(member), post.map.member_key(), tag),
+                    &mut outbox.request(role.peer(member), role.map.member_key(), tag),
                 );
                 batch.unanswered += 1;
             }
         }
     }
 
-    fn start_batch(&mut self, shared: &mut Shared, post: &Post, ledger: &Ledger) {
+    fn start_batch(&mut self, shared: &mut Shared, role: &Role, ledger: &Ledger) {
         let number = self.last_batch.next();
         self.changes.clear();
         let decided = self.backlog.decide(Making::new(
@@ -175,7 +175,7 @@ impl Combiner {
         }
         self.last_batch = number;
         let mut posts = Posts::default();
-        posts.encode(&post.map, self.me, number, &self.changes, &[]);
+        posts.encode(&role.map, self.me, number, &self.changes, &[]);
         let unsent = posts.members().map(|member| (member, shared.now)).collect();
         self.posting.push_back(Posting {
             number,

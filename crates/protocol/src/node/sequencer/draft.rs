@@ -7,7 +7,7 @@ use crate::inbox::{Posted, Stay};
 use crate::layout::{BATCHES_IN_FLIGHT, COMBINER_SEAT, SEATS, board};
 use crate::ledger::{Advance, Cut, Event, Keep};
 use crate::message::{Answer, FOUNDED_ANEW, Order, TOO_FEW_MACHINES};
-use crate::node::{Post, Shared};
+use crate::node::{Role, Shared};
 use crate::update::Outcome;
 use farline_fabric::rules::Rule;
 use std::sync::Arc;
@@ -22,7 +22,7 @@ const IDLE_CUT_INTERVAL: Duration = Duration::from_millis(100);
 const ORDERS_PER_CUT: usize = 256;
 
 impl Sequencer {
-    pub(super) fn draft(&mut self, shared: &mut Shared, post: &Post) -> Option<OpenCut> {
+    pub(super) fn draft(&mut self, shared: &mut Shared, role: &Role) -> Option<OpenCut> {
         let mut cut = Cut { number: self.ledger.cut.next(), ..Cut::default() };
         if let Some((batch, decided)) = self.combiner.take_ready_batches() {
             self.advance(&mut cut, Advance { seat: COMBINER_SEAT, batch, verdicts_taken: 0 });
@@ -58,7 +58,7 @@ impl Sequencer {
             else {
                 break;
             };
-            match self.carry_out(shared, post, &mut cut, &order) {
+            match self.carry_out(shared, role, &mut cut, &order) {
                 Ok(Some(debt)) => owed.push((call, debt)),
                 Ok(None) => self.orders.push_back((call, order)),
                 Err(answer) => shared.answer(call, &answer),
@@ -66,9 +66,9 @@ impl Sequencer {
         }
         let has_work = !(cut.advances.is_empty() && cut.events.is_empty() && owed.is_empty());
         (has_work
-            || ((!self.writers.is_empty() || post.is_rebuilding)
+            || ((!self.writers.is_empty() || role.is_rebuilding)
                 && shared.is_due(self.last_closed_at + IDLE_CUT_INTERVAL)))
-        .then(|| self.open(shared, post, cut, owed))
+        .then(|| self.open(shared, role, cut, owed))
     }
 
     fn advance(&mut self, cut: &mut Cut, advance: Advance) {
@@ -128,17 +128,17 @@ impl Sequencer {
     fn carry_out(
         &mut self,
         shared: &mut Shared,
-        post: &Post,
+        role: &Role,
         cut: &mut Cut,
         order: &Order,
     ) -> Result<Option<Owed>, Box<Answer>> {
         match *order {
             Order::Describe => {}
             // Joining tells a writer the outcome of its last updates, which acknowledges them.
-            Order::Create(_) | Order::Join { .. } if !post.takes_updates => {
+            Order::Create(_) | Order::Join { .. } if !role.takes_updates => {
                 return Err(Answer::NotNow(TOO_FEW_MACHINES.into()).into());
             }
-            Order::Join { cluster, .. } if cluster != post.map.cluster => {
+            Order::Join { cluster, .. } if cluster != role.map.cluster => {
                 return Err(Answer::NotNow(FOUNDED_ANEW.into()).into());
             }
             Order::Keep(keep) => {
@@ -148,7 +148,7 @@ impl Sequencer {
             }
             Order::Create(ref spec) => {
                 if let Some(entry) =
-                    tables::admit(&post.map, &self.ledger, spec.clone()).map_err(Answer::Rejected)?
+                    tables::admit(&role.map, &self.ledger, spec.clone()).map_err(Answer::Rejected)?
                 {
                     self.record(cut, Event::Create(Arc::new(entry)));
                 }
@@ -165,7 +165,7 @@ impl Sequencer {
                 self.record(cut, Event::Drop(table));
             }
             Order::Drop(_) => {}
-            Order::Walk(walk) if walk.save && post.map.short_shards() > 0 => {
+            Order::Walk(walk) if walk.save && role.map.short_shards() > 0 => {
                 return Err(
                     Answer::NotNow("a checkpoint needs three whole replicas of every shard".into()).into()
                 );

@@ -8,7 +8,7 @@ mod tables;
 
 use super::applier::Applier;
 use super::combiner::Combiner;
-use super::{CallId, Post, RETRY_INTERVAL, Shared, purpose};
+use super::{CallId, RETRY_INTERVAL, Role, Shared, purpose};
 use crate::Time;
 use crate::activity::Testimony;
 use crate::client::Snapshot;
@@ -85,21 +85,21 @@ pub struct Sequencer {
 impl Sequencer {
     pub fn new(
         shared: &Shared,
-        post: &Post,
+        role: &Role,
         applier: &Applier,
         memory: &Memory,
     ) -> std::io::Result<Sequencer> {
         let verdicts = Arc::new(Region::sparse(VERDICTS_BYTES)?);
         memory.register(VERDICTS, Arc::clone(&verdicts));
         // An earlier epoch may have left word of a cut that never closed, whose number is used again.
-        post.map.indexes().for_each(|member| applier.board.store(board::applied_by(member), 0));
+        role.map.indexes().for_each(|member| applier.board.store(board::applied_by(member), 0));
         applier.board.store(board::CLOSED, applier.ledger.cut.0);
         Ok(Sequencer {
             ledger: applier.ledger.clone(),
             board: Arc::clone(&applier.board),
             inboxes: Arc::clone(&applier.inboxes),
             verdicts,
-            combiner: Combiner::new(post.map.epoch),
+            combiner: Combiner::new(role.map.epoch),
             open: None,
             orders: VecDeque::new(),
             writers: BTreeMap::new(),
@@ -147,29 +147,29 @@ impl Sequencer {
         }
     }
 
-    pub fn drive(&mut self, shared: &mut Shared, post: &Post, outbox: &mut Outbox) {
+    pub fn drive(&mut self, shared: &mut Shared, role: &Role, outbox: &mut Outbox) {
         if let Some(open) = &mut self.open {
             let has_applied = |member| self.board.load(board::applied_by(member)) == open.cut.number.0;
             open.applied +=
-                post.map.indexes().skip(open.applied).take_while(|&member| has_applied(member)).count();
-            if !Rule::R5.holds() && has_applied(post.me) && open.unsent.is_empty() {
-                open.applied = post.map.members.len();
+                role.map.indexes().skip(open.applied).take_while(|&member| has_applied(member)).count();
+            if !Rule::R5.holds() && has_applied(role.me) && open.unsent.is_empty() {
+                open.applied = role.map.members.len();
             }
         }
         // R5: a cut closes only when every node has applied it.
-        if let Some(open) = self.open.take_if(|open| open.applied == post.map.members.len()) {
-            self.close(shared, post, open);
+        if let Some(open) = self.open.take_if(|open| open.applied == role.map.members.len()) {
+            self.close(shared, role, open);
         }
         if self.open.is_none() && !self.paused {
-            self.open = self.draft(shared, post);
+            self.open = self.draft(shared, role);
         }
         if let Some(OpenCut { cut, serial, body, unsent, .. }) = &mut self.open {
             for (member, _) in unsent.extract_if(.., |&mut (_, moment)| shared.is_due(moment)) {
                 // WRITEs land in order, so a node that sees the heading has the whole body.
                 outbox
                     .request(
-                        post.peer(member),
-                        post.map.member_key(),
+                        role.peer(member),
+                        role.map.member_key(),
                         tags::tag(purpose::CUT, *serial, member.index()),
                     )
                     .write(CUT, 0, body)
@@ -178,13 +178,13 @@ impl Sequencer {
             }
         }
         self.evictions.log_if_due(shared.now);
-        self.combiner.drive(shared, post, outbox, &self.ledger, &self.standing, self.running);
+        self.combiner.drive(shared, role, outbox, &self.ledger, &self.standing, self.running);
         if self.open.is_none() && !self.paused && self.combiner.has_ready_batch() {
             shared.wake = shared.now;
         }
     }
 
-    fn close(&mut self, shared: &mut Shared, post: &Post, OpenCut { cut, owed, made, .. }: OpenCut) {
+    fn close(&mut self, shared: &mut Shared, role: &Role, OpenCut { cut, owed, made, .. }: OpenCut) {
         shared.totals.cuts.note(shared.now - made);
         self.running += (shared.now - self.last_closed_at).min(TICK_MAX);
         self.last_closed_at = shared.now;
@@ -196,10 +196,10 @@ impl Sequencer {
             self.standing = self.writers.values().map(|watched| watched.incarnation).collect();
         }
         for (call, owed) in owed {
-            let description = || Description::new(&post.map, &self.ledger);
+            let description = || Description::new(&role.map, &self.ledger);
             let answer = match owed {
                 Owed::Description => Answer::Described(description()),
-                Owed::Snapshot(keep) => Answer::Kept(Snapshot::new(&post.map, cut.number, Some(keep))),
+                Owed::Snapshot(keep) => Answer::Kept(Snapshot::new(&role.map, cut.number, Some(keep))),
                 Owed::Seat { stay: Stay { seat, incarnation }, previous } => {
                     let account = previous.and_then(|previous| self.ledger.departed.get(&previous).cloned());
                     Answer::Joined {
@@ -245,9 +245,9 @@ impl Sequencer {
         }
     }
 
-    fn open(&mut self, shared: &mut Shared, post: &Post, cut: Cut, owed: Vec<(CallId, Owed)>) -> OpenCut {
+    fn open(&mut self, shared: &mut Shared, role: &Role, cut: Cut, owed: Vec<(CallId, Owed)>) -> OpenCut {
         self.ledger.cut = cut.number;
-        let unsent = post.map.indexes().map(|member| (member, shared.now)).collect();
+        let unsent = role.map.indexes().map(|member| (member, shared.now)).collect();
         OpenCut {
             serial: shared.serials.take(),
             made: shared.now,
