@@ -48,8 +48,8 @@ impl<'run> Crew<'run> {
         let settings = part.settings;
         let movers = (0..settings.workers).map(|index| (part.number * settings.workers + index, None));
         let readers = (settings.set_sizes().enumerate())
-            .filter(|(index, _)| index % settings.parts == part.number)
-            .map(|(index, size)| (settings.all_workers() + index, Some(size)));
+            .map(|(index, size)| (settings.all_workers() + index, Some(size)))
+            .filter(|&(worker, _)| settings.part_of(worker) == part.number);
         let roles: Vec<(usize, Option<u64>)> = movers.chain(readers).collect();
 
         let mut workers = Workers::spawn(launcher, roles.len())?;

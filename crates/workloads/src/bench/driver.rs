@@ -16,7 +16,7 @@ use super::ledger::{Ledger, Ticket};
 use super::record::{Change, LINE_WORDS, Record, RecordTable};
 use super::settings::{Plant, Workload};
 use super::tables::{self, Receipts};
-use super::tally::{Count, Tally, Violation};
+use super::tally::{Count, Second, Stall, Tally, Violation};
 use super::worker::{Assignment, Schedule};
 
 /// Which waits an operation's wait is counted among.
@@ -64,6 +64,8 @@ pub struct Driver<'run> {
     continued: Arc<AtomicBool>,
     /// When this process last woke from being stopped.
     continued_ns: u64,
+    /// What the last poll brought, until it goes into the tally.
+    brought: Second,
     plant: Option<Plant>,
     /// The tag of the update in flight that carries the plant.
     planted: Option<usize>,
@@ -94,6 +96,7 @@ impl<'run> Driver<'run> {
             accounts: if settings.workload == Workload::Contended { dataset.vertices } else { 0 },
             continued,
             continued_ns: 0,
+            brought: Second::default(),
             plant: settings.plant.filter(|_| assignment.worker == 0),
             planted: None,
             counters_taken: client.counters(),
@@ -157,6 +160,7 @@ impl<'run> Driver<'run> {
     /// Sends what is queued, and waits for an answer or until `until_ns`.
     pub fn poll(&mut self, until_ns: u64) -> Result<()> {
         self.ledger.save()?;
+        self.enter_brought();
         self.client.poll(Duration::from_nanos(until_ns.saturating_sub(clock::now_ns())));
         self.now_ns = clock::now_ns();
         if self.continued.swap(false, Ordering::Relaxed) {
@@ -215,9 +219,13 @@ impl<'run> Driver<'run> {
             return;
         }
         let wait_ns = self.now_ns.saturating_sub(due_ns);
-        let tally = &mut self.tally;
+        let Self { tally, brought, .. } = self;
         if due_ns > self.continued_ns {
-            tally.longest_stall_ns = tally.longest_stall_ns.max(wait_ns);
+            let longest_ns = match kind {
+                Kind::Read | Kind::SetRead(_) => &mut brought.longest_read_ns,
+                Kind::Move | Kind::ProbeUpdate => &mut brought.longest_update_ns,
+            };
+            *longest_ns = wait_ns.max(*longest_ns);
         }
         let waits = match kind {
             Kind::Move => &mut tally.move_waits,
@@ -234,12 +242,20 @@ impl<'run> Driver<'run> {
         waits.unfinished += if finished { 0 } else { operations };
     }
 
-    /// Adds the moves that the last poll brought to the timeline.
+    /// Counts the moves that the last poll brought.
     pub fn record_moves(&mut self, moves: u64) {
-        if self.measuring && moves > 0 {
-            self.tally[Count::Moves] += moves;
-            *self.tally.timeline.entry((self.now_ns - self.schedule.measure_ns) / SECOND_NS).or_default() +=
-                moves;
+        self.measure(Count::Moves, moves);
+        self.brought.moves += moves * u64::from(self.measuring);
+    }
+
+    fn enter_brought(&mut self) {
+        let brought = std::mem::take(&mut self.brought);
+        let wait_ns = brought.longest_read_ns.max(brought.longest_update_ns);
+        if wait_ns > 0 || brought.moves > 0 {
+            let end_ns = self.now_ns - self.schedule.measure_ns;
+            let stall = Stall { wait_ns, end_ns, is_read: wait_ns == brought.longest_read_ns };
+            self.tally.add_stall(self.worker, stall);
+            self.tally.add_to_timeline(end_ns / SECOND_NS, brought);
         }
     }
 
@@ -274,6 +290,7 @@ impl<'run> Driver<'run> {
     /// All that has been counted since the last call.
     pub fn take_tally(&mut self) -> Tally {
         self.take_cpu();
+        self.enter_brought();
         let before = std::mem::replace(&mut self.counters_taken, self.client.counters());
         self.tally[Count::TornReadsCaught] += self.counters_taken.torn_reads - before.torn_reads;
         self.tally[Count::Evictions] += self.counters_taken.evictions - before.evictions;

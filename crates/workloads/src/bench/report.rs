@@ -1,13 +1,13 @@
 //! A run's figures, as one JSON object and as text. `docs/benchmarks.md` defines each.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::Serialize;
 
 use super::clock::{MILLISECOND_NS, SECOND_NS};
 use super::settings::{Settings, Workload};
-use super::tally::{Count, Finding, Tally, Violation, Waits};
+use super::tally::{Count, Finding, Second, Tally, Violation, Waits};
 use super::usage::Usage;
 
 /// The figures of a whole run.
@@ -41,6 +41,9 @@ pub struct Report {
     top_vertices_share: f64,
     big_reads: Vec<SetReport>,
     timeline: Vec<u64>,
+    timeline_update_max_ms: Vec<u64>,
+    timeline_read_max_ms: Vec<u64>,
+    stalls: Vec<StallReport>,
 
     failed: u64,
     unknown: u64,
@@ -71,6 +74,29 @@ struct SetReport {
     max_ms: f64,
 }
 
+/// The longest wait among one part's workers.
+#[derive(Serialize)]
+struct StallReport {
+    part: usize,
+    operation: &'static str,
+    ms: f64,
+    ended_at_s: f64,
+}
+
+/// Each part's longest wait, the longest first.
+fn stalls(settings: &Settings, tally: &Tally) -> Vec<StallReport> {
+    let mut stalls: Vec<_> = tally.stalls.iter().map(|(&worker, &stall)| (stall, worker)).collect();
+    stalls.sort_unstable();
+    let mut seen = BTreeSet::new();
+    let by_part = stalls.into_iter().rev().map(|(stall, worker)| StallReport {
+        part: settings.part_of(worker),
+        operation: if stall.is_read { "read" } else { "update" },
+        ms: milliseconds(stall.wait_ns),
+        ended_at_s: stall.end_ns as f64 / SECOND_NS as f64,
+    });
+    by_part.filter(|stall| seen.insert(stall.part)).collect()
+}
+
 fn milliseconds(nanoseconds: u64) -> f64 {
     nanoseconds as f64 / MILLISECOND_NS as f64
 }
@@ -90,6 +116,10 @@ impl Report {
             p99_ms: quantile_ms(waits, 0.99),
             max_ms: milliseconds(waits.longest_ns),
         };
+        let timeline = |figure: fn(&Second) -> u64| {
+            (0..seconds.ceil() as u64).map(|second| tally.timeline.get(&second).map_or(0, figure)).collect()
+        };
+        let stalls = stalls(settings, &tally);
         Self {
             workload: settings.workload,
             seed: settings.seed,
@@ -110,16 +140,17 @@ impl Report {
             read_p50_ms: quantile_ms(&tally.read_waits, 0.5),
             read_p99_ms: quantile_ms(&tally.read_waits, 0.99),
             read_max_ms: milliseconds(tally.read_waits.longest_ns),
-            longest_stall_ms: milliseconds(tally.longest_stall_ns),
+            longest_stall_ms: stalls.first().map_or(0.0, |stall| stall.ms),
             cpu_cores: nodes.cpu_cores + per_second(Count::CpuNanoseconds) / SECOND_NS as f64,
             node_cpu_cores: nodes.cpu_cores,
             wire_bytes_per_move: nodes.wire_bytes_per_s * seconds / moves,
             hottest_share: tally[Count::MovesToHottest] as f64 / moves,
             top_vertices_share: tally[Count::MovesOfTopVertices] as f64 / moves,
             big_reads: tally.set_waits.iter().map(set_report).collect(),
-            timeline: (0..seconds.ceil() as u64)
-                .map(|second| *tally.timeline.get(&second).unwrap_or(&0))
-                .collect(),
+            timeline: timeline(|second| second.moves),
+            timeline_update_max_ms: timeline(|second| second.longest_update_ns / MILLISECOND_NS),
+            timeline_read_max_ms: timeline(|second| second.longest_read_ns / MILLISECOND_NS),
+            stalls,
             failed: tally[Count::Failed],
             unknown: tally[Count::Unknown],
             unfinished: tally.move_waits.unfinished

@@ -98,6 +98,11 @@ impl Settings {
         Ok(())
     }
 
+    /// The part that runs a worker. The readers of large sets are dealt out after those that move.
+    pub(super) fn part_of(&self, worker: usize) -> usize {
+        worker.checked_sub(self.all_workers()).map_or(worker / self.workers, |reader| reader % self.parts)
+    }
+
     pub(super) fn all_workers(&self) -> usize {
         self.workers * self.parts
     }

@@ -52,6 +52,23 @@ pub struct Finding {
     pub first: String,
 }
 
+/// One long wait. The longer of two is the greater.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stall {
+    pub wait_ns: u64,
+    /// When it ended, from the start of measuring.
+    pub end_ns: u64,
+    pub is_read: bool,
+}
+
+/// What ended in one second.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Second {
+    pub moves: u64,
+    pub longest_update_ns: u64,
+    pub longest_read_ns: u64,
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct Tally {
     counts: [u64; COUNTS],
@@ -62,9 +79,10 @@ pub struct Tally {
     /// Those of the large reads, by size. They are in `read_waits` too. Here a read is unfinished
     /// also if it outlasted the load, since it may have got through only for that reason.
     pub set_waits: BTreeMap<u64, Waits>,
-    pub longest_stall_ns: u64,
-    /// Moves, by the second in which they were acknowledged.
-    pub timeline: BTreeMap<u64, u64>,
+    /// The longest wait of each worker, leaving out those during which it was stopped.
+    pub stalls: BTreeMap<usize, Stall>,
+    /// By the second in which the operations ended.
+    pub timeline: BTreeMap<u64, Second>,
     pub findings: BTreeMap<Violation, Finding>,
 }
 
@@ -78,6 +96,18 @@ impl Tally {
         self.findings.entry(violation).and_modify(|known| known.count += finding.count).or_insert(finding);
     }
 
+    pub fn add_stall(&mut self, worker: usize, stall: Stall) {
+        let longest = self.stalls.entry(worker).or_default();
+        *longest = stall.max(*longest);
+    }
+
+    pub fn add_to_timeline(&mut self, second: u64, more: Second) {
+        let sum = self.timeline.entry(second).or_default();
+        sum.moves += more.moves;
+        sum.longest_update_ns = sum.longest_update_ns.max(more.longest_update_ns);
+        sum.longest_read_ns = sum.longest_read_ns.max(more.longest_read_ns);
+    }
+
     pub fn merge(&mut self, other: Self) {
         for (count, more) in self.counts.iter_mut().zip(other.counts) {
             *count += more;
@@ -88,10 +118,8 @@ impl Tally {
         for (size, waits) in other.set_waits {
             self.set_waits.entry(size).or_default().merge(&waits);
         }
-        self.longest_stall_ns = self.longest_stall_ns.max(other.longest_stall_ns);
-        for (second, moves) in other.timeline {
-            *self.timeline.entry(second).or_default() += moves;
-        }
+        other.stalls.into_iter().for_each(|(worker, stall)| self.add_stall(worker, stall));
+        other.timeline.into_iter().for_each(|(second, more)| self.add_to_timeline(second, more));
         for (violation, finding) in other.findings {
             self.add_finding(violation, finding);
         }
