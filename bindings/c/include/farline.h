@@ -41,7 +41,7 @@ typedef struct FarlineTransaction FarlineTransaction;
 // whole. Some mistakes, such as an id out of range, are reported only then.
 typedef struct FarlineUpdate FarlineUpdate;
 
-// Every error but FARLINE_UNKNOWN, FARLINE_FAILED and FARLINE_BUG means that nothing has changed, and
+// Every error but FARLINE_UNKNOWN, FARLINE_PARTIAL and FARLINE_BUG means that nothing has changed, and
 // nothing will.
 typedef int32_t FarlineError;
 
@@ -228,7 +228,7 @@ typedef uint32_t FarlineComparison;
 // Some of the snapshot's records are no longer kept.
 #define FARLINE_SNAPSHOT_TOO_OLD 9
 
-// A checkpoint, a verification or a restore did not finish. It can be run again.
+// A checkpoint, a verification or a restore did not get as far as changing anything.
 #define FARLINE_FAILED 10
 
 // The caller's own callback asked to stop.
@@ -236,6 +236,9 @@ typedef uint32_t FarlineComparison;
 
 // The library panicked. If the call had a client, that can only be freed.
 #define FARLINE_BUG 12
+
+// A load, a checkpoint or a restore stopped after it had changed something, or may have. It can be run again.
+#define FARLINE_PARTIAL 13
 
 // No operation is over.
 #define FARLINE_COMPLETION_NONE 0
@@ -302,7 +305,7 @@ extern "C" {
 #endif // __cplusplus
 
 // Overwrites consecutive records from `first_id` on. Each record changes as one step, but the load as a
-// whole does not: if it fails midway the error is FARLINE_UNKNOWN, and loading again does no harm.
+// whole does not: if it fails midway the error is FARLINE_PARTIAL, and loading again does no harm.
 FarlineError farline_load(const struct FarlineClient *client,
                           const struct FarlineTable *table,
                           uint64_t first_id,

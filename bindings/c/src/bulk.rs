@@ -7,7 +7,7 @@ use crate::table::FarlineTable;
 use std::ffi::c_void;
 
 /// Overwrites consecutive records from `first_id` on. Each record changes as one step, but the load as a
-/// whole does not: if it fails midway the error is FARLINE_UNKNOWN, and loading again does no harm.
+/// whole does not: if it fails midway the error is FARLINE_PARTIAL, and loading again does no harm.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn farline_load(
     client: Option<&FarlineClient>,
@@ -38,13 +38,9 @@ pub unsafe extern "C" fn farline_load_scattered(
         let (ids, records) =
             unsafe { (array("ids", ids, count)?, bytes("records", records, records_bytes)?) };
         let table = &given("table", table)?.table;
-        let (name, record_bytes, limit) = (table.name(), table.record_bytes(), table.record_count());
+        let record_bytes = table.record_bytes();
         if count.checked_mul(record_bytes) != Some(records_bytes) {
             return invalid(format!("{count} records of {record_bytes} bytes do not take {records_bytes}"));
-        }
-        // The client would find it only after it had loaded those before it.
-        if let Some(id) = ids.iter().find(|&&id| id >= limit) {
-            return invalid(format!("id {id} is out of range: table {name:?} has {limit} records"));
         }
         enter(client)?.load_scattered(table, ids.iter().copied().zip(records.chunks(record_bytes)))
     })

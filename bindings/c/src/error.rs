@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use std::ffi::{CString, c_char};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-/// Every error but FARLINE_UNKNOWN, FARLINE_FAILED and FARLINE_BUG means that nothing has changed, and
+/// Every error but FARLINE_UNKNOWN, FARLINE_PARTIAL and FARLINE_BUG means that nothing has changed, and
 /// nothing will.
 pub type FarlineError = i32;
 /// No error.
@@ -28,12 +28,14 @@ pub const FARLINE_TIMED_OUT: FarlineError = 7;
 pub const FARLINE_UNKNOWN: FarlineError = 8;
 /// Some of the snapshot's records are no longer kept.
 pub const FARLINE_SNAPSHOT_TOO_OLD: FarlineError = 9;
-/// A checkpoint, a verification or a restore did not finish. It can be run again.
+/// A checkpoint, a verification or a restore did not get as far as changing anything.
 pub const FARLINE_FAILED: FarlineError = 10;
 /// The caller's own callback asked to stop.
 pub const FARLINE_STOPPED: FarlineError = 11;
 /// The library panicked. If the call had a client, that can only be freed.
 pub const FARLINE_BUG: FarlineError = 12;
+/// A load, a checkpoint or a restore stopped after it had changed something, or may have. It can be run again.
+pub const FARLINE_PARTIAL: FarlineError = 13;
 
 thread_local! {
     static LAST_MESSAGE: RefCell<CString> = RefCell::default();
@@ -72,6 +74,7 @@ pub(crate) fn report(error: &Error) -> FarlineError {
         Error::Connect { .. } => FARLINE_CONNECT,
         Error::TimedOut(_) => FARLINE_TIMED_OUT,
         Error::Unknown { .. } => FARLINE_UNKNOWN,
+        Error::Partial(_) => FARLINE_PARTIAL,
         Error::SnapshotTooOld => FARLINE_SNAPSHOT_TOO_OLD,
         Error::Io(_) => FARLINE_STOPPED,
         _ => FARLINE_FAILED,

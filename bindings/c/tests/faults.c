@@ -89,6 +89,26 @@ static void an_unknown_outcome_is_learned_later(Bank *bank, FarlineUpdate *updat
     await_rebuild(bank);
 }
 
+static void interrupt_when_ready(void *trap, FarlineCommitStep step) {
+    ((Trap *)trap)->is_interrupted |= step == FARLINE_STEP_READY;
+}
+
+// The load is more than can be in flight at once, and the caller stops waiting when the first of it is out.
+static void a_load_that_stops_midway_says_so(Bank *bank) {
+    enum { RECORDS = 100000 };
+    static Account records[RECORDS];
+    Trap trap = {0};
+    FarlineOptions options = farline_default_options();
+    options.on_commit_step = interrupt_when_ready, options.is_interrupted = is_interrupted, options.context = &trap;
+    FarlineClient *client;
+    FarlineTable *table;
+    OK(farline_connect_with(getenv("FARLINE_CLUSTER"), &options, &client));
+    OK(farline_create_table(client, "long", bank_schema, 4, RECORDS, &table));
+    FAILS(farline_load(client, table, 0, records, sizeof records), FARLINE_PARTIAL, "part of the way");
+    OK(farline_drop_table(bank->client, table));
+    farline_table_free(table), farline_client_free(client);
+}
+
 static void note_progress(void *stages, const char *stage, uint64_t done_bytes, uint64_t total_bytes) {
     (void)done_bytes, (void)total_bytes;
     *(int *)stages += strlen(stage) > 0;
@@ -115,6 +135,7 @@ void test_faults(Bank *bank) {
     FarlineUpdate *update = farline_update_new();
     transfers_survive_the_sequencer(bank, update);
     an_unknown_outcome_is_learned_later(bank, update);
+    a_load_that_stops_midway_says_so(bank);
     a_checkpoint_is_restored(bank);
     farline_update_free(update);
 }

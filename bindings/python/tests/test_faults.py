@@ -69,6 +69,18 @@ def test_unknown_outcomes_are_learnt_later(cluster, client, graph):
         assert str(pickle.loads(pickle.dumps(error))) == str(error)
 
 
+def test_a_load_whose_table_is_dropped_midway_says_so(cluster, client, graph):
+    # So long a load cannot end before its first record has been seen.
+    ids, watcher = np.arange(5_000_000) % VERTICES, farline.Client(cluster)
+    dropper = threading.Thread(
+        target=lambda: (wait_until(lambda: watcher.read(graph, 0)["label"] == 1), watcher.drop_table(graph))
+    )
+    dropper.start()
+    with pytest.raises(farline.PartialError, match=r"part of the way.*there is no table"):
+        client.load_scattered(graph, ids, np.ones(len(ids), graph.dtype))
+    dropper.join()
+
+
 @contextmanager
 def interrupted(condition=lambda: True):
     """The signal comes from a Python thread, which can run only if the call has given up the GIL."""

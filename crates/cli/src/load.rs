@@ -4,7 +4,8 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
+use farline::Error;
 
 use crate::cluster::ClusterArguments;
 use crate::files::Format;
@@ -50,7 +51,8 @@ pub fn run(Arguments { cluster, table, file, first_id, format }: Arguments) -> R
         }
         Ok(rows)
     };
-    let rows = check().with_context(|| format!("nothing was loaded from {}", file.display()))?;
+    let nothing_loaded = || format!("nothing was loaded from {}", file.display());
+    let rows = check().with_context(nothing_loaded)?;
 
     bar.finish_and_clear();
     let (bar, first_id) = (progress::records("loading", rows), first_id.unwrap_or(0));
@@ -62,9 +64,14 @@ pub fn run(Arguments { cluster, table, file, first_id, format }: Arguments) -> R
         Ok(())
     });
     let done = bar.position();
-    loaded
-        .and_then(|()| (done == rows).then_some(()).context("the file has shrunk"))
-        .with_context(|| format!("the load stopped after {done} of {rows} records, and can be run again"))?;
+    loaded.and_then(|()| (done == rows).then_some(()).context("the file has shrunk")).map_err(|error| {
+        let error = error.downcast().unwrap_or_else(|other| Error::Invalid(format!("{other:#}")));
+        if done == 0 && !error.may_have_happened() {
+            anyhow!(error).context(nothing_loaded())
+        } else {
+            anyhow!(error.into_partial()).context(format!("at least {done} of {rows} records were loaded"))
+        }
+    })?;
     bar.finish_and_clear();
     println!("loaded {rows} records into {name}");
     Ok(())

@@ -6,6 +6,7 @@ mod checkpoint;
 mod cluster;
 mod down;
 mod drain;
+mod exit;
 mod export;
 mod files;
 mod get;
@@ -31,7 +32,7 @@ use clap::{CommandFactory, Parser};
 
 /// A remote-memory record store with atomic reads and updates of many records.
 #[derive(Parser)]
-#[command(name = "farline", version)]
+#[command(name = "farline", version, after_help = exit::STATUSES)]
 enum Command {
     /// Start a cluster on this machine, and return once it serves
     Up(up::Arguments),
@@ -82,14 +83,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    run(Command::parse()).unwrap_or_else(|error| {
-        // A reader such as `head` has seen enough.
-        let is_closed_pipe = |cause: &std::io::Error| cause.kind() == std::io::ErrorKind::BrokenPipe;
-        if error.chain().count() > 1 || !error.downcast_ref().is_some_and(is_closed_pipe) {
-            eprintln!("farline: {error:#}");
-        }
-        ExitCode::FAILURE
-    })
+    run(Command::parse()).unwrap_or_else(exit::report)
 }
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {

@@ -6,10 +6,7 @@ use anyhow::{Context, Result};
 use farline::{Comparison, Field, Outcome, Table, Untyped, Update};
 
 use crate::cluster::ClusterArguments;
-use crate::value;
-
-/// Apart from 1, for an error, and 2, for a wrong command line.
-const REFUSED: u8 = 3;
+use crate::{exit, value};
 
 /// In both lists, a sign comes before those that are a part of it.
 const COMPARISONS: [(&str, Comparison); 7] = [
@@ -31,7 +28,7 @@ enum Change {
 }
 
 #[derive(clap::Args)]
-#[command(after_help = "The exit status is 0 if the update was committed, and 3 if a condition refused it.")]
+#[command(after_help = exit::STATUSES)]
 pub struct Arguments {
     #[command(flatten)]
     cluster: ClusterArguments,
@@ -68,7 +65,7 @@ pub fn run(Arguments { cluster, table, changes, conditions }: Arguments) -> Resu
         Outcome::Committed => println!("committed"),
         Outcome::Refused { condition } => {
             println!("refused: {} does not hold", conditions[condition]);
-            return Ok(REFUSED.into());
+            return Ok(exit::REFUSED.into());
         }
     }
     Ok(ExitCode::SUCCESS)

@@ -14,8 +14,8 @@ const EXPORT_STEP_BYTES: usize = 1 << 20;
 impl Client {
     /// Overwrites consecutive records from `first_id` on with `bytes`, which holds them whole.
     ///
-    /// Each record changes as one step, but the load as a whole does not. If it times out after a part of
-    /// it has happened, the error is [`Error::Unknown`], and loading again does no harm.
+    /// Each record changes as one step, but the load as a whole does not. If it stops after a part of
+    /// it may have happened, the error is [`Error::Partial`], and loading again does no harm.
     pub fn load(&mut self, table: &Table, first_id: u64, bytes: &[u8]) -> Result<()> {
         let (name, record_bytes) = (table.name(), table.record_bytes());
         let count = (bytes.len() / record_bytes) as u64;
@@ -31,19 +31,37 @@ impl Client {
                 "{count} records from id {first_id} are out of range: table {name:?} has {limit}"
             )));
         }
-        self.load_scattered(table, (first_id..table.record_count()).zip(bytes.chunks(record_bytes)))
+        self.load_checked(table, (first_id..table.record_count()).zip(bytes.chunks(record_bytes)))
     }
 
-    /// As [`load`](Self::load), for records with any ids. One that is out of range or of the wrong size
-    /// is an error only when its turn comes, so others may have been loaded by then. The error is
-    /// [`Error::Invalid`] all the same.
+    /// As [`load`](Self::load), for records with any ids. It goes through them twice, first to check them.
     pub fn load_scattered<'a>(
         &mut self,
         table: &Table,
-        records: impl IntoIterator<Item = (u64, &'a [u8])>,
+        records: impl IntoIterator<Item = (u64, &'a [u8]), IntoIter: Clone>,
+    ) -> Result<()> {
+        let (records, record_bytes) = (records.into_iter(), table.record_bytes());
+        for (id, record) in records.clone() {
+            if id >= table.record_count() {
+                return Err(table.out_of_range(id));
+            }
+            if record.len() != record_bytes {
+                let (name, length) = (table.name(), record.len());
+                return Err(Error::Invalid(format!(
+                    "record {id} has {length} bytes, and those of table {name:?} take {record_bytes}"
+                )));
+            }
+        }
+        self.load_checked(table, records)
+    }
+
+    fn load_checked<'a>(
+        &mut self,
+        table: &Table,
+        records: impl Iterator<Item = (u64, &'a [u8])>,
     ) -> Result<()> {
         let step_records = LOAD_STEP_BYTES / table.record_bytes().max(64);
-        let mut records = records.into_iter().peekable();
+        let mut records = records.peekable();
         let (mut in_flight, mut loaded, mut failure) = (VecDeque::new(), false, None);
         loop {
             while failure.is_none() && in_flight.len() < LOADS_IN_FLIGHT && records.peek().is_some() {
@@ -62,12 +80,7 @@ impl Client {
             loaded |= result.as_ref().err().is_none_or(Error::may_have_happened);
             failure = failure.or(result.err());
         }
-        match failure {
-            Some(Error::TimedOut(reason) | Error::Unknown { reason, .. }) if loaded => {
-                Err(Error::Unknown { reason, update: None })
-            }
-            failure => failure.map_or(Ok(()), Err),
-        }
+        failure.map_or(Ok(()), |error| Err(if loaded { error.into_partial() } else { error }))
     }
 
     /// Hands `sink` the whole table from one committed state, in order and in pieces: the first id of

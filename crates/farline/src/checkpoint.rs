@@ -76,7 +76,7 @@ impl Client {
         let Walked { state, nodes, saved_bytes, .. } = self.walk(true, &mut observe)?;
         let on_all = |errand: Errand| nodes.iter().map(move |&address| (address, errand.clone()));
         self.run_errands("confirming", on_all(Errand::Confirm(state)), &mut observe).map_err(|error| {
-            Error::Failed(format!("{error}; a restore may find checkpoint {state} or the one before"))
+            Error::Partial(format!("{error}; a restore may find checkpoint {state} or the one before"))
         })?;
         // The checkpoint stands whatever comes of this, and the next one removes what is left.
         let _ = self.run_errands("tidying", on_all(Errand::Supersede(state)), &mut observe);

@@ -290,11 +290,7 @@ impl Client {
                 self.live_table(place.table())?;
             }
             if let Some(id) = place.id_out_of_range() {
-                let table = self.live_table(place.table())?;
-                let (name, count) = (table.name(), table.record_count());
-                return Err(Error::Invalid(format!(
-                    "id {id} is out of range: table {name:?} has {count} records"
-                )));
+                return Err(self.live_table(place.table())?.out_of_range(id));
             }
         }
         Ok(())

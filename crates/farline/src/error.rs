@@ -21,9 +21,8 @@ impl From<u64> for UpdateId {
     }
 }
 
-/// Every error but [`Unknown`](Error::Unknown) and [`Failed`](Error::Failed) means that nothing has
-/// changed, and nothing will. A load is many updates, though, and any error may stop it after some have
-/// happened: see [`Client::load_scattered`](crate::Client::load_scattered).
+/// Every error but [`Unknown`](Error::Unknown) and [`Partial`](Error::Partial) means that nothing has
+/// changed, and nothing will. [`may_have_happened`](Error::may_have_happened) tells them apart.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {
@@ -61,10 +60,14 @@ pub enum Error {
         /// For an update: what to ask [`Client::outcome`](crate::Client::outcome) about later.
         update: Option<UpdateId>,
     },
+    /// A load, a checkpoint or a restore stopped after it had changed something, or may have. These take
+    /// many steps, and running one again does no harm.
+    #[error("stopped part of the way, and can be run again: {0}")]
+    Partial(String),
     /// So much has changed since the snapshot that some of its records are no longer kept.
     #[error("the snapshot is too old: take a new one")]
     SnapshotTooOld,
-    /// A checkpoint, a verification or a restore did not finish. It can be run again.
+    /// A checkpoint, a verification or a restore did not get as far as changing anything.
     #[error("{0}")]
     Failed(String),
     /// The caller's sink failed during an export.
@@ -73,9 +76,21 @@ pub enum Error {
 }
 
 impl Error {
-    /// Whether the whole change that was asked for may have happened, because this is [`Unknown`](Error::Unknown).
+    /// Whether the change that was asked for, or a part of it, may have happened.
     pub fn may_have_happened(&self) -> bool {
-        matches!(self, Error::Unknown { .. })
+        matches!(self, Error::Unknown { .. } | Error::Partial(_))
+    }
+
+    /// What this error comes to when it stops longer work, whose earlier steps have changed something.
+    pub fn into_partial(self) -> Error {
+        match self {
+            Error::Partial(_) => self,
+            // Their own words speak of the one step, and would be untrue of the whole.
+            Error::TimedOut(reason) | Error::Unknown { reason, .. } => {
+                Error::Partial(format!("timed out: {reason}"))
+            }
+            other => Error::Partial(other.to_string()),
+        }
     }
 
     /// For an order that changes nothing, so that it does not matter whether it happened.

@@ -78,6 +78,11 @@ impl Table {
         self.0.shape
     }
 
+    pub(crate) fn out_of_range(&self, id: u64) -> Error {
+        let (name, count) = (self.name(), self.record_count());
+        Error::Invalid(format!("id {id} is out of range: table {name:?} has {count} records"))
+    }
+
     /// How an error names the field at `offset`.
     pub(crate) fn describe_field(&self, offset: u16) -> String {
         let field = self.schema().fields().find(|&(_, start)| start == usize::from(offset));

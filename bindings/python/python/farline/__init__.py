@@ -23,6 +23,7 @@ from .errors import (
     IncompleteError,
     InvalidError,
     NoSuchTableError,
+    PartialError,
     SnapshotTooOldError,
     TableExistsError,
     TimedOutError,
@@ -33,7 +34,7 @@ from .errors import (
 __all__ = [
     "OUTCOME", "BusyError", "Checkpoint", "Client", "Comparison", "ConnectError", "Counters", "Difference",
     "Error", "FailedError", "Field", "ForkedError", "IncompleteError", "InvalidError", "LocalCluster",
-    "NoSuchTableError", "NodeStatus", "Outcome", "PendingRead", "PendingUpdates", "Restored", "Snapshot",
-    "SnapshotTooOldError", "Status", "Table", "TableExistsError", "TimedOutError", "TooLargeError",
-    "Transaction", "UnknownError", "Update", "UpdateId", "Verification", "restore",
+    "NoSuchTableError", "NodeStatus", "Outcome", "PartialError", "PendingRead", "PendingUpdates", "Restored",
+    "Snapshot", "SnapshotTooOldError", "Status", "Table", "TableExistsError", "TimedOutError",
+    "TooLargeError", "Transaction", "UnknownError", "Update", "UpdateId", "Verification", "restore",
 ]  # fmt: skip

@@ -132,7 +132,7 @@ class Client(Reader):
     def load(self, table: Table, first_id: int, records: Array) -> None:
         """Overwrites consecutive records. Each changes as one step, but the load as a whole does not.
 
-        After an UnknownError a part may have happened, and loading again does no harm.
+        After a PartialError a part may have happened, and loading again does no harm.
         """
         _arrays.check_integers(np.asarray(first_id), 0, table.record_count, "first ids")
         self._client.load(table._native, first_id, _arrays.raw(table._records(records)))

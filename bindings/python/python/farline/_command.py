@@ -8,9 +8,11 @@ from pathlib import Path
 from typing import cast
 
 from ._reports import Restored
-from .errors import FailedError, InvalidError
+from .errors import FailedError, InvalidError, PartialError
 
 PROGRAM = Path(__file__).parent / "bin" / "farline"
+# The exit statuses of an error that changed nothing, and of a wrong command line.
+NOTHING_CHANGED = (1, 2)
 
 
 def main() -> None:
@@ -38,5 +40,5 @@ def restore(
     command += [f"--{name}={value}" for name, value in options if value is not None]
     ended = subprocess.run(command + ["--force"] * force, capture_output=True, text=True)
     if ended.returncode != 0:
-        raise FailedError(ended.stderr.strip())
+        raise (FailedError if ended.returncode in NOTHING_CHANGED else PartialError)(ended.stderr.strip())
     return cast(Restored, json.loads(ended.stdout))

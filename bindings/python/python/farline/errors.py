@@ -10,7 +10,7 @@ if TYPE_CHECKING:
 
 
 class Error(Exception):
-    """Every error but UnknownError, IncompleteError and FailedError means that nothing has changed."""
+    """Every error but UnknownError, IncompleteError and PartialError means that nothing has changed."""
 
 
 class InvalidError(Error, ValueError):
@@ -46,7 +46,7 @@ class SnapshotTooOldError(Error):
 
 
 class FailedError(Error):
-    """A checkpoint, a verification, a restore or the start of a local cluster did not finish."""
+    """A checkpoint, a verification, a restore or the start of a local cluster failed, and changed nothing."""
 
 
 class ForkedError(Error, RuntimeError):
@@ -67,6 +67,13 @@ class UnknownError(Error):
     def __reduce__(self) -> tuple[Any, ...]:
         # A process pool pickles what its workers raise. The id means nothing to another process.
         return type(self), (str(self),)
+
+
+class PartialError(Error):
+    """A load, a checkpoint or a restore stopped after it had changed something, or may have.
+
+    Running it again does no harm.
+    """
 
 
 class IncompleteError(Error):

@@ -8,7 +8,7 @@ use std::time::Duration;
 use farline::{Client, Error, Options, Restore};
 use rustix::process::Signal;
 
-use crate::common::{fail, json, signal, stop, succeed, wait_until};
+use crate::common::{fail, fail_midway, json, signal, stop, succeed, wait_until};
 use crate::lab::Lab;
 
 fn flip_a_bit(path: &Path, share: f64) {
@@ -111,7 +111,7 @@ fn after_a_power_cut_the_nodes_wait_until_a_restore_founds_the_cluster_anew() {
             .contains("no whole replica of shards")
     });
 
-    fail(&mut lab.farline("restore --nodes 3"), "has no good copy of shards");
+    fail_midway(&mut lab.farline("restore --nodes 3"), "has no good copy of shards");
     assert!(lab.map().epoch > old_map.epoch);
     fail(&mut lab.farline("restore --from copy-1 copy-9"), "no node's machine has a directory");
     succeed(&mut lab.farline("restore --from copy-1 copy-2"));

@@ -82,6 +82,17 @@ fn an_id_out_of_range() {
 }
 
 #[test]
+fn a_bad_record_at_the_end_of_a_long_load() {
+    let mut scene = Scene::new();
+    let table = scene.table.clone();
+    let ending_with = |last| (0..50_000).map(|index| (index % RECORDS, &[0; RECORD_BYTES][..])).chain([last]);
+    let (out_of_range, too_short) = ((RECORDS, &[0; RECORD_BYTES][..]), (42, &[0; RECORD_BYTES - 1][..]));
+    assert_rejected(scene.client.load_scattered(&table, ending_with(out_of_range)), &["vertices", "id 100"]);
+    assert_rejected(scene.client.load_scattered(&table, ending_with(too_short)), &["vertices", "42", "23"]);
+    scene.assert_unharmed();
+}
+
+#[test]
 fn a_wrong_field_or_type() {
     let mut scene = Scene::new();
     let (table, id) = (scene.table.clone(), 1);

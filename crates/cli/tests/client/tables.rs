@@ -1,8 +1,9 @@
 //! Creating, opening, listing, dropping, loading and exporting tables.
 
+use std::cell::RefCell;
 use std::thread;
 
-use farline::{Client, Outcome, Schema, Table, Type, Update};
+use farline::{Client, Error, Outcome, Schema, Table, Type, Update};
 use farline_fabric::Disorder;
 
 use crate::common::{cluster, connect, export};
@@ -95,6 +96,23 @@ fn several_clients_load_disjoint_ranges_at_once() {
         }
     });
     assert!(export(&mut client, &table) == bytes);
+}
+
+#[test]
+fn a_load_whose_table_is_dropped_midway_says_that_a_part_happened() {
+    let cluster = cluster(Disorder::Mild);
+    let (mut client, watcher) = (connect(&cluster), RefCell::new(connect(&cluster)));
+    let table = client.create_table("values", &Schema::new().plain("value", Type::U64), 100_000).unwrap();
+    let drop_if_begun = |&id: &u64| {
+        let mut watcher = watcher.borrow_mut();
+        if id == 50_000 && watcher.read(&table, &[0]).unwrap().bytes(0) == [1; 8] {
+            watcher.drop_table(&table).unwrap();
+        }
+    };
+    let records = (0..100_000).inspect(drop_if_begun).map(|id| (id, &[1; 8][..]));
+    let error = client.load_scattered(&table, records).unwrap_err();
+    assert!(matches!(&error, Error::Partial(reason) if reason.contains("no table")), "{error:?}");
+    assert!(error.may_have_happened());
 }
 
 #[test]

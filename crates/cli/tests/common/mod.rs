@@ -100,9 +100,20 @@ pub fn succeed(command: &mut Command) -> String {
 /// Runs a command that must fail, without a panic, and say `reason`.
 #[track_caller]
 pub fn fail(command: &mut Command, reason: &str) {
+    fail_with(&[1, 2], command, reason);
+}
+
+/// As [`fail`], for a command that must also own up to having changed something.
+#[track_caller]
+pub fn fail_midway(command: &mut Command, reason: &str) {
+    fail_with(&[4], command, reason);
+}
+
+#[track_caller]
+fn fail_with(statuses: &[i32], command: &mut Command, reason: &str) {
     let Output { status, stderr, .. } = command.output().unwrap();
     let message = String::from_utf8_lossy(&stderr);
-    assert!(matches!(status.code(), Some(1 | 2)), "{command:?}: {status}\n{message}");
+    assert!(status.code().is_some_and(|code| statuses.contains(&code)), "{command:?}: {status}\n{message}");
     assert!(message.contains(reason), "{command:?} does not say {reason:?}:\n{message}");
 }
 

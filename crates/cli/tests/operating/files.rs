@@ -8,7 +8,7 @@ use std::thread;
 use farline::{Outcome, Type, Update};
 
 use super::lab::Lab;
-use crate::common::{FARLINE, connect, export, fail, succeed};
+use crate::common::{FARLINE, connect, export, fail, fail_midway, succeed, wait_until};
 
 const FORMATS: [&str; 3] = ["npy", "csv", "parquet"];
 /// Written by NumPy and pyarrow, with the columns total, label and weight.
@@ -103,6 +103,24 @@ fn a_truncated_or_mismatched_file_changes_nothing() {
     for table in client.tables().unwrap().iter().filter(|table| table.name() != "source") {
         assert!(export(&mut client, table).iter().all(|&byte| byte == 0), "{} has changed", table.name());
     }
+}
+
+#[test]
+fn a_load_whose_table_is_dropped_midway_says_that_a_part_happened() {
+    // So long a load cannot end before its first record has been seen.
+    const RECORDS: usize = 2_000_000;
+    let lab = Lab::new();
+    lab.run(&format!("table create t --records {RECORDS} a:u8"));
+    fs::write(lab.sandbox.path("t.csv"), format!("a\n{}", "1\n".repeat(RECORDS))).unwrap();
+    let mut client = connect(&lab.cluster);
+    let table = client.open_table("t").unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            wait_until("the load has begun", || client.read(&table, &[0]).unwrap().bytes(0) == [1]);
+            client.drop_table(&table).unwrap();
+        });
+        fail_midway(&mut lab.command("load t t.csv"), "records were loaded: stopped part of the way");
+    });
 }
 
 #[test]

@@ -32,10 +32,12 @@ fn swap(register: &mut Register, version: Option<Version>, registered: &Register
     Ok(register.swap(version, &serde_json::to_vec(registered).map_err(failed)?).map_err(failed)?.is_some())
 }
 
-/// A client of the cluster as it is, if that serves, or else of a new one.
+/// A client of the cluster as it is, if that serves, or else of a new one. It sets `has_changed` before
+/// it gives the old one up.
 pub fn serving_cluster(
     cluster: &str,
     restore: &Restore,
+    has_changed: &mut bool,
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Client> {
     if let Some(nodes) = restore.nodes.filter(|&nodes| nodes < COPIES) {
@@ -59,12 +61,15 @@ pub fn serving_cluster(
             }
         }
         let cleared = Registered { founders: Vec::new(), opened: None, ..registered };
+        // A swap that gets no answer may have been made.
+        *has_changed = true;
         if !swap(&mut register, version, &cleared)? {
+            *has_changed = false;
             return Err(Error::Failed("the map has just changed, so nothing was done".into()));
         }
     }
     observe(Progress { stage: "founding", done_bytes: 0, total_bytes: 0 });
-    await_founders(&mut register, restore.nodes)?;
+    await_founders(&mut register, restore.nodes, has_changed)?;
     Client::connect(cluster)
 }
 
@@ -96,7 +101,7 @@ fn nothing_listens_at(address: SocketAddr) -> bool {
 }
 
 /// The nodes draw the first map when as many have come as they were told to wait for.
-fn await_founders(register: &mut Register, enough: Option<usize>) -> Result<()> {
+fn await_founders(register: &mut Register, enough: Option<usize>, has_changed: &mut bool) -> Result<()> {
     let started = Instant::now();
     loop {
         let (version, mut registered) = read(register)?;
@@ -105,6 +110,7 @@ fn await_founders(register: &mut Register, enough: Option<usize>) -> Result<()> 
             return Ok(());
         } else if enough.is_some_and(|enough| count >= enough) {
             registered.open_first_map(random::draw());
+            *has_changed = true;
             swap(register, version, &registered)?;
         } else if started.elapsed() > FOUNDING_TIMEOUT {
             return Err(Error::Failed(format!(

@@ -51,38 +51,57 @@ impl Client {
     /// Restores a checkpoint into a cluster of any size, which must have no tables, or have lost a shard
     /// for good, unless [`Restore::force`] is set. Clients must connect or open their tables again.
     ///
-    /// The tables appear together, once they are whole. A restore that is cut short can be run again.
+    /// The tables appear together, once they are whole. A restore that stops after it has founded the
+    /// cluster anew, or begun to replace its tables, ends with [`Error::Partial`] and can be run again.
     pub fn restore(cluster: &str, restore: &Restore, mut observe: impl FnMut(Progress)) -> Result<Restored> {
-        let wanted = restore.checkpoint.as_deref().map(str::parse).transpose().map_err(Error::Invalid)?;
-        let mut client = found::serving_cluster(cluster, restore, &mut observe)?;
-        let old_tables = client.tables()?;
-        if let Some(table) = old_tables.iter().find(|table| !restore.force && !is_unfinished(table)) {
-            return Err(Error::Invalid(format!(
-                "the cluster is serving, and has table {:?}; only a forced restore drops its tables",
-                table.name()
-            )));
-        }
-        let sources = sources::find(&mut client, wanted, &restore.from, &mut observe)?;
-
-        // This also stops the loaders of an earlier attempt.
-        old_tables.iter().try_for_each(|table| client.drop_table(table))?;
-        let (attempt, mut tables, mut names) = (random::draw(), Vec::new(), Vec::new());
-        for (index, spec) in sources.tables.iter().enumerate() {
-            observe(Progress { stage: "creating", done_bytes: 0, total_bytes: 0 });
-            tables.push(format!("{UNFINISHED}{attempt:016x}-{index}"));
-            let table = client
-                .create_table(&tables[index], &spec.schema, spec.record_count)
-                .map_err(|error| Error::Failed(format!("cannot restore table {:?}: {error}", spec.name)))?;
-            names.push((table.shape().table, spec.name.clone()));
-        }
-        let load = |(address, parts)| (address, Errand::Load { parts, tables: tables.clone() });
-        client.run_errands("loading", sources.parts.into_iter().map(load), &mut observe)?;
-        client.order(Order::Restored(sources.state, names))?;
-        Ok(Restored {
-            checkpoint: sources.state.to_string(),
-            unix_milliseconds: sources.state.unix_milliseconds,
-            tables: sources.tables.into_iter().map(|spec| spec.name).collect(),
-            damage: sources.damage.into_iter().collect(),
-        })
+        let mut has_changed = false;
+        carry_out(cluster, restore, &mut has_changed, &mut observe)
+            .map_err(|error| if has_changed { error.into_partial() } else { error })
     }
+}
+
+fn carry_out(
+    cluster: &str,
+    restore: &Restore,
+    has_changed: &mut bool,
+    observe: &mut dyn FnMut(Progress),
+) -> Result<Restored> {
+    let wanted = restore.checkpoint.as_deref().map(str::parse).transpose().map_err(Error::Invalid)?;
+    let mut client = found::serving_cluster(cluster, restore, has_changed, observe)?;
+    let old_tables = client.tables()?;
+    if let Some(table) = old_tables.iter().find(|table| !restore.force && !is_unfinished(table)) {
+        return Err(Error::Invalid(format!(
+            "the cluster is serving, and has table {:?}; only a forced restore drops its tables",
+            table.name()
+        )));
+    }
+    let sources = sources::find(&mut client, wanted, &restore.from, observe)?;
+
+    *has_changed = true;
+    // This also stops the loaders of an earlier attempt.
+    old_tables.iter().try_for_each(|table| client.drop_table(table))?;
+    let (attempt, mut tables, mut names) = (random::draw(), Vec::new(), Vec::new());
+    for (index, spec) in sources.tables.iter().enumerate() {
+        observe(Progress { stage: "creating", done_bytes: 0, total_bytes: 0 });
+        tables.push(format!("{UNFINISHED}{attempt:016x}-{index}"));
+        let table = client.create_table(&tables[index], &spec.schema, spec.record_count).map_err(
+            |error| match error {
+                // It names the table by its passing name.
+                Error::TooLarge(reason) => {
+                    Error::TooLarge(format!("cannot restore table {:?}: {reason}", spec.name))
+                }
+                other => other,
+            },
+        )?;
+        names.push((table.shape().table, spec.name.clone()));
+    }
+    let load = |(address, parts)| (address, Errand::Load { parts, tables: tables.clone() });
+    client.run_errands("loading", sources.parts.into_iter().map(load), observe)?;
+    client.order(Order::Restored(sources.state, names))?;
+    Ok(Restored {
+        checkpoint: sources.state.to_string(),
+        unix_milliseconds: sources.state.unix_milliseconds,
+        tables: sources.tables.into_iter().map(|spec| spec.name).collect(),
+        damage: sources.damage.into_iter().collect(),
+    })
 }

@@ -96,7 +96,7 @@ impl Manifest {
 }
 
 /// The ids and records in a block.
-pub fn records(block: &[u8], record_bytes: usize) -> impl Iterator<Item = (u64, &[u8])> {
+pub fn records(block: &[u8], record_bytes: usize) -> impl Iterator<Item = (u64, &[u8])> + Clone {
     block.chunks_exact(ID_BYTES + record_bytes).map(|entry| {
         let (id, record) = entry.split_first_chunk().expect("an entry starts with an id");
         (u64::from_le_bytes(*id), record)

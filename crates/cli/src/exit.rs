@@ -1,0 +1,29 @@
+//! How the command ends: the message for an error, and an exit status that says whether anything changed.
+
+use std::io::{self, ErrorKind};
+use std::process::ExitCode;
+
+/// A condition of an update did not hold.
+pub const REFUSED: u8 = 3;
+const MAY_HAVE_CHANGED: u8 = 4;
+
+/// For `--help`. The argument parser is what gives 2.
+pub const STATUSES: &str = "\
+Exit status:
+  1  An error
+  2  A wrong command line
+  3  An update was refused by one of its conditions
+  4  An update, load, checkpoint, restore or change of tables failed, but may have happened in whole or part";
+
+pub fn report(error: anyhow::Error) -> ExitCode {
+    // A reader such as `head` has seen enough.
+    let is_closed_pipe = |cause: &io::Error| cause.kind() == ErrorKind::BrokenPipe;
+    if error.chain().count() > 1 || !error.downcast_ref().is_some_and(is_closed_pipe) {
+        eprintln!("farline: {error:#}");
+    }
+    if error.downcast_ref().is_some_and(farline::Error::may_have_happened) {
+        MAY_HAVE_CHANGED.into()
+    } else {
+        ExitCode::FAILURE
+    }
+}
