@@ -3,7 +3,7 @@
 use crate::arguments::{array, chosen, given, invalid, text};
 use crate::client::{FarlineClient, enter};
 use crate::error::{FarlineError, c_text, guard};
-use farline::{Field, Result, Schema, Table, Type, Untyped};
+use farline::{Field, FieldSpec, Result, Schema, Table, Type, Untyped};
 use std::ffi::{CString, c_char, c_void};
 use std::mem::MaybeUninit;
 
@@ -77,8 +77,7 @@ pub struct FarlineDescription {
 
 /// The types in the order of their constants, for a field of so many bytes.
 fn types(bytes: u16) -> [Type; 11] {
-    use Type::*;
-    [U8, U16, U32, U64, I8, I16, I32, I64, F32, F64, Bytes(bytes)]
+    std::array::from_fn(|constant| Type::NUMBERS.get(constant).copied().unwrap_or(Type::Bytes(bytes)))
 }
 
 fn boxed(table: Table) -> Result<Box<FarlineTable>> {
@@ -116,7 +115,7 @@ pub unsafe extern "C" fn farline_create_table(
                     spec.bytes
                 ));
             }
-            schema = if spec.counter { schema.counter(field, kind) } else { schema.plain(field, kind) };
+            schema = schema.with(FieldSpec { name: field.into(), kind, counter: spec.counter });
         }
         given("table", table)?.write(boxed(enter(client)?.create_table(name, &schema, record_count)?)?);
         Ok(())

@@ -132,12 +132,10 @@ pub unsafe extern "C" fn farline_update_require(
     value: *const c_void,
     value_bytes: usize,
 ) -> FarlineError {
-    use Comparison::*;
     build(update, |update| {
         // SAFETY: by the header's rules it has that many bytes.
         let (field, value) = unsafe { operand(field, value, value_bytes) }?;
-        let comparisons = [Equal, Unequal, Less, LessOrEqual, Greater, GreaterOrEqual];
-        Ok(update.require(id, field, chosen("comparison", &comparisons, comparison)?, value))
+        Ok(update.require(id, field, chosen("comparison", &Comparison::ALL, comparison)?, value))
     })
 }
 

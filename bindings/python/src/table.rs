@@ -1,7 +1,7 @@
 //! Tables, their fields, and schemas as NumPy spells them.
 
 use crate::error::{InvalidError, exception};
-use farline::{Schema, Type, Untyped};
+use farline::{FieldSpec, Schema, Type, Untyped};
 use pyo3::prelude::*;
 
 /// A field's name, its NumPy type such as `<u8`, and whether it is a counter.
@@ -29,7 +29,7 @@ pub fn schema(declarations: Vec<Declaration>) -> PyResult<Schema> {
                  float64, or bytes such as S16"
             )));
         };
-        Ok(if counter { schema.counter(name, kind) } else { schema.plain(name, kind) })
+        Ok(schema.with(FieldSpec { name, kind, counter }))
     })
 }
 

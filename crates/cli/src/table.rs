@@ -45,10 +45,8 @@ pub fn run(Arguments { cluster, json, action }: Arguments) -> Result<()> {
     let mut client = cluster.connect()?;
     let (object, text) = match action {
         Action::Create { name, records, fields } => {
-            let add = |schema: Schema, FieldSpec { name, kind, counter }| {
-                if counter { schema.counter(name, kind) } else { schema.plain(name, kind) }
-            };
-            let table = client.create_table(&name, &fields.into_iter().fold(Schema::new(), add), records)?;
+            let table =
+                client.create_table(&name, &fields.into_iter().fold(Schema::new(), Schema::with), records)?;
             (to_json(&table), format!("created {}", summary(&table)))
         }
         Action::List => {

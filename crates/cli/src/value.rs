@@ -5,20 +5,6 @@ use std::fmt::Write;
 use anyhow::{Context, Result, anyhow};
 use farline::Type;
 
-/// Every type but bytes.
-pub const NUMBERS: [Type; 10] = [
-    Type::U8,
-    Type::U16,
-    Type::U32,
-    Type::U64,
-    Type::I8,
-    Type::I16,
-    Type::I32,
-    Type::I64,
-    Type::F32,
-    Type::F64,
-];
-
 /// Evaluates `$numbers` with `$number` as the Rust type of `$kind`, or else `$bytes`.
 macro_rules! by_type {
     ($kind:expr, $number:ident => $numbers:expr, $bytes:expr) => {
@@ -39,7 +25,7 @@ macro_rules! by_type {
 /// `u64`, `f32` and so on, or `bytes16`.
 pub fn parse_type(text: &str) -> Result<Type> {
     let length = text.strip_prefix("bytes").and_then(|rest| rest.trim_matches(['(', ')']).parse().ok());
-    let kind = length.map(Type::Bytes).or(NUMBERS.into_iter().find(|kind| kind.to_string() == text));
+    let kind = length.map(Type::Bytes).or(Type::NUMBERS.into_iter().find(|kind| kind.to_string() == text));
     kind.with_context(|| {
         format!("{text:?} is not a type: there are u8 to u64, i8 to i64, f32, f64 and bytesN")
     })

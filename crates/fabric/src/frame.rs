@@ -21,6 +21,8 @@ pub const ALIVE: u16 = 7;
 pub const CHALLENGE: u16 = 8;
 /// Why the sender is closing the link.
 pub const CLOSING: u16 = 9;
+/// Either way: whole frames, packed. The tag is their number of words.
+pub const PACKED: u16 = 16;
 
 const KEY_REJECTED: u64 = 1;
 const INVALID: u64 = 2;
@@ -43,9 +45,6 @@ impl QueueName {
         Header { key: self.generation, ..header(QUEUE, peer, self.id) }
     }
 }
-
-/// Either way: whole frames, packed. The tag is their number of words.
-pub const PACKED: u16 = 16;
 
 /// A header whose length is filled in when the frame is queued.
 pub fn header(kind: u16, peer: u16, tag: u64) -> Header {

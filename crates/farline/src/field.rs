@@ -2,7 +2,7 @@
 
 use farline_protocol::schema::Type;
 use farline_protocol::table::Shape;
-use farline_protocol::update::{Change, Order};
+use farline_protocol::update::{Change, Collation};
 use std::marker::PhantomData;
 
 /// One field of one table, whose type has been checked. Get it from [`Table::field`](crate::Table::field).
@@ -68,7 +68,7 @@ pub trait FieldType: sealed::Sealed + Sized {
     /// What is read from and written to such a field.
     type Value<'a>: Copy;
     #[doc(hidden)]
-    fn order(kind: Type) -> Order;
+    fn collation(kind: Type) -> Collation;
     #[doc(hidden)]
     fn fits(kind: Type) -> bool;
     #[doc(hidden)]
@@ -84,15 +84,15 @@ pub trait Number: Copy + for<'a> FieldType<Value<'a> = Self> {
 }
 
 macro_rules! numbers {
-    ($order:ident, $addition:ident: $($number:ty = $kind:ident),*) => {$(
+    ($collation:ident, $addition:ident: $($number:ty = $kind:ident),*) => {$(
         impl sealed::Sealed for $number {}
 
         impl FieldType for $number {
             type Value<'a> = $number;
 
             #[inline]
-            fn order(_: Type) -> Order {
-                Order::$order
+            fn collation(_: Type) -> Collation {
+                Collation::$collation
             }
 
             fn fits(kind: Type) -> bool {
@@ -125,8 +125,8 @@ impl sealed::Sealed for Bytes {}
 impl FieldType for Bytes {
     type Value<'a> = &'a [u8];
 
-    fn order(_: Type) -> Order {
-        Order::Bytes
+    fn collation(_: Type) -> Collation {
+        Collation::Bytes
     }
 
     fn fits(kind: Type) -> bool {
@@ -148,12 +148,12 @@ impl FieldType for Untyped {
     type Value<'a> = &'a [u8];
 
     #[inline]
-    fn order(kind: Type) -> Order {
+    fn collation(kind: Type) -> Collation {
         match kind {
-            Type::U8 | Type::U16 | Type::U32 | Type::U64 => Order::Unsigned,
-            Type::I8 | Type::I16 | Type::I32 | Type::I64 => Order::Signed,
-            Type::F32 | Type::F64 => Order::Float,
-            Type::Bytes(_) => Order::Bytes,
+            Type::U8 | Type::U16 | Type::U32 | Type::U64 => Collation::Unsigned,
+            Type::I8 | Type::I16 | Type::I32 | Type::I64 => Collation::Signed,
+            Type::F32 | Type::F64 => Collation::Float,
+            Type::Bytes(_) => Collation::Bytes,
         }
     }
 

@@ -3,7 +3,7 @@
 use crate::{Comparison, Field, FieldType, Number, Table, Untyped};
 use farline_protocol::ids::TableId;
 use farline_protocol::table::Place;
-use farline_protocol::update::{Action, Change, Order, Span, Step, Steps};
+use farline_protocol::update::{Action, Change, Collation, Span, Step, Steps};
 
 /// Conditions and changes on any records of any tables, to be carried out as one step.
 ///
@@ -43,7 +43,7 @@ impl Update {
                 .complain(field, "is a counter, so no condition can test it; declare it plain".into());
         }
         self.push(id, field, value, |last| {
-            if last { Action::Test(comparison, T::order(field.kind)) } else { Action::TestPrefix }
+            if last { Action::Test(comparison, T::collation(field.kind)) } else { Action::TestPrefix }
         })
     }
 
@@ -62,10 +62,10 @@ impl Update {
     /// As [`add`](Self::add), for a field whose type is known only at run time. It must hold a number.
     #[inline]
     pub fn add_untyped(&mut self, id: u64, field: Field<Untyped>, amount: &[u8]) -> &mut Self {
-        let change = match Untyped::order(field.kind) {
-            Order::Unsigned | Order::Signed => Change::AddInteger,
-            Order::Float => Change::AddFloat,
-            Order::Bytes => return self.complain(field, "holds bytes, which cannot be added to".into()),
+        let change = match Untyped::collation(field.kind) {
+            Collation::Unsigned | Collation::Signed => Change::AddInteger,
+            Collation::Float => Change::AddFloat,
+            Collation::Bytes => return self.complain(field, "holds bytes, which cannot be added to".into()),
         };
         self.push(id, field, amount, |_| action(field, change))
     }

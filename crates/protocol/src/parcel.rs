@@ -8,20 +8,17 @@
 
 use crate::ids::{ShardId, TableId, Ticket};
 use crate::table::Place;
-use crate::update::{Action, Change, Comparison, Order, Outcome, Span, Step};
+use crate::update::{Action, Change, Collation, Comparison, Outcome, Span, Step};
 use serde::{Deserialize, Serialize};
 
 pub(crate) const STEP_WORDS: usize = 3;
 
-const COMPARISONS: [Comparison; 6] = {
-    use Comparison::{Equal, Greater, GreaterOrEqual, Less, LessOrEqual, Unequal};
-    [Equal, Unequal, Less, LessOrEqual, Greater, GreaterOrEqual]
-};
-const ORDERS: [Order; 4] = [Order::Unsigned, Order::Signed, Order::Float, Order::Bytes];
+const COLLATIONS: [Collation; 4] =
+    [Collation::Unsigned, Collation::Signed, Collation::Float, Collation::Bytes];
 
 fn action_code(action: Action) -> u64 {
     match action {
-        Action::Test(comparison, order) => 4 * comparison as u64 + order as u64,
+        Action::Test(comparison, collation) => 4 * comparison as u64 + collation as u64,
         Action::Plain(change) => 24 + change as u64,
         Action::Counter(change) => 27 + change as u64,
         Action::TestPrefix => 30,
@@ -33,7 +30,7 @@ const ACTIONS: [Action; 32] = {
     let (mut actions, mut code) = ([Action::TestPrefix; 32], 0);
     while code < 30 {
         actions[code] = match code {
-            0..24 => Action::Test(COMPARISONS[code / 4], ORDERS[code % 4]),
+            0..24 => Action::Test(Comparison::ALL[code / 4], COLLATIONS[code % 4]),
             24..27 => Action::Plain(Change::ALL[code - 24]),
             _ => Action::Counter(Change::ALL[code - 27]),
         };

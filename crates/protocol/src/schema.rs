@@ -27,6 +27,12 @@ pub enum Type {
 }
 
 impl Type {
+    /// Every type but bytes.
+    pub const NUMBERS: [Type; 10] = {
+        use Type::{F32, F64, I8, I16, I32, I64, U8, U16, U32, U64};
+        [U8, U16, U32, U64, I8, I16, I32, I64, F32, F64]
+    };
+
     /// The size of a value.
     pub fn bytes(self) -> usize {
         match self {
@@ -84,7 +90,9 @@ impl Schema {
         self.with(FieldSpec { name: name.into(), kind, counter: true })
     }
 
-    fn with(mut self, field: FieldSpec) -> Schema {
+    /// Adds a field of either kind, for a program that learns which only as it runs.
+    #[must_use]
+    pub fn with(mut self, field: FieldSpec) -> Schema {
         self.fields.push(field);
         self
     }

@@ -66,6 +66,10 @@ pub enum Comparison {
 }
 
 impl Comparison {
+    /// All of them, in the order in which they are declared.
+    pub const ALL: [Comparison; 6] =
+        [Self::Equal, Self::Unequal, Self::Less, Self::LessOrEqual, Self::Greater, Self::GreaterOrEqual];
+
     /// `None` is the order of a float that is not a number.
     fn accepts(self, order: Option<Ordering>) -> bool {
         match self {
@@ -82,7 +86,7 @@ impl Comparison {
 /// How the bits of a value are ordered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
-pub enum Order {
+pub enum Collation {
     Unsigned,
     Signed,
     Float,
@@ -205,7 +209,7 @@ pub enum Action {
     /// Part of a condition on bytes. If the span equals the operand, the next step decides.
     TestPrefix,
     /// A condition, or the last part of one.
-    Test(Comparison, Order),
+    Test(Comparison, Collation),
     /// Changes a plain field.
     Plain(Change),
     /// Changes a counter.
@@ -252,13 +256,13 @@ impl Step {
     }
 
     #[inline]
-    fn compare(&self, order: Order, slot: &[u64]) -> Option<Ordering> {
+    fn compare(&self, collation: Collation, slot: &[u64]) -> Option<Ordering> {
         let (span, found) = (self.span, self.span.get(slot));
-        match order {
-            Order::Unsigned => Some(found.cmp(&self.operand)),
-            Order::Signed => Some(span.signed(found).cmp(&span.signed(self.operand))),
-            Order::Float => span.float(found).partial_cmp(&span.float(self.operand)),
-            Order::Bytes => Some(found.swap_bytes().cmp(&self.operand.swap_bytes())),
+        match collation {
+            Collation::Unsigned => Some(found.cmp(&self.operand)),
+            Collation::Signed => Some(span.signed(found).cmp(&span.signed(self.operand))),
+            Collation::Float => span.float(found).partial_cmp(&span.float(self.operand)),
+            Collation::Bytes => Some(found.swap_bytes().cmp(&self.operand.swap_bytes())),
         }
     }
 }
@@ -276,14 +280,14 @@ pub fn failed_condition<'a>(
         match step.action {
             Action::TestPrefix if decided.is_none() => {
                 decided = slot_of(index)
-                    .and_then(|slot| step.compare(Order::Bytes, slot))
+                    .and_then(|slot| step.compare(Collation::Bytes, slot))
                     .filter(|order| order.is_ne());
             }
-            Action::Test(comparison, order) => {
+            Action::Test(comparison, collation) => {
                 let by_prefix = decided.take();
-                if slot_of(index)
-                    .is_some_and(|slot| !comparison.accepts(by_prefix.or_else(|| step.compare(order, slot))))
-                {
+                if slot_of(index).is_some_and(|slot| {
+                    !comparison.accepts(by_prefix.or_else(|| step.compare(collation, slot)))
+                }) {
                     return Some(condition);
                 }
                 condition += 1;

@@ -9,7 +9,6 @@ use farline::{Schema, Table, Type};
 use npyz::{DType, Endianness, Field, NpyHeader, TypeChar, WriteOptions, WriterBuilder};
 
 use super::{Column, PIECE_BYTES, Sink};
-use crate::value::NUMBERS;
 
 pub fn read(file: File, schema: &Schema, sink: Sink) -> Result<()> {
     let (file_bytes, mut reader) = (file.metadata()?.len(), BufReader::new(file));
@@ -77,7 +76,7 @@ fn kind_of(dtype: &DType) -> Option<Type> {
     match plain.type_char() {
         TypeChar::ByteStr | TypeChar::RawData => bytes.try_into().ok().map(Type::Bytes),
         _ if plain.endianness() == Endianness::Big => None,
-        found => NUMBERS.into_iter().find(|&kind| letter(kind) == found && kind.bytes() == bytes),
+        found => Type::NUMBERS.into_iter().find(|&kind| letter(kind) == found && kind.bytes() == bytes),
     }
 }
 

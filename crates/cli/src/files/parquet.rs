@@ -17,7 +17,6 @@ use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::{ColumnDescriptor, Type as Node};
 
 use super::{Column, PIECE_BYTES, Sink};
-use crate::value::NUMBERS;
 
 const ROW_GROUP_BYTES: usize = 32 << 20;
 
@@ -43,7 +42,7 @@ fn kind_of(column: &ColumnDescriptor) -> Option<Type> {
         other => other,
     };
     let is_plain = matches!(column.logical_type_ref(), None | Some(LogicalType::Integer(_)));
-    let mut kinds = NUMBERS.into_iter().chain(column.type_length().try_into().map(Type::Bytes));
+    let mut kinds = Type::NUMBERS.into_iter().chain(column.type_length().try_into().map(Type::Bytes));
     kinds.find(|&kind| {
         is_plain && column.max_rep_level() == 0 && encoding(kind) == (column.physical_type(), converted)
     })

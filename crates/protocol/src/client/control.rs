@@ -1,6 +1,6 @@
 //! A client's calls: keeping its view of the cluster fresh, and putting questions to nodes.
 
-use super::{Done, Failure, STALL_BEFORE_DOUBT, Shared, Token, View};
+use super::{Done, Failure, STALL_BEFORE_DOUBT, Shared, Token, View, purpose};
 use crate::Time;
 use crate::message::{self, Answer, Description, Question};
 use crate::tags::{self, Label};
@@ -8,11 +8,9 @@ use farline_fabric::{Fault, Outbox};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-pub const DESCRIBE: u8 = 1;
-pub const ASK: u8 = 2;
-
 /// The least time between two tries of a call.
 pub const RETRY_INTERVAL: Duration = Duration::from_millis(25);
+/// After asking for the view so often in vain, a client needs to be told again where the nodes are.
 const VAIN_DESCRIBES_MAX: u32 = 60;
 
 #[derive(Debug)]
@@ -101,7 +99,7 @@ impl Control {
         let doubted = shared.doubt;
         let answer = parse(shared, result);
         // A node that does not answer when asked for the view is no reason to ask again.
-        shared.doubt &= doubted || label.purpose != DESCRIBE;
+        shared.doubt &= doubted || label.purpose != purpose::DESCRIBE;
         if matches!(answer, Some(Answer::Described(_) | Answer::NoNews)) {
             (self.vain_describes, shared.obstacle) = (0, None);
         }
@@ -146,7 +144,7 @@ impl Control {
             };
             if shared.is_due(asking.next_try) {
                 let serial = shared.serials.take();
-                outbox.call(peer, tags::tag(ASK, serial, 0), &asking.message);
+                outbox.call(peer, tags::tag(purpose::ASK, serial, 0), &asking.message);
                 (asking.serial, asking.next_try, asking.sent) =
                     (Some(serial), shared.now + RETRY_INTERVAL, true);
             }
@@ -159,7 +157,7 @@ impl Control {
                 let peer = outbox.peer(address);
                 outbox.call(
                     peer,
-                    tags::tag(DESCRIBE, shared.serials.take(), 0),
+                    tags::tag(purpose::DESCRIBE, shared.serials.take(), 0),
                     &message::encode(&Question::Describe(view.map(|view| view.description.version))),
                 );
             }

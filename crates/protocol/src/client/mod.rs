@@ -29,6 +29,17 @@ const EXPIRY_INTERVAL: Duration = Duration::from_millis(20);
 /// When an operation takes longer than this, the map may have changed.
 const STALL_BEFORE_DOUBT: Duration = Duration::from_millis(250);
 
+/// What the tags of a session's requests and calls say they are for.
+mod purpose {
+    pub const DESCRIBE: u8 = 1;
+    pub const ASK: u8 = 2;
+    pub const ROUND: u8 = 3;
+    pub const KEEP: u8 = 4;
+    pub const JOIN: u8 = 5;
+    pub const BATCH: u8 = 6;
+    pub const RECEIPT: u8 = 7;
+}
+
 /// The caller's name for an operation, which comes back when it is done.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Token {
@@ -189,7 +200,8 @@ impl Session {
         self.view.as_ref().map(|view| &view.description)
     }
 
-    /// Reads records from one committed state: `at`, or else the latest. Their places must be in range, and in known tables.
+    /// Reads records from one committed state: `at`, or else the latest.
+    /// Their places must be in range, and in known tables.
     pub fn read(&mut self, token: Token, deadline: Time, places: &[Place], at: Option<Snapshot>) {
         if at.zip(self.view.as_ref()).is_some_and(|(at, view)| at.cluster != view.map().cluster) {
             return self.shared.done.push_back(Done::Read(token, Err(Failure::SnapshotTooOld)));
@@ -233,12 +245,12 @@ impl Session {
         if let Err(fault) = &result {
             self.shared.trouble = fault.to_string();
             // A node that does not answer when asked for the view is no reason to ask again.
-            self.shared.doubt |= label.purpose != control::DESCRIBE;
+            self.shared.doubt |= label.purpose != purpose::DESCRIBE;
         }
         match label.purpose {
-            control::DESCRIBE | control::ASK => self.control.answer(&mut self.shared, label, result),
-            read::ROUND | read::KEEP => self.reader.answer(&mut self.shared, label, result),
-            commit::JOIN => {
+            purpose::DESCRIBE | purpose::ASK => self.control.answer(&mut self.shared, label, result),
+            purpose::ROUND | purpose::KEEP => self.reader.answer(&mut self.shared, label, result),
+            purpose::JOIN => {
                 if let Some(description) = self.writer.answer_join(&mut self.shared, label, result) {
                     self.control.learn(description);
                 }

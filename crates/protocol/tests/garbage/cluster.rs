@@ -118,7 +118,7 @@ impl Cluster {
                 [random.u64(..2) * random.u64(..RECORDS), random.u64(..RECORDS)].map(|id| shape.place(id));
             let step = |place, offset, action| Step { place, operand: 1, span: Span::new(offset, 8), action };
             let steps = [
-                step(places[0], 0, update::Action::Test(Comparison::Unequal, update::Order::Float)),
+                step(places[0], 0, update::Action::Test(Comparison::Unequal, update::Collation::Float)),
                 step(places[0], 8, update::Action::Plain(Change::AddInteger)),
                 step(places[1], 88, update::Action::Counter(Change::AddInteger)),
             ];

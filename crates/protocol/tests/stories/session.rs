@@ -203,7 +203,7 @@ fn outcome_without_the_lock(stamps: [u64; 2]) -> Option<Outcome> {
     let mut client = Client::connect(map(1, &[1, 2, 3], 3));
     let place = Shape { record_bytes: 96, ..SHAPE }.place(0);
     let step = |offset, action| Step { place, operand: 0, span: Span::new(offset, 8), action };
-    let unequal = update::Action::Test(Comparison::Unequal, update::Order::Bytes);
+    let unequal = update::Action::Test(Comparison::Unequal, update::Collation::Bytes);
     let steps = [step(40, update::Action::TestPrefix), step(48, unequal)];
     client.session.update(TOKEN, Time::MAX, steps.into_iter().collect());
     client.run_with(50, |verb| match verb.action {

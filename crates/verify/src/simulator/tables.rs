@@ -5,7 +5,7 @@ use crate::history::{Cell, Condition};
 use farline_protocol::client::Fetched;
 use farline_protocol::schema::{Schema, Type};
 use farline_protocol::table::{Place, Shape, TableSpec};
-use farline_protocol::update::{Action, Change, Comparison, Order, Span, Step, Steps};
+use farline_protocol::update::{Action, Change, Collation, Comparison, Span, Step, Steps};
 
 const CELLS_PER_RECORD_MAX: u32 = 10;
 
@@ -106,10 +106,10 @@ impl Tables {
         };
         let tests = conditions.iter().map(|&condition| match condition {
             Condition::Equal(cell, value) => {
-                step(cell, Action::Test(Comparison::Equal, Order::Unsigned), value)
+                step(cell, Action::Test(Comparison::Equal, Collation::Unsigned), value)
             }
             Condition::AtLeast(cell, value) => {
-                step(cell, Action::Test(Comparison::GreaterOrEqual, Order::Unsigned), value)
+                step(cell, Action::Test(Comparison::GreaterOrEqual, Collation::Unsigned), value)
             }
         });
         let changes = additions.iter().enumerate().map(|(index, &(cell, bit))| {

@@ -4,9 +4,9 @@
 //! batch. A batch never waits for a lock. An update that misses one is refused if its condition is
 //! already false, and otherwise tries once more and then goes to the combiner.
 
-use super::{BATCH, Pending, Queues};
+use super::{Pending, Queues};
 use crate::activity::Testimony;
-use crate::client::{Failure, Shared, View};
+use crate::client::{Failure, Shared, View, purpose};
 use crate::fanout::Fanout;
 use crate::ids::{BatchNumber, Incarnation, TableId};
 use crate::inbox::{Changes, Posts, Stay};
@@ -153,7 +153,7 @@ impl Batch {
             let (region, words) =
                 (layout::table_region(part.place.table), self.fetch_words(part.place.table));
             let mut request =
-                outbox.request(view.peer(part.member), key, tags::tag(BATCH, self.serial, index));
+                outbox.request(view.peer(part.member), key, tags::tag(purpose::BATCH, self.serial, index));
             request.compare_and_swap(
                 region,
                 Lock::FREE.0,
@@ -211,7 +211,8 @@ impl Batch {
         self.posts.encode(view.map(), stay.incarnation, self.number, &self.changes, &self.parcel);
         self.stage = Stage::Posting;
         for member in self.posts.members() {
-            let (key, tag) = (view.map().writer_key(stay.incarnation), tags::tag(BATCH, self.serial, 0));
+            let (key, tag) =
+                (view.map().writer_key(stay.incarnation), tags::tag(purpose::BATCH, self.serial, 0));
             self.posts.post(member, stay.seat, self.number, &mut outbox.request(view.peer(member), key, tag));
             self.unanswered += 1;
         }
@@ -230,7 +231,7 @@ impl Batch {
         for Wanted { place, found, .. } in self.wanted.iter().filter(is_void) {
             let (peer, key) =
                 (view.peer(view.map().primary(place.shard)), view.map().writer_key(stay.incarnation));
-            outbox.request(peer, key, tags::tag(BATCH, self.serial, 0)).compare_and_swap(
+            outbox.request(peer, key, tags::tag(purpose::BATCH, self.serial, 0)).compare_and_swap(
                 layout::table_region(place.table),
                 found.0,
                 Lock::FREE.0,

@@ -8,7 +8,7 @@ mod hot;
 mod receipt;
 
 use super::control::{self, RETRY_INTERVAL};
-use super::{Done, Failure, STALL_BEFORE_DOUBT, Shared, Token, View};
+use super::{Done, Failure, STALL_BEFORE_DOUBT, Shared, Token, View, purpose};
 use crate::ids::{BatchNumber, Epoch, Incarnation, Ticket};
 use crate::inbox::Stay;
 use crate::layout::{BATCHES_IN_FLIGHT, FORWARDED_MAX, FORWARDED_STEPS_MAX};
@@ -24,10 +24,6 @@ use farline_fabric::{Fault, Outbox};
 use hot::HotRecords;
 use receipt::Receipts;
 use std::collections::VecDeque;
-
-pub const JOIN: u8 = 5;
-const BATCH: u8 = 6;
-const RECEIPT: u8 = 7;
 
 /// No batch starts while the updates under way outnumber the waiting ones by more than this.
 const UNDER_WAY_PER_WAITING_MAX: usize = 4;
@@ -375,7 +371,7 @@ impl Writer {
             let serial = *self.joining.insert(shared.serials.take());
             outbox.call(
                 view.sequencer(),
-                tags::tag(JOIN, serial, 0),
+                tags::tag(purpose::JOIN, serial, 0),
                 &message::encode(&Question::Order(Order::Join {
                     cluster: view.map().cluster,
                     previous,

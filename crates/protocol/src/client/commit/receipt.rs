@@ -1,9 +1,9 @@
 //! A writer's exchange with the sequencer, all of it one-sided: it WRITEs its ready line, and READs
 //! its receipt and the combiner's verdicts.
 
-use super::{CommitStep, Queues, RECEIPT};
+use super::{CommitStep, Queues};
 use crate::activity::Testimony;
-use crate::client::{STALL_BEFORE_DOUBT, Shared, View};
+use crate::client::{STALL_BEFORE_DOUBT, Shared, View, purpose};
 use crate::ids::BatchNumber;
 use crate::inbox::Stay;
 use crate::layout::{self, BOARD, FORWARDED_MAX, VERDICTS, board};
@@ -100,7 +100,7 @@ impl Receipts {
         if newly_ready || is_due {
             (self.told, self.told_at, self.pulse) = ((self.ready, self.verdicts_taken), now, self.pulse + 1);
             outbox
-                .request(view.sequencer(), key, tags::tag(RECEIPT, self.serial, TELL))
+                .request(view.sequencer(), key, tags::tag(purpose::RECEIPT, self.serial, TELL))
                 .write(
                     BOARD,
                     board::ready(stay.seat),
@@ -121,7 +121,8 @@ impl Receipts {
             return None;
         }
         self.looking = true;
-        let mut request = outbox.request(view.sequencer(), key, tags::tag(RECEIPT, self.serial, LOOK));
+        let mut request =
+            outbox.request(view.sequencer(), key, tags::tag(purpose::RECEIPT, self.serial, LOOK));
         request.read(BOARD, 2, [board::receipt(stay.seat)]);
         if self.verdicts_issued > self.verdicts_taken {
             let before_wrapping = FORWARDED_MAX - self.verdicts_taken as usize % FORWARDED_MAX;

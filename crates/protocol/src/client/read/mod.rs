@@ -5,7 +5,7 @@ mod round;
 
 use super::control::{self, RETRY_INTERVAL};
 use super::fetched::{Buffer, Snapshot};
-use super::{Done, Failure, STALL_BEFORE_DOUBT, Shared, Token, View};
+use super::{Done, Failure, STALL_BEFORE_DOUBT, Shared, Token, View, purpose};
 use crate::Time;
 use crate::ids::CutNumber;
 use crate::ledger::Keep;
@@ -19,17 +19,17 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub const ROUND: u8 = 3;
-pub const KEEP: u8 = 4;
-
 const ROUNDS_IN_FLIGHT: usize = 8;
 /// A round takes no further read once it has this many records.
 const ROUND_RECORDS: usize = 1 << 14;
+/// A read of no more than this never asks for its state to be kept: trying again is cheaper.
+const SHORT_READ_RECORDS: usize = 64;
 /// A read of more than this takes long enough that it should have its state kept.
 const LONG_READ_WORDS: usize = 1 << 19;
 /// Buffers up to this size are used again, once the caller has let go of their records.
 const SPARE_BUFFER_WORDS_MAX: usize = 1 << 21;
 const SPARE_BUFFERS_MAX: usize = 16;
+/// A first trip that has taken this long no longer holds the next round back.
 const LONG_TRIP: Duration = Duration::from_millis(6);
 const PAUSE_AFTER_FAULT: Duration = Duration::from_millis(5);
 
@@ -81,7 +81,7 @@ impl Reader {
     pub fn submit(&mut self, token: Token, deadline: Time, places: &[Place], at: Option<Snapshot>) {
         let read = Read { token, deadline, places: SmallVec::from_slice(places), at, chosen: at.is_some() };
         if at.is_none()
-            && places.len() > 64
+            && places.len() > SHORT_READ_RECORDS
             && places.iter().map(|place| place.slot_words()).sum::<usize>() > LONG_READ_WORDS
         {
             self.keeping.push(Keeping { read, call: None, next_try: Time::ZERO });
@@ -130,7 +130,7 @@ impl Reader {
     }
 
     pub fn answer(&mut self, shared: &mut Shared, label: Label, result: Result<&[u64], Fault>) {
-        if label.purpose == ROUND {
+        if label.purpose == purpose::ROUND {
             if let Some(round) = self.rounds.iter_mut().find(|round| round.serial == label.serial) {
                 round.answer(shared, label.part, result);
             }
@@ -158,7 +158,7 @@ impl Reader {
             if shared.is_due(keeping.next_try) {
                 let serial = *keeping.call.insert(shared.serials.take());
                 let question = message::encode(&Question::Order(Order::Keep(keeping.read.keep())));
-                outbox.call(view.sequencer(), tags::tag(KEEP, serial, 0), &question);
+                outbox.call(view.sequencer(), tags::tag(purpose::KEEP, serial, 0), &question);
                 keeping.next_try = shared.now + RETRY_INTERVAL;
             }
         }
@@ -224,7 +224,7 @@ impl Reader {
                     shared.trouble = "the records changed faster than they could be read".into();
                     if read.chosen {
                         shared.done.push_back(Done::Read(read.token, Err(Failure::SnapshotTooOld)));
-                    } else if read.at.is_some() || read.places.len() > 64 {
+                    } else if read.at.is_some() || read.places.len() > SHORT_READ_RECORDS {
                         self.keeping.push(Keeping { read, call: None, next_try: Time::ZERO });
                     } else {
                         self.waiting.push_back(read);

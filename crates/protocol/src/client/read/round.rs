@@ -3,9 +3,9 @@
 //! R6: the round's state is the least of the sequencer's `closed` and of `applied` on each node that
 //! it asks. A slot with a later stamp is followed back through its older versions to that state.
 
-use super::{PAUSE_AFTER_FAULT, ROUND, ROUND_RECORDS, Read};
+use super::{PAUSE_AFTER_FAULT, ROUND_RECORDS, Read};
 use crate::client::fetched::{Buffer, Entry, Fetched, Snapshot};
-use crate::client::{Done, Shared, View};
+use crate::client::{Done, Shared, View, purpose};
 use crate::fanout::Fanout;
 use crate::ids::{CutNumber, MemberIndex, ShardId};
 use crate::layout::{self, BOARD, HISTORY, board};
@@ -227,8 +227,11 @@ impl Round {
         let parts = self.fanout.parts();
         let part = parts.get(index);
         let member = part.map_or_else(|| self.probes[index - parts.len()], |part| part.member);
-        let mut request =
-            outbox.request(view.peer(member), view.map().reader_key(), tags::tag(ROUND, self.serial, index));
+        let mut request = outbox.request(
+            view.peer(member),
+            view.map().reader_key(),
+            tags::tag(purpose::ROUND, self.serial, index),
+        );
         if self.finds_state() {
             request.read(BOARD, 2, [board::APPLIED]).fence();
         }

@@ -2,7 +2,7 @@
 
 use super::{OpenCut, Owed, Sequencer, Watched, tables};
 use crate::activity::{Eviction, Testimony, Totals};
-use crate::ids::{BatchNumber, Seat};
+use crate::ids::{BatchNumber, Incarnation, Seat};
 use crate::inbox::{Posted, Stay};
 use crate::layout::{BATCHES_IN_FLIGHT, COMBINER_SEAT, SEATS, board};
 use crate::ledger::{Advance, Cut, Event, Keep};
@@ -175,36 +175,44 @@ impl Sequencer {
                 tables::admit_names(&self.ledger, names).map_err(Answer::Rejected)?;
                 self.record(cut, Event::Restored(state, names.clone()));
             }
-            Order::Join { previous, forget, .. } => {
-                if let Some(seat) = previous.and_then(|previous| self.ledger.seat_of(previous)) {
-                    self.evict(shared, cut, seat, Eviction::Rejoining);
-                }
-                // Its account is not final while the combiner has decisions on their way to a cut. And a
-                // writer that joins before a table goes would only be evicted again.
-                let dropping = self.orders.iter().any(|(_, order)| matches!(order, Order::Drop(_)));
-                if self.combiner.owes(|writer| Some(writer) == previous) || dropping {
-                    return Ok(None);
-                }
-                let free = (0..SEATS as u16).map(Seat).find(|seat| !self.ledger.seats.contains_key(seat));
-                let seat = free.ok_or_else(|| {
-                    Answer::NotNow(format!("the cluster has {} writers already", SEATS - 1))
-                })?;
-                let incarnation = self.ledger.next_incarnation;
-                forget.into_iter().for_each(|known| self.record(cut, Event::Forget(known)));
-                self.record(cut, Event::Join(seat, incarnation));
-                self.writers.insert(
-                    seat,
-                    Watched {
-                        incarnation,
-                        pulse: 0,
-                        heard: self.running,
-                        verdicts_issued: 0,
-                        testimony: Testimony::default(),
-                    },
-                );
-                return Ok(Some(Owed::Seat { stay: Stay { seat, incarnation }, previous }));
-            }
+            Order::Join { previous, forget, .. } => return self.join(shared, cut, previous, forget),
         }
         Ok(Some(Owed::Description))
+    }
+
+    /// Evicts the writer's `previous` incarnation, and gives it a seat as a new one.
+    fn join(
+        &mut self,
+        shared: &mut Shared,
+        cut: &mut Cut,
+        previous: Option<Incarnation>,
+        forget: Option<Incarnation>,
+    ) -> Result<Option<Owed>, Box<Answer>> {
+        if let Some(seat) = previous.and_then(|previous| self.ledger.seat_of(previous)) {
+            self.evict(shared, cut, seat, Eviction::Rejoining);
+        }
+        // Its account is not final while the combiner has decisions on their way to a cut. And a
+        // writer that joins before a table goes would only be evicted again.
+        let dropping = self.orders.iter().any(|(_, order)| matches!(order, Order::Drop(_)));
+        if self.combiner.owes(|writer| Some(writer) == previous) || dropping {
+            return Ok(None);
+        }
+        let free = (0..SEATS as u16).map(Seat).find(|seat| !self.ledger.seats.contains_key(seat));
+        let seat =
+            free.ok_or_else(|| Answer::NotNow(format!("the cluster has {} writers already", SEATS - 1)))?;
+        let incarnation = self.ledger.next_incarnation;
+        forget.into_iter().for_each(|known| self.record(cut, Event::Forget(known)));
+        self.record(cut, Event::Join(seat, incarnation));
+        self.writers.insert(
+            seat,
+            Watched {
+                incarnation,
+                pulse: 0,
+                heard: self.running,
+                verdicts_issued: 0,
+                testimony: Testimony::default(),
+            },
+        );
+        Ok(Some(Owed::Seat { stay: Stay { seat, incarnation }, previous }))
     }
 }
