@@ -1,7 +1,7 @@
 //! Connecting, and what a client says of itself.
 
 use crate::arguments::{chosen, duration, given, invalid, text};
-use crate::error::{FarlineError, guard};
+use crate::error::{FarlineError, give, guard};
 use farline::{Client, Options, Result, Route};
 use std::ffi::{c_char, c_void};
 use std::mem::MaybeUninit;
@@ -96,10 +96,7 @@ pub extern "C" fn farline_default_options() -> FarlineOptions {
 pub extern "C" fn farline_from_environment(
     client: Option<&mut MaybeUninit<Box<FarlineClient>>>,
 ) -> FarlineError {
-    guard(|| {
-        given("client", client)?.write(boxed(Client::from_environment()?));
-        Ok(())
-    })
+    give("client", client, || Ok(boxed(Client::from_environment()?)))
 }
 
 /// Connects to a cluster: a directory, or `etcd://host:port,.../name`. It waits until that serves.
@@ -163,9 +160,9 @@ pub extern "C" fn farline_counters(
     client: Option<&FarlineClient>,
     counters: Option<&mut MaybeUninit<FarlineCounters>>,
 ) -> FarlineError {
-    guard(|| {
+    give("counters", counters, || {
         let seen = enter(client)?.counters();
-        given("counters", counters)?.write(FarlineCounters {
+        Ok(FarlineCounters {
             torn_reads: seen.torn_reads,
             extra_trips: seen.extra_trips,
             forwarded: seen.forwarded,
@@ -173,7 +170,6 @@ pub extern "C" fn farline_counters(
             evictions: seen.evictions,
             late_writes_rejected: seen.late_writes_rejected,
             wire_bytes: seen.wire_bytes,
-        });
-        Ok(())
+        })
     })
 }

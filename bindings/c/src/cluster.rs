@@ -2,7 +2,7 @@
 
 use crate::arguments::{array, given, invalid, text};
 use crate::client::{FarlineClient, enter};
-use crate::error::{FarlineError, c_text, guard};
+use crate::error::{FarlineError, c_text, give, guard};
 use farline::{Client, Progress, Restore, Result};
 use std::ffi::{CString, c_char, c_void};
 use std::mem::MaybeUninit;
@@ -30,10 +30,8 @@ fn report<T: serde::Serialize>(
     json: Option<&mut MaybeUninit<*mut c_char>>,
     work: impl FnOnce() -> Result<T>,
 ) -> FarlineError {
-    guard(|| {
-        let (json, text) = (given("json", json)?, serde_json::to_string(&work()?));
-        json.write(c_text(&text.expect("a report has only text for keys")).into_raw());
-        Ok(())
+    give("json", json, || {
+        Ok(c_text(&serde_json::to_string(&work()?).expect("a report has only text for keys")).into_raw())
     })
 }
 

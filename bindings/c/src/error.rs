@@ -1,8 +1,10 @@
 //! Errors as a code and a message, and the guard that stops panics at the boundary.
 
+use crate::arguments::given;
 use farline::Error;
 use std::cell::RefCell;
 use std::ffi::{CString, c_char};
+use std::mem::MaybeUninit;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 /// Every error but FARLINE_UNKNOWN, FARLINE_PARTIAL and FARLINE_BUG means that nothing has changed, and
@@ -60,6 +62,19 @@ pub(crate) fn guard(body: impl FnOnce() -> farline::Result<()>) -> FarlineError 
             FARLINE_BUG
         }
     }
+}
+
+/// As [`guard`], for a function whose result goes to the argument called `name`. That is checked first, so
+/// that no work is done whose result would be lost.
+pub(crate) fn give<T>(
+    name: &str,
+    result: Option<&mut MaybeUninit<T>>,
+    body: impl FnOnce() -> farline::Result<T>,
+) -> FarlineError {
+    guard(|| {
+        given(name, result)?.write(body()?);
+        Ok(())
+    })
 }
 
 /// Keeps the message for the caller, and returns the code.

@@ -1,8 +1,8 @@
 //! Many operations in flight at once.
 
-use crate::arguments::{duration, given};
+use crate::arguments::duration;
 use crate::client::{FarlineClient, enter};
-use crate::error::{FARLINE_OK, FarlineError, guard, report};
+use crate::error::{FARLINE_OK, FarlineError, give, guard, report};
 use crate::read::{FarlineRecordId, FarlineRecords, FarlineSnapshot, record_set};
 use crate::update::{FarlineOutcome, FarlineUpdate};
 use farline::Completion;
@@ -87,9 +87,9 @@ pub extern "C" fn farline_next_completion(
     client: Option<&FarlineClient>,
     completion: Option<&mut MaybeUninit<FarlineCompletion>>,
 ) -> FarlineError {
-    guard(|| {
+    give("completion", completion, || {
         let nothing = FarlineCompletion::default();
-        given("completion", completion)?.write(match enter(client)?.next_completion() {
+        Ok(match enter(client)?.next_completion() {
             None => nothing,
             Some(Completion::Read { tag, result }) => FarlineCompletion {
                 kind: FARLINE_COMPLETION_READ,
@@ -105,8 +105,7 @@ pub extern "C" fn farline_next_completion(
                 outcome: FarlineOutcome::of(result.as_ref()),
                 ..nothing
             },
-        });
-        Ok(())
+        })
     })
 }
 
@@ -116,8 +115,5 @@ pub extern "C" fn farline_in_flight(
     client: Option<&FarlineClient>,
     count: Option<&mut MaybeUninit<usize>>,
 ) -> FarlineError {
-    guard(|| {
-        given("count", count)?.write(enter(client)?.in_flight());
-        Ok(())
-    })
+    give("count", count, || Ok(enter(client)?.in_flight()))
 }

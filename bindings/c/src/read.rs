@@ -2,7 +2,7 @@
 
 use crate::arguments::{array, given, invalid, room};
 use crate::client::{FarlineClient, enter};
-use crate::error::{FarlineError, guard};
+use crate::error::{FarlineError, give, guard};
 use crate::table::{FarlineField, FarlineTable};
 use farline::{RecordId, Records, Result, Snapshot};
 use std::ffi::c_void;
@@ -67,12 +67,11 @@ pub unsafe extern "C" fn farline_read(
     count: usize,
     records: Option<&mut MaybeUninit<Box<FarlineRecords>>>,
 ) -> FarlineError {
-    guard(|| {
+    give("records", records, || {
         // SAFETY: by the header's rules it is an array of that length.
         let ids = unsafe { array("ids", ids, count) }?;
         let table = &given("table", table)?.table;
-        given("records", records)?.write(Box::new(FarlineRecords(enter(client)?.read(table, ids)?)));
-        Ok(())
+        Ok(Box::new(FarlineRecords(enter(client)?.read(table, ids)?)))
     })
 }
 
@@ -84,11 +83,10 @@ pub unsafe extern "C" fn farline_read_set(
     count: usize,
     records: Option<&mut MaybeUninit<Box<FarlineRecords>>>,
 ) -> FarlineError {
-    guard(|| {
+    give("records", records, || {
         // SAFETY: by the header's rules it is an array of that length.
         let set = unsafe { record_set(set, count) }?;
-        given("records", records)?.write(Box::new(FarlineRecords(enter(client)?.read_set(set)?)));
-        Ok(())
+        Ok(Box::new(FarlineRecords(enter(client)?.read_set(set)?)))
     })
 }
 
@@ -101,12 +99,11 @@ pub unsafe extern "C" fn farline_read_at(
     count: usize,
     records: Option<&mut MaybeUninit<Box<FarlineRecords>>>,
 ) -> FarlineError {
-    guard(|| {
+    give("records", records, || {
         // SAFETY: by the header's rules it is an array of that length.
         let set = unsafe { record_set(set, count) }?;
         let snapshot = FarlineSnapshot::unpack(snapshot)?;
-        given("records", records)?.write(Box::new(FarlineRecords(enter(client)?.read_at(snapshot, set)?)));
-        Ok(())
+        Ok(Box::new(FarlineRecords(enter(client)?.read_at(snapshot, set)?)))
     })
 }
 
@@ -116,10 +113,7 @@ pub extern "C" fn farline_snapshot(
     client: Option<&FarlineClient>,
     snapshot: Option<&mut MaybeUninit<FarlineSnapshot>>,
 ) -> FarlineError {
-    guard(|| {
-        given("snapshot", snapshot)?.write(FarlineSnapshot::pack(enter(client)?.snapshot()?));
-        Ok(())
-    })
+    give("snapshot", snapshot, || Ok(FarlineSnapshot::pack(enter(client)?.snapshot()?)))
 }
 
 /// As farline_snapshot, but only `table` is kept for long.
@@ -129,10 +123,9 @@ pub extern "C" fn farline_snapshot_of(
     table: Option<&FarlineTable>,
     snapshot: Option<&mut MaybeUninit<FarlineSnapshot>>,
 ) -> FarlineError {
-    guard(|| {
+    give("snapshot", snapshot, || {
         let table = &given("table", table)?.table;
-        given("snapshot", snapshot)?.write(FarlineSnapshot::pack(enter(client)?.snapshot_of(table)?));
-        Ok(())
+        Ok(FarlineSnapshot::pack(enter(client)?.snapshot_of(table)?))
     })
 }
 
@@ -142,10 +135,7 @@ pub extern "C" fn farline_records_snapshot(
     records: Option<&FarlineRecords>,
     snapshot: Option<&mut MaybeUninit<FarlineSnapshot>>,
 ) -> FarlineError {
-    guard(|| {
-        given("snapshot", snapshot)?.write(FarlineSnapshot::pack(given("records", records)?.0.snapshot()));
-        Ok(())
-    })
+    give("snapshot", snapshot, || Ok(FarlineSnapshot::pack(given("records", records)?.0.snapshot())))
 }
 
 /// How many records there are.
@@ -154,10 +144,7 @@ pub extern "C" fn farline_records_count(
     records: Option<&FarlineRecords>,
     count: Option<&mut MaybeUninit<usize>>,
 ) -> FarlineError {
-    guard(|| {
-        given("count", count)?.write(given("records", records)?.0.len());
-        Ok(())
-    })
+    give("count", count, || Ok(given("records", records)?.0.len()))
 }
 
 /// Copies out one field of the record at `index`.

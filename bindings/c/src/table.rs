@@ -2,7 +2,7 @@
 
 use crate::arguments::{array, chosen, given, invalid, text};
 use crate::client::{FarlineClient, enter};
-use crate::error::{FarlineError, c_text, guard};
+use crate::error::{FarlineError, c_text, give, guard};
 use farline::{Field, FieldSpec, Result, Schema, Table, Type, Untyped};
 use std::ffi::{CString, c_char, c_void};
 use std::mem::MaybeUninit;
@@ -101,7 +101,7 @@ pub unsafe extern "C" fn farline_create_table(
     record_count: u64,
     table: Option<&mut MaybeUninit<Box<FarlineTable>>>,
 ) -> FarlineError {
-    guard(|| {
+    give("table", table, || {
         // SAFETY: by the header's rules they are text, and an array of that length.
         let (name, specs) = unsafe { (text("name", name)?, array("schema", schema, field_count)?) };
         let mut schema = Schema::new();
@@ -117,8 +117,7 @@ pub unsafe extern "C" fn farline_create_table(
             }
             schema = schema.with(FieldSpec { name: field.into(), kind, counter: spec.counter });
         }
-        given("table", table)?.write(boxed(enter(client)?.create_table(name, &schema, record_count)?)?);
-        Ok(())
+        boxed(enter(client)?.create_table(name, &schema, record_count)?)
     })
 }
 
@@ -129,11 +128,10 @@ pub unsafe extern "C" fn farline_open_table(
     name: *const c_char,
     table: Option<&mut MaybeUninit<Box<FarlineTable>>>,
 ) -> FarlineError {
-    guard(|| {
+    give("table", table, || {
         // SAFETY: by the header's rules it is text.
         let name = unsafe { text("name", name) }?;
-        given("table", table)?.write(boxed(enter(client)?.open_table(name)?)?);
-        Ok(())
+        boxed(enter(client)?.open_table(name)?)
     })
 }
 
@@ -171,16 +169,15 @@ pub extern "C" fn farline_table_describe(
     table: Option<&FarlineTable>,
     description: Option<&mut MaybeUninit<FarlineDescription>>,
 ) -> FarlineError {
-    guard(|| {
+    give("description", description, || {
         let FarlineTable { table, name, specs, .. } = given("table", table)?;
-        given("description", description)?.write(FarlineDescription {
+        Ok(FarlineDescription {
             name: name.as_ptr(),
             record_count: table.record_count(),
             record_bytes: table.record_bytes(),
             schema: specs.as_ptr(),
             field_count: specs.len(),
-        });
-        Ok(())
+        })
     })
 }
 
@@ -192,7 +189,7 @@ pub unsafe extern "C" fn farline_table_field<'a>(
     kind: FarlineType,
     field: Option<&mut MaybeUninit<&'a FarlineField>>,
 ) -> FarlineError {
-    guard(|| {
+    give("field", field, || {
         // SAFETY: by the header's rules it is text.
         let name = unsafe { text("name", name) }?;
         let FarlineTable { table, fields, .. } = given("table", table)?;
@@ -202,7 +199,6 @@ pub unsafe extern "C" fn farline_table_field<'a>(
             return invalid(format!("field {name:?} of table {:?} is {declared}, not {asked}", table.name()));
         }
         let found = fields.iter().find(|field| field.name.as_bytes() == name.as_bytes());
-        given("field", field)?.write(found.expect("the table has this field"));
-        Ok(())
+        Ok(found.expect("the table has this field"))
     })
 }

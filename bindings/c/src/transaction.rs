@@ -6,7 +6,7 @@ use crate::error::{FARLINE_BUG, FARLINE_OK, FarlineError, guard, report, stopped
 use crate::read::{FarlineRecordId, record_set};
 use crate::table::FarlineField;
 use crate::update::{FarlineOutcome, operand};
-use farline::{Error, Outcome, Result, Transaction};
+use farline::{Error, Field, Outcome, Result, Transaction, Untyped};
 use std::ffi::c_void;
 use std::mem::MaybeUninit;
 
@@ -68,6 +68,26 @@ fn act(
     failure.as_ref().map_or(FARLINE_OK, report)
 }
 
+/// Copies what `get` reads to `value`.
+///
+/// # Safety
+/// As for [`room`].
+unsafe fn read(
+    transaction: Option<&mut FarlineTransaction>,
+    field: Option<&FarlineField>,
+    value: *mut c_void,
+    value_bytes: usize,
+    get: impl for<'a> FnOnce(&'a mut Transaction, Field<Untyped>) -> Result<&'a [u8]>,
+) -> FarlineError {
+    act(transaction, |transaction| {
+        let field = given("field", field)?.field;
+        // SAFETY: the caller's promise is the one that is needed.
+        let value = unsafe { room("value", value, value_bytes, field.range().len()) }?;
+        value.write_copy_of_slice(get(transaction, field)?);
+        Ok(())
+    })
+}
+
 /// Reads a plain `field` of record `id`. The transaction commits only if it still has this value.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn farline_transaction_get(
@@ -77,13 +97,8 @@ pub unsafe extern "C" fn farline_transaction_get(
     value: *mut c_void,
     value_bytes: usize,
 ) -> FarlineError {
-    act(transaction, |transaction| {
-        let field = given("field", field)?.field;
-        // SAFETY: by the header's rules it has that many bytes.
-        let value = unsafe { room("value", value, value_bytes, field.range().len()) }?;
-        value.write_copy_of_slice(transaction.get(id, field)?);
-        Ok(())
-    })
+    // SAFETY: by the header's rules it has that many bytes.
+    unsafe { read(transaction, field, value, value_bytes, |transaction, field| transaction.get(id, field)) }
 }
 
 /// Reads any `field` of record `id`, a counter too. The transaction commits even if it has changed since.
@@ -95,13 +110,12 @@ pub unsafe extern "C" fn farline_transaction_get_unchecked(
     value: *mut c_void,
     value_bytes: usize,
 ) -> FarlineError {
-    act(transaction, |transaction| {
-        let field = given("field", field)?.field;
-        // SAFETY: by the header's rules it has that many bytes.
-        let value = unsafe { room("value", value, value_bytes, field.range().len()) }?;
-        value.write_copy_of_slice(transaction.get_unchecked(id, field)?);
-        Ok(())
-    })
+    // SAFETY: by the header's rules it has that many bytes.
+    unsafe {
+        read(transaction, field, value, value_bytes, |transaction, field| {
+            transaction.get_unchecked(id, field)
+        })
+    }
 }
 
 /// Fetches records in one round trip, so that reading their fields afterwards takes none.

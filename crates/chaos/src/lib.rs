@@ -5,6 +5,7 @@
 //! which the simulator's checker then judges; `waits` judges how long they took. Another thread,
 //! `nemesis`, strikes the `machines`, which reach each other through a `network` that it can cut.
 
+mod burst;
 mod conductor;
 mod machines;
 mod nemesis;
@@ -15,7 +16,7 @@ mod timeline;
 mod waits;
 mod worker;
 
-pub use nemesis::Burst;
+pub use burst::Burst;
 pub use report::Report;
 pub use timeline::Timeline;
 pub use worker::run as run_worker;

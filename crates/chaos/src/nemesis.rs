@@ -5,7 +5,7 @@
 
 use crate::machines::Machines;
 use crate::network::Path;
-use crate::{Settings, now};
+use crate::{Burst, Settings, now};
 use anyhow::{Context, Result, anyhow, ensure};
 use farline_protocol::Time;
 use farline_protocol::map::Map;
@@ -21,61 +21,6 @@ const TICK: Duration = Duration::from_millis(5);
 const RECOVERY_LIMIT: Duration = Duration::from_secs(60);
 /// A map counts as final after this long, since a suspicion outlasts its cause.
 const STEADY: Duration = Duration::from_secs(1);
-
-/// A kind of fault, or of several that come together.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum Burst {
-    /// A node is killed
-    Kill,
-    /// A node is killed, and its machine falls silent
-    PowerOff,
-    /// A node is stopped, and woken
-    Pause,
-    /// A node runs only now and then
-    Slow,
-    /// A machine is cut off, with its worker
-    Cut,
-    /// Nothing leaves a machine, or nothing reaches it
-    OneWayCut,
-    /// A machine is cut off from one or two others
-    PartialCut,
-    /// Two machines are cut off from the rest
-    Split,
-    /// Links are reset with operations in flight
-    Reset,
-    /// A node is killed, and another starts at its address at once
-    Restart,
-    /// Two nodes are killed at once
-    KillTwo,
-    /// A second machine fails while the map is being changed
-    DuringFailover,
-    /// A second machine fails while copies are being restored
-    DuringRebuild,
-    /// A node is added, and another drained
-    AddAndDrain,
-    /// A worker is killed
-    KillWorker,
-    /// A worker is stopped, and woken
-    PauseWorker,
-}
-
-impl Burst {
-    /// Those that take out one machine, and so may come in twos.
-    const SINGLE: [Burst; 6] =
-        [Burst::Kill, Burst::PowerOff, Burst::Pause, Burst::Slow, Burst::Cut, Burst::OneWayCut];
-
-    pub(crate) fn possible(wanted: &[Burst], has_network: bool) -> Result<Vec<Burst>> {
-        let is_possible = |burst: &Burst| has_network || !burst.needs_network();
-        ensure!(wanted.iter().all(is_possible), "links can be cut or reset only if no cluster is named");
-        let chosen = if wanted.is_empty() { clap::ValueEnum::value_variants() } else { wanted };
-        Ok(chosen.iter().copied().filter(is_possible).collect())
-    }
-
-    fn needs_network(self) -> bool {
-        use Burst::{Cut, OneWayCut, PartialCut, PowerOff, Reset, Split};
-        matches!(self, PowerOff | Cut | OneWayCut | PartialCut | Split | Reset)
-    }
-}
 
 /// What the conductor is told. A worker has the number of the machine that it is on.
 #[derive(Debug)]

@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use farline_workloads::bench::{self, Plant, Settings, Workload};
 use farline_workloads::workers::Launcher;
 
+use crate::arguments::new_seed;
 use crate::cluster::ClusterArguments;
 
 #[derive(clap::Args)]
@@ -73,8 +74,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         warm_up: arguments.warm_up,
         duration: arguments.seconds,
         rate: arguments.rate,
-        // Small enough to pass through any JSON reader unchanged.
-        seed: arguments.seed.unwrap_or_else(|| fastrand::u64(..1 << 48)),
+        seed: arguments.seed.unwrap_or_else(new_seed),
         plant: arguments.plant,
     };
     let part = arguments.part.unwrap_or(0);

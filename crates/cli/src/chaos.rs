@@ -10,9 +10,10 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::value_parser;
 use farline_chaos::{Burst, Settings};
 use farline_register::ClusterName;
+use farline_workloads::interruption;
 use farline_workloads::workers::Launcher;
-use signal_hook::consts::{SIGINT, SIGTERM};
 
+use crate::arguments::new_seed;
 use crate::cluster::ClusterArguments;
 
 #[derive(clap::Args)]
@@ -50,20 +51,16 @@ pub fn run(arguments: Arguments) -> Result<()> {
     };
     let create = |path| File::create(path).with_context(|| format!("cannot write {path:?}"));
     let picture = arguments.timeline.as_ref().map(create).transpose()?;
+    // A node of the user's own cluster must not be left stopped.
+    let interrupted = if directory.is_some() { interruption::by_first_signal()? } else { Arc::default() };
     let settings = Settings {
         directory,
         duration: Duration::from_secs(arguments.seconds),
-        // Small enough to pass through any JSON reader unchanged.
-        seed: arguments.seed.unwrap_or_else(|| fastrand::u64(..1 << 48)),
+        seed: arguments.seed.unwrap_or_else(new_seed),
         operations_per_s: arguments.rate,
         bursts: arguments.faults,
-        interrupted: Arc::default(),
+        interrupted,
     };
-    // A node of the user's own cluster must not be left stopped. A second signal ends the run at once.
-    for signal in [SIGINT, SIGTERM].into_iter().filter(|_| settings.directory.is_some()) {
-        signal_hook::flag::register_conditional_default(signal, Arc::clone(&settings.interrupted))?;
-        signal_hook::flag::register(signal, Arc::clone(&settings.interrupted))?;
-    }
     eprintln!("seed {}", settings.seed);
 
     let report = farline_chaos::run(&settings, &Launcher::this_program(&["chaos-worker"])?)?;

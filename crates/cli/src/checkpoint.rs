@@ -4,32 +4,19 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
+use farline::Checkpoint;
 
-use crate::cluster::ClusterArguments;
+use crate::arguments::Reporting;
 use crate::progress;
 
-#[derive(clap::Args)]
-pub struct Arguments {
-    #[command(flatten)]
-    cluster: ClusterArguments,
-    /// Print one JSON object
-    #[arg(long)]
-    json: bool,
-}
-
-pub fn run(arguments: Arguments) -> Result<()> {
+pub fn run(arguments: Reporting) -> Result<()> {
     let mut client = arguments.cluster.connect()?;
     let started = Instant::now();
     let checkpoint = client.checkpoint(progress::observer()).context("the checkpoint is not confirmed")?;
-    if arguments.json {
-        println!("{}", serde_json::to_string(&checkpoint)?);
-    } else {
+    arguments.print(&checkpoint, |Checkpoint { name, bytes }| {
+        let (size, seconds) = (ByteSize(*bytes), started.elapsed().as_secs_f64());
         println!(
-            "checkpoint {} is confirmed, with every shard synced on three machines: {} in {:.1} s",
-            checkpoint.name,
-            ByteSize(checkpoint.bytes),
-            started.elapsed().as_secs_f64()
+            "checkpoint {name} is confirmed, with every shard synced on three machines: {size} in {seconds:.1} s"
         );
-    }
-    Ok(())
+    })
 }

@@ -3,14 +3,14 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use farline::Client;
+use farline::{Client, Options};
 use farline_node::local::{LocalCluster, Plan};
 use farline_register::ClusterName;
 
 #[derive(clap::Args, Clone, Debug)]
 pub struct ClusterArguments {
     /// The cluster: a directory, or etcd://host:port,.../name
-    #[arg(long, env = "FARLINE_CLUSTER", global = true)]
+    #[arg(long, value_name = "NAME", env = "FARLINE_CLUSTER", global = true)]
     cluster: Option<ClusterName>,
 }
 
@@ -27,7 +27,11 @@ impl ClusterArguments {
 
     /// A client of the cluster that was named.
     pub fn connect(&self) -> Result<Client> {
-        Ok(Client::connect(&self.required()?.to_string())?)
+        self.connect_with(Options::default())
+    }
+
+    pub fn connect_with(&self, options: Options) -> Result<Client> {
+        Ok(Client::connect_with(&self.required()?.to_string(), options)?)
     }
 
     /// The directory that was named, for subcommands that act on this machine's processes.

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 
+use crate::arguments::resolve;
 use crate::cluster::ClusterArguments;
-use crate::node::resolve;
 use crate::progress;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);

@@ -10,10 +10,10 @@ const MAY_HAVE_CHANGED: u8 = 4;
 /// For `--help`. The argument parser is what gives 2.
 pub const STATUSES: &str = "\
 Exit status:
-  1  An error
+  1  An error, other than that below
   2  A wrong command line
   3  An update was refused by one of its conditions
-  4  An update, load, checkpoint, restore or change of tables failed, but may have happened in whole or part";
+  4  A change failed, but all or part of it may have happened";
 
 pub fn report(error: anyhow::Error) -> ExitCode {
     // A reader such as `head` has seen enough.

@@ -5,37 +5,23 @@
 use std::fs::{File, Permissions};
 use std::io;
 use std::os::unix::fs::PermissionsExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result, ensure};
 use farline::{Client, Options, Table};
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
+use farline_workloads::interruption;
+use signal_hook::consts::SIGXFSZ;
 
-use crate::cluster::ClusterArguments;
+use crate::arguments::TableFile;
 use crate::files::Format;
 use crate::progress;
 
-#[derive(clap::Args)]
-pub struct Arguments {
-    #[command(flatten)]
-    cluster: ClusterArguments,
-    table: String,
-    /// Row N is record N; a file that exists is replaced
-    file: PathBuf,
-    /// [default: by the file's ending]
-    #[arg(long)]
-    format: Option<Format>,
-}
-
-pub fn run(Arguments { cluster, table, file, format }: Arguments) -> Result<()> {
-    let format = format.map_or_else(|| Format::of(&file), Ok)?;
-    // These end the export with an error, and not the process, so that the draft is removed.
-    let interrupted = Arc::new(AtomicBool::new(false));
-    for signal in [SIGHUP, SIGINT, SIGTERM] {
-        signal_hook::flag::register(signal, Arc::clone(&interrupted))?;
-    }
+pub fn run(arguments: TableFile) -> Result<()> {
+    let (format, TableFile { cluster, table, file, .. }) = (arguments.format()?, arguments);
+    // Signals end the export with an error, and not the process, so that the draft is removed.
+    let interrupted = interruption::by_any_signal()?;
     signal_hook::flag::register(SIGXFSZ, Arc::default())?;
     let flag = Arc::clone(&interrupted);
     let options = Options {
@@ -44,7 +30,7 @@ pub fn run(Arguments { cluster, table, file, format }: Arguments) -> Result<()> 
     };
 
     let export = || {
-        let mut client = Client::connect_with(&cluster.required()?.to_string(), options)?;
+        let mut client = cluster.connect_with(options)?;
         let table = client.open_table(&table)?;
         write(&mut client, &table, &file, format).map(|()| table.record_count())
     };

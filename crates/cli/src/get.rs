@@ -16,8 +16,9 @@ const RECORDS_MAX: u64 = 1 << 20;
 pub struct Arguments {
     #[command(flatten)]
     cluster: ClusterArguments,
+    /// The table's name
     table: String,
-    /// Such as 7, or 10..20 for those from 10 and below 20
+    /// Ids such as 7, or ranges such as 10..20, which ends with 19
     #[arg(required = true, value_parser = parse_ids)]
     ids: Vec<Range<u64>>,
     /// Print one JSON array
@@ -65,6 +66,6 @@ fn parse_ids(text: &str) -> Result<Range<u64>> {
         Some((first, end)) => first.parse()?..end.parse()?,
         None => text.parse()?..text.parse::<u64>()?.saturating_add(1),
     };
-    ensure!(!ids.is_empty(), "no record has such an id");
+    ensure!(!ids.is_empty(), "the range is empty: its end must be above its start");
     Ok(ids)
 }

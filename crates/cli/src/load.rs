@@ -2,32 +2,24 @@
 //!
 //! The file is read twice, first only to check it. So a fault in its last line changes nothing.
 
-use std::path::PathBuf;
-
 use anyhow::{Context, Result, anyhow, ensure};
 use farline::Error;
 
-use crate::cluster::ClusterArguments;
-use crate::files::Format;
+use crate::arguments::TableFile;
 use crate::progress;
 
 #[derive(clap::Args)]
+#[command(after_help = "Row N is record N. The whole file is checked before any record changes.")]
 pub struct Arguments {
     #[command(flatten)]
-    cluster: ClusterArguments,
-    table: String,
-    /// With a column for each of the table's fields, of the same name and type
-    file: PathBuf,
+    source: TableFile,
     /// Load a part of the table, from this id on [default: the file must have a row for every record]
     #[arg(long, value_name = "ID")]
     first_id: Option<u64>,
-    /// [default: by the file's ending]
-    #[arg(long)]
-    format: Option<Format>,
 }
 
-pub fn run(Arguments { cluster, table, file, first_id, format }: Arguments) -> Result<()> {
-    let format = format.map_or_else(|| Format::of(&file), Ok)?;
+pub fn run(Arguments { source, first_id }: Arguments) -> Result<()> {
+    let (format, TableFile { cluster, table, file, .. }) = (source.format()?, source);
     let mut client = cluster.connect()?;
     let table = client.open_table(&table)?;
     let (name, limit, record_bytes) = (table.name(), table.record_count(), table.record_bytes());

@@ -4,13 +4,11 @@ use std::fs::File;
 use std::io::BufWriter;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use anyhow::{Context, Result, ensure};
+use farline_workloads::interruption;
 use farline_workloads::louvain::{self, Options, Planted, Source, Summary};
 use farline_workloads::workers::Launcher;
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use crate::cluster::ClusterArguments;
 
@@ -95,22 +93,14 @@ pub fn run(arguments: Arguments) -> Result<()> {
         part: parts.part.unwrap_or(0),
         parts: parts.parts.map_or(1, NonZeroUsize::get),
     };
-    let summary = louvain::run(&options, &Launcher::this_program(&["louvain-worker"])?, &*interruption()?)?;
+    let interrupted = interruption::by_any_signal()?;
+    let summary = louvain::run(&options, &Launcher::this_program(&["louvain-worker"])?, &interrupted)?;
     if json {
         println!("{}", serde_json::to_string(&summary)?);
     } else {
         print(&summary);
     }
     Ok(())
-}
-
-/// A signal asks the run to end and drop its tables. So does a second: `timeout` sends two at once.
-fn interruption() -> Result<Arc<AtomicBool>> {
-    let interrupted = Arc::new(AtomicBool::new(false));
-    for signal in [SIGINT, SIGTERM, SIGHUP] {
-        signal_hook::flag::register(signal, Arc::clone(&interrupted))?;
-    }
-    Ok(interrupted)
 }
 
 fn print(summary: &Summary) {

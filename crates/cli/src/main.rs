@@ -1,5 +1,6 @@
 //! The `farline` command. Each subcommand has a file of its own.
 
+mod arguments;
 mod bench;
 mod chaos;
 mod checkpoint;
@@ -32,14 +33,14 @@ use clap::{CommandFactory, Parser};
 
 /// A remote-memory record store with atomic reads and updates of many records.
 #[derive(Parser)]
-#[command(name = "farline", version, after_help = exit::STATUSES)]
+#[command(name = "farline", version, max_term_width = 110, after_help = exit::STATUSES)]
 enum Command {
     /// Start a cluster on this machine, and return once it serves
     Up(up::Arguments),
     /// Stop a cluster on this machine and remove its files
     Down(down::Arguments),
     /// Show a cluster's members and health
-    Status(status::Arguments),
+    Status(arguments::Reporting),
     /// Watch a cluster's rates, waits, nodes and busiest records
     Top(top::Arguments),
     /// Create, list, describe or drop tables
@@ -51,27 +52,31 @@ enum Command {
     /// Overwrite a table's records from a .npy, CSV or Parquet file
     Load(load::Arguments),
     /// Write one committed state of a table to a .npy, CSV or Parquet file
-    Export(export::Arguments),
+    #[command(after_help = "Row N is record N. A file that exists is replaced, once the new one is whole.")]
+    Export(arguments::TableFile),
     /// Write one committed state of all tables to the nodes' disks, while traffic goes on
-    Checkpoint(checkpoint::Arguments),
+    Checkpoint(arguments::Reporting),
     /// Bring a checkpoint back, on any number of nodes
     Restore(restore::Arguments),
     /// Compare all replicas at one committed state
-    Verify(verify::Arguments),
+    Verify(arguments::Reporting),
     /// Move a node's shards to the others, and wait until it has left
     Drain(drain::Arguments),
-    /// Find the communities of a graph
+    /// Find the communities of a graph, on a temporary cluster unless one is named
     Louvain(louvain::Arguments),
     /// Run one node of a cluster
     Node(node::Arguments),
     /// Make the secret of a cluster whose nodes are started by hand
-    Secret(secret::Arguments),
+    Secret(cluster::ClusterArguments),
     /// Measure a workload, with every answer checked
     Bench(bench::Arguments),
     /// Kill, pause and cut off nodes and workers under load, and check every promise
     Chaos(chaos::Arguments),
     /// Print a script that completes this command in a shell
-    Completions { shell: clap_complete::Shell },
+    Completions {
+        /// For bash: source <(farline completions bash)
+        shell: clap_complete::Shell,
+    },
     #[command(hide = true)]
     BenchWorker,
     #[command(hide = true)]

@@ -1,18 +1,18 @@
 //! `farline node`: runs one node, until it is drained or killed.
 
 use std::io::IsTerminal;
-use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use farline_fabric::Disorder;
 use farline_node::local::{ClusterDirectory, Plan};
 use farline_register::ClusterName;
 use tracing_subscriber::EnvFilter;
 
+use crate::arguments::{Tuning, parse_bytes, resolve};
 use crate::cluster::ClusterArguments;
 
 /// How often a node looks whether its cluster's directory is still there.
@@ -22,7 +22,7 @@ const WATCH_INTERVAL: Duration = Duration::from_millis(500);
 pub struct Arguments {
     #[command(flatten)]
     cluster: ClusterArguments,
-    /// Where the agent listens; other machines need something like 0.0.0.0:7400
+    /// Where to listen. For other machines to reach it, give something like 0.0.0.0:7400, and --advertise
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:0", value_parser = resolve)]
     listen: SocketAddr,
     /// Where others reach this node [default: where it listens]
@@ -32,29 +32,25 @@ pub struct Arguments {
     #[arg(long, value_name = "IPV4")]
     source: Option<Ipv4Addr>,
     /// How many nodes a new cluster waits for
-    #[arg(long, default_value_t = Plan::default().nodes)]
+    #[arg(long, value_name = "COUNT", default_value_t = Plan::default().nodes)]
     nodes: usize,
     /// The machine that this node fails with; a shard's replicas are on different ones [default: host name]
-    #[arg(long)]
+    #[arg(long, value_name = "NAME")]
     machine: Option<String>,
     /// The budget for tables, such as 12GiB [default: most of this machine's memory]
     #[arg(long, value_name = "SIZE", value_parser = parse_bytes)]
     memory: Option<u64>,
-    /// The room for the versions that snapshots read; other reads get a quarter more [default: 512MiB]
-    #[arg(long, value_name = "SIZE", value_parser = parse_bytes)]
-    history: Option<u64>,
-    /// Where this node keeps its part of checkpoints; every node needs one of its own to take any
+    /// Where this node keeps its part of checkpoints. None can be taken unless every node has its own
     #[arg(long, value_name = "DIRECTORY")]
     data: Option<PathBuf>,
     /// Where to serve /metrics and /health over HTTP, to anybody who asks
     #[arg(long, value_name = "HOST:PORT", value_parser = resolve)]
     metrics: Option<SocketAddr>,
-    /// How many threads serve remote reads and writes [default: by this machine's cores]
-    #[arg(long)]
+    /// How many threads serve remote reads and writes [default: a third of this machine's cores]
+    #[arg(long, value_name = "COUNT")]
     agent_threads: Option<std::num::NonZeroUsize>,
-    /// How much the agent reorders reads and holds back writes: mild or harsh
-    #[arg(long, default_value_t = Plan::default().disorder)]
-    disorder: Disorder,
+    #[command(flatten)]
+    tuning: Tuning,
     /// Leave the terminal and the process group of the command that started this node
     #[arg(long, hide = true)]
     detach: bool,
@@ -83,9 +79,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
         founders: arguments.nodes,
         machine: arguments.machine,
         memory_bytes: arguments.memory,
-        history_bytes: arguments.history,
+        history_bytes: arguments.tuning.history,
         agent_threads: arguments.agent_threads.map(usize::from),
-        disorder: arguments.disorder,
+        disorder: arguments.tuning.disorder,
         data: arguments.data,
         metrics: arguments.metrics,
     })
@@ -103,14 +99,4 @@ fn end_with_directory(path: &Path) -> Result<()> {
         std::process::exit(1);
     })?;
     Ok(())
-}
-
-/// Prefers IPv4, since a name often has an IPv6 address too on which nothing listens.
-pub fn resolve(text: &str) -> Result<SocketAddr> {
-    text.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6).context("the name has no address")
-}
-
-/// A number of bytes, with or without a unit such as `MiB` or `GB`.
-pub fn parse_bytes(text: &str) -> Result<u64, String> {
-    text.parse::<bytesize::ByteSize>().map(|size| size.as_u64())
 }

@@ -9,33 +9,30 @@ use farline_node::local::ClusterDirectory;
 use farline_register::ClusterName;
 use indicatif::HumanDuration;
 
-use crate::cluster::ClusterArguments;
+use crate::arguments::Reporting;
 use crate::progress;
 
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
-    cluster: ClusterArguments,
+    reporting: Reporting,
     /// Which checkpoint [default: the newest that was confirmed]
     #[arg(long, value_name = "NAME")]
     checkpoint: Option<String>,
     /// Copies of the data directories of machines that are gone, each on any node's machine
     #[arg(long, value_name = "DIRECTORY", num_args = 1..)]
     from: Vec<PathBuf>,
-    /// Found the cluster anew with so many nodes, even if they were told to wait for more
-    #[arg(long)]
+    /// After all nodes have restarted: go ahead with so many, even if they were told to wait for more
+    #[arg(long, value_name = "COUNT")]
     nodes: Option<usize>,
     /// Give up what the cluster holds, even if it is serving or could still recover
     #[arg(long)]
     force: bool,
-    /// Print one JSON object
-    #[arg(long)]
-    json: bool,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { cluster, checkpoint, mut from, nodes, force, json } = arguments;
-    let (cluster, started) = (cluster.required()?, Instant::now());
+    let Arguments { reporting, checkpoint, mut from, nodes, force } = arguments;
+    let (cluster, started) = (reporting.cluster.required()?, Instant::now());
     if let ClusterName::Directory(path) = cluster {
         // It may have had more nodes before.
         from.extend(ClusterDirectory::new(path).data_directories()?);
@@ -43,9 +40,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let restore = Restore { checkpoint, from, nodes, force };
     let restored = Client::restore(&cluster.to_string(), &restore, progress::observer())?;
     restored.damage.iter().for_each(|damage| eprintln!("farline: another copy was used: {damage}"));
-    if json {
-        println!("{}", serde_json::to_string(&restored)?);
-    } else {
+    reporting.print(&restored, |restored| {
         let taken = SystemTime::UNIX_EPOCH + Duration::from_millis(restored.unix_milliseconds);
         println!(
             "restored checkpoint {}, taken {} ago, in {:.1} s: {}",
@@ -54,6 +49,5 @@ pub fn run(arguments: Arguments) -> Result<()> {
             started.elapsed().as_secs_f64(),
             restored.tables.join(", ")
         );
-    }
-    Ok(())
+    })
 }

@@ -6,14 +6,8 @@ use farline_register::ClusterName;
 
 use crate::cluster::ClusterArguments;
 
-#[derive(clap::Args)]
-pub struct Arguments {
-    #[command(flatten)]
-    cluster: ClusterArguments,
-}
-
-pub fn run(arguments: Arguments) -> Result<()> {
-    let name = arguments.cluster.required()?;
+pub fn run(cluster: ClusterArguments) -> Result<()> {
+    let name = cluster.required()?;
     match name {
         ClusterName::Directory(path) => drop(ClusterDirectory::new(path).create()?),
         ClusterName::Etcd { .. } => {

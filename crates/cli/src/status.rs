@@ -4,31 +4,17 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use farline::{Client, Options, Status};
+use farline::{Options, Status};
 
-use crate::cluster::ClusterArguments;
+use crate::arguments::Reporting;
 
 /// Twice what a failover may take.
 const TIMEOUT: Duration = Duration::from_secs(10);
 
-#[derive(clap::Args)]
-pub struct Arguments {
-    #[command(flatten)]
-    cluster: ClusterArguments,
-    /// Print one JSON object
-    #[arg(long)]
-    json: bool,
-}
-
-pub fn run(arguments: Arguments) -> Result<()> {
+pub fn run(arguments: Reporting) -> Result<()> {
     let options = Options { timeout: TIMEOUT, ..Options::default() };
-    let status = Client::connect_with(&arguments.cluster.required()?.to_string(), options)?.status()?;
-    if arguments.json {
-        println!("{}", serde_json::to_string(&status)?);
-    } else {
-        print_table(&status);
-    }
-    Ok(())
+    let status = arguments.cluster.connect_with(options)?.status()?;
+    arguments.print(&status, print_table)
 }
 
 fn print_table(status: &Status) {

@@ -25,20 +25,28 @@ pub struct Arguments {
 enum Action {
     /// Create a table, all zeros
     Create {
+        /// The new table's name
         name: String,
         /// How many records; their ids run from 0
         #[arg(long, value_name = "COUNT")]
         records: u64,
-        /// Such as label:u32, total:f64:counter or name:bytes16
+        /// Such as label:u32 or total:f64:counter. The types are u8 to u64, i8 to i64, f32, f64 and bytesN. A
+        /// counter is added to without a lock, but no condition can test it
         #[arg(required = true, value_name = "FIELD:TYPE[:counter]", value_parser = parse_field)]
         fields: Vec<FieldSpec>,
     },
     /// List the tables
     List,
     /// Show a table's fields
-    Describe { name: String },
+    Describe {
+        /// The table's name
+        name: String,
+    },
     /// Drop a table and free its memory
-    Drop { name: String },
+    Drop {
+        /// The table's name
+        name: String,
+    },
 }
 
 pub fn run(Arguments { cluster, json, action }: Arguments) -> Result<()> {
@@ -89,7 +97,18 @@ fn description(table: &Table) -> String {
 }
 
 fn to_json(table: &Table) -> Value {
-    let field = |(FieldSpec { name, kind, counter }, offset): (&FieldSpec, usize)| json!({ "name": name, "type": kind.to_string(), "counter": counter, "offset": offset });
-    let fields: Value = table.schema().fields().map(field).collect();
-    json!({ "name": table.name(), "records": table.record_count(), "record_bytes": table.record_bytes(), "fields": fields })
+    let fields = table.schema().fields().map(|(field, offset)| {
+        json!({
+            "name": field.name,
+            "type": field.kind.to_string(),
+            "counter": field.counter,
+            "offset": offset,
+        })
+    });
+    json!({
+        "name": table.name(),
+        "records": table.record_count(),
+        "record_bytes": table.record_bytes(),
+        "fields": fields.collect::<Value>(),
+    })
 }

@@ -32,11 +32,12 @@ enum Change {
 pub struct Arguments {
     #[command(flatten)]
     cluster: ClusterArguments,
+    /// The table's name
     table: String,
-    /// Such as 7.label=42, 42.total+=5 or 0.total-=5
+    /// The changes, such as 7.label=42, 42.total+=5 or 0.total-=5
     #[arg(required = true, value_name = "ID.FIELD=VALUE")]
     changes: Vec<String>,
-    /// Such as 7.label==0 or '7.weight>=5', on a plain field; may be repeated
+    /// A condition, such as 7.label==0 or '7.weight>=5', on a plain field; may be repeated
     #[arg(long = "if", value_name = "CONDITION")]
     conditions: Vec<String>,
 }

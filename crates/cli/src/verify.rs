@@ -3,37 +3,27 @@
 use anyhow::{Result, ensure};
 use farline::Verification;
 
-use crate::cluster::ClusterArguments;
+use crate::arguments::Reporting;
 use crate::progress;
 
-#[derive(clap::Args)]
-pub struct Arguments {
-    #[command(flatten)]
-    cluster: ClusterArguments,
-    /// Print one JSON object
-    #[arg(long)]
-    json: bool,
-}
-
-pub fn run(arguments: Arguments) -> Result<()> {
+pub fn run(arguments: Reporting) -> Result<()> {
     let mut client = arguments.cluster.connect()?;
     let verification = client.verify(progress::observer())?;
-    let Verification { cut, tables, shards, short_shards, differences } = &verification;
-    if arguments.json {
-        println!("{}", serde_json::to_string(&verification)?);
-    } else {
-        differences.iter().for_each(|difference| println!("{difference}"));
-        if differences.is_empty() {
-            println!("all whole replicas are the same after cut {cut}: {tables} tables in {shards} shards");
-        }
-        if *short_shards > 0 {
-            println!("{short_shards} shards had fewer than three whole replicas to compare");
-        }
-    }
+    arguments.print(&verification, print_text)?;
+    let places = verification.differences.len();
     ensure!(
-        differences.is_empty(),
-        "replicas differ in {} places; a node that is restarted gets its shards afresh from the others",
-        differences.len()
+        places == 0,
+        "replicas differ in {places} places; a node that is restarted gets its shards afresh from the others"
     );
     Ok(())
+}
+
+fn print_text(Verification { cut, tables, shards, short_shards, differences }: &Verification) {
+    differences.iter().for_each(|difference| println!("{difference}"));
+    if differences.is_empty() {
+        println!("all whole replicas are the same after cut {cut}: {tables} tables in {shards} shards");
+    }
+    if *short_shards > 0 {
+        println!("{short_shards} shards had fewer than three whole replicas to compare");
+    }
 }

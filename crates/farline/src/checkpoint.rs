@@ -70,8 +70,11 @@ impl Client {
     pub fn checkpoint(&mut self, mut observe: impl FnMut(Progress)) -> Result<Checkpoint> {
         let tables = self.tables()?;
         // Either would pass for the newest checkpoint at the next restore.
-        if tables.is_empty() || tables.iter().any(is_unfinished) {
-            return Err(Error::Invalid("the cluster has no tables, or an unfinished restore".into()));
+        if tables.is_empty() {
+            return Err(Error::Invalid("the cluster has no tables to save".into()));
+        }
+        if tables.iter().any(is_unfinished) {
+            return Err(Error::Invalid("the cluster has an unfinished restore; run that again first".into()));
         }
         let Walked { state, nodes, saved_bytes, .. } = self.walk(true, &mut observe)?;
         let on_all = |errand: Errand| nodes.iter().map(move |&address| (address, errand.clone()));

@@ -109,34 +109,22 @@ impl Client {
 }
 
 fn node_status(member: &Member, shards: usize, report: Option<Report>) -> NodeStatus {
-    let answering = report.is_some();
-    let Report {
-        cpu_seconds,
-        wire_bytes,
-        gaps_opened,
-        writes_held,
-        keys_rejected,
-        lines_read,
-        metrics,
-        activity,
-        ..
-    } = report.unwrap_or_default();
-    let Member { address, machine, pid, draining, memory_bytes, .. } = member.clone();
+    let (answering, report) = (report.is_some(), report.unwrap_or_default());
     NodeStatus {
-        address,
-        machine,
+        address: member.address,
+        machine: member.machine.clone(),
         answering,
-        draining,
+        draining: member.draining,
         shards,
-        pid,
-        cpu_seconds,
-        wire_bytes,
-        gaps_opened,
-        writes_held,
-        keys_rejected,
-        lines_read,
-        memory_bytes,
-        metrics,
-        activity: *activity,
+        pid: member.pid,
+        cpu_seconds: report.cpu_seconds,
+        wire_bytes: report.wire_bytes,
+        gaps_opened: report.gaps_opened,
+        writes_held: report.writes_held,
+        keys_rejected: report.keys_rejected,
+        lines_read: report.lines_read,
+        memory_bytes: member.memory_bytes,
+        metrics: report.metrics,
+        activity: *report.activity,
     }
 }

@@ -17,7 +17,7 @@ const HEAD: &str = "head";
 const VALUE: &str = "value";
 
 /// A look fails only when a swap lands during it, so this many in a row mean that the files are damaged.
-const MOST_LOOKS: usize = 10_000;
+const LOOKS_MAX: usize = 10_000;
 
 /// One attempt to write a version. The tag tells apart those who race for the same version.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -68,7 +68,7 @@ impl Directory {
 
     /// The head and its value. A name that a listing returns was there at some instant of the listing.
     fn current(&self) -> io::Result<Option<(Entry, Vec<u8>)>> {
-        for _ in 0..MOST_LOOKS {
+        for _ in 0..LOOKS_MAX {
             let Some(heads) = unless_missing(self.list(HEAD))? else {
                 return fs::metadata(&self.cluster).map(|_| None);
             };

@@ -13,7 +13,7 @@ use crate::{ClusterName, Error};
 pub const SECRET_FILE_VARIABLE: &str = "FARLINE_SECRET_FILE";
 
 /// More than a secret with any likely white space, so that a wrong path to a huge file costs nothing.
-const LONGEST_FILE_BYTES: u64 = 256;
+const FILE_BYTES_MAX: u64 = 256;
 
 impl ClusterName {
     /// Where this machine keeps the cluster's secret.
@@ -43,7 +43,7 @@ impl ClusterName {
             return Err(Error::ExposedSecret { path, mode });
         }
         let mut text = Vec::new();
-        file.take(LONGEST_FILE_BYTES).read_to_end(&mut text).map_err(failed)?;
+        file.take(FILE_BYTES_MAX).read_to_end(&mut text).map_err(failed)?;
         hex::FromHex::from_hex(text.trim_ascii()).map_err(|_| Error::BadSecret(path))
     }
 

@@ -2,5 +2,6 @@
 //! several worker processes.
 
 pub mod bench;
+pub mod interruption;
 pub mod louvain;
 pub mod workers;

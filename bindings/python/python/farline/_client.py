@@ -106,8 +106,8 @@ class Client(Reader):
     def submit_update_each(self, update: Update) -> PendingUpdates:
         """As `update_each`, but returns as soon as the last row is queued.
 
-        Rows move only while the client waits for something, or is polled. A client that stays away for a
-        second with updates in flight is evicted, so that it holds nobody up, and later carries on by itself.
+        Rows move only while the client waits for something, or is polled. A client that stays away for
+        0.8 s with updates in flight is evicted, so that it holds nobody up, and later carries on by itself.
         """
         pending = PendingUpdates(self._client, update._rows())
         pending._run(update._steps, wait=False)

@@ -20,7 +20,8 @@ pub fn read(file: File, schema: &Schema, sink: Sink) -> Result<()> {
     let found_bytes = file_bytes - reader.stream_position()?;
     ensure!(
         rows.checked_mul(row_bytes as u64) == Some(found_bytes),
-        "it is truncated or damaged: its header promises {rows} rows of {row_bytes} bytes, and {found_bytes} bytes follow"
+        "it is truncated or damaged: its header promises {rows} rows of {row_bytes} bytes, \
+         and {found_bytes} bytes follow"
     );
     let record_bytes = schema.record_bytes();
     let (step, mut input, mut piece) = (PIECE_BYTES.div_ceil(row_bytes), Vec::new(), Vec::new());

@@ -43,7 +43,7 @@ pub struct Arguments {
 
 pub fn run(Arguments { cluster, interval, once, json }: Arguments) -> Result<()> {
     let options = Options { timeout: TIMEOUT, ..Options::default() };
-    let mut client = Client::connect_with(&cluster.required()?.to_string(), options)?;
+    let mut client = cluster.connect_with(options)?;
     let first = client.status()?;
     if json || once || !std::io::stdout().is_terminal() {
         thread::sleep(interval);

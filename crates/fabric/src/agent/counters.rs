@@ -1,10 +1,9 @@
 //! What an agent counts.
 
 use crate::Fault;
-use std::ops::AddAssign;
 
 /// Totals since an agent started.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, derive_more::AddAssign)]
 pub struct AgentCounters {
     /// Requests answered, faults included.
     pub requests: u64,
@@ -52,28 +51,5 @@ impl AgentCounters {
             Fault::Denied(_) => self.links_denied += 1,
             Fault::Broken(_) => self.superseded += 1,
         }
-    }
-}
-
-impl AddAssign for AgentCounters {
-    fn add_assign(&mut self, more: AgentCounters) {
-        self.requests += more.requests;
-        self.calls += more.calls;
-        self.lines_read += more.lines_read;
-        self.lines_written += more.lines_written;
-        self.compare_and_swaps += more.compare_and_swaps;
-        self.reads_shuffled += more.reads_shuffled;
-        self.gaps_opened += more.gaps_opened;
-        self.gaps_stretched += more.gaps_stretched;
-        self.writes_held += more.writes_held;
-        self.keys_rejected += more.keys_rejected;
-        self.superseded += more.superseded;
-        self.invalid += more.invalid;
-        self.links_accepted += more.links_accepted;
-        self.links_denied += more.links_denied;
-        self.wire_bytes += more.wire_bytes;
-        self.relayed_requests += more.relayed_requests;
-        self.uplink_writes += more.uplink_writes;
-        self.relay_answer_writes += more.relay_answer_writes;
     }
 }

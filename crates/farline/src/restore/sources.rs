@@ -33,21 +33,12 @@ pub fn find(
     // One mark is enough, since none is made before every node has synced.
     let confirmed: BTreeSet<_> =
         folders.iter().filter(|(_, folder)| folder.confirmed).map(|(_, folder)| folder.state).collect();
-    let names = || format!("{:?}", confirmed.iter().map(StateId::to_string).collect::<Vec<_>>());
-    let state = match wanted {
-        None => {
-            newest(&confirmed).ok_or_else(|| Error::Failed("no node has a confirmed checkpoint".into()))?
-        }
-        Some(state) if confirmed.contains(&state) => state,
-        Some(state) => {
-            return Err(Error::Failed(format!("no node has checkpoint {state}, only {}", names())));
-        }
-    };
+    let state = choose(&confirmed, wanted)?;
     // An older checkpoint is never taken in its place unasked.
     let refuse = |lack: String, damage: &BTreeSet<String>| {
         let shown: String = damage.iter().take(DAMAGE_SHOWN_MAX).map(|line| format!("\n  {line}")).collect();
         let others = if confirmed.len() > 1 {
-            format!("\nthe checkpoints found are {}", names())
+            format!("\nthe checkpoints found are {}", names(&confirmed))
         } else {
             String::new()
         };
@@ -76,13 +67,8 @@ pub fn find(
     while !unchecked.is_empty() {
         let mut lost = Vec::new();
         for &shard in &unchecked {
-            let copies = copies.entry(shard).or_default();
-            // The least busy node reads it.
-            match (0..copies.len()).min_by_key(|&index| loads.get(&copies[index].0)) {
-                Some(index) => {
-                    *loads.entry(copies[index].0).or_default() += 1;
-                    chosen.insert(shard, copies.swap_remove(index));
-                }
+            match take_least_busy(copies.entry(shard).or_default(), &mut loads) {
+                Some(copy) => _ = chosen.insert(shard, copy),
                 None => lost.push(shard.0),
             }
         }
@@ -100,6 +86,30 @@ pub fn find(
         }
     }
     Ok(Sources { state, tables: contents.tables.clone(), parts: by_node(chosen.into_iter()), damage })
+}
+
+fn choose(confirmed: &BTreeSet<StateId>, wanted: Option<StateId>) -> Result<StateId> {
+    match wanted {
+        None => newest(confirmed).ok_or_else(|| Error::Failed("no node has a confirmed checkpoint".into())),
+        Some(state) if confirmed.contains(&state) => Ok(state),
+        Some(state) => {
+            Err(Error::Failed(format!("no node has checkpoint {state}, only {}", names(confirmed))))
+        }
+    }
+}
+
+fn names(states: &BTreeSet<StateId>) -> String {
+    format!("{:?}", states.iter().map(StateId::to_string).collect::<Vec<_>>())
+}
+
+/// Takes the copy whose node has the fewest shards to read so far.
+fn take_least_busy<'a>(
+    copies: &mut Vec<Copy<'a>>,
+    loads: &mut BTreeMap<SocketAddr, usize>,
+) -> Option<Copy<'a>> {
+    let index = (0..copies.len()).min_by_key(|&index| loads.get(&copies[index].0))?;
+    *loads.entry(copies[index].0).or_default() += 1;
+    Some(copies.swap_remove(index))
 }
 
 fn list(

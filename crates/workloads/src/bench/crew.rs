@@ -17,7 +17,7 @@ use super::tally::{Count, Tally};
 use super::worker::{Assignment, DRAIN_NS, Order, Progress, Schedule};
 use crate::workers::{Event, Launcher, Workers};
 
-const LONGEST_WAIT: Duration = Duration::from_millis(50);
+const WAIT_MAX: Duration = Duration::from_millis(50);
 /// A worker that is still there this long after its time is up has been stopped, and is killed.
 const GRACE_NS: u64 = 2 * SECOND_NS;
 /// The store promises that a dead writer's updates are in or out for good within 2 s.
@@ -66,7 +66,7 @@ impl<'run> Crew<'run> {
 
         let mut addresses = vec![None; roles.len()];
         while addresses.contains(&None) {
-            let event = workers.receive(LONGEST_WAIT)?;
+            let event = workers.receive(WAIT_MAX)?;
             part.check_interrupt()?;
             match event {
                 Some((child, Event::Report(Progress::Ready(address)))) => addresses[child] = Some(address),
@@ -98,8 +98,7 @@ impl<'run> Crew<'run> {
             if now_ns > schedule.end_ns + DRAIN_NS + GRACE_NS {
                 (0..self.workers.count()).for_each(|child| self.workers.kill(child));
             }
-            let event =
-                self.workers.receive(if announced { LONGEST_WAIT } else { Duration::from_millis(1) })?;
+            let event = self.workers.receive(if announced { WAIT_MAX } else { Duration::from_millis(1) })?;
             self.part.check_interrupt()?;
             match event {
                 Some((_, Event::Report(Progress::Counted(more)))) => tally.merge(*more),

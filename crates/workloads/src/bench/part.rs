@@ -7,11 +7,10 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use farline::Client;
-use signal_hook::consts::{SIGINT, SIGTERM};
-use signal_hook::flag;
 
 use super::dataset::Dataset;
 use super::settings::Settings;
+use crate::interruption;
 
 /// An operation may fail during a failover, so one that is safe to repeat gets this many tries.
 const TRIES: usize = 4;
@@ -29,11 +28,7 @@ impl<'run> Part<'run> {
     /// From here on, Ctrl-C ends the run in good order. A second one ends it at once.
     pub fn new(cluster: &'run str, settings: &'run Settings, number: usize) -> Result<Self> {
         settings.validate(number)?;
-        let interrupted = Arc::new(AtomicBool::new(false));
-        for signal in [SIGINT, SIGTERM] {
-            flag::register_conditional_default(signal, interrupted.clone())?;
-            flag::register(signal, interrupted.clone())?;
-        }
+        let interrupted = interruption::by_first_signal()?;
         Ok(Self { cluster, settings, number, dataset: Dataset::new(settings), interrupted })
     }
 

@@ -18,7 +18,7 @@ use super::settings::{Plant, Settings, Workload};
 use super::tally::{Count, Violation};
 use super::worker::Assignment;
 
-pub const MOST_LANES: usize = 32;
+pub const LANES_MAX: usize = 32;
 const REST_NS: u64 = 2 * MILLISECOND_NS;
 /// A reader of large sets rests this much longer for each record: a quarter of a second for a million.
 const REST_PER_RECORD_NS: u64 = 250;
@@ -62,7 +62,7 @@ impl Probes {
             Some(size) => vec![(Task::Sum(ClosedSet::Vertices(size)), REST_NS + size * REST_PER_RECORD_NS)],
             None => tasks_beside_moves(settings, *worker),
         };
-        assert!(tasks.len() <= MOST_LANES);
+        assert!(tasks.len() <= LANES_MAX);
         let lane = |(task, rest_ns)| Lane { task, rest_ns, due_ns: start_ns, busy: false };
         Self {
             lanes: tasks.into_iter().map(lane).collect(),

@@ -78,8 +78,8 @@ pub struct Settings {
     pub plant: Option<Plant>,
 }
 
-const MOST_ACCOUNTS: u64 = 1000;
-const LARGEST_SET: u64 = 1_000_000;
+const ACCOUNTS_MAX: u64 = 1000;
+const SET_RECORDS_MAX: u64 = 1_000_000;
 
 impl Settings {
     /// Says what is wrong, if these settings cannot be run as this part.
@@ -110,14 +110,14 @@ impl Settings {
     /// The records that moves or transfers act on. They take the lowest ids.
     pub(super) fn vertices(&self) -> u64 {
         match self.workload {
-            Workload::Contended => self.records.min(MOST_ACCOUNTS),
+            Workload::Contended => self.records.min(ACCOUNTS_MAX),
             _ => self.records,
         }
     }
 
     /// The sizes of the sets that `big-reads` reads.
     pub(super) fn set_sizes(&self) -> impl Iterator<Item = u64> + use<> {
-        let largest = if self.workload == Workload::BigReads { self.records.min(LARGEST_SET) } else { 0 };
+        let largest = if self.workload == Workload::BigReads { self.records.min(SET_RECORDS_MAX) } else { 0 };
         (1..).map(|digits| 10u64.pow(digits)).take_while(move |&size| size <= largest)
     }
 }

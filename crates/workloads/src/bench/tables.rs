@@ -11,7 +11,7 @@ use farline::{Client, Field, Options, Schema, Table, Type};
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 
-use super::probes::MOST_LANES;
+use super::probes::LANES_MAX;
 use super::settings::Settings;
 
 pub const RECORDS: &str = "records";
@@ -37,7 +37,7 @@ pub fn name(run: &str, purpose: &str) -> String {
 }
 
 pub fn most_in_flight(settings: &Settings) -> usize {
-    settings.window + MOST_LANES
+    settings.window + LANES_MAX
 }
 
 /// The ledgers' receipts: a counter for each page that any worker may use.

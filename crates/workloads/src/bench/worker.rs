@@ -24,9 +24,9 @@ pub const DRAIN_NS: u64 = 6 * SECOND_NS;
 /// A worker that is killed takes at most this much of its figures with it.
 const REPORT_PERIOD_NS: u64 = 100 * MILLISECOND_NS;
 /// The longest that a poll may keep a probe from starting.
-const LONGEST_POLL_NS: u64 = MILLISECOND_NS;
+const POLL_MAX_NS: u64 = MILLISECOND_NS;
 /// An open loop gathers arrivals for this long, and counts it in their waits, so as not to spin.
-const SHORTEST_POLL_NS: u64 = MILLISECOND_NS / 10;
+const POLL_MIN_NS: u64 = MILLISECOND_NS / 10;
 
 #[derive(Serialize, Deserialize)]
 pub struct Assignment {
@@ -90,10 +90,10 @@ fn work(parent: &mut Parent<Order, Progress>, assignment: &Assignment) -> Result
 
     let mut report_ns = driver.now_ns;
     loop {
-        let mut until_ns = driver.now_ns + LONGEST_POLL_NS;
+        let mut until_ns = driver.now_ns + POLL_MAX_NS;
         if let Some(moves) = &mut moves {
             if let Some(due_ns) = moves.start_due(&mut driver)? {
-                until_ns = due_ns.clamp(driver.now_ns + SHORTEST_POLL_NS, until_ns);
+                until_ns = due_ns.clamp(driver.now_ns + POLL_MIN_NS, until_ns);
             }
             if !driver.is_running() {
                 moves.abandon_backlog(&mut driver, schedule.end_ns);

@@ -1,6 +1,7 @@
 //! Visits in blocks: read the labels around some vertices, read the totals that their choices turn
 //! on, decide, and commit the moves. No label or total that a block has read outlives it.
 
+use std::iter::Peekable;
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
@@ -12,13 +13,13 @@ use super::numbering::{Numbering, Tally};
 use super::share::Share;
 
 /// The most visits that one read or snapshot may serve.
-const MOST_VISITS: usize = 4096;
+const VISITS_MAX: usize = 4096;
 /// A small block stays in the cache. But every trip is a message to each node, so a block grows with
 /// the run, up to what an ordinary read takes. Only a single vertex may have more links.
 const BLOCK_LINKS: RangeInclusive<usize> = 16_384..=60_000;
 const BLOCK_LINKS_PER_WORKER: usize = 512;
-const MOST_LANES: usize = 3;
-const MOST_VERTICES_IN_FLIGHT: usize = 16_384;
+const LANES_MAX: usize = 3;
+const VERTICES_IN_FLIGHT_MAX: usize = 16_384;
 
 /// Some vertices, and what one state of the store says of their neighbourhoods.
 #[derive(Default)]
@@ -88,6 +89,23 @@ impl Block {
         self.moves.push(level.movement(visit.vertex, degree, from, to));
     }
 
+    /// Takes vertices until it has `most_visits`, or the next would take it to `most_links`.
+    fn fill(
+        &mut self,
+        waiting: &mut Peekable<impl Iterator<Item = (u32, Range<usize>)>>,
+        most_visits: usize,
+        most_links: usize,
+    ) {
+        let mut row_words = 0;
+        while self.visits.len() < most_visits
+            && let Some((vertex, links)) =
+                waiting.next_if(|(_, links)| row_words == 0 || row_words + links.len() < most_links)
+        {
+            row_words += 1 + links.len();
+            self.visits.push(Visit { vertex, links, row_start: 0 });
+        }
+    }
+
     /// Forgets all that was read, and lists the records around the visits that are not over.
     fn begin(&mut self, share: &Share) {
         self.rows.clear();
@@ -142,9 +160,9 @@ pub fn visit(
 ) -> Result<()> {
     // Visits in one block see each other's moves and visits in two do not, so a second lane opens
     // only when blocks are large enough to be worth overlapping.
-    let at_once = at_once.clamp(1, MOST_VERTICES_IN_FLIGHT);
-    let lane_count = (at_once / 1024).clamp(1, MOST_LANES);
-    let block_visits = (at_once / lane_count).min(MOST_VISITS);
+    let at_once = at_once.clamp(1, VERTICES_IN_FLIGHT_MAX);
+    let lane_count = (at_once / 1024).clamp(1, LANES_MAX);
+    let block_visits = (at_once / lane_count).min(VISITS_MAX);
     let most_links =
         (share.owners.count * BLOCK_LINKS_PER_WORKER).clamp(*BLOCK_LINKS.start(), *BLOCK_LINKS.end());
     let mut lanes: Vec<Block> = (0..lane_count).map(|_| Block::default()).collect();
@@ -156,14 +174,7 @@ pub fn visit(
             if in_flight + block_visits > at_once || waiting.peek().is_none() {
                 break;
             }
-            let mut row_words = 0;
-            while block.visits.len() < block_visits
-                && let Some((vertex, links)) =
-                    waiting.next_if(|(_, links)| row_words == 0 || row_words + links.len() < most_links)
-            {
-                row_words += 1 + links.len();
-                block.visits.push(Visit { vertex, links, row_start: 0 });
-            }
+            block.fill(&mut waiting, block_visits, most_links);
             in_flight += block.visits.len();
             block.begin(share);
             block.request(client, level, tag)?;

@@ -18,7 +18,7 @@ use super::group::{Check, Group};
 use super::share::Edge;
 
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
-const LONGEST_LINE_BYTES: u64 = 1 << 20;
+const LINE_BYTES_MAX: u64 = 1 << 20;
 /// Fractional weights are scaled to integers that sum to this, which a float still holds exactly.
 const SCALED_WEIGHT: f64 = (1u64 << 51) as f64;
 
@@ -58,7 +58,7 @@ impl EdgeList {
         for number in 1u64.. {
             let place = || format!("{}, line {number}", path.display());
             line.clear();
-            let mut limited = std::io::Read::take(&mut input, LONGEST_LINE_BYTES);
+            let mut limited = std::io::Read::take(&mut input, LINE_BYTES_MAX);
             if limited.read_until(b'\n', &mut line).with_context(place)? == 0 {
                 break;
             }
@@ -71,7 +71,7 @@ impl EdgeList {
     }
 
     fn add_line(&mut self, line: &[u8]) -> Result<()> {
-        ensure!((line.len() as u64) < LONGEST_LINE_BYTES, "the line is too long");
+        ensure!((line.len() as u64) < LINE_BYTES_MAX, "the line is too long");
         let words = line.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
         let mut words = words.take_while(|word| !matches!(word[0], b'#' | b'%')).fuse();
         let (from, to, weight) = match [words.next(), words.next(), words.next(), words.next()] {
@@ -181,7 +181,7 @@ mod tests {
 
     #[test]
     fn a_malformed_line_is_named() {
-        let too_long = format!("a {}", "b".repeat(LONGEST_LINE_BYTES as usize));
+        let too_long = format!("a {}", "b".repeat(LINE_BYTES_MAX as usize));
         for line in ["a", "a b c", "a b -1", "a b nan", "a b inf", "a b 1 2", &too_long] {
             let error = parse(format!("# fine\nx y\n{line}\n").as_bytes()).unwrap_err();
             assert_eq!(error.to_string(), "graph.txt, line 3");

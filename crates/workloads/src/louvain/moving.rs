@@ -14,8 +14,8 @@ use super::share::Share;
 
 /// A sweep that adds less than this to the modularity is the level's last, and a level
 /// that does is the top one.
-pub const LEAST_GAIN: f64 = 3e-4;
-const MOST_SWEEPS: usize = 32;
+pub const GAIN_MIN: f64 = 3e-4;
+const SWEEPS_MAX: usize = 32;
 /// When several workers share a level, each has one in this many of its vertices in flight.
 const STEPS_PER_SWEEP: usize = 8;
 /// In the sweeps before this one nearly every vertex moves again, and rightly.
@@ -23,7 +23,7 @@ const FIRST_GUARDED_SWEEP: usize = 3;
 /// A level that starts from the labels above may have nothing left to gain, so its first sweep
 /// visits only one vertex in this many, though no fewer than the least for each worker.
 const SAMPLED_ONE_IN: usize = 16;
-const LEAST_SAMPLE: usize = 4096;
+const SAMPLE_MIN: usize = 4096;
 /// The two ways in which a vertex is called to the next sweep.
 const CALL_UNLESS_FIRM: u64 = 1;
 const CALL_ALWAYS: u64 = 2;
@@ -61,12 +61,12 @@ pub fn settle(
     let mut visited_share = 1.0;
     if start == Start::Inherited {
         let length = share.owners.range_length as usize;
-        visited_share = ((length / SAMPLED_ONE_IN).max(LEAST_SAMPLE) as f64 / length as f64).min(1.0);
+        visited_share = ((length / SAMPLED_ONE_IN).max(SAMPLE_MIN) as f64 / length as f64).min(1.0);
         fastrand::shuffle(&mut awake);
         let sample = (awake.len() as f64 * visited_share) as usize;
         awake.drain(sample..).for_each(|vertex| mover.wake(vertex, CALL_ALWAYS));
     }
-    for number in 0..MOST_SWEEPS {
+    for number in 0..SWEEPS_MAX {
         mover.order(&mut awake);
         mover.guarded = share.owners.count > 1 && number >= FIRST_GUARDED_SWEEP;
         let vertices = awake.iter().map(|&vertex| (vertex, share.links(vertex)));
@@ -76,7 +76,7 @@ pub fn settle(
         let sweep;
         (sweep, awake) = mover.end_sweep(group)?;
         swept(sweep)?;
-        if sweep.gain < LEAST_GAIN * std::mem::replace(&mut visited_share, 1.0) {
+        if sweep.gain < GAIN_MIN * std::mem::replace(&mut visited_share, 1.0) {
             break;
         }
     }

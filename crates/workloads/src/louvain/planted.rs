@@ -16,7 +16,7 @@ use super::share::Edge;
 
 /// The share of edges that join two communities.
 const MIXING: f64 = 0.3;
-const LARGEST_COMMUNITY: u64 = 20_000;
+const COMMUNITY_VERTICES_MAX: u64 = 20_000;
 /// A member is drawn as a uniform number to this power, which gives degrees an exponent of 2.7.
 const MEMBER_SKEW: f64 = 2.5;
 
@@ -79,7 +79,7 @@ struct Layout {
 impl Layout {
     fn new(planted: Planted) -> Self {
         let (vertices, smallest) = (u64::from(planted.vertices), planted.smallest_community());
-        let largest = (vertices / 50).min(LARGEST_COMMUNITY).max(smallest);
+        let largest = (vertices / 50).min(COMMUNITY_VERTICES_MAX).max(smallest);
         let mut random = Rng::with_seed(planted.seed);
         let (mut starts, mut start) = (Vec::new(), 0);
         while vertices.saturating_sub(start) >= smallest {

@@ -19,7 +19,7 @@ use super::share::{Edge, Share};
 use crate::workers::Parent;
 
 /// While coarsening, sums are set aside at this many, so that their table stays in the cache.
-const MOST_OPEN_SUMS: usize = 14_000;
+const OPEN_SUMS_MAX: usize = 14_000;
 
 /// A worker's only order.
 #[derive(Serialize, Deserialize)]
@@ -113,7 +113,7 @@ impl Worker<'_> {
         let mut level = Level::create(&mut self.group, &self.prefix, depth, share)?;
         let (audited, gain) = self.settle(&mut level, share, Start::Alone, &format!("level {depth}"))?;
         let communities = audited.communities;
-        if gain < moving::LEAST_GAIN || communities == share.owners.vertices {
+        if gain < moving::GAIN_MIN || communities == share.owners.vertices {
             return Ok((level, audited));
         }
         level.publish(&mut self.group, share, &audited)?;
@@ -186,7 +186,7 @@ fn coarsen(group: &mut Group, level: &mut Level, share: &Share, audited: Audited
                 share.weight(link);
         }
         *sums.entry((own, own)).or_default() += inside;
-        if sums.len() > MOST_OPEN_SUMS {
+        if sums.len() > OPEN_SUMS_MAX {
             edges.extend(sums.drain().map(edge));
         }
     })?;

@@ -1,0 +1,80 @@
+//! The arguments that several subcommands have, other than the cluster.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use farline_fabric::Disorder;
+use farline_node::local::Plan;
+use serde::Serialize;
+
+use crate::cluster::ClusterArguments;
+use crate::files::Format;
+
+/// For a subcommand that ends with one report on a cluster.
+#[derive(clap::Args)]
+pub struct Reporting {
+    #[command(flatten)]
+    pub cluster: ClusterArguments,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+impl Reporting {
+    pub fn print<T: Serialize>(&self, report: &T, as_text: impl FnOnce(&T)) -> Result<()> {
+        if self.json {
+            println!("{}", serde_json::to_string(report)?);
+        } else {
+            as_text(report);
+        }
+        Ok(())
+    }
+}
+
+/// For `load` and `export`.
+#[derive(clap::Args)]
+pub struct TableFile {
+    #[command(flatten)]
+    pub cluster: ClusterArguments,
+    /// The table's name
+    pub table: String,
+    /// A file with a row for each record, and a column for each field, of the same name and type
+    pub file: PathBuf,
+    /// The file's format [default: by the ending of its name]
+    #[arg(long)]
+    format: Option<Format>,
+}
+
+impl TableFile {
+    pub fn format(&self) -> Result<Format> {
+        self.format.map_or_else(|| Format::of(&self.file), Ok)
+    }
+}
+
+/// For `up` and `node`.
+#[derive(clap::Args)]
+pub struct Tuning {
+    /// A node's room for the older versions that snapshots and exports read. It keeps a quarter as much
+    /// again for ordinary reads [default: 512MiB]
+    #[arg(long, value_name = "SIZE", value_parser = parse_bytes)]
+    pub history: Option<u64>,
+    /// How much a node reorders reads and holds back writes, as a network card might: mild, or harsh for tests
+    #[arg(long, value_name = "LEVEL", default_value_t = Plan::default().disorder)]
+    pub disorder: Disorder,
+}
+
+/// Prefers IPv4, since a name often has an IPv6 address too on which nothing listens.
+pub fn resolve(text: &str) -> Result<SocketAddr> {
+    text.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6).context("the name has no address")
+}
+
+/// A number of bytes, with or without a unit such as `MiB` or `GB`.
+pub fn parse_bytes(text: &str) -> Result<u64, String> {
+    text.parse::<bytesize::ByteSize>().map(|size| size.as_u64())
+}
+
+/// Small enough to pass through any JSON reader unchanged.
+pub fn new_seed() -> u64 {
+    fastrand::u64(..1 << 48)
+}
