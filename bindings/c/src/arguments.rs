@@ -40,7 +40,7 @@ pub(crate) unsafe fn array<'a, T>(name: &str, start: *const T, count: usize) -> 
 }
 
 /// # Safety
-/// As for [`array`].
+/// As for [`array()`].
 pub(crate) unsafe fn bytes<'a>(name: &str, start: *const c_void, count: usize) -> Result<&'a [u8]> {
     // SAFETY: the caller's promise is the one that is needed.
     unsafe { array(name, start.cast(), count) }

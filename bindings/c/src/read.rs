@@ -45,7 +45,7 @@ impl FarlineSnapshot {
 }
 
 /// # Safety
-/// As for [`array`].
+/// As for [`array()`].
 pub(crate) unsafe fn record_set<'a>(
     set: *const FarlineRecordId<'a>,
     count: usize,

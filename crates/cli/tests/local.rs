@@ -11,10 +11,12 @@ use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 
 use common::{FARLINE, Sandbox, assert_serves, fail, json, signal, stop, succeed, wait_until};
 use farline_node::local::{LocalCluster, Plan};
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+use signal_hook::consts::SIGINT;
 
 fn count_files(folder: &Path) -> usize {
     fs::read_dir(folder).map_or(0, Iterator::count)
@@ -141,6 +143,9 @@ fn nodes_started_by_hand_found_a_cluster_and_end_when_its_directory_is_deleted()
 
 /// An `up` that cannot finish, because its last message goes to a socket that is full.
 fn start_stuck_up(sandbox: &Sandbox) -> (Child, UnixStream) {
+    // A script's background jobs ignore Ctrl-C, and so would `up`, which is to run as in a terminal. Once this
+    // process has a handler, its children start with the default.
+    signal_hook::flag::register_conditional_default(SIGINT, Arc::new(true.into())).unwrap();
     let (mut output, unread) = UnixStream::pair().unwrap();
     output.set_nonblocking(true).unwrap();
     while output.write(&[0]).is_ok() {}
