@@ -89,8 +89,11 @@ static void an_unknown_outcome_is_learned_later(Bank *bank, FarlineUpdate *updat
     await_rebuild(bank);
 }
 
-static void interrupt_when_ready(void *trap, FarlineCommitStep step) {
-    ((Trap *)trap)->is_interrupted |= step == FARLINE_STEP_READY;
+static void interrupt_when_ready(void *context, FarlineCommitStep step) {
+    Trap *trap = context;
+    if (step != FARLINE_STEP_READY || trap->is_interrupted) return;
+    trap->is_interrupted = true;
+    usleep(100000); // The client asks only every 50 ms, and the whole load might fit in between.
 }
 
 // The load is more than can be in flight at once, and the caller stops waiting when the first of it is out.

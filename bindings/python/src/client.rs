@@ -1,7 +1,7 @@
 //! The client's calls. Each gives up the GIL, and ends soon after a signal handler raises something.
 
 use crate::error::{InvalidError, UpdateId, exception};
-use crate::flights::{Batch, Flights, Read, code};
+use crate::flights::{Flights, Read, UpdateArray, code};
 use crate::guarded::{Guarded, Interruption};
 use crate::steps::{Given, Step};
 use crate::table::{Declaration, Table, schema};
@@ -136,18 +136,18 @@ impl Client {
         })
     }
 
-    /// With no steps, it only waits for a batch that was submitted before.
-    fn run_batch(
+    /// With no steps, it only waits for an array that was submitted before.
+    fn run_array(
         &self,
         python: Python<'_>,
-        batch: &Batch,
+        array: &UpdateArray,
         given: Option<Vec<Given<'_>>>,
         wait: bool,
     ) -> PyResult<()> {
         let steps = given.as_deref().map(steps).transpose()?;
         self.fly(python, |flights| {
-            steps.map_or(Ok(()), |steps| flights.submit_batch(batch, &steps))?;
-            flights.wait_until(|_| !wait || batch.is_over());
+            steps.map_or(Ok(()), |steps| flights.submit_array(array, &steps))?;
+            flights.wait_until(|_| !wait || array.is_over());
             Ok(())
         })
     }

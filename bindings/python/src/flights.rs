@@ -70,7 +70,7 @@ fn concatenate(records: &Records, range: Range<usize>) -> Vec<u8> {
 
 /// An array of updates, each atomic on its own.
 #[pyclass(frozen, module = "farline._native")]
-pub struct Batch(Arc<Mutex<Outcomes>>);
+pub struct UpdateArray(Arc<Mutex<Outcomes>>);
 
 #[derive(Default)]
 struct Outcomes {
@@ -97,10 +97,13 @@ impl Outcomes {
 }
 
 #[pymethods]
-impl Batch {
+impl UpdateArray {
     #[new]
-    fn new(count: usize) -> Batch {
-        Batch(Arc::new(Mutex::new(Outcomes { codes: vec![DID_NOT_HAPPEN; count], ..Outcomes::default() })))
+    fn new(count: usize) -> UpdateArray {
+        UpdateArray(Arc::new(Mutex::new(Outcomes {
+            codes: vec![DID_NOT_HAPPEN; count],
+            ..Outcomes::default()
+        })))
     }
 
     pub fn is_over(&self) -> bool {
@@ -127,12 +130,12 @@ pub struct Flights {
     next_tag: u64,
     reads: BTreeMap<u64, Arc<OnceLock<Result<Records>>>>,
     /// By the tag of the first row.
-    batches: BTreeMap<u64, Arc<Mutex<Outcomes>>>,
+    arrays: BTreeMap<u64, Arc<Mutex<Outcomes>>>,
 }
 
 impl Flights {
     pub fn new(client: farline::Client) -> Flights {
-        Flights { client, next_tag: 0, reads: BTreeMap::new(), batches: BTreeMap::new() }
+        Flights { client, next_tag: 0, reads: BTreeMap::new(), arrays: BTreeMap::new() }
     }
 
     pub fn submit_read(
@@ -151,12 +154,12 @@ impl Flights {
 
     /// Returns once the last row is in flight, or one has failed. The rows differ only in their values
     /// and in ids that have been checked, so a mistake shows in the first, and is returned as an error.
-    pub fn submit_batch(&mut self, batch: &Batch, steps: &[Step<'_>]) -> Result<()> {
-        let count = batch.0.lock().codes.len();
+    pub fn submit_array(&mut self, array: &UpdateArray, steps: &[Step<'_>]) -> Result<()> {
+        let count = array.0.lock().codes.len();
         let (first_tag, mut row) = (self.take_tags(count), 0);
         while row < count {
             self.wait_until(|flights| flights.client.in_flight() < WINDOW);
-            if batch.0.lock().failure.is_some() {
+            if array.0.lock().failure.is_some() {
                 break;
             }
             let (start, end) = (row, count.min(row + WINDOW - self.client.in_flight()));
@@ -169,8 +172,8 @@ impl Flights {
             if row == 0 {
                 return submitted;
             }
-            self.batches.insert(first_tag, batch.0.clone());
-            let mut outcomes = batch.0.lock();
+            self.arrays.insert(first_tag, array.0.clone());
+            let mut outcomes = array.0.lock();
             outcomes.codes[start..row].fill(UNKNOWN);
             outcomes.in_flight += row - start;
             outcomes.failure = submitted.err();
@@ -193,14 +196,14 @@ impl Flights {
                     self.reads.remove(&tag).expect("the tag is a read's").get_or_init(|| result);
                 }
                 Completion::Update { tag, result } => {
-                    let (first_tag, batch) = self.batches.range(..=tag).next_back().expect("it has a batch");
-                    let mut outcomes = batch.lock();
+                    let (first_tag, array) = self.arrays.range(..=tag).next_back().expect("it has an array");
+                    let mut outcomes = array.lock();
                     outcomes.in_flight -= 1;
                     outcomes.record((tag - first_tag) as usize, result);
                 }
             }
         }
-        self.batches.retain(|_, batch| batch.lock().in_flight > 0);
+        self.arrays.retain(|_, array| array.lock().in_flight > 0);
     }
 
     fn take_tags(&mut self, count: usize) -> u64 {

@@ -19,7 +19,7 @@ mod _native {
     use super::{
         client::{Client, Snapshot},
         error::UpdateId,
-        flights::{Batch, Read},
+        flights::{Read, UpdateArray},
         local::LocalCluster,
         table::{Field, Table},
         transaction::Transaction,

@@ -7,7 +7,7 @@ use farline::{Client, Options, Route};
 use farline_fabric::Disorder;
 use farline_node::local::{LocalCluster, Plan, Site};
 use farline_protocol::map::{COPIES, Map, Registered};
-use farline_register::{ClusterName, Register};
+use farline_register::{ClusterName, Register, host_name};
 use rustix::process::{Pid, Signal, kill_process};
 use std::net::SocketAddr;
 use std::path::Path;
@@ -99,7 +99,7 @@ impl Machines {
             let gate = machine.gate.insert(kept.map_or_else(|| network.open_gate(index), Ok)?);
             site = Site {
                 machine: Some(match index {
-                    SHARING_MACHINE => rustix::system::uname().nodename().to_string_lossy().into_owned(),
+                    SHARING_MACHINE => host_name(),
                     _ => format!("machine-{index}"),
                 }),
                 listen: Some(gate.inside),

@@ -42,11 +42,11 @@ class PendingUpdates:
 
     def __init__(self, client: _native.Client, rows: int) -> None:
         self._client = client
-        self._batch = _native.Batch(rows)
+        self._array = _native.UpdateArray(rows)
 
     def is_over(self) -> bool:
         """Whether `result` would return without waiting."""
-        return self._batch.is_over()
+        return self._array.is_over()
 
     def result(self) -> Array:
         """Waits, and returns what `Client.update_each` would."""
@@ -55,19 +55,19 @@ class PendingUpdates:
 
     def _run(self, steps: list[_Step] | None, wait: bool) -> None:
         try:
-            self._client.run_batch(self._batch, steps, wait)
+            self._client.run_array(self._array, steps, wait)
         except Error:
             raise
         except BaseException as interruption:
             raise interruption from self._incomplete("interrupted")
 
     def _finish(self) -> Array:
-        if failure := self._batch.failure():
+        if failure := self._array.failure():
             raise self._incomplete(f"the first failure was: {failure}") from failure
         return self._outcomes()
 
     def _outcomes(self) -> Array:
-        codes = self._batch.codes()
+        codes = self._array.codes()
         outcomes = np.zeros(len(codes), OUTCOME)
         outcomes["committed"] = codes == COMMITTED
         outcomes["refused"] = codes >= 0
@@ -79,4 +79,4 @@ class PendingUpdates:
         outcomes = self._outcomes()
         counts = ", ".join(f"{outcomes[name].sum()} {name}" for name in ("committed", "refused", "unknown"))
         message = f"{len(outcomes)} updates: {counts}, and the rest did not happen; {reason}"
-        return IncompleteError(message, outcomes, dict(self._batch.unknown()))
+        return IncompleteError(message, outcomes, dict(self._array.unknown()))
