@@ -15,7 +15,6 @@ use std::time::Duration;
 
 /// No fault lasts longer. It is well over the 5 s that a stall may take.
 const FAULT_MAX: Duration = Duration::from_secs(12);
-const NODES_MAX: usize = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Strike {
@@ -39,6 +38,14 @@ pub enum Strike {
     FlawRegister,
     AddNode,
     DrainNode,
+    /// A node is slow by 80 to 300 ms, which may be too little for it to be dropped.
+    HamperNode,
+    /// Two machines lose each other for a second or two.
+    StallPair,
+    /// A machine loses many of its peers for a second or two.
+    LosePeers,
+    /// One of those two overlaps with the death of two machines, and all of it counts as one fault.
+    StallAndCrashTwo,
 }
 
 impl Strike {
@@ -70,6 +77,8 @@ impl Strike {
             DrainNode,
         ]
     };
+    pub const ON_LARGE_CLUSTERS: [Strike; 4] =
+        [Strike::StallPair, Strike::LosePeers, Strike::StallAndCrashTwo, Strike::StallAndCrashTwo];
 }
 
 /// How a fault ends.
@@ -95,7 +104,7 @@ pub struct Trap {
 }
 
 impl World {
-    pub fn strike(&mut self, strike: Strike) {
+    pub fn strike(&mut self, strike: Strike) -> Result<(), String> {
         let until = self.stage.now + self.fault_duration();
         match strike {
             Strike::PauseWorker | Strike::KillWorker => self.set_trap(strike == Strike::KillWorker),
@@ -107,11 +116,14 @@ impl World {
                     self.victim().into_iter().for_each(|node| self.crash(node, whole_machine));
                 }
             }
-            Strike::PauseNode | Strike::StickNode | Strike::SlowNode => {
-                let Some(node) = self.victim() else { return };
+            Strike::PauseNode | Strike::StickNode | Strike::SlowNode | Strike::HamperNode => {
+                let Some(node) = self.victim() else { return Ok(()) };
                 let (what, health) = match strike {
                     Strike::PauseNode => ("fault: node paused", Health::Paused),
                     Strike::StickNode => ("fault: node's thread stuck", Health::Stuck),
+                    Strike::HamperNode => {
+                        ("fault: node slow", Health::Slow(self.stage.dice.time(millis(80), millis(300))))
+                    }
                     _ => ("fault: node slow", Health::Slow(self.stage.dice.time(millis(2), millis(1000)))),
                 };
                 self.hurt(what, self.stage[node].machine, format_args!("{node:?} {health:?}"));
@@ -138,14 +150,17 @@ impl World {
                 self.register.flaws += 1;
                 self.heal_at(until, Remedy::MendRegister);
             }
-            Strike::AddNode if self.hosts.len() + self.remedies_due < NODES_MAX => {
-                let machine = Machine(self.stage.dice.u8(..NODES_MAX as u8));
+            Strike::AddNode if self.hosts.len() + self.remedies_due < self.plan.nodes_max.into() => {
+                let machine = Machine(self.stage.dice.u8(..self.plan.nodes_max));
                 self.disturb("fault: node added", format_args!("on {machine:?}"));
                 self.add_node(machine);
             }
             Strike::AddNode => {}
             Strike::DrainNode => self.drain(),
+            Strike::StallPair | Strike::LosePeers => self.stall(strike),
+            Strike::StallAndCrashTwo => return self.stall_and_crash_two(),
         }
+        Ok(())
     }
 
     /// Some end before anybody notices, some just as others act, and some outlast every timeout.
@@ -298,13 +313,48 @@ impl World {
         }
     }
 
+    fn stall(&mut self, strike: Strike) {
+        let Some(near) = self.victim().map(|node| self.stage[node].machine) else { return };
+        let dice = &mut self.stage.dice;
+        let mut others: Vec<_> = self.plan.nodes.iter().copied().filter(|&other| other != near).collect();
+        dice.shuffle(&mut others);
+        let (what, count) = match strike {
+            Strike::StallPair => ("fault: two machines lose each other", 1),
+            _ => ("fault: machine loses many peers", dice.usize(2..=others.len())),
+        };
+        others.truncate(count);
+        let (until, fault) = (self.stage.now + dice.time(millis(1000), millis(2000)), self.stage.scheduled);
+        self.disturb(what, format_args!("{near:?} and {others:?}, until {until:?}"));
+        for barrier in
+            others.iter().flat_map(|&far| [Barrier::Packets(near, far), Barrier::Packets(far, near)])
+        {
+            self.network.paths.raise(fault, barrier);
+        }
+        self.watch.links_failed = true;
+        self.heal_at(until, Remedy::Reconnect(fault));
+    }
+
+    /// Waits are timed from the first of the two, since a large network is never without such stalls.
+    fn stall_and_crash_two(&mut self) -> Result<(), String> {
+        let mut both = [self.stage.dice.pick(&[Strike::StallPair, Strike::LosePeers]), Strike::CrashTwo];
+        self.stage.dice.shuffle(&mut both);
+        self.strike(both[0])?;
+        let gap = self.stage.dice.up_to(millis(2000));
+        self.run_for(gap)?;
+        let struck = self.watch.struck;
+        self.strike(both[1])?;
+        self.watch.struck = struck;
+        self.stage.diary.count("fault: a stall overlaps with two crashes");
+        Ok(())
+    }
+
     /// Cuts one or two machines off, with the workers on them.
     fn partition(&mut self, strike: Strike, until: Time) {
         let count = if strike == Strike::Isolate && self.stage.dice.one_in(3) { 2 } else { 1 };
         let victims: Vec<_> = (0..count).filter_map(|_| self.victim()).collect();
         let side: Vec<_> = victims.into_iter().map(|node| self.stage[node].machine).collect();
         let dice = &mut self.stage.dice;
-        let mut others: Vec<_> = (0..NODES_MAX as u8).map(Machine).chain([paths::WORKERS]).collect();
+        let mut others: Vec<_> = (0..self.plan.nodes_max).map(Machine).chain([paths::WORKERS]).collect();
         others.extend(dice.bool().then_some(REGISTER));
         others.retain(|other| !side.contains(other) && (strike != Strike::CutPartly || dice.one_in(3)));
         let one_way = dice.u8(..4);

@@ -5,7 +5,13 @@ use super::dice::{Dice, micros, millis};
 use super::faults::Strike;
 use super::stage::Machine;
 use farline_protocol::node::Settings;
+use std::ops::Range;
 use std::time::Duration;
+
+/// The seeds whose clusters have 13 to 24 members, with the troubles of a large network.
+pub const LARGE_SEEDS: Range<u64> = 1_000_000_000..2_000_000_000;
+/// The seeds in which half the faults make a node about as slow as the cluster will bear.
+pub const SLUGGISH_SEEDS: Range<u64> = 2_000_000_000..3_000_000_000;
 
 /// How the fabric and the machines behave when there is no fault.
 #[derive(Clone, Debug)]
@@ -29,6 +35,8 @@ pub struct Plan {
     pub weather: Weather,
     /// The machine of each founder.
     pub nodes: Vec<Machine>,
+    /// Bounds the nodes, and the numbers of their machines.
+    pub nodes_max: u8,
     pub settings: Settings,
     pub workers: usize,
     /// How many operations a worker sends in one spree, at most.
@@ -39,7 +47,19 @@ pub struct Plan {
 }
 
 impl Plan {
-    pub fn draw(dice: &mut Dice) -> Plan {
+    pub fn draw(seed: u64, dice: &mut Dice) -> Plan {
+        let mut plan = Plan::ordinary(dice);
+        if LARGE_SEEDS.contains(&seed) {
+            plan.nodes = (0..dice.u8(13..=24)).map(Machine).collect();
+            (plan.settings.founders, plan.nodes_max) = (plan.nodes.len(), plan.nodes.len() as u8 + 2);
+            plan.strikes.extend((0..plan.strikes.len()).map(|_| dice.pick(&Strike::ON_LARGE_CLUSTERS)));
+        } else if SLUGGISH_SEEDS.contains(&seed) {
+            plan.strikes.extend(vec![Strike::HamperNode; plan.strikes.len()]);
+        }
+        plan
+    }
+
+    fn ordinary(dice: &mut Dice) -> Plan {
         let latency = dice.time(micros(30), millis(3));
         let weather = Weather {
             latency,
@@ -69,6 +89,7 @@ impl Plan {
         }
         let strikes = (0..dice.usize(1..=8)).map(|_| dice.pick(&menu)).collect();
         let (workers, episodes) = (dice.usize(2..=6), dice.usize(1..=6));
-        Plan { weather, nodes, settings, workers, spree: dice.spread(8, 64) as usize, episodes, strikes }
+        let spree = dice.spread(8, 64) as usize;
+        Plan { weather, nodes, nodes_max: 10, settings, workers, spree, episodes, strikes }
     }
 }

@@ -43,7 +43,7 @@ pub struct Watch {
     /// `None` after anything that may have changed it.
     outlook: Option<Outlook>,
     /// When the latest fault of any kind struck.
-    struck: Time,
+    pub struck: Time,
     /// The moments at which more was wrong than stopped workers.
     troubled: Vec<Time>,
     /// For each worker, when it last could not expect a read to end, and an update.
@@ -82,6 +82,14 @@ impl Watch {
     }
 }
 
+/// Subsets of `nodes` in which all are neighbours. Every other such subset is inside one of them.
+fn connected_groups(nodes: u32, neighbours: &[u32]) -> Vec<u32> {
+    let strangers = |index: usize| if nodes >> index & 1 == 1 { nodes & !neighbours[index] } else { 0 };
+    let most_apart = (0..neighbours.len()).max_by_key(|&index| strangers(index).count_ones());
+    let Some(index) = most_apart.filter(|&index| strangers(index) != 0) else { return vec![nodes] };
+    [nodes & !(1 << index), nodes & neighbours[index]].map(|rest| connected_groups(rest, neighbours)).concat()
+}
+
 impl World {
     pub fn outlook(&mut self) -> &Outlook {
         let outlook = self.watch.outlook.take().unwrap_or_else(|| self.survey());
@@ -112,24 +120,23 @@ impl World {
         let near_register = set_of(&|id| register_works && paths.reach(machine(id), REGISTER));
         // By how many machines a group has, up to three: the nodes that are in such a group.
         let (mut able, mut most_machines) = ([0; COPIES + 1], None);
-        for group in 1..1u32 << healthy.len() {
-            let inside = || (0..healthy.len()).filter(move |index| group >> index & 1 == 1);
+        let machines_if_able = |group: u32| {
+            let inside = (0..healthy.len()).filter(|index| group >> index & 1 == 1);
+            let machines: BTreeSet<_> = inside.map(|index| machine(healthy[index])).collect();
+            holders.iter().all(|shard| shard & group != 0).then_some(machines.len().min(COPIES))
+        };
+        for group in connected_groups(set_of(&|_| true), &neighbours) {
+            machines_if_able(group).into_iter().for_each(|machines| able[machines] |= group);
             // Any other group than the present one needs a new map, and so the register.
-            let may_form = group & near_register == group
-                || (group == all_members
-                    && is_intact
-                    && self.watch.hurt.is_empty()
-                    && !self.watch.links_failed
-                    && self.register.holds.claimed == map.epoch
-                    && self.register.is_known());
-            if inside().all(|index| neighbours[index] & group == group)
-                && holders.iter().all(|shard| shard & group != 0)
-            {
-                let machines: BTreeSet<_> = inside().map(|index| machine(healthy[index])).collect();
-                let machines = machines.len().min(COPIES);
-                able[machines] |= group;
-                most_machines = most_machines.max(may_form.then_some(machines));
-            }
+            most_machines = most_machines.max(machines_if_able(group & near_register));
+        }
+        if is_intact
+            && self.watch.hurt.is_empty()
+            && !self.watch.links_failed
+            && self.register.holds.claimed == map.epoch
+            && self.register.is_known()
+        {
+            most_machines = most_machines.max(machines_if_able(all_members));
         }
         // The cluster has no right to choose fewer machines than it could have.
         let able = most_machines.map_or(0, |most| able[most..].iter().fold(0, |all, group| all | group));

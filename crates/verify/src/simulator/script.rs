@@ -62,7 +62,7 @@ impl World {
         let lead = self.stage.dice.up_to(40 * self.stage.weather.latency);
         self.run_for(lead)?;
         let strike = self.stage.dice.pick(&self.plan.strikes);
-        self.strike(strike);
+        self.strike(strike)?;
         // Striking just after the register has changed is striking in mid-failover or mid-rebuild.
         while self.stage.dice.one_in(3) {
             let version = self.register.version + self.stage.dice.u64(1..=2);
@@ -71,7 +71,7 @@ impl World {
                 self.run_for(delay)?;
                 self.stage.diary.count("fault: just after a change of the map");
                 let strike = self.stage.dice.pick(&self.plan.strikes);
-                self.strike(strike);
+                self.strike(strike)?;
             }
         }
         let (least, most) = self.stage.dice.pick(&[(1, 300), (300, 2500), (5200, 7000)]);

@@ -50,7 +50,7 @@ pub struct World {
 impl World {
     pub fn new(seed: u64, detail: Detail) -> World {
         let mut dice = Dice::new(seed);
-        let (plan, workload) = (Plan::draw(&mut dice), Workload::draw(&mut dice));
+        let (plan, workload) = (Plan::draw(seed, &mut dice), Workload::draw(&mut dice));
         World {
             stage: Stage::new(dice, Diary::new(detail), plan.weather.clone()),
             plan,
