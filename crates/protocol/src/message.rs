@@ -130,6 +130,8 @@ pub struct Applicant {
     pub member: Member,
     /// Whether it reaches every member. If not, it applies only while the map takes no updates.
     pub reaches_all: bool,
+    /// The map whose members it has tried.
+    pub epoch: Epoch,
 }
 
 /// How a node is.
@@ -145,6 +147,8 @@ pub struct Condition {
     pub rebuilt: bool,
     /// The members that it cannot reach in good time.
     pub suspects: Vec<NodeId>,
+    /// Those of them that do answer, but too slowly.
+    pub laggards: Vec<NodeId>,
 }
 
 /// How far a node came in the old epoch.

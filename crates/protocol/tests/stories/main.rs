@@ -2,6 +2,7 @@
 
 mod node;
 mod session;
+mod steward;
 
 use farline_protocol::ids::{Epoch, MemberIndex, NodeId, TableId};
 use farline_protocol::map::{Map, Member, Replicas};

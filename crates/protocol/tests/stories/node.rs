@@ -58,6 +58,7 @@ impl Newcomer {
                 serving: Some(epoch),
                 rebuilt: false,
                 suspects: Vec::new(),
+                laggards: Vec::new(),
             }));
             let refused = Fault::Broken("refused".into());
             self.node.answer(Tag(header.tag), if number == dead { Err(refused) } else { Ok(&alive) });

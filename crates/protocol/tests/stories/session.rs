@@ -197,6 +197,51 @@ fn a_read_that_loses_its_link_on_the_way_back_goes_on_from_there() {
     assert!(matches!(client.session.next_done(), Some(Done::Read(_, Ok(_)))));
 }
 
+impl Client {
+    /// Nothing is answered for so long, and then the links break.
+    fn lose_links_after(&mut self, silence: Time) {
+        self.session.drive(self.now, &mut self.outbox);
+        self.now += silence;
+        for (header, _) in self.outbox.frames() {
+            self.session.answer(Tag(header.tag), Err(Fault::Broken("silent".into())));
+        }
+        self.outbox.clear();
+    }
+}
+
+#[test]
+fn the_wait_behind_a_stalled_link_counts_against_a_long_way_back_and_not_against_a_short_one() {
+    for versions in [3, 100] {
+        let mut client = Client::connect(map(1, &[1, 2, 3], 3));
+        client.begin_read_at(CLUSTER, 1);
+        client.lose_links_after(Time::from_secs(3));
+        let mut stamp = 100 + versions;
+        while client.now < Time::from_millis(4900) {
+            client.now += Time::from_millis(200);
+            client.run_with(1, |verb| if verb.region == BOARD { vec![0] } else { stamped(stamp) });
+            stamp -= 1;
+        }
+        match client.session.next_done() {
+            Some(Done::Read(_, Ok(_))) if versions == 3 => {}
+            Some(Done::Read(_, Err(Failure::SnapshotTooOld))) if versions == 100 => {}
+            other => panic!("{versions} versions back, it ended as {other:?}"),
+        }
+    }
+}
+
+#[test]
+fn a_writer_that_loses_its_link_while_it_waits_for_the_sequencer_keeps_its_seat() {
+    let mut client = Client::connect(map(1, &[1, 2, 3], 3));
+    client.update(1);
+    client.run(50);
+    client.now += Time::from_millis(100);
+    client.lose_links_after(Time::ZERO);
+    client.requested.clear();
+    client.run(20);
+    assert!(client.requested.len() >= 2, "it tells and looks again");
+    assert_eq!(client.session.counters().evictions, 0);
+}
+
 /// Requires that 8 bytes at the end of a record's first line and 8 at the start of its second are not
 /// both zero, while another holds the lock. The lines are fetched as zeros, with these stamps.
 fn outcome_without_the_lock(stamps: [u64; 2]) -> Option<Outcome> {

@@ -217,7 +217,10 @@ impl Writer {
             (Ok(words), None) if self.receipts.serial == label.serial => {
                 self.receipts.answer(shared, label.part, words, &mut self.queues)
             }
-            // Whatever went wrong, being evicted settles it: nothing that this writer posted can land
+            (Err(Fault::Broken(_)), None) if self.receipts.serial == label.serial => {
+                self.receipts.ask_again(shared, label.part)
+            }
+            // Whatever else went wrong, being evicted settles it: nothing that this writer posted can land
             // afterwards, and it is told which batches happened.
             (Err(_), batch) if batch.is_some() || self.receipts.serial == label.serial => self.stay = None,
             _ => {}

@@ -35,7 +35,7 @@ pub struct Receipts {
     verdicts_taken: u64,
     /// The ready batch and verdicts taken, as last written.
     told: (BatchNumber, u64),
-    told_at: Time,
+    next_pulse: Time,
     pulse: u64,
     looking: bool,
     next_look: Time,
@@ -48,7 +48,11 @@ pub struct Receipts {
 
 impl Receipts {
     pub fn new(shared: &mut Shared) -> Receipts {
-        Receipts { serial: shared.serials.take(), told_at: shared.now, ..Receipts::default() }
+        Receipts {
+            serial: shared.serials.take(),
+            next_pulse: shared.now + PULSE_INTERVAL,
+            ..Receipts::default()
+        }
     }
 
     /// Silence is not the only sign: a sequencer that does not know that it was dropped still answers.
@@ -67,6 +71,15 @@ impl Receipts {
         }
         (self.closed, self.verdicts_issued, self.looking) = (BatchNumber(*closed), *verdicts_issued, false);
         self.plan_look(shared.now);
+    }
+
+    /// A request's link has broken. Either kind can be sent twice, which costs far less than joining again.
+    pub fn ask_again(&mut self, shared: &Shared, part: usize) {
+        if part == LOOK {
+            (self.looking, self.next_look) = (false, shared.now + PAUSE_MAX);
+        } else {
+            self.next_pulse = self.next_pulse.min(shared.now + PAUSE_MAX);
+        }
     }
 
     /// Looking more often than a few times for each cut would only load the sequencer's agent.
@@ -92,13 +105,10 @@ impl Receipts {
             self.plan_look(now);
         }
         // Saying at the end that all verdicts were taken lets the ledger forget them.
-        let is_due = if busy {
-            shared.is_due(self.told_at + PULSE_INTERVAL)
-        } else {
-            self.verdicts_taken > self.told.1
-        };
+        let is_due = if busy { shared.is_due(self.next_pulse) } else { self.verdicts_taken > self.told.1 };
         if newly_ready || is_due {
-            (self.told, self.told_at, self.pulse) = ((self.ready, self.verdicts_taken), now, self.pulse + 1);
+            (self.told, self.next_pulse, self.pulse) =
+                ((self.ready, self.verdicts_taken), now + PULSE_INTERVAL, self.pulse + 1);
             outbox
                 .request(view.sequencer(), key, tags::tag(purpose::RECEIPT, self.serial, TELL))
                 .write(

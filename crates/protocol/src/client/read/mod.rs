@@ -42,6 +42,8 @@ struct Read {
     at: Option<Snapshot>,
     /// Whether the caller chose the state. If not, a newer one will do when it grows too old.
     chosen: bool,
+    /// When the session was first driven after the caller chose a state.
+    asked: Option<Time>,
 }
 
 /// A long read that waits for the sequencer to keep a state for it.
@@ -63,6 +65,8 @@ pub struct Reader {
     /// No later read can be of an earlier state than this.
     closed: CutNumber,
     not_before: Time,
+    /// Whether a read of a chosen state has come since the session was last driven.
+    has_undated: bool,
 }
 
 impl Read {
@@ -79,7 +83,15 @@ impl Read {
 impl Reader {
     #[inline]
     pub fn submit(&mut self, token: Token, deadline: Time, places: &[Place], at: Option<Snapshot>) {
-        let read = Read { token, deadline, places: SmallVec::from_slice(places), at, chosen: at.is_some() };
+        let read = Read {
+            token,
+            deadline,
+            places: SmallVec::from_slice(places),
+            at,
+            chosen: at.is_some(),
+            asked: None,
+        };
+        self.has_undated |= read.chosen;
         if at.is_none()
             && places.len() > SHORT_READ_RECORDS
             && places.iter().map(|place| place.slot_words()).sum::<usize>() > LONG_READ_WORDS
@@ -144,6 +156,10 @@ impl Reader {
     }
 
     pub fn drive(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox) {
+        if std::mem::take(&mut self.has_undated) {
+            let chosen = self.waiting.iter_mut().rev().filter(|read| read.chosen);
+            chosen.take_while(|read| read.asked.is_none()).for_each(|read| read.asked = Some(shared.now));
+        }
         let mut index = 0;
         while let Some(round) = self.rounds.get_mut(index) {
             match round.advance(shared, view, outbox) {

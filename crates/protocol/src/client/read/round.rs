@@ -23,6 +23,8 @@ const UNANSWERED_WORDS_MAX: usize = 1 << 19;
 /// Every version on the way back costs a trip. After the first few, which may be large, a state that
 /// takes this much longer to reach counts as too old, so that no read is held up for long.
 const WAY_BACK_MAX: Duration = Duration::from_millis(2500);
+/// Or sooner, if a read has waited this long in all, as it may have behind a stalled link.
+const WAIT_MAX: Duration = Duration::from_millis(3800);
 const UNTIMED_TRIPS: u32 = 6;
 const RECENT_BITS: u32 = 11;
 
@@ -306,7 +308,7 @@ impl Round {
         self.trips += 1;
         if self.trips <= UNTIMED_TRIPS {
             self.timed_from = shared.now;
-        } else if shared.now > self.timed_from + WAY_BACK_MAX {
+        } else if shared.now > self.timed_from + WAY_BACK_MAX || self.is_overdue(shared.now) {
             self.end = Some(Progress::TooOld);
             return;
         }
@@ -326,6 +328,12 @@ impl Round {
             self.fanout.push(map.primary(place.shard), place, offset, start);
         }
         self.unsettled = unsettled;
+    }
+
+    /// A read that needs a round of its own may take long by its size alone.
+    fn is_overdue(&self, now: Time) -> bool {
+        self.buffer.entries.len() <= ROUND_RECORDS
+            && self.reads.iter().filter_map(|(read, _)| read.asked).any(|asked| now > asked + WAIT_MAX)
     }
 
     pub fn deliver(&mut self, shared: &mut Shared, snapshot: Snapshot) -> Arc<Buffer> {

@@ -3,12 +3,12 @@
 //! It may fail at any step, and be overtaken at any step. Nothing is discarded before the register
 //! records the map as opened, so another claim simply starts again, perhaps with other members.
 
-use super::announce;
 use super::watch::Watch;
+use super::{announce, machines};
 use crate::Time;
 use crate::ids::{Epoch, NodeId};
 use crate::ledger::Cut;
-use crate::map::{Map, Member, Succession};
+use crate::map::{COPIES, Map, Member, Succession};
 use crate::message::{self, Answer, Question, Sealed};
 use crate::node::membership::Membership;
 use crate::node::{RETRY_INTERVAL, Shared, purpose};
@@ -21,7 +21,9 @@ use std::time::Duration;
 /// The longest that one step may take.
 const STEP_LIMIT: Duration = Duration::from_millis(1600);
 /// Newcomers have just been answering promptly, and others may be waiting to join.
-const ENLISTING_LIMIT: Duration = Duration::from_millis(500);
+pub const ENLISTING_LIMIT: Duration = Duration::from_millis(500);
+/// The same, when updates are waiting, and the newcomers that have answered are enough for them.
+const STRAGGLER_LIMIT: Duration = Duration::from_millis(100);
 /// The longest wait for the last cut to close. Going on without only costs the rebuild its progress.
 const QUIET_LIMIT: Duration = Duration::from_millis(500);
 
@@ -151,7 +153,7 @@ impl Claim {
             };
             (self.step, self.step_began) = (next, shared.now);
         }
-        if matches!(self.step, Step::Enlisting) && shared.is_due(self.step_began + ENLISTING_LIMIT) {
+        if matches!(self.step, Step::Enlisting) && shared.is_due(self.step_began + self.enlisting_limit()) {
             return Ok(Progress::Unreachable(
                 self.asking.iter().map(|asking| self.members[asking.member].id).collect(),
             ));
@@ -174,6 +176,13 @@ impl Claim {
             }
         }
         Ok(Progress::UnderWay)
+    }
+
+    fn enlisting_limit(&self) -> Duration {
+        let is_present = |index: &usize| self.asking.iter().all(|asking| asking.member != *index);
+        let present = (0..self.members.len()).filter(is_present).map(|index| &self.members[index]);
+        let are_enough = machines(&self.base.members) < COPIES && machines(present) >= COPIES;
+        if are_enough { STRAGGLER_LIMIT } else { ENLISTING_LIMIT }
     }
 
     /// R11: the highest cut reported is the last of the old epoch.

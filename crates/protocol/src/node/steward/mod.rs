@@ -15,7 +15,7 @@ use crate::layout::MEMBERS_MAX;
 use crate::map::{COPIES, Map, Member, Registered};
 use crate::message::{self, Answer, Applicant, Condition, Question};
 use crate::tags::{self, Label};
-use claim::{Claim, Progress};
+use claim::{Claim, ENLISTING_LIMIT, Progress};
 use farline_fabric::Outbox;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -78,6 +78,8 @@ pub struct Steward {
     /// How often this node has been dropped lately, and when it last was.
     drops: (u32, Time),
     troubled_since: Option<Time>,
+    /// When something was last amiss under this map.
+    last_trouble: Option<Time>,
     /// Why no map can follow this one.
     obstacle: Option<String>,
     /// When that was last so. What the members say of the node that ended it is out of date for a while.
@@ -85,6 +87,8 @@ pub struct Steward {
     /// The tables as they were when the map was drawn.
     table_changes: u64,
     next_plan: Time,
+    /// Since when this node has been leaving it to the sequencer to take the newcomers that updates need.
+    newcomers_wanted_since: Option<Time>,
     intent: Option<Intent>,
     claim: Option<Claim>,
     next_tick: Time,
@@ -140,6 +144,7 @@ impl Steward {
             serving: membership.serving(),
             rebuilt: membership.is_rebuilt(),
             suspects: self.watch.iter().flat_map(Watch::suspects).collect(),
+            laggards: self.watch.iter().flat_map(Watch::laggards).collect(),
         }
     }
 
@@ -177,8 +182,8 @@ impl Steward {
         }
         membership.open(shared, outbox, Arc::clone(&map))?;
         self.table_changes = membership.ledger().map_or(0, |ledger| ledger.table_changes);
-        (self.watch, self.troubled_since, self.obstacle) =
-            (Some(Watch::new(shared, map, self.watch.as_ref())), None, None);
+        self.watch = Some(Watch::new(shared, map, self.watch.as_ref()));
+        (self.troubled_since, self.last_trouble, self.obstacle) = (None, None, None);
         Ok(())
     }
 
@@ -297,6 +302,7 @@ impl Steward {
     fn repair(&mut self, shared: &mut Shared, membership: &Membership) {
         let Some(watch) = &self.watch else { return };
         let since = *self.troubled_since.get_or_insert(shared.now);
+        self.last_trouble = Some(shared.now);
         let (survivors, is_second_best) = watch.choice(shared.me.id);
         if let (Err(obstacle), None) = (&survivors, &self.obstacle) {
             tracing::error!("{obstacle}");
@@ -308,11 +314,11 @@ impl Steward {
         {
             let dropped = watch.map.members.len() - members.len();
             let turns = (rank as u32).min(TURNS_MAX)
-                + (dropped as u32).saturating_sub(1).min(TURNS_MAX)
+                + (dropped.saturating_sub(watch.accused_by_most().max(1)) as u32).min(TURNS_MAX)
                 + if is_second_best { TURNS_MAX } else { 0 };
             let delay = GATHERING
                 + TURN * turns
-                + if watch.blames_only_links() { LINK_PATIENCE } else { Duration::ZERO }
+                + if watch.blames_only_links(shared.me.id) { LINK_PATIENCE } else { Duration::ZERO }
                 + if dropped >= members.len() && machines(&members) < COPIES {
                     MINORITY_DELAY
                 } else {
@@ -344,10 +350,13 @@ impl Steward {
         }
     }
 
-    /// On a healthy cluster, the sequencer makes the changes that nothing forces.
+    /// On a healthy cluster, the sequencer makes the changes that nothing forces. It may be out of the
+    /// register's reach, so the others take the newcomers that updates wait for, if it does not.
     fn plan(&mut self, shared: &mut Shared, membership: &mut Membership) {
+        let is_sequencer = membership.sequencer().is_some();
+        let wanted_since = self.newcomers_wanted_since.take().unwrap_or(shared.now);
         let Some(watch) = self.watch.as_ref().filter(|watch| {
-            membership.sequencer().is_some()
+            (is_sequencer || !watch.map.takes_updates())
                 && shared.now >= self.next_plan
                 && !watch.is_recovering(shared.now)
         }) else {
@@ -367,6 +376,19 @@ impl Steward {
             .take(if is_restoring { 0 } else { MEMBERS_MAX - members.len() })
             .cloned()
             .collect();
+        let is_rivalled = self.known.claimed > watch.map.epoch
+            && self.known.claimant != shared.me.id
+            && shared.now < self.claim_seen_at + ENLISTING_LIMIT;
+        if !is_sequencer {
+            self.newcomers_wanted_since = (!newcomers.is_empty()).then_some(wanted_since);
+            let rank = members.iter().take_while(|member| member.id != shared.me.id).count() as u32;
+            if newcomers.is_empty() || shared.now < wanted_since + TURN * (1 + rank.min(TURNS_MAX)) {
+                return;
+            }
+        }
+        if is_rivalled && !watch.map.takes_updates() {
+            return;
+        }
         let tables_changed =
             membership.ledger().is_some_and(|ledger| ledger.table_changes != self.table_changes);
         let reason = if !newcomers.is_empty() {
@@ -389,7 +411,13 @@ impl Steward {
     fn regroup(&mut self, shared: &mut Shared) {
         let Some(watch) = &self.watch else { return };
         let (map, has_laggard) = (&watch.map, watch.has_laggard(shared.me.id));
-        let partial = self.applicants.values().filter(|(applicant, _)| !applicant.reaches_all || has_laggard);
+        // It may be missing a member of an old map, or one that has since come back, and not the other machine.
+        let is_current = |applicant: &Applicant, heard: Time| {
+            applicant.epoch == map.epoch && self.last_trouble.is_none_or(|moment| heard >= moment + TURN)
+        };
+        let partial = self.applicants.values().filter(|(applicant, heard)| {
+            (!applicant.reaches_all && is_current(applicant, *heard)) || has_laggard
+        });
         let mut newcomers: Vec<_> = partial.map(|(applicant, _)| applicant.member.clone()).collect();
         newcomers.retain(|newcomer| map.members.iter().all(|member| member.address != newcomer.address));
         newcomers.truncate(MEMBERS_MAX - map.members.len());

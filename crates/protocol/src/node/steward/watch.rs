@@ -6,7 +6,7 @@
 use super::{announce, machines};
 use crate::Time;
 use crate::ids::{MemberIndex, NodeId};
-use crate::map::{Map, Member};
+use crate::map::{COPIES, Map, Member};
 use crate::message::{self, Answer, Applicant, Condition, Question};
 use crate::node::{Shared, purpose};
 use crate::tags::{self, Label};
@@ -24,10 +24,14 @@ const SILENCE_LIMIT: Duration = Duration::from_millis(1500);
 /// Or when its links have been refused for so long, which takes a dead process and not a slow one.
 const REFUSAL_LIMIT: Duration = Duration::from_millis(250);
 /// A probe that takes longer adds all its time to a member's lag, and other time wears the lag off. A
-/// contended update takes some twenty such trips, so a slower member would break the promise.
+/// contended update takes some twenty such trips, and must fit in the promise together with a failover.
+const BRISK: Duration = Duration::from_millis(100);
+/// The same for a member that is busy being sent shards, or without which there would be too few machines.
 const PROMPT: Duration = Duration::from_millis(150);
 /// A member that lags this much, while most do not, is too slow to keep.
 const LAG_LIMIT: Duration = Duration::from_millis(1500);
+/// One spell of silence adds no more than this, so that a member which comes back is not taken for slow.
+const LAG_OF_ONE_SILENCE_MAX: Duration = Duration::from_secs(1);
 /// With a slow member, updates take up to this long to get over a change of map.
 const RECOVERY: Duration = Duration::from_secs(3);
 /// A node of which at most one in so many members complain is not itself at fault.
@@ -36,6 +40,8 @@ const MEMBERS_PER_BAD_LINK: usize = 12;
 const NEWS_LIMIT: Duration = Duration::from_millis(500);
 /// A longer gap between two looks was this node's own doing, and counts against nobody.
 const OWN_GAP_MAX: Duration = Duration::from_millis(150);
+/// A node that is no member has nothing to do. With longer gaps, it would only be dropped again.
+const APPLICANT_GAP_MAX: Duration = Duration::from_millis(75);
 
 #[derive(Debug, Default)]
 struct Watched {
@@ -47,8 +53,36 @@ struct Watched {
     /// For how long they have been failing.
     refused: Option<Duration>,
     lag: Duration,
+    /// Whether the others are on enough machines to take updates.
+    is_surplus: bool,
+    /// Whether it lagged before this map gave it any work.
+    was_slow: bool,
     condition: Option<Condition>,
     suspected: bool,
+}
+
+impl Watched {
+    fn is_gone(&self) -> bool {
+        self.unheard >= SILENCE_LIMIT || self.refused >= Some(REFUSAL_LIMIT)
+    }
+
+    fn time_allowed(&self) -> Duration {
+        let is_at_leisure = self.condition.as_ref().is_some_and(|condition| condition.rebuilt);
+        if self.is_surplus && (is_at_leisure || self.was_slow) { BRISK } else { PROMPT }
+    }
+}
+
+/// One member suspects another.
+#[derive(Clone, Copy, Debug)]
+struct Quarrel {
+    accuser: usize,
+    accused: usize,
+    is_over_lag: bool,
+}
+
+/// Whether the other members that are `kept` have a whole replica of every shard.
+fn is_spare(map: &Map, kept: &[bool], index: usize) -> bool {
+    map.shards_without(|member| kept[member.index()] && member.index() != index).next().is_none()
 }
 
 #[derive(Debug)]
@@ -72,9 +106,15 @@ impl Watch {
             let Watched { lag, unheard, .. } = old?.members[old?.map.index_of(id)?.index()];
             // The claimant has just heard from it, so it gets another chance.
             let (lag, unheard) = (lag.min(LAG_LIMIT - PROMPT), unheard.min(SILENCE_LIMIT * 2 / 3));
-            Some(Watched { lag, unheard, ..Watched::default() })
+            Some(Watched { lag, unheard, was_slow: lag >= LAG_LIMIT / 3, ..Watched::default() })
         };
-        let members = map.members.iter().map(|member| carried(member.id).unwrap_or_default()).collect();
+        let has_many_machines = machines(&map.members) > COPIES;
+        let watched = |member: &Member| {
+            let others = map.members.iter().filter(|other| other.id != member.id);
+            let is_surplus = has_many_machines || machines(others) >= COPIES;
+            Watched { is_surplus, ..carried(member.id).unwrap_or_default() }
+        };
+        let members = map.members.iter().map(watched).collect();
         let slow_until = old.map_or(Time::ZERO, |old| old.slow_until);
         Watch {
             map,
@@ -108,7 +148,7 @@ impl Watch {
         self.judge(shared.now, shared.me.id);
         // Slowness on either side keeps a node out, unless updates are waiting for it.
         let is_choosy = self.map.index_of(shared.me.id).is_some() || self.map.takes_updates();
-        let was_away = is_choosy && shared.now > self.last_look + OWN_GAP_MAX;
+        let was_away = is_choosy && shared.now > self.last_look + APPLICANT_GAP_MAX;
         self.last_look = shared.now;
         let limit = if is_choosy { PROMPT } else { SILENCE_LIMIT };
         let is_well = |watched: &Watched| watched.condition.is_some() && watched.unheard < limit;
@@ -123,8 +163,11 @@ impl Watch {
         for (index, (watched, member)) in self.members.iter_mut().zip(&self.map.members).enumerate() {
             if watched.probe.is_none() && shared.now >= watched.next_probe {
                 let (serial, peer) = (shared.serials.take(), outbox.peer(member.address));
-                let applicant = (applies && is_well(watched))
-                    .then(|| Applicant { member: shared.me.clone(), reaches_all });
+                let applicant = (applies && is_well(watched)).then(|| Applicant {
+                    member: shared.me.clone(),
+                    reaches_all,
+                    epoch: self.map.epoch,
+                });
                 let question = Question::Probe { applicant };
                 outbox.call(peer, tags::tag(purpose::PROBE, serial, index), &message::encode(&question));
                 let is_waiting =
@@ -150,8 +193,9 @@ impl Watch {
                 watched.refused.iter_mut().for_each(|refused| *refused += elapsed);
             }
             let lag = match watched.probe {
-                Some((_, waited)) if waited > PROMPT + elapsed => watched.lag + elapsed,
-                Some((_, waited)) if waited > PROMPT => watched.lag + waited,
+                Some(_) if watched.unheard > LAG_OF_ONE_SILENCE_MAX => watched.lag,
+                Some((_, waited)) if waited > watched.time_allowed() + elapsed => watched.lag + elapsed,
+                Some((_, waited)) if waited > watched.time_allowed() => watched.lag + waited,
                 _ => watched.lag.saturating_sub(elapsed / 3),
             };
             watched.lag = lag.min(LAG_LIMIT + PROMPT);
@@ -163,12 +207,13 @@ impl Watch {
         }
         let most_are_prompt = 2 * self.members.iter().filter(|watched| watched.lag < LAG_LIMIT / 4).count()
             > self.members.len();
+        let mut kept: Vec<_> = self.members.iter().map(|watched| !watched.is_gone()).collect();
         for (index, (watched, member)) in self.members.iter_mut().zip(&self.map.members).enumerate() {
-            let is_gone = watched.unheard >= SILENCE_LIMIT || watched.refused >= Some(REFUSAL_LIMIT);
-            // A slow member with the last copy of a shard must stay, and accusing it would drop its accusers.
-            let is_spare = || self.map.shards_without(|other| other.index() != index).next().is_none();
-            let suspected =
-                member.id != me && (is_gone || (watched.lag >= LAG_LIMIT && most_are_prompt && is_spare()));
+            // A slow member with the last copy of a shard must stay.
+            let is_too_slow =
+                watched.lag >= LAG_LIMIT && most_are_prompt && is_spare(&self.map, &kept, index);
+            let suspected = member.id != me && (watched.is_gone() || is_too_slow);
+            kept[index] = !suspected;
             if !std::mem::replace(&mut watched.suspected, suspected) && suspected {
                 let Watched { unheard, refused, lag, .. } = watched;
                 tracing::info!(member = %member.address, ?unheard, ?refused, ?lag, "suspecting a member");
@@ -189,12 +234,18 @@ impl Watch {
             && self.members.iter().any(|watched| watched.lag >= LAG_LIMIT)
     }
 
+    fn members_that(&self, chosen: fn(&Watched) -> bool) -> impl Iterator<Item = NodeId> {
+        let members = self.members.iter().zip(&self.map.members);
+        members.filter(move |(watched, _)| chosen(watched)).map(|(_, member)| member.id)
+    }
+
     pub fn suspects(&self) -> impl Iterator<Item = NodeId> {
-        self.members
-            .iter()
-            .zip(&self.map.members)
-            .filter(|(watched, _)| watched.suspected)
-            .map(|(_, member)| member.id)
+        self.members_that(|watched| watched.suspected)
+    }
+
+    /// The suspects that do answer.
+    pub fn laggards(&self) -> impl Iterator<Item = NodeId> {
+        self.members_that(|watched| watched.suspected && !watched.is_gone())
     }
 
     /// What the members that are not suspected last said.
@@ -206,23 +257,36 @@ impl Watch {
             .filter_map(|(index, watched)| Some((index, watched.condition.as_ref()?)))
     }
 
-    /// The pairs of members of which the first suspects the second.
-    fn quarrels(&self) -> impl Iterator<Item = (usize, usize)> {
+    fn quarrels(&self) -> impl Iterator<Item = Quarrel> {
         let current = self.conditions().filter(|(_, condition)| condition.sealed >= self.map.epoch);
-        current.flat_map(move |(index, condition)| {
-            condition
-                .suspects
-                .iter()
-                .filter_map(move |&suspect| Some((index, self.map.index_of(suspect)?.index())))
+        current.flat_map(move |(accuser, condition)| {
+            condition.suspects.iter().filter_map(move |suspect| {
+                let accused = self.map.index_of(*suspect)?.index();
+                Some(Quarrel { accuser, accused, is_over_lag: condition.laggards.contains(suspect) })
+            })
         })
     }
 
-    /// Whether only a few members complain of any one, so that links are at fault and no node.
-    pub fn blames_only_links(&self) -> bool {
-        let mut accusers = vec![0; self.members.len()];
-        self.quarrels().for_each(|(_, accused)| accusers[accused] += 1);
-        let most = accusers.into_iter().max().unwrap_or(0).max(self.suspects().take(1).count());
-        (1..=self.members.len() / MEMBERS_PER_BAD_LINK).contains(&most) && !self.sees_a_change_begun()
+    /// For each member, how many accuse it.
+    fn accusers(&self) -> Vec<usize> {
+        let mut counts = vec![0; self.members.len()];
+        self.quarrels().for_each(|quarrel| counts[quarrel.accused] += 1);
+        counts
+    }
+
+    /// Whether only a few members complain of any one, and no other complains of many, so that links are
+    /// at fault and no node. If this one complains of many, it does well to wait for the others.
+    pub fn blames_only_links(&self, me: NodeId) -> bool {
+        let others = self.conditions().filter(|(_, condition)| condition.member.id != me);
+        let complaints = others.map(|(_, condition)| condition.suspects.len());
+        let most = self.accusers().into_iter().chain(complaints).chain(self.suspects().map(|_| 1)).max();
+        (1..=self.members.len() / MEMBERS_PER_BAD_LINK).contains(&most.unwrap_or(0))
+            && !self.sees_a_change_begun()
+    }
+
+    /// How many members a majority accuses. Nobody could keep more members by keeping those.
+    pub fn accused_by_most(&self) -> usize {
+        self.accusers().into_iter().filter(|count| 2 * count > self.members.len()).count()
     }
 
     pub fn sees_a_change_begun(&self) -> bool {
@@ -262,32 +326,32 @@ impl Watch {
 
     fn survivors_around(&self, favourite: Option<MemberIndex>) -> Result<Vec<Member>, String> {
         let mut kept: Vec<bool> = self.members.iter().map(|watched| !watched.suspected).collect();
-        let quarrels: Vec<_> = self.quarrels().collect();
-        for (one, other) in
-            quarrels.iter().flat_map(|&(accuser, accused)| [(accuser, accused), (accused, accuser)])
-        {
-            kept[other] &= favourite.map(MemberIndex::index) != Some(one);
+        let (over_lag, over_silence): (Vec<_>, Vec<_>) =
+            self.quarrels().partition(|quarrel| quarrel.is_over_lag);
+        for &Quarrel { accuser, accused, .. } in &over_silence {
+            kept[accused] &= favourite.map(MemberIndex::index) != Some(accuser);
+            kept[accuser] &= favourite.map(MemberIndex::index) != Some(accused);
         }
         loop {
             let mut counts = vec![0; kept.len()];
-            for &(accuser, accused) in
-                quarrels.iter().filter(|&&(accuser, accused)| kept[accuser] && kept[accused])
+            for quarrel in
+                over_silence.iter().filter(|quarrel| kept[quarrel.accuser] && kept[quarrel.accused])
             {
                 // Where only one side complains, the other is the slow one.
-                counts[accuser] += 2;
-                counts[accused] += 3;
+                counts[quarrel.accuser] += 2;
+                counts[quarrel.accused] += 3;
             }
-            let is_spare = |index: usize| {
-                self.map
-                    .shards_without(|member| kept[member.index()] && member.index() != index)
-                    .next()
-                    .is_none()
-            };
             let quarrelling = (0..kept.len()).filter(|&index| counts[index] > 0);
-            let Some(worst) = quarrelling.max_by_key(|&index| (is_spare(index), counts[index])) else {
+            let Some(worst) =
+                quarrelling.max_by_key(|&index| (is_spare(&self.map, &kept, index), counts[index]))
+            else {
                 break;
             };
             kept[worst] = false;
+        }
+        // A node speaks of lag only while most members are prompt to it, so it is not itself to blame.
+        for Quarrel { accuser, accused, .. } in over_lag {
+            kept[accused] = kept[accused] && !(kept[accuser] && is_spare(&self.map, &kept, accused));
         }
         let lost: Vec<_> =
             self.map.shards_without(|member| kept[member.index()]).map(|shard| shard.0).collect();

@@ -1,0 +1,172 @@
+//! Whom a member drops or takes, and when. The test answers its probes and plays the register.
+
+use crate::{map, member};
+use farline_fabric::verbs::Header;
+use farline_fabric::{Memory, Outbox, Peer, Tag};
+use farline_protocol::Time;
+use farline_protocol::ids::{Epoch, NodeId};
+use farline_protocol::map::{Map, Registered};
+use farline_protocol::message::{self, Answer, Applicant, Condition, Question};
+use farline_protocol::node::{CallId, Effect, Node, Settings};
+
+const ME: u16 = 9;
+const EPOCH: Epoch = Epoch(1);
+
+/// A member's answer to a probe.
+struct Reply {
+    after_ms: u64,
+    condition: Condition,
+}
+
+#[derive(Debug)]
+struct Claim {
+    at_ms: u64,
+    /// Those that it asks first to seal: the newcomers, or else the members that it keeps.
+    asked: Vec<u16>,
+}
+
+fn ids(numbers: &[u16]) -> Vec<NodeId> {
+    numbers.iter().map(|&number| member(number).id).collect()
+}
+
+fn large_cluster() -> Vec<u16> {
+    [ME].into_iter().chain(20..43).collect()
+}
+
+/// Every member is well and prompt, unless `story` changes its reply to a probe sent at that millisecond.
+fn first_claim(
+    members: &[u16],
+    applicants: &[Applicant],
+    story: impl Fn(u16, u64, &mut Reply),
+) -> Option<Claim> {
+    let opened = Some(Map::clone(&map(EPOCH.0, members, members.len() as u8)));
+    let mut registered = Registered { claimed: EPOCH, opened, ..Registered::default() };
+    let (mut node, mut outbox) =
+        (Node::new(member(ME), Settings::default(), Memory::default()), Outbox::default());
+    let mut replies = Vec::new();
+    for now_ms in 0..6000 {
+        for applicant in applicants.iter().cloned().map(Some) {
+            node.call(CallId(0), &message::encode(&Question::Probe { applicant }));
+        }
+        node.drive(Time::from_millis(now_ms), &mut outbox).expect("the node goes on");
+        let mut asked = Vec::new();
+        for (header, body) in outbox.frames().filter(|(header, _)| header.kind == Header::CALL) {
+            let number = outbox.address(Peer(header.peer)).port();
+            if let Ok(Question::Seal { .. }) = message::decode(body) {
+                asked.push(number);
+                continue;
+            }
+            let condition = Condition {
+                member: member(number),
+                sealed: EPOCH,
+                serving: Some(EPOCH),
+                rebuilt: true,
+                suspects: Vec::new(),
+                laggards: Vec::new(),
+            };
+            let mut reply = Reply { after_ms: 0, condition };
+            story(number, now_ms, &mut reply);
+            replies.push((now_ms + reply.after_ms, Tag(header.tag), Answer::Alive(reply.condition)));
+        }
+        outbox.clear();
+        if !asked.is_empty() {
+            return Some(Claim { at_ms: now_ms, asked });
+        }
+        for (_, tag, answer) in replies.extract_if(.., |(due_ms, ..)| *due_ms <= now_ms) {
+            node.answer(tag, Ok(&message::encode(&answer)));
+        }
+        while let Some(effect) = node.next_effect() {
+            match effect {
+                Effect::SwapRegister(swapped) => registered = *swapped,
+                Effect::ReadRegister => {}
+                _ => continue,
+            }
+            node.register_holds(Some(registered.clone()));
+        }
+    }
+    None
+}
+
+#[test]
+fn if_the_sequencer_does_not_take_the_newcomer_that_updates_wait_for_another_member_does() {
+    let newcomer = [Applicant { member: member(4), reaches_all: true, epoch: EPOCH }];
+    let claim = first_claim(&[1, ME], &newcomer, |_, _, _| {}).expect("it claims");
+    assert!(claim.asked == [4] && (250..1000).contains(&claim.at_ms), "{claim:?}");
+    assert!(first_claim(&[1, 2, ME], &newcomer, |_, _, _| {}).is_none());
+}
+
+#[test]
+fn one_of_two_machines_is_not_given_up_for_applicants_that_miss_the_members_of_an_old_map() {
+    let regroups = |epoch| {
+        let applicants = [4, 5].map(|number| Applicant { member: member(number), reaches_all: false, epoch });
+        first_claim(&[ME, 1], &applicants, |_, _, _| {}).is_some()
+    };
+    assert!(regroups(EPOCH) && !regroups(Epoch(0)));
+}
+
+#[test]
+fn a_node_that_finds_two_others_slow_stays_and_one_that_cannot_reach_them_goes() {
+    for (laggards, kept) in [(&[2, 3][..], &[ME, 1, 4][..]), (&[], &[ME, 2, 3, 4])] {
+        let claim = first_claim(&[ME, 1, 2, 3, 4], &[], |number, _, reply| {
+            if number == 1 {
+                (reply.condition.suspects, reply.condition.laggards) = (ids(&[2, 3]), ids(laggards));
+            }
+        });
+        assert_eq!(claim.expect("it claims").asked, kept);
+    }
+}
+
+#[test]
+fn a_member_that_takes_120_ms_is_dropped_unless_it_is_needed_or_being_sent_shards() {
+    let is_dropped = |members: &[u16], rebuilt| {
+        let slow = |number, _, reply: &mut Reply| {
+            if number == 1 {
+                (reply.after_ms, reply.condition.rebuilt) = (126, rebuilt);
+            }
+        };
+        first_claim(members, &[], slow).is_some()
+    };
+    assert!(is_dropped(&[ME, 1, 2, 3], true));
+    assert!(!is_dropped(&[ME, 1, 2, 3], false) && !is_dropped(&[ME, 1, 2], true));
+}
+
+#[test]
+fn a_link_that_recovers_just_in_time_gets_nobody_dropped() {
+    let claim = first_claim(&large_cluster(), &[], |number, now_ms, reply| {
+        if number == 20 && now_ms < 100 {
+            reply.after_ms = 3200;
+        }
+    });
+    assert!(claim.is_none(), "{claim:?}");
+}
+
+#[test]
+fn a_node_that_reaches_nobody_is_not_waited_for_like_a_bad_link() {
+    let claim = first_claim(&large_cluster(), &[], |number, _, reply| {
+        if number == 20 {
+            reply.condition.suspects = ids(&large_cluster()[2..]);
+        }
+    });
+    let claim = claim.expect("it claims");
+    assert!(claim.at_ms < 300 && claim.asked.len() == 23 && !claim.asked.contains(&20), "{claim:?}");
+}
+
+#[test]
+fn two_dead_machines_are_dropped_as_soon_as_they_are_suspected_even_if_a_link_is_being_waited_for() {
+    const SILENCE_MS: u64 = 1500;
+    // The link is the sequencer's, which is this node, and it stalls up to 1.5 s before the two die.
+    for link_stalls_at_ms in [None, Some(0), Some(1000), Some(1500)] {
+        let claim = first_claim(&large_cluster(), &[], |number, now_ms, reply| {
+            let is_stalled = number == 20 && link_stalls_at_ms.is_some_and(|moment| now_ms >= moment);
+            if is_stalled || ([21, 22].contains(&number) && now_ms >= 1500) {
+                reply.after_ms = 10_000;
+            } else if now_ms >= 1500 + SILENCE_MS {
+                reply.condition.suspects = ids(&[21, 22]);
+            }
+        });
+        let claim = claim.expect("it claims");
+        let more_ms = if link_stalls_at_ms.is_some() { 500 } else { 250 };
+        assert!(claim.at_ms < 1500 + SILENCE_MS + more_ms, "{link_stalls_at_ms:?}: {claim:?}");
+        assert!(!claim.asked.contains(&21) && !claim.asked.contains(&22));
+    }
+}
