@@ -1,7 +1,9 @@
 //! The simulator's seeds: fixed ones, those that ever failed, and a few new ones. With the `sabotage`
 //! feature, also that every rule is needed.
 
-use farline_verify::simulator::{Detail, Report, Summary, run, sweep};
+use farline_verify::simulator::{Detail, LARGE_SEEDS, Report, SLUGGISH_SEEDS, Summary, run, sweep};
+use std::ops::Range;
+use std::sync::{Mutex, PoisonError};
 
 const FIXED_SEEDS_PER_CORE: u64 = 200;
 const NEW_SEEDS_PER_CORE: u64 = 10;
@@ -20,6 +22,9 @@ fn quietly(seed: u64) -> Report {
 }
 
 fn require_all_pass(seeds: impl Iterator<Item = u64> + Send) -> Summary {
+    // Each sweep takes all the cores, and two at once could run out of addresses.
+    static TURN: Mutex<()> = Mutex::new(());
+    let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
     let summary = sweep(seeds, cores(), 5, quietly);
     assert!(summary.violations.is_empty(), "{summary}\nReplay with: farline-simulate SEED --show operations");
     summary
@@ -41,6 +46,24 @@ fn seeds_that_failed_once_pass() {
 #[test]
 fn new_seeds_keep_every_promise() {
     require_all_pass((0..NEW_SEEDS_PER_CORE * cores() as u64).map(|_| fastrand::u64(..)));
+}
+
+/// The first seeds of a range, and half as many new ones.
+fn require_range_passes(range: Range<u64>, per_core: usize) -> Summary {
+    let count = per_core * cores().min(8);
+    let new: Vec<_> = (0..count / 2).map(|_| fastrand::u64(range.clone())).collect();
+    require_all_pass(range.take(count).chain(new))
+}
+
+#[test]
+fn clusters_of_13_to_24_keep_every_promise() {
+    let summary = require_range_passes(LARGE_SEEDS, 8);
+    assert!(summary.counts.contains_key("fault: a stall overlaps with two crashes"), "{summary}");
+}
+
+#[test]
+fn clusters_with_sluggish_nodes_keep_every_promise() {
+    require_range_passes(SLUGGISH_SEEDS, 20);
 }
 
 #[test]

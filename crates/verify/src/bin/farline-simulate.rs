@@ -8,12 +8,12 @@ use std::process::ExitCode;
 /// Runs farline's state machines through simulated faults, and checks every promise.
 #[derive(Parser)]
 struct Arguments {
-    /// The first seed.
+    /// The first seed. From 1000000000 the clusters are large, and from 2000000000 their nodes are sluggish.
     seed: u64,
     /// How many seeds to run.
     #[arg(long, default_value_t = 1)]
     count: u64,
-    /// How many to run at a time. The default is the number of cores.
+    /// How many to run at a time. The default is the number of cores, and the most is 16.
     #[arg(long)]
     threads: Option<NonZeroUsize>,
     /// Stop after this many seeds have failed.

@@ -6,6 +6,9 @@ use std::fmt;
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
+/// A node reserves some 100 GiB of addresses, and a process has 128 TiB.
+const THREADS_MAX: usize = 16;
+
 /// The sum of many runs.
 #[derive(Debug, Default)]
 pub struct Summary {
@@ -47,7 +50,7 @@ impl fmt::Display for Summary {
     }
 }
 
-/// Gives each seed to `run`, on `threads` threads. It starts no more once `violations_max` have failed.
+/// Gives each seed to `run`, on up to `threads` threads. It starts no more once `violations_max` have failed.
 pub fn sweep(
     seeds: impl Iterator<Item = u64> + Send,
     threads: usize,
@@ -61,7 +64,7 @@ pub fn sweep(
         seeds.next().filter(|_| summary.violations.len() < violations_max)
     };
     std::thread::scope(|scope| {
-        for _ in 0..threads {
+        for _ in 0..threads.min(THREADS_MAX) {
             scope.spawn(|| std::iter::successors(exchange(None), |&seed| exchange(Some(run(seed)))).count());
         }
     });
