@@ -1,0 +1,33 @@
+//! Reads every book whole into the record, once the workers have gone.
+
+use std::path::Path;
+
+use anyhow::Result;
+use farline::Client;
+
+use crate::plan::WHOLE_BOOK;
+use crate::record::{Event, Heading, Recorder, Span};
+use crate::tables::Tables;
+
+/// If the state comes from a checkpoint, `checkpoint` is when that was taken.
+pub fn run(cluster: &str, directory: &Path, heading: Heading, checkpoint: Option<Span>) -> Result<()> {
+    let mut client = Client::connect(cluster)?;
+    let tables = Tables::open(&mut client, &heading.shape)?;
+    let recorder = Recorder::create(directory, heading)?;
+    for book in 0..heading.shape.books {
+        let sent = heading.clock.now();
+        let records = client.read_set(tables.select(book, WHOLE_BOOK))?;
+        let span = checkpoint.unwrap_or(heading.clock.since(sent));
+        recorder.note(&Event::Read(tables.summarise(book, WHOLE_BOOK, span, &records)));
+    }
+    if checkpoint.is_none() {
+        // This fails if a node is still joining, which changes the map.
+        let verification =
+            (0..3).fold(client.verify(|_| {}), |last, _| last.or_else(|_| client.verify(|_| {})))?;
+        for difference in verification.differences {
+            recorder.note(&Event::Unexpected(format!("replicas differ: {difference}")));
+        }
+    }
+    recorder.finish();
+    Ok(())
+}

@@ -1,0 +1,115 @@
+//! The checker. It judges each book by itself, and then the waits of all.
+
+mod order;
+mod replay;
+mod report;
+mod waits;
+
+use std::collections::HashMap;
+use std::sync::Mutex;
+
+pub use report::{Report, Violation};
+
+use crate::plan::{LIVES, Shape, is_patient};
+use crate::record::{Answer, Attempt, Clock, Event, Heading, News, Read, Record, Role};
+
+/// All that the record has about one book.
+struct Book<'a> {
+    shape: Shape,
+    number: u16,
+    reads: Vec<(&'a Heading, &'a Read)>,
+    /// Each with its lane.
+    attempts: Vec<(u16, Clock, &'a Attempt)>,
+    heard: Vec<(Clock, News, i64)>,
+}
+
+/// `skew` is how far the clocks of two machines may be apart, in nanoseconds.
+pub fn check(record: &Record, skew: i64) -> Report {
+    let mut report = Report::default();
+    let mut books = sort_into_books(record, &mut report);
+    // An excerpt has only one book.
+    books.retain(|book| !book.reads.is_empty() || !book.attempts.is_empty());
+    report.count("books", books.len());
+    let finished: HashMap<u16, bool> = (record.logs.iter())
+        .filter_map(|log| match log.heading.role {
+            Role::Worker { lane, .. } => Some((lane, log.is_finished())),
+            _ => None,
+        })
+        .collect();
+    let (books, report) = (Mutex::new(books), Mutex::new(report));
+    let next_book = || books.lock().unwrap().pop();
+    std::thread::scope(|scope| {
+        for _ in 0..std::thread::available_parallelism().map_or(1, usize::from).min(6) {
+            scope.spawn(|| {
+                while let Some(book) = next_book() {
+                    let mut found = Report::default();
+                    if let Some(sequence) = replay::check(&book, &mut found) {
+                        order::check(&book, &sequence, &finished, skew, &mut found);
+                    }
+                    waits::check_settling(&book, &record.faults, skew, &mut found);
+                    waits::check_copies(&book, &record.faults, skew, &mut found);
+                    report.lock().unwrap().absorb(book.number, found);
+                }
+            });
+        }
+    });
+    let mut report = report.into_inner().unwrap();
+    waits::check_stalls(record, &mut report);
+    for fault in &record.faults {
+        *report.faults.entry(fault.name.clone()).or_default() += 1;
+    }
+    report
+}
+
+fn sort_into_books<'a>(record: &'a Record, report: &mut Report) -> Vec<Book<'a>> {
+    let shape = record.shape;
+    let empty = |number| Book { shape, number, reads: vec![], attempts: vec![], heard: vec![] };
+    let mut books: Vec<Book> = (0..shape.books).map(empty).collect();
+    for log in &record.logs {
+        let Heading { role, clock, .. } = log.heading;
+        for event in &log.events {
+            match (event, role) {
+                (Event::Read(read), _) => {
+                    report.count(if read.snapshot.is_some() { "reads_at_snapshots" } else { "reads" }, 1);
+                    books[usize::from(read.book)].reads.push((&log.heading, read));
+                }
+                (Event::Attempt(attempt), Role::Worker { lane, .. }) => {
+                    let what = match attempt.answer {
+                        Answer::Committed if is_patient(lane / LIVES) => "transactions_committed",
+                        Answer::Committed => "updates_committed",
+                        Answer::Refused(_) => "updates_refused",
+                        Answer::NeverHappened => "updates_that_never_happened",
+                        Answer::InDoubt => "updates_left_in_doubt",
+                    };
+                    report.count(what, 1);
+                    report.count("outcomes_asked_later", attempt.asked_later.into());
+                    books[usize::from(attempt.book)].attempts.push((lane, clock, attempt));
+                }
+                (Event::Heard { news, at }, _) => {
+                    report.count("acknowledgements_passed", 1);
+                    books[usize::from(news.book)].heard.push((clock, *news, *at));
+                }
+                (Event::SnapshotTooOld, _) => report.count("snapshots_too_old", 1),
+                (Event::Unexpected(what), _) => {
+                    report.violate(Violation::Unexpected, format!("{role:?}: {what}"))
+                }
+                _ => {}
+            }
+        }
+    }
+    books
+}
+
+impl Read {
+    fn count_of(&self, lane: u16) -> u32 {
+        self.counts.binary_search_by_key(&lane, |&(lane, _)| lane).map_or(0, |index| self.counts[index].1)
+    }
+
+    fn total(&self) -> u64 {
+        self.counts.iter().map(|&(_, count)| u64::from(count)).sum()
+    }
+
+    fn includes(&self, other: &Read) -> bool {
+        other.counts.iter().all(|&(lane, count)| self.count_of(lane) >= count)
+    }
+}

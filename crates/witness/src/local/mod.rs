@@ -1,0 +1,153 @@
+//! A whole run on one machine: cluster, workers, faults, an audit, and at last a power cut and a restore.
+
+mod cluster;
+mod network;
+mod scenes;
+
+use std::fs;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
+use farline::Client;
+use rustix::process::Signal;
+
+use crate::audit;
+use crate::crew::Crew;
+use crate::plan::Shape;
+use crate::record::{Clock, Heading, Role, Span};
+use crate::tables::Tables;
+use cluster::{Cluster, Program};
+use network::Network;
+use scenes::{Scene, Stage};
+
+#[derive(clap::Args)]
+pub struct Local {
+    #[command(flatten)]
+    shape: Shape,
+    /// A new directory for the record, the logs and the nodes' disks
+    #[arg(long)]
+    pub directory: PathBuf,
+    /// The `farline` command
+    #[arg(long, default_value = "farline")]
+    farline: PathBuf,
+    /// Play the scenes again and again for so long; they are always played once
+    #[arg(long, default_value_t = 0)]
+    seconds: u64,
+    /// The faults of the cluster, in order [default: all]
+    #[arg(long, value_delimiter = ',')]
+    scenes: Vec<Scene>,
+    /// The mean time between faults of each machine's workers
+    #[arg(long, default_value_t = 15.0)]
+    seconds_between_faults: f64,
+    /// As for `farline node`
+    #[arg(long, default_value = "harsh")]
+    disorder: String,
+    /// Use no namespaces, and so cut no links
+    #[arg(long)]
+    loopback: bool,
+}
+
+/// Makes the run's directory the home of all its processes, so that the cluster's secret goes there.
+fn move_home(directory: &Path) -> Result<()> {
+    if std::env::var_os("HOME").is_some_and(|home| home == directory) {
+        return Ok(());
+    }
+    let mut command = Command::new(std::env::current_exe()?);
+    command.args(std::env::args_os().skip(1)).env("HOME", directory).env_remove("XDG_CONFIG_HOME");
+    Err(command.exec().into())
+}
+
+/// Takes a checkpoint, and says when. One may fail if the map changes, and is then taken again.
+fn checkpoint(cluster: &mut Cluster, clock: Clock) -> Result<Span> {
+    let mut failures = 0;
+    loop {
+        cluster.await_health()?;
+        let mut client = Client::connect(&cluster.name)?;
+        let from = clock.now();
+        match client.checkpoint(|_| {}) {
+            Ok(_) => return Ok(clock.since(from)),
+            Err(error) if failures < 5 => eprintln!("a checkpoint failed: {error}"),
+            Err(error) => return Err(error.into()),
+        }
+        failures += 1;
+    }
+}
+
+impl Local {
+    pub fn run(&self) -> Result<()> {
+        ensure!(self.shape.machines >= 5, "two machines can fail only among five or more");
+        let directory = std::path::absolute(&self.directory)?;
+        move_home(&directory)?;
+        let network = if self.loopback {
+            Network::loopback(self.shape.machines.into())
+        } else {
+            network::enter_namespace()?;
+            Network::routed(self.shape.machines.into())?
+        };
+        fs::create_dir(&directory).context("making the run's directory")?;
+        let mut cluster = Cluster::start(network, directory, self.farline.clone(), self.disorder.clone())?;
+        Tables::create(&mut Client::connect(&cluster.name)?, &self.shape)?;
+
+        let clock = Clock::start();
+        let last_checkpoint = self.work(&mut cluster, clock);
+        let heading = |role| Heading { shape: self.shape, role, clock };
+        // Even a run that went wrong is audited, so that its record can be checked.
+        let audited = audit::run(&cluster.name, &self.directory, heading(Role::Audit), None);
+        let last_checkpoint = last_checkpoint?;
+        audited?;
+
+        cluster.signal(Program::Node, &(0..cluster.machines()).collect::<Vec<_>>(), Signal::KILL)?;
+        // A checkpoint is on three machines, so two may lose their disks as well.
+        (0..2).try_for_each(|machine| fs::remove_dir_all(cluster.disk(machine)))?;
+        cluster.start_all(Program::Node)?;
+        cluster.farline(&["restore"])?;
+        audit::run(&cluster.name, &self.directory, heading(Role::Restored), Some(last_checkpoint))
+    }
+
+    /// Runs the workers through all scenes, and then through a checkpoint, whose time it gives.
+    fn work(&self, cluster: &mut Cluster, clock: Clock) -> Result<Span> {
+        let (program, is_over) = (&std::env::current_exe()?, &AtomicBool::new(false));
+        let port = fastrand::u16(13_000..30_000);
+        std::thread::scope(|scope| {
+            let mut crews = Vec::new();
+            for machine in 0..self.shape.machines {
+                let crew = Crew {
+                    cluster: cluster.name.clone(),
+                    shape: self.shape,
+                    machine,
+                    hosts: cluster.network.hosts.clone(),
+                    port,
+                    record: self.directory.clone(),
+                    seconds_between_faults: self.seconds_between_faults,
+                };
+                let launcher = cluster.network.launcher(machine.into());
+                let command = move || network::launch(&launcher, program);
+                crews.push(scope.spawn(move || crew.run(clock, command, || is_over.load(Relaxed))));
+            }
+            let played = self.play(cluster, clock).and_then(|()| checkpoint(cluster, clock));
+            is_over.store(true, Relaxed);
+            crews.into_iter().try_for_each(|crew| crew.join().expect("a crew panicked"))?;
+            played
+        })
+    }
+
+    fn play(&self, cluster: &mut Cluster, clock: Clock) -> Result<()> {
+        let mut scenes = if self.scenes.is_empty() { Scene::value_variants() } else { &self.scenes }.to_vec();
+        scenes.retain(|scene| cluster.network.can_be_cut() || !scene.cuts_links());
+        let random = fastrand::Rng::with_seed(self.shape.seed);
+        let mut stage = Stage { cluster, record: &self.directory, clock, random };
+        let end = Instant::now() + Duration::from_secs(self.seconds);
+        for (played, &scene) in scenes.iter().cycle().enumerate() {
+            if played >= scenes.len() && Instant::now() > end {
+                break;
+            }
+            stage.play(scene)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,124 @@
+//! Makes one machine look like several. Each gets a network namespace and a host name of its own, and
+//! all traffic between them is routed through this process's namespace, where it can be dropped in silence.
+
+use std::ffi::OsStr;
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+
+/// Set once this program has moved into a network namespace of its own.
+const INSIDE: &str = "FARLINE_WITNESS_INSIDE";
+const HUB: &str = "10.9.0.254";
+
+pub struct Network {
+    /// A process in each machine's namespaces; none if all machines share the loopback device.
+    holders: Vec<Child>,
+    pub hosts: Vec<String>,
+    rules: Vec<String>,
+}
+
+pub fn machine_name(machine: usize) -> String {
+    format!("machine-{machine}")
+}
+
+/// Starts this program anew in a namespace of its own, unless it is in one. Its children end with it.
+pub fn enter_namespace() -> Result<()> {
+    use std::os::unix::process::CommandExt;
+    if std::env::var_os(INSIDE).is_some() {
+        return Ok(());
+    }
+    let mut command = Command::new("unshare");
+    command
+        .args(["--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child"])
+        .arg(std::env::current_exe()?);
+    Err(command.args(std::env::args_os().skip(1)).env(INSIDE, "yes").exec()).context("running unshare")
+}
+
+fn run_script(mut shell: Command, script: &str) -> Result<()> {
+    let status = shell.args(["-ec", &format!("PATH=$PATH:/usr/sbin:/sbin; {script}")]).status()?;
+    ensure!(status.success(), "this failed: {script}");
+    Ok(())
+}
+
+impl Network {
+    /// Addresses that nothing else is likely to use, and links that cannot be cut.
+    pub fn loopback(machines: usize) -> Network {
+        let prefix = format!("127.{}.{}", fastrand::u8(1..255), fastrand::u8(..));
+        let hosts = (1..=machines).map(|machine| format!("{prefix}.{machine}")).collect();
+        Network { holders: vec![], hosts, rules: vec![] }
+    }
+
+    pub fn routed(machines: usize) -> Result<Network> {
+        let mut network = Network { holders: vec![], hosts: vec![], rules: vec![] };
+        run_script(Command::new("sh"), &format!("ip link set lo up; ip address add {HUB}/32 dev lo"))?;
+        fs::write("/proc/sys/net/ipv4/ip_forward", "1")?;
+        for machine in 0..machines {
+            let script = format!("hostname {} && echo && exec cat", machine_name(machine));
+            let mut command = Command::new("unshare");
+            command
+                .args(["--net", "--uts", "sh", "-c", &script])
+                .stdin(Stdio::piped())
+                .stdout(Stdio::piped());
+            let mut holder = command.spawn()?;
+            BufReader::new(holder.stdout.take().context("no output")?).read_line(&mut String::new())?;
+            let (host, link, id) = (format!("10.9.0.{}", machine + 1), format!("link{machine}"), holder.id());
+            network.holders.push(holder);
+            let outside = format!(
+                "ip link add name {link} mtu 9000 type veth peer name uplink mtu 9000 netns {id}
+                 ip link set {link} up; ip route add {host} dev {link}"
+            );
+            let inside = format!(
+                "ip link set lo up; ip link set uplink up; ip address add {host}/32 dev uplink
+                 ip route add {HUB} dev uplink; ip route add default via {HUB}"
+            );
+            run_script(Command::new("sh"), &outside)?;
+            run_script(network.command(machine, "sh"), &inside)?;
+            network.hosts.push(host);
+        }
+        Ok(network)
+    }
+
+    pub fn can_be_cut(&self) -> bool {
+        !self.holders.is_empty()
+    }
+
+    /// The arguments that run a program on `machine`.
+    pub fn launcher(&self, machine: usize) -> Vec<String> {
+        match self.holders.get(machine) {
+            Some(holder) => {
+                ["nsenter", "--net", "--uts", "--target", &holder.id().to_string()].map(String::from).into()
+            }
+            None => vec!["env".into()],
+        }
+    }
+
+    pub fn command(&self, machine: usize, program: impl AsRef<OsStr>) -> Command {
+        launch(&self.launcher(machine), program)
+    }
+
+    /// Drops all that the first of each pair sends to the second.
+    pub fn cut(&mut self, pairs: &[(usize, usize)]) -> Result<()> {
+        let rule = |&(from, to): &(usize, usize)| {
+            format!("from {} to {} blackhole", self.hosts[from], self.hosts[to])
+        };
+        self.rules = pairs.iter().map(rule).collect();
+        self.change_rules("add")
+    }
+
+    pub fn heal(&mut self) -> Result<()> {
+        self.change_rules("delete")
+    }
+
+    fn change_rules(&self, verb: &str) -> Result<()> {
+        let lines: String = self.rules.iter().map(|rule| format!("rule {verb} {rule}\n")).collect();
+        run_script(Command::new("sh"), &format!("printf '{lines}' | ip -batch -"))
+    }
+}
+
+pub fn launch(launcher: &[String], program: impl AsRef<OsStr>) -> Command {
+    let mut command = Command::new(&launcher[0]);
+    command.args(&launcher[1..]).arg(program);
+    command
+}

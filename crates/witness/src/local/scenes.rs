@@ -1,0 +1,205 @@
+//! The faults of the cluster in a run on one machine. Each scene starts from a healthy cluster, fails no
+//! more than two nodes before their shards are rebuilt, and mends what it broke.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use fastrand::Rng;
+use rustix::process::Signal;
+
+use super::cluster::Cluster;
+use super::cluster::Program::{Etcd, Node};
+use crate::record::{Clock, Fault, Harm};
+
+#[derive(clap::ValueEnum, Clone, Copy, Debug, PartialEq)]
+pub enum Scene {
+    /// Only workers fail
+    Calm,
+    /// Two nodes are killed at once, and come back with empty disks
+    KillTwo,
+    /// A node is killed, and another during the failover
+    KillInTurn,
+    /// A node is killed, and at once started with the disk that it had two checkpoints ago
+    OldDisk,
+    /// One or two nodes pause, for about as long as it takes to be dropped or for longer
+    Pause,
+    /// etcd's leader and a node are killed at once
+    KillEtcdLeader,
+    /// etcd's leader and a node pause at once
+    PauseEtcdLeader,
+    /// Two nodes fall silent, and with them the first two members of etcd in the cluster's name
+    SilenceTwo,
+    /// etcd loses its quorum, and later a node is killed
+    EtcdDown,
+    /// Nodes are killed until two are left
+    TooFew,
+    /// One or two machines are cut off, with their workers
+    Partition,
+    /// A machine can only send, or only receive
+    OneWay,
+    /// Two machines cannot reach each other, but reach the rest
+    Partial,
+}
+
+impl Scene {
+    pub fn cuts_links(self) -> bool {
+        matches!(self, Scene::Partition | Scene::OneWay | Scene::Partial)
+    }
+}
+
+/// Longer than any wait may be, so that mending cannot hide a stall.
+const LONG: u64 = 6500;
+
+pub struct Stage<'a> {
+    pub cluster: &'a mut Cluster,
+    pub record: &'a Path,
+    pub clock: Clock,
+    pub random: Rng,
+}
+
+fn rest(milliseconds: u64) {
+    sleep(Duration::from_millis(milliseconds));
+}
+
+impl Stage<'_> {
+    pub fn play(&mut self, scene: Scene) -> Result<()> {
+        // The victims come first, and half the time the sequencer leads them.
+        let sequencer = self.cluster.await_health()?;
+        let mut machines: Vec<usize> = (0..self.cluster.machines()).collect();
+        self.random.shuffle(&mut machines);
+        if self.random.bool() {
+            machines.sort_by_key(|&machine| machine != sequencer);
+        }
+        let (victims, others) = machines.split_at(self.random.usize(1..=2));
+        let (first, second) = (machines[0], machines[1]);
+        eprintln!("{} {scene:?}: machines {machines:?}, sequencer {sequencer}", self.clock.now());
+        match scene {
+            Scene::Calm => rest(10_000),
+            Scene::KillTwo => {
+                self.cluster.signal(Node, &[first, second], Signal::KILL)?;
+                self.hold("two nodes killed, back with empty disks", Harm::Cluster, &[], LONG)?;
+                [first, second]
+                    .into_iter()
+                    .try_for_each(|machine| fs::remove_dir_all(self.cluster.disk(machine)))?;
+            }
+            Scene::KillInTurn => {
+                self.cluster.signal(Node, &[first], Signal::KILL)?;
+                let gap = self.random.u64(100..700);
+                self.hold("node killed", Harm::Cluster, &[], gap)?;
+                self.cluster.signal(Node, &[second], Signal::KILL)?;
+                self.hold("second node killed in the failover", Harm::Cluster, &[], LONG)?;
+            }
+            Scene::OldDisk => self.restart_with_old_disk(first)?,
+            Scene::Pause => {
+                self.cluster.signal(Node, victims, Signal::STOP)?;
+                let length = if self.random.bool() { LONG } else { self.random.u64(300..2500) };
+                self.hold("nodes paused", Harm::Cluster, &[], length)?;
+                self.cluster.signal(Node, victims, Signal::CONT)?;
+            }
+            Scene::KillEtcdLeader => {
+                self.cluster.signal(Etcd, &[self.cluster.etcd_leader()?], Signal::KILL)?;
+                self.cluster.signal(Node, &[first], Signal::KILL)?;
+                self.hold("etcd's leader and a node killed", Harm::Cluster, &[], LONG)?;
+            }
+            Scene::PauseEtcdLeader => {
+                let leader = self.cluster.etcd_leader()?;
+                self.cluster.signal(Etcd, &[leader], Signal::STOP)?;
+                self.cluster.signal(Node, &[first], Signal::STOP)?;
+                self.hold("etcd's leader and a node paused", Harm::Cluster, &[], LONG)?;
+                self.cluster.signal(Etcd, &[leader], Signal::CONT)?;
+                self.cluster.signal(Node, &[first], Signal::CONT)?;
+            }
+            Scene::SilenceTwo => {
+                self.cluster.signal(Etcd, &[0, 1], Signal::STOP)?;
+                self.cluster.signal(Node, &[0, 1], Signal::STOP)?;
+                self.hold("two nodes and their members of etcd silent", Harm::Cluster, &[], 2 * LONG)?;
+                self.cluster.signal(Etcd, &[0, 1], Signal::CONT)?;
+                self.cluster.signal(Node, &[0, 1], Signal::CONT)?;
+            }
+            Scene::EtcdDown => self.lose_etcd(&machines)?,
+            Scene::TooFew => self.leave_two(&machines)?,
+            Scene::Partition => {
+                let across = victims
+                    .iter()
+                    .flat_map(|&near| others.iter().flat_map(move |&far| [(near, far), (far, near)]));
+                self.cut("machines cut off", &across.collect::<Vec<_>>(), victims)?;
+            }
+            Scene::OneWay => {
+                let deaf = self.random.bool();
+                let pairs = machines[1..].iter().map(|&far| if deaf { (far, first) } else { (first, far) });
+                self.cut("machine cut off one way", &pairs.collect::<Vec<_>>(), &[first])?;
+            }
+            Scene::Partial => {
+                self.cut("one link cut", &[(first, second), (second, first)], &[first, second])?
+            }
+        }
+        self.cluster.start_all(Etcd)?;
+        self.cluster.start_all(Node)?;
+        rest(1500);
+        Ok(())
+    }
+
+    /// Lets a fault last, and records it.
+    fn hold(&self, name: &str, harm: Harm, cut_off: &[usize], milliseconds: u64) -> Result<()> {
+        let from = self.clock.now();
+        rest(milliseconds);
+        self.note(name, harm, cut_off, from)
+    }
+
+    fn note(&self, name: &str, harm: Harm, cut_off: &[usize], from: i64) -> Result<()> {
+        let cut_off = cut_off.iter().map(|&machine| machine as u16).collect();
+        Fault { name: name.into(), harm, span: self.clock.since(from), cut_off }
+            .append_to(self.record, "cluster")
+    }
+
+    fn cut(&mut self, name: &str, pairs: &[(usize, usize)], cut_off: &[usize]) -> Result<()> {
+        self.cluster.network.cut(pairs)?;
+        let from = self.clock.now();
+        rest(LONG + self.random.u64(..3000));
+        self.cluster.network.heal()?;
+        self.note(name, Harm::Cluster, cut_off, from)
+    }
+
+    fn restart_with_old_disk(&mut self, machine: usize) -> Result<()> {
+        let (disk, copy) = (self.cluster.disk(machine), self.cluster.disk(machine).with_extension("old"));
+        super::checkpoint(self.cluster, self.clock)?;
+        ensure!(
+            Command::new("cp").arg("-a").args([&disk, &copy]).status()?.success(),
+            "the disk was not copied"
+        );
+        super::checkpoint(self.cluster, self.clock)?;
+        self.cluster.signal(Node, &[machine], Signal::KILL)?;
+        let from = self.clock.now();
+        fs::remove_dir_all(&disk)?;
+        fs::rename(copy, disk)?;
+        self.note("node restarted with an old disk", Harm::Cluster, &[], from)
+    }
+
+    /// Without etcd the cluster must serve on, until a node fails too.
+    fn lose_etcd(&mut self, machines: &[usize]) -> Result<()> {
+        self.cluster.signal(Etcd, &machines[..machines.len() / 2 + 1], Signal::KILL)?;
+        self.hold("etcd without a quorum", Harm::Cluster, &[], LONG)?;
+        let from = self.clock.now();
+        self.cluster.signal(Node, &machines[..1], Signal::KILL)?;
+        rest(3000);
+        self.cluster.start_all(Etcd)?;
+        self.cluster.await_etcd()?;
+        self.note("node killed while etcd is down", Harm::NoRegister, &[], from)
+    }
+
+    fn leave_two(&mut self, machines: &[usize]) -> Result<()> {
+        let (last, earlier) = (machines[2], &machines[3..]);
+        for pair in earlier.chunks(2) {
+            self.cluster.signal(Node, pair, Signal::KILL)?;
+            let from = self.clock.now();
+            self.cluster.await_health()?;
+            self.note("nodes killed, down to three", Harm::Cluster, &[], from)?;
+        }
+        self.cluster.signal(Node, &[last], Signal::KILL)?;
+        self.hold("only two nodes left", Harm::TooFew, &[], LONG)
+    }
+}

@@ -1,0 +1,130 @@
+//! Checks farline's promises from outside. README.md lists them, and says how each is checked.
+
+mod audit;
+mod check;
+mod crew;
+mod local;
+mod plan;
+mod plant;
+mod record;
+mod scan;
+mod tables;
+mod worker;
+
+use std::path::PathBuf;
+use std::process::{Command, ExitCode};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use clap::Parser;
+use farline::Client;
+
+use plan::Shape;
+use record::{Clock, Heading, MILLISECOND, Record, Role};
+
+/// Checks farline's promises from outside. The exit status is 1 for a violation, and 2 for an error.
+#[derive(Parser)]
+enum Task {
+    /// Start a cluster on this machine, run workers through faults, and check the record
+    Local(local::Local),
+    /// Create the tables for a run on several machines
+    Prepare(Run),
+    /// Run, pause and kill the workers of one machine among several
+    Crew {
+        #[command(flatten)]
+        crew: crew::Crew,
+        /// For how long
+        #[arg(long)]
+        seconds: u64,
+    },
+    /// Add the final state to the record, once every crew has ended
+    Audit {
+        #[command(flatten)]
+        run: Run,
+        /// The directory of the record
+        #[arg(long)]
+        record: PathBuf,
+    },
+    /// Check a record, whose files have been gathered from all machines
+    Check {
+        #[command(flatten)]
+        evidence: Evidence,
+        /// Write what concerns the first failing book, or else book 0, to this directory
+        #[arg(long)]
+        excerpt: Option<PathBuf>,
+    },
+    /// Doctor a record in many ways, and require the checker to catch each
+    Plant(Evidence),
+    /// Read big sets as fast as possible while they are overwritten, and look for torn records
+    Scan(scan::Scan),
+    #[command(hide = true)]
+    Worker { orders: String },
+}
+
+#[derive(clap::Args)]
+struct Run {
+    /// The cluster, as for `farline`
+    #[arg(long, env = "FARLINE_CLUSTER")]
+    cluster: String,
+    #[command(flatten)]
+    shape: Shape,
+}
+
+#[derive(clap::Args)]
+struct Evidence {
+    /// The directory of the record
+    record: PathBuf,
+    /// How far the clocks of two machines may be apart
+    #[arg(long, default_value_t = 0)]
+    skew_milliseconds: i64,
+}
+
+fn judge(evidence: &Evidence, excerpt: Option<PathBuf>) -> Result<bool> {
+    let record = Record::load(&evidence.record)?;
+    let report = check::check(&record, evidence.skew_milliseconds * MILLISECOND);
+    println!("{}", serde_json::to_string_pretty(&report)?);
+    if let Some(directory) = excerpt {
+        record.write_excerpt(report.first_failing_book.unwrap_or(0), &directory)?;
+    }
+    Ok(report.violations.is_empty())
+}
+
+/// Says whether all was well.
+fn perform(task: Task) -> Result<bool> {
+    match task {
+        Task::Local(local) => {
+            let ran = local.run();
+            let judged = judge(&Evidence { record: local.directory, skew_milliseconds: 0 }, None);
+            return ran.and(judged);
+        }
+        Task::Check { evidence, excerpt } => return judge(&evidence, excerpt),
+        Task::Plant(evidence) => {
+            return plant::run(Record::load(&evidence.record)?, evidence.skew_milliseconds * MILLISECOND);
+        }
+        Task::Scan(scan) => return scan.run(),
+        Task::Prepare(run) => tables::Tables::create(&mut Client::connect(&run.cluster)?, &run.shape)?,
+        Task::Crew { crew, seconds } => {
+            let (program, end) = (std::env::current_exe()?, Instant::now() + Duration::from_secs(seconds));
+            crew.run(Clock::start(), || Command::new(&program), || Instant::now() > end)?;
+        }
+        Task::Audit { run, record } => {
+            let heading = Heading { shape: run.shape, role: Role::Audit, clock: Clock::start() };
+            audit::run(&run.cluster, &record, heading, None)?;
+        }
+        Task::Worker { orders } => {
+            let (crew, lane, clock) = serde_json::from_str(&orders)?;
+            worker::run(crew, lane, clock)?;
+        }
+    }
+    Ok(true)
+}
+
+fn main() -> ExitCode {
+    match perform(Task::parse()) {
+        Ok(all_well) => ExitCode::from(u8::from(!all_well)),
+        Err(error) => {
+            eprintln!("farline-witness: {error:#}");
+            ExitCode::from(2)
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! Shows that the checker is sharp: doctors a real record in one way after another, and requires each
+//! to be reported as the violation that it is.
+
+use anyhow::{Context, Result};
+
+use crate::check::{Violation, check};
+use crate::plan::{Plan, WHOLE_BOOK};
+use crate::record::{
+    Answer, Attempt, Event, FOREVER, Fault, Harm, Log, MILLISECOND, News, Read, Record, Role, SECOND, Span,
+};
+
+/// Changes a record, or gives `None` if that has nothing to change in this way.
+type Doctor = fn(&mut Record) -> Option<()>;
+
+const PLANTS: [(&str, Violation, Doctor); 20] = [
+    ("one bit of a read is wrong", Violation::WrongContents, flip_a_bit),
+    (
+        "a read has the counts of one state and the records of another",
+        Violation::WrongContents,
+        mix_two_states,
+    ),
+    ("an update was counted without its other changes", Violation::WrongContents, count_one_more),
+    ("a page shows an overwritten update", Violation::WrongAuthor, revive_an_author),
+    ("two readers saw two updates in opposite orders", Violation::Forked, fork),
+    ("an acknowledged update is missing at the end", Violation::Lost, acknowledge_one_more),
+    ("a lost machine's acknowledgement is missing at the end", Violation::Lost, hear_one_more),
+    ("an update that timed out happened", Violation::Phantom, deny_a_commit),
+    ("a read returns an old state", Violation::Stale, repeat_an_old_read),
+    ("a read misses an acknowledgement that was passed on", Violation::Stale, hear_too_soon),
+    ("a read shows an update before it was sent", Violation::Early, send_later),
+    ("an update committed against its condition", Violation::ConditionIgnored, lower_a_bound),
+    ("two transactions committed on the same reading", Violation::ConditionIgnored, skew_writes),
+    ("an update was refused for nothing", Violation::WronglyRefused, raise_a_bound),
+    ("a snapshot shows two states", Violation::SnapshotMoved, join_two_snapshots),
+    ("a dead writer's update appeared late", Violation::LateWrite, die_earlier),
+    ("a dead writer held another up for 2.1 s", Violation::HeldUp, |record| {
+        stall(record, Harm::Writer(u16::MAX), 2100)
+    }),
+    ("a failover took 5.1 s", Violation::Stalled, |record| stall(record, Harm::Cluster, 5100)),
+    ("two nodes acknowledged an update", Violation::TooFewCopies, commit_on_two),
+    ("a call gave an undocumented error", Violation::Unexpected, fail_oddly),
+];
+
+/// Says whether all were caught. One book of the record is enough.
+pub fn run(mut record: Record, skew: i64) -> Result<bool> {
+    record
+        .logs
+        .iter_mut()
+        .for_each(|log| log.events.retain(|event| event.book().is_none_or(|book| book == 0)));
+    let count = |record: &Record, violation| {
+        check(record, skew).violations.get(&violation).map_or(0, |found| found.count)
+    };
+    let mut all_caught = true;
+    for (name, violation, doctor) in PLANTS {
+        let mut doctored = record.clone();
+        doctor(&mut doctored).with_context(|| format!("the record is too poor to plant this: {name}"))?;
+        let caught = count(&doctored, violation) > count(&record, violation);
+        println!("{}: {name} ({violation:?})", if caught { "caught" } else { "MISSED" });
+        all_caught &= caught;
+    }
+    Ok(all_caught)
+}
+
+fn reads(log: &mut Log) -> impl DoubleEndedIterator<Item = &mut Read> {
+    log.events.iter_mut().filter_map(|event| if let Event::Read(read) = event { Some(read) } else { None })
+}
+
+fn attempts(log: &mut Log) -> impl DoubleEndedIterator<Item = &mut Attempt> {
+    log.events
+        .iter_mut()
+        .filter_map(|event| if let Event::Attempt(attempt) = event { Some(attempt) } else { None })
+}
+
+fn commits(log: &mut Log) -> impl DoubleEndedIterator<Item = &mut Attempt> {
+    attempts(log).filter(|attempt| attempt.answer == Answer::Committed)
+}
+
+fn workers(record: &mut Record) -> impl Iterator<Item = (u16, &mut Log)> {
+    record.logs.iter_mut().filter_map(|log| match log.heading.role {
+        Role::Worker { lane, .. } => Some((lane, log)),
+        _ => None,
+    })
+}
+
+/// The worker that lived to the end and did most.
+fn survivor(record: &mut Record) -> Option<(u16, &mut Log)> {
+    workers(record).filter(|(_, log)| log.is_finished()).max_by_key(|(_, log)| log.events.len())
+}
+
+fn audit(record: &mut Record) -> Option<&mut Read> {
+    reads(record.logs.iter_mut().find(|log| log.heading.role == Role::Audit)?).next()
+}
+
+fn add_fault(record: &mut Record, harm: Harm, from: i64, to: i64) -> Option<()> {
+    record.faults.push(Fault { name: "planted".into(), harm, span: Span { from, to }, cut_off: vec![] });
+    Some(())
+}
+
+fn flip_a_bit(record: &mut Record) -> Option<()> {
+    reads(survivor(record)?.1).next().map(|read| read.digest ^= 1)
+}
+
+fn mix_two_states(record: &mut Record) -> Option<()> {
+    let earlier = reads(survivor(record)?.1).next()?.clone();
+    let counts = audit(record)?.counts.clone();
+    let mixed = Read { counts, ..earlier };
+    survivor(record).map(|(_, log)| log.events.push(Event::Read(mixed)))
+}
+
+fn count_one_more(record: &mut Record) -> Option<()> {
+    audit(record)?.counts.first_mut().map(|(_, count)| *count += 1)
+}
+
+fn revive_an_author(record: &mut Record) -> Option<()> {
+    let last = audit(record)?.clone();
+    let is_earlier = |read: &&mut Read| read.pick == WHOLE_BOOK && read.authors != last.authors;
+    let authors = workers(record).find_map(|(_, log)| reads(log).find(is_earlier))?.authors.clone();
+    audit(record).map(|read| read.authors = authors)
+}
+
+fn fork(record: &mut Record) -> Option<()> {
+    let last = audit(record)?.clone();
+    let (_, log) = survivor(record)?;
+    for lane in 0..2 {
+        let mut read = last.clone();
+        read.counts.get_mut(lane)?.1 -= 1;
+        log.events.push(Event::Read(read));
+    }
+    Some(())
+}
+
+fn acknowledge_one_more(record: &mut Record) -> Option<()> {
+    let (_, log) = survivor(record)?;
+    let last = commits(log).next_back()?.clone();
+    log.events.push(Event::Attempt(Attempt { number: last.number + 1, ..last }));
+    Some(())
+}
+
+fn hear_one_more(record: &mut Record) -> Option<()> {
+    let last = audit(record)?.clone();
+    let &(lane, count) = last.counts.first()?;
+    let news = News { book: last.book, lane, number: count + 1 };
+    survivor(record).map(|(_, log)| log.events.push(Event::Heard { news, at: last.span.from }))
+}
+
+fn deny_a_commit(record: &mut Record) -> Option<()> {
+    commits(survivor(record)?.1).next_back().map(|attempt| attempt.answer = Answer::NeverHappened)
+}
+
+fn repeat_an_old_read(record: &mut Record) -> Option<()> {
+    let span = audit(record)?.span;
+    reads(survivor(record)?.1).next().map(|read| read.span = span)
+}
+
+/// By one nanosecond, which only causal evidence can tell.
+fn hear_too_soon(record: &mut Record) -> Option<()> {
+    let (lane, log) = survivor(record)?;
+    let at = reads(log).next()?.span.from - 1;
+    let last = commits(log).next_back()?.clone();
+    log.events.push(Event::Heard { news: News { book: last.book, lane, number: last.number }, at });
+    Some(())
+}
+
+fn send_later(record: &mut Record) -> Option<()> {
+    let later = audit(record)?.span.to + SECOND;
+    commits(survivor(record)?.1).next_back().map(|attempt| attempt.span = Span { from: later, to: later })
+}
+
+fn lower_a_bound(record: &mut Record) -> Option<()> {
+    let (shape, (lane, log)) = (record.shape, survivor(record)?);
+    let has_gates =
+        |attempt: &&mut Attempt| !Plan::new(&shape, attempt.book, lane, attempt.number).gates.is_empty();
+    commits(log).rfind(has_gates).map(|attempt| attempt.bounds[0] = 0)
+}
+
+/// A transaction's bounds are exact, so it now misses the last change to the gate that it only read.
+fn skew_writes(record: &mut Record) -> Option<()> {
+    let is_patient = |lane: u16| crate::plan::is_patient(lane / crate::plan::LIVES);
+    let mut transactions =
+        workers(record).filter(|(lane, _)| is_patient(*lane)).flat_map(|(_, log)| commits(log));
+    transactions.find(|attempt| attempt.bounds[1] > 0).map(|attempt| attempt.bounds[1] -= 1)
+}
+
+fn raise_a_bound(record: &mut Record) -> Option<()> {
+    let mut all = workers(record).flat_map(|(_, log)| attempts(log));
+    all.find(|attempt| matches!(attempt.answer, Answer::Refused(_)))
+        .map(|attempt| attempt.bounds = [u32::MAX; 2])
+}
+
+fn join_two_snapshots(record: &mut Record) -> Option<()> {
+    let mut all = reads(survivor(record)?.1);
+    (all.next()?.snapshot, all.next_back()?.snapshot) = (Some(u32::MAX), Some(u32::MAX));
+    Some(())
+}
+
+fn die_earlier(record: &mut Record) -> Option<()> {
+    let (lane, log) = survivor(record)?;
+    let first = reads(log).next()?.span.from;
+    add_fault(record, Harm::Writer(lane), first - 2500 * MILLISECOND, FOREVER)
+}
+
+/// Long after the run, where no real fault excuses it.
+fn stall(record: &mut Record, harm: Harm, milliseconds: i64) -> Option<()> {
+    let from = audit(record)?.span.to + 100 * SECOND;
+    let span = Span { from, to: from + milliseconds * MILLISECOND };
+    survivor(record)?.1.events.push(Event::Stall { span, update: true });
+    record.faults.retain(|fault| fault.span.to < FOREVER);
+    add_fault(record, harm, from, FOREVER)
+}
+
+fn commit_on_two(record: &mut Record) -> Option<()> {
+    let span = commits(survivor(record)?.1).next()?.span;
+    add_fault(record, Harm::TooFew, span.from - SECOND, span.to + SECOND)
+}
+
+fn fail_oddly(record: &mut Record) -> Option<()> {
+    survivor(record).map(|(_, log)| log.events.push(Event::Unexpected("no such table".into())))
+}

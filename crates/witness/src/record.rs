@@ -1,0 +1,286 @@
+//! The record of a run: a file of events for each client, and files of faults, as JSON lines.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{BufWriter, Write};
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+
+use anyhow::{Context, Result, ensure};
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+
+use crate::plan::Shape;
+
+pub const MILLISECOND: i64 = 1_000_000;
+pub const SECOND: i64 = 1000 * MILLISECOND;
+
+/// Unix nanoseconds that never jump. Processes that share `offset` on one machine agree exactly.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]
+pub struct Clock {
+    pub offset: i64,
+}
+
+fn nanoseconds(clock: ClockId) -> i64 {
+    let time = clock_gettime(clock);
+    time.tv_sec * SECOND + time.tv_nsec
+}
+
+impl Clock {
+    pub fn start() -> Clock {
+        Clock { offset: nanoseconds(ClockId::Realtime) - nanoseconds(ClockId::Monotonic) }
+    }
+
+    pub fn now(self) -> i64 {
+        nanoseconds(ClockId::Monotonic) + self.offset
+    }
+
+    pub fn since(self, from: i64) -> Span {
+        Span { from, to: self.now() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
+pub struct Span {
+    pub from: i64,
+    pub to: i64,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
+pub enum Role {
+    Worker {
+        machine: u16,
+        lane: u16,
+    },
+    /// Read everything after the workers had gone.
+    Audit,
+    /// Read everything from a restored checkpoint. Its reads bear the time of the checkpoint.
+    Restored,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub struct Heading {
+    pub shape: Shape,
+    pub role: Role,
+    pub clock: Clock,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
+pub enum Answer {
+    Committed,
+    /// By the condition on this one of the plan's gates.
+    Refused(u8),
+    /// The client said that it did not happen and never will.
+    NeverHappened,
+    /// The run ended before anyone could say.
+    InDoubt,
+}
+
+/// One try at a lane's update `number`.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Attempt {
+    pub book: u16,
+    pub number: u32,
+    /// The most that each of the plan's gates may hold.
+    pub bounds: [u32; 2],
+    pub span: Span,
+    pub answer: Answer,
+    /// Whether the answer came from `Client::outcome`, after `Error::Unknown`.
+    pub asked_later: bool,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Read {
+    pub book: u16,
+    pub pick: u16,
+    /// When the state was chosen: the read itself, or the call that gave its snapshot.
+    pub span: Span,
+    /// Reads by one client with the same number here must show the same state.
+    pub snapshot: Option<u32>,
+    /// Each lane that has committed anything, and how much.
+    pub counts: Box<[(u16, u32)]>,
+    pub authors: Box<[u64]>,
+    /// A hash of all words of the gates, cells and pages.
+    pub digest: u64,
+}
+
+/// An acknowledgement, as it is passed from one worker to another outside the store.
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub struct News {
+    pub book: u16,
+    pub lane: u16,
+    pub number: u32,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub enum Event {
+    Attempt(Attempt),
+    Read(Read),
+    Heard {
+        news: News,
+        at: i64,
+    },
+    /// A long wait for a real answer, through any number of timeouts.
+    Stall {
+        span: Span,
+        update: bool,
+    },
+    /// This process did not run.
+    Frozen(Span),
+    SnapshotTooOld,
+    /// An error or a value that the documents do not allow.
+    Unexpected(String),
+    /// Nothing is missing from this file.
+    Finished,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Harm {
+    /// The worker of this lane stood still throughout.
+    Writer(u16),
+    /// Nodes, links or etcd members failed, within what the cluster must ride out.
+    Cluster,
+    /// etcd had no quorum, so no bound on waits holds.
+    NoRegister,
+    /// Fewer than three nodes ran.
+    TooFew,
+}
+
+/// A fault, from when it was in force until just before it was mended.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Fault {
+    pub name: String,
+    pub harm: Harm,
+    pub span: Span,
+    /// The machines whose workers could not reach the cluster meanwhile.
+    pub cut_off: Vec<u16>,
+}
+
+/// The end of a fault that is never mended.
+pub const FOREVER: i64 = i64::MAX / 2;
+
+impl Fault {
+    pub fn append_to(&self, directory: &Path, source: &str) -> Result<()> {
+        let path = directory.join(format!("{source}.faults"));
+        let mut file = OpenOptions::new().create(true).append(true).open(path)?;
+        Ok(file.write_all((serde_json::to_string(self)? + "\n").as_bytes())?)
+    }
+}
+
+pub fn lane_file(lane: u16) -> String {
+    format!("lane-{lane}.events")
+}
+
+/// Writes one client's file, from any of its threads.
+#[derive(Clone)]
+pub struct Recorder(Arc<Mutex<BufWriter<File>>>);
+
+impl Recorder {
+    pub fn create(directory: &Path, heading: Heading) -> Result<Recorder> {
+        let name = match heading.role {
+            Role::Worker { lane, .. } => lane_file(lane),
+            Role::Audit => "audit.events".into(),
+            Role::Restored => "restored.events".into(),
+        };
+        fs::create_dir_all(directory)?;
+        let mut file = File::create_new(directory.join(&name)).with_context(|| format!("creating {name}"))?;
+        postcard::to_io(&heading, &mut file)?;
+        Ok(Recorder(Arc::new(Mutex::new(BufWriter::with_capacity(1 << 16, file)))))
+    }
+
+    pub fn note(&self, event: &Event) {
+        postcard::to_io(event, &mut *self.0.lock().unwrap()).expect("the record cannot be written");
+    }
+
+    pub fn flush(&self) {
+        self.0.lock().unwrap().flush().expect("the record cannot be written");
+    }
+
+    pub fn finish(&self) {
+        self.note(&Event::Finished);
+        self.flush();
+    }
+}
+
+#[derive(Clone)]
+pub struct Log {
+    pub heading: Heading,
+    pub events: Vec<Event>,
+}
+
+impl Log {
+    pub fn is_finished(&self) -> bool {
+        self.events.iter().rev().any(|event| matches!(event, Event::Finished))
+    }
+
+    /// A killed worker's file may end in the middle of an event, or even of its heading.
+    fn parse(bytes: &[u8]) -> Result<Option<Log>> {
+        let Ok((heading, mut rest)) = postcard::take_from_bytes(bytes) else { return Ok(None) };
+        let mut events = Vec::new();
+        loop {
+            match postcard::take_from_bytes(rest) {
+                Ok((event, after)) => {
+                    events.push(event);
+                    rest = after;
+                }
+                Err(postcard::Error::DeserializeUnexpectedEnd) => break,
+                Err(error) => return Err(error.into()),
+            }
+        }
+        events.shrink_to_fit();
+        Ok(Some(Log { heading, events }))
+    }
+}
+
+#[derive(Clone)]
+pub struct Record {
+    pub shape: Shape,
+    pub logs: Vec<Log>,
+    pub faults: Vec<Fault>,
+}
+
+impl Record {
+    pub fn load(directory: &Path) -> Result<Record> {
+        let (mut logs, mut faults) = (Vec::new(), Vec::<Fault>::new());
+        let mut paths =
+            fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+        paths.sort();
+        for path in paths {
+            let context = || format!("reading {}", path.display());
+            match path.extension().and_then(|extension| extension.to_str()) {
+                Some("events") => logs.extend(Log::parse(&fs::read(&path)?).with_context(context)?),
+                Some("faults") => {
+                    for line in fs::read_to_string(&path)?.lines() {
+                        faults.push(serde_json::from_str(line).with_context(context)?);
+                    }
+                }
+                _ => {}
+            }
+        }
+        let shape = logs.first().context("there is no record here")?.heading.shape;
+        ensure!(logs.iter().all(|log| log.heading.shape == shape), "these files are of different runs");
+        faults.sort_by_key(|fault| fault.span.from);
+        Ok(Record { shape, logs, faults })
+    }
+
+    /// Writes a far smaller record, which has all that concerns one book.
+    pub fn write_excerpt(&self, book: u16, directory: &Path) -> Result<()> {
+        for log in &self.logs {
+            let recorder = Recorder::create(directory, log.heading)?;
+            let events = log.events.iter().filter(|event| event.book().is_none_or(|other| other == book));
+            events.for_each(|event| recorder.note(event));
+            recorder.flush();
+        }
+        self.faults.iter().try_for_each(|fault| fault.append_to(directory, "all"))
+    }
+}
+
+impl Event {
+    pub fn book(&self) -> Option<u16> {
+        match self {
+            Event::Attempt(Attempt { book, .. }) | Event::Read(Read { book, .. }) => Some(*book),
+            Event::Heard { news, .. } => Some(news.book),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! A worker process: what both kinds share. It stops itself at a step of a commit when a byte on its
+//! standard input names one, and finishes when that input ends.
+
+mod patient;
+mod pipeline;
+
+use std::io::Read as _;
+use std::net::{SocketAddr, ToSocketAddrs, UdpSocket};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use farline::{Client, CommitStep, Error, Options, Outcome, UpdateId};
+use rustix::process::{Signal, getpid, kill_process};
+
+use crate::crew::Crew;
+use crate::plan::{LIVES, is_patient};
+use crate::record::{Answer, Clock, Event, Heading, MILLISECOND, News, Recorder, Role, SECOND, Span};
+use crate::tables::Tables;
+
+/// Shorter waits and pauses are not recorded.
+const NOTABLE: i64 = 200 * MILLISECOND;
+/// How long answers are awaited once the run is over.
+const PATIENCE_AT_END: i64 = 20 * SECOND;
+const NO_STEP: u8 = u8::MAX;
+
+static STOP_AT_STEP: AtomicU8 = AtomicU8::new(NO_STEP);
+static ENDING: AtomicBool = AtomicBool::new(false);
+
+struct Worker {
+    crew: Crew,
+    lane: u16,
+    clock: Clock,
+    client: Client,
+    tables: Tables,
+    recorder: Recorder,
+    socket: UdpSocket,
+    peers: Vec<SocketAddr>,
+    give_up_at: Option<i64>,
+}
+
+pub fn run(crew: Crew, lane: u16, clock: Clock) -> Result<()> {
+    let (shape, worker) = (crew.shape, lane / LIVES);
+    let role = Role::Worker { machine: crew.machine, lane };
+    let recorder = Recorder::create(&crew.record, Heading { shape, role, clock })?;
+    thread::spawn(take_orders);
+    let watching = recorder.clone();
+    thread::spawn(move || watch_for_pauses(&watching, clock));
+
+    let socket = UdpSocket::bind(("0.0.0.0", crew.port + worker))?;
+    socket.set_nonblocking(true)?;
+    let peers = (0..shape.workers())
+        .filter(|&other| other != worker && !is_patient(other))
+        .map(|other| {
+            let host = crew.hosts[usize::from(other / shape.workers_each)].as_str();
+            (host, crew.port + other).to_socket_addrs()?.find(SocketAddr::is_ipv4).context("no address")
+        })
+        .collect::<Result<_>>()?;
+
+    let began = clock.now();
+    let (mut client, tables) = loop {
+        match connect(&crew) {
+            Ok(connected) => break connected,
+            Err(Error::TimedOut(_) | Error::Connect { .. }) if !ENDING.load(Relaxed) => {
+                thread::sleep(Duration::from_millis(100));
+            }
+            Err(error) => return Err(error.into()),
+        }
+    };
+    client.set_timeout(timeout_of(lane));
+    let mut this = Worker { crew, lane, clock, client, tables, recorder, socket, peers, give_up_at: None };
+    this.note_wait(began, false);
+    if is_patient(worker) {
+        patient::run(&mut this)?;
+    } else {
+        pipeline::run(&mut this)?;
+    }
+    this.recorder.finish();
+    Ok(())
+}
+
+/// Half of the workers give up early, so that failovers end in `TimedOut` and `Unknown`.
+fn timeout_of(lane: u16) -> Duration {
+    if lane / LIVES % 2 == 1 { Duration::from_millis(700) } else { Options::default().timeout }
+}
+
+fn connect(crew: &Crew) -> farline::Result<(Client, Tables)> {
+    let stop_if_told = |step| {
+        if CommitStep::ALL.get(usize::from(STOP_AT_STEP.load(Relaxed))) == Some(&step) {
+            STOP_AT_STEP.store(NO_STEP, Relaxed);
+            kill_process(getpid(), Signal::STOP).expect("a process may stop itself");
+        }
+    };
+    let options = Options { on_commit_step: Some(Box::new(stop_if_told)), ..Options::default() };
+    let mut client = Client::connect_with(&crew.cluster, options)?;
+    let tables = Tables::open(&mut client, &crew.shape)?;
+    Ok((client, tables))
+}
+
+fn take_orders() {
+    for step in std::io::stdin().lock().bytes().map_while(Result::ok) {
+        STOP_AT_STEP.store(step, Relaxed);
+    }
+    ENDING.store(true, Relaxed);
+}
+
+/// Notes when the whole process stood still, which no wait inside the client can cause.
+fn watch_for_pauses(recorder: &Recorder, clock: Clock) {
+    let mut last = clock.now();
+    loop {
+        thread::sleep(Duration::from_millis(10));
+        let span = clock.since(last);
+        if span.to - span.from > NOTABLE {
+            recorder.note(&Event::Frozen(span));
+        }
+        last = span.to;
+        recorder.flush();
+    }
+}
+
+impl Worker {
+    fn is_ending(&self) -> bool {
+        ENDING.load(Relaxed)
+    }
+
+    fn must_give_up(&mut self) -> bool {
+        let now = self.clock.now();
+        self.is_ending() && now > *self.give_up_at.get_or_insert(now + PATIENCE_AT_END)
+    }
+
+    fn note_wait(&self, from: i64, update: bool) {
+        self.note_span(self.clock.since(from), update);
+    }
+
+    fn note_span(&self, span: Span, update: bool) {
+        if span.to - span.from > NOTABLE {
+            self.recorder.note(&Event::Stall { span, update });
+        }
+    }
+
+    /// Records any error but a timeout, which is the only one that a fault may cause.
+    fn note_error(&self, error: &Error) {
+        if !matches!(error, Error::TimedOut(_)) {
+            self.recorder.note(&Event::Unexpected(error.to_string()));
+        }
+    }
+
+    /// What an update came to, or else what to ask about.
+    fn interpret(&self, result: farline::Result<Outcome>) -> Result<Answer, UpdateId> {
+        match result {
+            Ok(Outcome::Committed) => Ok(Answer::Committed),
+            Ok(Outcome::Refused { condition }) => {
+                Ok(Answer::Refused(condition.try_into().unwrap_or(u8::MAX)))
+            }
+            Err(Error::Unknown { update: Some(id), .. }) => Err(id),
+            Err(error) => {
+                self.note_error(&error);
+                Ok(if error.may_have_happened() { Answer::InDoubt } else { Answer::NeverHappened })
+            }
+        }
+    }
+
+    /// Asks about an unknown outcome. It waits only briefly, since other answers go unseen meanwhile.
+    fn ask(&mut self, update: UpdateId) -> Option<Answer> {
+        self.client.set_timeout(Duration::from_millis(20));
+        let result = self.client.outcome(update);
+        self.client.set_timeout(timeout_of(self.lane));
+        match result {
+            Ok(Some(outcome)) => self.interpret(Ok(outcome)).ok(),
+            Ok(None) => Some(Answer::NeverHappened),
+            Err(Error::Unknown { .. }) => None,
+            Err(error) => {
+                self.recorder.note(&Event::Unexpected(format!("asking for an outcome: {error}")));
+                Some(Answer::InDoubt)
+            }
+        }
+    }
+
+    /// Passes an acknowledgement to some other worker. It may be lost on the way.
+    fn tell(&self, book: u16, number: u32) {
+        let message = (self.crew.shape.seed, News { book, lane: self.lane, number });
+        if let (Some(peer), Ok(bytes)) = (fastrand::choice(&self.peers), postcard::to_stdvec(&message)) {
+            self.socket.send_to(&bytes, peer).ok();
+        }
+    }
+
+    fn hear(&self) -> Option<News> {
+        let mut buffer = [0; 64];
+        let length = self.socket.recv(&mut buffer).ok()?;
+        let (seed, news) = postcard::from_bytes::<(u64, News)>(&buffer[..length]).ok()?;
+        (seed == self.crew.shape.seed).then(|| {
+            self.recorder.note(&Event::Heard { news, at: self.clock.now() });
+            news
+        })
+    }
+}

@@ -1,0 +1,141 @@
+//! The worker that makes blocking calls: transactions, and reads at snapshots that it keeps for long.
+//!
+//! A transaction reads two gates and raises one, so two that commit on the same reading are write skew.
+
+use anyhow::Result;
+use farline::{Error, Outcome, Snapshot, UpdateId};
+
+use super::Worker;
+use crate::plan::{Plan, WHOLE_BOOK};
+use crate::record::{Answer, Attempt, Event, Read, SECOND, Span};
+use crate::tables::gate_id;
+
+/// Transactions keep to so few books that they meet.
+const BOOKS: u16 = 2;
+const KEEP_FOR: i64 = 15 * SECOND;
+
+#[derive(Clone, Copy)]
+struct Held {
+    snapshot: Snapshot,
+    number: u32,
+    taken: Span,
+}
+
+pub fn run(worker: &mut Worker) -> Result<()> {
+    let books = worker.crew.shape.books;
+    let mut committed = vec![0; BOOKS.min(books).into()];
+    let mut kept: Option<Held> = None;
+    for round in (0..).step_by(2) {
+        let book = fastrand::u16(..BOOKS.min(books));
+        if worker.is_ending() || !transact(worker, book, &mut committed[usize::from(book)]) {
+            break;
+        }
+        if let Some(free) = read_latest(worker, book, round) {
+            read_at(worker, free, book);
+        }
+        kept = kept.filter(|held| worker.clock.now() - held.taken.to < KEEP_FOR).or_else(|| {
+            let (snapshot, taken) = persist(worker, true, |worker| worker.client.snapshot())?;
+            Some(Held { snapshot, number: round + 1, taken })
+        });
+        kept = kept.filter(|&held| read_at(worker, held, fastrand::u16(..books)));
+    }
+    Ok(())
+}
+
+/// Repeats a call that times out. Gives its result, and the time of the try that worked.
+fn persist<T>(
+    worker: &mut Worker,
+    update: bool,
+    mut call: impl FnMut(&mut Worker) -> farline::Result<T>,
+) -> Option<(T, Span)> {
+    let began = worker.clock.now();
+    let result = loop {
+        let sent = worker.clock.now();
+        match call(worker) {
+            Ok(value) => break Some((value, worker.clock.since(sent))),
+            Err(Error::SnapshotTooOld) => {
+                worker.recorder.note(&Event::SnapshotTooOld);
+                break None;
+            }
+            // Asking for a snapshot is a change too, if a harmless one.
+            Err(Error::Unknown { .. }) if update => {}
+            Err(error) => worker.note_error(&error),
+        }
+        if worker.must_give_up() {
+            break None;
+        }
+    };
+    worker.note_wait(began, update);
+    result
+}
+
+fn read_latest(worker: &mut Worker, book: u16, number: u32) -> Option<Held> {
+    let pick = fastrand::u16(..);
+    let (records, taken) =
+        persist(worker, false, |worker| worker.client.read_set(worker.tables.select(book, pick)))?;
+    let read = worker.tables.summarise(book, pick, taken, &records);
+    worker.recorder.note(&Event::Read(Read { snapshot: Some(number), ..read }));
+    Some(Held { snapshot: records.snapshot(), number, taken })
+}
+
+/// Whether the snapshot still served.
+fn read_at(worker: &mut Worker, held: Held, book: u16) -> bool {
+    let pick = if fastrand::u8(..8) == 0 { WHOLE_BOOK } else { fastrand::u16(..) };
+    let call = |worker: &mut Worker| worker.client.read_at(held.snapshot, worker.tables.select(book, pick));
+    let Some((records, _)) = persist(worker, false, call) else { return false };
+    let read = worker.tables.summarise(book, pick, held.taken, &records);
+    worker.recorder.note(&Event::Read(Read { snapshot: Some(held.number), ..read }));
+    true
+}
+
+/// Commits the lane's next update. It is false if that stays in doubt, which ends the lane.
+fn transact(worker: &mut Worker, book: u16, committed: &mut u32) -> bool {
+    let (number, lane) = (*committed + 1, worker.lane);
+    let plan = Plan::new(&worker.crew.shape, book, lane, number);
+    let mut waiting_since = worker.clock.now();
+    loop {
+        let (sent, mut bounds, mut last_seen) = (worker.clock.now(), [0; 2], None);
+        let Worker { client, tables, recorder, clock, .. } = &mut *worker;
+        let mut waits = Vec::new();
+        let result = client.transact(|transaction| {
+            for (bound, &gate) in bounds.iter_mut().zip(&plan.gates) {
+                *bound = transaction.get(gate_id(book, gate), tables.gate)? as u32;
+            }
+            // Losing to another transaction is an answer, so the wait starts again.
+            if last_seen.replace(bounds).is_some_and(|earlier| earlier != bounds) {
+                waits.push(clock.since(std::mem::replace(&mut waiting_since, clock.now())));
+            }
+            tables.change(transaction, book, lane, &plan);
+            if transaction.get(gate_id(book, plan.gates[0]), tables.gate)? != u64::from(bounds[0]) + 1 {
+                recorder.note(&Event::Unexpected("a transaction does not see its own change".into()));
+            }
+            Ok(Outcome::Committed)
+        });
+        waits.into_iter().for_each(|span| worker.note_span(span, true));
+        let (answer, asked_later) = match worker.interpret(result) {
+            Ok(answer) => (answer, false),
+            Err(update) => (await_outcome(worker, update), true),
+        };
+        // The order of a transaction's conditions is the client's own affair.
+        let answer = if matches!(answer, Answer::Refused(_)) { Answer::NeverHappened } else { answer };
+        let attempt = Attempt { book, number, bounds, span: worker.clock.since(sent), answer, asked_later };
+        worker.recorder.note(&Event::Attempt(attempt));
+        if answer != Answer::NeverHappened || worker.must_give_up() {
+            worker.note_wait(waiting_since, true);
+            if answer == Answer::Committed {
+                *committed = number;
+                worker.tell(book, number);
+            }
+            return answer == Answer::Committed;
+        }
+    }
+}
+
+fn await_outcome(worker: &mut Worker, update: UpdateId) -> Answer {
+    while !worker.must_give_up() {
+        if let Some(answer) = worker.ask(update) {
+            return answer;
+        }
+    }
+    Answer::InDoubt
+}

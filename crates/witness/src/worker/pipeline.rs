@@ -1,0 +1,206 @@
+//! The worker that makes the load: one update in flight in every book, and reads beside them.
+
+use std::collections::{HashMap, VecDeque};
+use std::time::Duration;
+
+use anyhow::Result;
+use farline::{Comparison, Completion, Records, Update, UpdateId};
+
+use super::Worker;
+use crate::plan::{GATES, Plan};
+use crate::record::{Answer, Attempt, Event, MILLISECOND};
+use crate::tables::gate_id;
+
+const READ_EVERY: i64 = 2 * MILLISECOND;
+const TELL_EVERY: i64 = 5 * MILLISECOND;
+const MOST_READS: usize = 64;
+
+/// How far this worker is in one book.
+#[derive(Clone, Default)]
+struct Progress {
+    committed: u32,
+    /// How often the next update has been refused.
+    refusals: u32,
+    /// The gates are known to hold at least this much.
+    gates: [u64; GATES],
+    bounds: [u32; 2],
+    sent: i64,
+    waiting_since: Option<i64>,
+}
+
+#[derive(Clone, Copy)]
+struct PendingRead {
+    book: u16,
+    pick: u16,
+    sent: i64,
+    waiting_since: i64,
+    then_update: bool,
+}
+
+struct Pipeline<'a> {
+    worker: &'a mut Worker,
+    books: Vec<Progress>,
+    reads: HashMap<u64, PendingRead>,
+    /// The books whose update ended as `Unknown`.
+    doubts: VecDeque<(u16, UpdateId)>,
+    last_tag: u64,
+    last_told: i64,
+}
+
+pub fn run(worker: &mut Worker) -> Result<()> {
+    let book_count = worker.crew.shape.books;
+    let books = vec![Progress::default(); book_count.into()];
+    let mut pipeline =
+        Pipeline { worker, books, reads: HashMap::new(), doubts: VecDeque::new(), last_tag: 0, last_told: 0 };
+    (0..book_count).try_for_each(|book| pipeline.begin(book))?;
+    let mut last_read = 0;
+    while pipeline.worker.client.in_flight() + pipeline.doubts.len() > 0 && !pipeline.worker.must_give_up() {
+        while let Some(news) = pipeline.worker.hear() {
+            pipeline.read_if_room(news.book)?;
+        }
+        let now = pipeline.worker.clock.now();
+        if now - last_read > READ_EVERY {
+            last_read = now;
+            pipeline.read_if_room(fastrand::u16(..book_count))?;
+        }
+        pipeline.worker.client.poll(Duration::from_millis(1));
+        while let Some(completion) = pipeline.worker.client.next_completion() {
+            match completion {
+                Completion::Read { tag, result } => pipeline.finish_read(tag, result)?,
+                Completion::Update { tag, result } => match pipeline.worker.interpret(result) {
+                    Ok(answer) => pipeline.finish_update(tag.try_into()?, answer, false)?,
+                    Err(update) => pipeline.doubts.push_back((tag.try_into()?, update)),
+                },
+            }
+        }
+        pipeline.clear_doubts()?;
+    }
+    pipeline.abandon_the_rest();
+    Ok(())
+}
+
+impl Pipeline<'_> {
+    fn plan(&self, book: u16) -> Plan {
+        let number = self.books[usize::from(book)].committed + 1;
+        Plan::new(&self.worker.crew.shape, book, self.worker.lane, number)
+    }
+
+    fn begin(&mut self, book: u16) -> Result<()> {
+        match (self.worker.is_ending(), self.plan(book).race) {
+            (true, _) => Ok(()),
+            (false, true) => self.read(book, true, None),
+            (false, false) => self.update(book),
+        }
+    }
+
+    /// Each refusal loosens the conditions, so that hot gates refuse often and starve nobody.
+    fn update(&mut self, book: u16) -> Result<()> {
+        let (plan, worker) = (self.plan(book), &mut *self.worker);
+        let progress = &mut self.books[usize::from(book)];
+        let (comparison, slack) = match progress.refusals {
+            0 if plan.race => (Comparison::Equal, 0),
+            refusals => (Comparison::LessOrEqual, fastrand::u64(..4 << (2 * refusals).min(20))),
+        };
+        let mut update = Update::new();
+        for (bound, &gate) in progress.bounds.iter_mut().zip(&plan.gates) {
+            *bound = (progress.gates[gate] + slack).try_into()?;
+            update.require(gate_id(book, gate), worker.tables.gate, comparison, u64::from(*bound));
+        }
+        worker.tables.change(&mut update, book, worker.lane, &plan);
+        progress.sent = worker.clock.now();
+        progress.waiting_since.get_or_insert(progress.sent);
+        Ok(worker.client.submit_update(book.into(), update)?)
+    }
+
+    fn note_attempt(&self, book: u16, answer: Answer, asked_later: bool) {
+        let Progress { committed, bounds, sent, .. } = self.books[usize::from(book)];
+        let span = self.worker.clock.since(sent);
+        let attempt = Attempt { book, number: committed + 1, bounds, span, answer, asked_later };
+        self.worker.recorder.note(&Event::Attempt(attempt));
+    }
+
+    fn clear_doubts(&mut self) -> Result<()> {
+        while let Some((book, update)) = self.doubts.pop_front() {
+            let Some(answer) = self.worker.ask(update) else {
+                self.doubts.push_back((book, update));
+                break;
+            };
+            self.finish_update(book, answer, true)?;
+        }
+        Ok(())
+    }
+
+    fn finish_update(&mut self, book: u16, answer: Answer, asked_later: bool) -> Result<()> {
+        self.note_attempt(book, answer, asked_later);
+        if answer == Answer::NeverHappened {
+            return self.update(book);
+        }
+        let progress = &mut self.books[usize::from(book)];
+        if let Some(since) = progress.waiting_since.take() {
+            self.worker.note_wait(since, true);
+        }
+        match answer {
+            Answer::Committed => {
+                (progress.committed, progress.refusals) = (progress.committed + 1, 0);
+                let now = self.worker.clock.now();
+                if now - self.last_told > TELL_EVERY {
+                    self.last_told = now;
+                    self.worker.tell(book, progress.committed);
+                }
+                self.begin(book)
+            }
+            Answer::Refused(_) => {
+                progress.refusals += 1;
+                self.update(book)
+            }
+            Answer::NeverHappened | Answer::InDoubt => Ok(()),
+        }
+    }
+
+    fn read_if_room(&mut self, book: u16) -> Result<()> {
+        if self.reads.len() < MOST_READS && !self.worker.is_ending() {
+            self.read(book, false, None)?;
+        }
+        Ok(())
+    }
+
+    fn read(&mut self, book: u16, then_update: bool, waiting_since: Option<i64>) -> Result<()> {
+        let (pick, sent) = (fastrand::u16(..), self.worker.clock.now());
+        let waiting_since = waiting_since.unwrap_or(sent);
+        self.last_tag += 1;
+        self.reads.insert(self.last_tag, PendingRead { book, pick, sent, waiting_since, then_update });
+        Ok(self.worker.client.submit_read(self.last_tag, self.worker.tables.select(book, pick))?)
+    }
+
+    fn finish_read(&mut self, tag: u64, result: farline::Result<Records>) -> Result<()> {
+        let Some(PendingRead { book, pick, sent, waiting_since, then_update }) = self.reads.remove(&tag)
+        else {
+            self.worker.recorder.note(&Event::Unexpected(format!("read {tag} completed twice")));
+            return Ok(());
+        };
+        let records = match result {
+            Ok(records) => records,
+            Err(error) => {
+                self.worker.note_error(&error);
+                return self.read(book, then_update, Some(waiting_since));
+            }
+        };
+        let worker = &*self.worker;
+        let read = worker.tables.summarise(book, pick, worker.clock.since(sent), &records);
+        worker.recorder.note(&Event::Read(read));
+        worker.note_wait(waiting_since, false);
+        self.books[usize::from(book)].gates = worker.tables.gates_in(&records);
+        if then_update { self.update(book) } else { Ok(()) }
+    }
+
+    /// What never ended counts with its whole wait.
+    fn abandon_the_rest(&self) {
+        self.reads.values().for_each(|read| self.worker.note_wait(read.waiting_since, false));
+        for (book, progress) in (0..).zip(&self.books) {
+            if let Some(since) = progress.waiting_since {
+                self.note_attempt(book, Answer::InDoubt, false);
+                self.worker.note_wait(since, true);
+            }
+        }
+    }
+}

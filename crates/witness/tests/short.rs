@@ -1,0 +1,81 @@
+//! The short form: one run with faults, its record doctored in every way, and a few seconds of scanning.
+
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+
+use serde_json::Value;
+
+const WITNESS: &str = env!("CARGO_BIN_EXE_farline-witness");
+
+/// The command belongs to another package, which a test of the whole workspace has built.
+fn farline() -> PathBuf {
+    let path = Path::new(WITNESS).with_file_name("farline");
+    assert!(path.exists(), "test the whole workspace, or first run `cargo build -p farline-cli`");
+    path
+}
+
+fn witness(arguments: &str, path: &Path) -> Output {
+    let output = Command::new(WITNESS).args(arguments.split_whitespace()).arg(path).output().unwrap();
+    println!("{}{}", String::from_utf8_lossy(&output.stderr), String::from_utf8_lossy(&output.stdout));
+    output
+}
+
+fn number(figures: &Value, name: &str) -> u64 {
+    figures[name].as_u64().unwrap_or(0)
+}
+
+fn namespaces_work() -> bool {
+    let script = "PATH=$PATH:/usr/sbin:/sbin; ip link add name near type veth peer name far &&
+        ip rule add to 10.0.0.1 blackhole && echo 1 > /proc/sys/net/ipv4/ip_forward";
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child", "sh", "-c", script]);
+    command.output().is_ok_and(|output| output.status.success())
+}
+
+fn run_with_faults(directory: &Path) {
+    let mut command = Command::new(WITNESS);
+    command.args(["local", "--books", "4", "--seconds-between-faults", "12"]);
+    command.args(["--seed", &fastrand::u32(..).to_string()]);
+    if namespaces_work() {
+        command.args(["--scenes", "calm,kill-two,partition,old-disk,kill-etcd-leader"]);
+    } else {
+        println!("there are no network namespaces here, so a pause stands in for the partition");
+        command.args(["--scenes", "calm,kill-two,pause,old-disk,kill-etcd-leader", "--loopback"]);
+    }
+    let output = command.arg("--farline").arg(farline()).arg("--directory").arg(directory).output().unwrap();
+    let (report, log) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    assert!(output.status.success(), "{command:?} failed, and its record is kept:\n{log}{report}");
+    let report: Value = serde_json::from_str(&report).unwrap();
+    let evidence = [
+        "reads",
+        "reads_at_snapshots",
+        "updates_committed",
+        "updates_refused",
+        "transactions_committed",
+        "acknowledgements_passed",
+    ];
+    for name in evidence {
+        assert!(number(&report["counts"], name) >= 50, "too few {name}: {report}");
+    }
+}
+
+fn scan() {
+    let output = witness("scan --seconds 3 --readers 2 --farline", &farline());
+    assert!(output.status.success());
+    let figures: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert!(number(&figures, "tears_caught") > 0, "no read met a write: {figures}");
+
+    let output = witness("scan --plant --reads 100000 --readers 1 --farline", &farline());
+    assert_eq!(output.status.code(), Some(1), "a torn record was not reported");
+}
+
+/// One test, so that the scan does not take the cores from the run whose waits are judged.
+#[test]
+fn a_short_run_keeps_every_promise_and_planted_faults_are_caught() {
+    let scratch = tempfile::tempdir().unwrap().keep();
+    let directory = scratch.join("run");
+    run_with_faults(&directory);
+    assert!(witness("plant", &directory).status.success(), "the record is kept in {}", directory.display());
+    std::fs::remove_dir_all(scratch).unwrap();
+    scan();
+}
