@@ -90,6 +90,8 @@ impl Moves {
     /// Starts all that is due and has room. Returns when the next is due, if there is room for it.
     pub fn start_due(&mut self, driver: &mut Driver) -> Result<Option<u64>> {
         driver.record_moves(std::mem::take(&mut self.committed));
+        // Operations end in about the order that they start, so all that is kept by tag is then met in order.
+        self.free_tags.sort();
         while let Some(&tag) = self.free_tags.last().filter(|_| driver.is_running()) {
             let mut due_ns = driver.now_ns;
             if let Some(arrivals) = &mut self.arrivals {

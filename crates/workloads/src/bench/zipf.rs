@@ -5,16 +5,45 @@
 
 use std::ops::Range;
 
-use rand::RngExt;
+use rand::Rng;
 use rand::rngs::SmallRng;
-use rand_distr::weighted::WeightedAliasIndex;
 
 /// Ranks `0..size`, where rank `r` has weight `(r + 1)^-exponent`.
 pub struct Zipf {
     /// The first rank of each band, and then `size`.
     bounds: Vec<u64>,
     weights: Vec<f64>,
-    bands: WeightedAliasIndex<f64>,
+    columns: Vec<Column>,
+}
+
+/// One of the equally likely columns of Walker's alias method. A library's would branch on every draw.
+#[derive(Clone, Copy)]
+struct Column {
+    /// The chance of the first band, as a share of 2^64.
+    threshold: u64,
+    bands: [u32; 2],
+}
+
+fn columns(weights: &[f64]) -> Vec<Column> {
+    let mean = weights.iter().sum::<f64>() / weights.len() as f64;
+    let mut left: Vec<f64> = weights.iter().map(|weight| weight / mean).collect();
+    let mut columns: Vec<_> =
+        (0..weights.len() as u32).map(|band| Column { threshold: 0, bands: [band; 2] }).collect();
+    let (mut light, mut heavy): (Vec<_>, Vec<_>) = (0..left.len()).partition(|&band| left[band] < 1.0);
+    while let (Some(band), Some(&donor)) = (light.pop(), heavy.last()) {
+        columns[band] =
+            Column { threshold: (left[band] * u64::MAX as f64) as u64, bands: [band as u32, donor as u32] };
+        left[donor] -= 1.0 - left[band];
+        light.extend(heavy.pop_if(|_| left[donor] < 1.0));
+    }
+    columns
+}
+
+/// A number below `bound` from a random word, and what is left of the word's randomness.
+#[inline]
+fn scale(word: u64, bound: u64) -> (u64, u64) {
+    let product = u128::from(word) * u128::from(bound);
+    ((product >> 64) as u64, product as u64)
 }
 
 impl Zipf {
@@ -28,15 +57,15 @@ impl Zipf {
             _ => integral(band[1]) - integral(band[0]),
         };
         let weights: Vec<f64> = bounds.windows(2).map(weight).collect();
-        let bands =
-            WeightedAliasIndex::new(weights.clone()).expect("there is a band, and weights are positive");
-        Self { bounds, weights, bands }
+        Self { columns: columns(&weights), bounds, weights }
     }
 
     #[inline]
     pub fn draw(&self, random: &mut SmallRng) -> u64 {
-        let band = random.sample(&self.bands);
-        random.random_range(self.bounds[band]..self.bounds[band + 1])
+        let (column, chance) = scale(random.next_u64(), self.columns.len() as u64);
+        let column = &self.columns[column as usize];
+        let band = column.bands[usize::from(chance >= column.threshold)] as usize;
+        self.bounds[band] + scale(random.next_u64(), self.bounds[band + 1] - self.bounds[band]).0
     }
 
     /// Deals `0..members` out to the ranks in proportion to their weights.
