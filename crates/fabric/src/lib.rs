@@ -38,6 +38,6 @@ pub use endpoint::Endpoint;
 pub use handshake::Secret;
 pub use link::set_source_address;
 pub use memory::{Key, Memory, RegionId, Registry};
-pub use region::{LINE_BYTES, LINE_WORDS, Line, Region};
+pub use region::{LINE_BYTES, LINE_WORDS, Line, Region, prefetch_all};
 pub use verbs::{Fault, Outbox, Peer, Request, Tag};
 pub use waker::Waker;

@@ -300,6 +300,16 @@ fn relax(tries: &mut u32) {
     if *tries < 64 { std::hint::spin_loop() } else { std::thread::yield_now() }
 }
 
+/// Starts fetching ordinary memory into the processor's cache.
+#[inline]
+pub fn prefetch_all<T>(items: &[T]) {
+    items
+        .iter()
+        .step_by((LINE_BYTES as usize / size_of::<T>()).max(1))
+        .chain(items.last())
+        .for_each(prefetch);
+}
+
 #[inline]
 fn prefetch<T>(target: &T) {
     #[cfg(target_arch = "x86_64")]

@@ -4,6 +4,7 @@ use crate::connection::Connection;
 use crate::{
     CLUSTER_VARIABLE, Error, Options, Outcome, RecordId, Records, Result, Snapshot, Table, Update, UpdateId,
 };
+use farline_protocol::Time;
 use farline_protocol::client::{Done, Failure, READ_WORDS_MAX, Token};
 use farline_protocol::ids::TableId;
 use farline_protocol::table::Place;
@@ -259,7 +260,7 @@ impl Client {
         if places.iter().map(|place| place.record_words()).sum::<usize>() > READ_WORDS_MAX {
             return Err(Error::Invalid(format!("one read returns at most {} GiB", READ_WORDS_MAX >> 27)));
         }
-        let deadline = self.connection.deadline();
+        let deadline = self.deadline(token);
         self.connection.session.read(token, deadline, &places, at.map(|at| at.0));
         self.places = places;
         Ok(())
@@ -277,9 +278,19 @@ impl Client {
             )));
         }
         self.check_places(update.steps.iter().map(|step| step.place))?;
-        let deadline = self.connection.deadline();
-        self.connection.session.update(token, deadline, update.steps);
+        let deadline = self.deadline(token);
+        self.connection.session.update(token, deadline, &update.steps);
         Ok(())
+    }
+
+    /// Submitted operations come by the million, and an exact clock would be a cost to each.
+    #[inline]
+    fn deadline(&self, token: Token) -> Time {
+        if token.serial & AWAITED == 0 {
+            self.connection.rough_deadline()
+        } else {
+            self.connection.deadline()
+        }
     }
 
     #[inline]

@@ -1,5 +1,6 @@
 //! Runs a session on real sockets and a real clock.
 
+use crate::clock::Clock;
 use crate::interrupt::{INTERRUPT_INTERVAL, Interrupt};
 use crate::route::Route;
 use crate::{CommitStep, Error, Result, random};
@@ -9,7 +10,7 @@ use farline_protocol::client::Session;
 use farline_protocol::ids::Epoch;
 use farline_protocol::map::Registered;
 use farline_register::{ClusterName, host_name};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// The environment variable that names a cluster.
 pub const CLUSTER_VARIABLE: &str = "FARLINE_CLUSTER";
@@ -47,7 +48,7 @@ pub(crate) struct Connection {
     pub register_failure: Option<String>,
     interrupt: Option<Interrupt>,
     outbox: Outbox,
-    origin: Instant,
+    clock: Clock,
     /// The map for which the relay was chosen.
     routed_epoch: Option<Epoch>,
 }
@@ -63,7 +64,7 @@ impl Connection {
         let name: ClusterName = cluster.parse().map_err(|error| fail(&error))?;
         let secret = Secret::from_bytes(name.secret().map_err(|error| fail(&error))?)
             .with_tls(name.uses_tls().map_err(|error| fail(&error))?);
-        let (origin, mut register) = (Instant::now(), name.register());
+        let (clock, mut register) = (Clock::start(), name.register());
         let (mut register_failure, mut interrupt) = (None, options.is_interrupted.take().map(Interrupt::new));
         let addresses = loop {
             let reason = match register.read() {
@@ -85,7 +86,7 @@ impl Connection {
                     }
                 },
             };
-            if origin.elapsed() >= options.timeout || interrupt.as_mut().is_some_and(Interrupt::has_come) {
+            if clock.now() >= options.timeout || interrupt.as_mut().is_some_and(Interrupt::has_come) {
                 return Err(fail(&reason));
             }
             std::thread::sleep(Duration::from_millis(20));
@@ -101,19 +102,24 @@ impl Connection {
             register_failure,
             interrupt,
             outbox,
-            origin,
+            clock,
             routed_epoch: None,
         })
     }
 
     pub fn now(&self) -> Time {
-        self.origin.elapsed()
+        self.clock.now()
     }
 
-    /// The deadline for an operation that is submitted now.
-    #[inline]
+    /// The deadline for an operation that starts now.
     pub fn deadline(&self) -> Time {
         self.now().saturating_add(self.options.timeout)
+    }
+
+    /// The same to within a few milliseconds, at a fraction of the cost.
+    #[inline]
+    pub fn rough_deadline(&self) -> Time {
+        self.clock.roughly_now().saturating_add(self.options.timeout)
     }
 
     pub fn is_interrupted(&mut self) -> bool {

@@ -28,6 +28,7 @@ mod bulk;
 mod catalog;
 mod checkpoint;
 mod client;
+mod clock;
 mod connection;
 mod errands;
 mod error;

@@ -85,7 +85,7 @@ impl Update {
         self.push_bytes(table.shape().place(id), 0, record, |_| Action::Plain(Change::Set))
     }
 
-    #[inline]
+    #[inline(always)]
     fn push<T: FieldType>(
         &mut self,
         id: u64,
@@ -93,16 +93,25 @@ impl Update {
         value: T::Value<'_>,
         action: impl Fn(bool) -> Action,
     ) -> &mut Self {
-        T::encode(value, |bytes| {
-            if bytes.len() != usize::from(field.bytes) {
-                return self.complain(field, format!("holds {} bytes, not {}", field.bytes, bytes.len()));
-            }
-            self.push_bytes(field.shape.place(id), field.offset.into(), bytes, action)
-        })
+        T::encode(
+            value,
+            #[inline(always)]
+            |bytes| {
+                if bytes.len() != usize::from(field.bytes) {
+                    return self.complain_of_size(field, bytes.len());
+                }
+                let (place, offset) = (field.shape.place(id), usize::from(field.offset));
+                if offset % 8 + bytes.len() > 8 {
+                    return self.push_bytes(place, offset, bytes, action);
+                }
+                self.steps.push(step(place, offset, bytes, action(true)));
+                self
+            },
+        )
     }
 
     /// Adds a step for each word that the bytes overlap. `action` is told whether it is the last.
-    #[inline]
+    #[inline(never)]
     fn push_bytes(
         &mut self,
         place: Place,
@@ -117,6 +126,11 @@ impl Update {
         }
         self.steps.push(step(place, offset, bytes, action(true)));
         self
+    }
+
+    #[cold]
+    fn complain_of_size<T>(&mut self, field: Field<T>, bytes: usize) -> &mut Self {
+        self.complain(field, format!("holds {} bytes, not {bytes}", field.bytes))
     }
 
     #[cold]

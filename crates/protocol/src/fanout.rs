@@ -38,6 +38,10 @@ impl Fanout {
         &self.parts[..self.used]
     }
 
+    pub fn parts_mut(&mut self) -> &mut [Part] {
+        &mut self.parts[..self.used]
+    }
+
     #[inline(always)]
     pub fn push(&mut self, member: MemberIndex, place: Place, offset: u64, item: u32) {
         let row = self.filling.iter().position(|(table, _)| *table == place.table);

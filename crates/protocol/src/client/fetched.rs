@@ -40,9 +40,10 @@ pub(super) struct Entry {
 }
 
 impl Entry {
+    /// Its start is set when the round is sealed.
     #[inline]
-    pub fn new(place: Place, start: u32) -> Entry {
-        Entry { start, table: place.table, record_bytes: place.record_bytes }
+    pub fn new(place: Place) -> Entry {
+        Entry { start: 0, table: place.table, record_bytes: place.record_bytes }
     }
 }
 

@@ -17,7 +17,7 @@ use crate::map::Map;
 use crate::message::{Answer, Description, FOUNDED_ANEW, Question};
 use crate::table::Place;
 use crate::tags;
-use crate::update::{Outcome, Steps};
+use crate::update::{Outcome, Step};
 use farline_fabric::{Fault, Outbox, Peer, Tag};
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -210,7 +210,7 @@ impl Session {
     }
 
     /// Carries out an update as one step. Its places must be in range, and in known tables.
-    pub fn update(&mut self, token: Token, deadline: Time, steps: Steps) {
+    pub fn update(&mut self, token: Token, deadline: Time, steps: &[Step]) {
         self.writer.submit(token, deadline, steps);
     }
 

@@ -124,7 +124,7 @@ impl Cluster {
             ];
             // The client library checks these, against what it has been told.
             if places.iter().all(|place| place.record_words() == 12) {
-                session.update(token, deadline, steps.into_iter().collect());
+                session.update(token, deadline, &steps);
                 session.read(token, deadline, &places, None);
             }
         }

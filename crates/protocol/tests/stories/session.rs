@@ -79,7 +79,7 @@ impl Client {
     fn update(&mut self, steps: usize) {
         let action = update::Action::Plain(Change::Set);
         let step = Step { place: SHAPE.place(0), operand: 1, span: Span::new(0, 8), action };
-        self.session.update(TOKEN, Time::MAX, std::iter::repeat_n(step, steps).collect());
+        self.session.update(TOKEN, Time::MAX, &vec![step; steps]);
     }
 
     fn read_at(&mut self, cluster: u64, epoch: u32) -> Option<Done> {
@@ -250,7 +250,7 @@ fn outcome_without_the_lock(stamps: [u64; 2]) -> Option<Outcome> {
     let step = |offset, action| Step { place, operand: 0, span: Span::new(offset, 8), action };
     let unequal = update::Action::Test(Comparison::Unequal, update::Collation::Bytes);
     let steps = [step(40, update::Action::TestPrefix), step(48, unequal)];
-    client.session.update(TOKEN, Time::MAX, steps.into_iter().collect());
+    client.session.update(TOKEN, Time::MAX, &steps);
     client.run_with(50, |verb| match verb.action {
         Action::Read { words, .. } if words == slot::words(12) => {
             stamps.into_iter().flat_map(stamped).collect()

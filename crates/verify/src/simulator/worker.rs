@@ -165,7 +165,7 @@ impl Worker {
                 Some(at.map_or(Request::Read, |(first, _)| Request::ReadAt(first)))
             }
             Job::Update(conditions, additions) => {
-                self.session.update(token, deadline, workload.tables.steps(conditions, additions));
+                self.session.update(token, deadline, &workload.tables.steps(conditions, additions));
                 Some(Request::Update { conditions: conditions.clone(), additions: additions.clone() })
             }
             &Job::Keep(keep) => {

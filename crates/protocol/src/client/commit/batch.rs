@@ -4,7 +4,7 @@
 //! batch. A batch never waits for a lock. An update that misses one is refused if its condition is
 //! already false, and otherwise tries once more and then goes to the combiner.
 
-use super::{Pending, Queues};
+use super::{PREFETCH_AHEAD, Pending, Queues};
 use crate::activity::Testimony;
 use crate::client::{Failure, Shared, View, purpose};
 use crate::fanout::Fanout;
@@ -13,7 +13,7 @@ use crate::inbox::{Changes, Posts, Stay};
 use crate::slot::{self, LOCK_OFFSET, Lock};
 use crate::update::{Action, Change, Outcome, failed_condition, is_a_race};
 use crate::{Time, layout, tags};
-use farline_fabric::{LINE_WORDS, Outbox};
+use farline_fabric::{LINE_WORDS, Outbox, prefetch_all};
 use smallvec::SmallVec;
 
 /// By its second try the holder that it met has finished, so a further loss means a hot record.
@@ -47,7 +47,7 @@ struct Wanted {
 
 #[derive(Debug)]
 struct Admitted {
-    pending: Box<Pending>,
+    pending: Pending,
     /// Where the records of its steps begin in `Batch::uses`.
     first_use: u32,
     /// `None` until it is decided, and afterwards if it is to try again.
@@ -101,15 +101,20 @@ impl Batch {
     }
 
     #[inline]
-    pub fn admit(&mut self, pending: Box<Pending>) {
+    pub fn admit(&mut self, pending: Pending) {
         let first_use = self.uses.len() as u32;
-        let mut last = None;
+        // The steps of a transfer alternate between two records.
+        let mut last_two = [None; 2];
         for step in &pending.steps {
-            let record = match last {
-                Some((place, record)) if place == step.place => record,
-                _ => self.changes.record(step.place),
+            let record = match last_two {
+                [Some((place, record)), _] if place == step.place => record,
+                [_, Some((place, record))] if place == step.place => record,
+                [last, _] => {
+                    let record = self.changes.record(step.place);
+                    last_two = [Some((step.place, record)), last];
+                    record
+                }
             };
-            last = Some((step.place, record));
             self.uses.push(record);
             if record as usize == self.locks.len() {
                 self.locks.push(NOT_LOCKED);
@@ -192,13 +197,20 @@ impl Batch {
         queues: &mut Queues,
     ) {
         let mut admitted = std::mem::replace(&mut self.admitted, std::mem::take(&mut self.spare));
-        for mut update in admitted.drain(..) {
+        let mut updates = admitted.drain(..);
+        while let Some(mut update) = updates.next() {
+            updates
+                .as_slice()
+                .get(PREFETCH_AHEAD)
+                .into_iter()
+                .for_each(|later| prefetch_all(&later.pending.steps));
             if self.decide(shared, &mut update) {
                 queues.forward(shared, &mut self.parcel, update.pending);
             } else {
                 self.admitted.push(update);
             }
         }
+        drop(updates);
         self.spare = admitted;
         for wanted in &self.wanted {
             // Only the applier may free a lock, so every lock that was taken gets an entry.
@@ -305,7 +317,10 @@ impl Batch {
     pub fn report(&mut self, shared: &mut Shared, queues: &mut Queues) {
         for Admitted { pending, outcome, .. } in self.admitted.drain(..) {
             match outcome {
-                Some(outcome) => pending.report(shared, outcome),
+                Some(outcome) => {
+                    pending.report(shared, outcome);
+                    queues.spare_steps.keep(pending.steps);
+                }
                 None => queues.try_again(shared, pending),
             }
         }

@@ -6,6 +6,7 @@
 mod batch;
 mod hot;
 mod receipt;
+mod spare;
 
 use super::control::{self, RETRY_INTERVAL};
 use super::{Done, Failure, STALL_BEFORE_DOUBT, Shared, Token, View, purpose};
@@ -16,15 +17,18 @@ use crate::ledger::Account;
 use crate::message::{self, Answer, Description, Order, Question, TOO_FEW_MACHINES};
 use crate::parcel::{self, Verdict};
 use crate::tags::{self, Label};
-use crate::update::{BatchRoom, Outcome, Steps, is_a_race};
+use crate::update::{BatchRoom, Outcome, Step, is_a_race};
 use crate::{HashMap, Time};
 use batch::{Batch, Stage};
 use farline_fabric::rules::Rule;
-use farline_fabric::{Fault, Outbox};
+use farline_fabric::{Fault, Outbox, prefetch_all};
 use hot::HotRecords;
 use receipt::Receipts;
+use spare::SpareSteps;
 use std::collections::VecDeque;
 
+/// Between two passes over a batch its steps leave the cache, so they are asked for this many updates ahead.
+const PREFETCH_AHEAD: usize = 4;
 /// No batch starts while the updates under way outnumber the waiting ones by more than this.
 const UNDER_WAY_PER_WAITING_MAX: usize = 4;
 
@@ -52,7 +56,7 @@ impl CommitStep {
 struct Pending {
     token: Token,
     deadline: Time,
-    steps: Steps,
+    steps: Vec<Step>,
     /// How often it has found a lock taken.
     losses: u8,
     /// The caller has been told that the outcome is unknown, so it must never be tried again.
@@ -84,19 +88,20 @@ impl Pending {
 /// Where updates are while they are in no batch.
 #[derive(Debug, Default)]
 struct Queues {
-    waiting: VecDeque<Box<Pending>>,
+    waiting: VecDeque<Pending>,
     /// Bound for the combiner, in order, once this writer has fewer updates with it.
-    overflow: VecDeque<Box<Pending>>,
+    overflow: VecDeque<Pending>,
     /// With the combiner.
-    forwarded: HashMap<Ticket, Box<Pending>>,
+    forwarded: HashMap<Ticket, Pending>,
     forwarded_steps: usize,
     last_ticket: Ticket,
     hot: HotRecords,
+    spare_steps: SpareSteps,
 }
 
 impl Queues {
     /// For an update that is known not to have happened.
-    fn try_again(&mut self, shared: &mut Shared, pending: Box<Pending>) {
+    fn try_again(&mut self, shared: &mut Shared, pending: Pending) {
         if pending.overdue {
             shared.done.push_back(Done::Late(pending.token, None))
         } else {
@@ -115,7 +120,7 @@ impl Queues {
 
     /// Puts an update in `parcel`, or else behind those that wait for their turn.
     #[inline]
-    fn forward(&mut self, shared: &mut Shared, parcel: &mut Vec<u64>, pending: Box<Pending>) {
+    fn forward(&mut self, shared: &mut Shared, parcel: &mut Vec<u64>, pending: Pending) {
         if self.overflow.is_empty() && self.may_forward() {
             self.pack(shared, parcel, pending)
         } else {
@@ -124,7 +129,7 @@ impl Queues {
     }
 
     #[inline]
-    fn pack(&mut self, shared: &mut Shared, parcel: &mut Vec<u64>, pending: Box<Pending>) {
+    fn pack(&mut self, shared: &mut Shared, parcel: &mut Vec<u64>, pending: Pending) {
         shared.counters.forwarded += 1;
         self.last_ticket = Ticket(self.last_ticket.0.wrapping_add(1));
         parcel::push(parcel, self.last_ticket, &pending.steps);
@@ -136,6 +141,7 @@ impl Queues {
         if let Some(pending) = self.forwarded.remove(&verdict.ticket) {
             self.forwarded_steps -= pending.steps.len();
             pending.report(shared, verdict.outcome);
+            self.spare_steps.keep(pending.steps);
         }
     }
 }
@@ -163,14 +169,9 @@ pub struct Writer {
 
 impl Writer {
     #[inline]
-    pub fn submit(&mut self, token: Token, deadline: Time, steps: Steps) {
-        self.queues.waiting.push_back(Box::new(Pending {
-            token,
-            deadline,
-            steps,
-            losses: 0,
-            overdue: false,
-        }));
+    pub fn submit(&mut self, token: Token, deadline: Time, steps: &[Step]) {
+        let steps = self.queues.spare_steps.copy(steps);
+        self.queues.waiting.push_back(Pending { token, deadline, steps, losses: 0, overdue: false });
     }
 
     pub fn is_idle(&self) -> bool {
@@ -357,6 +358,7 @@ impl Writer {
         }
         queues.hot.expire(shared.now);
         while let Some(pending) = queues.waiting.pop_front_if(|next| room.take(next.steps.len())) {
+            queues.waiting.get(PREFETCH_AHEAD).into_iter().for_each(|later| prefetch_all(&later.steps));
             if queues.hot.are_locked_by(&pending.steps) && !is_a_race(&pending.steps) {
                 queues.forward(shared, &mut batch.parcel, pending)
             } else {

@@ -7,7 +7,7 @@ use super::{PAUSE_AFTER_FAULT, ROUND_RECORDS, Read};
 use crate::client::fetched::{Buffer, Entry, Fetched, Snapshot};
 use crate::client::{Done, Shared, View, purpose};
 use crate::fanout::Fanout;
-use crate::ids::{CutNumber, MemberIndex, ShardId};
+use crate::ids::{CutNumber, MemberIndex, ShardId, TableId};
 use crate::layout::{self, BOARD, HISTORY, board};
 use crate::map::Map;
 use crate::slot::{self, Ring};
@@ -39,22 +39,29 @@ pub enum Progress {
     Broken,
 }
 
-/// Remembers where recently added records went, so that a hot one is fetched once. It may forget.
+/// Remembers the entries of recently added records, so that a hot one is fetched once. It may forget.
 #[derive(Debug)]
-pub struct Recent {
-    generation: u64,
-    cells: Box<[(u64, Place, u32)]>,
+pub struct Recent(Box<[Noted; 1 << RECENT_BITS]>);
+
+#[derive(Clone, Copy, Debug)]
+struct Noted {
+    offset: u64,
+    table: TableId,
+    entry: u32,
 }
+
+/// No slot has this offset.
+const NOTHING: Noted = Noted { offset: u64::MAX, table: TableId(0), entry: 0 };
 
 impl Default for Recent {
     fn default() -> Recent {
-        Recent { generation: 0, cells: vec![(0, Place::default(), 0); 1 << RECENT_BITS].into() }
+        Recent(Box::new([NOTHING; _]))
     }
 }
 
 impl Recent {
     pub fn forget(&mut self) {
-        self.generation += 1;
+        self.0.fill(NOTHING);
     }
 }
 
@@ -95,8 +102,10 @@ pub struct Round {
     /// How many trips it has made, and when the last untimed one ended.
     trips: u32,
     timed_from: Time,
-    /// Its items are starts in the buffer.
+    /// Its items are entries until the round is sealed, and then starts in the buffer.
     fanout: Fanout,
+    /// Each entry whose record an earlier one fetches, and that one.
+    repeats: Vec<(u32, u32)>,
     /// Members that are asked only how far they are.
     probes: Vec<MemberIndex>,
     sequencer: MemberIndex,
@@ -108,13 +117,12 @@ pub struct Round {
     next_try: Time,
     unsettled: Vec<Unsettled>,
     buffer: Buffer,
-    used_words: usize,
     end: Option<Progress>,
 }
 
 impl Round {
     pub fn begin(&mut self, shared: &mut Shared, at: Option<Snapshot>, closed: CutNumber, buffer: Buffer) {
-        (self.started, self.at, self.buffer, self.used_words, self.end) = (shared.now, at, buffer, 0, None);
+        (self.started, self.at, self.buffer, self.end) = (shared.now, at, buffer, None);
         (self.floor, self.state) = at.map_or((closed, CutNumber(u64::MAX)), |at| (at.cut, at.cut));
         self.buffer.entries.clear();
         self.unsettled.clear();
@@ -142,38 +150,52 @@ impl Round {
     #[inline]
     pub fn add(&mut self, read: Read, map: &Map, recent: &mut Recent) {
         let first = self.buffer.entries.len();
-        if read.places.len() > recent.cells.len() {
+        self.buffer.entries.extend(read.places.iter().map(|&place| Entry::new(place)));
+        let places = read.places.iter().zip(first as u32..);
+        if read.places.len() > recent.0.len() {
             // It would overrun the cells, and pay for each look with few finds.
-            let mut start = self.used_words as u32;
-            self.buffer.entries.extend(read.places.iter().map(|&place| {
-                let entry = Entry::new(place, start);
-                self.fanout.push(map.primary(place.shard), place, place.offset, start);
-                start += place.record_words() as u32;
-                entry
-            }));
-            self.used_words = start as usize;
-            return self.reads.push((read, first));
-        }
-        for &place in &read.places {
-            let cell = &mut recent.cells
-                [(place.offset.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> (64 - RECENT_BITS)) as usize];
-            if (cell.0, cell.1) != (recent.generation, place) {
-                *cell = (recent.generation, place, self.used_words as u32);
-                self.fanout.push(map.primary(place.shard), place, place.offset, cell.2);
-                self.used_words += place.record_words();
+            places.for_each(|(&place, entry)| {
+                self.fanout.push(map.primary(place.shard), place, place.offset, entry)
+            });
+        } else {
+            for (&place @ Place { offset, table, .. }, entry) in places {
+                let cell = &mut recent.0
+                    [(offset.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> (64 - RECENT_BITS)) as usize];
+                if (cell.offset, cell.table) == (offset, table) {
+                    self.repeats.push((entry, cell.entry));
+                } else {
+                    *cell = Noted { offset, table, entry };
+                    self.fanout.push(map.primary(place.shard), place, offset, entry);
+                }
             }
-            self.buffer.entries.push(Entry::new(place, cell.2));
         }
         self.reads.push((read, first));
     }
 
+    /// Gives the records room in the order in which they will arrive, so that each answer is copied to
+    /// one run of memory. In the order of the reads, nearly every record would miss the cache.
+    fn lay_out_buffer(&mut self) {
+        let (Buffer { entries, words, .. }, mut used_words) = (&mut self.buffer, 0);
+        for part in self.fanout.parts_mut() {
+            for item in &mut part.items {
+                let entry = std::mem::replace(item, used_words as u32);
+                entries[entry as usize].start = *item;
+                used_words += part.place.record_words();
+            }
+        }
+        for (repeat, first) in self.repeats.drain(..) {
+            entries[repeat as usize].start = entries[first as usize].start;
+        }
+        if words.is_empty() {
+            *words = vec![0; used_words];
+        } else if words.len() < used_words {
+            words.resize(used_words, 0);
+        }
+    }
+
     /// Called when all reads have been added.
     pub fn seal(&mut self, map: &Map) {
-        if self.buffer.words.is_empty() {
-            self.buffer.words = vec![0; self.used_words];
-        } else if self.buffer.words.len() < self.used_words {
-            self.buffer.words.resize(self.used_words, 0);
-        }
+        self.lay_out_buffer();
         self.sequencer = map.sequencer();
         if self.at.is_none() {
             // R7: a newer epoch has sealed at least one of these, so a cut-off minority cannot serve
