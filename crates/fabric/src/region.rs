@@ -169,8 +169,14 @@ impl Region {
     /// As [`read`](Self::read) without the locks, for words that nobody is changing.
     #[inline]
     pub fn read_settled(&self, offset: u64, words: &mut [u64]) {
-        let sources = &self.lines().as_flattened()[offset as usize / 8..][..words.len()];
-        words.iter_mut().zip(sources).for_each(|(word, source)| *word = source.load(Relaxed));
+        let sources = self.settled(offset, words.len());
+        words.iter_mut().zip(sources).for_each(|(word, source)| *word = source);
+    }
+
+    /// The same, for a caller that has yet to make room.
+    #[inline]
+    pub fn settled(&self, offset: u64, words: usize) -> impl Iterator<Item = u64> {
+        self.lines().as_flattened()[offset as usize / 8..][..words].iter().map(|source| source.load(Relaxed))
     }
 
     /// As [`write`](Self::write) without the locks, for words that nobody uses until a later, locked
@@ -303,20 +309,23 @@ fn relax(tries: &mut u32) {
 /// Starts fetching ordinary memory into the processor's cache.
 #[inline]
 pub fn prefetch_all<T>(items: &[T]) {
-    items
-        .iter()
-        .step_by((LINE_BYTES as usize / size_of::<T>()).max(1))
-        .chain(items.last())
-        .for_each(prefetch);
+    let start = items.as_ptr().cast::<u8>();
+    let skipped = start.addr() % LINE_BYTES as usize;
+    let mut done = 0;
+    while done < skipped + size_of_val(items) {
+        prefetch(start.wrapping_add(done));
+        done += LINE_BYTES as usize;
+    }
 }
 
 #[inline]
-fn prefetch<T>(target: &T) {
+fn prefetch<T>(target: *const T) {
     #[cfg(target_arch = "x86_64")]
-    // SAFETY: a prefetch has no effect that a program can see, and every x86-64 processor has it.
+    // SAFETY: a prefetch has no effect that a program can see, whatever the address, and
+    // every x86-64 processor has it.
     unsafe {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(target).cast());
+        _mm_prefetch::<_MM_HINT_T0>(target.cast());
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = target;

@@ -239,15 +239,14 @@ impl Posted {
     /// Appends the entries to `words`, and returns where they are among its bytes.
     pub fn copy_entries(self, inboxes: &Region, words: &mut Vec<u64>) -> std::ops::Range<usize> {
         let start = words.len();
-        words.resize(start + self.entry_bytes.div_ceil(8), 0);
-        inboxes.read_settled(self.entries_offset, &mut words[start..]);
+        words.extend(inboxes.settled(self.entries_offset, self.entry_bytes.div_ceil(8)));
         8 * start..8 * start + self.entry_bytes
     }
 
     pub fn parcel(self, inboxes: &Region) -> Vec<u64> {
-        let mut words = vec![0; self.parcel_words];
-        inboxes.read_settled(self.entries_offset + self.entry_bytes.next_multiple_of(8) as u64, &mut words);
-        words
+        inboxes
+            .settled(self.entries_offset + self.entry_bytes.next_multiple_of(8) as u64, self.parcel_words)
+            .collect()
     }
 }
 

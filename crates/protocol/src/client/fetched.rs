@@ -4,6 +4,7 @@ use crate::ids::{CutNumber, Epoch, TableId};
 use crate::ledger::Keep;
 use crate::map::Map;
 use crate::table::Place;
+use farline_fabric::prefetch_all;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,6 +12,8 @@ use zerocopy::IntoBytes;
 
 /// The most that one read returns.
 pub const READ_WORDS_MAX: usize = 1 << 30;
+
+const PREFETCHED_RECORDS: usize = 8;
 
 /// One committed state, which several reads can share.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +88,12 @@ impl Fetched {
     #[inline]
     fn entry(&self, index: usize) -> Entry {
         self.buffer.entries[self.entries.clone()][index]
+    }
+
+    /// Starts fetching the first few records into the processor's cache.
+    #[inline]
+    pub(super) fn prefetch(&self) {
+        (0..self.len().min(PREFETCHED_RECORDS)).for_each(|index| prefetch_all(self.words(index)));
     }
 
     /// The table of the record at `index`.

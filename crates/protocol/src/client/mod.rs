@@ -29,6 +29,10 @@ const EXPIRY_INTERVAL: Duration = Duration::from_millis(20);
 /// When an operation takes longer than this, the map may have changed.
 const STALL_BEFORE_DOUBT: Duration = Duration::from_millis(250);
 
+/// Thousands of operations in flight do not fit the cache, so each pass over them asks for their memory
+/// this many ahead.
+const PREFETCH_AHEAD: usize = 4;
+
 /// What the tags of a session's requests and calls say they are for.
 mod purpose {
     pub const DESCRIBE: u8 = 1;
@@ -220,7 +224,11 @@ impl Session {
     }
 
     /// The next operation that is over.
+    #[inline]
     pub fn next_done(&mut self) -> Option<Done> {
+        if let Some(Done::Read(_, Ok(later))) = self.shared.done.get(PREFETCH_AHEAD) {
+            later.prefetch();
+        }
         self.shared.done.pop_front()
     }
 

@@ -9,7 +9,7 @@ mod receipt;
 mod spare;
 
 use super::control::{self, RETRY_INTERVAL};
-use super::{Done, Failure, STALL_BEFORE_DOUBT, Shared, Token, View, purpose};
+use super::{Done, Failure, PREFETCH_AHEAD, STALL_BEFORE_DOUBT, Shared, Token, View, purpose};
 use crate::ids::{BatchNumber, Epoch, Incarnation, Ticket};
 use crate::inbox::Stay;
 use crate::layout::{BATCHES_IN_FLIGHT, FORWARDED_MAX, FORWARDED_STEPS_MAX};
@@ -27,8 +27,6 @@ use receipt::Receipts;
 use spare::SpareSteps;
 use std::collections::VecDeque;
 
-/// Between two passes over a batch its steps leave the cache, so they are asked for this many updates ahead.
-const PREFETCH_AHEAD: usize = 4;
 /// No batch starts while the updates under way outnumber the waiting ones by more than this.
 const UNDER_WAY_PER_WAITING_MAX: usize = 4;
 

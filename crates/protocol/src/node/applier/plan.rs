@@ -44,6 +44,8 @@ pub struct Plan {
     lane: (u64, u64),
     /// A copy of the entries.
     words: Vec<u64>,
+    /// Those of one batch that belong to this lane. Empty, and kept for its capacity.
+    mine: Vec<Entry>,
     index: Index,
     records: Vec<Planned>,
     runs: Vec<Run>,
@@ -104,18 +106,22 @@ impl Plan {
     pub fn make(&mut self, job: &Job) {
         self.clear();
         self.tables.extend(job.stores.iter().map(|store| store.shape.table));
-        let mut words = std::mem::take(&mut self.words);
+        let (mut words, mut mine) = (std::mem::take(&mut self.words), std::mem::take(&mut self.mine));
         words.clear();
         let (lane, lanes) = self.lane;
         let is_mine =
             |entry: &Entry| ((entry.offset.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32) * lanes) >> 32 == lane;
         for &(writer, posted) in job.batches {
             let range = posted.copy_entries(job.inboxes, &mut words);
-            inbox::entries(words.as_bytes(), range)
-                .filter(is_mine)
-                .for_each(|entry| self.add(entry, writer, job.stores));
+            for entry in inbox::entries(words.as_bytes(), range) {
+                // Taking it back needs no branch, and one here would go wrong every other time.
+                let kept = mine.len() + usize::from(is_mine(&entry));
+                mine.push(entry);
+                mine.truncate(kept);
+            }
+            mine.drain(..).for_each(|entry| self.add(entry, writer, job.stores));
         }
-        self.words = words;
+        (self.words, self.mine) = (words, mine);
     }
 
     #[inline]
