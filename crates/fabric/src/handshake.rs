@@ -83,6 +83,8 @@ pub enum Purpose {
     Serve = 1,
     /// To forward requests to other agents.
     Relay = 2,
+    /// As `Serve`, on a thread where it waits behind no ordinary link.
+    Express = 3,
 }
 
 /// The first words on a link.
@@ -123,7 +125,8 @@ impl Hello {
     }
 
     pub fn purpose(&self) -> Purpose {
-        if self.0[2] & !TLS_FLAG == Purpose::Relay as u64 { Purpose::Relay } else { Purpose::Serve }
+        let is_named = |&purpose: &Purpose| self.0[2] & !TLS_FLAG == purpose as u64;
+        [Purpose::Relay, Purpose::Express].into_iter().find(is_named).unwrap_or(Purpose::Serve)
     }
 
     /// The agent's challenge, and the proof that it must get back.

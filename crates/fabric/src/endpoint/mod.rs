@@ -32,6 +32,7 @@ impl<F: FnMut(Tag, Result<&[u64], Fault>)> Deliver for F {}
 #[derive(Debug)]
 pub struct Endpoint {
     secret: Secret,
+    purpose: Purpose,
     waker: Option<Waker>,
     remotes: Vec<Remote>,
     relay_address: Option<SocketAddr>,
@@ -55,6 +56,7 @@ impl Endpoint {
     pub fn new(secret: Secret) -> Endpoint {
         Endpoint {
             secret,
+            purpose: Purpose::Serve,
             waker: None,
             remotes: Vec::new(),
             relay_address: None,
@@ -63,6 +65,12 @@ impl Endpoint {
             calls_made: 0,
             wire_bytes: 0,
         }
+    }
+
+    /// An endpoint whose direct links wait behind no ordinary ones. Each agent has one thread for all
+    /// such links, so it is for traffic that is light, and that much else waits for.
+    pub fn express(secret: Secret) -> Endpoint {
+        Endpoint { purpose: Purpose::Express, ..Endpoint::new(secret) }
     }
 
     /// Makes [`poll`](Self::poll) return when `waker` is woken, too.
@@ -180,7 +188,7 @@ impl Endpoint {
         }
         let link = match (route, &mut self.relay_link) {
             (Route::Relayed, Some(relay_link)) => relay_link,
-            _ => match open_once(link, queue.address, &self.secret) {
+            _ => match open_once(link, queue.address, &self.secret, self.purpose) {
                 Ok(link) => link,
                 Err(fault) => return queue.untold = Some(fault),
             },
@@ -199,7 +207,7 @@ impl Endpoint {
         }
         let Remote { queue, link, calls } = &mut self.remotes[usize::from(header.peer)];
         self.calls_made += 1;
-        open_once(link, queue.address, &self.secret)?
+        open_once(link, queue.address, &self.secret, self.purpose)?
             .outbound()
             .push(Header { tag: self.calls_made, ..header }, body);
         calls.insert(self.calls_made, Tag(header.tag));
@@ -298,9 +306,10 @@ fn open_once<'a>(
     link: &'a mut Option<Link>,
     address: SocketAddr,
     secret: &Secret,
+    purpose: Purpose,
 ) -> Result<&'a mut Link, Fault> {
     match link {
         Some(link) => Ok(link),
-        None => Ok(link.insert(Link::open(address, secret, Purpose::Serve)?)),
+        None => Ok(link.insert(Link::open(address, secret, purpose)?)),
     }
 }
