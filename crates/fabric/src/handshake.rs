@@ -83,8 +83,6 @@ pub enum Purpose {
     Serve = 1,
     /// To forward requests to other agents.
     Relay = 2,
-    /// As `Serve`, on a thread where it waits behind no ordinary link.
-    Express = 3,
 }
 
 /// The first words on a link.
@@ -125,8 +123,7 @@ impl Hello {
     }
 
     pub fn purpose(&self) -> Purpose {
-        let is_named = |&purpose: &Purpose| self.0[2] & !TLS_FLAG == purpose as u64;
-        [Purpose::Relay, Purpose::Express].into_iter().find(is_named).unwrap_or(Purpose::Serve)
+        if self.0[2] & !TLS_FLAG == Purpose::Relay as u64 { Purpose::Relay } else { Purpose::Serve }
     }
 
     /// The agent's challenge, and the proof that it must get back.

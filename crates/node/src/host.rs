@@ -97,8 +97,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         threads,
         disorder: options.disorder,
     };
-    // Every update waits for a cut, which should not wait behind the clients' long requests.
-    let mut endpoint = Endpoint::express(secret);
+    let mut endpoint = Endpoint::new(secret);
     endpoint.set_waker(waker.clone());
     settings.applier_lanes = threads.min(LANES_MAX);
     settings.crew = Some(Arc::new(Threads::start(settings.applier_lanes)?));

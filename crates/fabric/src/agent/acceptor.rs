@@ -108,12 +108,10 @@ impl Acceptor {
         let (mut connection, secret) =
             (Connection::new(stranger.connection.stream), &self.shared.options.secret);
         connection.tls = secret.uses_tls.then(|| Box::new(Tls::for_agent(secret, self.advertised)));
-        let (express, ordinary) = self.shared.servers.split_first().expect("an agent has serving threads");
         match stranger.hello.purpose() {
-            Purpose::Express => express.adopt(connection),
             Purpose::Relay => self.shared.relay_mailbox.send(connection),
             Purpose::Serve => {
-                let idlest = ordinary.iter().min_by_key(|server| server.load());
+                let idlest = self.shared.servers.iter().min_by_key(|server| server.load());
                 idlest.expect("an agent has a serving thread").adopt(connection);
             }
         }

@@ -1,7 +1,7 @@
 //! The agent: the threads that serve a node's memory, and the node's handle on them.
 //!
-//! An acceptor shakes hands, and gives each link to the serving thread with the fewest, to the one
-//! that is kept for express links, or to the relay's thread.
+//! An acceptor shakes hands, and gives each link to the serving thread with the fewest, or to the
+//! relay's thread.
 
 mod acceptor;
 mod call;
@@ -36,7 +36,7 @@ pub struct AgentOptions {
     pub secret: Secret,
     /// Where others reach the agent, if not where it listens. Under TLS no other address will do.
     pub advertised: Option<SocketAddr>,
-    /// How many threads serve ordinary links. There is always at least one, and one more for express links.
+    /// How many threads serve links. There is always at least one.
     pub threads: usize,
     /// See [`Disorder`].
     pub disorder: Disorder,
@@ -58,7 +58,6 @@ struct Shared {
     node_waker: Waker,
     lineages: Lineages,
     calls: Mutex<VecDeque<Call>>,
-    /// The first serves the express links, and the rest all others.
     servers: Vec<Arc<ServerHandle>>,
     relay_mailbox: Mailbox<Connection>,
     /// Those of the acceptor and the relay. Each serving thread has its own.
@@ -75,7 +74,7 @@ impl Agent {
         memory: Memory,
         waker: Waker,
     ) -> io::Result<Agent> {
-        let servers = (0..=options.threads.max(1)).map(|_| ServerHandle::new().map(Arc::new));
+        let servers = (0..options.threads.max(1)).map(|_| ServerHandle::new().map(Arc::new));
         let shared = Arc::new(Shared {
             servers: servers.collect::<io::Result<_>>()?,
             options,

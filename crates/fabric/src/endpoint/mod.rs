@@ -32,7 +32,6 @@ impl<F: FnMut(Tag, Result<&[u64], Fault>)> Deliver for F {}
 #[derive(Debug)]
 pub struct Endpoint {
     secret: Secret,
-    purpose: Purpose,
     waker: Option<Waker>,
     remotes: Vec<Remote>,
     relay_address: Option<SocketAddr>,
@@ -56,7 +55,6 @@ impl Endpoint {
     pub fn new(secret: Secret) -> Endpoint {
         Endpoint {
             secret,
-            purpose: Purpose::Serve,
             waker: None,
             remotes: Vec::new(),
             relay_address: None,
@@ -65,12 +63,6 @@ impl Endpoint {
             calls_made: 0,
             wire_bytes: 0,
         }
-    }
-
-    /// An endpoint whose direct links wait behind no ordinary ones. Each agent has one thread for all
-    /// such links, so it is for traffic that is light, and that much else waits for.
-    pub fn express(secret: Secret) -> Endpoint {
-        Endpoint { purpose: Purpose::Express, ..Endpoint::new(secret) }
     }
 
     /// Makes [`poll`](Self::poll) return when `waker` is woken, too.
@@ -188,7 +180,7 @@ impl Endpoint {
         }
         let link = match (route, &mut self.relay_link) {
             (Route::Relayed, Some(relay_link)) => relay_link,
-            _ => match open_once(link, queue.address, &self.secret, self.purpose) {
+            _ => match open_once(link, queue.address, &self.secret) {
                 Ok(link) => link,
                 Err(fault) => return queue.untold = Some(fault),
             },
@@ -207,7 +199,7 @@ impl Endpoint {
         }
         let Remote { queue, link, calls } = &mut self.remotes[usize::from(header.peer)];
         self.calls_made += 1;
-        open_once(link, queue.address, &self.secret, self.purpose)?
+        open_once(link, queue.address, &self.secret)?
             .outbound()
             .push(Header { tag: self.calls_made, ..header }, body);
         calls.insert(self.calls_made, Tag(header.tag));
@@ -306,10 +298,9 @@ fn open_once<'a>(
     link: &'a mut Option<Link>,
     address: SocketAddr,
     secret: &Secret,
-    purpose: Purpose,
 ) -> Result<&'a mut Link, Fault> {
     match link {
         Some(link) => Ok(link),
-        None => Ok(link.insert(Link::open(address, secret, purpose)?)),
+        None => Ok(link.insert(Link::open(address, secret, Purpose::Serve)?)),
     }
 }
