@@ -27,6 +27,8 @@ const REPORT_PERIOD_NS: u64 = 100 * MILLISECOND_NS;
 const POLL_MAX_NS: u64 = MILLISECOND_NS;
 /// An open loop gathers arrivals for this long, and counts it in their waits, so as not to spin.
 const POLL_MIN_NS: u64 = MILLISECOND_NS / 10;
+/// A commit takes several trips, and each waits for a poll. Polling more often makes messages too small.
+const ANSWERS_PER_POLL: usize = 700;
 
 #[derive(Serialize, Deserialize)]
 pub struct Assignment {
@@ -111,7 +113,8 @@ fn work(parent: &mut Parent<Order, Progress>, assignment: &Assignment) -> Result
         }
 
         driver.poll(until_ns)?;
-        while let Some((tag, answer)) = driver.next_answer() {
+        for _ in 0..ANSWERS_PER_POLL {
+            let Some((tag, answer)) = driver.next_answer() else { break };
             match &mut moves {
                 Some(moves) if tag < settings.window => moves.answer(&mut driver, tag, answer)?,
                 _ => probes.answer(&mut driver, tag, answer),
