@@ -70,7 +70,7 @@ impl Client {
                     .by_ref()
                     .take(step_records)
                     .for_each(|(id, record)| _ = update.set_record(table, id, record));
-                match self.start_update(token, update) {
+                match self.start_update(token, &update) {
                     Ok(()) => in_flight.push_back(token),
                     Err(error) => failure = Some(error),
                 }

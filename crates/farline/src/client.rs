@@ -150,7 +150,7 @@ impl Client {
     /// Carries out an update as one step, and waits for its outcome.
     pub fn update(&mut self, update: Update) -> Result<Outcome> {
         let token = self.awaited_token();
-        self.start_update(token, update)?;
+        self.start_update(token, &update)?;
         self.await_update(token)
     }
 
@@ -177,7 +177,7 @@ impl Client {
     #[inline]
     pub fn submit_update(&mut self, tag: u64, update: Update) -> Result<()> {
         let token = self.token(tag)?;
-        self.start_update(token, update).map(|()| self.in_flight += 1)
+        self.start_update(token, &update).map(|()| self.in_flight += 1)
     }
 
     /// Sends all that is queued, and receives. It returns once a completion is waiting, or after `wait`.
@@ -267,7 +267,7 @@ impl Client {
     }
 
     #[inline]
-    pub(crate) fn start_update(&mut self, token: Token, update: Update) -> Result<()> {
+    pub(crate) fn start_update(&mut self, token: Token, update: &Update) -> Result<()> {
         if let Some(mistake) = &update.mistake {
             let field = self.live_table(mistake.table)?.describe_field(mistake.field_offset);
             return Err(Error::Invalid(format!("{field} {}", mistake.complaint)));

@@ -14,8 +14,9 @@ use std::time::Duration;
 
 /// How often a writer with work under way shows that it is alive.
 const PULSE_INTERVAL: Duration = Duration::from_millis(100);
-/// A timer is no more exact than this, so a shorter pause between two looks is left out.
-const PAUSE_MIN: Duration = Duration::from_micros(50);
+/// A shorter pause between two looks is left out. Cuts are that quick only under a light load, where
+/// looks cost little, and a timer and the sleep that it ends would be a large part of the wait.
+const PAUSE_MIN: Duration = Duration::from_micros(300);
 const PAUSE_MAX: Duration = Duration::from_millis(10);
 
 /// The part of a tag, for the two kinds of request.

@@ -67,8 +67,8 @@ pub struct Applier {
     pub last_cut: Cut,
     pub board: Arc<Region>,
     pub inboxes: Arc<Region>,
+    pub cuts: Arc<Region>,
     memory: Memory,
-    cuts: Arc<Region>,
     /// By rising table id.
     stores: Vec<Store>,
     lanes: Vec<Lane>,

@@ -66,6 +66,7 @@ pub struct Sequencer {
     /// With the open cut in it.
     ledger: Ledger,
     board: Arc<Region>,
+    cuts: Arc<Region>,
     inboxes: Arc<Region>,
     verdicts: Arc<Region>,
     combiner: Combiner,
@@ -97,6 +98,7 @@ impl Sequencer {
         Ok(Sequencer {
             ledger: applier.ledger.clone(),
             board: Arc::clone(&applier.board),
+            cuts: Arc::clone(&applier.cuts),
             inboxes: Arc::clone(&applier.inboxes),
             verdicts,
             combiner: Combiner::new(role.map.epoch),
@@ -247,15 +249,13 @@ impl Sequencer {
 
     fn open(&mut self, shared: &mut Shared, role: &Role, cut: Cut, owed: Vec<(CallId, Owed)>) -> OpenCut {
         self.ledger.cut = cut.number;
-        let unsent = role.map.indexes().map(|member| (member, shared.now)).collect();
-        OpenCut {
-            serial: shared.serials.take(),
-            made: shared.now,
-            body: message::encode(&cut),
-            cut,
-            owed,
-            unsent,
-            applied: 0,
-        }
+        let body = message::encode(&cut);
+        // This node has the most to do, so it should not also wait for its own agent.
+        self.cuts.write(0, &body);
+        self.board.write_words(board::CUT_HEADING, &[cut.number.0, body.len() as u64]);
+        shared.wake = shared.now;
+        let others = role.map.indexes().filter(|&member| member != role.me);
+        let unsent = others.map(|member| (member, shared.now)).collect();
+        OpenCut { serial: shared.serials.take(), made: shared.now, body, cut, owed, unsent, applied: 0 }
     }
 }
