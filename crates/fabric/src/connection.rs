@@ -270,13 +270,6 @@ impl Outbound {
         self.fresh_words = self.end_words;
     }
 
-    /// Swaps its buffer for `other`, unless something is queued in it.
-    pub fn trade_buffer(&mut self, other: &mut Vec<u64>) {
-        if self.end_words == 0 {
-            std::mem::swap(&mut self.words, other);
-        }
-    }
-
     pub fn unsent(&self) -> &[u8] {
         &self.words[..self.end_words].as_bytes()[self.sent_bytes..]
     }

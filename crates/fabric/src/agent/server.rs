@@ -84,8 +84,6 @@ pub struct Server {
     ready: Vec<usize>,
     /// Links that may be holding WRITEs.
     holding: Vec<usize>,
-    /// Lent to each link for its answers. It stays in the cache, as a buffer for each would not.
-    warm_buffer: Vec<u64>,
     worker: Worker,
 }
 
@@ -108,7 +106,6 @@ impl Server {
             links_adopted: 0,
             ready: Vec::new(),
             holding: Vec::new(),
-            warm_buffer: Vec::new(),
             worker,
         })
     }
@@ -192,9 +189,7 @@ impl Server {
 
     fn turn(&mut self, token: usize) {
         let Some(link) = self.links.get_mut(&token) else { return };
-        link.connection.outbound.trade_buffer(&mut self.warm_buffer);
         let turned = self.worker.turn(token, link);
-        link.connection.outbound.trade_buffer(&mut self.warm_buffer);
         self.worker.executor.lines.counters.wire_bytes += link.connection.take_wire_bytes();
         if turned.is_err() {
             return self.close(token);
