@@ -56,6 +56,51 @@ First runs, five nodes under `bench moves` with 2 M records, the sequencer among
 Sealing stops the cluster, and a node that advertises a wrong address can call the members while they cannot
 call it. So a claim reaches its newcomers before it touches anybody who serves.
 
+## Nobody waits for a silent member of etcd
+
+The register asked etcd's members in turn, and gave each 1.5 s. The tests killed members, and a dead process refuses at once.
+An independent check silenced them instead, as the loss of a machine does, and a failover took 4.7 s.
+
+A shorter timeout would fail on an etcd that is merely slow. Asking all members at once would make every swap five entries in
+etcd's log. So the next member is asked after a stagger, 100 ms with five, and the first answer counts. Members are asked again
+every 500 ms, because one that has passed a request to a dead leader does not pass it to the new one.
+
+A swap can now lose to its own copy. So a refusal counts only when every other copy is accounted for. If one is not, the swap is
+in doubt, and the node reads the register to see whose value it holds. Comparing bytes inside the register would not do, since
+two callers may swap in the same ones.
+
+Five nodes and five members of etcd on one machine, silenced by SIGSTOP. The failover is the longest stall of `bench moves` at
+2,000 moves a second, in six runs of each build. The rest is the time of `farline get`, twice each, which is 0.008 s when all is well.
+
+| | before | after |
+| --- | --- | --- |
+| failover: two nodes and the first two members silent, the leader among them | 4.63 to 4.69 s | 1.80 to 1.90 s |
+| new client: the first two members silent | 3.0 s | 0.21 s |
+| new client: three members killed | 3.1 s | 0.31 s |
+| new client: all five silent | 7.6 s | 0.31 s |
+
+A new client still gives the register 300 ms, since remembered addresses may lead to nodes of a cluster that has been replaced.
+A running client that had lost its nodes made the same call inside its poll; both now ask on another thread.
+
+What remains is etcd's own election, which takes 1 to 2 s by default and runs while the nodes are still being suspected. A split
+vote adds as much again.
+
+## A node that is left out keeps its clients
+
+Clients went direct as soon as their machine's node left the map. But such a node has usually only stalled, and on 64 machines
+that trades 63 paced links for about 500 unpaced ones, on the machine that was in trouble. Now they keep a relay that they have
+heard from within a second. One that was killed or paused fails that test, so it is given up exactly as before.
+
+Five nodes on one machine, two workers beside one of them, and two runs of each build:
+
+| that node is | longest stall before | after | the workers then went, before | after |
+| --- | --- | --- | --- | --- |
+| killed | 0.43, 0.45 s | 0.46, 0.49 s | direct | direct |
+| paused | 1.68, 1.73 s | 1.71, 1.74 s | direct | direct |
+| out of its peers' reach | 1.68, 1.68 s | 1.66, 1.70 s | direct | through its relay |
+
+The gain on 64 machines has not been measured.
+
 ## Not built
 
 The operator's way of going on with a partial replica when a shard's last whole one is lost. The cluster says

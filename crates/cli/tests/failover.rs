@@ -6,7 +6,6 @@ mod common;
 #[path = "failover/etcd.rs"]
 mod etcd;
 #[path = "../../register/tests/etcd_server/mod.rs"]
-#[allow(dead_code, reason = "each test program uses a different part")]
 mod etcd_server;
 #[path = "failover/kills.rs"]
 mod kills;

@@ -2,7 +2,6 @@
 
 mod common;
 #[path = "../../register/tests/etcd_server/mod.rs"]
-#[allow(dead_code, reason = "only an etcd with TLS is wanted here")]
 mod etcd_server;
 
 use std::fs;

@@ -2,18 +2,23 @@
 
 use crate::clock::Clock;
 use crate::interrupt::{INTERRUPT_INTERVAL, Interrupt};
+use crate::lookup::{Found, Lookup};
 use crate::route::Route;
 use crate::{CommitStep, Error, Result, random};
 use farline_fabric::{Endpoint, Outbox, Secret};
 use farline_protocol::Time;
 use farline_protocol::client::Session;
 use farline_protocol::ids::Epoch;
-use farline_protocol::map::Registered;
 use farline_register::{ClusterName, host_name};
 use std::time::Duration;
 
 /// The environment variable that names a cluster.
 pub const CLUSTER_VARIABLE: &str = "FARLINE_CLUSTER";
+
+/// How long a new client that remembers the nodes waits for the register, which knows better.
+const REGISTER_PATIENCE: Duration = Duration::from_millis(300);
+/// How often a new client asks the register, while that names no cluster.
+const LOOKUP_INTERVAL: Duration = Duration::from_millis(20);
 
 /// How to connect.
 pub struct Options {
@@ -46,15 +51,19 @@ pub(crate) struct Connection {
     pub name: ClusterName,
     /// Why the nodes were looked for where they had last been seen, if they were.
     pub register_failure: Option<String>,
+    /// A question to the register that has yet to be answered.
+    lookup: Option<Lookup>,
     interrupt: Option<Interrupt>,
     outbox: Outbox,
     clock: Clock,
     /// The map for which the relay was chosen.
     routed_epoch: Option<Epoch>,
+    /// Whether this machine had a member when the relay was chosen.
+    had_neighbour: bool,
 }
 
 impl Connection {
-    /// Waits until the register names the cluster's nodes. If it is down, those that it last named will do.
+    /// Waits until the register names the cluster's nodes. If it is down or slow, those that it last named will do.
     pub fn open(cluster: &str, mut options: Options) -> Result<Connection> {
         options.route = options.route.overridden()?;
         let fail = |reason: &dyn std::fmt::Display| Error::Connect {
@@ -64,32 +73,31 @@ impl Connection {
         let name: ClusterName = cluster.parse().map_err(|error| fail(&error))?;
         let secret = Secret::from_bytes(name.secret().map_err(|error| fail(&error))?)
             .with_tls(name.uses_tls().map_err(|error| fail(&error))?);
-        let (clock, mut register) = (Clock::start(), name.register());
-        let (mut register_failure, mut interrupt) = (None, options.is_interrupted.take().map(Interrupt::new));
-        let addresses = loop {
-            let reason = match register.read() {
-                Ok(Some((_, bytes))) => {
-                    let registered: Registered =
-                        serde_json::from_slice(&bytes).map_err(|error| fail(&error))?;
-                    if registered.opened.is_some() {
-                        name.remember_addresses(&registered.addresses());
-                        break registered.addresses();
-                    }
-                    format!("only {} of its nodes have started", registered.founders.len())
-                }
-                Ok(None) => "none of its nodes has started".into(),
-                Err(error) => match name.remembered_addresses() {
-                    none if none.is_empty() => error.to_string(),
-                    addresses => {
-                        register_failure = Some(error.to_string());
-                        break addresses;
-                    }
-                },
-            };
+        let (clock, lookup) = (Clock::start(), Lookup::start(&name).map_err(|error| fail(&error))?);
+        let (remembered, mut interrupt) =
+            (name.remembered_addresses(), options.is_interrupted.take().map(Interrupt::new));
+        let (mut reason, mut asked) = ("the register has not answered".to_owned(), clock.now());
+        let (addresses, register_failure, lookup) = loop {
+            let found = lookup.answer(INTERRUPT_INTERVAL);
+            let is_answered = found.is_some();
+            match found {
+                Some(Found::Members(addresses)) => break (addresses, None, None),
+                Some(Found::Founders(0)) => reason = "none of its nodes has started".into(),
+                Some(Found::Founders(count)) => reason = format!("only {count} of its nodes have started"),
+                Some(Found::Garbage(error)) => return Err(fail(&error)),
+                Some(Found::Nothing(error)) if remembered.is_empty() => reason = error,
+                Some(Found::Nothing(error)) => break (remembered, Some(error), None),
+                None if remembered.is_empty() || clock.now() < asked + REGISTER_PATIENCE => {}
+                None => break (remembered, Some(reason), Some(lookup)),
+            }
             if clock.now() >= options.timeout || interrupt.as_mut().is_some_and(Interrupt::has_come) {
                 return Err(fail(&reason));
             }
-            std::thread::sleep(Duration::from_millis(20));
+            if is_answered {
+                std::thread::sleep(LOOKUP_INTERVAL);
+                lookup.repeat();
+                asked = clock.now();
+            }
         };
         let mut session = Session::new(random::draw());
         session.introduce(addresses);
@@ -100,10 +108,12 @@ impl Connection {
             options,
             name,
             register_failure,
+            lookup,
             interrupt,
             outbox,
             clock,
             routed_epoch: None,
+            had_neighbour: false,
         })
     }
 
@@ -131,9 +141,6 @@ impl Connection {
         if self.is_interrupted() {
             return self.session.interrupt();
         }
-        if self.session.needs_introduction() {
-            self.find_nodes_again();
-        }
         let mut now = self.now();
         let until = now.saturating_add(wait);
         let mut wake = self.drive(now);
@@ -144,7 +151,7 @@ impl Connection {
             self.exchange(limit.min(longest));
             now = self.now();
             wake = self.drive(now);
-            if self.session.has_done() || now >= until || self.session.needs_introduction() {
+            if self.session.has_done() || now >= until {
                 break;
             }
             if self.is_interrupted() {
@@ -160,20 +167,41 @@ impl Connection {
         }
     }
 
-    /// Every node that this client knew may have been replaced. If the register is out of reach too, the
-    /// old addresses are as good as any.
+    /// Every node that this client knew may have been replaced. Until the register says, the old addresses
+    /// are as good as any.
     fn find_nodes_again(&mut self) {
-        let found = self.name.register().read().ok().flatten();
-        let registered = found.and_then(|(_, bytes)| serde_json::from_slice::<Registered>(&bytes).ok());
-        self.session.introduce(registered.map_or(Vec::new(), |registered| registered.addresses()));
+        if self.session.needs_introduction() {
+            self.lookup = self.lookup.take().or_else(|| Lookup::start(&self.name).ok());
+            self.session.introduce(Vec::new());
+        }
+        let Some(found) = self.lookup.as_ref().and_then(|lookup| lookup.answer(Duration::ZERO)) else {
+            return;
+        };
+        self.lookup = None;
+        self.register_failure = match found {
+            Found::Members(addresses) => {
+                self.session.introduce(addresses);
+                None
+            }
+            Found::Founders(_) => None,
+            Found::Garbage(reason) | Found::Nothing(reason) => Some(reason),
+        };
     }
 
     fn drive(&mut self, now: Time) -> Time {
+        self.find_nodes_again();
         let wake = self.session.drive(now, &mut self.outbox);
         if let Some(map) = self.session.description().map(|description| &description.map)
             && self.routed_epoch.replace(map.epoch) != Some(map.epoch)
         {
-            self.endpoint.set_relay(self.options.route.relay(&map.members, &host_name()));
+            let machine = host_name();
+            let has_neighbour = map.members.iter().any(|member| member.machine == machine);
+            // A node that is left out usually lives on and joins again. Its machine is in trouble already,
+            // and would only get worse if each client there opened links of its own.
+            if has_neighbour || !self.had_neighbour || !self.endpoint.keep_relay_on_trial() {
+                self.endpoint.set_relay(self.options.route.relay(&map.members, &machine));
+                self.had_neighbour = has_neighbour;
+            }
         }
         for step in self.session.steps_begun() {
             self.options.on_commit_step.iter_mut().for_each(|observer| observer(step));

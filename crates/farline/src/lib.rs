@@ -34,6 +34,7 @@ mod errands;
 mod error;
 mod field;
 mod interrupt;
+mod lookup;
 mod random;
 mod records;
 mod restore;

@@ -11,7 +11,7 @@ pub const ROUTE_VARIABLE: &str = "FARLINE_ROUTE";
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Route {
     /// As `FARLINE_ROUTE` says. Without that, shared if a member bears this machine's host name, and
-    /// otherwise direct.
+    /// otherwise direct. If that member is left out of the map, its agent is used for as long as it works.
     #[default]
     Auto,
     /// Over a link of its own to each node.

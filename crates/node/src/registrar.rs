@@ -49,13 +49,22 @@ fn exchange(
     version: &mut Option<Version>,
     value: Option<&Registered>,
 ) -> anyhow::Result<Registered> {
-    if let Some(value) = value
-        && let Some(new) = register.swap(*version, &serde_json::to_vec(value)?)?
-    {
-        *version = Some(new);
-        return Ok(value.clone());
+    let mut doubt = None;
+    if let Some(value) = value {
+        match register.swap(*version, &serde_json::to_vec(value)?) {
+            Ok(Some(new)) => {
+                *version = Some(new);
+                return Ok(value.clone());
+            }
+            Ok(None) => {}
+            Err(error) => doubt = Some(error),
+        }
     }
     let found = register.read()?;
+    // A swap in doubt is over once the register has moved on, and the node sees from the value whose it is.
+    if let Some(error) = doubt.filter(|_| found.as_ref().map(|(version, _)| *version) == *version) {
+        return Err(error.into());
+    }
     let registered = found.as_ref().map(|(_, bytes)| serde_json::from_slice(bytes)).transpose()?;
     *version = found.map(|(version, _)| version);
     Ok(registered.unwrap_or_default())

@@ -7,6 +7,7 @@ mod addresses;
 mod directory;
 mod error;
 mod etcd;
+mod members;
 mod name;
 mod secret;
 mod tls;

@@ -2,13 +2,13 @@
 
 mod etcd_server;
 
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::process::{Child, Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
-use etcd_server::{EtcdServer, free_endpoint};
+use etcd_server::{EtcdServer, cluster_in, free_endpoint, put_leader_first};
 use farline_register::{ClusterName, Error, Register, Version};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
@@ -201,4 +201,82 @@ fn a_swap_whose_answer_is_lost_is_not_reported_as_beaten() {
     let mut register = name.parse::<ClusterName>().unwrap().register();
     assert!(matches!(register.swap(None, b"map"), Err(Error::Etcd(_))));
     assert_eq!(register.read().unwrap().unwrap().1, b"map");
+}
+
+#[test]
+fn a_swap_gets_past_two_silent_members_and_through_an_election() {
+    let mut members = EtcdServer::start_group(5);
+    put_leader_first(&mut members);
+    let mut register = cluster_in(&members).parse::<ClusterName>().unwrap().register();
+    let before = register.swap(None, b"old").unwrap();
+    members[..2].iter().for_each(EtcdServer::silence);
+
+    // A copy that was in doubt may land at any time, so only a read can tell.
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while register.read().ok().flatten().is_none_or(|(_, value)| value != b"new") {
+        assert!(Instant::now() < deadline, "the swap never happened");
+        let _ = register.swap(before, b"new");
+    }
+    // A new register begins with the silent members.
+    let mut other = cluster_in(&members).parse::<ClusterName>().unwrap().register();
+    let (version, _) = other.read().unwrap().unwrap();
+    assert_eq!(Some(version.0), before.map(|before| before.0 + 1), "the swap happened more than once");
+    assert_eq!(other.swap(before, b"stale").unwrap(), None);
+}
+
+/// Takes the next connection, and the request that comes on it.
+fn take_request(listener: &TcpListener) -> (TcpStream, Vec<u8>) {
+    let (mut client, mut request) = (listener.accept().unwrap().0, Vec::new());
+    let count = |request: &[u8], brace: u8| request.iter().filter(|&&byte| byte == brace).count();
+    while count(&request, b'{') == 0 || count(&request, b'{') > count(&request, b'}') {
+        let mut byte = [0];
+        client.read_exact(&mut byte).unwrap();
+        request.extend(byte);
+    }
+    (client, request)
+}
+
+/// Passes a request on, and returns once its answer has begun.
+fn pass_on(request: &[u8], etcd: &EtcdServer) -> TcpStream {
+    let mut upstream = TcpStream::connect(&etcd.endpoint).unwrap();
+    upstream.write_all(request).unwrap();
+    upstream.peek(&mut [0]).unwrap();
+    upstream
+}
+
+#[test]
+fn a_swap_that_is_sent_again_and_loses_to_itself_still_succeeds() {
+    let (etcd, relay) = (EtcdServer::start(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let name: ClusterName = format!("etcd://{}/test", relay.local_addr().unwrap()).parse().unwrap();
+    let swap = thread::spawn(move || name.register().swap(None, b"map"));
+    let (first, request) = take_request(&relay);
+    let won = pass_on(&request, &etcd);
+    let (second, request) = take_request(&relay);
+    let lost = pass_on(&request, &etcd);
+    for (mut upstream, mut client) in [(lost, second), (won, first)] {
+        thread::spawn(move || io::copy(&mut upstream, &mut client));
+        thread::sleep(Duration::from_millis(20));
+    }
+    let version = swap.join().unwrap().unwrap().unwrap();
+    assert_eq!(etcd.cluster("test").register().read().unwrap(), Some((version, b"map".to_vec())));
+}
+
+#[test]
+fn members_are_asked_only_as_needed_and_a_bounded_number_of_times() {
+    let etcd = EtcdServer::start();
+    let silent = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let [first, second] = silent.each_ref().map(|listener| listener.local_addr().unwrap());
+    let times_asked = |listener: &TcpListener| {
+        listener.set_nonblocking(true).unwrap();
+        listener.incoming().take_while(Result::is_ok).count()
+    };
+    let nowhere: ClusterName = format!("etcd://{first},{second}/test").parse().unwrap();
+    assert!(nowhere.register().read().unwrap_err().to_string().contains(&format!("{second}: ")));
+    assert!(silent.iter().all(|listener| (1..=3).contains(&times_asked(listener))));
+
+    let name: ClusterName = format!("etcd://{first},{}/test", etcd.endpoint).parse().unwrap();
+    let mut register = name.register();
+    (0..20).for_each(|_| assert_eq!(register.read().unwrap(), None));
+    // Once, unless the machine is so busy that etcd seems silent too.
+    assert!((1..10).contains(&times_asked(&silent[0])));
 }

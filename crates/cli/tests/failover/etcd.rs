@@ -1,13 +1,16 @@
 //! The register fails too.
 
-use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::env;
 use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use farline::{Client, Options};
+use farline_register::SECRET_FILE_VARIABLE;
 
 use crate::common::bench::number;
-use crate::common::{Sandbox, json, succeed, wait_until};
-use crate::etcd_server::EtcdServer;
-use crate::rig::{finish_load, kill, map, pids, share_processors, start_load, wait_until_whole};
+use crate::common::{Sandbox, json, stop, succeed, wait_until};
+use crate::etcd_server::{EtcdServer, cluster_in, put_leader_first};
+use crate::rig::{Numbers, finish_load, kill, map, pids, share_processors, start_load, wait_until_whole};
 
 /// Five nodes that use `etcd`.
 struct Lab {
@@ -18,9 +21,7 @@ struct Lab {
 
 impl Lab {
     fn start(etcd: &[EtcdServer]) -> Lab {
-        let endpoints: Vec<_> = etcd.iter().map(|server| server.endpoint.as_str()).collect();
-        let name = format!("etcd://{}/lab", endpoints.join(","));
-        let mut lab = Lab { name, sandbox: Sandbox::new(), nodes: Vec::new() };
+        let mut lab = Lab { name: cluster_in(etcd), sandbox: Sandbox::new(), nodes: Vec::new() };
         succeed(lab.farline().arg("secret"));
         for machine in ["a", "b", "c", "d", "e"] {
             let arguments = ["node", "--agent-threads", "1", "--disorder", "harsh", "--machine", machine];
@@ -42,21 +43,11 @@ impl Drop for Lab {
     }
 }
 
-fn is_leader(server: &EtcdServer) -> bool {
-    let (mut stream, mut metrics) = (TcpStream::connect(&server.endpoint).unwrap(), String::new());
-    stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
-    stream.read_to_string(&mut metrics).unwrap();
-    metrics.lines().any(|line| line == "etcd_server_is_leader 1")
-}
-
 #[test]
 fn two_machines_take_the_sequencer_and_etcds_leader_and_a_second_member_with_them() {
     let (_turn, mut etcd) = (share_processors(), EtcdServer::start_group(5));
     // The nodes then ask the leader first, and the other victim next.
-    wait_until("etcd has a leader", || {
-        etcd.sort_by_cached_key(|server| !is_leader(server));
-        is_leader(&etcd[0])
-    });
+    put_leader_first(&mut etcd);
     let lab = Lab::start(&etcd);
     let load = start_load(lab.farline(), 6);
     let nodes = pids(&map(&lab.name));
@@ -65,6 +56,61 @@ fn two_machines_take_the_sequencer_and_etcds_leader_and_a_second_member_with_the
     finish_load(load);
     wait_until_whole(&lab.name, 3);
     assert_eq!(json(lab.farline().arg("status"))["short_shards"], 0);
+}
+
+#[test]
+fn two_machines_fall_silent_with_the_sequencer_and_etcds_leader_and_a_second_member() {
+    let (_turn, mut etcd) = (share_processors(), EtcdServer::start_group(5));
+    put_leader_first(&mut etcd);
+    let lab = Lab::start(&etcd);
+    let load = start_load(lab.farline(), 6);
+    let nodes = pids(&map(&lab.name));
+    etcd[..2].iter().for_each(EtcdServer::silence);
+    nodes[..2].iter().copied().for_each(stop);
+    finish_load(load);
+    wait_until_whole(&lab.name, 3);
+}
+
+/// Makes this test's program the client, and gives it the cluster's name and the nodes' process ids. That needs
+/// a process of its own, because a client finds the secret through its environment.
+const CLIENT_VARIABLE: &str = "FARLINE_TEST_CLIENT_OF";
+/// The register gives up on a silent etcd after this long.
+const REGISTER_TIMEOUT: Duration = Duration::from_millis(1500);
+
+fn connect_and_lose_every_node(cluster: &str, nodes: &[u32]) {
+    let (started, options) =
+        (Instant::now(), Options { timeout: Duration::from_secs(5), ..Options::default() });
+    let mut client = Client::connect_with(cluster, options).unwrap();
+    let waited = started.elapsed();
+    assert!(waited < REGISTER_TIMEOUT, "a new client waited {waited:?} for the register");
+    let numbers = Numbers::create(&mut client);
+    assert_eq!(numbers.read(&mut client).unwrap(), 1);
+
+    kill(nodes);
+    client.submit_read(0, [numbers.table.record(0)]).unwrap();
+    wait_until("the read has timed out", || {
+        let started = Instant::now();
+        client.poll(Duration::ZERO);
+        assert!(started.elapsed() < REGISTER_TIMEOUT, "a poll waited for the register");
+        client.next_completion().is_some()
+    });
+}
+
+#[test]
+fn no_client_waits_for_a_silent_etcd() {
+    if let Ok(orders) = env::var(CLIENT_VARIABLE) {
+        let (cluster, nodes): (String, Vec<u32>) = serde_json::from_str(&orders).unwrap();
+        return connect_and_lose_every_node(&cluster, &nodes);
+    }
+    let (_turn, etcd) = (share_processors(), EtcdServer::start_group(1));
+    let lab = Lab::start(&etcd);
+    succeed(lab.farline().args(["table", "create", "first", "--records", "1", "a:u64"]));
+    let orders = serde_json::to_string(&(&lab.name, pids(&map(&lab.name)))).unwrap();
+    etcd[0].silence();
+    let mut client = Command::new(env::current_exe().unwrap());
+    client.args(["no_client_waits", "--nocapture"]).env(CLIENT_VARIABLE, orders);
+    client.env(SECRET_FILE_VARIABLE, lab.sandbox.path(".config/farline/lab.secret"));
+    assert!(succeed(&mut client).contains("1 passed"));
 }
 
 #[test]

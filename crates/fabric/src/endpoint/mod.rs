@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 /// How long an endpoint does without a relay that failed it.
 const RELAY_RETRY_AFTER: Duration = Duration::from_secs(3);
-/// A relay is given up when its node has failed, and every request waits behind what it still owes.
+/// For a relay that has been given up or is on trial, since every request waits behind what it owes.
 /// One that is alive speaks twice in this time.
 const FORMER_RELAY_SILENCE_LIMIT: Duration = Duration::from_secs(1);
 
@@ -37,8 +37,17 @@ pub struct Endpoint {
     relay_address: Option<SocketAddr>,
     relay_link: Option<Link>,
     relay_failed: Option<Instant>,
+    relay_heard: Option<Instant>,
+    relay_trial: Option<Trial>,
     calls_made: u64,
     wire_bytes: u64,
+}
+
+/// The state of a relay that is used only until it first fails or stalls.
+#[derive(Debug, Default)]
+struct Trial {
+    /// Since when it has owed answers and brought none.
+    stalled_since: Option<Instant>,
 }
 
 /// All that concerns one peer.
@@ -60,6 +69,8 @@ impl Endpoint {
             relay_address: None,
             relay_link: None,
             relay_failed: None,
+            relay_heard: None,
+            relay_trial: None,
             calls_made: 0,
             wire_bytes: 0,
         }
@@ -73,9 +84,24 @@ impl Endpoint {
     /// Sends requests through the agent at `relay`, to share its links. Calls still go direct, and so
     /// do requests for a few seconds after the relay fails.
     pub fn set_relay(&mut self, relay: Option<SocketAddr>) {
+        self.relay_trial = None;
         if self.relay_address != relay {
             (self.relay_address, self.relay_failed) = (relay, None);
         }
+    }
+
+    /// Goes on with the relay only if it has just been heard from, and only until it fails or brings no
+    /// answer for a second. Requests then go direct until the next [`set_relay`](Self::set_relay).
+    /// Returns whether the relay is still in use.
+    pub fn keep_relay_on_trial(&mut self) -> bool {
+        let is_linked =
+            self.relay_link.as_ref().is_some_and(|link| Some(link.address()) == self.relay_address);
+        if is_linked && self.relay_heard.is_some_and(|heard| heard.elapsed() < FORMER_RELAY_SILENCE_LIMIT) {
+            self.relay_trial.get_or_insert_default();
+        } else if self.relay_trial.is_none() {
+            self.set_relay(None);
+        }
+        self.relay_trial.is_some()
     }
 
     /// The bytes that this endpoint's own links have sent and received.
@@ -243,7 +269,10 @@ impl Endpoint {
     fn turn_relay(&mut self, readiness: Readiness, looked: Instant, deliver: &mut impl Deliver) {
         let Some(link) = &mut self.relay_link else { return };
         let is_relayed = |queue: &&mut Queue| queue.route == Some(Route::Relayed);
+        let mut has_answered = false;
         let turned = link.turn(readiness, |header, body| {
+            self.relay_heard = Some(looked);
+            has_answered |= header.kind == frame::ANSWER;
             let queue = self.remotes.get_mut(usize::from(header.peer)).map(|remote| &mut remote.queue);
             match (header.kind, queue.filter(is_relayed)) {
                 (frame::ANSWER, Some(queue)) => queue.take_answer(header, body, deliver)?,
@@ -258,13 +287,22 @@ impl Endpoint {
         let relayed = self.remotes.iter_mut().map(|remote| &mut remote.queue).filter(is_relayed);
         let mut relayed: smallvec::SmallVec<[_; 64]> = relayed.collect();
         let owes_answer = relayed.iter().any(|queue| !queue.owed.is_empty());
-        let is_wanted = self.relay_address == Some(link.address());
+        if let Some(Trial { stalled_since }) = &mut self.relay_trial {
+            *stalled_since = (owes_answer && !has_answered).then(|| stalled_since.unwrap_or(looked));
+            if stalled_since.is_some_and(|since| looked > since + FORMER_RELAY_SILENCE_LIMIT) {
+                (self.relay_address, self.relay_trial) = (None, None);
+            }
+        }
+        let is_wanted = self.relay_trial.is_none() && self.relay_address == Some(link.address());
         let limit = if is_wanted { SILENCE_LIMIT } else { FORMER_RELAY_SILENCE_LIMIT };
         if let Err(fault) = turned.and_then(|()| link.watch_within(limit, owes_answer, looked)) {
             // Whatever the relay's reason, it says nothing about the peers behind it.
             let fault = Fault::Broken(format!("the relay failed ({fault})"));
             relayed.iter_mut().for_each(|queue| queue.fail(&fault, deliver));
             (self.relay_link, self.relay_failed) = (None, Some(Instant::now()));
+            if self.relay_trial.take().is_some() {
+                self.relay_address = None;
+            }
         }
     }
 }

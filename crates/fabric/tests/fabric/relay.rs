@@ -155,3 +155,48 @@ fn a_paused_relay_is_given_up_sooner_once_it_is_no_longer_wanted() {
         client.flush().unwrap();
     }
 }
+
+#[test]
+fn a_relay_on_trial_is_used_until_it_fails_and_then_only_if_it_is_named_again() {
+    for fail in [Proxy::cut, Proxy::start_capturing] {
+        let (relay, node) = (Node::start(Disorder::Mild), Node::start(Disorder::Mild));
+        let proxy = Proxy::start(relay.address());
+        let mut client = node.client();
+        assert!(!client.endpoint.keep_relay_on_trial(), "there is none to keep");
+        eventually("the relay has just been heard from", || {
+            client.endpoint.set_relay(Some(proxy.address));
+            client.flush().unwrap();
+            client.endpoint.keep_relay_on_trial()
+        });
+        client.flush().unwrap();
+        assert_eq!(node.agent.counters().links_accepted, 1, "only the uplink");
+
+        fail(&proxy);
+        let outcome = client.flush();
+        assert_fault(&outcome, "the relay failed");
+        assert!(!format!("{outcome:?}").contains("silent for 3s"));
+        client.flush().unwrap();
+        assert_eq!(node.agent.counters().links_accepted, 2);
+        assert!(!client.endpoint.keep_relay_on_trial());
+
+        let relayed = relay.agent.counters().relayed_requests;
+        client.endpoint.set_relay(Some(relay.address()));
+        client.flush().unwrap();
+        eventually("the relay is used again", || relay.agent.counters().relayed_requests > relayed);
+    }
+}
+
+#[test]
+fn a_relay_on_trial_is_left_if_it_lives_but_brings_no_answers() {
+    let (relay, node) = (Node::start(Disorder::Mild), Node::start(Disorder::Mild));
+    let uplink = Proxy::start(node.address());
+    let mut client = relay.client_of(uplink.address);
+    eventually("the relay has just been heard from", || {
+        client.endpoint.set_relay(Some(relay.address()));
+        client.flush().unwrap();
+        client.endpoint.keep_relay_on_trial()
+    });
+    uplink.start_capturing();
+    assert_fault(&client.flush(), "silent");
+    assert!(!client.endpoint.keep_relay_on_trial());
+}

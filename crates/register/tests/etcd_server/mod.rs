@@ -1,13 +1,17 @@
 //! A real etcd for one test, on free loopback ports.
 
+#![allow(dead_code, reason = "each test program uses a different part")]
+
 use std::fs::{self, File};
-use std::net::TcpListener;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::process::{Child, Command};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use farline_register::ClusterName;
+use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use tempfile::TempDir;
 
 /// Stopped when dropped, or when the thread that started it ends.
@@ -15,7 +19,6 @@ pub struct EtcdServer {
     /// Where clients reach it, as `host:port`.
     pub endpoint: String,
     /// Where they reach it by TLS, if it was given certificates.
-    #[allow(dead_code, reason = "only some test programs use TLS")]
     pub tls_endpoint: String,
     child: Child,
     folder: TempDir,
@@ -55,6 +58,20 @@ impl EtcdServer {
     /// The name of a cluster in this etcd.
     pub fn cluster(&self, name: &str) -> ClusterName {
         format!("etcd://{}/{name}", self.endpoint).parse().unwrap()
+    }
+
+    /// Makes it silent, as on a machine that has vanished: nothing that is sent to it is answered.
+    pub fn silence(&self) {
+        let pid = Pid::from_child(&self.child);
+        kill_process(pid, Signal::STOP).unwrap();
+        waitpid(Some(pid), WaitOptions::UNTRACED).unwrap();
+    }
+
+    fn is_leader(&self) -> bool {
+        let (mut stream, mut metrics) = (TcpStream::connect(&self.endpoint).unwrap(), String::new());
+        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+        stream.read_to_string(&mut metrics).unwrap();
+        metrics.lines().any(|line| line == "etcd_server_is_leader 1")
     }
 
     fn probe(&self) -> Option<farline_register::Error> {
@@ -103,6 +120,21 @@ impl Drop for EtcdServer {
         let _ = self.child.kill();
         let _ = self.child.wait();
     }
+}
+
+/// Orders the members of one etcd so that its leader is asked first.
+pub fn put_leader_first(members: &mut [EtcdServer]) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !members[0].is_leader() {
+        assert!(Instant::now() < deadline, "etcd has no leader");
+        members.sort_by_cached_key(|member| !member.is_leader());
+    }
+}
+
+/// The name of a cluster in the etcd that these members make up.
+pub fn cluster_in(members: &[EtcdServer]) -> String {
+    let endpoints: Vec<_> = members.iter().map(|member| member.endpoint.as_str()).collect();
+    format!("etcd://{}/lab", endpoints.join(","))
 }
 
 /// A loopback `host:port` on which nothing listens just now.

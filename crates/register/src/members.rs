@@ -1,0 +1,148 @@
+//! Puts one request to the members of etcd until one of them answers it.
+//!
+//! A failover has five seconds in all, and the machines that failed may have held members. So nobody waits
+//! for a silent member: the next is asked as well, a moment later. The members are asked round after round,
+//! since one that passed a request to a dead leader never answers it, but answers a copy sent after the election.
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
+
+use crate::{Error, tls};
+
+/// While none answers, every member is asked once in this time.
+const ROUND: Duration = Duration::from_millis(500);
+/// The limit for a request, and for each copy of it. A copy has a thread and a connection while it lasts,
+/// so this and `ROUND` bound those too.
+const TIMEOUT: Duration = Duration::from_millis(1500);
+
+#[derive(Debug)]
+pub(crate) struct Members {
+    http: ureq::Agent,
+    /// Or what is wrong with the certificates.
+    uses_tls: Result<bool, String>,
+    endpoints: Vec<String>,
+    /// The member to ask next. After an answer, it is the one that gave it.
+    next: usize,
+}
+
+/// The first answer to a request.
+pub(crate) struct Answer {
+    pub body: Value,
+    pub other_copies: OtherCopies,
+}
+
+/// The other copies of an answered request, any of which may have been carried out.
+pub(crate) struct OtherCopies {
+    replies: Receiver<Reply>,
+    /// How many may have reached a member, and have not been answered.
+    in_doubt: usize,
+    patience: Duration,
+}
+
+struct Reply {
+    member: usize,
+    result: Result<Value, Failure>,
+}
+
+struct Failure {
+    reason: String,
+    was_never_sent: bool,
+}
+
+impl Members {
+    pub(crate) fn new(endpoints: &[String]) -> Self {
+        let tls = tls::etcd_config();
+        let uses_tls = tls.clone().map(|config| config.is_some());
+        let http = ureq::Agent::config_builder()
+            .timeout_global(Some(TIMEOUT))
+            .proxy(None)
+            .max_redirects(0)
+            .tls_config(tls.ok().flatten().unwrap_or_default())
+            .build()
+            .into();
+        Self { http, uses_tls, endpoints: endpoints.to_vec(), next: 0 }
+    }
+
+    /// Gives up when every member has failed, or time is up.
+    pub(crate) fn ask(&mut self, call: &str, request: Value) -> Result<Answer, Error> {
+        let uses_tls = self.uses_tls.clone().map_err(Error::Tls)?;
+        let scheme = if uses_tls { "https" } else { "http" };
+        let (request, (reply_to, replies)) = (Arc::new(request), channel());
+        let stagger = ROUND / self.endpoints.len().max(1) as u32;
+        let (mut failures, mut in_doubt) = (vec![None; self.endpoints.len()], 0);
+        let deadline = Instant::now() + TIMEOUT;
+        while failures.contains(&None) && Instant::now() < deadline {
+            let url = format!("{scheme}://{}/v3/kv/{call}", self.endpoints[self.next]);
+            self.send_copy(url, Arc::clone(&request), reply_to.clone())?;
+            self.next = (self.next + 1) % self.endpoints.len();
+            in_doubt += 1;
+            let Ok(Reply { member, result }) = replies.recv_timeout(stagger) else { continue };
+            match result {
+                Ok(body) => {
+                    self.next = member;
+                    let other_copies = OtherCopies { replies, in_doubt: in_doubt - 1, patience: stagger };
+                    return Ok(Answer { body, other_copies });
+                }
+                Err(failure) => {
+                    in_doubt -= usize::from(failure.was_never_sent);
+                    failures[member] = Some(failure.reason);
+                }
+            }
+        }
+        let describe = |(endpoint, failure): (&String, Option<String>)| {
+            format!("{endpoint}: {}", failure.unwrap_or_else(|| format!("silent for {TIMEOUT:?}")))
+        };
+        let failures: Vec<_> = self.endpoints.iter().zip(failures).map(describe).collect();
+        Err(Error::Etcd(format!("{} ({})", failures.join("; "), tls::hint(uses_tls))))
+    }
+
+    fn send_copy(&self, url: String, request: Arc<Value>, reply_to: Sender<Reply>) -> Result<(), Error> {
+        let (http, member) = (self.http.clone(), self.next);
+        let send = move || {
+            let response = http.post(url).send_json(&*request);
+            let result = match response.and_then(|mut response| response.body_mut().read_json::<Value>()) {
+                Ok(body) if body.get("header").is_some() => Ok(body),
+                Ok(_) => {
+                    Err(Failure { reason: "what answers there is not etcd".into(), was_never_sent: true })
+                }
+                Err(error) => {
+                    Err(Failure { reason: error.to_string(), was_never_sent: was_never_sent(&error) })
+                }
+            };
+            let _asker_may_be_gone = reply_to.send(Reply { member, result });
+        };
+        let spawned = thread::Builder::new().name("etcd".into()).spawn(send);
+        spawned.map(drop).map_err(|error| Error::Etcd(format!("cannot start a thread to ask it: {error}")))
+    }
+}
+
+impl OtherCopies {
+    /// The next answer that one of them gets, unless that takes long.
+    pub(crate) fn next_answer(&mut self) -> Option<Value> {
+        loop {
+            match self.replies.recv_timeout(self.patience).ok()?.result {
+                Ok(body) => {
+                    self.in_doubt -= 1;
+                    return Some(body);
+                }
+                Err(failure) => self.in_doubt -= usize::from(failure.was_never_sent),
+            }
+        }
+    }
+
+    pub(crate) fn are_accounted_for(&self) -> bool {
+        self.in_doubt == 0
+    }
+}
+
+fn was_never_sent(error: &ureq::Error) -> bool {
+    match error {
+        ureq::Error::Io(cause) => cause.kind() == ErrorKind::ConnectionRefused,
+        other => matches!(other, ureq::Error::HostNotFound),
+    }
+}
