@@ -59,7 +59,8 @@ call it. So a claim reaches its newcomers before it touches anybody who serves.
 ## Nobody waits for a silent member of etcd
 
 The register asked etcd's members in turn, and gave each 1.5 s. The tests killed members, and a dead process refuses at once.
-An independent check silenced them instead, as the loss of a machine does, and a failover took 4.7 s.
+An independent check silenced them instead, as the loss of a machine does, and a failover took 4.7 s. Once, with eight machines
+under load, it took 5.2 s and broke the promise.
 
 A shorter timeout would fail on an etcd that is merely slow. Asking all members at once would make every swap five entries in
 etcd's log. So the next member is asked after a stagger, 100 ms with five, and the first answer counts. Members are asked again
@@ -78,6 +79,9 @@ Five nodes and five members of etcd on one machine, silenced by SIGSTOP. The fai
 | new client: the first two members silent | 3.0 s | 0.21 s |
 | new client: three members killed | 3.1 s | 0.31 s |
 | new client: all five silent | 7.6 s | 0.31 s |
+
+The check's own scene, `silence-two` on eight machines, had waited 5,187, 4,794 and 4,734 ms with seeds 21 to 23. It now waits
+2,202, 1,852 and 1,825 ms. With only the nodes changed, seeds 21 and 22 waited 3.07 s.
 
 A new client still gives the register 300 ms, since remembered addresses may lead to nodes of a cluster that has been replaced.
 A running client that had lost its nodes made the same call inside its poll; both now ask on another thread.
