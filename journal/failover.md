@@ -39,7 +39,14 @@ memory. This was caught on paper.
 | --- | --- | --- |
 | links refused | 250 ms | Only a dead process refuses. A reset link is reopened well within this. |
 | a probe unanswered | 1.5 s | A pause, a cut or a dead machine look the same. It leaves 3.5 s of the promise. |
-| probes slower than 150 ms, added up | 1.5 s | A node that answers each probe in a second would never be silent, yet a commit through it takes six. It counts only while most others are prompt. |
+| probes slower than 100 ms, added up | 1.5 s | A node that answers each probe in a second would never be silent, yet a commit through it takes six. It counts only while most others are prompt. |
+
+A member has 150 ms instead while it is being sent shards or takes a checkpoint, unless it lagged before, and when
+there would be too few machines without it. [The simulator](simulator.md#slow-members) chose the 100 ms. It has not been
+tried on many machines. One spell of silence adds at most 1 s, so a member that comes back is not then dropped as slow.
+
+An accusation says whether it is of silence or of lag. A node to which many are silent is probably cut off itself, and
+goes. A node that finds two slow, while most are prompt, is right, and stays.
 
 Every node probes every other, since a cut between two nodes that both reach the sequencer stops commits just
 as well. Time that a node itself lost, by being paused or starved, counts against nobody.
@@ -51,10 +58,27 @@ First runs, five nodes under `bench moves` with 2 M records, the sequencer among
 | two killed | 0.94 s | 1.6 s |
 | two paused for 4 s | 2.1 s | 2.5 s, and both were members again 0.7 s after waking |
 
+## Bad links in a large cluster
+
+If no member suspects, or is suspected by, more than one in twelve, all wait 1.8 s more. That is decided afresh at every
+tick, so it ends as soon as others confirm a dead machine. One end of a link that is still stalled then goes in the same
+change, if every shard keeps a whole replica. The sequencer's links are like any other.
+
+The first version counted only who was accused. A node that could call nobody was then waited for like a bad link, and
+stalled the simulator's large clusters for 3.7 s.
+
+Whoever would drop more members lets the others claim first, by 250 ms for each. Members that a majority accuses no longer
+count in that, since nobody could keep them, so two dead machines are dropped as soon as one would be.
+
 ## Newcomers seal first
 
 Sealing stops the cluster, and a node that advertises a wrong address can call the members while they cannot
-call it. So a claim reaches its newcomers before it touches anybody who serves.
+call it. So a claim reaches its newcomers before it touches anybody who serves. It waits 500 ms for them, or
+100 ms if updates are waiting and those that have answered make three machines.
+
+Taking newcomers is the sequencer's work, like every change that nothing forces. But it may be out of the register's reach,
+so while updates wait for newcomers, the other members take them after their turn. They do not stand in for the other
+changes, which need the cuts paused: under such a sequencer, rebuilt replicas stay unconfirmed and a drain waits.
 
 ## Nobody waits for a silent member of etcd
 

@@ -5,6 +5,9 @@
     cargo run --release -p farline-verify -- 0 --count 10000      a range of seeds, with counts of what happened
     cargo run --release -p farline-verify -- 828 --show faults    one seed; also `operations` or `frames`
 
+Ordinary seeds have 3 to 10 nodes. Those from 1,000,000,000 have [large clusters](#large-clusters), and those from
+2,000,000,000 have [slow members](#slow-members), up to 3,000,000,000. The suite runs fixed and new seeds of all three kinds.
+
 ## Deciding strict serializability
 
 In general it is NP-hard, so the workload has to give the order away.
@@ -71,6 +74,8 @@ Wrong answers and lost copies:
 | 26123 | The register was down for 8 s, two members died, and the waiting map then dropped the last copy of a shard. | Give the claim up. |
 | 1050362, 2114922 | A node that was slow, or had just woken, dropped the healthy ones that accused it. | It does not argue for 1.5 s after the end of its own gap. |
 | 11362, 52391 | Healthy nodes were dropped for accusing a node that could not be spared: one that had just woken, or was slow. | Wait for fresh suspicions; never call the last copy too slow. |
+| 4630 | One of two machines was given up for applicants, when a member had just woken from a long silence. | Silence is not lag, and applications from before the end of a trouble do not count. |
+| none kept | A healthy node was dropped for accusing two slow ones at once. | An accusation of lag never counts against the accuser. It has a story. |
 
 Stalls over 5 s:
 
@@ -90,13 +95,19 @@ Stalls over 5 s:
 | 2412173 | A claimant never heard that its map had opened, and then the register went down. | Those who know tell it. |
 | 2405487 | A slow sequencer made two changes of map in a row. | Its own slowness carries over. |
 | 3051559 | A very slow sequencer, one of two members, kept both sealed for seconds to take a newcomer. | After a gap of 500 ms it takes none for 1.5 s. |
-| 2409065 | A failover, then a contended update through a member that was just quick enough to be kept. | **None.** See "The slack". |
+| 2409065 and three more | A change of map, then a contended update through a member that was just quick enough to be kept. | A probe is late from 100 ms. With that alone, the run in which 2409065 failed stalls for 3.2 s. |
+| 2000002234 | In a trial of that, a node that was still slow was taken back, and then two members of four were slow. | An applicant may have no gap over 75 ms. |
+| 11547 | A slow member got more time after a change of map, for being sent shards. | Not if it lagged before. |
+| 4083582 | Two machines were left. Only the sequencer took newcomers, and it could not reach the register. | Any member does. With that alone, the run that failed stalls for 1.9 s. |
+| 2000004547 | Two machines waited 500 ms for each of two newcomers that could not be called. | 100 ms, once enough have answered. |
+| 2000002905, 2000010573 | Beside a slow member, links flapped, and every reset made a waiting writer join again. | It repeats the request to the sequencer. |
+| none kept | A read waited 3 s behind a stalled link, and then began its 2.5 s on the way back to a snapshot. | It gives up after 3.8 s in all. It has a story. |
 
 Design B without node faults passed its first 30,000 seeds.
 
 ## Changes to the model after a failure
 
-Each was reviewed by somebody who had not made it, except the last.
+Each was reviewed by somebody who had not made it.
 
 | change | verdict |
 | --- | --- |
@@ -104,39 +115,51 @@ Each was reviewed by somebody who had not made it, except the last.
 | Calls no longer overtake a stalled link's requests. | Right: the agent takes both from one stream, in order. The same trouble remained for calls already taken, and was real (2306616). |
 | A slow node's frames and wake-ups are slow alike, and it keeps its core between steps. | Fair for a starved process. It leaves out a node whose applier is slow while its probes are prompt. |
 | A client was excused if it could not reach every group that had all shards. | **Too wide**: two machines that were cut off with a copy of everything excused the other three's clients. Now only groups with as many machines as can be had, up to three, count. |
-| A client that is cut off from a slow member is excused (1824). | Right: it would be if that member were healthy. Since narrowed to a member that the others can reach. |
+| A client that is cut off from a slow member is excused (1824). | Right: it would be if that member were healthy. Since narrowed to a member that the others can reach, which a second review found strictly stricter. |
 | R10 is taken out by leaving the old keys in force. | Sound, but half the rule. A story now covers ignoring Seal, Settle and Open of an earlier epoch, and fails without any one of the three. |
 | Three lines of `must-happen.txt` were renamed. | Stricter: one became two, and both are required. |
-| No service is expected when the register opened a map, lost the answer and went down (2423762). | No node can know that map, and the 5 s need the register. Not reviewed. |
+| No service is expected when the register opened a map, lost the answer and went down (2423762). | No node can know that map, and the 5 s need the register. Right: it excuses only a time in which the register has told nobody of the map, and is also out of order or reach. |
 
 The review also found that waits were looked at every 50 ms and rounded down, so the 4.95 s of an earlier sweep may
 have been 5. They are now rounded up.
 
+## Slow members
+
+A member that adds 100 to 200 ms to every step is the hard case. A contended update takes some 30 such steps, and a
+failover before it 2 s more. So in the seeds from 2,000,000,000, half the faults make a node slow by 80 to 300 ms. The first 12,000:
+
+| | runs with a stall over 5 s | over 4 s | nodes left out of a map |
+| --- | --- | --- | --- |
+| before | 5 | 40 | 8,315 |
+| a waiting writer keeps its seat at a reset; lag is told from silence | 3 | 33 | 8,256 |
+| and every probe is late from 100 ms, not 150 | 1 | 8 | 10,748 |
+| as it is: 100 ms only for a member that can be spared and is not busy; stricter probation | 0 | 10 | 9,564 |
+
+The 100 ms for everybody was not taken, because on real machines it is the nodes being sent shards that answer late.
+An earlier study, of 8,000 seeds each, tried sending an update to the combiner after one lost lock. For all updates that
+gave 0 stalls over 5 s, against 1, and for those that had waited through a fault, 4. It would undo
+[what cured the tail](many-machines.md#3-the-combiner-was-the-tail) on 64 machines.
+
+## Large clusters
+
+The seeds from 1,000,000,000 have 13 to 24 members, and what 64 real machines showed: two machines lose each other for
+1 to 2 s, or one loses many peers for as long. In a quarter of their faults, one of those overlaps with two crashes, up to 2 s
+apart in either order, and the wait is timed from the *first*. The sequencer is struck in a third of the cases or more.
+
+The check used to try every subset of the nodes for a group that can serve. It now tries only the largest connected groups.
+Seeds 0 to 599 gave the same counts and the same longest stall both ways.
+
 ## The slack
 
-The longest stalls are of three kinds.
+The longest stalls are of these kinds.
 
-- Fewer than three machines are left. They wait 1.5 s longer before they claim, so reads stall for 3.4 to 4.1 s.
+- Fewer than three machines are left. They wait 1.5 s longer before they claim, so reads stall for 3.4 to 4.3 s.
 - A link between two of only three nodes stalls. One is dropped, and can be taken back only when the link breaks: 3.7 to 4 s.
-- A member adds up to 110 to 200 ms to every step, which is too little to be dropped soon. A contended update then takes
-  up to 3 s, and a failover before it 2 s more. **This can pass 5 s.** A run stops at 5 s, so by how much is not known.
+- Two members are slow, and one is dropped while the other is kept: up to 4.3 s.
+- A client's link stalls, lets one answer through, and stalls again. It is given up only after 3 s of silence. The simulator
+  dates both stalls from when it ordered them, and so has seen 4.97 s (seed 10565).
 
-To study the last kind, a scratch build made half the faults slow nodes, of 80 to 300 ms. With 8,000 seeds each:
-
-| | stalls over 5 s | the longest of 250 seeds, median |
-| --- | --- | --- |
-| as it is | 1 | 3.89 s |
-| a probe is late from 100 ms, not 150 | 0 | 3.49 s |
-| as it was before losers of a lock tried again sooner | 1 | 4.05 s |
-| as it was, with 100 ms | 1 | 3.55 s |
-| as it was, with the combiner after one lost lock | 0 | 3.77 s |
-| the same, but only for updates that have waited through a fault | 4 | 3.96 s |
-
-None was taken. The 100 ms would make a busy node likelier to be dropped, and there was no time to try that on real
-machines. These runs also showed a healthy node dropped for accusing two or three slow ones at once, and a read of an
-old snapshot that took over 5 s on a slow node behind a stalled link. Neither is fixed.
-
-## The last sweep
+## Sweeps
 
 Seeds 3,000,000 to 3,099,999 at commit d5fcd64: no violation in 450 simulated hours, with 27.7 M updates committed,
 3.4 M refused and 46.9 M reads. That took 5 minutes as 16 processes on a busy machine. (Threads share a memory map and
@@ -160,15 +183,12 @@ that, 13 of some 120,000 other seeds had failed, while the checks were tightened
 72,093 of these struck the sequencer, and 61,352 came within 100 ms of a change in the register. In 1,881 runs three or more
 machines failed or were dropped and a shard was lost; nothing wrong was served.
 
-Then 100,000 new seeds, from 4,000,000, at commit 5c65042, which has two more changes to the protocol: **one violation,
-which is not fixed.** In 4083582 an update waited over 5 s. Two of the three members had been asked to drain, one of
-those two was cut off from the register and some machines, and no further change of map was claimed. The cause has not
-been established. The seed belongs in `failed-once.txt` with its fix. The next longest stall was 4.75 s, and no history
-was wrong. Expect about one such stall in every 100,000 new seeds.
+Then 100,000 new seeds, from 4,000,000, at commit 5c65042, which has two more changes to the protocol: one violation,
+4083582, since fixed. The next longest stall was 4.75 s, and no history was wrong.
 
 ## What it does not see
 
 A node's turn is atomic, so the order of the applier's own writes is not tested, nor are the real agent, relay and
 threads: `journal/chaos.md` covers those. It takes no checkpoint. It uses unsigned integers and two comparisons only.
 Images that wait for fresh memory are counted as held without being seen. Clocks run at the same rate.
-It has at most 10 nodes, so it never reaches the longer patience with one bad link, which starts at 12 members.
+Its clusters have at most 26 nodes and little load, so a change of map takes milliseconds, and no backlog follows it.
