@@ -114,7 +114,7 @@ impl Ring {
 }
 
 /// The value of a lock word: wanted by the combiner (1 bit), incarnation (39), batch (24).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Lock(pub u64);
 
 impl Lock {

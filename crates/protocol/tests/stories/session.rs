@@ -242,6 +242,21 @@ fn a_writer_that_loses_its_link_while_it_waits_for_the_sequencer_keeps_its_seat(
     assert_eq!(client.session.counters().evictions, 0);
 }
 
+#[test]
+fn a_writer_that_repeats_a_cas_after_a_reset_knows_its_own_lock() {
+    let mut client = Client::connect(map(1, &[1, 2, 3], 3));
+    client.update(1);
+    client.run(1);
+    client.lose_links_after(Time::ZERO);
+    client.run_with(50, |verb| match verb.action {
+        // The first CAS did land, and the combiner has since asked for the lock.
+        Action::CompareAndSwap { new, .. } => vec![Lock(new).wanted().0],
+        _ => answer_verb(verb),
+    });
+    assert!(matches!(client.session.next_done(), Some(Done::Update(_, Ok(Outcome::Committed)))));
+    assert_eq!(client.session.counters().evictions, 0);
+}
+
 /// Requires that 8 bytes at the end of a record's first line and 8 at the start of its second are not
 /// both zero, while another holds the lock. The lines are fetched as zeros, with these stamps.
 fn outcome_without_the_lock(stamps: [u64; 2]) -> Option<Outcome> {

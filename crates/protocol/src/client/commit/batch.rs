@@ -8,7 +8,7 @@ use super::{PREFETCH_AHEAD, Pending, Queues};
 use crate::activity::Testimony;
 use crate::client::{Failure, Shared, View, purpose};
 use crate::fanout::Fanout;
-use crate::ids::{BatchNumber, Incarnation, TableId};
+use crate::ids::{BatchNumber, Incarnation, MemberIndex, TableId};
 use crate::inbox::{Changes, Posts, Stay};
 use crate::slot::{self, LOCK_OFFSET, Lock};
 use crate::update::{Action, Change, Outcome, failed_condition, is_a_race};
@@ -20,6 +20,10 @@ use smallvec::SmallVec;
 const LOSSES_BEFORE_FORWARDING: u8 = 2;
 /// The loser of a race is nearly always refused on its next try, which costs the combiner nothing.
 const RACE_LOSSES_BEFORE_FORWARDING: u8 = 4;
+/// Repeating a request costs far less than joining again, unless its node is gone.
+const REPEATS_MAX: u8 = 4;
+/// The part of a tag, for a request that frees a void lock.
+const FREEING: usize = 1 << 23;
 const NOT_LOCKED: u32 = u32::MAX;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -60,7 +64,12 @@ pub struct Batch {
     pub serial: u32,
     pub started: Time,
     pub stage: Stage,
+    /// What it puts in a lock word.
+    lock: Lock,
     unanswered: usize,
+    /// The unanswered requests whose links have broken, and how many there have been.
+    to_repeat: Vec<usize>,
+    repeats: u8,
     admitted: Vec<Admitted>,
     /// Empty, and kept for its capacity.
     spare: Vec<Admitted>,
@@ -83,6 +92,8 @@ impl Batch {
     pub fn begin(&mut self, shared: &mut Shared, number: BatchNumber) {
         (self.number, self.serial, self.started, self.stage) =
             (number, shared.serials.take(), shared.now, Stage::Locking);
+        self.repeats = 0;
+        self.to_repeat.clear();
         self.changes.clear();
         self.uses.clear();
         self.locks.clear();
@@ -152,24 +163,50 @@ impl Batch {
         for (index, Wanted { place, .. }) in (0..).zip(&self.wanted) {
             self.fanout.push(view.map().primary(place.shard), *place, place.offset, index);
         }
-        let (key, lock) =
-            (view.map().writer_key(stay.incarnation), Lock::held_by(stay.incarnation, self.number));
-        for (index, part) in self.fanout.parts().iter().enumerate() {
-            let (region, words) =
-                (layout::table_region(part.place.table), self.fetch_words(part.place.table));
-            let mut request =
-                outbox.request(view.peer(part.member), key, tags::tag(purpose::BATCH, self.serial, index));
-            request.compare_and_swap(
-                region,
-                Lock::FREE.0,
-                lock.0,
-                part.offsets.iter().map(|offset| offset + LOCK_OFFSET),
-            );
-            if words > 0 {
-                request.read(region, words, part.offsets.iter().copied());
+        self.lock = Lock::held_by(stay.incarnation, self.number);
+        self.unanswered = self.fanout.parts().len();
+        (0..self.unanswered).for_each(|index| self.request_locks(view, outbox, stay, index));
+    }
+
+    #[inline]
+    fn request_locks(&self, view: &View, outbox: &mut Outbox, stay: Stay, index: usize) {
+        let (part, key) = (&self.fanout.parts()[index], view.map().writer_key(stay.incarnation));
+        let (region, words) = (layout::table_region(part.place.table), self.fetch_words(part.place.table));
+        let mut request =
+            outbox.request(view.peer(part.member), key, tags::tag(purpose::BATCH, self.serial, index));
+        let offsets = part.offsets.iter().map(|offset| offset + LOCK_OFFSET);
+        request.compare_and_swap(region, Lock::FREE.0, self.lock.0, offsets);
+        if words > 0 {
+            request.read(region, words, part.offsets.iter().copied());
+        }
+    }
+
+    #[inline]
+    fn post(&self, view: &View, outbox: &mut Outbox, stay: Stay, member: MemberIndex) {
+        let (key, tag) =
+            (view.map().writer_key(stay.incarnation), tags::tag(purpose::BATCH, self.serial, member.index()));
+        self.posts.post(member, stay.seat, self.number, &mut outbox.request(view.peer(member), key, tag));
+    }
+
+    /// A request's link has broken. Returns whether the batch can go on. By R1, whatever lands of that
+    /// request does so before its repetition.
+    pub fn survives_broken(&mut self, part: usize) -> bool {
+        if part == FREEING {
+            self.unanswered -= 1;
+            return true;
+        }
+        self.to_repeat.push(part);
+        self.repeats = self.repeats.saturating_add(1);
+        self.repeats <= REPEATS_MAX
+    }
+
+    pub fn repeat_broken(&mut self, view: &View, outbox: &mut Outbox, stay: Stay) {
+        while let Some(part) = self.to_repeat.pop() {
+            match self.stage {
+                Stage::Locking => self.request_locks(view, outbox, stay, part),
+                Stage::Posting | Stage::Ready => self.post(view, outbox, stay, MemberIndex(part as u16)),
             }
         }
-        self.unanswered = self.fanout.parts().len();
     }
 
     pub fn answer(&mut self, part: usize, words: &[u64]) {
@@ -182,7 +219,8 @@ impl Batch {
         let stride = self.fetch_words(part.place.table);
         for (position, (&index, &found)) in part.items.iter().zip(found).enumerate() {
             let (wanted, lines) = (&mut self.wanted[index as usize], &slots[position * stride..][..stride]);
-            wanted.found = Lock(found);
+            // A CAS that is repeated may find that the first one had landed.
+            wanted.found = if Lock(found).wanted() == self.lock.wanted() { Lock::FREE } else { Lock(found) };
             wanted.whole = stride > 0 && slot::stamp(lines).is_some();
             self.slots[wanted.start as usize..][..stride].copy_from_slice(lines);
         }
@@ -223,9 +261,7 @@ impl Batch {
         self.posts.encode(view.map(), stay.incarnation, self.number, &self.changes, &self.parcel);
         self.stage = Stage::Posting;
         for member in self.posts.members() {
-            let (key, tag) =
-                (view.map().writer_key(stay.incarnation), tags::tag(purpose::BATCH, self.serial, 0));
-            self.posts.post(member, stay.seat, self.number, &mut outbox.request(view.peer(member), key, tag));
+            self.post(view, outbox, stay, member);
             self.unanswered += 1;
         }
     }
@@ -243,7 +279,7 @@ impl Batch {
         for Wanted { place, found, .. } in self.wanted.iter().filter(is_void) {
             let (peer, key) =
                 (view.peer(view.map().primary(place.shard)), view.map().writer_key(stay.incarnation));
-            outbox.request(peer, key, tags::tag(purpose::BATCH, self.serial, 0)).compare_and_swap(
+            outbox.request(peer, key, tags::tag(purpose::BATCH, self.serial, FREEING)).compare_and_swap(
                 layout::table_region(place.table),
                 found.0,
                 Lock::FREE.0,

@@ -216,6 +216,10 @@ impl Writer {
             (Ok(words), None) if self.receipts.serial == label.serial => {
                 self.receipts.answer(shared, label.part, words, &mut self.queues)
             }
+            (Err(Fault::Broken(_)), Some(batch)) => {
+                let survives = batch.survives_broken(label.part);
+                self.stay = self.stay.filter(|_| survives);
+            }
             (Err(Fault::Broken(_)), None) if self.receipts.serial == label.serial => {
                 self.receipts.ask_again(shared, label.part)
             }
@@ -301,6 +305,7 @@ impl Writer {
         }
         let mut all_posted = true;
         for batch in &mut self.batches {
+            batch.repeat_broken(view, outbox, stay);
             if batch.stage == Stage::Locking && batch.is_answered() {
                 let conflicts = shared.counters.lock_conflicts;
                 batch.decide_and_post(shared, view, outbox, stay, &mut self.queues);

@@ -216,9 +216,8 @@ impl Steward {
             self.look(shared, 2 * TICK);
             return Ok(());
         };
-        // One that keeps being dropped stays out for longer each time, unless updates wait for it.
-        let is_spare = self.drops.0 > 0 && watch.map.takes_updates();
-        watch.drive(shared, outbox, PROBATION * (1 << if is_spare { self.drops.0.min(4) } else { 0 }));
+        // One that keeps being dropped stays out for longer each time.
+        watch.drive(shared, outbox, PROBATION * (1 << self.drops.0.min(4)));
         if watch.map.index_of(shared.me.id).is_none() {
             self.obstacle = watch.survivors().err();
             self.look(shared, LOOK_INTERVAL);

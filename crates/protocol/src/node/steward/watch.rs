@@ -143,7 +143,8 @@ impl Watch {
         }
     }
 
-    /// A node that is no member applies to be one, once all have been answering it for `probation`.
+    /// A node that is no member applies to be one, once all have been answering it for `probation`, or
+    /// once all have answered if updates are waiting.
     pub fn drive(&mut self, shared: &mut Shared, outbox: &mut Outbox, probation: Duration) {
         self.judge(shared.now, shared.me.id);
         // Slowness on either side keeps a node out, unless updates are waiting for it.
@@ -156,7 +157,8 @@ impl Watch {
             .all_well_since
             .or(Some(shared.now))
             .filter(|_| !was_away && self.members.iter().all(is_well));
-        let reaches_all = self.all_well_since.is_some_and(|since| shared.now >= since + probation);
+        let reaches_all =
+            self.all_well_since.is_some_and(|since| !is_choosy || shared.now >= since + probation);
         let applies = self.map.index_of(shared.me.id).is_none()
             && (reaches_all || (self.suspects().next().is_some() && !is_choosy));
         let interval = PROBE_INTERVAL_MIN.max(PROBE_SPACING * self.members.len() as u32);
