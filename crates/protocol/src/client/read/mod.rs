@@ -213,11 +213,9 @@ impl Reader {
         let at = self.waiting[0].at;
         round.begin(shared, at, self.closed, buffer);
         self.recent.forget();
-        while let Some(read) =
-            self.waiting.pop_front_if(|read| read.at == at && round.has_room_for(read.places.len()))
-        {
-            round.add(read, view.map(), &mut self.recent);
-        }
+        let fits = |read: &&Read| read.at == at && round.add(read, view.map(), &mut self.recent);
+        let count = self.waiting.iter().take_while(fits).count();
+        round.take_reads(self.waiting.drain(..count));
         round.seal(view.map());
         round
     }

@@ -138,18 +138,17 @@ impl Round {
         self.failed.clear();
     }
 
-    #[inline]
-    pub fn has_room_for(&self, records: usize) -> bool {
-        self.reads.is_empty() || self.buffer.entries.len() + records <= ROUND_RECORDS
-    }
-
     pub fn is_short_first_trip(&self) -> bool {
         self.trip == Trip::First && self.buffer.entries.len() <= ROUND_RECORDS / 2
     }
 
+    /// Adds a read's records, if there is room for them.
     #[inline]
-    pub fn add(&mut self, read: Read, map: &Map, recent: &mut Recent) {
+    pub fn add(&mut self, read: &Read, map: &Map, recent: &mut Recent) -> bool {
         let first = self.buffer.entries.len();
+        if first > 0 && first + read.places.len() > ROUND_RECORDS {
+            return false;
+        }
         self.buffer.entries.extend(read.places.iter().map(|&place| Entry::new(place)));
         let places = read.places.iter().zip(first as u32..);
         if read.places.len() > recent.0.len() {
@@ -169,7 +168,17 @@ impl Round {
                 }
             }
         }
-        self.reads.push((read, first));
+        true
+    }
+
+    /// Takes the reads that were added, in the same order.
+    pub fn take_reads(&mut self, reads: impl Iterator<Item = Read>) {
+        let mut end = 0;
+        self.reads.extend(reads.map(|read| {
+            let first = end;
+            end += read.places.len();
+            (read, first)
+        }));
     }
 
     /// Gives the records room in the order in which they will arrive, so that each answer is copied to
