@@ -149,6 +149,8 @@ impl Moves {
                 for index in 1..visit.size {
                     driver.check(&records, index, visit.ids[index], Plant::TornRecord);
                 }
+                // Letting go waits for all earlier stores, so it is done before the update makes many.
+                drop(records);
                 if let Some(vertex) = vertex.filter(|_| driver.is_running()) {
                     let (id, from) = (visit.ids[0], vertex.label());
                     if let Some(to) = self.choose_target(visit.ids[1], from) {
