@@ -141,8 +141,6 @@ impl Connection {
         if self.is_interrupted() {
             return self.session.interrupt();
         }
-        // What follows from the answers that have come then shares its messages with what was submitted.
-        self.exchange(Duration::ZERO);
         let mut now = self.now();
         let until = now.saturating_add(wait);
         let mut wake = self.drive(now);
