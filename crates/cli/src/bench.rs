@@ -31,7 +31,7 @@ pub struct Arguments {
     /// Offer this many moves a second in all, whether or not the store keeps up
     #[arg(long)]
     rate: Option<u64>,
-    /// How many moves, with their reads, each worker may have in flight [default: up to 4096]
+    /// How many moves, with their reads, each worker may have in flight [default: up to 2800]
     #[arg(long)]
     window: Option<usize>,
     /// The source of the data and of every draw [default: a new one]
@@ -59,10 +59,9 @@ fn parse_seconds(text: &str) -> Result<Duration> {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let Arguments { workload, json, .. } = arguments;
-    let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
     let default_workers = match workload {
         Workload::Lone => 1,
-        _ => (3 * cores).div_ceil(8).max(4),
+        _ => (3 * std::thread::available_parallelism().map_or(1, NonZero::get)).div_ceil(8).max(4),
     };
     let (workers, parts) = (arguments.workers.unwrap_or(default_workers), arguments.parts.unwrap_or(1));
     let records_per_worker = arguments.records / workers.saturating_mul(parts).max(1) as u64;
@@ -71,7 +70,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         records: arguments.records,
         workers,
         parts,
-        window: arguments.window.unwrap_or(workload.default_window(records_per_worker, cores)),
+        window: arguments.window.unwrap_or(workload.default_window(records_per_worker)),
         warm_up: arguments.warm_up,
         duration: arguments.seconds,
         rate: arguments.rate,

@@ -27,14 +27,12 @@ pub enum Workload {
 impl Workload {
     /// How many visits or transfers a worker keeps in flight unless told otherwise. A small table
     /// gets fewer, since moves of one vertex that are in flight together only refuse each other.
-    pub fn default_window(self, records_per_worker: u64, cores: usize) -> usize {
+    pub fn default_window(self, records_per_worker: u64) -> usize {
         match self {
             Self::Lone => 1,
             Self::Contended => 256,
             Self::Moves | Self::Uniform | Self::HotTotal | Self::BigReads => {
-                // Only a large machine works through more than the lower figure within milliseconds.
-                let most = (128 * cores).clamp(2800, 4096);
-                (records_per_worker / 20).clamp(8, most as u64) as usize
+                (records_per_worker / 20).clamp(8, 2800) as usize
             }
         }
     }

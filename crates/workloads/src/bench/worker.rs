@@ -28,7 +28,7 @@ const POLL_MAX_NS: u64 = MILLISECOND_NS;
 /// An open loop gathers arrivals for this long, and counts it in their waits, so as not to spin.
 const POLL_MIN_NS: u64 = MILLISECOND_NS / 10;
 /// A commit takes several trips, and each waits for a poll. Polling more often makes messages too small.
-const ANSWERS_PER_POLL: usize = 700;
+const ANSWERS_PER_POLL: usize = 500;
 
 #[derive(Serialize, Deserialize)]
 pub struct Assignment {
