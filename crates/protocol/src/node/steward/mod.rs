@@ -216,8 +216,9 @@ impl Steward {
             self.look(shared, 2 * TICK);
             return Ok(());
         };
-        // One that keeps being dropped stays out for longer each time.
-        watch.drive(shared, outbox, PROBATION * (1 << self.drops.0.min(4)));
+        // One that keeps being dropped stays out for longer each time, unless updates wait for it.
+        let doublings = if watch.map.takes_updates() { self.drops.0.min(4) } else { 0 };
+        watch.drive(shared, outbox, PROBATION * (1 << doublings));
         if watch.map.index_of(shared.me.id).is_none() {
             self.obstacle = watch.survivors().err();
             self.look(shared, LOOK_INTERVAL);

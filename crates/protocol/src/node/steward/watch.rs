@@ -101,6 +101,7 @@ pub struct Watch {
 impl Watch {
     /// Lag and silence carry over from the `old` map, or each change would hide a failing member anew.
     pub fn new(shared: &Shared, map: Arc<Map>, old: Option<&Watch>) -> Watch {
+        let slow_until = old.map_or(Time::ZERO, |old| old.slow_until);
         let old = old.filter(|old| old.map.index_of(shared.me.id).is_some());
         let carried = |id| {
             let Watched { lag, unheard, .. } = old?.members[old?.map.index_of(id)?.index()];
@@ -115,7 +116,6 @@ impl Watch {
             Watched { is_surplus, ..carried(member.id).unwrap_or_default() }
         };
         let members = map.members.iter().map(watched).collect();
-        let slow_until = old.map_or(Time::ZERO, |old| old.slow_until);
         Watch {
             map,
             members,
@@ -144,7 +144,7 @@ impl Watch {
     }
 
     /// A node that is no member applies to be one, once all have been answering it for `probation`, or
-    /// once all have answered if updates are waiting.
+    /// once all have answered, if updates are waiting and it is not slow. So the quick ones come first.
     pub fn drive(&mut self, shared: &mut Shared, outbox: &mut Outbox, probation: Duration) {
         self.judge(shared.now, shared.me.id);
         // Slowness on either side keeps a node out, unless updates are waiting for it.
@@ -157,8 +157,9 @@ impl Watch {
             .all_well_since
             .or(Some(shared.now))
             .filter(|_| !was_away && self.members.iter().all(is_well));
+        let is_spared_probation = !is_choosy && shared.now >= self.slow_until;
         let reaches_all =
-            self.all_well_since.is_some_and(|since| !is_choosy || shared.now >= since + probation);
+            self.all_well_since.is_some_and(|since| is_spared_probation || shared.now >= since + probation);
         let applies = self.map.index_of(shared.me.id).is_none()
             && (reaches_all || (self.suspects().next().is_some() && !is_choosy));
         let interval = PROBE_INTERVAL_MIN.max(PROBE_SPACING * self.members.len() as u32);
