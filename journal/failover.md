@@ -77,7 +77,8 @@ call it. So a claim reaches its newcomers before it touches anybody who serves. 
 100 ms if updates are waiting and those that have answered make three machines.
 
 Taking newcomers is the sequencer's work, like every change that nothing forces. But it may be out of the register's reach,
-so while updates wait for newcomers, the other members take them after their turn. They do not stand in for the other
+so while updates wait for newcomers, the other members take them after their turn, and only a slow one serves probation.
+They do not stand in for the other
 changes, which need the cuts paused: under such a sequencer, rebuilt replicas stay unconfirmed and a drain waits.
 
 ## Nobody waits for a silent member of etcd

@@ -99,6 +99,9 @@ Stalls over 5 s:
 | 2000002234 | In a trial of that, a node that was still slow was taken back, and then two members of four were slow. | An applicant may have no gap over 75 ms. |
 | 11547 | A slow member got more time after a change of map, for being sent shards. | Not if it lagged before. |
 | 4083582 | Two machines were left. Only the sequencer took newcomers, and it could not reach the register. | Any member does. With that alone, the run that failed stalls for 1.9 s. |
+| 2000108218, 2000122725 | Beside a slow member, a reset during a lock or a post made the writer join again. | It repeats up to four requests of a batch. |
+| 2000113907 | Two machines waited out the probation of those that would have made three. | No probation while updates wait. |
+| 2000203046 | They then took a slow applicant just before a quick one applied. | One that knows itself slow still serves it. |
 | 2000004547 | Two machines waited 500 ms for each of two newcomers that could not be called. | 100 ms, once enough have answered. |
 | 2000002905, 2000010573 | Beside a slow member, links flapped, and every reset made a waiting writer join again. | It repeats the request to the sequencer. |
 | none kept | A read waited 3 s behind a stalled link, and then began its 2.5 s on the way back to a snapshot. | It gives up after 3.8 s in all. It has a story. |
@@ -133,7 +136,7 @@ failover before it 2 s more. So in the seeds from 2,000,000,000, half the faults
 | before | 5 | 40 | 8,315 |
 | a waiting writer keeps its seat at a reset; lag is told from silence | 3 | 33 | 8,256 |
 | and every probe is late from 100 ms, not 150 | 1 | 8 | 10,748 |
-| as it is: 100 ms only for a member that can be spared and is not busy; stricter probation | 0 | 10 | 9,564 |
+| taken: 100 ms only for a member that can be spared and is not busy; stricter probation | 0 | 10 | 9,564 |
 
 The 100 ms for everybody was not taken, because on real machines it is the nodes being sent shards that answer late.
 An earlier study, of 8,000 seeds each, tried sending an update to the combiner after one lost lock. For all updates that
@@ -155,7 +158,8 @@ The longest stalls are of these kinds.
 
 - Fewer than three machines are left. They wait 1.5 s longer before they claim, so reads stall for 3.4 to 4.3 s.
 - A link between two of only three nodes stalls. One is dropped, and can be taken back only when the link breaks: 3.7 to 4 s.
-- Two members are slow, and one is dropped while the other is kept: up to 4.3 s.
+- Two members are slow, and one is dropped while the other is kept, or one is kept for want of a third machine: up to
+  4.85 s, and **this can pass 5 s**. While a slow member is kept, applicants do not pass their probation, so none replaces it.
 - A client's link stalls, lets one answer through, and stalls again. It is given up only after 3 s of silence. The simulator
   dates both stalls from when it ordered them, and so has seen 4.97 s (seed 10565).
 
@@ -185,6 +189,20 @@ machines failed or were dropped and a shard was lost; nothing wrong was served.
 
 Then 100,000 new seeds, from 4,000,000, at commit 5c65042, which has two more changes to the protocol: one violation,
 4083582, since fixed. The next longest stall was 4.75 s, and no history was wrong.
+
+Then, with the fixes for slow members and large clusters. Every seed was new, and no history was wrong.
+
+| seeds | from | kind | stalls over 5 s | the longest other |
+| --- | --- | --- | --- | --- |
+| 48,000 | 5,000,000 | ordinary | 0 | 4.63 s |
+| 32,000 | 2,000,100,000 | slow members | 3, fixed; none when run again | 4.85 s |
+| 20,000 | 6,000,000 | ordinary | 0 | 4.37 s |
+| 4,000 | 1,000,100,000 | large | 0 | 3.99 s |
+| 20,000 | 2,000,200,000 | slow members | 1, fixed | 4.80 s |
+| 12,000 | 2,000,300,000 | slow members | 0 | 4.33 s |
+
+Only the last row ran with all the fixes. With slow members, expect about one stall over 5 s in 20,000 new seeds.
+An earlier large seed (1000001545) reached 4.51 s: a machine lost many peers and was dropped, and then two crashed.
 
 ## What it does not see
 
