@@ -47,6 +47,8 @@ struct Wanted {
     found: Lock,
     /// Whether the copy is of one committed version. Under the lock, the plain fields are anyway.
     whole: bool,
+    /// Whether an update that commits depends on the lock.
+    needed: bool,
 }
 
 #[derive(Debug)]
@@ -139,6 +141,7 @@ impl Batch {
                     start: start as u32,
                     found: Lock::FREE,
                     whole: false,
+                    needed: false,
                 });
                 self.slots.resize(start + step.place.slot_words(), 0);
             }
@@ -251,8 +254,8 @@ impl Batch {
         drop(updates);
         self.spare = admitted;
         for wanted in &self.wanted {
-            // Only the applier may free a lock, so every lock that was taken gets an entry.
-            if wanted.found == Lock::FREE {
+            // Such a lock must last until the changes are in, so it is the applier that frees it.
+            if wanted.needed {
                 self.changes.free_lock(wanted.record);
             } else if wanted.found.involves_combiner() {
                 queues.hot.note(wanted.place);
@@ -263,6 +266,28 @@ impl Batch {
         for member in self.posts.members() {
             self.post(view, outbox, stay, member);
             self.unanswered += 1;
+        }
+    }
+
+    /// Gives back at once the locks that no update turned out to need. Most who lock a hot record are
+    /// refused, and if each kept it for a whole commit, the one that can go on would seldom find it free.
+    pub fn free_needless_locks(&mut self, view: &View, outbox: &mut Outbox, stay: Stay) {
+        let (key, lock) =
+            (view.map().writer_key(stay.incarnation), Lock::held_by(stay.incarnation, self.number));
+        let combiners = Lock::combiner(Incarnation::combiner(view.map().epoch));
+        let is_needless = |wanted: &&Wanted| wanted.found == Lock::FREE && !wanted.needed;
+        for part in self.fanout.parts() {
+            let needless = part.items.iter().map(|&index| &self.wanted[index as usize]).filter(is_needless);
+            let offsets = needless.map(|wanted| wanted.place.offset + LOCK_OFFSET);
+            if offsets.clone().next().is_some() {
+                let region = layout::table_region(part.place.table);
+                // The combiner's mark is never taken off again, so one of the two succeeds.
+                outbox
+                    .request(view.peer(part.member), key, tags::tag(purpose::BATCH, self.serial, 0))
+                    .compare_and_swap(region, lock.0, Lock::FREE.0, offsets.clone())
+                    .compare_and_swap(region, lock.wanted().0, combiners.0, offsets);
+                self.unanswered += 1;
+            }
         }
     }
 
@@ -316,8 +341,10 @@ impl Batch {
             return update.pending.losses >= patience;
         }
         for (step, &record) in steps.iter().zip(uses) {
-            let start =
-                self.wanted.get(self.locks[record as usize] as usize).map_or(0, |wanted| wanted.start);
+            let start = self.wanted.get_mut(self.locks[record as usize] as usize).map_or(0, |wanted| {
+                wanted.needed |= step.needs_lock();
+                wanted.start
+            });
             self.changes.take(record, step, &mut self.slots[start as usize..]);
         }
         update.outcome = Some(Outcome::Committed);

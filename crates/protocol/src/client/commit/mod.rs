@@ -309,6 +309,7 @@ impl Writer {
             if batch.stage == Stage::Locking && batch.is_answered() {
                 let conflicts = shared.counters.lock_conflicts;
                 batch.decide_and_post(shared, view, outbox, stay, &mut self.queues);
+                batch.free_needless_locks(view, outbox, stay);
                 batch.free_void_locks(view, outbox, stay, self.first_of_epoch);
                 self.receipts.testimony.lock_conflicts += shared.counters.lock_conflicts - conflicts;
                 self.steps_begun.push(CommitStep::Post);
