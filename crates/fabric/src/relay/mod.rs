@@ -15,7 +15,7 @@ use crate::verbs::Header;
 use crate::waker::{Mailbox, Readiness, lock, wait_for};
 use crate::{AgentCounters, Fault, Secret};
 use foldhash::HashMap;
-use pacing::{ANSWER_WRITES_PER_SECOND, LastWrite, Pacer, UPLINK_WRITES_PER_SECOND};
+use pacing::{ANSWER_WRITES_PER_SECOND, LastWrite, Pacer, RoundTrip, UPLINK_WRITES_PER_SECOND};
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::net::SocketAddr;
@@ -64,6 +64,7 @@ struct Uplink {
     /// The queue that the last request belonged to.
     queue: Option<QueueName>,
     last_write: LastWrite,
+    round_trip: RoundTrip,
 }
 
 impl Relay {
@@ -72,7 +73,7 @@ impl Relay {
             clients: HashMap::default(),
             clients_adopted: 0,
             uplinks: Uplinks { secret, open: HashMap::default(), failed: Vec::new() },
-            uplink_pacer: Pacer::new(UPLINK_WRITES_PER_SECOND, Instant::now()),
+            uplink_pacer: Pacer::new(*pacing::WRITES + 0 * UPLINK_WRITES_PER_SECOND, Instant::now()),
             answer_pacer: Pacer::new(ANSWER_WRITES_PER_SECOND, Instant::now()),
             counters: AgentCounters::default(),
         }
@@ -138,15 +139,19 @@ impl Relay {
     fn send_requests(&mut self) -> Duration {
         let now = Instant::now();
         let mut timeout = Duration::MAX;
-        for Uplink { link, last_write, .. } in self.uplinks.open.values_mut() {
+        let is_idle = self.uplinks.open.values().all(|uplink| uplink.round_trip.written == 0);
+        for Uplink { link, last_write, round_trip, askers, .. } in self.uplinks.open.values_mut() {
             timeout = timeout.min(WATCH_INTERVAL);
             if !link.can_send() {
                 continue;
             }
-            match self.uplink_pacer.delay(last_write, link.outbound().unsent_bytes(), now) {
+            let gap = if is_idle { Duration::ZERO } else { round_trip.gap() };
+            let bytes = link.outbound().unsent_bytes();
+            match self.uplink_pacer.delay(last_write, bytes, gap, now) {
                 Duration::ZERO => {
                     link.send();
-                    self.uplink_pacer.record(last_write, now);
+                    round_trip.wrote(askers.len(), now);
+                    self.uplink_pacer.record(last_write, gap, now);
                     self.counters.uplink_writes += 1;
                 }
                 delay => timeout = timeout.min(delay),
@@ -168,11 +173,12 @@ impl Relay {
             if outbound.unsent_bytes() == 0 {
                 continue;
             }
-            let delay = self.answer_pacer.delay(&client.last_write, outbound.unsent_bytes(), now);
+            let delay =
+                self.answer_pacer.delay(&client.last_write, outbound.unsent_bytes(), Duration::ZERO, now);
             if delay.is_zero() || client.outstanding == 0 {
                 // A socket that fails here fails its next read too, which drops the client.
                 let _ = client.connection.send();
-                self.answer_pacer.record(&mut client.last_write, now);
+                self.answer_pacer.record(&mut client.last_write, Duration::ZERO, now);
                 self.counters.relay_answer_writes += 1;
             } else {
                 timeout = timeout.min(delay);
@@ -240,6 +246,7 @@ impl Uplinks {
                     link,
                     askers: VecDeque::new(),
                     queue: None,
+                    round_trip: RoundTrip::default(),
                     last_write: LastWrite::default(),
                 }))
             }
@@ -265,6 +272,7 @@ impl Uplink {
     ) -> Result<(), Fault> {
         self.link.turn(readiness, |header, body| {
             let asker = self.askers.pop_front_if(|_| header.kind == frame::ANSWER);
+            self.round_trip.answered();
             if let Some(client) = clients.get_mut(&asker.ok_or_else(|| frame::unexpected(header))?) {
                 client.connection.outbound.push(header, body);
                 client.outstanding -= 1;

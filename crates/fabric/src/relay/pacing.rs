@@ -18,6 +18,51 @@ const AMPLE_BYTES: usize = 256 << 10;
 /// A socket counts as active if it was written in the last period of this length.
 const CENSUS_PERIOD: Duration = Duration::from_millis(50);
 
+const SLOW_GAP_MAX: Duration = Duration::from_millis(30);
+static GAP_PERCENT: std::sync::LazyLock<u32> =
+    std::sync::LazyLock::new(|| std::env::var("GAP").map_or(0, |v| v.parse().unwrap()));
+pub static WRITES: std::sync::LazyLock<u32> =
+    std::sync::LazyLock::new(|| std::env::var("WRITES").map_or(8000, |v| v.parse().unwrap()));
+
+/// Times an uplink's round trips, one at a time.
+#[derive(Debug, Default)]
+pub struct RoundTrip {
+    usual: Duration,
+    /// When the timed write left, and how many answers come before its first.
+    timing: Option<(Instant, usize)>,
+    /// The requests that have been written and not answered.
+    pub written: usize,
+}
+
+impl RoundTrip {
+    /// Notes a write, after which `outstanding` requests are unanswered.
+    pub fn wrote(&mut self, outstanding: usize, now: Instant) {
+        if outstanding > self.written {
+            self.timing.get_or_insert((now, self.written));
+        }
+        self.written = outstanding;
+    }
+
+    pub fn answered(&mut self) {
+        self.written = self.written.saturating_sub(1);
+        match &mut self.timing {
+            Some((left, 0)) => {
+                self.usual = (3 * self.usual + left.elapsed().min(4 * SLOW_GAP_MAX)) / 4;
+                self.timing = None;
+            }
+            Some((_, before)) => *before -= 1,
+            None => {}
+        }
+    }
+
+    /// The least time between two writes under load.
+    pub fn gap(&self) -> Duration {
+        (self.usual * *GAP_PERCENT / 100)
+            .min(SLOW_GAP_MAX)
+            .max((4 * self.usual).min(Duration::from_millis(5)))
+    }
+}
+
 /// Shares one budget of writes among several sockets.
 #[derive(Debug)]
 pub struct Pacer {
@@ -46,22 +91,32 @@ impl Pacer {
     }
 
     /// How much longer a socket with `waiting_bytes` should wait. Zero means that it should be written.
-    pub fn delay(&self, last: &LastWrite, waiting_bytes: usize, now: Instant) -> Duration {
+    pub fn delay(
+        &self,
+        last: &LastWrite,
+        waiting_bytes: usize,
+        least_gap: Duration,
+        now: Instant,
+    ) -> Duration {
         // Half a burst in hand tells a light load from a heavy one that has just paused for breath.
         let is_light = now >= self.spent_until + self.cost * (BURST_WRITES / 2);
         match last.0 {
             Some(last) if !is_light && waiting_bytes < AMPLE_BYTES => {
-                let gap = self.cost * self.active_in_this_census.max(self.active_in_last_census);
+                let gap = least_gap.max(self.cost * self.active());
                 (last + gap).saturating_duration_since(now)
             }
             _ => Duration::ZERO,
         }
     }
 
+    fn active(&self) -> u32 {
+        self.active_in_this_census.max(self.active_in_last_census).max(1)
+    }
+
     /// Charges a write to the budget.
-    pub fn record(&mut self, last: &mut LastWrite, now: Instant) {
+    pub fn record(&mut self, last: &mut LastWrite, least_gap: Duration, now: Instant) {
         let unspent = now.saturating_duration_since(self.spent_until).min(self.cost * BURST_WRITES);
-        self.spent_until = now - unspent.saturating_sub(self.cost);
+        self.spent_until = now - unspent.saturating_sub(self.cost.max(least_gap / self.active()));
         if now >= self.census_started + CENSUS_PERIOD {
             self.active_in_last_census = std::mem::take(&mut self.active_in_this_census);
             self.census_started = now;
