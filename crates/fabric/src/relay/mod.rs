@@ -15,7 +15,7 @@ use crate::verbs::Header;
 use crate::waker::{Mailbox, Readiness, lock, wait_for};
 use crate::{AgentCounters, Fault, Secret};
 use foldhash::HashMap;
-use pacing::{ANSWER_WRITES_PER_SECOND, LastWrite, Pacer, RoundTrip, UPLINK_WRITES_PER_SECOND};
+use pacing::{AMPLE_BYTES, ANSWER_WRITES_PER_SECOND, Pacer, UPLINK_WRITES_PER_SECOND};
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::net::SocketAddr;
@@ -46,7 +46,6 @@ struct Client {
     /// Its unbroken queues, by its own numbers for their peers.
     queues: HashMap<u16, (QueueName, SocketAddr)>,
     outstanding: usize,
-    last_write: LastWrite,
     last_told: Instant,
 }
 
@@ -63,8 +62,6 @@ struct Uplink {
     askers: VecDeque<ClientId>,
     /// The queue that the last request belonged to.
     queue: Option<QueueName>,
-    last_write: LastWrite,
-    round_trip: RoundTrip,
 }
 
 impl Relay {
@@ -73,7 +70,7 @@ impl Relay {
             clients: HashMap::default(),
             clients_adopted: 0,
             uplinks: Uplinks { secret, open: HashMap::default(), failed: Vec::new() },
-            uplink_pacer: Pacer::new(*pacing::WRITES + 0 * UPLINK_WRITES_PER_SECOND, Instant::now()),
+            uplink_pacer: Pacer::new(UPLINK_WRITES_PER_SECOND, Instant::now()),
             answer_pacer: Pacer::new(ANSWER_WRITES_PER_SECOND, Instant::now()),
             counters: AgentCounters::default(),
         }
@@ -89,11 +86,13 @@ impl Relay {
             // The maps stay as they are until they have been walked again, so the order is the same.
             let mut found = wait_for(uplinks.chain(clients).chain([mailbox.waker.interest()]), timeout);
             let mut next = || found.next().unwrap_or_default();
+            let outstanding = self.uplinks.outstanding();
             for (&address, uplink) in &mut self.uplinks.open {
                 if let Err(fault) = uplink.turn(next(), looked, &mut self.clients) {
                     self.uplinks.failed.push((address, fault));
                 }
             }
+            self.uplink_pacer.count_answers(outstanding - self.uplinks.outstanding(), Instant::now());
             self.break_failed_queues();
             self.clients.retain(|&id, client| {
                 let turned = client.turn(id, next(), &mut self.uplinks, &mut self.counters);
@@ -111,13 +110,8 @@ impl Relay {
 
     fn adopt(&mut self, connection: Connection) {
         self.clients_adopted += 1;
-        let client = Client {
-            connection,
-            queues: HashMap::default(),
-            outstanding: 0,
-            last_write: LastWrite::default(),
-            last_told: Instant::now(),
-        };
+        let client =
+            Client { connection, queues: HashMap::default(), outstanding: 0, last_told: Instant::now() };
         self.clients.insert(ClientId(self.clients_adopted), client);
     }
 
@@ -138,24 +132,20 @@ impl Relay {
     /// Writes the uplinks whose time has come, and returns how long the relay may then wait.
     fn send_requests(&mut self) -> Duration {
         let now = Instant::now();
-        let mut timeout = Duration::MAX;
-        let is_idle = self.uplinks.open.values().all(|uplink| uplink.round_trip.written == 0);
-        for Uplink { link, last_write, round_trip, askers, .. } in self.uplinks.open.values_mut() {
-            timeout = timeout.min(WATCH_INTERVAL);
-            if !link.can_send() {
-                continue;
+        let (delay, mut writes) = (self.uplink_pacer.delay(now), 0);
+        let mut timeout = if self.uplinks.open.is_empty() { Duration::MAX } else { WATCH_INTERVAL };
+        for Uplink { link, .. } in self.uplinks.open.values_mut().filter(|uplink| uplink.link.can_send()) {
+            if delay.is_zero() || link.outbound().unsent_bytes() >= AMPLE_BYTES {
+                link.send();
+                writes += 1;
+            } else {
+                timeout = timeout.min(delay);
             }
-            let gap = if is_idle { Duration::ZERO } else { round_trip.gap() };
-            let bytes = link.outbound().unsent_bytes();
-            match self.uplink_pacer.delay(last_write, bytes, gap, now) {
-                Duration::ZERO => {
-                    link.send();
-                    round_trip.wrote(askers.len(), now);
-                    self.uplink_pacer.record(last_write, gap, now);
-                    self.counters.uplink_writes += 1;
-                }
-                delay => timeout = timeout.min(delay),
-            }
+        }
+        self.counters.uplink_writes += u64::from(writes);
+        if delay.is_zero() && writes > 0 {
+            self.uplink_pacer.record(writes, now);
+            self.uplink_pacer.time(self.uplinks.outstanding(), now);
         }
         timeout
     }
@@ -163,6 +153,7 @@ impl Relay {
     /// As [`send_requests`](Self::send_requests), for the clients.
     fn send_answers(&mut self) -> Duration {
         let now = Instant::now();
+        let (delay, mut writes) = (self.answer_pacer.delay(now), 0);
         let mut timeout = Duration::MAX;
         for client in self.clients.values_mut().filter(|client| !client.connection.blocked) {
             let outbound = &mut client.connection.outbound;
@@ -173,16 +164,17 @@ impl Relay {
             if outbound.unsent_bytes() == 0 {
                 continue;
             }
-            let delay =
-                self.answer_pacer.delay(&client.last_write, outbound.unsent_bytes(), Duration::ZERO, now);
-            if delay.is_zero() || client.outstanding == 0 {
+            if delay.is_zero() || client.outstanding == 0 || outbound.unsent_bytes() >= AMPLE_BYTES {
                 // A socket that fails here fails its next read too, which drops the client.
                 let _ = client.connection.send();
-                self.answer_pacer.record(&mut client.last_write, Duration::ZERO, now);
-                self.counters.relay_answer_writes += 1;
+                writes += 1;
             } else {
                 timeout = timeout.min(delay);
             }
+        }
+        self.counters.relay_answer_writes += u64::from(writes);
+        if delay.is_zero() {
+            self.answer_pacer.record(writes, now);
         }
         timeout
     }
@@ -233,6 +225,10 @@ impl Client {
 }
 
 impl Uplinks {
+    fn outstanding(&self) -> usize {
+        self.open.values().map(|uplink| uplink.askers.len()).sum()
+    }
+
     /// The uplink to `address`, opened if need be, unless that has just failed.
     fn to(&mut self, address: SocketAddr) -> Option<&mut Uplink> {
         match self.open.entry(address) {
@@ -242,13 +238,7 @@ impl Uplinks {
                 let opened = Link::open(address, &self.secret, Purpose::Serve);
                 let mut link = opened.map_err(|fault| self.failed.push((address, fault))).ok()?;
                 link.outbound().packs = true;
-                Some(entry.insert(Uplink {
-                    link,
-                    askers: VecDeque::new(),
-                    queue: None,
-                    round_trip: RoundTrip::default(),
-                    last_write: LastWrite::default(),
-                }))
+                Some(entry.insert(Uplink { link, askers: VecDeque::new(), queue: None }))
             }
         }
     }
@@ -272,7 +262,6 @@ impl Uplink {
     ) -> Result<(), Fault> {
         self.link.turn(readiness, |header, body| {
             let asker = self.askers.pop_front_if(|_| header.kind == frame::ANSWER);
-            self.round_trip.answered();
             if let Some(client) = clients.get_mut(&asker.ok_or_else(|| frame::unexpected(header))?) {
                 client.connection.outbound.push(header, body);
                 client.outstanding -= 1;
