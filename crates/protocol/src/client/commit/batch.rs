@@ -24,6 +24,8 @@ const RACE_LOSSES_BEFORE_FORWARDING: u8 = 4;
 const REPEATS_MAX: u8 = 4;
 /// The part of a tag, for a request that frees a void lock.
 const FREEING: usize = 1 << 23;
+/// Added to the part of a tag, for a request that gives needless locks back.
+const GIVING_BACK: usize = 1 << 22;
 const NOT_LOCKED: u32 = u32::MAX;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -207,6 +209,7 @@ impl Batch {
         while let Some(part) = self.to_repeat.pop() {
             match self.stage {
                 Stage::Locking => self.request_locks(view, outbox, stay, part),
+                _ if part >= GIVING_BACK => self.give_back(view, outbox, stay, part - GIVING_BACK),
                 Stage::Posting | Stage::Ready => self.post(view, outbox, stay, MemberIndex(part as u16)),
             }
         }
@@ -272,23 +275,30 @@ impl Batch {
     /// Gives back at once the locks that no update turned out to need. Most who lock a hot record are
     /// refused, and if each kept it for a whole commit, the one that can go on would seldom find it free.
     pub fn free_needless_locks(&mut self, view: &View, outbox: &mut Outbox, stay: Stay) {
-        let (key, lock) =
-            (view.map().writer_key(stay.incarnation), Lock::held_by(stay.incarnation, self.number));
-        let combiners = Lock::combiner(Incarnation::combiner(view.map().epoch));
-        let is_needless = |wanted: &&Wanted| wanted.found == Lock::FREE && !wanted.needed;
-        for part in self.fanout.parts() {
-            let needless = part.items.iter().map(|&index| &self.wanted[index as usize]).filter(is_needless);
-            let offsets = needless.map(|wanted| wanted.place.offset + LOCK_OFFSET);
-            if offsets.clone().next().is_some() {
-                let region = layout::table_region(part.place.table);
-                // The combiner's mark is never taken off again, so one of the two succeeds.
-                outbox
-                    .request(view.peer(part.member), key, tags::tag(purpose::BATCH, self.serial, 0))
-                    .compare_and_swap(region, lock.0, Lock::FREE.0, offsets.clone())
-                    .compare_and_swap(region, lock.wanted().0, combiners.0, offsets);
+        for index in 0..self.fanout.parts().len() {
+            if self.needless_locks(index).next().is_some() {
+                self.give_back(view, outbox, stay, index);
                 self.unanswered += 1;
             }
         }
+    }
+
+    /// Where they are, in one part of the fanout.
+    fn needless_locks(&self, index: usize) -> impl Iterator<Item = u64> {
+        let wanted = self.fanout.parts()[index].items.iter().map(|&item| &self.wanted[item as usize]);
+        let needless = wanted.filter(|wanted| wanted.found == Lock::FREE && !wanted.needed);
+        needless.map(|wanted| wanted.place.offset + LOCK_OFFSET)
+    }
+
+    fn give_back(&self, view: &View, outbox: &mut Outbox, stay: Stay, index: usize) {
+        let (part, key) = (&self.fanout.parts()[index], view.map().writer_key(stay.incarnation));
+        let (region, combiners) =
+            (layout::table_region(part.place.table), Lock::combiner(Incarnation::combiner(view.map().epoch)));
+        // The combiner's mark is never taken off again, so one of the two succeeds.
+        outbox
+            .request(view.peer(part.member), key, tags::tag(purpose::BATCH, self.serial, GIVING_BACK + index))
+            .compare_and_swap(region, self.lock.0, Lock::FREE.0, self.needless_locks(index))
+            .compare_and_swap(region, self.lock.wanted().0, combiners.0, self.needless_locks(index));
     }
 
     /// Frees the locks that it met which were taken in earlier epochs, for its next try. A failover leaves
