@@ -14,11 +14,13 @@ use farline_protocol::table::Shape;
 use farline_protocol::update::{self, Change, Comparison, Outcome, Span, Step};
 use std::sync::Arc;
 
-const TOKEN: Token = Token { serial: 1, tag: 0 };
-const SEAT: Seat = Seat(1);
+pub const TOKEN: Token = Token { serial: 1, tag: 0 };
+pub const SEAT: Seat = Seat(1);
+/// The first writer of the epoch, which is not the client.
+pub const FIRST_OF_EPOCH: Incarnation = Incarnation(4);
 
-struct Client {
-    session: Session,
+pub struct Client {
+    pub session: Session,
     outbox: Outbox,
     now: Time,
     /// What the nodes say when they are asked for the map.
@@ -28,7 +30,7 @@ struct Client {
 }
 
 impl Client {
-    fn connect(map: Arc<Map>) -> Client {
+    pub fn connect(map: Arc<Map>) -> Client {
         let (session, outbox) = (Session::new(0), Outbox::default());
         let mut client = Client { session, outbox, now: Time::ZERO, map, requested: Vec::new() };
         client.session.introduce(vec![member(1).address]);
@@ -43,7 +45,7 @@ impl Client {
         self.run_with(milliseconds, answer_verb);
     }
 
-    fn run_with(&mut self, milliseconds: u32, mut agent: impl FnMut(Verb) -> Vec<u64>) {
+    pub fn run_with(&mut self, milliseconds: u32, mut agent: impl FnMut(Verb) -> Vec<u64>) {
         for _ in 0..milliseconds {
             self.now += Time::from_millis(1);
             self.session.drive(self.now, &mut self.outbox);
@@ -67,8 +69,8 @@ impl Client {
             Question::Order(Order::Join { .. }) => Answer::Joined {
                 description,
                 seat: SEAT,
-                incarnation: Incarnation(1),
-                first_of_epoch: Incarnation(1),
+                incarnation: Incarnation(5),
+                first_of_epoch: FIRST_OF_EPOCH,
                 account: None,
             },
             _ => Answer::Described(description),
@@ -100,7 +102,7 @@ fn stamped(stamp: u64) -> Vec<u64> {
     vec![stamp, 0, 0, 0, 0, 0, 0, 0]
 }
 
-fn answer_verb(Verb { action, .. }: Verb) -> Vec<u64> {
+pub fn answer_verb(Verb { action, .. }: Verb) -> Vec<u64> {
     match action {
         Action::CompareAndSwap { offsets, .. } => {
             vec![Lock::combiner(Incarnation::combiner(Epoch(1))).0; offsets.len()]
@@ -199,7 +201,7 @@ fn a_read_that_loses_its_link_on_the_way_back_goes_on_from_there() {
 
 impl Client {
     /// Nothing is answered for so long, and then the links break.
-    fn lose_links_after(&mut self, silence: Time) {
+    pub fn lose_links_after(&mut self, silence: Time) {
         self.session.drive(self.now, &mut self.outbox);
         self.now += silence;
         for (header, _) in self.outbox.frames() {

@@ -1,0 +1,87 @@
+//! What a writer does to one lock word, with the test in the place of the record's primary.
+
+use crate::session::{Client, FIRST_OF_EPOCH, SEAT, TOKEN};
+use crate::{SHAPE, map};
+use farline_fabric::verbs::Action;
+use farline_protocol::Time;
+use farline_protocol::client::Done;
+use farline_protocol::ids::{BatchNumber, Incarnation};
+use farline_protocol::layout::board;
+use farline_protocol::slot::Lock;
+use farline_protocol::update::{self, Collation, Comparison, Outcome, Span, Step};
+
+/// The record holds zeros. No applier runs, so only the writer changes the lock word.
+struct Story {
+    client: Client,
+    word: Lock,
+    /// The last batch that the writer has declared ready. Its cut closes at once.
+    ready: u64,
+}
+
+impl Story {
+    /// Submits an update on condition that the record holds `required`, and runs until its first CAS has landed.
+    fn begin(word: Lock, required: u64) -> Story {
+        let mut story = Story { client: Client::connect(map(1, &[1, 2, 3], 3)), word, ready: 0 };
+        let action = update::Action::Test(Comparison::Equal, Collation::Unsigned);
+        let step = Step { place: SHAPE.place(0), operand: required, span: Span::new(0, 8), action };
+        story.client.session.update(TOKEN, Time::MAX, &[step]);
+        story.run(2);
+        assert_ne!(story.word, Lock::FREE);
+        story
+    }
+
+    fn run(&mut self, milliseconds: u32) {
+        self.client.run_with(milliseconds, |verb| match verb.action {
+            Action::CompareAndSwap { expected, new, .. } => {
+                let found = self.word.0;
+                self.word = Lock(if found == expected { new } else { found });
+                vec![found]
+            }
+            Action::Read { offsets, .. } if offsets == [board::receipt(SEAT)] => vec![self.ready, 0],
+            Action::Write { items: &[offset, _, batch, ..], .. } if offset == board::ready(SEAT) => {
+                self.ready = batch;
+                Vec::new()
+            }
+            action => vec![0; action.answer_words()],
+        });
+    }
+
+    /// `None` if the update is with the combiner, which never answers.
+    fn finish(&mut self) -> Option<Outcome> {
+        self.run(50);
+        let counters = self.client.session.counters();
+        assert_eq!(counters.evictions, 0);
+        let outcome = self.client.session.next_done().map(|done| match done {
+            Done::Update(_, Ok(outcome)) => outcome,
+            other => panic!("it ended as {other:?}"),
+        });
+        assert_eq!(counters.forwarded, u64::from(outcome.is_none()));
+        outcome
+    }
+}
+
+fn void() -> Lock {
+    Lock::held_by(Incarnation(FIRST_OF_EPOCH.0 - 1), BatchNumber(9))
+}
+
+#[test]
+fn a_writer_frees_a_lock_of_an_earlier_epoch_and_takes_it_without_the_combiner() {
+    let mut story = Story::begin(void(), 0);
+    assert_eq!(story.finish(), Some(Outcome::Committed));
+    assert!(story.word.holder() > FIRST_OF_EPOCH, "{:?}", story.word);
+}
+
+#[test]
+fn a_writer_leaves_a_lock_of_its_own_epoch_alone() {
+    let standing = Lock::held_by(FIRST_OF_EPOCH, BatchNumber(9));
+    let mut story = Story::begin(standing, 0);
+    assert_eq!((story.finish(), story.word), (None, standing));
+}
+
+#[test]
+fn a_void_lock_that_another_has_taken_over_meanwhile_is_not_freed() {
+    let mut story = Story::begin(void(), 0);
+    let standing = Lock::held_by(FIRST_OF_EPOCH, BatchNumber(1));
+    story.word = standing;
+    assert_eq!((story.finish(), story.word), (None, standing));
+}
