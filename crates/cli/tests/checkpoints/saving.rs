@@ -3,7 +3,7 @@
 use std::fs;
 use std::sync::atomic::Ordering::SeqCst;
 
-use farline::Progress;
+use farline::{Error, Progress};
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 
 use crate::common::{fail, json, signal, succeed, wait_until};
@@ -67,6 +67,29 @@ fn a_node_that_is_lost_while_saving_fails_the_checkpoint_and_the_next_one_works(
     assert!(result.unwrap_err().to_string().contains("saving failed on node"));
     wait_until("its files are gone", || (0..3).all(|node| lab.folders(node) == [first.as_str()]));
     wait_until("three copies are back", || lab.map().members.len() == 3 && lab.map().short_shards() == 0);
+    succeed(&mut lab.farline("checkpoint"));
+}
+
+#[test]
+fn a_checkpoint_that_one_node_cannot_confirm_is_partial_since_a_restore_finds_it() {
+    let lab = Lab::new(3);
+    let first = lab.client().checkpoint(|_| {}).unwrap().name;
+    lab.under_load(|_| {});
+    let (after, mut second) = (lab.contents(), None);
+    let result = lab.client().checkpoint(|progress| {
+        if progress.stage == "confirming" && second.is_none() {
+            let name = lab.folders(2).into_iter().find(|name| *name != first).unwrap();
+            fs::remove_file(lab.file(2, second.insert(name), "manifest")).unwrap();
+        }
+    });
+    let (error, second) = (result.unwrap_err(), second.unwrap());
+    assert!(matches!(&error, Error::Partial(reason) if reason.contains(&second)), "{error:?}");
+    assert!(error.may_have_happened());
+
+    wait_until("another node has confirmed it", || lab.file(0, &second, "confirmed").exists());
+    assert!((0..3).all(|node| lab.folders(node).contains(&first)), "the one before is kept");
+    assert_eq!(json(&mut lab.farline("restore --force"))["checkpoint"], second);
+    assert!(lab.contents() == after);
     succeed(&mut lab.farline("checkpoint"));
 }
 
