@@ -5,10 +5,12 @@ use crate::{SHAPE, map};
 use farline_fabric::verbs::Action;
 use farline_protocol::Time;
 use farline_protocol::client::Done;
-use farline_protocol::ids::{BatchNumber, Incarnation};
+use farline_protocol::ids::{BatchNumber, Epoch, Incarnation};
 use farline_protocol::layout::board;
 use farline_protocol::slot::Lock;
 use farline_protocol::update::{self, Collation, Comparison, Outcome, Span, Step};
+
+const REFUSED: Option<Outcome> = Some(Outcome::Refused { condition: 0 });
 
 /// The record holds zeros. No applier runs, so only the writer changes the lock word.
 struct Story {
@@ -84,4 +86,41 @@ fn a_void_lock_that_another_has_taken_over_meanwhile_is_not_freed() {
     let standing = Lock::held_by(FIRST_OF_EPOCH, BatchNumber(1));
     story.word = standing;
     assert_eq!((story.finish(), story.word), (None, standing));
+}
+
+#[test]
+fn a_lock_that_no_update_needs_is_freed_at_once_even_if_the_link_breaks() {
+    for breaks in [false, true] {
+        let mut story = Story::begin(Lock::FREE, 1);
+        if breaks {
+            story.client.lose_links_after(Time::ZERO);
+        }
+        assert_eq!((story.finish(), story.word), (REFUSED, Lock::FREE), "the link breaks: {breaks}");
+    }
+}
+
+#[test]
+fn a_lock_that_no_update_needs_goes_to_the_combiner_if_that_wants_it() {
+    let mut story = Story::begin(Lock::FREE, 1);
+    story.word = story.word.wanted();
+    assert_eq!((story.finish(), story.word), (REFUSED, Lock::combiner(Incarnation::combiner(Epoch(1)))));
+}
+
+#[test]
+fn giving_a_lock_back_again_does_not_take_it_from_its_next_holder() {
+    let next = Lock::held_by(FIRST_OF_EPOCH, BatchNumber(1));
+    for word in [next, next.wanted()] {
+        let mut story = Story::begin(Lock::FREE, 1);
+        // The request landed, and only its answer was lost.
+        story.client.lose_links_after(Time::ZERO);
+        story.word = word;
+        assert_eq!((story.finish(), story.word), (REFUSED, word));
+    }
+}
+
+#[test]
+fn a_lock_that_a_committing_update_only_tests_is_left_for_the_applier() {
+    let mut story = Story::begin(Lock::FREE, 0);
+    let held = story.word;
+    assert_eq!((story.finish(), story.word), (Some(Outcome::Committed), held));
 }
