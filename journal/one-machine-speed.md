@@ -3,7 +3,8 @@
 **The problem.** `moves` should reach 20 times Redis, about 2.8 million moves a second, with the slowest 1% within 20 ms.
 Design B as first built (`24eb36e`) gave 1.30, 1.54 and 1.51 million.
 
-**Where it ended.** 2.51, 2.49 and 2.63 million, which is 18 times Redis: see [docs/performance.md](../docs/performance.md).
+**Where it ended.** Steps 1 to 4 reached 2.5 million, which was 18 times Redis. Steps 5 to 7 reached 3.6 million, or 25
+times: see [docs/performance.md](../docs/performance.md).
 
 Rates here are millions of moves a second, on virtual machines of 32 AMD EPYC cores. Each session had another machine,
 and machines differ by more than most steps gain, so compare figures only within a session. "12 × 2,048" is workers by
@@ -53,7 +54,7 @@ That 2.90 never came again. In the next two sessions 12 × 3,072 gave 2.36, 2.60
 An earlier, noisier session had pointed the same way, with a window of 2,048: one lane gave 1.15, 1.30, 1.31; three gave
 1.47, 1.26, 1.38; two, with two agent threads, 1.51, 1.46, 1.57; and fewer trips and looks as well, 1.47, 1.43, 1.66.
 
-## What did not help
+## What did not help at that stage
 
 | tried | with | without |
 | --- | --- | --- |
@@ -72,11 +73,82 @@ cores and did not make `lone` faster, and pinning suits only a machine that runs
 
 We expected the idle cores to take more workers. But with 14 or 16, a cut took 1.8 to 3.7 ms, and the sequencer's thread
 was not saturated. Threads waiting behind one another for a core would explain it, as would 32 virtual cores that are
-16 real ones. We proved neither.
+16 real ones. Step 6 has more on this.
 
 On a machine whose host was very busy, every setting gave 0.6 to 1.0, and a cut took 4 to 7 ms.
 
+## 5. Memory in the order in which it is used
+
+At 2.6 million the workers were 85% busy, and no thread waited for a core. A profile by line showed that the workers
+were waiting for memory more than computing: what 2,800 visits touch does not fit a core's cache.
+
+- A round's buffer is laid out by answer, not by read, so each answer is copied to one run of memory.
+- An update's steps go in a list that is used again, not in a new box, and each pass prefetches four updates ahead.
+- Submitted operations take their deadlines from the kernel's coarse clock.
+- A number becomes a step without a call to `memcpy`.
+- The benchmark draws from Zipf's law without a branch, and uses its tags in order. It checks what it did before.
+
+That gave 2.59, 2.70 and 2.73 against 2.36. But the misses had partly moved to the caller's first look at each record,
+so taking a completion now prefetches a later one's records. With a branch taken out of the applier's planning, that gave
+2.79 in the next session. None of these was timed alone.
+
+## 6. Polling between answers
+
+Now a window of 3,600 gave only 2.84, at a p99 of 21 ms, and no thread was over 85% busy. We first blamed the cuts, for
+waiting behind clients' requests in the agents. That was wrong (the express thread, below). The benchmark was taking
+every completion before it polled again, for milliseconds on end, and each of a commit's four trips waited for that.
+
+| window, answers between polls | rate | p99 ms |
+| --- | --- | --- |
+| 3,600, all | 2.84 | 21.0 |
+| 3,600, 256 | 2.80 | 16.9 |
+| 3,600, 700 | 3.06 | 17.2 |
+| *another session, with step 7; only runs in which the host took at most 2%* | | |
+| 4,096, 700 | 3.54, 3.57, 3.68, 3.71, 3.75, 3.61 | 15.7 to 18.2 |
+| 3,500, 600 | 3.61, 3.72, 4.04, 3.84, 3.55 | 13.4 to 14.6 |
+| **2,800, 500: what ships** | 3.08, 3.74, 3.70, 3.58 | 11.0 to 14.4 |
+
+The host took 4 to 20% in three more runs, which gave 2.58 and 2.99 (2,800) and 1.93 (3,500). The wider window shipped for
+a while (`0892194`). The old one leaves more room under 20 ms, and changes nothing for other machines. This step changes
+the benchmark's loop, not the store, and the guide tells users to do the same. Waits are now timed by the poll before
+their answer is taken, so they include more of the worker's own delay than they did.
+
+**Why more workers lose.** With 12 the busy threads number 32, and each changes cores about twice a second. With 13, an
+agent's thread did so 100 to 200 times a second and a lane 60, and they waited for a core 1 to 2% of the time. Cuts, which
+wait for the slowest lane, fell from about 550 a second to 350, and the rate from 3.63 and 3.54 to 3.13 and 3.04. A third
+agent thread (3.03) or lane (3.09) cost as much, against 3.32 to 3.93. Pinning the 13 workers gave 2.99 and 3.06, and
+pinning the lanes too 3.30, so changing cores is at most part of the cause.
+
+## 7. A lone move
+
+It is about a dozen wakings of a thread, one after another. The sequencer now writes its own node's cut without the
+agent, and a writer no longer pauses between looks at its receipt if cuts are quick. The second alone took the median
+from 0.93 ms to 0.86, and both from 1.13 to 0.95 on a slower machine.
+
+If every agent, node and client spins for a millisecond before it sleeps, a move takes 0.18 ms instead of 1.06, on 16
+cores instead of 2. With only the agents spinning it takes 0.53, on 11. That is too much to spend on one client.
+
+## What did not help in steps 5 to 7
+
+| tried | with | without |
+| --- | --- | --- |
+| An express thread in each agent, for the nodes' own links (`348cb92`) | 2.74 | 2.79 |
+| One warm buffer for all of a thread's answers (`d5d8bfe`) | 3.32, 3.93, 3.46 | 3.60, 3.54 |
+| Receiving before sending, for a tenth fewer messages (`2f6b769`) | 3.63, 3.54, 3.49, 3.67 | 3.66, 3.65, 3.42, 3.31 |
+| The agent spins for 150 µs, on three more cores | 3.79, 3.69, 3.91 | 3.48, 3.87, 3.88 |
+| Reno in place of BBR | 3.36, 3.70, 3.55 | the same |
+| Forwarding a race after 12 lost locks, not 4 | 3.76, 3.82 | the same |
+| After 12, but at once if the combiner has the lock | 3.59, 3.70, 3.80 | the same |
+| Prefetching ahead in bursts of 4 to 8; or singly | 2.59; 2.36 | 2.59, 2.70, 2.73 |
+| No line locks on replicas that are not primary, which would break R2 | 2.67 | the same |
+| Eight looks for a receipt in the usual wait, not three | 2.78 | 2.84 |
+| Full link-time optimisation, in one unit | 2.82 | 2.84 |
+| A core for each thread, by pinning | 2.52 | 2.60 |
+
+Those with no commit were a few lines each, switched at run time, and were not kept. Louvain did not change with these
+steps: 7.7, 6.9, 6.5 and 6.7 s against 8.4, 6.9, 7.0 and 6.4, alternately on a busy host.
+
 ## Not tried
 
-Overlapping cuts; running the combiner beside the lanes; avoiding the trip back for hot totals; shared-memory queues;
-io_uring; another allocator; smaller steps and fewer copies in the client.
+Overlapping cuts; running the combiner beside the lanes; avoiding the trip back for hot totals; io_uring; smaller steps.
+Shared-memory queues would serve only a worker's own node, and here a worker has none.
