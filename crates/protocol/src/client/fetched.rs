@@ -50,7 +50,7 @@ impl Entry {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Buffer {
     pub words: Vec<u64>,
     pub entries: Vec<Entry>,

@@ -286,3 +286,34 @@ fn an_update_is_refused_on_one_version_of_a_record_but_not_on_halves_of_two() {
     // The field went from (0, 1) to (1, 0), so the condition held all along. The combiner must decide.
     assert_eq!(outcome_without_the_lock([5, 6]), None);
 }
+
+#[test]
+fn after_a_long_trip_a_read_does_not_wait_for_another_reads_older_version() {
+    let mut client = Client::connect(map(1, &[1, 2, 3], 3));
+    let [hot, cold] = [0, 1].map(|id| Shape { record_count: 2, ..SHAPE }.place(id));
+    client.session.read(Token { serial: 1, tag: 0 }, Time::MAX, &[cold, hot], None);
+    client.session.read(Token { serial: 2, tag: 0 }, Time::MAX, &[cold], None);
+    // The state is cut 5, and the hot record has changed since. Each version holds its own stamp.
+    let version = |stamp| vec![stamp, 0, stamp, 0, 0, 0, 0, 0];
+    let agent = |Verb { region, action, .. }: Verb| match action {
+        Action::Read { offsets: [board::APPLIED], .. } if region == BOARD => vec![5, 5],
+        Action::Read { .. } if region == BOARD => vec![0],
+        Action::Read { .. } if region == HISTORY => version(4),
+        Action::Read { offsets, .. } => {
+            offsets.iter().flat_map(|&offset| version(if offset == hot.offset() { 6 } else { 2 })).collect()
+        }
+        _ => unreachable!("a reader only reads"),
+    };
+    let delivered = |client: &mut Client| match client.session.next_done()? {
+        Done::Read(_, Ok(read)) => {
+            Some((0..read.len()).map(|index| read.words(index)[0]).collect::<Vec<_>>())
+        }
+        other => panic!("it ended as {other:?}"),
+    };
+    client.run_with(1, agent);
+    client.now += Time::from_millis(20);
+    client.run_with(1, agent);
+    assert_eq!([delivered(&mut client), delivered(&mut client)], [Some(vec![2]), None]);
+    client.run_with(1, agent);
+    assert_eq!(delivered(&mut client), Some(vec![2, 4]));
+}

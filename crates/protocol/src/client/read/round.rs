@@ -3,7 +3,7 @@
 //! R6: the round's state is the least of the sequencer's `closed` and of `applied` on each node that
 //! it asks. A slot with a later stamp is followed back through its older versions to that state.
 
-use super::{PAUSE_AFTER_FAULT, ROUND_RECORDS, Read};
+use super::{LONG_TRIP, PAUSE_AFTER_FAULT, ROUND_RECORDS, Read};
 use crate::client::fetched::{Buffer, Entry, Fetched, Snapshot};
 use crate::client::{Done, Shared, View, purpose};
 use crate::fanout::Fanout;
@@ -15,6 +15,7 @@ use crate::table::Place;
 use crate::{Time, tags};
 use farline_fabric::rules::Rule;
 use farline_fabric::{Fault, Outbox};
+use std::cell::LazyCell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -331,12 +332,16 @@ impl Round {
         let state = self.state.0;
         self.unsettled
             .retain(|record| record.seen.is_none_or(|(stamp, _)| stamp > state && Rule::R6.holds()));
+        let snapshot = self.at.unwrap_or(Snapshot::new(map, self.state, None));
         if self.unsettled.is_empty() {
-            let found = Snapshot::new(map, self.state, None);
-            self.end = Some(Progress::Complete(self.at.unwrap_or(found)));
+            self.end = Some(Progress::Complete(snapshot));
             return;
         }
         self.trips += 1;
+        let trips_are_long = shared.now >= self.started + LONG_TRIP * self.trips;
+        if trips_are_long && self.trips <= UNTIMED_TRIPS && self.reads.len() > 1 {
+            self.deliver_settled(shared, snapshot);
+        }
         if self.trips <= UNTIMED_TRIPS {
             self.timed_from = shared.now;
         } else if shared.now > self.timed_from + WAY_BACK_MAX || self.is_overdue(shared.now) {
@@ -367,12 +372,28 @@ impl Round {
             && self.reads.iter().filter_map(|(read, _)| read.asked).any(|asked| now > asked + WAIT_MAX)
     }
 
+    /// Delivers the reads that need no further trip, from a copy of the buffer. Nearly every round has
+    /// some hot record, and most of its reads have none.
+    fn deliver_settled(&mut self, shared: &mut Shared, snapshot: Snapshot) {
+        let mut unsettled: Vec<u32> = self.unsettled.iter().map(|record| record.start).collect();
+        unsettled.sort_unstable();
+        let is_settled = |(read, first): &mut (Read, usize)| {
+            let entries = &self.buffer.entries[*first..][..read.places.len()];
+            entries.iter().all(|entry| unsettled.binary_search(&entry.start).is_err())
+        };
+        let copy = LazyCell::new(|| Arc::new(Buffer { snapshot, ..self.buffer.clone() }));
+        self.reads.extract_if(.., is_settled).for_each(|read| hand_over(shared, &copy, read));
+    }
+
     pub fn deliver(&mut self, shared: &mut Shared, snapshot: Snapshot) -> Arc<Buffer> {
         let buffer = Arc::new(Buffer { snapshot, ..std::mem::take(&mut self.buffer) });
-        for (read, first) in self.reads.drain(..) {
-            let fetched = Fetched::new(Arc::clone(&buffer), first..first + read.places.len());
-            shared.done.push_back(Done::Read(read.token, Ok(fetched)));
-        }
+        self.reads.drain(..).for_each(|read| hand_over(shared, &buffer, read));
         buffer
     }
+}
+
+#[inline]
+fn hand_over(shared: &mut Shared, buffer: &Arc<Buffer>, (read, first): (Read, usize)) {
+    let fetched = Fetched::new(Arc::clone(buffer), first..first + read.places.len());
+    shared.done.push_back(Done::Read(read.token, Ok(fetched)));
 }
