@@ -1,5 +1,6 @@
 //! The arguments that several subcommands have, other than the cluster.
 
+use std::io::Write;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
@@ -24,7 +25,8 @@ pub struct Reporting {
 impl Reporting {
     pub fn print<T: Serialize>(&self, report: &T, as_text: impl FnOnce(&T)) -> Result<()> {
         if self.json {
-            println!("{}", serde_json::to_string(report)?);
+            // With many nodes this is long, and `head` may not wait for its end.
+            writeln!(std::io::stdout(), "{}", serde_json::to_string(report)?)?;
         } else {
             as_text(report);
         }
