@@ -149,6 +149,8 @@ pub struct Condition {
     pub suspects: Vec<NodeId>,
     /// Those of them that do answer, but too slowly.
     pub laggards: Vec<NodeId>,
+    /// How many members its own claim keeps, while that waits for them to seal or settle.
+    pub claiming: Option<usize>,
 }
 
 /// How far a node came in the old epoch.

@@ -59,6 +59,7 @@ impl Newcomer {
                 rebuilt: false,
                 suspects: Vec::new(),
                 laggards: Vec::new(),
+                claiming: None,
             }));
             let refused = Fault::Broken("refused".into());
             self.node.answer(Tag(header.tag), if number == dead { Err(refused) } else { Ok(&alive) });

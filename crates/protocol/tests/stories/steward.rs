@@ -63,6 +63,7 @@ fn first_claim(
                 rebuilt: true,
                 suspects: Vec::new(),
                 laggards: Vec::new(),
+                claiming: None,
             };
             let mut reply = Reply { after_ms: 0, condition };
             story(number, now_ms, &mut reply);

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// The longest that one step may take.
-const STEP_LIMIT: Duration = Duration::from_millis(1600);
+pub const STEP_LIMIT: Duration = Duration::from_millis(1600);
 /// Newcomers have just been answering promptly, and others may be waiting to join.
 pub const ENLISTING_LIMIT: Duration = Duration::from_millis(500);
 /// The same, when updates are waiting, and the newcomers that have answered are enough for them.
@@ -83,6 +83,11 @@ impl Claim {
         };
         claim.ask_to_seal(true);
         claim
+    }
+
+    /// How many members it keeps, if it is waiting for them.
+    pub fn awaited_members(&self) -> Option<usize> {
+        matches!(self.step, Step::Sealing | Step::Settling).then_some(self.members.len())
     }
 
     fn ask_to_seal(&mut self, newcomers: bool) {

@@ -39,6 +39,8 @@ const LINK_PATIENCE: Duration = Duration::from_millis(1800);
 /// How long another node's claim is left alone, if it has sealed somebody and still answers, and if not.
 const GRACE: Duration = Duration::from_millis(1200);
 const SHORT_GRACE: Duration = Duration::from_millis(400);
+/// The same while it is waiting for its members, which takes two steps at most.
+const LONG_GRACE: Duration = claim::STEP_LIMIT.saturating_mul(2);
 /// A node applies to be a member once all have answered it promptly for this long.
 const PROBATION: Duration = Duration::from_millis(300);
 /// A drained node may have opened the map that lets it go, and stays until the news has left.
@@ -145,6 +147,7 @@ impl Steward {
             rebuilt: membership.is_rebuilt(),
             suspects: self.watch.iter().flat_map(Watch::suspects).collect(),
             laggards: self.watch.iter().flat_map(Watch::laggards).collect(),
+            claiming: self.claim.as_ref().and_then(Claim::awaited_members),
         }
     }
 
@@ -328,8 +331,13 @@ impl Steward {
             let is_others = self.known.claimed > watch.map.epoch && self.known.claimant != shared.me.id;
             // A node that has just been cut off can still claim, and will get no further.
             let is_heard = watch.suspects().all(|suspect| suspect != self.known.claimant);
-            let grace = if anybody_sealed && is_heard { GRACE } else { SHORT_GRACE }
-                + TURN * (rank as u32).min(TURNS_MAX);
+            // Overtaking a claim that waits for a slow member is of no use to one who would keep it too.
+            let is_as_good = watch.claiming(self.known.claimant).is_some_and(|kept| kept <= members.len());
+            let grace = match (anybody_sealed && is_heard, is_as_good) {
+                (true, true) => LONG_GRACE,
+                (true, false) => GRACE,
+                (false, _) => SHORT_GRACE,
+            } + TURN * (rank as u32).min(TURNS_MAX);
             // A seal shows a claim that this node has yet to see in the register.
             let is_unseen = membership.sealed > self.known.claimed;
             if shared.now >= since + delay

@@ -292,6 +292,12 @@ impl Watch {
         self.accusers().into_iter().filter(|count| 2 * count > self.members.len()).count()
     }
 
+    /// How many members a claimant is waiting for, if it is prompt itself.
+    pub fn claiming(&self, claimant: NodeId) -> Option<usize> {
+        let watched = &self.members[self.map.index_of(claimant)?.index()];
+        watched.condition.as_ref().filter(|_| watched.lag < LAG_LIMIT / 4)?.claiming
+    }
+
     pub fn sees_a_change_begun(&self) -> bool {
         self.conditions().any(|(_, condition)| condition.sealed > self.map.epoch)
     }
