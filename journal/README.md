@@ -19,10 +19,12 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 
 - [one-machine-speed.md](one-machine-speed.md): the work on speed on one machine.
 - [many-machines.md](many-machines.md): the runs on separate machines.
+- [slow-machines.md](slow-machines.md): why the slowest machine set the pace, and how fewer messages gave it slack.
 - [louvain.md](louvain.md): Louvain on the store, against sequential Louvain and plain memory.
 
 **Evidence**
 
+- [promises.md](promises.md): every promise, its evidence, and the commit that was checked.
 - [simulator.md](simulator.md): the simulator, its checker, the bugs that they found, and what they do not see.
 - [chaos.md](chaos.md): faults on real processes, and the bugs that they found.
 

@@ -42,8 +42,8 @@ memory. This was caught on paper.
 | probes slower than 100 ms, added up | 1.5 s | A node that answers each probe in a second would never be silent, yet a commit through it takes six. It counts only while most others are prompt. |
 
 A member has 150 ms instead while it is being sent shards or takes a checkpoint, unless it lagged before, and when
-there would be too few machines without it. [The simulator](simulator.md#slow-members) chose the 100 ms. It has not been
-tried on many machines. One spell of silence adds at most 1 s, so a member that comes back is not then dropped as slow.
+there would be too few machines without it. [The simulator](simulator.md#slow-members) chose the 100 ms. In two long runs
+on 64 busy machines it dropped nobody. One spell of silence adds at most 1 s, so a member that comes back is not then dropped as slow.
 
 An accusation says whether it is of silence or of lag. A node to which many are silent is probably cut off itself, and
 goes. A node that finds two slow, while most are prompt, is right, and stays.
@@ -57,6 +57,12 @@ First runs, five nodes under `bench moves` with 2 M records, the sequencer among
 | --- | --- | --- |
 | two killed | 0.94 s | 1.6 s |
 | two paused for 4 s | 2.1 s | 2.5 s, and both were members again 0.7 s after waking |
+
+## A claim that waits for a slow member is left to wait
+
+A claim was overtaken after 1.2 s, in case its claimant had lost the register. In seed 6050558 a member that had to be kept took
+0.8 s for each step, so two others overtook each other in turn, and a read waited over 5 s. A claimant now says in its answers to
+probes that it is waiting for so many members. A rival that would keep no fewer leaves it alone for two whole steps. That run now stalls 3.5 s.
 
 ## Bad links in a large cluster
 
