@@ -201,8 +201,38 @@ Then, with the fixes for slow members and large clusters. Every seed was new, an
 | 20,000 | 2,000,200,000 | slow members | 1, fixed | 4.80 s |
 | 12,000 | 2,000,300,000 | slow members | 0 | 4.33 s |
 
-Only the last row ran with all the fixes. With slow members, expect about one stall over 5 s in 20,000 new seeds.
+Only the last row ran with all those fixes. With slow members, expect about one stall over 5 s in 20,000 new seeds.
 An earlier large seed (1000001545) reached 4.51 s: a machine lost many peers and was dropped, and then two crashed.
+
+And on the last code:
+
+| commit | seeds | from | kind | stalls over 5 s | the longest other |
+| --- | --- | --- | --- | --- | --- |
+| 36d6d6a | 100,000, a fifth of them run before | 6,000,000 | ordinary | 1, [fixed](failover.md#a-claim-that-waits-for-a-slow-member-is-left-to-wait) | 4.83 s |
+| | 35,000 | 2,020,000,000 | slow members | 0 | 4.57 s |
+| | 2,100 | 1,020,000,000 | large | 0 | 3.79 s |
+| f705498 | **100,000** | 7,000,000 | ordinary | **0** | 4.74 s |
+| | 2,100 | 1,030,000,000 | large | 0 | 3.79 s |
+| | 35,000 | 2,030,000,000 | slow members | **2, not fixed** | 4.72 s |
+
+No history was wrong. The 100,000 of f705498 committed 27.9 M updates and made 46.9 M reads, under these faults:
+
+| fault | times | fault | times |
+| --- | --- | --- | --- |
+| worker paused | 40,530 | machine cut off | 44,865 |
+| worker killed | 20,163 | cut off one way | 16,648 |
+| node crashed | 32,728 | cut off from some | 16,488 |
+| machine crashed | 32,452 | a link lags | 25,219 |
+| node restarted | 69,480 | a link reset | 24,343 |
+| node paused | 16,183 | links flap | 48,525 |
+| node's thread stuck | 16,428 | register down | 16,030 |
+| node slow | 15,314 | register loses answers | 16,350 |
+| node added | 16,667 | node asked to drain | 11,894 |
+
+**The two that are not fixed** are 2030021138 and 2030027979. In each, half the members are slow at once, by 150 to 290 ms a step: three of six,
+and two of four. A member is dropped for slowness only while most are prompt, or a busy cluster would drop itself. So none is, a plain
+commit takes about 2 s, and a contended update, which takes two or three, passes 5. Nothing is failing over meanwhile, but for a planned change of map.
+It would take a commit of fewer steps, or telling a slow half from a busy whole. The two are not among the kept seeds, where they would fail the suite.
 
 ## What it does not see
 
