@@ -49,6 +49,9 @@ The tests remove each rule and require harm, since a mere stall might only show 
 
 R2 needs real threads, and is tested in the fabric.
 
+Harm without R1 or R8 has since become much rarer: the first such seeds are now 14,967 and 6,505. We suppose that is because a writer now repeats
+a request after a reset, where it used to be evicted. Their tests try those seeds first. Worlds aimed at the two rules would be sharper.
+
 Eight changes by hand, 2,400 seeds each, before node faults were added: it caught no fence after `applied`, no flush
 after a post, a horizon off by one, joining while verdicts were owed, not abandoning an evicted writer's updates, and
 2.1 s of patience with a writer. It missed no fence before the horizon, which needs a ring to lap within one request.

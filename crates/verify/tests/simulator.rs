@@ -80,12 +80,15 @@ mod without {
     use farline_fabric::rules::Rule;
 
     const SEEDS_MAX: u64 = 20_000;
+    /// Few seeds need these rules, so the search starts where it last ended. It still covers every seed.
+    const LAST_FOUND: [(Rule, u64); 2] = [(Rule::R1, 14_967), (Rule::R8, 6_505)];
 
     /// A stall or a panic might only show that the code around the rule expects it. These show harm.
     const HARM: [&str; 3] = ["no serial order", "saw bit", "was acknowledged when"];
 
     fn some_seed_fails(rule: Rule) {
-        let summary = sweep(0..SEEDS_MAX, cores().min(8), 1, |seed| {
+        let first = LAST_FOUND.iter().find(|(rare, _)| *rare == rule).map_or(0, |&(_, seed)| seed);
+        let summary = sweep((first..SEEDS_MAX).chain(0..first), cores().min(8), 1, |seed| {
             let mut report = rule.without(|| quietly(seed));
             report.violation.take_if(|violation| !HARM.iter().any(|harm| violation.contains(harm)));
             report
