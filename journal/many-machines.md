@@ -3,7 +3,8 @@
 **The target** is 6 M moves and 40 M records read a second on 64 machines with 2,000 M records, for five minutes,
 with the slowest 1% of moves within 200 ms and of reads within 100 ms.
 
-**Where it stands.** The rate was held, and at most the cluster does twice that. The slowest 1% were within their
+**This entry ends where the target was still missed.** [slow-machines.md](slow-machines.md) tells how it was met, and explains the 5.3 s below.
+The rate was held, and at most the cluster does twice that. The slowest 1% were within their
 bounds for runs of seconds, and **not** over five minutes: these machines lose their network for a second or two
 every minute or two, and one such gap in 300 s is already most of 1%. All the runs are in
 [docs/performance.md](../docs/performance.md). This entry is how we got there.
@@ -95,7 +96,7 @@ explanations fit. Each run also had an unplanned partial outage of one machine, 
 left out, and the benchmark cannot tell. Or a move of a hot vertex loses several times in a row while the backlog makes
 each commit slow. The next step is to have the benchmark say which worker waited longest, and when.
 
-## What limits it now
+## What limited it then
 
 Cuts do not overlap, and each waits for the slowest of 64 machines. A commit is five or six trips of about 12 ms, so
 the rate is the work in flight divided by 70 ms until the tunnels fill. The nodes use 1.2 of their 8 cores.

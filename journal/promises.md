@@ -41,11 +41,11 @@ old process had let go of its port, ended with that error, and so was away for t
 | 2. Held on three machines | Nothing acknowledged was missing from any final audit, and nothing committed with two nodes left. The simulator counts the copies at each acknowledgement. | 9ae1bd3 |
 | 3. Later reads see it | 403,747 acknowledgements were passed between workers on the ten machines, and each was seen. Only the simulator is shown to catch the lack of R7. | 9ae1bd3 |
 | 4. A stopped writer, 2 s | Its update appeared within 0.75 s or never, and nobody waited behind it for over 1.13 s. | 9ae1bd3 |
-| 5. A failover, 5 s | 2.8 s at most in the runs above. FAILOVER Not with [several slow members at once](simulator.md#sweeps). | 9ae1bd3 |
+| 5. A failover, 5 s | 2.8 s at most in the runs above. On 64 machines at full load with two destroyed, 3.7 s (d1110a4). Not with [several slow members at once](simulator.md#sweeps). | 9ae1bd3 |
 | Conditions, refusals, timeouts, transactions, snapshots, errors | The same runs. | 9ae1bd3 |
 | Checkpoint and restore, and replicas that agree | Each run on one machine ends with every node killed, two disks emptied, and a restore. | 9ae1bd3 |
 | All five, in simulated time | 100,000 new seeds with no violation. | f705498 |
-| All five, under random faults | CHAOS | 36d6d6a, f705498 |
+| All five, under random faults | [Two hours of `farline chaos`](chaos.md#two-more-hours), with no violation. | 36d6d6a, f705498 |
 
 ## What it does not show
 

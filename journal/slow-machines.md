@@ -84,7 +84,19 @@ lock stayed until its writer was evicted. That cost time and no wrong answer. `c
 
 Nearly every round holds some community that has just changed, and makes a second trip for its older version. Most of its reads hold
 none. Where trips take over 6 ms, those are now delivered after the first, from a copy of the buffer.
-EARLY
+
+## What came of it
+
+Five minutes at the target, each on other machines, so luck is in the differences:
+
+| | move p50/p99 ms | read p50/p99 ms | longest wait | nodes dropped |
+| --- | --- | --- | --: | --: |
+| before | 70 / 549 | 33 / 10,536 | 21 s | 3 |
+| sweeps, and locks given back | 106 / 189 | 45 / 99 | 1.2 s | 0 |
+| and reads delivered early | 92 / 197 | 30 / 84 | 0.76 s | 0 |
+
+In the second, two machines lost 1.9 cores each to their hosts throughout. The probe saw no datagram more than 0.65 s late in either of the last two.
+With two machines destroyed the longest stall fell from 5.1 and 5.3 s to 3.7, of which the failover is 2.1. The price is a quarter more on the median move.
 
 ## Not built
 
