@@ -90,7 +90,35 @@ is given a deadline of under a second). 1,686 ended as unknown, of which 1,048 p
 | restart at a new address | 147 | worker killed | 119 |
 | worker paused | 113 | **all** | 1,353 |
 
-The hour was not repeated after later commits, which include the last of the simulator's fixes.
+## Two more hours
+
+After the work on speed, on a machine that was busy with other tests: **no violation**. f705498 is the last change to what the code does.
+
+| commit | minutes | seed | operations | faults | longest stall |
+| --- | --: | --- | --: | --: | --: |
+| 36d6d6a | 60 | 106029685915779 | 28,588,270 | 1,321 | 3.51 s |
+| f705498 | 30 | 115075286798579 | 14,225,605 | 640 | 3.43 s |
+| f705498 | 30 | 142288735054582 | 14,230,486 | 659 | 3.50 s |
+
+| fault | 36d6d6a | f705498 |
+| --- | --: | --: |
+| add | 46 | 46 |
+| cut | 68 | 67 |
+| drain | 46 | 46 |
+| kill | 128 | 132 |
+| link resets | 46 | 46 |
+| one-way cut | 72 | 71 |
+| partial cut | 47 | 46 |
+| pause | 72 | 71 |
+| power off | 70 | 67 |
+| restart at a new address | 136 | 152 |
+| restart at once | 46 | 46 |
+| restart at the same address | 154 | 137 |
+| slow node | 69 | 67 |
+| two cut off together | 47 | 46 |
+| two kills at once | 46 | 45 |
+| worker killed | 117 | 108 |
+| worker paused | 111 | 106 |
 
 ## Bugs found
 

@@ -106,7 +106,8 @@ what changed, instead of 12 GB; and send a request round a stalled link through 
 
 ## 1,000 machines, on paper
 
-A run on 256 machines was prepared, and so many were not to be had. Everything beyond 64 here is arithmetic.
+A run on 256 machines was prepared, and so many were not to be had. A [later one on 128](../docs/performance.md#128-small-machines) met the wall at the
+sequencer's machine. The rest is arithmetic, and hopeful: 3,500 writes a second have since proved better than the 8,000 that it assumes.
 
 Each machine can afford about 8,000 writes a second, and at the target rate carries 94,000 moves a second.
 
