@@ -6,8 +6,8 @@ Design B as first built (`24eb36e`) gave 1.30, 1.54 and 1.51 million.
 **Where it ended.** Steps 1 to 4 reached 2.5 million, which was 18 times Redis. Steps 5 to 7 reached 3.6 million, or 25
 times: see [docs/performance.md](../docs/performance.md).
 
-Rates here are millions of moves a second, on virtual machines of 32 AMD EPYC cores. Each session had another machine,
-and machines differ by more than most steps gain, so compare figures only within a session. "12 × 2,048" is workers by
+Rates here are millions of moves a second, on virtual machines of 32 AMD EPYC cores. Each series had another machine,
+and machines differ by more than most steps gain, so compare figures only within a series. "12 × 2,048" is workers by
 window. From step 2 on, each figure is one run of 2.5 s, so a difference under a tenth shows nothing.
 
 ## 1. Misses in the TLB
@@ -35,7 +35,7 @@ lines of a long WRITE, too. Neither was timed alone.
 
 Two agent threads and two lanes for each node, not three and three, so that the busy threads number 32. One round of
 reads on its first trip, not two. Three looks for a receipt in the usual wait, not six. No new batch while four times as
-many updates are under way as are waiting, since a few retries used to make a whole batch of their own. All in one session:
+many updates are under way as are waiting, since a few retries used to make a whole batch of their own. All in one series:
 
 | 12 × 2,048 unless it says | rate | p99 ms | µs of CPU a move | ms a cut |
 | --- | --: | --: | --: | --: |
@@ -48,10 +48,10 @@ many updates are under way as are waiting, since a few retries used to make a wh
 | **the same without sending the cut early: what ships** | 2.63 | 12.9 | 8.0 | 1.0 |
 | 12 × 3,072, with batches that wait longer | 2.90 | 17.8 | 7.4 | 1.2 |
 
-That 2.90 never came again. In the next two sessions 12 × 3,072 gave 2.36, 2.60, 2.43, 1.90 and 2.32, all at a p99 over
+That 2.90 never came again. In the next two series 12 × 3,072 gave 2.36, 2.60, 2.43, 1.90 and 2.32, all at a p99 over
 20 ms, so the default window is 2,800. Louvain lost nothing: 6.1 and 6.5 s before this step, and 6.3 and 5.8 after.
 
-An earlier, noisier session had pointed the same way, with a window of 2,048: one lane gave 1.15, 1.30, 1.31; three gave
+An earlier, noisier series had pointed the same way, with a window of 2,048: one lane gave 1.15, 1.30, 1.31; three gave
 1.47, 1.26, 1.38; two, with two agent threads, 1.51, 1.46, 1.57; and fewer trips and looks as well, 1.47, 1.43, 1.66.
 
 ## What did not help at that stage
@@ -90,7 +90,7 @@ were waiting for memory more than computing: what 2,800 visits touch does not fi
 
 That gave 2.59, 2.70 and 2.73 against 2.36. But the misses had partly moved to the caller's first look at each record,
 so taking a completion now prefetches a later one's records. With a branch taken out of the applier's planning, that gave
-2.79 in the next session. None of these was timed alone.
+2.79 in the next series. None of these was timed alone.
 
 ## 6. Polling between answers
 
@@ -103,7 +103,7 @@ every completion before it polled again, for milliseconds on end, and each of a 
 | 3,600, all | 2.84 | 21.0 |
 | 3,600, 256 | 2.80 | 16.9 |
 | 3,600, 700 | 3.06 | 17.2 |
-| *another session, with step 7; only runs in which the host took at most 2%* | | |
+| *another series, with step 7; only runs in which the host took at most 2%* | | |
 | 4,096, 700 | 3.54, 3.57, 3.68, 3.71, 3.75, 3.61 | 15.7 to 18.2 |
 | 3,500, 600 | 3.61, 3.72, 4.04, 3.84, 3.55 | 13.4 to 14.6 |
 | **2,800, 500: what ships** | 3.08, 3.74, 3.70, 3.58 | 11.0 to 14.4 |

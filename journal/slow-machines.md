@@ -74,7 +74,7 @@ for tunnels, two sweeps are never more than six round trips apart. That has been
 Most who lock a hot vertex read its label too long ago, and are refused. Each kept the lock for a whole commit all the same, since only
 the applier freed locks, and meanwhile the one mover who was up to date lost again and again. Such a lock is now given back by CAS
 in the next trip. We expected that to halve the longest move. By itself it did nothing that one run could show: 5.5 times the
-median before, and 5.7 after. With fewer writes too, it was 4.2 to 5.2 times, against 5.0 to 5.5. It stays because it shortens holds for nothing but
+median before, and 5.7 after. With fewer writes too, it was about 4.5 times, against 5.0 to 5.5. It stays because it shortens holds for nothing but
 two CASes, but the slack came from the relay.
 
 It also made a bug, together with a change of the same hour: a request whose link broke was repeated as the wrong one, and the
