@@ -41,7 +41,7 @@ static void tables(Bank *bank) {
     EXPECT(count == 1);
     FAILS(farline_open_table(bank->client, "bonk", &table), FARLINE_NO_SUCH_TABLE, "bonk");
     FAILS(farline_create_table(bank->client, "bank", bank_schema, 4, 1, &table), FARLINE_TABLE_EXISTS, "bank");
-    FAILS(farline_create_table(bank->client, "huge", bank_schema, 4, 1ull << 36, &table), FARLINE_TOO_LARGE, "");
+    FAILS(farline_create_table(bank->client, "huge", bank_schema, 4, 1ull << 36, &table), FARLINE_TOO_LARGE, "huge");
 }
 
 static void updates(Bank *bank, FarlineUpdate *update) {

@@ -55,6 +55,7 @@ static void transfers_survive_the_sequencer(Bank *bank, FarlineUpdate *update) {
     await_rebuild(bank);
 }
 
+// What a client's hooks share: whom to kill when a commit is ready, and whether to stop waiting.
 typedef struct {
     pid_t victim;
     bool is_interrupted;

@@ -49,6 +49,7 @@ def graph(client, name):
 
 
 def moves(graph, vertices, records, new):
+    """Moves each vertex to the community `new`, on condition that its label is still as in `records`."""
     label, total, old, weight = (
         graph.field("label"),
         graph.field("total"),
@@ -83,6 +84,7 @@ def thread_states(pid):
 
 @contextmanager
 def stopped(cluster):
+    """Every node stands still meanwhile."""
     for pid in cluster.pids():
         os.kill(pid, signal.SIGSTOP)
     try:

@@ -112,6 +112,7 @@ def test_ctrl_c_ends_calls_that_would_wait_for_an_hour(cluster, client, graph):
         ]:
             with interrupted():
                 call()
+    # The client is still of use. The update and the load write what is there, since either may have happened.
     client.set_timeout(60)
     assert np.array_equal(client.export(graph), before)
 

@@ -44,7 +44,7 @@ client = farline.Client(cluster)
 if os.fork() == 0:
     del client, cluster
     sys.exit()
-os.wait()
+assert os.wait()[1] == 0
 assert all(node["answering"] for node in client.status()["nodes"])
 """
     subprocess.run([sys.executable, "-c", script], check=True)

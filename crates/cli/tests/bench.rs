@@ -9,18 +9,17 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use common::bench::{Run, number};
-use common::{wait_until, wait_until_stopped};
-use farline::Client;
+use common::{FARLINE, cluster_with, connect, signal, stop, wait_until};
+use farline_node::local::{LocalCluster, Plan};
 use farline_workloads::bench::updates_in_doubt;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 use serde_json::Value;
-use tempfile::TempDir;
 
 /// Small and gentle, so that even a busy machine makes many moves.
 const SMALL: &str = "--records 20000 --workers 2 --window 16 --warm-up 0.2";
 
 fn farline() -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_farline"));
+    let mut command = Command::new(FARLINE);
     command.env_remove("FARLINE_CLUSTER");
     command
 }
@@ -31,33 +30,21 @@ fn bench(arguments: &str) -> Run {
 }
 
 /// A cluster that outlives a run.
-struct Cluster(TempDir);
+struct Cluster(LocalCluster);
 
 impl Cluster {
     fn up() -> Self {
-        let cluster = Self(TempDir::new().unwrap());
-        assert!(cluster.farline().args(["up", "--nodes", "3"]).status().unwrap().success());
-        cluster
-    }
-
-    fn farline(&self) -> Command {
-        let mut command = farline();
-        command.env("FARLINE_CLUSTER", self.0.path());
-        command
+        Self(cluster_with(Plan { nodes: 3, ..Plan::default() }))
     }
 
     fn bench(&self, arguments: &str) -> Run {
-        Run::start(self.farline(), arguments)
+        let mut command = farline();
+        command.env("FARLINE_CLUSTER", self.0.name());
+        Run::start(command, arguments)
     }
 
     fn table_count(&self) -> usize {
-        Client::connect(self.0.path().to_str().unwrap()).unwrap().tables().unwrap().len()
-    }
-}
-
-impl Drop for Cluster {
-    fn drop(&mut self) {
-        let _ = self.farline().arg("down").status();
+        connect(&self.0).tables().unwrap().len()
     }
 }
 
@@ -149,17 +136,16 @@ fn a_doubled_update_is_caught() {
 
 /// Leaves a worker stopped at a moment when it has updates in flight, and returns how many. At other
 /// moments its whole window is reads.
-fn catch_with_updates_in_flight(worker: Pid) -> u32 {
+fn catch_with_updates_in_flight(worker: u32) -> u32 {
     let mut files = fs::read_dir(format!("/proc/{worker}/fd")).unwrap().map(|entry| entry.unwrap().path());
     let ledger = files
         .find(|path| fs::read_link(path).is_ok_and(|name| name.to_string_lossy().contains("farline-ledger")));
     let (ledger, mut in_doubt) = (File::open(ledger.unwrap()).unwrap(), 0);
     wait_until("the worker has updates in flight", || {
-        kill_process(worker, Signal::STOP).unwrap();
-        wait_until_stopped(worker.as_raw_pid() as u32);
+        stop(worker);
         in_doubt = updates_in_doubt(&ledger).unwrap();
         if in_doubt == 0 {
-            kill_process(worker, Signal::CONT).unwrap();
+            signal(worker, Signal::CONT);
         }
         in_doubt > 0
     });
@@ -173,10 +159,10 @@ fn a_run_survives_a_killed_worker_and_a_stopped_one() {
     let [killed, stopped] = run.workers()[..] else { panic!("there are two workers") };
     sleep(Duration::from_millis(300));
     let in_doubt = catch_with_updates_in_flight(killed);
-    kill_process(killed, Signal::KILL).unwrap();
-    kill_process(stopped, Signal::STOP).unwrap();
+    signal(killed, Signal::KILL);
+    signal(stopped, Signal::STOP);
     sleep(Duration::from_secs(3));
-    kill_process(stopped, Signal::CONT).unwrap();
+    signal(stopped, Signal::CONT);
     let report = run.finish_clean();
     assert_eq!(report["workers_lost"], 1);
     assert!(number(&report, "updates_in_doubt") >= in_doubt.into());
@@ -190,7 +176,7 @@ fn an_update_lost_by_a_worker_that_is_then_killed_is_still_caught() {
     let mut run = bench(&format!("uniform {SMALL} --seconds 3 --plant lost-update"));
     run.await_measuring();
     sleep(Duration::from_secs(2));
-    kill_process(run.workers()[0], Signal::KILL).unwrap();
+    signal(run.workers()[0], Signal::KILL);
     assert!(run.finish_caught().contains(&"wrong_fingerprint".to_owned()));
 }
 
@@ -223,16 +209,17 @@ fn a_run_that_loses_a_part_says_so_and_still_reads_the_whole_table() {
 #[test]
 fn no_table_outlives_an_interrupted_run_or_the_run_after_a_killed_one() {
     let cluster = Cluster::up();
-    for (signal, tables_left) in [(Signal::KILL, 2), (Signal::INT, 0)] {
+    for (ending, tables_left) in [(Signal::KILL, 2), (Signal::INT, 0)] {
         let mut run = cluster.bench(&format!("uniform {SMALL} --seconds 600"));
         run.await_measuring();
-        kill_process(Pid::from_child(&run.child), signal).unwrap();
+        signal(run.child.id(), ending);
         // Its standard error ends only when its workers have ended too.
         assert!(!run.finish().0);
         assert_eq!(cluster.table_count(), tables_left);
     }
 }
 
+/// So few records that reads often meet a write.
 const TEARING: &str = "moves --records 10000";
 
 #[test]

@@ -6,10 +6,10 @@ mod common;
 mod etcd_server;
 
 use std::os::unix::fs::PermissionsExt;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Stdio};
 use std::{env, fs};
 
-use common::{Sandbox, assert_serves, export, fail, json, succeed};
+use common::{Sandbox, assert_serves, export, fail, json, run_again, succeed, this_test};
 use etcd_server::{EtcdServer, free_endpoint};
 use farline::{Client, Schema, Type};
 use farline_register::SECRET_FILE_VARIABLE;
@@ -52,8 +52,8 @@ fn three_nodes_find_each_other_through_etcd_serve_and_are_restored() {
         node.args(["--listen", "localhost:0"]).stderr(Stdio::null()).spawn().unwrap()
     };
     let nodes = ["a", "b", "c"].map(start);
-    let mut client = Command::new(env::current_exe().unwrap());
-    client.arg("--nocapture").env(CLIENT_VARIABLE, &cluster).env(SECRET_FILE_VARIABLE, &secret);
+    let mut client = run_again(&this_test());
+    client.env(CLIENT_VARIABLE, &cluster).env(SECRET_FILE_VARIABLE, &secret);
     assert!(succeed(&mut client).contains("1 passed"));
 
     let status = json(&mut farline("status"));

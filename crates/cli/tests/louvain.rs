@@ -67,12 +67,8 @@ impl Scene {
     /// Starts a run, and stops its first worker so that it cannot end by itself.
     fn start_stuck(&self, arguments: &str) -> (Child, u32) {
         let child = self.start(&format!("louvain --workers 2 {arguments}"));
-        let workers = || -> Vec<u32> {
-            let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", child.id())).unwrap();
-            children.split_whitespace().map(|pid| pid.parse().unwrap()).collect()
-        };
-        common::wait_until("the workers have started", || workers().len() == 2);
-        let worker = workers()[0];
+        common::wait_until("the workers have started", || common::children(&child).len() == 2);
+        let worker = common::children(&child)[0];
         common::stop(worker);
         assert!(!self.tables().is_empty());
         (child, worker)

@@ -83,8 +83,13 @@ mod tests {
         }
 
         #[test]
-        fn garbage_is_only_ever_too_short(packed in prop::collection::vec(any::<u64>(), 0..20), words in 0..400usize) {
-            let _ = unpack(&packed, &mut vec![0; words]);
+        fn garbage_is_only_ever_too_short(packed in prop::collection::vec(any::<u64>(), 0..20), words in prop_oneof![0..12usize, 0..400usize]) {
+            // The longest length that a byte can claim is 15, and the last value is fetched as 8 bytes.
+            let (bytes, length_bytes) = (8 * packed.len(), words.div_ceil(2));
+            match unpack(&packed, &mut vec![0; words]) {
+                Some(()) => prop_assert!(words == 0 || bytes >= length_bytes + 8),
+                None => prop_assert!(bytes < length_bytes + 15 * words + 8),
+            }
         }
     }
 }

@@ -187,12 +187,12 @@ fn etcd_is_reached_past_a_closed_and_a_silent_endpoint() {
 #[test]
 fn a_swap_whose_answer_is_lost_is_not_reported_as_beaten() {
     let etcd = EtcdServer::start();
-    let relay = TcpListener::bind("127.0.0.1:0").unwrap();
-    let name = format!("etcd://{},{}/test", relay.local_addr().unwrap(), etcd.endpoint);
+    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+    let name = format!("etcd://{},{}/test", proxy.local_addr().unwrap(), etcd.endpoint);
     let mut upstream = TcpStream::connect(&etcd.endpoint).unwrap();
     // Passes the request on, and hangs up when the answer comes.
     thread::spawn(move || {
-        let (client, _) = relay.accept().unwrap();
+        let (client, _) = proxy.accept().unwrap();
         let (mut from, mut to) = (client.try_clone().unwrap(), upstream.try_clone().unwrap());
         thread::spawn(move || io::copy(&mut from, &mut to));
         upstream.read_exact(&mut [0]).unwrap();
@@ -246,12 +246,12 @@ fn pass_on(request: &[u8], etcd: &EtcdServer) -> TcpStream {
 
 #[test]
 fn a_swap_that_is_sent_again_and_loses_to_itself_still_succeeds() {
-    let (etcd, relay) = (EtcdServer::start(), TcpListener::bind("127.0.0.1:0").unwrap());
-    let name: ClusterName = format!("etcd://{}/test", relay.local_addr().unwrap()).parse().unwrap();
+    let (etcd, proxy) = (EtcdServer::start(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let name: ClusterName = format!("etcd://{}/test", proxy.local_addr().unwrap()).parse().unwrap();
     let swap = thread::spawn(move || name.register().swap(None, b"map"));
-    let (first, request) = take_request(&relay);
+    let (first, request) = take_request(&proxy);
     let won = pass_on(&request, &etcd);
-    let (second, request) = take_request(&relay);
+    let (second, request) = take_request(&proxy);
     let lost = pass_on(&request, &etcd);
     for (mut upstream, mut client) in [(lost, second), (won, first)] {
         thread::spawn(move || io::copy(&mut upstream, &mut client));

@@ -7,44 +7,38 @@ use std::thread;
 use std::time::Duration;
 
 use farline::{Client, Completion, Outcome, Schema, Table, Type, Update};
-use farline_protocol::map::{Map, Registered};
-use farline_register::ClusterName;
+use farline_protocol::map::Map;
 use rustix::process::Signal;
 
-use crate::common::{Sandbox, export, signal, succeed, wait_until};
+use crate::common::{self, Sandbox, SetOnDrop, export, signal, succeed, wait_until};
 
 /// Neither fills its last row of shards, and the first takes several steps of a walk in each.
 const WIDE_RECORDS: u64 = 200_003;
 const NARROW_RECORDS: u64 = 5_001;
 const IN_FLIGHT: usize = 500;
 
-pub struct Lab(pub Sandbox);
+/// The cluster is the directory `lab` in the sandbox.
+pub struct Lab {
+    pub sandbox: Sandbox,
+}
 
 /// Counts transfers.
 #[derive(Default)]
 pub struct Traffic {
     pub submitted: AtomicU64,
     pub acknowledged: AtomicU64,
-    stopping: AtomicBool,
+    is_over: AtomicBool,
 }
-
-impl Drop for Stopper<'_> {
-    fn drop(&mut self) {
-        self.0.stopping.store(true, SeqCst);
-    }
-}
-
-/// Ends the traffic even if the test fails.
-struct Stopper<'a>(&'a Traffic);
 
 impl Traffic {
     /// Returns once more transfers have been acknowledged than were under way.
-    pub fn flows(&self) {
+    pub fn await_more(&self) {
         let submitted = self.submitted.load(SeqCst);
         wait_until("transfers are acknowledged", || self.acknowledged.load(SeqCst) > submitted);
     }
 }
 
+/// In both, a record starts with a balance and a count of transfers.
 pub fn create_tables(client: &mut Client) {
     let narrow = Schema::new().counter("balance", Type::I64).counter("transfers", Type::U64);
     let wide = narrow.clone().plain("filling", Type::Bytes(80));
@@ -62,18 +56,18 @@ fn tables(client: &mut Client) -> [Table; 2] {
 
 impl Lab {
     pub fn new(nodes: usize) -> Lab {
-        let lab = Lab(Sandbox::new());
+        let lab = Lab { sandbox: Sandbox::new() };
         lab.up(nodes);
         create_tables(&mut lab.client());
         lab
     }
 
     pub fn name(&self) -> String {
-        self.0.path("lab").to_str().unwrap().to_owned()
+        self.sandbox.path("lab").to_str().unwrap().to_owned()
     }
 
     pub fn farline(&self, arguments: &str) -> std::process::Command {
-        self.0.farline(&format!("{arguments} --cluster lab"))
+        self.sandbox.farline(&format!("{arguments} --cluster lab"))
     }
 
     pub fn client(&self) -> Client {
@@ -81,25 +75,27 @@ impl Lab {
     }
 
     pub fn map(&self) -> Map {
-        let (_, bytes) = ClusterName::Directory(self.0.path("lab")).register().read().unwrap().unwrap();
-        serde_json::from_slice::<Registered>(&bytes).unwrap().opened.unwrap()
+        common::map(&self.name())
     }
 
     pub fn up(&self, nodes: usize) -> String {
         succeed(&mut self.farline(&format!("up --nodes {nodes} --disorder harsh")))
     }
 
+    /// Kills every node at once, and returns when all have gone.
     pub fn cut_power(&self) {
-        let pids = self.0.processes();
+        let pids = self.sandbox.processes();
         pids.iter().for_each(|&pid| signal(pid, Signal::KILL));
         // Its threads outlast its environment, by which the sandbox finds it.
         let has_threads =
             |pid| fs::read_dir(format!("/proc/{pid}/task")).is_ok_and(|tasks| tasks.count() > 1);
-        wait_until("every node has ended", || !pids.iter().any(has_threads) && self.0.processes().is_empty());
+        wait_until("every node has ended", || {
+            !pids.iter().any(has_threads) && self.sandbox.processes().is_empty()
+        });
     }
 
     pub fn disk(&self, node: usize) -> PathBuf {
-        self.0.path(&format!("lab/data/node-{node}"))
+        self.sandbox.path(&format!("lab/data/node-{node}"))
     }
 
     /// The checkpoints of which a node has a folder.
@@ -131,13 +127,18 @@ impl Lab {
         sum(&wide, 96, 8) as u64
     }
 
+    /// Lets some transfers happen, so that the tables differ from every earlier state.
+    pub fn change_tables(&self) {
+        self.under_load(|_| {});
+    }
+
     /// Runs `test` while transfers go from one table to the other.
     pub fn under_load<T>(&self, test: impl FnOnce(&Traffic) -> T) -> T {
         let traffic = Traffic::default();
         thread::scope(|scope| {
-            let _stopper = Stopper(&traffic);
+            let _end = SetOnDrop(&traffic.is_over);
             scope.spawn(|| transfer(&mut self.client(), &traffic));
-            traffic.flows();
+            traffic.await_more();
             test(&traffic)
         })
     }
@@ -152,8 +153,8 @@ fn transfer(client: &mut Client, traffic: &Traffic) {
             table.field::<u64>("transfers").unwrap(),
         )
     });
-    while client.in_flight() > 0 || !traffic.stopping.load(SeqCst) {
-        while client.in_flight() < IN_FLIGHT && !traffic.stopping.load(SeqCst) {
+    while client.in_flight() > 0 || !traffic.is_over.load(SeqCst) {
+        while client.in_flight() < IN_FLIGHT && !traffic.is_over.load(SeqCst) {
             let (mut update, amount) = (Update::new(), random.i64(1..1000));
             for ((count, balance, transfers), amount) in fields.into_iter().zip([amount, -amount]) {
                 update.add(random.u64(..count), balance, amount).add(random.u64(..count), transfers, 1);

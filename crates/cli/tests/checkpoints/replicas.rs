@@ -1,6 +1,9 @@
 //! Comparing replicas, and moving them off a node.
 
+use std::sync::atomic::Ordering::SeqCst;
+
 use farline::Difference;
+use farline_protocol::ids::ShardId;
 use farline_protocol::layout::table_region;
 use farline_register::ClusterName;
 
@@ -10,8 +13,8 @@ use crate::lab::Lab;
 
 /// Overwrites the last word of a backup's first slot in a shard, by a WRITE through its agent.
 fn corrupt(lab: &Lab, table: &str, shard: u16) -> Difference {
-    let mut wire = Wire::to(&ClusterName::Directory(lab.0.path("lab")));
-    let (map, shard) = (lab.map(), farline_protocol::ids::ShardId(shard));
+    let mut wire = Wire::to(&ClusterName::Directory(lab.sandbox.path("lab")));
+    let (map, shard) = (lab.map(), ShardId(shard));
     let address = map.members[map.replicas(shard)[2].index()].address;
     let shape = wire.shape(address, table);
     let (region, offset) =
@@ -32,7 +35,7 @@ fn verify_passes_under_load_and_then_names_a_corrupted_replica() {
                 (verification.tables, verification.short_shards, verification.differences),
                 (2, 0, vec![])
             );
-            traffic.flows();
+            traffic.await_more();
         }
     });
     // While no update is under way, since one could write the slot back as it was.
@@ -50,15 +53,15 @@ fn verify_passes_under_load_and_then_names_a_corrupted_replica() {
 fn drain_returns_when_the_node_has_left_and_nothing_is_lost() {
     let lab = Lab::new(4);
     let sequencer = lab.client().status().unwrap().nodes.remove(0);
-    let traffic = lab.under_load(|traffic| {
+    let acknowledged = lab.under_load(|traffic| {
         assert!(succeed(&mut lab.farline(&format!("drain {}", sequencer.address))).contains("has left"));
         let map = lab.map();
         assert_eq!((map.members.len(), map.short_shards()), (3, 0));
         assert_eq!(json(&mut lab.farline("verify"))["short_shards"], 0);
-        traffic.acknowledged.load(std::sync::atomic::Ordering::SeqCst)
+        traffic.acknowledged.load(SeqCst)
     });
-    assert!(lab.transfers() >= traffic);
-    wait_until("its process has ended", || !lab.0.processes().contains(&sequencer.pid));
+    assert!(lab.transfers() >= acknowledged);
+    wait_until("its process has ended", || !lab.sandbox.processes().contains(&sequencer.pid));
     fail(&mut lab.farline(&format!("drain {}", sequencer.address)), "no member listens");
     fail(&mut lab.farline(&format!("drain {}", lab.map().members[0].address)), "updates need 3");
 }

@@ -6,11 +6,13 @@ use std::process::{Child, Stdio};
 use std::time::Duration;
 
 use farline::{Client, Error, Options, Restore};
+use farline_protocol::ids::ShardId;
 use rustix::process::Signal;
 
 use crate::common::{fail, fail_midway, json, signal, stop, succeed, wait_until};
 use crate::lab::Lab;
 
+/// `share` says how far into the file.
 fn flip_a_bit(path: &Path, share: f64) {
     let mut bytes = fs::read(path).unwrap();
     let index = (bytes.len() as f64 * share) as usize;
@@ -38,7 +40,7 @@ fn damage_is_made_up_for_by_other_copies_and_refused_when_there_is_none() {
     assert!(lab.contents() == before);
 
     flip_a_bit(&file(2, "records"), 0.9);
-    lab.under_load(|_| {});
+    lab.change_tables();
     let live = lab.contents();
     fail(&mut lab.farline("restore --force"), "has no good copy of shards");
     assert!(lab.contents() == live, "a refusal costs no table");
@@ -73,11 +75,11 @@ fn a_cluster_that_serves_or_could_recover_is_not_given_up_unforced() {
     let lab = Lab::new(3);
     fail(&mut lab.farline("restore --force"), "no node has a confirmed checkpoint");
     succeed(&mut lab.farline("checkpoint"));
-    lab.under_load(|_| {});
+    lab.change_tables();
     let live = lab.contents();
     fail(&mut lab.farline("restore"), "is serving");
 
-    let pids = lab.0.processes();
+    let pids = lab.sandbox.processes();
     pids.iter().copied().for_each(stop);
     fail(&mut lab.farline("restore"), "could still recover");
     pids.iter().for_each(|&pid| signal(pid, Signal::CONT));
@@ -87,7 +89,12 @@ fn a_cluster_that_serves_or_could_recover_is_not_given_up_unforced() {
 /// As on real machines, where nothing clears the register.
 fn restart(lab: &Lab, node: usize, arguments: &str) -> Child {
     let mut command = lab.farline(&format!("node --agent-threads 1 --machine again-{node} {arguments}"));
-    command.arg("--data").arg(lab.0.path(&format!("disk-{node}"))).stderr(Stdio::null()).spawn().unwrap()
+    command
+        .arg("--data")
+        .arg(lab.sandbox.path(&format!("disk-{node}")))
+        .stderr(Stdio::null())
+        .spawn()
+        .unwrap()
 }
 
 #[test]
@@ -98,9 +105,9 @@ fn after_a_power_cut_the_nodes_wait_until_a_restore_founds_the_cluster_anew() {
     lab.cut_power();
     // One machine keeps its disk, and two disks are copied from machines that are gone.
     for (node, place) in [(0, "disk-0"), (1, "copy-1"), (2, "copy-2")] {
-        fs::rename(lab.disk(node), lab.0.path(place)).unwrap();
+        fs::rename(lab.disk(node), lab.sandbox.path(place)).unwrap();
     }
-    fs::remove_dir_all(lab.0.path("lab/data")).unwrap();
+    fs::remove_dir_all(lab.sandbox.path("lab/data")).unwrap();
     let listen = |node: usize| format!("--nodes 5 --listen {}", old_map.members[node].address);
     let nodes = [0, 1, 2].map(|node| restart(&lab, node, &listen(node)));
     wait_until("the nodes say what is lost", || {
@@ -129,8 +136,8 @@ fn a_forced_restore_takes_in_the_survivors_of_a_cluster_that_waits() {
     let lab = Lab::new(6);
     succeed(&mut lab.farline("checkpoint"));
     let (before, map) = (lab.contents(), lab.map());
-    lab.under_load(|_| {});
-    let holders = map.replicas(farline_protocol::ids::ShardId(0)).iter();
+    lab.change_tables();
+    let holders = map.replicas(ShardId(0)).iter();
     let pids: Vec<_> = holders.map(|member| map.members[member.index()].pid).collect();
     pids.iter().for_each(|&pid| signal(pid, Signal::STOP));
     succeed(&mut lab.farline("restore --force --nodes 3"));

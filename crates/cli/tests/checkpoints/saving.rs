@@ -14,11 +14,11 @@ fn a_checkpoint_under_load_is_one_state_and_comes_back_on_other_nodes_with_two_d
     let lab = Lab::new(5);
     let (name, least, most) = lab.under_load(|traffic| {
         succeed(&mut lab.farline("checkpoint"));
-        traffic.flows();
+        traffic.await_more();
         let least = traffic.acknowledged.load(SeqCst);
         let checkpoint = json(&mut lab.farline("checkpoint"));
         let most = traffic.submitted.load(SeqCst);
-        traffic.flows();
+        traffic.await_more();
         (checkpoint["name"].as_str().unwrap().to_owned(), least, most)
     });
     (0..5).for_each(|node| assert_eq!(lab.folders(node), [name.as_str()], "only the newest is kept"));
@@ -42,7 +42,7 @@ fn a_power_cut_at_any_stage_leaves_a_good_checkpoint() {
     succeed(&mut lab.farline("checkpoint"));
     for stage in ["saving", "confirming", "tidying"] {
         let before = lab.contents();
-        lab.under_load(|_| {});
+        lab.change_tables();
         let (after, mut client) = (lab.contents(), lab.client());
         let result = client.checkpoint(|progress: Progress| {
             if progress.stage == stage {
@@ -74,7 +74,7 @@ fn a_node_that_is_lost_while_saving_fails_the_checkpoint_and_the_next_one_works(
 fn a_checkpoint_that_one_node_cannot_confirm_is_partial_since_a_restore_finds_it() {
     let lab = Lab::new(3);
     let first = lab.client().checkpoint(|_| {}).unwrap().name;
-    lab.under_load(|_| {});
+    lab.change_tables();
     let (after, mut second) = (lab.contents(), None);
     let result = lab.client().checkpoint(|progress| {
         if progress.stage == "confirming" && second.is_none() {
@@ -102,7 +102,7 @@ fn a_full_disk_fails_the_checkpoint_and_leaves_the_one_before() {
     prlimit(Pid::from_raw(lab.map().members[1].pid as i32), Resource::Fsize, limit).unwrap();
     lab.under_load(|traffic| {
         fail(&mut lab.farline("checkpoint"), "File too large");
-        traffic.flows();
+        traffic.await_more();
     });
     assert_eq!(lab.map().members.len(), 3);
     wait_until("its files are gone", || (0..3).all(|node| lab.folders(node) == [first.as_str()]));
@@ -113,10 +113,10 @@ fn a_full_disk_fails_the_checkpoint_and_leaves_the_one_before() {
 #[test]
 fn neither_down_nor_a_cluster_that_was_not_restored_removes_a_checkpoint_unasked() {
     let lab = Lab::new(3);
-    lab.under_load(|_| {});
+    lab.change_tables();
     let (first, before) = (lab.client().checkpoint(|_| {}).unwrap().name, lab.contents());
     assert!(succeed(&mut lab.farline("down")).contains("kept the checkpoints"));
-    assert!(lab.0.processes().is_empty());
+    assert!(lab.sandbox.processes().is_empty());
 
     lab.up(4);
     fail(&mut lab.farline("checkpoint"), "has no tables");
@@ -128,5 +128,5 @@ fn neither_down_nor_a_cluster_that_was_not_restored_removes_a_checkpoint_unasked
     assert!(lab.contents() == before);
 
     succeed(&mut lab.farline("down --discard-checkpoints"));
-    lab.0.assert_empty();
+    lab.sandbox.assert_empty();
 }

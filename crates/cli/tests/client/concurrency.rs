@@ -4,10 +4,11 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 
-use farline::{Client, Comparison, Completion, Field, Outcome, Schema, Table, Type, Update};
+use farline::{Client, Comparison, Completion, Field, Outcome, Schema, Type, Update};
 use farline_fabric::Disorder;
 use farline_node::local::LocalCluster;
 
+use crate::common::bank::Bank;
 use crate::common::{cluster, complete, connect, export, wait_until};
 
 const WRITERS: u64 = 3;
@@ -113,36 +114,21 @@ fn records_of_four_kibibytes_are_read_whole() {
 }
 
 const ACCOUNTS: u64 = 12;
-const OPENING_BALANCE: i64 = 10;
-
-/// A table whose records end in a balance, after `padding_bytes` others.
-fn open_accounts(client: &mut Client, name: &str, padding_bytes: u16) -> (Table, Field<i64>) {
-    let schema = Schema::new().plain("padding", Type::Bytes(padding_bytes)).plain("balance", Type::I64);
-    let table = client.create_table(name, &schema, ACCOUNTS).unwrap();
-    let record = [vec![0; padding_bytes.into()], OPENING_BALANCE.to_le_bytes().to_vec()].concat();
-    client.load(&table, 0, &record.repeat(ACCOUNTS as usize)).unwrap();
-    let balance = table.field("balance").unwrap();
-    (table, balance)
-}
-
-fn assert_conserved(balances: &[i64]) {
-    let total = balances.len() as i64 * OPENING_BALANCE;
-    assert!(balances.iter().sum::<i64>() == total && balances.iter().all(|&left| left >= 0), "{balances:?}");
-}
 
 #[test]
 fn a_set_across_tables_comes_from_one_state() {
     let cluster = cluster(Disorder::Harsh);
     let mut client = connect(&cluster);
-    let banks = [open_accounts(&mut client, "small", 8), open_accounts(&mut client, "large", 200)];
+    let banks = [("small", 8), ("large", 200)]
+        .map(|(name, padding_bytes)| Bank::open_padded(&mut client, name, ACCOUNTS, padding_bytes));
     let accounts: Vec<_> =
-        (0..ACCOUNTS).flat_map(|id| banks.each_ref().map(|(table, balance)| (table, id, *balance))).collect();
+        (0..ACCOUNTS).flat_map(|id| banks.each_ref().map(|bank| (&bank.table, id, bank.balance))).collect();
     let committed = AtomicU64::new(0);
 
     let transfer = |client: &mut Client| {
         let [(_, from, from_balance), (_, to, to_balance)] =
             [(); 2].map(|()| *fastrand::choice(&accounts).unwrap());
-        let (amount, mut update) = (fastrand::i64(1..=OPENING_BALANCE), Update::new());
+        let (amount, mut update) = (fastrand::i64(1..=Bank::OPENING_BALANCE), Update::new());
         update.require(from, from_balance, Comparison::GreaterOrEqual, amount);
         update.add(from, from_balance, -amount).add(to, to_balance, amount);
         committed
@@ -150,9 +136,13 @@ fn a_set_across_tables_comes_from_one_state() {
     };
     race(&cluster, transfer, |client| {
         let records = client.read_set(accounts.iter().map(|&(table, id, _)| table.record(id))).unwrap();
-        let balances =
-            accounts.iter().enumerate().map(|(index, &(_, _, balance))| records.get(index, balance));
-        assert_conserved(&balances.collect::<Vec<_>>());
+        let balances: Vec<_> = accounts
+            .iter()
+            .enumerate()
+            .map(|(index, &(_, _, balance))| records.get(index, balance))
+            .collect();
+        assert_eq!(balances.iter().sum::<i64>(), 2 * ACCOUNTS as i64 * Bank::OPENING_BALANCE, "{balances:?}");
+        assert!(balances.iter().all(|&balance| balance >= 0), "{balances:?}");
     });
     assert!(committed.into_inner() > 0);
 }
@@ -160,7 +150,8 @@ fn a_set_across_tables_comes_from_one_state() {
 #[test]
 fn transactions_conserve_a_total_that_exports_see_whole() {
     let cluster = cluster(Disorder::Harsh);
-    let (table, balance) = open_accounts(&mut connect(&cluster), "accounts", 88);
+    let bank = Bank::open(&mut connect(&cluster), "accounts", ACCOUNTS);
+    let balance = bank.balance;
     let transfer = |client: &mut Client| {
         let from = fastrand::u64(..ACCOUNTS);
         let to = (from + fastrand::u64(1..ACCOUNTS)) % ACCOUNTS;
@@ -172,11 +163,7 @@ fn transactions_conserve_a_total_that_exports_see_whole() {
         });
         halve.unwrap();
     };
-    race(&cluster, transfer, |client| {
-        let bytes = export(client, &table);
-        let balances = bytes.chunks(96).map(|record| i64::from_le_bytes(record[88..].try_into().unwrap()));
-        assert_conserved(&balances.collect::<Vec<_>>());
-    });
+    race(&cluster, transfer, |client| bank.assert_conserved(&bank.balances_in(&export(client, &bank.table))));
 }
 
 #[test]

@@ -1,18 +1,16 @@
 //! Updates that compete for locks: none starves, and a paused holder delays only those that need it.
 
-use std::sync::mpsc::{self, Sender};
+use std::sync::mpsc::Sender;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use farline::{
-    Client, CommitStep, Comparison, Completion, Field, Options, Outcome, Schema, Table, Type, Update,
-};
+use farline::{Client, Comparison, Completion, Field, Outcome, Schema, Table, Type, Update};
 use farline_fabric::Disorder;
 use farline_node::local::LocalCluster;
 use farline_protocol::layout::FORWARDED_MAX;
 
 use crate::common::bank::Bank;
-use crate::common::{cluster, complete, connect, wait_until};
+use crate::common::{cluster, complete, connect, pausing_with_locks, wait_until};
 
 /// The load stops only when the wide updates are through, so a starved one times out.
 #[test]
@@ -56,20 +54,14 @@ impl Scene {
         let schema = Schema::new().plain("plain", Type::U64).counter("counter", Type::U64);
         let table = client.create_table(&format!("scene-{}", fastrand::u64(..)), &schema, 3).unwrap();
         let plain = table.field("plain").unwrap();
-        let ((wake, woken), (tell, told)) = (mpsc::channel::<()>(), mpsc::channel());
-        let pause = move |step| {
-            if step == CommitStep::Post && tell.send(()).is_ok() {
-                let _ = woken.recv();
-            }
-        };
+        let (options, has_locked, wake) = pausing_with_locks();
         let name = cluster.name().to_owned();
         let holder = thread::spawn(move || {
-            let options = Options { on_commit_step: Some(Box::new(pause)), ..Options::default() };
             let mut holder = Client::connect_with(&name, options).unwrap();
             assert_eq!(holder.update(raise(plain, &[HELD])).unwrap(), Outcome::Committed);
             holder.counters().evictions
         });
-        told.recv().unwrap();
+        has_locked.recv().unwrap();
         Scene { table, plain, wake, holder }
     }
 
@@ -104,6 +96,7 @@ impl Scene {
     }
 }
 
+/// Adds 1 to `field` in each of the records.
 fn raise(field: Field<u64>, ids: &[u64]) -> Update {
     let mut update = Update::new();
     ids.iter().for_each(|&id| _ = update.add(id, field, 1));

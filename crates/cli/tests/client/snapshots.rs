@@ -125,11 +125,6 @@ fn a_transaction_that_outlives_its_state_is_run_again() {
     assert_eq!((pair.unwrap(), runs), ([77, 77], 2));
 }
 
-fn balances_in(bytes: &[u8]) -> impl Iterator<Item = i64> {
-    let balance = |record: &[u8]| i64::from_le_bytes(record[Bank::PADDING_BYTES..].try_into().unwrap());
-    bytes.chunks(Bank::PADDING_BYTES + 8).map(balance)
-}
-
 #[test]
 fn an_export_under_load_is_one_state() {
     let cluster = cluster(Disorder::Harsh);
@@ -138,7 +133,7 @@ fn an_export_under_load_is_one_state() {
     bank.under_load(&cluster, 3, |await_transfers| {
         let mut balances = Vec::new();
         let export = client.export(&bank.table, |_, bytes| {
-            balances.extend(balances_in(bytes));
+            balances.extend(bank.balances_in(bytes));
             // Random transfers could cancel out. These, from the first piece to the last, cannot.
             let mut update = Update::new();
             update.add(0, bank.balance, -1_000_000).add(MANY_ACCOUNTS - 1, bank.balance, 1_000_000);
@@ -157,7 +152,7 @@ fn an_export_that_is_outrun_fails_before_it_hands_over_a_newer_record() {
     let (mut client, mut other) = (connect(&cluster), connect(&cluster));
     let bank = Bank::open(&mut client, "accounts", MANY_ACCOUNTS);
     let export = client.export(&bank.table, |first_id, bytes| {
-        assert!(balances_in(bytes).all(|balance| balance == Bank::OPENING_BALANCE));
+        assert!(bank.balances_in(bytes).iter().all(|&balance| balance == Bank::OPENING_BALANCE));
         if first_id == 0 {
             bank.fill(&mut other, 1);
         }

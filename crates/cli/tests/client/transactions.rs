@@ -40,7 +40,8 @@ fn a_counter_can_only_be_read_unchecked() {
             transaction.set(1, limit, room);
             Ok(())
         });
-        assert_eq!((unchecked.unwrap(), runs), ((), runs_expected));
+        unchecked.unwrap();
+        assert_eq!(runs, runs_expected);
     }
 }
 

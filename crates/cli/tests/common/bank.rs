@@ -1,16 +1,15 @@
 //! Accounts whose total never changes, and a load of conditional transfers between them.
 
 use std::ops::Range;
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::thread;
 
 use farline::{Client, Comparison, Completion, Field, Outcome, Schema, Snapshot, Table, Type, Update};
 use farline_node::local::LocalCluster;
 
-use super::{complete, connect, wait_until};
+use super::{SetOnDrop, complete, connect, wait_until};
 
-/// A table of 96-byte records, each of which ends in a balance.
+/// A table whose records each end in a balance.
 pub struct Bank {
     pub table: Table,
     pub balance: Field<i64>,
@@ -25,12 +24,14 @@ pub struct Transfer {
 
 impl Bank {
     pub const OPENING_BALANCE: i64 = 10;
-    pub const PADDING_BYTES: usize = 88;
 
+    /// With records of 96 bytes, which take two lines.
     pub fn open(client: &mut Client, name: &str, accounts: u64) -> Bank {
-        let schema = Schema::new()
-            .plain("padding", Type::Bytes(Self::PADDING_BYTES as u16))
-            .plain("balance", Type::I64);
+        Bank::open_padded(client, name, accounts, 88)
+    }
+
+    pub fn open_padded(client: &mut Client, name: &str, accounts: u64, padding_bytes: u16) -> Bank {
+        let schema = Schema::new().plain("padding", Type::Bytes(padding_bytes)).plain("balance", Type::I64);
         let bank = Bank::in_table(client.create_table(name, &schema, accounts).unwrap());
         bank.fill(client, Self::OPENING_BALANCE);
         bank
@@ -42,7 +43,7 @@ impl Bank {
 
     /// Overwrites every account.
     pub fn fill(&self, client: &mut Client, balance: i64) {
-        let record = [&[0; Self::PADDING_BYTES][..], &balance.to_le_bytes()].concat();
+        let record = [vec![0; self.table.record_bytes() - 8], balance.to_le_bytes().into()].concat();
         client.load(&self.table, 0, &record.repeat(self.table.record_count() as usize)).unwrap();
     }
 
@@ -76,6 +77,12 @@ impl Bank {
         Ok((0..records.len()).map(|index| records.get(index, self.balance)).collect())
     }
 
+    /// From records as an export gives them.
+    pub fn balances_in(&self, bytes: &[u8]) -> Vec<i64> {
+        let balance = |record: &[u8]| i64::from_le_bytes(*record.last_chunk().unwrap());
+        bytes.chunks(self.table.record_bytes()).map(balance).collect()
+    }
+
     #[track_caller]
     pub fn assert_conserved(&self, balances: &[i64]) {
         assert_eq!(balances.iter().sum::<i64>(), self.table.record_count() as i64 * Self::OPENING_BALANCE);
@@ -86,10 +93,10 @@ impl Bank {
     /// many more transfers have committed.
     pub fn under_load(&self, cluster: &LocalCluster, writers: usize, body: impl FnOnce(&dyn Fn())) {
         const WINDOW: usize = 64;
-        let (running, committed) = (AtomicBool::new(true), AtomicU64::new(0));
+        let (is_over, committed) = (AtomicBool::new(false), AtomicU64::new(0));
         let write = || {
             let mut client = connect(cluster);
-            while running.load(SeqCst) {
+            while !is_over.load(SeqCst) {
                 while client.in_flight() < WINDOW {
                     client.submit_update(0, self.update(fastrand::u64(..))).unwrap();
                 }
@@ -104,13 +111,10 @@ impl Bank {
             wait_until("more transfers have committed", || committed.load(SeqCst) >= goal);
         };
         thread::scope(|scope| {
+            let _end = SetOnDrop(&is_over);
             (0..writers).for_each(|_| drop(scope.spawn(write)));
-            let result = catch_unwind(AssertUnwindSafe(|| {
-                await_transfers();
-                body(&await_transfers)
-            }));
-            running.store(false, SeqCst);
-            result.unwrap_or_else(|panic| resume_unwind(panic));
+            await_transfers();
+            body(&await_transfers);
         });
     }
 }

@@ -1,10 +1,12 @@
 //! A run of `farline bench` that a test can watch and disturb.
 
+use std::fs;
 use std::io::{BufRead, BufReader, Read};
 use std::process::{Child, ChildStderr, Command, Stdio};
 
-use rustix::process::Pid;
 use serde_json::Value;
+
+use super::children;
 
 pub struct Run {
     pub child: Child,
@@ -24,18 +26,11 @@ impl Run {
     }
 
     /// The workers, oldest first.
-    pub fn workers(&self) -> Vec<Pid> {
-        let children =
-            std::fs::read_to_string(format!("/proc/{0}/task/{0}/children", self.child.id())).unwrap();
-        let is_worker = |pid: &&str| {
-            std::fs::read_to_string(format!("/proc/{pid}/cmdline"))
-                .is_ok_and(|line| line.contains("bench-worker"))
+    pub fn workers(&self) -> Vec<u32> {
+        let is_worker = |pid: &u32| {
+            fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|line| line.contains("bench-worker"))
         };
-        children
-            .split_whitespace()
-            .filter(is_worker)
-            .filter_map(|pid| Pid::from_raw(pid.parse().ok()?))
-            .collect()
+        children(&self.child).into_iter().filter(is_worker).collect()
     }
 
     /// Whether it succeeded, its JSON, and the rest of its standard error.

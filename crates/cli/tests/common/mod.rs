@@ -6,16 +6,20 @@ pub mod bank;
 pub mod bench;
 pub mod wire;
 
-use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Output, Stdio};
+use std::process::{Child, Command, Output, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
 use std::time::{Duration, Instant};
+use std::{env, fs};
 
-use farline::{Client, Completion, Outcome, Schema, Table, Type, Update};
+use farline::{Client, CommitStep, Completion, Options, Outcome, Schema, Table, Type, Update};
 use farline_fabric::Disorder;
 use farline_node::local::{LocalCluster, Plan};
+use farline_protocol::map::{Map, Registered};
+use farline_register::ClusterName;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -41,6 +45,24 @@ pub fn connect(cluster: &LocalCluster) -> Client {
     Client::connect(cluster.name()).unwrap()
 }
 
+/// The map that was last opened, straight from the register.
+pub fn map(cluster: &str) -> Map {
+    let (_, bytes) = cluster.parse::<ClusterName>().unwrap().register().read().unwrap().unwrap();
+    serde_json::from_slice::<Registered>(&bytes).unwrap().opened.unwrap()
+}
+
+/// Options for a client that stands still in a commit, with its locks taken. It says so on the receiver,
+/// and goes on once the sender is dropped.
+pub fn pausing_with_locks() -> (Options, Receiver<()>, Sender<()>) {
+    let ((tell, has_locked), (wake, woken)) = (mpsc::channel(), mpsc::channel());
+    let pause = move |step| {
+        if step == CommitStep::Post && tell.send(()).is_ok() {
+            let _ = woken.recv();
+        }
+    };
+    (Options { on_commit_step: Some(Box::new(pause)), ..Options::default() }, has_locked, wake)
+}
+
 /// Makes a table, updates it and reads it back.
 pub fn assert_serves(cluster: &str) {
     let mut client = Client::connect(cluster).unwrap();
@@ -62,6 +84,33 @@ pub fn wait_until(what: &str, mut condition: impl FnMut() -> bool) {
         assert!(Instant::now() < deadline, "gave up waiting until {what}");
         thread::sleep(Duration::from_millis(5));
     }
+}
+
+/// Sets a flag when it is dropped, so that the threads which watch the flag end even if the test fails.
+pub struct SetOnDrop<'a>(pub &'a AtomicBool);
+
+impl Drop for SetOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::SeqCst);
+    }
+}
+
+/// The full name of the test that is running, which the harness gives to its thread.
+pub fn this_test() -> String {
+    thread::current().name().unwrap().to_owned()
+}
+
+/// Runs one test of this program in a process of its own.
+pub fn run_again(test: &str) -> Command {
+    let mut command = Command::new(env::current_exe().unwrap());
+    command.args(["--exact", test, "--nocapture"]);
+    command
+}
+
+/// The processes that `parent` has started, oldest first.
+pub fn children(parent: &Child) -> Vec<u32> {
+    let list = fs::read_to_string(format!("/proc/{0}/task/{0}/children", parent.id())).unwrap();
+    list.split_whitespace().map(|pid| pid.parse().unwrap()).collect()
 }
 
 /// Signals a process that the test started.

@@ -8,7 +8,7 @@ use farline::{Client, Options};
 use farline_register::SECRET_FILE_VARIABLE;
 
 use crate::common::bench::number;
-use crate::common::{Sandbox, json, stop, succeed, wait_until};
+use crate::common::{Sandbox, json, run_again, stop, succeed, this_test, wait_until};
 use crate::etcd_server::{EtcdServer, cluster_in, put_leader_first};
 use crate::rig::{Numbers, finish_load, kill, map, pids, share_processors, start_load, wait_until_whole};
 
@@ -107,8 +107,8 @@ fn no_client_waits_for_a_silent_etcd() {
     succeed(lab.farline().args(["table", "create", "first", "--records", "1", "a:u64"]));
     let orders = serde_json::to_string(&(&lab.name, pids(&map(&lab.name)))).unwrap();
     etcd[0].silence();
-    let mut client = Command::new(env::current_exe().unwrap());
-    client.args(["no_client_waits", "--nocapture"]).env(CLIENT_VARIABLE, orders);
+    let mut client = run_again(&this_test());
+    client.env(CLIENT_VARIABLE, orders);
     client.env(SECRET_FILE_VARIABLE, lab.sandbox.path(".config/farline/lab.secret"));
     assert!(succeed(&mut client).contains("1 passed"));
 }

@@ -35,7 +35,8 @@ fn is_like(printed: &str, shown: &str) -> bool {
     (0..=printed.len()).any(|skipped| printed.get(skipped..).is_some_and(|printed| is_like(printed, rest)))
 }
 
-fn run_session(document: &str) {
+/// A line that starts with `$ ` is a command, and the lines below it are what it must print.
+fn run_commands(document: &str) {
     let text: String = blocks(document, "console").collect();
     let steps = format!("\n{text}");
     let steps: Vec<_> =
@@ -55,15 +56,15 @@ fn run_session(document: &str) {
 
 #[test]
 fn the_commands_of_the_readme_print_what_it_shows() {
-    run_session(README);
+    run_commands(README);
 }
 
 #[test]
 fn the_commands_of_the_guide_print_what_it_shows() {
-    run_session(GUIDE);
+    run_commands(GUIDE);
 }
 
 #[test]
 fn the_commands_for_operators_print_what_is_shown() {
-    run_session(OPERATIONS);
+    run_commands(OPERATIONS);
 }

@@ -7,8 +7,8 @@ use std::thread;
 
 use farline::{Outcome, Type, Update};
 
-use super::lab::Lab;
-use crate::common::{FARLINE, connect, export, fail, fail_midway, succeed, wait_until};
+use crate::common::{FARLINE, SetOnDrop, connect, export, fail, fail_midway, succeed, wait_until};
+use crate::lab::Lab;
 
 const FORMATS: [&str; 3] = ["npy", "csv", "parquet"];
 /// Written by NumPy and pyarrow, with the columns total, label and weight.
@@ -140,17 +140,15 @@ fn an_export_under_load_is_one_state() {
         assert_eq!(client.update(update).unwrap(), Outcome::Committed);
     };
     transfer();
-    let exported = thread::scope(|scope| {
+    thread::scope(|scope| {
         scope.spawn(|| {
             while !is_over.load(Ordering::Relaxed) {
                 transfer();
             }
         });
-        let output = lab.command("export t t.csv").output();
-        is_over.store(true, Ordering::Relaxed);
-        output.unwrap()
+        let _end = SetOnDrop(&is_over);
+        lab.run("export t t.csv");
     });
-    assert!(exported.status.success(), "{exported:?}");
     let text = fs::read_to_string(lab.sandbox.path("t.csv")).unwrap();
     let balances: Vec<i64> = text.lines().skip(1).map(|line| line.parse().unwrap()).collect();
     assert!(balances.iter().any(|&balance| balance != 0));

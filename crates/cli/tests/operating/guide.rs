@@ -5,8 +5,8 @@ use std::time::Duration;
 use farline::Comparison::{Equal, GreaterOrEqual};
 use farline::{Client, Completion, Error, Outcome, Schema, Type, Update};
 
-use super::documents::{GUIDE, assert_rust_is_in};
-use super::lab::Lab;
+use crate::documents::{GUIDE, assert_rust_is_in};
+use crate::lab::Lab;
 
 #[test]
 fn the_examples_of_the_guide_are_those_below() {

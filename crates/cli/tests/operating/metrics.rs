@@ -4,14 +4,13 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::path::Path;
-use std::sync::mpsc;
 use std::thread;
 
-use farline::{Client, CommitStep, Comparison, Options, Outcome, Update};
+use farline::{Client, Comparison, Outcome, Update};
 use rustix::process::Signal;
 
-use super::lab::Lab;
-use crate::common::{PATIENCE, assert_serves, connect, signal, wait_until};
+use crate::common::{PATIENCE, assert_serves, connect, pausing_with_locks, signal, wait_until};
+use crate::lab::Lab;
 
 fn get(address: SocketAddr, path: &str) -> String {
     let (mut stream, mut response) = (TcpStream::connect(address).unwrap(), String::new());
@@ -118,6 +117,7 @@ fn stalled_and_foolish_connections_use_up_nothing_and_keep_nobody_out() {
     assert!(get(address, "/other").starts_with("HTTP/1.1 404"));
     assert!(open_files() < before + 100);
     assert_serves(lab.cluster.name());
+    // The last that sent nothing at all, which no newer one has pushed out.
     let mut last = &stalled[596];
     last.set_read_timeout(Some(PATIENCE)).unwrap();
     assert_eq!(last.read(&mut [0]).unwrap(), 0, "a silent connection is closed in the end");
@@ -140,13 +140,7 @@ fn idle_writers_share_a_line_of_the_log_and_one_that_holds_others_up_has_its_own
     });
     assert!((1..IDLERS / 4).contains(&logs(&lab).matches("evict").count()), "{}", logs(&lab));
 
-    let ((locked, has_locked), (wake, woken)) = (mpsc::channel(), mpsc::channel::<()>());
-    let pause = move |step| {
-        if step == CommitStep::Post && locked.send(()).is_ok() {
-            let _ = woken.recv();
-        }
-    };
-    let options = Options { on_commit_step: Some(Box::new(pause)), ..Options::default() };
+    let (options, has_locked, wake) = pausing_with_locks();
     let mut sleeper = Client::connect_with(lab.cluster.name(), options).unwrap();
     thread::scope(|scope| {
         scope.spawn(|| set(&mut sleeper));

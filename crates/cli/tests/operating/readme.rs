@@ -1,12 +1,12 @@
 //! The Rust example of the README. One test runs it, and another holds the README to this text.
 
 use std::env;
-use std::process::Command;
 
-use super::documents::{README, assert_rust_is_in};
-use super::lab::Lab;
-use crate::common::succeed;
+use crate::common::{run_again, succeed, this_test};
+use crate::documents::{README, assert_rust_is_in};
+use crate::lab::Lab;
 
+/// Has this test's program run the example.
 const CHILD_VARIABLE: &str = "FARLINE_TEST_README";
 
 #[test]
@@ -20,8 +20,7 @@ fn the_example_of_the_readme_runs() {
     if env::var_os(CHILD_VARIABLE).is_some() {
         return main().unwrap();
     }
-    let (lab, mut child) = (Lab::new(), Command::new(env::current_exe().unwrap()));
-    child.args(["--exact", "operating::readme::the_example_of_the_readme_runs", "--nocapture"]);
+    let (lab, mut child) = (Lab::new(), run_again(&this_test()));
     let output = succeed(child.env(CHILD_VARIABLE, "1").env("FARLINE_CLUSTER", lab.cluster.name()));
     assert!(output.contains("Committed"), "{output}");
     assert_eq!(lab.run("get graph 7").trim(), "7: label=42 weight=0 total=0");

@@ -4,8 +4,8 @@ use std::process::Command;
 
 use serde_json::json;
 
-use super::lab::Lab;
 use crate::common::{Sandbox, fail, json, succeed};
+use crate::lab::Lab;
 
 #[test]
 fn every_type_is_set_added_to_and_compared_as_itself() {
@@ -51,8 +51,8 @@ fn a_mistake_is_named_and_changes_nothing() {
 
 #[test]
 fn bash_completes_a_subcommand() {
-    let script = succeed(&mut Sandbox::new().farline("completions bash"));
     let sandbox = Sandbox::new();
+    let script = succeed(&mut sandbox.farline("completions bash"));
     std::fs::write(sandbox.path("script"), script).unwrap();
     let complete =
         "source $0; COMP_WORDS=(farline table de); COMP_CWORD=2; _farline farline de table; echo $COMPREPLY";

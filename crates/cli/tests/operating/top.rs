@@ -2,22 +2,12 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
-use std::time::Instant;
 
 use farline::{Comparison, Outcome, Update};
 use serde_json::Value;
 
-use super::lab::Lab;
-use crate::common::{PATIENCE, connect, json, wait_until};
-
-/// Ends the load, even if the test fails.
-struct Stop<'a>(&'a AtomicBool);
-
-impl Drop for Stop<'_> {
-    fn drop(&mut self) {
-        self.0.store(true, Ordering::Relaxed);
-    }
-}
+use crate::common::{SetOnDrop, connect, json, wait_until};
+use crate::lab::Lab;
 
 #[test]
 fn it_names_the_hot_counter_and_the_contended_record_and_forgets_them() {
@@ -25,10 +15,10 @@ fn it_names_the_hot_counter_and_the_contended_record_and_forgets_them() {
     lab.run("table create graph --records 1000000 label:u64 total:i64:counter");
     let is_over = AtomicBool::new(false);
     let work = || {
-        let (mut client, started) = (connect(&lab.cluster), Instant::now());
+        let mut client = connect(&lab.cluster);
         let table = client.open_table("graph").unwrap();
         let (label, total) = (table.field::<u64>("label").unwrap(), table.field::<i64>("total").unwrap());
-        while !is_over.load(Ordering::Relaxed) && started.elapsed() < 2 * PATIENCE {
+        while !is_over.load(Ordering::Relaxed) {
             let (mut update, other) = (Update::new(), fastrand::u64(..1_000_000));
             update
                 .require(123_456, label, Comparison::Equal, 0)
@@ -39,7 +29,7 @@ fn it_names_the_hot_counter_and_the_contended_record_and_forgets_them() {
         }
     };
     thread::scope(|scope| {
-        let _stop = Stop(&is_over);
+        let _end = SetOnDrop(&is_over);
         (0..4).for_each(|_| _ = scope.spawn(work));
         let is_positive = |figure: &Value| figure.as_f64().is_some_and(|figure| figure > 0.0);
         wait_until("it shows the load", || {

@@ -80,6 +80,7 @@ fn rival<'a>(history: &'a History, stop: &Stop) -> &'a Operation {
     history.operations.iter().find(|operation| operation.id == stop.rival).unwrap()
 }
 
+/// How the promise about a stopped writer was broken, if it was.
 fn unsettled(history: &History, stop: &Stop) -> Option<&'static str> {
     let late = |at_us| charged_us(history, None, &(stop.during_us.start..at_us)) > STOPPED_WRITER_US;
     if late(rival(history, stop).end_us) {

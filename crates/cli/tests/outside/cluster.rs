@@ -11,10 +11,17 @@ use std::time::{Duration, Instant};
 use farline::{Client, Options, Route, Status};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::relay::Relays;
-use crate::witness::{PATIENCE, connect};
+use crate::proxy::Proxies;
+use crate::recorder::{PATIENCE, connect};
 
 pub const NODES: usize = 5;
+
+/// How the nodes are reached. Only links through proxies can be cut.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Links {
+    Direct,
+    Proxied,
+}
 
 /// A child that does not outlive the test.
 pub struct Process(pub Child);
@@ -42,11 +49,12 @@ pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
 
 pub struct Cluster {
     pub nodes: Vec<Process>,
-    pub relays: Arc<Relays>,
+    pub proxies: Arc<Proxies>,
     pub client: Client,
     launcher: Launcher,
 }
 
+/// What it takes to start a node, or to start it again.
 struct Launcher {
     directory: PathBuf,
     disorder: &'static str,
@@ -74,20 +82,20 @@ impl Launcher {
 }
 
 impl Cluster {
-    pub fn start(directory: &Path, disorder: &'static str, relayed: bool) -> Cluster {
+    pub fn start(directory: &Path, disorder: &'static str, links: Links) -> Cluster {
         assert!(farline(directory, "secret").output().unwrap().status.success());
-        let relays = Arc::new(Relays::default());
+        let proxies = Arc::new(Proxies::default());
         let addresses = (0..NODES).map(|node| {
             // A loopback address of its own, so that nobody takes the port while the node is down.
             let host = Ipv4Addr::new(127, fastrand::u8(1..255), fastrand::u8(..), node as u8 + 1);
             let listener = TcpListener::bind((host, 0)).unwrap();
             let listen = listener.local_addr().unwrap();
-            (listen, if relayed { relays.open(node, listen) } else { listen })
+            (listen, if links == Links::Proxied { proxies.open(node, listen) } else { listen })
         });
         let launcher = Launcher { directory: directory.into(), disorder, addresses: addresses.collect() };
         let nodes = (0..NODES).map(|node| launcher.launch(node)).collect();
         let client = connect(directory, Options { route: Route::Direct, ..Options::default() });
-        Cluster { nodes, relays, client, launcher }
+        Cluster { nodes, proxies, client, launcher }
     }
 
     /// Kills the node if it still runs, and starts it again at the same address.
@@ -109,7 +117,9 @@ impl Cluster {
     }
 
     pub fn wait_until_dropped(&mut self, nodes: &[usize]) -> Vec<usize> {
-        self.members_when("the nodes are dropped", |_, members| !members.iter().any(|m| nodes.contains(m)))
+        self.members_when("the nodes are dropped", |_, members| {
+            !members.iter().any(|member| nodes.contains(member))
+        })
     }
 
     /// Only then may two more nodes fail.

@@ -12,7 +12,12 @@ use std::path::Path;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
+/// The lanes of updates. One that reads beside lane `n` has the number `LANES + n`, and other readers follow.
 pub const LANES: usize = 36;
+pub const SNAPSHOT_TAKERS_LANE: usize = LANES * 2;
+pub const SNAPSHOT_READERS_LANE: usize = LANES * 2 + 1;
+pub const PROBERS_LANE: usize = LANES * 2 + 2;
+pub const AUDITORS_LANE: usize = LANES * 3;
 pub const SECOND_US: u64 = 1_000_000;
 
 /// A clock that all processes of this machine share.

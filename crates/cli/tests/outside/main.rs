@@ -3,6 +3,8 @@
 //!
 //! Clients write down what they send and get back while nodes and writers fail under load. `history` says
 //! what is written down, `check` and `order` judge it, and `planted` shows that they catch faults.
+//! `run` sets up the `cluster` and the `workers`, each of which is a `recorder`.
+//!
 //! `FARLINE_SEED` repeats a run's choices, though not its timing.
 
 mod ballast;
@@ -11,14 +13,14 @@ mod cluster;
 mod history;
 mod order;
 mod planted;
-mod relay;
+mod proxy;
+mod recorder;
 mod run;
 mod stops;
-mod witness;
 mod workers;
 
 use check::{FAILOVER_US, STOPPED_WRITER_US, count};
-use cluster::NODES;
+use cluster::{Links, NODES};
 use history::{Answer, History, now_us};
 use run::{PROBER, Run};
 use rustix::process::Signal;
@@ -29,7 +31,7 @@ const HOST_OF_WORKERS: &str = "writers_stop_holding_locks";
 #[test]
 fn writers_stop_holding_locks() {
     workers::play_role_if_given();
-    let mut run = Run::start("harsh", false);
+    let mut run = Run::start("harsh", Links::Direct);
     run.sleep_ms(300..600);
     // These two stop wherever they happen to be, on the hot records.
     run.kill_worker(3);
@@ -39,7 +41,7 @@ fn writers_stop_holding_locks() {
 
 #[test]
 fn any_two_nodes_crash() {
-    let mut run = Run::start("mild", false);
+    let mut run = Run::start("mild", Links::Direct);
     for (first, second) in (0..NODES).flat_map(|first| (first + 1..NODES).map(move |second| (first, second)))
     {
         let members = run.recover();
@@ -56,7 +58,7 @@ fn any_two_nodes_crash() {
 
 #[test]
 fn nodes_fail_during_recovery() {
-    let mut run = Run::start("harsh", false);
+    let mut run = Run::start("harsh", Links::Direct);
     // The sequencer, then its heir: about when that claims the map, or once it has and is rebuilding.
     for claimed in [false, true, false] {
         let members = run.recover();
@@ -98,19 +100,21 @@ fn nodes_fail_during_recovery() {
 
 #[test]
 fn nodes_are_cut_off_with_clients() {
-    let mut run = Run::start("harsh", true);
+    let mut run = Run::start("harsh", Links::Proxied);
     let other = run.random.usize(1..NODES);
     for (ranks, worker) in [(vec![0], 2), (vec![0, other], 2), (vec![other], 3)] {
         let members = run.recover();
         let nodes: Vec<_> = ranks.iter().map(|&rank| members[rank]).collect();
-        let parted =
-            nodes.iter().map(|&node| &run.cluster.nodes[node]).chain([worker, PROBER].map(|n| run.worker(n)));
+        let parted = nodes
+            .iter()
+            .map(|&node| &run.cluster.nodes[node])
+            .chain([worker, PROBER].map(|number| run.worker(number)));
         let start_us = now_us();
-        run.cluster.relays.cut(nodes.clone(), parted.map(|process| process.0.id()).collect());
+        run.cluster.proxies.cut(nodes.clone(), parted.map(|process| process.0.id()).collect());
         run.outlast(&nodes);
         // Time for the clients that are cut off to be given a stale answer.
         run.sleep_ms(500..1000);
-        run.cluster.relays.heal();
+        run.cluster.proxies.heal();
         run.history.absences.extend([worker, PROBER].map(|number| (number, start_us..now_us())));
     }
     run.finish(FAILOVER_US, require_every_answer);

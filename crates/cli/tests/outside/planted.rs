@@ -2,7 +2,7 @@
 
 use crate::check::{FAILOVER_US, Promise, STOPPED_WRITER_US, check};
 use crate::history::{Answer, History, LANES, Operation, Request, Row};
-use crate::witness::RECORDS;
+use crate::recorder::RECORDS;
 
 type Plant = fn(&mut History);
 

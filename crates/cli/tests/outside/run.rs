@@ -12,14 +12,16 @@ use farline::{Options, Route};
 use fastrand::Rng;
 use rustix::process::Signal;
 
-use crate::cluster::{Cluster, Process, wait_until};
-use crate::history::{History, LANES, now_us, read_journals};
-use crate::witness::{self, RECORDS, Witness, connect};
+use crate::cluster::{Cluster, Links, Process, wait_until};
+use crate::history::{AUDITORS_LANE, History, now_us, read_journals};
+use crate::recorder::{self, RECORDS, Recorder, connect};
 use crate::workers::{self, Role};
 use crate::{ballast, check};
 
+/// Clients are numbered: the steady workers from 0, then the prober, and then the two of `Role::Snapshots`.
 pub const STEADY_WORKERS: u64 = 4;
 pub const PROBER: u64 = STEADY_WORKERS;
+const CLIENTS_AT_START: u64 = PROBER + 3;
 const AUDITOR: u64 = 99;
 
 /// Runs take turns, so that they do not stall each other on a small machine.
@@ -54,7 +56,9 @@ pub struct Run {
     pub history: History,
     /// By number. The even ones have links of their own, and the odd ones go through a member.
     pub workers: Vec<Option<Process>>,
+    /// It ends with how many transfers it made.
     ballast: JoinHandle<u64>,
+    /// It ends with the machine's stalls.
     canary: JoinHandle<Vec<Range<u64>>>,
     over: Over,
     _evidence: Evidence,
@@ -62,7 +66,7 @@ pub struct Run {
 }
 
 impl Run {
-    pub fn start(disorder: &'static str, relayed: bool) -> Run {
+    pub fn start(disorder: &'static str, links: Links) -> Run {
         let turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
         let seed = env::var("FARLINE_SEED").map_or(fastrand::u64(..), |seed| seed.parse().unwrap());
         println!("FARLINE_SEED={seed}");
@@ -75,9 +79,9 @@ impl Run {
         for name in ["cluster", "journals"] {
             fs::create_dir(directory.join(name)).unwrap();
         }
-        let mut cluster = Cluster::start(&directory, disorder, relayed);
+        let mut cluster = Cluster::start(&directory, disorder, links);
         cluster.wait_until_whole();
-        witness::create_table(&mut cluster.client);
+        recorder::create_table(&mut cluster.client);
         let table = ballast::create_table(&mut cluster.client);
 
         let over = Over(Arc::default());
@@ -92,7 +96,7 @@ impl Run {
             .map(|(number, role)| Some(workers::spawn(&directory, number, random.u64(..), role)))
             .collect();
         let started = || fs::read_dir(directory.join("journals")).unwrap().count() as u64;
-        wait_until("the workers have started", || started() == PROBER + 3);
+        wait_until("the workers have started", || started() == CLIENTS_AT_START);
         let history = History::default();
         Run {
             directory,
@@ -155,8 +159,8 @@ impl Run {
         }
         drop(self.over);
         let transfers = self.ballast.join().unwrap();
-        let mut auditor = Witness::new(&self.directory, AUDITOR, Options::default());
-        auditor.read(LANES * 3, &Vec::from_iter(0..RECORDS), None);
+        let mut auditor = Recorder::new(&self.directory, AUDITOR, Options::default());
+        auditor.read(AUDITORS_LANE, &Vec::from_iter(0..RECORDS), None);
         auditor.drain();
         let verification = auditor.client.verify(|_| ()).unwrap();
         assert!(verification.differences.is_empty(), "replicas differ: {verification:?}");

@@ -9,10 +9,11 @@ use rustix::process::Signal;
 
 use crate::cluster::wait_until;
 use crate::history::{LANES, SECOND_US, Stop, now_us};
+use crate::recorder::Recorder;
 use crate::run::{Run, STEADY_WORKERS};
-use crate::witness::Witness;
 use crate::workers::{self, BUSY_RECORDS, LANES_PER_WORKER, Role};
 
+/// With `None` the writer is killed.
 const PAUSES_US: [Option<u64>; 3] = [Some(300_000), Some(3 * SECOND_US), None];
 
 /// All twelve run at once, each on records of its own.
@@ -32,13 +33,14 @@ pub fn stop_writers(run: &mut Run) {
     }
 }
 
+/// Returns the writer's number too.
 fn stop_one(directory: &Path, case: u64, step: usize, pause_us: Option<u64>) -> (u64, Stop) {
     let (number, rival_number) = (20 + case, 40 + case);
     let lane = STEADY_WORKERS as usize * LANES_PER_WORKER + case as usize * 2;
     let records = [0, 1, 2].map(|offset| BUSY_RECORDS + case * 3 + offset);
     let note =
         |name| fs::read_to_string(directory.join(format!("{name}-{number}"))).ok()?.parse::<u64>().ok();
-    let mut rival = Witness::new(directory, rival_number, Options::default());
+    let mut rival = Recorder::new(directory, rival_number, Options::default());
     let mut victim = workers::spawn(directory, number, 0, Role::Victim { lane, records, step });
     wait_until("the writer has stopped", || {
         fs::read_to_string(format!("/proc/{}/stat", victim.0.id())).unwrap().contains(") T ")

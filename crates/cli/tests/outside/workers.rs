@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use signal_hook::consts::SIGSTOP;
 
 use crate::cluster::Process;
-use crate::history::{LANES, now_us};
-use crate::witness::{PATIENCE, RECORDS, Witness};
+use crate::history::{LANES, PROBERS_LANE, SNAPSHOT_READERS_LANE, SNAPSHOT_TAKERS_LANE, now_us};
+use crate::recorder::{PATIENCE, RECORDS, Recorder};
 
 const ROLE_VARIABLE: &str = "FARLINE_OUTSIDE_ROLE";
 pub const LANES_PER_WORKER: usize = 3;
@@ -50,9 +50,9 @@ pub fn play_role_if_given() {
     let random = Rng::with_seed(seed);
     match role {
         Role::Steady { impatient } => {
-            steady(Witness::new(&directory, number, options), number as usize, impatient, random, running);
+            steady(Recorder::new(&directory, number, options), number as usize, impatient, random, running);
         }
-        Role::Prober => probe(Witness::new(&directory, number, options), random, running),
+        Role::Prober => probe(Recorder::new(&directory, number, options), random, running),
         Role::Snapshots => snapshots(&directory, number, random, running),
         Role::Victim { lane, records, step } => victim(&directory, number, options, lane, records, step),
     }
@@ -71,54 +71,64 @@ fn skewed(random: &mut Rng, count: usize) -> Vec<u64> {
     records
 }
 
-fn steady(mut witness: Witness, number: usize, impatient: bool, mut random: Rng, running: impl Fn() -> bool) {
+fn steady(
+    mut recorder: Recorder,
+    number: usize,
+    impatient: bool,
+    mut random: Rng,
+    running: impl Fn() -> bool,
+) {
     while running() {
         for lane in number * LANES_PER_WORKER..(number + 1) * LANES_PER_WORKER {
-            witness.timeout = match random.u8(..8) {
+            recorder.timeout = match random.u8(..8) {
                 0 if impatient => Duration::from_micros(random.u64(..3000)),
                 _ if impatient => Duration::from_millis(random.u64(100..600)),
                 _ => PATIENCE,
             };
-            if !witness.is_busy(lane) {
-                witness.update(lane, &skewed(&mut random, 3), random.usize(..=3));
+            if !recorder.is_busy(lane) {
+                recorder.update(lane, &skewed(&mut random, 3), random.usize(..=3));
             }
-            if !witness.is_busy(LANES + lane) {
+            if !recorder.is_busy(LANES + lane) {
                 let count = random.usize(1..8);
-                witness.read(LANES + lane, &skewed(&mut random, count), None);
+                recorder.read(LANES + lane, &skewed(&mut random, count), None);
             }
         }
-        witness.poll();
+        recorder.poll();
         // Keeps the history small enough to check in a second or two.
         thread::sleep(Duration::from_millis(2));
     }
-    witness.drain();
+    recorder.drain();
 }
 
-fn probe(mut witness: Witness, mut random: Rng, running: impl Fn() -> bool) {
+fn probe(mut recorder: Recorder, mut random: Rng, running: impl Fn() -> bool) {
     while running() {
-        witness.timeout = Duration::from_millis(if random.u8(..8) == 0 { 300 } else { 20 });
-        witness.read(LANES * 2 + 2, &[0], None);
-        witness.drain();
+        recorder.timeout = Duration::from_millis(if random.u8(..8) == 0 { 300 } else { 20 });
+        recorder.read(PROBERS_LANE, &[0], None);
+        recorder.drain();
         thread::sleep(Duration::from_millis(2));
     }
 }
 
 /// One client finds each state, kept or free, and another reads at it. Some are read again seconds later.
 fn snapshots(directory: &Path, number: u64, mut random: Rng, running: impl Fn() -> bool) {
-    let mut taker = Witness::new(directory, number, Options::default());
-    let mut reader = Witness::new(directory, number + 1, Options::default());
-    let (lane, all) = (LANES * 2, Vec::from_iter(0..RECORDS));
+    let mut taker = Recorder::new(directory, number, Options::default());
+    let mut reader = Recorder::new(directory, number + 1, Options::default());
+    let all = Vec::from_iter(0..RECORDS);
     let mut states = Vec::new();
     while running() {
         states.push(if random.bool() {
-            taker.snapshot(lane)
+            taker.snapshot(SNAPSHOT_TAKERS_LANE)
         } else {
-            let id = taker.read(lane, &all, None);
+            let id = taker.read(SNAPSHOT_TAKERS_LANE, &all, None);
             taker.drain();
             (id, taker.last_state.unwrap())
         });
         for age in [0, 1, random.usize(..10), random.usize(..100)] {
-            reader.read(lane + 1, &skewed(&mut random, 12), states.iter().rev().nth(age).copied());
+            reader.read(
+                SNAPSHOT_READERS_LANE,
+                &skewed(&mut random, 12),
+                states.iter().rev().nth(age).copied(),
+            );
             reader.drain();
             thread::sleep(Duration::from_millis(10));
         }
@@ -135,9 +145,9 @@ fn victim(directory: &Path, number: u64, options: Options, lane: usize, records:
         }
     };
     let options = Options { on_commit_step: Some(Box::new(hook)), ..options };
-    let mut witness = Witness::new(directory, number, options);
-    witness.update(lane, &records, 3);
-    witness.drain();
-    let rejected = witness.client.counters().late_writes_rejected;
+    let mut recorder = Recorder::new(directory, number, options);
+    recorder.update(lane, &records, 3);
+    recorder.drain();
+    let rejected = recorder.client.counters().late_writes_rejected;
     fs::write(directory.join(format!("rejected-{number}")), rejected.to_string()).unwrap();
 }

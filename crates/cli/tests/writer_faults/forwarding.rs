@@ -15,7 +15,7 @@ use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 
 use crate::common::bank::{Bank, Transfer};
-use crate::common::{cluster, connect, signal, wait_until_stopped};
+use crate::common::{cluster, connect, signal, this_test, wait_until_stopped};
 use crate::writer::{self, Moment, Trap, Writer};
 use crate::{Fate, LONG_PAUSE, SETTLING_LIMIT, SHORT_PAUSE};
 
@@ -37,14 +37,15 @@ struct Orders {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Account {
+struct Report {
     /// For each of its transfers, whether it was told that it committed.
     committed: Vec<bool>,
     stopped_while_forwarding: bool,
     evictions: u64,
 }
 
-fn serve(orders: &Orders) -> Account {
+/// What a writer's process does.
+fn serve(orders: &Orders) -> Report {
     let trap = Arc::new(Trap::default());
     trap.set_armed(false);
     let mut client = trap.connect(&orders.cluster, orders.stop_at);
@@ -79,7 +80,7 @@ fn serve(orders: &Orders) -> Account {
         trap.set_armed(all_forwarded && !trap.has_sprung());
     }
     let committed = outcomes.into_iter().map(|outcome| outcome == Some(Outcome::Committed)).collect();
-    Account { committed, stopped_while_forwarding, evictions: client.counters().evictions }
+    Report { committed, stopped_while_forwarding, evictions: client.counters().evictions }
 }
 
 struct Scene {
@@ -113,8 +114,8 @@ impl Scene {
             .collect()
     }
 
-    fn assert_told_the_truth(&self, writer: u64, account: &Account) {
-        let mut told = account.committed.clone();
+    fn assert_told_the_truth(&self, writer: u64, report: &Report) {
+        let mut told = report.committed.clone();
         told.resize(SHARE as usize, false);
         assert!(
             self.happened(&mut connect(&self.cluster), writer) == told,
@@ -135,7 +136,7 @@ impl Scene {
         self.bank.assert_conserved(&expected);
     }
 
-    fn run_case(&self, test: &str, fate: Fate, number: u64, stop_at: (usize, Moment)) -> Option<Account> {
+    fn run_case(&self, test: &str, fate: Fate, number: u64, stop_at: (usize, Moment)) -> Option<Report> {
         let writer = Writer::start(test, &self.orders(number, Some(stop_at), 10 * ROUND));
         let (stopped, mut client) = (Instant::now(), connect(&self.cluster));
         wait_until_stopped(writer.pid());
@@ -153,9 +154,9 @@ impl Scene {
         }
         (fate != Fate::Killed).then(|| {
             signal(writer.pid(), Signal::CONT);
-            let account = writer.account();
-            self.assert_told_the_truth(number, &account);
-            account
+            let report = writer.report();
+            self.assert_told_the_truth(number, &report);
+            report
         })
     }
 }
@@ -164,54 +165,50 @@ impl Scene {
 fn many_processes_on_a_few_accounts_conserve_their_total() {
     const WRITERS: u64 = 12;
     let scene = Scene::new(WRITERS);
-    let test = "forwarding::many_processes_on_a_few_accounts_conserve_their_total";
     let writers: Vec<_> =
-        (0..WRITERS).map(|number| Writer::spawn(test, &scene.orders(number, None, 2000))).collect();
-    let accounts = thread::scope(|scope| {
-        let waiting = scope.spawn(|| writers.into_iter().map(Writer::account).collect::<Vec<Account>>());
+        (0..WRITERS).map(|number| Writer::spawn(&this_test(), &scene.orders(number, None, 2000))).collect();
+    let reports = thread::scope(|scope| {
+        let waiting = scope.spawn(|| writers.into_iter().map(Writer::report).collect::<Vec<Report>>());
         let mut reader = connect(&scene.cluster);
         while !waiting.is_finished() {
             scene.bank.assert_conserved(&scene.bank.balances(&mut reader, None, 0..ACCOUNTS).unwrap());
         }
         waiting.join().unwrap()
     });
-    for (number, account) in (0..).zip(&accounts) {
-        assert!(account.committed.contains(&true) && account.committed.contains(&false));
-        scene.assert_told_the_truth(number, account);
+    for (number, report) in (0..).zip(&reports) {
+        assert!(report.committed.contains(&true) && report.committed.contains(&false));
+        scene.assert_told_the_truth(number, report);
     }
     scene.audit();
 }
 
-fn run_every_step(test: &str, fate: Fate) {
+fn run_every_step(fate: Fate) {
     let moments = |step| [(step, Moment::BeforeSending), (step, Moment::AfterSending)];
     let stops: Vec<_> = (0..CommitStep::ALL.len()).flat_map(moments).collect();
-    let scene = &Scene::new(stops.len() as u64);
-    let accounts: Vec<Account> = thread::scope(|scope| {
+    let (test, scene) = (&this_test(), &Scene::new(stops.len() as u64));
+    let reports: Vec<Report> = thread::scope(|scope| {
         let start = |(number, stop_at)| scope.spawn(move || scene.run_case(test, fate, number, stop_at));
         let cases: Vec<_> = (0..).zip(stops).map(start).collect();
         cases.into_iter().filter_map(|case| case.join().unwrap()).collect()
     });
     scene.audit();
-    let is_hard = |account: &Account| {
-        account.stopped_while_forwarding && (fate == Fate::WakesSoon || account.evictions > 0)
+    let is_hard = |report: &Report| {
+        report.stopped_while_forwarding && (fate == Fate::WakesSoon || report.evictions > 0)
     };
-    assert!(fate == Fate::Killed || accounts.iter().any(is_hard), "no writer was stopped while forwarding");
+    assert!(fate == Fate::Killed || reports.iter().any(is_hard), "no writer was stopped while forwarding");
 }
 
 #[test]
 fn forwarded_updates_happen_once_if_their_writer_pauses() {
-    run_every_step("forwarding::forwarded_updates_happen_once_if_their_writer_pauses", Fate::WakesSoon);
+    run_every_step(Fate::WakesSoon);
 }
 
 #[test]
 fn forwarded_updates_happen_once_if_their_writer_is_evicted() {
-    run_every_step("forwarding::forwarded_updates_happen_once_if_their_writer_is_evicted", Fate::WakesLate);
+    run_every_step(Fate::WakesLate);
 }
 
 #[test]
 fn forwarded_updates_happen_at_most_once_if_their_writer_is_killed() {
-    run_every_step(
-        "forwarding::forwarded_updates_happen_at_most_once_if_their_writer_is_killed",
-        Fate::Killed,
-    );
+    run_every_step(Fate::Killed);
 }

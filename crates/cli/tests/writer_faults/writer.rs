@@ -1,21 +1,17 @@
 //! A writer in a process of its own, which stops itself in the middle of a commit.
-//!
-//! It sends two updates of the same three records together. The *guarded* one requires that no rival has
-//! been there. The *unguarded* one has no condition. Both add 1, so a repeat would show.
 
 use std::env;
 use std::io::{BufRead, BufReader};
-use std::process::{Child, ChildStdout, Command, Stdio};
+use std::process::{Child, ChildStdout, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::time::{Duration, Instant};
 
-use farline::{Client, CommitStep, Comparison, Completion, Options, Outcome, Table, Update};
+use farline::{Client, CommitStep, Options};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use signal_hook::{consts::SIGSTOP, low_level};
 
-use crate::common::PATIENCE;
+use crate::common::run_again;
 
 /// Turns the test program into the writer.
 const ORDERS_VARIABLE: &str = "FARLINE_TEST_WRITER";
@@ -29,24 +25,6 @@ pub enum Moment {
     BeforeSending,
     /// They are sent, and those of the next step are not.
     AfterSending,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Orders {
-    pub cluster: String,
-    pub table: String,
-    pub ids: [u64; 3],
-    /// An index into [`CommitStep::ALL`].
-    pub step: usize,
-    pub moment: Moment,
-}
-
-/// What the writer knows in the end.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Account {
-    pub guarded: Outcome,
-    pub unguarded: Outcome,
-    pub late_writes_rejected: u64,
 }
 
 /// The process, which is killed when this is dropped.
@@ -65,8 +43,7 @@ impl Writer {
 
     /// Runs `test` again as the writer.
     pub fn spawn(test: &str, orders: &impl Serialize) -> Writer {
-        let mut child = Command::new(env::current_exe().unwrap())
-            .args(["--exact", test, "--nocapture"])
+        let mut child = run_again(test)
             .env(ORDERS_VARIABLE, serde_json::to_string(orders).unwrap())
             .stdout(Stdio::piped())
             .spawn()
@@ -78,8 +55,8 @@ impl Writer {
         self.child.id()
     }
 
-    /// Waits until a writer that was woken has finished.
-    pub fn account<A: DeserializeOwned>(mut self) -> A {
+    /// Waits until a writer that was woken has finished, and returns what it knows.
+    pub fn report<R: DeserializeOwned>(mut self) -> R {
         serde_json::from_str(&self.next_line()).unwrap()
     }
 
@@ -97,20 +74,11 @@ impl Drop for Writer {
     }
 }
 
-/// Adds 1 to `field` in each of the records.
-pub fn raise(table: &Table, field: &str, ids: &[u64]) -> Update {
-    let mut update = Update::new();
-    for &id in ids {
-        update.add(id, table.field::<u64>(field).unwrap(), 1);
-    }
-    update
-}
-
 /// Does not return if this process was started as a writer.
-pub fn serve_if_ordered<O: DeserializeOwned, A: Serialize>(serve: fn(&O) -> A) {
+pub fn serve_if_ordered<O: DeserializeOwned, R: Serialize>(serve: fn(&O) -> R) {
     let Ok(orders) = env::var(ORDERS_VARIABLE) else { return };
-    let account = serve(&serde_json::from_str(&orders).unwrap());
-    println!("{MARK}{}", serde_json::to_string(&account).unwrap());
+    let report = serve(&serde_json::from_str(&orders).unwrap());
+    println!("{MARK}{}", serde_json::to_string(&report).unwrap());
     std::process::exit(0);
 }
 
@@ -158,30 +126,4 @@ impl Trap {
             low_level::raise(SIGSTOP).unwrap();
         }
     }
-}
-
-pub fn serve(orders: &Orders) -> Account {
-    let (trap, chosen) = (Arc::new(Trap::default()), CommitStep::ALL[orders.step]);
-    let mut client = trap.connect(&orders.cluster, Some((orders.step, orders.moment)));
-    let table = client.open_table(&orders.table).unwrap();
-
-    let mut guarded = raise(&table, "guarded", &orders.ids);
-    guarded.require(orders.ids[0], table.field::<u64>("rival").unwrap(), Comparison::Equal, 0);
-    client.submit_update(0, guarded).unwrap();
-    client.submit_update(1, raise(&table, "unguarded", &orders.ids)).unwrap();
-    let (mut outcomes, deadline) = ([None; 2], Instant::now() + PATIENCE);
-    // A commit may have steps left when it is acknowledged.
-    while outcomes.contains(&None) || !trap.has_sprung() {
-        assert!(Instant::now() < deadline, "the commit never ended, or never came to {chosen:?}");
-        client.poll(Duration::ZERO);
-        trap.spring_if_due();
-        while let Some(Completion::Update { tag, result }) = client.next_completion() {
-            assert_eq!(outcomes[tag as usize].replace(result.unwrap()), None, "it was answered twice");
-        }
-        std::thread::sleep(Duration::from_micros(200));
-    }
-
-    assert_eq!(client.update(raise(&table, "afterwards", &orders.ids)).unwrap(), Outcome::Committed);
-    let [guarded, unguarded] = outcomes.map(Option::unwrap);
-    Account { guarded, unguarded, late_writes_rejected: client.counters().late_writes_rejected }
 }

@@ -9,6 +9,7 @@ use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
 use zerocopy::IntoBytes;
 
+/// The kind of frame that answers a request, which the fabric keeps to itself.
 const ANSWER: u16 = 3;
 
 fn frame(kind: u16, body: &[u64]) -> Vec<u8> {

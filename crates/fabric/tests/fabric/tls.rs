@@ -100,6 +100,7 @@ fn assert_forgery_is_refused(wrap: fn(Vec<u8>) -> Vec<u8>) {
     near.read_exact(&mut hello).unwrap();
     far.write_all(&hello).unwrap();
     far.read_exact(&mut challenge).unwrap();
+    // A frame that answers the flush with one word.
     let answer = [1 | 3 << 32, 0, 0, MARK];
     near.write_all(&wrap([&challenge, answer.as_bytes()].concat())).unwrap();
     assert_fault(&client.outcome(), "bytes came between the challenge and TLS");

@@ -23,6 +23,8 @@ const FOUNDERS: usize = 4;
 const NODES: usize = FOUNDERS + 1;
 const CLIENTS: usize = 3;
 const RECORDS: u64 = 200;
+/// The first word of a call that carries images, as in `node/rebuild.rs`.
+const IMAGES_MARKER: u64 = u64::MAX;
 
 pub struct Cluster {
     pub vandal: Vandal,
@@ -182,13 +184,14 @@ impl Cluster {
                 None => self.answer(sender, tag, Err(Fault::Broken("refused".into()))),
                 Some((node, _)) if header.kind == Header::CALL => {
                     let mut words = body.to_vec();
-                    let channel = if words[0] == u64::MAX { Channel::Images } else { Channel::Call };
+                    let channel = if words[0] == IMAGES_MARKER { Channel::Images } else { Channel::Call };
                     self.vandal.damage_message(channel, &mut words);
                     node.call(CallId(self.calls.len() as u64), &words);
                     self.calls.push((sender, tag));
                 }
                 Some((_, memory)) => {
                     let mut result = serve(memory, Key(header.key), body, &mut self.vandal);
+                    // The kinds below 256 are those of calls' answers. These go by their length.
                     result.iter_mut().for_each(|words| {
                         self.vandal.damage(answers_to(sender), 256 + words.len().min(20) as u64, words)
                     });

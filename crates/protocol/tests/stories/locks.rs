@@ -62,6 +62,7 @@ impl Story {
     }
 }
 
+/// A lock from before this epoch.
 fn void() -> Lock {
     Lock::held_by(Incarnation(FIRST_OF_EPOCH.0 - 1), BatchNumber(9))
 }

@@ -16,6 +16,7 @@ use std::sync::Arc;
 const ME: u16 = 9;
 /// The last cut before the node came.
 const LAST: CutNumber = CutNumber(5);
+/// The first word of a call that carries images, as in `node/rebuild.rs`.
 const IMAGES_MARKER: u64 = u64::MAX;
 
 struct Newcomer {
@@ -231,6 +232,7 @@ fn a_change_of_map_that_only_evens_things_out_waits_for_a_checkpoint() {
     newcomer.apply_cut(LAST.next(), Vec::new());
     let order = WalkOrder { errand: ErrandId(1), save: true, unix_milliseconds: 0 };
     newcomer.apply_cut(LAST.next().next(), vec![Event::Walk(order)]);
+    // The walk lasts until its effect is dropped.
     let walks: Vec<_> = std::iter::from_fn(|| newcomer.node.next_effect()).collect();
     let mut says_it_is_ready = || {
         newcomer.call(&message::encode(&Question::Probe { applicant: None }));

@@ -45,6 +45,7 @@ impl Client {
         self.run_with(milliseconds, answer_verb);
     }
 
+    /// `agent` gives the words that answer each verb.
     pub fn run_with(&mut self, milliseconds: u32, mut agent: impl FnMut(Verb) -> Vec<u64>) {
         for _ in 0..milliseconds {
             self.now += Time::from_millis(1);
@@ -60,6 +61,16 @@ impl Client {
             }
             self.outbox.clear();
         }
+    }
+
+    /// Nothing is answered for so long, and then the links break.
+    pub fn lose_links_after(&mut self, silence: Time) {
+        self.session.drive(self.now, &mut self.outbox);
+        self.now += silence;
+        for (header, _) in self.outbox.frames() {
+            self.session.answer(Tag(header.tag), Err(Fault::Broken("silent".into())));
+        }
+        self.outbox.clear();
     }
 
     fn answer_call(&self, question: Question) -> Answer {
@@ -102,7 +113,7 @@ fn stamped(stamp: u64) -> Vec<u64> {
     vec![stamp, 0, 0, 0, 0, 0, 0, 0]
 }
 
-pub fn answer_verb(Verb { action, .. }: Verb) -> Vec<u64> {
+fn answer_verb(Verb { action, .. }: Verb) -> Vec<u64> {
     match action {
         Action::CompareAndSwap { offsets, .. } => {
             vec![Lock::combiner(Incarnation::combiner(Epoch(1))).0; offsets.len()]
@@ -197,18 +208,6 @@ fn a_read_that_loses_its_link_on_the_way_back_goes_on_from_there() {
         _ => panic!("it has started again from the slot"),
     });
     assert!(matches!(client.session.next_done(), Some(Done::Read(_, Ok(_)))));
-}
-
-impl Client {
-    /// Nothing is answered for so long, and then the links break.
-    pub fn lose_links_after(&mut self, silence: Time) {
-        self.session.drive(self.now, &mut self.outbox);
-        self.now += silence;
-        for (header, _) in self.outbox.frames() {
-            self.session.answer(Tag(header.tag), Err(Fault::Broken("silent".into())));
-        }
-        self.outbox.clear();
-    }
 }
 
 #[test]

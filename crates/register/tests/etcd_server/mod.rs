@@ -74,6 +74,7 @@ impl EtcdServer {
         metrics.lines().any(|line| line == "etcd_server_is_leader 1")
     }
 
+    /// Why it does not answer, if it does not.
     fn probe(&self) -> Option<farline_register::Error> {
         self.cluster("probe").register().read().err()
     }

@@ -27,10 +27,10 @@ pub fn create_table(client: &mut Client) {
         let name = format!("tally{lane}");
         schema = if lane % 2 == 1 { schema.plain(name, Type::U64) } else { schema.counter(name, Type::U64) };
     }
-    client.create_table("witnessed", &schema, RECORDS).unwrap();
+    client.create_table("tallies", &schema, RECORDS).unwrap();
 }
 
-pub struct Witness {
+pub struct Recorder {
     pub client: Client,
     /// How long the operations sent from now on may take.
     pub timeout: Duration,
@@ -46,11 +46,11 @@ pub struct Witness {
     pending: HashMap<u64, Operation>,
 }
 
-impl Witness {
-    pub fn new(directory: &Path, number: u64, options: Options) -> Witness {
+impl Recorder {
+    pub fn new(directory: &Path, number: u64, options: Options) -> Recorder {
         let mut client = connect(directory, options);
-        let table = client.open_table("witnessed").unwrap();
-        Witness {
+        let table = client.open_table("tallies").unwrap();
+        Recorder {
             client,
             timeout: PATIENCE,
             last_state: None,

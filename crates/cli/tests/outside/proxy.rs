@@ -1,4 +1,4 @@
-//! Cuts processes off with no special rights. Each node advertises a relay's address, and a relay holds back
+//! Cuts processes off with no special rights. Each node advertises a proxy's address, and a proxy holds back
 //! all bytes between the two sides of a cut, as a network that drops packets would.
 
 use std::collections::HashSet;
@@ -19,25 +19,25 @@ struct Cut {
 }
 
 #[derive(Default)]
-pub struct Relays {
+pub struct Proxies {
     cut: Mutex<Cut>,
     healed: Condvar,
 }
 
-impl Relays {
-    /// Starts the relay of a node, and returns its address.
+impl Proxies {
+    /// Starts the proxy of a node, and returns its address.
     pub fn open(self: &Arc<Self>, node: usize, target: SocketAddr) -> SocketAddr {
         let listener = TcpListener::bind((target.ip(), 0)).unwrap();
-        let (address, relays) = (listener.local_addr().unwrap(), self.clone());
+        let (address, proxies) = (listener.local_addr().unwrap(), self.clone());
         thread::spawn(move || {
             while let Ok((near, source)) = listener.accept() {
                 let Ok(far) = TcpStream::connect(target) else { continue };
-                let pids = relays.cut.lock().unwrap().pids.clone();
+                let pids = proxies.cut.lock().unwrap().pids.clone();
                 let connections = connections_of(&pids);
-                relays.cut.lock().unwrap().connections.extend(connections);
+                proxies.cut.lock().unwrap().connections.extend(connections);
                 for (from, to) in [(near.try_clone().unwrap(), far.try_clone().unwrap()), (far, near)] {
-                    let relays = relays.clone();
-                    thread::spawn(move || relays.carry(node, (source.port(), address.port()), from, to));
+                    let proxies = proxies.clone();
+                    thread::spawn(move || proxies.carry(node, (source.port(), address.port()), from, to));
                 }
             }
         });

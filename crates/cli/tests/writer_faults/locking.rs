@@ -1,41 +1,83 @@
-//! A real writer process is stopped at each step of a commit, with locks on three records of three nodes.
-
-mod common;
-#[path = "writer_faults/forwarding.rs"]
-mod forwarding;
-#[path = "writer_faults/writer.rs"]
-mod writer;
+//! A writer is stopped at each step of a commit, with locks on three records of three nodes.
+//!
+//! It sends two updates of those records together. The *guarded* one requires that no rival has been there.
+//! The *unguarded* one has no condition. Both add 1, so a repeat would show.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use common::wire::Wire;
-use common::{cluster, connect, signal, wait_until_stopped};
-use farline::{Client, CommitStep, Outcome, Schema, Table, Type};
+use farline::{Client, CommitStep, Comparison, Completion, Outcome, Schema, Table, Type, Update};
 use farline_fabric::Disorder;
 use farline_node::local::LocalCluster;
 use farline_protocol::ids::TableId;
 use farline_protocol::layout::table_region;
-use farline_protocol::map::{Map, Registered};
+use farline_protocol::map::Map;
 use farline_protocol::slot::{LOCK_OFFSET, Lock};
 use farline_protocol::table::Shape;
-use farline_register::ClusterName;
 use rustix::process::Signal;
-use writer::{Moment, Orders, Writer, raise};
+use serde::{Deserialize, Serialize};
 
-/// The promise: by then the update is all there or not at all, and others have its records.
-const SETTLING_LIMIT: Duration = Duration::from_secs(2);
-const SHORT_PAUSE: Duration = Duration::from_millis(300);
-const LONG_PAUSE: Duration = Duration::from_secs(3);
+use crate::common::wire::Wire;
+use crate::common::{PATIENCE, cluster, connect, map, signal, this_test, wait_until_stopped};
+use crate::writer::{self, Moment, Trap, Writer};
+use crate::{Fate, LONG_PAUSE, SETTLING_LIMIT, SHORT_PAUSE};
+
 const RECORD_COUNT: u64 = 256;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Fate {
-    WakesSoon,
-    WakesLate,
-    NeverWakes,
-    Killed,
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Orders {
+    cluster: String,
+    table: String,
+    ids: [u64; 3],
+    /// An index into [`CommitStep::ALL`].
+    step: usize,
+    moment: Moment,
+}
+
+/// What the writer knows in the end.
+#[derive(Debug, Serialize, Deserialize)]
+struct Report {
+    guarded: Outcome,
+    unguarded: Outcome,
+    late_writes_rejected: u64,
+}
+
+/// Adds 1 to `field` in each of the records.
+fn raise(table: &Table, field: &str, ids: &[u64]) -> Update {
+    let mut update = Update::new();
+    for &id in ids {
+        update.add(id, table.field::<u64>(field).unwrap(), 1);
+    }
+    update
+}
+
+/// What the writer's process does.
+fn serve(orders: &Orders) -> Report {
+    let (trap, chosen) = (Arc::new(Trap::default()), CommitStep::ALL[orders.step]);
+    let mut client = trap.connect(&orders.cluster, Some((orders.step, orders.moment)));
+    let table = client.open_table(&orders.table).unwrap();
+
+    let mut guarded = raise(&table, "guarded", &orders.ids);
+    guarded.require(orders.ids[0], table.field::<u64>("rival").unwrap(), Comparison::Equal, 0);
+    client.submit_update(0, guarded).unwrap();
+    client.submit_update(1, raise(&table, "unguarded", &orders.ids)).unwrap();
+    let (mut outcomes, deadline) = ([None; 2], Instant::now() + PATIENCE);
+    // A commit may have steps left when it is acknowledged.
+    while outcomes.contains(&None) || !trap.has_sprung() {
+        assert!(Instant::now() < deadline, "the commit never ended, or never came to {chosen:?}");
+        client.poll(Duration::ZERO);
+        trap.spring_if_due();
+        while let Some(Completion::Update { tag, result }) = client.next_completion() {
+            assert_eq!(outcomes[tag as usize].replace(result.unwrap()), None, "it was answered twice");
+        }
+        thread::sleep(Duration::from_micros(200));
+    }
+
+    assert_eq!(client.update(raise(&table, "afterwards", &orders.ids)).unwrap(), Outcome::Committed);
+    let [guarded, unguarded] = outcomes.map(Option::unwrap);
+    Report { guarded, unguarded, late_writes_rejected: client.counters().late_writes_rejected }
 }
 
 /// The fields of a record, which all three must agree on.
@@ -63,11 +105,6 @@ fn create_table(client: &mut Client, name: &str) -> Table {
         .plain("unguarded", Type::U64)
         .plain("afterwards", Type::U64);
     client.create_table(name, &schema, RECORD_COUNT).unwrap()
-}
-
-fn map_of(cluster: &LocalCluster) -> Map {
-    let (_, bytes) = cluster.name().parse::<ClusterName>().unwrap().register().read().unwrap().unwrap();
-    serde_json::from_slice::<Registered>(&bytes).unwrap().opened.unwrap()
 }
 
 fn ids_on_three_primaries(map: &Map) -> [u64; 3] {
@@ -121,7 +158,7 @@ fn whole_state(client: &mut Client, table: &Table, ids: &[u64]) -> State {
 fn run_case(test: &str, cluster: &LocalCluster, fate: Fate, step: usize, moment: Moment) -> Seen {
     let (mut rival, mut reader) = (connect(cluster), connect(cluster));
     let table = create_table(&mut rival, &format!("{:?}-{moment:?}", CommitStep::ALL[step]));
-    let (map, mut wire) = (map_of(cluster), Wire::to(&cluster.name().parse().unwrap()));
+    let (map, mut wire) = (map(cluster.name()), Wire::to(&cluster.name().parse().unwrap()));
     let ids = ids_on_three_primaries(&map);
     let shape = wire.shape(map.members[map.sequencer().index()].address, table.name());
     // This also opens the links, before the clock runs.
@@ -170,24 +207,24 @@ fn run_case(test: &str, cluster: &LocalCluster, fate: Fate, step: usize, moment:
         signal(pid, Signal::CONT);
     }
     if matches!(fate, Fate::WakesSoon | Fate::WakesLate) {
-        let account: writer::Account = writer.account();
+        let report: Report = writer.report();
         // A late write of the whole record would have wiped out the rival's change.
         assert_eq!(whole_state(&mut rival, &table, &ids), State { unguarded: 1, afterwards: 1, ..settled });
         let truth =
             if seen.guarded_happened { Outcome::Committed } else { Outcome::Refused { condition: 0 } };
-        assert_eq!((account.guarded, account.unguarded), (truth, Outcome::Committed));
+        assert_eq!((report.guarded, report.unguarded), (truth, Outcome::Committed));
         let had_writes_to_send = moment == Moment::BeforeSending && step + 1 < CommitStep::ALL.len();
         if fate == Fate::WakesLate && had_writes_to_send {
-            assert!(account.late_writes_rejected > 0, "no late write was rejected");
+            assert!(report.late_writes_rejected > 0, "no late write was rejected");
         }
     }
     seen
 }
 
 /// Runs all cases side by side, each on a thread that bears its name.
-fn run_every_step(test: &str, fate: Fate) {
-    writer::serve_if_ordered(writer::serve);
-    let cluster = &cluster(Disorder::Harsh);
+fn run_every_step(fate: Fate) {
+    writer::serve_if_ordered(serve);
+    let (test, cluster) = (&this_test(), &cluster(Disorder::Harsh));
     let seen: Vec<Seen> = thread::scope(|scope| {
         let mut cases = Vec::new();
         for (index, step) in CommitStep::ALL.iter().enumerate() {
@@ -207,27 +244,27 @@ fn run_every_step(test: &str, fate: Fate) {
 
 #[test]
 fn a_writer_paused_for_300_ms_finishes_exactly_once() {
-    run_every_step("a_writer_paused_for_300_ms_finishes_exactly_once", Fate::WakesSoon);
+    run_every_step(Fate::WakesSoon);
 }
 
 #[test]
 fn a_writer_paused_for_3_s_is_fenced_off_and_carries_on() {
-    run_every_step("a_writer_paused_for_3_s_is_fenced_off_and_carries_on", Fate::WakesLate);
+    run_every_step(Fate::WakesLate);
 }
 
 #[test]
 fn a_writer_paused_for_good_is_settled_within_2_s() {
-    run_every_step("a_writer_paused_for_good_is_settled_within_2_s", Fate::NeverWakes);
+    run_every_step(Fate::NeverWakes);
 }
 
 #[test]
 fn a_killed_writer_is_settled_within_2_s() {
-    run_every_step("a_killed_writer_is_settled_within_2_s", Fate::Killed);
+    run_every_step(Fate::Killed);
 }
 
 #[test]
 fn every_node_serves_while_every_worker_is_stopped() {
-    writer::serve_if_ordered(writer::serve);
+    writer::serve_if_ordered(serve);
     let cluster = cluster(Disorder::Harsh);
     let mut client = connect(&cluster);
     let table = create_table(&mut client, "shared");
@@ -240,7 +277,7 @@ fn every_node_serves_while_every_worker_is_stopped() {
             step: 1,
             moment: Moment::BeforeSending,
         };
-        let worker = Writer::start("every_node_serves_while_every_worker_is_stopped", &orders);
+        let worker = Writer::start(&this_test(), &orders);
         wait_until_stopped(worker.pid());
         worker
     };

@@ -1,0 +1,8 @@
+//! Checkpoints, restores, verification and draining, on real clusters.
+
+#[path = "../common/mod.rs"]
+mod common;
+mod lab;
+mod replicas;
+mod restoring;
+mod saving;

@@ -1,0 +1,12 @@
+//! The client library against real clusters.
+
+mod bad_input;
+#[path = "../common/mod.rs"]
+mod common;
+mod concurrency;
+mod fields;
+mod hot_conditions;
+mod pipelining;
+mod snapshots;
+mod tables;
+mod transactions;

@@ -1,0 +1,12 @@
+//! Running a cluster day to day: the commands, the figures, and the documents' examples.
+
+#[path = "../common/mod.rs"]
+mod common;
+mod documents;
+mod files;
+mod guide;
+mod lab;
+mod metrics;
+mod readme;
+mod records;
+mod top;
