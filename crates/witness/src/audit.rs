@@ -1,4 +1,4 @@
-//! Reads every book whole into the record, once the workers have gone.
+//! Reads every book whole into the recording, once the workers have gone.
 
 use std::path::Path;
 
@@ -6,7 +6,7 @@ use anyhow::Result;
 use farline::Client;
 
 use crate::plan::WHOLE_BOOK;
-use crate::record::{Event, Heading, Recorder, Span};
+use crate::recording::{Event, Heading, Recorder, Span};
 use crate::tables::Tables;
 
 /// If the state comes from a checkpoint, `checkpoint` is when that was taken.

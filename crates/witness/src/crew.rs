@@ -15,7 +15,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 
 use crate::plan::{LIVES, Shape, fold, lane_of};
-use crate::record::{Clock, FOREVER, Fault, Harm, MILLISECOND, Span, lane_file};
+use crate::recording::{Clock, FOREVER, Fault, Harm, MILLISECOND_NS, Span, lane_file};
 
 #[derive(clap::Args, Clone, Deserialize, Serialize)]
 pub struct Crew {
@@ -33,9 +33,9 @@ pub struct Crew {
     /// Worker N hears of others' acknowledgements on this UDP port plus N
     #[arg(long, default_value_t = 7600)]
     pub port: u16,
-    /// The directory for this machine's part of the record
-    #[arg(long)]
-    pub record: PathBuf,
+    /// The directory for this machine's part of the recording
+    #[arg(long = "record")]
+    pub recording: PathBuf,
     /// The mean time between faults of this machine's workers
     #[arg(long, default_value_t = 20.0)]
     pub seconds_between_faults: f64,
@@ -51,7 +51,8 @@ struct Stopped {
     kill: bool,
 }
 
-struct Member {
+/// One life of a worker.
+struct Process {
     worker: u16,
     life: u16,
     child: Child,
@@ -60,7 +61,7 @@ struct Member {
     step: Option<CommitStep>,
 }
 
-impl Drop for Member {
+impl Drop for Process {
     fn drop(&mut self) {
         self.child.kill().ok();
         self.child.wait().ok();
@@ -76,41 +77,42 @@ impl Crew {
     /// Runs until `is_over`. `command` makes this program's command on the right machine.
     pub fn run(&self, clock: Clock, command: impl Fn() -> Command, is_over: impl Fn() -> bool) -> Result<()> {
         ensure!(self.hosts.len() == usize::from(self.shape.machines), "give one host for each machine");
-        fs::create_dir_all(&self.record)?;
-        let start = |worker, life| -> Result<Member> {
+        fs::create_dir_all(&self.recording)?;
+        let start = |worker, life| -> Result<Process> {
             let orders = serde_json::to_string(&(self, lane_of(worker, life), clock))?;
             // A stopped process in this one's group would bring a hangup when the shell above it ends.
             let child = command().args(["worker", &orders]).stdin(Stdio::piped()).process_group(0).spawn()?;
-            Ok(Member { worker, life, child, stopped: None, step: None })
+            Ok(Process { worker, life, child, stopped: None, step: None })
         };
         // A machine that has crashed goes on with new lanes.
         let resume = |worker| {
-            let is_unused = |&life: &u16| !self.record.join(lane_file(lane_of(worker, life))).exists();
+            let is_unused = |&life: &u16| !self.recording.join(lane_file(lane_of(worker, life))).exists();
             start(worker, (0..LIVES).find(is_unused).context("a worker has had all its lives")?)
         };
         let first = self.machine * self.shape.workers_each;
-        let mut members = (first..first + self.shape.workers_each).map(resume).collect::<Result<Vec<_>>>()?;
+        let mut processes =
+            (first..first + self.shape.workers_each).map(resume).collect::<Result<Vec<_>>>()?;
         let mut random = Rng::with_seed(fold(self.shape.seed, self.machine.into()));
         let gap = |random: &mut Rng| (2e9 * random.f64() * self.seconds_between_faults) as i64;
         let mut next_fault = clock.now() + gap(&mut random);
-        while !members.is_empty() {
+        while !processes.is_empty() {
             sleep(Duration::from_millis(5));
             let over = is_over();
             if !over && clock.now() > next_fault {
                 next_fault = clock.now() + gap(&mut random);
-                let victim = random.usize(..members.len());
-                members[victim].order_to_stop(random.usize(..=CommitStep::ALL.len()))?;
+                let victim = random.usize(..processes.len());
+                processes[victim].order_to_stop(random.usize(..=CommitStep::ALL.len()))?;
             }
-            for mut member in std::mem::take(&mut members) {
+            for mut process in std::mem::take(&mut processes) {
                 if over {
-                    member.child.stdin.take();
+                    process.child.stdin.take();
                 }
-                match member.child.try_wait()? {
+                match process.child.try_wait()? {
                     Some(status) if status.success() && over => {}
-                    Some(status) => bail!("worker {} ended by itself: {status}", member.worker),
-                    None if self.tend(&mut member, clock, &mut random)? => members.push(member),
+                    Some(status) => bail!("worker {} ended by itself: {status}", process.worker),
+                    None if self.tend(&mut process, clock, &mut random)? => processes.push(process),
                     None if over => {}
-                    None => members.push(start(member.worker, member.life + 1)?),
+                    None => processes.push(start(process.worker, process.life + 1)?),
                 }
             }
         }
@@ -118,34 +120,34 @@ impl Crew {
     }
 
     /// Notices a worker that has stopped, and in time wakes or kills it. Says whether it lives.
-    fn tend(&self, member: &mut Member, clock: Clock, random: &mut Rng) -> Result<bool> {
-        if member.stopped.is_none() && is_stopped(&member.child)? {
+    fn tend(&self, process: &mut Process, clock: Clock, random: &mut Rng) -> Result<bool> {
+        if process.stopped.is_none() && is_stopped(&process.child)? {
             let ((milliseconds, kill), since) = (FATES[random.usize(..FATES.len())], clock.now());
-            let kill = kill && member.life + 1 < LIVES;
-            member.stopped = Some(Stopped { since, until: since + milliseconds * MILLISECOND, kill });
+            let kill = kill && process.life + 1 < LIVES;
+            process.stopped = Some(Stopped { since, until: since + milliseconds * MILLISECOND_NS, kill });
         }
         let Some(Stopped { since, kill, .. }) =
-            member.stopped.take_if(|stopped| clock.now() >= stopped.until)
+            process.stopped.take_if(|stopped| clock.now() >= stopped.until)
         else {
             return Ok(true);
         };
         let span = Span { from: since, to: if kill { FOREVER } else { clock.now() } };
         if kill {
-            member.child.kill()?;
-            member.child.wait()?;
+            process.child.kill()?;
+            process.child.wait()?;
         } else {
-            kill_process(Pid::from_child(&member.child), Signal::CONT)?;
+            kill_process(Pid::from_child(&process.child), Signal::CONT)?;
         }
-        let place = member.step.map_or("any moment".into(), |step| format!("{step:?}"));
+        let place = process.step.map_or("any moment".into(), |step| format!("{step:?}"));
         let name = format!("worker {} at {place}", if kill { "killed" } else { "paused" });
         let fault =
-            Fault { name, harm: Harm::Writer(lane_of(member.worker, member.life)), span, cut_off: vec![] };
-        fault.append_to(&self.record, &format!("crew-{}", self.machine))?;
+            Fault { name, harm: Harm::Writer(lane_of(process.worker, process.life)), span, cut_off: vec![] };
+        fault.append_to(&self.recording, &format!("crew-{}", self.machine))?;
         Ok(!kill)
     }
 }
 
-impl Member {
+impl Process {
     /// Stops the worker at that step of its next commit, or at once if there is no such step.
     fn order_to_stop(&mut self, step: usize) -> Result<()> {
         if self.stopped.is_some() {

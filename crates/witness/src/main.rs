@@ -6,7 +6,7 @@ mod crew;
 mod local;
 mod plan;
 mod plant;
-mod record;
+mod recording;
 mod scan;
 mod tables;
 mod worker;
@@ -20,12 +20,12 @@ use clap::Parser;
 use farline::Client;
 
 use plan::Shape;
-use record::{Clock, Heading, MILLISECOND, Record, Role};
+use recording::{Clock, Heading, MILLISECOND_NS, Recording, Role};
 
 /// Checks farline's promises from outside. The exit status is 1 for a violation, and 2 for an error.
 #[derive(Parser)]
 enum Task {
-    /// Start a cluster on this machine, run workers through faults, and check the record
+    /// Start a cluster on this machine, run workers through faults, and check the recording
     Local(local::Local),
     /// Create the tables for a run on several machines
     Prepare(Run),
@@ -37,15 +37,15 @@ enum Task {
         #[arg(long)]
         seconds: u64,
     },
-    /// Add the final state to the record, once every crew has ended
+    /// Add the final state to the recording, once every crew has ended
     Audit {
         #[command(flatten)]
         run: Run,
-        /// The directory of the record
-        #[arg(long)]
-        record: PathBuf,
+        /// The directory of the recording
+        #[arg(long = "record")]
+        recording: PathBuf,
     },
-    /// Check a record, whose files have been gathered from all machines
+    /// Check a recording, whose files have been gathered from all machines
     Check {
         #[command(flatten)]
         evidence: Evidence,
@@ -53,7 +53,7 @@ enum Task {
         #[arg(long)]
         excerpt: Option<PathBuf>,
     },
-    /// Doctor a record in many ways, and require the checker to catch each
+    /// Doctor a recording in many ways, and require the checker to catch each
     Plant(Evidence),
     /// Read big sets as fast as possible while they are overwritten, and look for torn records
     Scan(scan::Scan),
@@ -72,19 +72,19 @@ struct Run {
 
 #[derive(clap::Args)]
 struct Evidence {
-    /// The directory of the record
-    record: PathBuf,
+    /// The directory of the recording
+    recording: PathBuf,
     /// How far the clocks of two machines may be apart
     #[arg(long, default_value_t = 0)]
     skew_milliseconds: i64,
 }
 
 fn judge(evidence: &Evidence, excerpt: Option<PathBuf>) -> Result<bool> {
-    let record = Record::load(&evidence.record)?;
-    let report = check::check(&record, evidence.skew_milliseconds * MILLISECOND);
+    let recording = Recording::load(&evidence.recording)?;
+    let report = check::check(&recording, evidence.skew_milliseconds * MILLISECOND_NS);
     println!("{}", serde_json::to_string_pretty(&report)?);
     if let Some(directory) = excerpt {
-        record.write_excerpt(report.first_failing_book.unwrap_or(0), &directory)?;
+        recording.write_excerpt(report.first_failing_book.unwrap_or(0), &directory)?;
     }
     Ok(report.violations.is_empty())
 }
@@ -94,12 +94,15 @@ fn perform(task: Task) -> Result<bool> {
     match task {
         Task::Local(local) => {
             let ran = local.run();
-            let judged = judge(&Evidence { record: local.directory, skew_milliseconds: 0 }, None);
+            let judged = judge(&Evidence { recording: local.directory, skew_milliseconds: 0 }, None);
             return ran.and(judged);
         }
         Task::Check { evidence, excerpt } => return judge(&evidence, excerpt),
         Task::Plant(evidence) => {
-            return plant::run(Record::load(&evidence.record)?, evidence.skew_milliseconds * MILLISECOND);
+            return plant::run(
+                Recording::load(&evidence.recording)?,
+                evidence.skew_milliseconds * MILLISECOND_NS,
+            );
         }
         Task::Scan(scan) => return scan.run(),
         Task::Prepare(run) => tables::Tables::create(&mut Client::connect(&run.cluster)?, &run.shape)?,
@@ -107,9 +110,9 @@ fn perform(task: Task) -> Result<bool> {
             let (program, end) = (std::env::current_exe()?, Instant::now() + Duration::from_secs(seconds));
             crew.run(Clock::start(), || Command::new(&program), || Instant::now() > end)?;
         }
-        Task::Audit { run, record } => {
+        Task::Audit { run, recording } => {
             let heading = Heading { shape: run.shape, role: Role::Audit, clock: Clock::start() };
-            audit::run(&run.cluster, &record, heading, None)?;
+            audit::run(&run.cluster, &recording, heading, None)?;
         }
         Task::Worker { orders } => {
             let (crew, lane, clock) = serde_json::from_str(&orders)?;

@@ -49,8 +49,12 @@ pub fn lane_of(worker: u16, life: u16) -> u16 {
     worker * LIVES + life
 }
 
+pub fn worker_of(lane: u16) -> u16 {
+    lane / LIVES
+}
+
 /// Whether a worker makes blocking calls, as opposed to keeping a pipeline full.
-pub fn is_patient(worker: u16) -> bool {
+pub fn is_blocking(worker: u16) -> bool {
     worker % 3 == 2
 }
 
@@ -111,7 +115,9 @@ impl Plan {
         let random = &mut Rng::with_seed(fold(fold(shape.seed, book.into()), author));
         let (gate, few) = (random.usize(..2), random.usize(2..12));
         let (width, locked, pages, gates, race) = match random.u8(..20) {
-            _ if is_patient(lane / LIVES) => (few, true, random.usize(..2), vec![2 + gate, 3 - gate], true),
+            _ if is_blocking(worker_of(lane)) => {
+                (few, true, random.usize(..2), vec![2 + gate, 3 - gate], true)
+            }
             0..7 => (draw_width(random, 10), false, 0, vec![], false),
             7..10 => (draw_width(random, 10), true, 0, vec![], false),
             10..12 => (few, false, random.usize(1..5), vec![], false),
@@ -124,7 +130,7 @@ impl Plan {
     }
 }
 
-/// What a read asks for, beside its book's counts and gates.
+/// What a read asks for, beside its book's counts and gates. It follows from one number, the *pick*.
 pub struct Selection {
     pub cells: Scatter,
     pub pages: Scatter,

@@ -1,16 +1,17 @@
-//! Shows that the checker is sharp: doctors a real record in one way after another, and requires each
+//! Shows that the checker is sharp: doctors a real recording in one way after another, and requires each
 //! to be reported as the violation that it is.
 
 use anyhow::{Context, Result};
 
 use crate::check::{Violation, check};
-use crate::plan::{Plan, WHOLE_BOOK};
-use crate::record::{
-    Answer, Attempt, Event, FOREVER, Fault, Harm, Log, MILLISECOND, News, Read, Record, Role, SECOND, Span,
+use crate::plan::{Plan, WHOLE_BOOK, is_blocking, worker_of};
+use crate::recording::{
+    Answer, Attempt, Event, FOREVER, Fault, Harm, Log, MILLISECOND_NS, News, Read, Recording, Role,
+    SECOND_NS, Span, Waiter,
 };
 
-/// Changes a record, or gives `None` if that has nothing to change in this way.
-type Doctor = fn(&mut Record) -> Option<()>;
+/// Changes a recording, or gives `None` if that has nothing to change in this way.
+type Doctor = fn(&mut Recording) -> Option<()>;
 
 const PLANTS: [(&str, Violation, Doctor); 20] = [
     ("one bit of a read is wrong", Violation::WrongContents, flip_a_bit),
@@ -33,28 +34,28 @@ const PLANTS: [(&str, Violation, Doctor); 20] = [
     ("an update was refused for nothing", Violation::WronglyRefused, raise_a_bound),
     ("a snapshot shows two states", Violation::SnapshotMoved, join_two_snapshots),
     ("a dead writer's update appeared late", Violation::LateWrite, die_earlier),
-    ("a dead writer held another up for 2.1 s", Violation::HeldUp, |record| {
-        stall(record, Harm::Writer(u16::MAX), 2100)
+    ("a dead writer held another up for 2.1 s", Violation::HeldUp, |recording| {
+        stall(recording, Harm::Writer(u16::MAX), 2100)
     }),
-    ("a failover took 5.1 s", Violation::Stalled, |record| stall(record, Harm::Cluster, 5100)),
+    ("a failover took 5.1 s", Violation::Stalled, |recording| stall(recording, Harm::Cluster, 5100)),
     ("two nodes acknowledged an update", Violation::TooFewCopies, commit_on_two),
     ("a call gave an undocumented error", Violation::Unexpected, fail_oddly),
 ];
 
-/// Says whether all were caught. One book of the record is enough.
-pub fn run(mut record: Record, skew: i64) -> Result<bool> {
-    record
+/// Says whether all were caught. One book of the recording is enough.
+pub fn run(mut recording: Recording, skew_ns: i64) -> Result<bool> {
+    recording
         .logs
         .iter_mut()
         .for_each(|log| log.events.retain(|event| event.book().is_none_or(|book| book == 0)));
-    let count = |record: &Record, violation| {
-        check(record, skew).violations.get(&violation).map_or(0, |found| found.count)
+    let count = |recording: &Recording, violation| {
+        check(recording, skew_ns).violations.get(&violation).map_or(0, |found| found.count)
     };
     let mut all_caught = true;
     for (name, violation, doctor) in PLANTS {
-        let mut doctored = record.clone();
-        doctor(&mut doctored).with_context(|| format!("the record is too poor to plant this: {name}"))?;
-        let caught = count(&doctored, violation) > count(&record, violation);
+        let mut doctored = recording.clone();
+        doctor(&mut doctored).with_context(|| format!("the recording is too poor to plant this: {name}"))?;
+        let caught = count(&doctored, violation) > count(&recording, violation);
         println!("{}: {name} ({violation:?})", if caught { "caught" } else { "MISSED" });
         all_caught &= caught;
     }
@@ -75,52 +76,53 @@ fn commits(log: &mut Log) -> impl DoubleEndedIterator<Item = &mut Attempt> {
     attempts(log).filter(|attempt| attempt.answer == Answer::Committed)
 }
 
-fn workers(record: &mut Record) -> impl Iterator<Item = (u16, &mut Log)> {
-    record.logs.iter_mut().filter_map(|log| match log.heading.role {
+fn workers(recording: &mut Recording) -> impl Iterator<Item = (u16, &mut Log)> {
+    recording.logs.iter_mut().filter_map(|log| match log.heading.role {
         Role::Worker { lane, .. } => Some((lane, log)),
         _ => None,
     })
 }
 
 /// The worker that lived to the end and did most.
-fn survivor(record: &mut Record) -> Option<(u16, &mut Log)> {
-    workers(record).filter(|(_, log)| log.is_finished()).max_by_key(|(_, log)| log.events.len())
+fn survivor(recording: &mut Recording) -> Option<(u16, &mut Log)> {
+    workers(recording).filter(|(_, log)| log.is_finished()).max_by_key(|(_, log)| log.events.len())
 }
 
-fn audit(record: &mut Record) -> Option<&mut Read> {
-    reads(record.logs.iter_mut().find(|log| log.heading.role == Role::Audit)?).next()
+/// The last read of the book.
+fn audit(recording: &mut Recording) -> Option<&mut Read> {
+    reads(recording.logs.iter_mut().find(|log| log.heading.role == Role::Audit)?).next()
 }
 
-fn add_fault(record: &mut Record, harm: Harm, from: i64, to: i64) -> Option<()> {
-    record.faults.push(Fault { name: "planted".into(), harm, span: Span { from, to }, cut_off: vec![] });
+fn add_fault(recording: &mut Recording, harm: Harm, from: i64, to: i64) -> Option<()> {
+    recording.faults.push(Fault { name: "planted".into(), harm, span: Span { from, to }, cut_off: vec![] });
     Some(())
 }
 
-fn flip_a_bit(record: &mut Record) -> Option<()> {
-    reads(survivor(record)?.1).next().map(|read| read.digest ^= 1)
+fn flip_a_bit(recording: &mut Recording) -> Option<()> {
+    reads(survivor(recording)?.1).next().map(|read| read.digest ^= 1)
 }
 
-fn mix_two_states(record: &mut Record) -> Option<()> {
-    let earlier = reads(survivor(record)?.1).next()?.clone();
-    let counts = audit(record)?.counts.clone();
+fn mix_two_states(recording: &mut Recording) -> Option<()> {
+    let earlier = reads(survivor(recording)?.1).next()?.clone();
+    let counts = audit(recording)?.counts.clone();
     let mixed = Read { counts, ..earlier };
-    survivor(record).map(|(_, log)| log.events.push(Event::Read(mixed)))
+    survivor(recording).map(|(_, log)| log.events.push(Event::Read(mixed)))
 }
 
-fn count_one_more(record: &mut Record) -> Option<()> {
-    audit(record)?.counts.first_mut().map(|(_, count)| *count += 1)
+fn count_one_more(recording: &mut Recording) -> Option<()> {
+    audit(recording)?.counts.first_mut().map(|(_, count)| *count += 1)
 }
 
-fn revive_an_author(record: &mut Record) -> Option<()> {
-    let last = audit(record)?.clone();
+fn revive_an_author(recording: &mut Recording) -> Option<()> {
+    let last = audit(recording)?.clone();
     let is_earlier = |read: &&mut Read| read.pick == WHOLE_BOOK && read.authors != last.authors;
-    let authors = workers(record).find_map(|(_, log)| reads(log).find(is_earlier))?.authors.clone();
-    audit(record).map(|read| read.authors = authors)
+    let authors = workers(recording).find_map(|(_, log)| reads(log).find(is_earlier))?.authors.clone();
+    audit(recording).map(|read| read.authors = authors)
 }
 
-fn fork(record: &mut Record) -> Option<()> {
-    let last = audit(record)?.clone();
-    let (_, log) = survivor(record)?;
+fn fork(recording: &mut Recording) -> Option<()> {
+    let last = audit(recording)?.clone();
+    let (_, log) = survivor(recording)?;
     for lane in 0..2 {
         let mut read = last.clone();
         read.counts.get_mut(lane)?.1 -= 1;
@@ -129,90 +131,90 @@ fn fork(record: &mut Record) -> Option<()> {
     Some(())
 }
 
-fn acknowledge_one_more(record: &mut Record) -> Option<()> {
-    let (_, log) = survivor(record)?;
+fn acknowledge_one_more(recording: &mut Recording) -> Option<()> {
+    let (_, log) = survivor(recording)?;
     let last = commits(log).next_back()?.clone();
     log.events.push(Event::Attempt(Attempt { number: last.number + 1, ..last }));
     Some(())
 }
 
-fn hear_one_more(record: &mut Record) -> Option<()> {
-    let last = audit(record)?.clone();
+fn hear_one_more(recording: &mut Recording) -> Option<()> {
+    let last = audit(recording)?.clone();
     let &(lane, count) = last.counts.first()?;
     let news = News { book: last.book, lane, number: count + 1 };
-    survivor(record).map(|(_, log)| log.events.push(Event::Heard { news, at: last.span.from }))
+    survivor(recording).map(|(_, log)| log.events.push(Event::Heard { news, at: last.span.from }))
 }
 
-fn deny_a_commit(record: &mut Record) -> Option<()> {
-    commits(survivor(record)?.1).next_back().map(|attempt| attempt.answer = Answer::NeverHappened)
+fn deny_a_commit(recording: &mut Recording) -> Option<()> {
+    commits(survivor(recording)?.1).next_back().map(|attempt| attempt.answer = Answer::NeverHappened)
 }
 
-fn repeat_an_old_read(record: &mut Record) -> Option<()> {
-    let span = audit(record)?.span;
-    reads(survivor(record)?.1).next().map(|read| read.span = span)
+fn repeat_an_old_read(recording: &mut Recording) -> Option<()> {
+    let span = audit(recording)?.span;
+    reads(survivor(recording)?.1).next().map(|read| read.span = span)
 }
 
 /// By one nanosecond, which only causal evidence can tell.
-fn hear_too_soon(record: &mut Record) -> Option<()> {
-    let (lane, log) = survivor(record)?;
+fn hear_too_soon(recording: &mut Recording) -> Option<()> {
+    let (lane, log) = survivor(recording)?;
     let at = reads(log).next()?.span.from - 1;
     let last = commits(log).next_back()?.clone();
     log.events.push(Event::Heard { news: News { book: last.book, lane, number: last.number }, at });
     Some(())
 }
 
-fn send_later(record: &mut Record) -> Option<()> {
-    let later = audit(record)?.span.to + SECOND;
-    commits(survivor(record)?.1).next_back().map(|attempt| attempt.span = Span { from: later, to: later })
+fn send_later(recording: &mut Recording) -> Option<()> {
+    let later = audit(recording)?.span.to + SECOND_NS;
+    commits(survivor(recording)?.1).next_back().map(|attempt| attempt.span = Span { from: later, to: later })
 }
 
-fn lower_a_bound(record: &mut Record) -> Option<()> {
-    let (shape, (lane, log)) = (record.shape, survivor(record)?);
+fn lower_a_bound(recording: &mut Recording) -> Option<()> {
+    let (shape, (lane, log)) = (recording.shape, survivor(recording)?);
     let has_gates =
         |attempt: &&mut Attempt| !Plan::new(&shape, attempt.book, lane, attempt.number).gates.is_empty();
     commits(log).rfind(has_gates).map(|attempt| attempt.bounds[0] = 0)
 }
 
 /// A transaction's bounds are exact, so it now misses the last change to the gate that it only read.
-fn skew_writes(record: &mut Record) -> Option<()> {
-    let is_patient = |lane: u16| crate::plan::is_patient(lane / crate::plan::LIVES);
-    let mut transactions =
-        workers(record).filter(|(lane, _)| is_patient(*lane)).flat_map(|(_, log)| commits(log));
+fn skew_writes(recording: &mut Recording) -> Option<()> {
+    let mut transactions = workers(recording)
+        .filter(|(lane, _)| is_blocking(worker_of(*lane)))
+        .flat_map(|(_, log)| commits(log));
     transactions.find(|attempt| attempt.bounds[1] > 0).map(|attempt| attempt.bounds[1] -= 1)
 }
 
-fn raise_a_bound(record: &mut Record) -> Option<()> {
-    let mut all = workers(record).flat_map(|(_, log)| attempts(log));
+fn raise_a_bound(recording: &mut Recording) -> Option<()> {
+    let mut all = workers(recording).flat_map(|(_, log)| attempts(log));
     all.find(|attempt| matches!(attempt.answer, Answer::Refused(_)))
         .map(|attempt| attempt.bounds = [u32::MAX; 2])
 }
 
-fn join_two_snapshots(record: &mut Record) -> Option<()> {
-    let mut all = reads(survivor(record)?.1);
+fn join_two_snapshots(recording: &mut Recording) -> Option<()> {
+    let mut all = reads(survivor(recording)?.1);
     (all.next()?.snapshot, all.next_back()?.snapshot) = (Some(u32::MAX), Some(u32::MAX));
     Some(())
 }
 
-fn die_earlier(record: &mut Record) -> Option<()> {
-    let (lane, log) = survivor(record)?;
+fn die_earlier(recording: &mut Recording) -> Option<()> {
+    let (lane, log) = survivor(recording)?;
     let first = reads(log).next()?.span.from;
-    add_fault(record, Harm::Writer(lane), first - 2500 * MILLISECOND, FOREVER)
+    add_fault(recording, Harm::Writer(lane), first - 2500 * MILLISECOND_NS, FOREVER)
 }
 
 /// Long after the run, where no real fault excuses it.
-fn stall(record: &mut Record, harm: Harm, milliseconds: i64) -> Option<()> {
-    let from = audit(record)?.span.to + 100 * SECOND;
-    let span = Span { from, to: from + milliseconds * MILLISECOND };
-    survivor(record)?.1.events.push(Event::Stall { span, update: true });
-    record.faults.retain(|fault| fault.span.to < FOREVER);
-    add_fault(record, harm, from, FOREVER)
+fn stall(recording: &mut Recording, harm: Harm, milliseconds: i64) -> Option<()> {
+    let from = audit(recording)?.span.to + 100 * SECOND_NS;
+    let span = Span { from, to: from + milliseconds * MILLISECOND_NS };
+    survivor(recording)?.1.events.push(Event::Stall { span, waiter: Waiter::Update });
+    recording.faults.retain(|fault| fault.span.to < FOREVER);
+    add_fault(recording, harm, from, FOREVER)
 }
 
-fn commit_on_two(record: &mut Record) -> Option<()> {
-    let span = commits(survivor(record)?.1).next()?.span;
-    add_fault(record, Harm::TooFew, span.from - SECOND, span.to + SECOND)
+fn commit_on_two(recording: &mut Recording) -> Option<()> {
+    let span = commits(survivor(recording)?.1).next()?.span;
+    add_fault(recording, Harm::TooFew, span.from - SECOND_NS, span.to + SECOND_NS)
 }
 
-fn fail_oddly(record: &mut Record) -> Option<()> {
-    survivor(record).map(|(_, log)| log.events.push(Event::Unexpected("no such table".into())))
+fn fail_oddly(recording: &mut Recording) -> Option<()> {
+    survivor(recording).map(|(_, log)| log.events.push(Event::Unexpected("no such table".into())))
 }

@@ -2,7 +2,7 @@
 //!
 //! A record's first word holds its id and a random number, and fixes all its other words.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -66,6 +66,7 @@ struct Tally {
     let_through: AtomicU64,
 }
 
+/// What a record must hold at `index`, given its first word.
 fn word_at(first: u64, index: usize) -> u64 {
     first.wrapping_add((first << 1 | 1).wrapping_mul(index as u64))
 }
@@ -77,11 +78,14 @@ fn is_whole(id: u64, words: &[u64]) -> bool {
 }
 
 /// Removes a temporary cluster, however the scan ends.
-struct Temporary<'a>(&'a Scan, tempfile::TempDir);
+struct Temporary<'a> {
+    program: &'a Path,
+    folder: tempfile::TempDir,
+}
 
 impl Temporary<'_> {
     fn farline(&self, arguments: &[&str]) -> Result<()> {
-        let mut command = Command::new(&self.0.farline);
+        let mut command = Command::new(self.program);
         let status =
             command.args(arguments).args(["--cluster", &self.name()]).stdout(Stdio::null()).status()?;
         ensure!(status.success(), "farline {arguments:?} failed");
@@ -89,7 +93,7 @@ impl Temporary<'_> {
     }
 
     fn name(&self) -> String {
-        self.1.path().join("cluster").display().to_string()
+        self.folder.path().join("cluster").display().to_string()
     }
 }
 
@@ -106,7 +110,7 @@ impl Scan {
         if let Some(cluster) = &self.cluster {
             return self.run_on(cluster);
         }
-        let temporary = Temporary(self, tempfile::tempdir()?);
+        let temporary = Temporary { program: &self.farline, folder: tempfile::tempdir()? };
         temporary.farline(&["up", "--disorder", "harsh", "--nodes", &self.nodes.to_string()])?;
         self.run_on(&temporary.name())
     }
@@ -206,6 +210,7 @@ impl Scan {
     /// Goes round its share of the records, so that no two of its updates want the same lock.
     fn write(&self, cluster: &str, table: &Table, share: u64, tally: &Tally) -> Result<()> {
         let mut client = Client::connect(cluster)?;
+        // A planted tear is in record 0, and must stay.
         let mut ids: Vec<u64> =
             (self.plant.into()..self.records).filter(|id| id % self.writers == share).collect();
         fastrand::shuffle(&mut ids);

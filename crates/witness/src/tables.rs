@@ -3,9 +3,9 @@
 use farline::{Bytes, Client, Field, RecordId, Records, Result, Schema, Table, Transaction, Type, Update};
 
 use crate::plan::{
-    CELLS, GATES, LIVES, PAGE_WORDS, PAGES, Plan, Selection, Shape, fold, lane_of, page_words,
+    CELLS, GATES, LIVES, PAGE_WORDS, PAGES, Plan, Selection, Shape, fold, lane_of, page_words, worker_of,
 };
-use crate::record::{Read, Span};
+use crate::recording::{Read, Span};
 
 /// What updates and transactions have in common.
 pub trait Changes {
@@ -100,7 +100,7 @@ impl Tables {
 
     /// Adds a plan's changes. None of them guards against happening twice, so that would show.
     pub fn change(&self, changes: &mut impl Changes, book: u16, lane: u16, plan: &Plan) {
-        let counts = id_in(book, self.shape.workers().into(), (lane / LIVES).into());
+        let counts = id_in(book, self.shape.workers().into(), worker_of(lane).into());
         changes.add_count(counts, self.count[usize::from(lane % LIVES)]);
         if let Some(&gate) = plan.gates.first() {
             changes.add_word(gate_id(book, gate), self.gate, 1);

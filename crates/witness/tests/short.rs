@@ -1,4 +1,4 @@
-//! The short form: one run with faults, its record doctored in every way, and a few seconds of scanning.
+//! The short form: one run with faults, its recording doctored in every way, and a few seconds of scanning.
 
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
@@ -44,7 +44,7 @@ fn run_with_faults(directory: &Path) {
     }
     let output = command.arg("--farline").arg(farline()).arg("--directory").arg(directory).output().unwrap();
     let (report, log) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
-    assert!(output.status.success(), "{command:?} failed, and its record is kept:\n{log}{report}");
+    assert!(output.status.success(), "{command:?} failed, and its recording is kept:\n{log}{report}");
     let report: Value = serde_json::from_str(&report).unwrap();
     let evidence = [
         "reads",
@@ -75,7 +75,11 @@ fn a_short_run_keeps_every_promise_and_planted_faults_are_caught() {
     let scratch = tempfile::tempdir().unwrap().keep();
     let directory = scratch.join("run");
     run_with_faults(&directory);
-    assert!(witness("plant", &directory).status.success(), "the record is kept in {}", directory.display());
+    assert!(
+        witness("plant", &directory).status.success(),
+        "the recording is kept in {}",
+        directory.display()
+    );
     std::fs::remove_dir_all(scratch).unwrap();
     scan();
 }

@@ -1,4 +1,7 @@
 //! The checker. It judges each book by itself, and then the waits of all.
+//!
+//! `replay` finds a book's sequence of states and checks the contents of its reads, `order` holds that sequence
+//! against the clock, and `waits` checks the bounds on time.
 
 mod order;
 mod replay;
@@ -10,27 +13,29 @@ use std::sync::Mutex;
 
 pub use report::{Report, Violation};
 
-use crate::plan::{LIVES, Shape, is_patient};
-use crate::record::{Answer, Attempt, Clock, Event, Heading, News, Read, Record, Role};
+use crate::plan::{Shape, is_blocking, worker_of};
+use crate::recording::{Answer, Attempt, Clock, Event, Heading, News, Read, Recording, Role};
 
-/// All that the record has about one book.
+/// All that the recording has about one book.
 struct Book<'a> {
     shape: Shape,
     number: u16,
     reads: Vec<(&'a Heading, &'a Read)>,
     /// Each with its lane.
     attempts: Vec<(u16, Clock, &'a Attempt)>,
+    /// Each acknowledgement that a worker heard of, and when.
     heard: Vec<(Clock, News, i64)>,
 }
 
-/// `skew` is how far the clocks of two machines may be apart, in nanoseconds.
-pub fn check(record: &Record, skew: i64) -> Report {
+/// `skew_ns` is how far the clocks of two machines may be apart.
+pub fn check(recording: &Recording, skew_ns: i64) -> Report {
     let mut report = Report::default();
-    let mut books = sort_into_books(record, &mut report);
+    let mut books = sort_into_books(recording, &mut report);
     // An excerpt has only one book.
     books.retain(|book| !book.reads.is_empty() || !book.attempts.is_empty());
     report.count("books", books.len());
-    let finished: HashMap<u16, bool> = (record.logs.iter())
+    // By lane: whether its worker lived to the end.
+    let finished: HashMap<u16, bool> = (recording.logs.iter())
         .filter_map(|log| match log.heading.role {
             Role::Worker { lane, .. } => Some((lane, log.is_finished())),
             _ => None,
@@ -44,28 +49,28 @@ pub fn check(record: &Record, skew: i64) -> Report {
                 while let Some(book) = next_book() {
                     let mut found = Report::default();
                     if let Some(sequence) = replay::check(&book, &mut found) {
-                        order::check(&book, &sequence, &finished, skew, &mut found);
+                        order::check(&book, &sequence, &finished, skew_ns, &mut found);
                     }
-                    waits::check_settling(&book, &record.faults, skew, &mut found);
-                    waits::check_copies(&book, &record.faults, skew, &mut found);
+                    waits::check_settling(&book, &recording.faults, skew_ns, &mut found);
+                    waits::check_copies(&book, &recording.faults, skew_ns, &mut found);
                     report.lock().unwrap().absorb(book.number, found);
                 }
             });
         }
     });
     let mut report = report.into_inner().unwrap();
-    waits::check_stalls(record, &mut report);
-    for fault in &record.faults {
+    waits::check_stalls(recording, &mut report);
+    for fault in &recording.faults {
         *report.faults.entry(fault.name.clone()).or_default() += 1;
     }
     report
 }
 
-fn sort_into_books<'a>(record: &'a Record, report: &mut Report) -> Vec<Book<'a>> {
-    let shape = record.shape;
+fn sort_into_books<'a>(recording: &'a Recording, report: &mut Report) -> Vec<Book<'a>> {
+    let shape = recording.shape;
     let empty = |number| Book { shape, number, reads: vec![], attempts: vec![], heard: vec![] };
     let mut books: Vec<Book> = (0..shape.books).map(empty).collect();
-    for log in &record.logs {
+    for log in &recording.logs {
         let Heading { role, clock, .. } = log.heading;
         for event in &log.events {
             match (event, role) {
@@ -75,7 +80,7 @@ fn sort_into_books<'a>(record: &'a Record, report: &mut Report) -> Vec<Book<'a>>
                 }
                 (Event::Attempt(attempt), Role::Worker { lane, .. }) => {
                     let what = match attempt.answer {
-                        Answer::Committed if is_patient(lane / LIVES) => "transactions_committed",
+                        Answer::Committed if is_blocking(worker_of(lane)) => "transactions_committed",
                         Answer::Committed => "updates_committed",
                         Answer::Refused(_) => "updates_refused",
                         Answer::NeverHappened => "updates_that_never_happened",
@@ -109,6 +114,7 @@ impl Read {
         self.counts.iter().map(|&(_, count)| u64::from(count)).sum()
     }
 
+    /// Whether its state has every update that `other`'s has.
     fn includes(&self, other: &Read) -> bool {
         other.counts.iter().all(|&(lane, count)| self.count_of(lane) >= count)
     }

@@ -8,17 +8,17 @@ use std::collections::HashMap;
 use super::replay::Sequence;
 use super::{Book, Report, Violation};
 use crate::plan::{GATES, Plan};
-use crate::record::{Answer, Clock, Role};
+use crate::recording::{Answer, Clock, Role};
 
 /// The highest of some values, as a function of time.
 struct Highest {
-    skew: i64,
+    skew_ns: i64,
     /// By each clock, and under `None` by all: when a new height was reached.
     steps: HashMap<Option<Clock>, Vec<(i64, usize)>>,
 }
 
 impl Highest {
-    fn new(mut values: Vec<(i64, Clock, usize)>, skew: i64) -> Highest {
+    fn new(mut values: Vec<(i64, Clock, usize)>, skew_ns: i64) -> Highest {
         values.sort_unstable_by_key(|&(time, ..)| time);
         let mut steps: HashMap<_, Vec<(i64, usize)>> = HashMap::new();
         for (time, clock, value) in values {
@@ -29,7 +29,7 @@ impl Highest {
                 }
             }
         }
-        Highest { skew, steps }
+        Highest { skew_ns, steps }
     }
 
     /// The highest that was surely reached before `time`.
@@ -38,7 +38,7 @@ impl Highest {
             let steps = self.steps.get(&key)?;
             steps[..steps.partition_point(|&(at, _)| at < time)].last().map(|&(_, value)| value)
         };
-        look(Some(clock), time).max(look(None, time - self.skew)).unwrap_or(0)
+        look(Some(clock), time).max(look(None, time - self.skew_ns)).unwrap_or(0)
     }
 }
 
@@ -46,9 +46,10 @@ pub fn check(
     book: &Book,
     sequence: &Sequence,
     finished: &HashMap<u16, bool>,
-    skew: i64,
+    skew_ns: i64,
     report: &mut Report,
 ) {
+    // When each state had been `seen` by a read, and when it was `known` by a read or an acknowledgement.
     let seen: Vec<_> =
         sequence.reads.iter().map(|&(heading, read, state)| (read.span.to, heading.clock, state)).collect();
     let mut known = seen.clone();
@@ -63,7 +64,7 @@ pub fn check(
                 .violate(Violation::Lost, format!("update {number} of lane {lane}, acknowledged by {at}")),
         }
     }
-    let (seen, known) = (Highest::new(seen, skew), Highest::new(known, skew));
+    let (seen, known) = (Highest::new(seen, skew_ns), Highest::new(known, skew_ns));
 
     for &(lane, clock, attempt) in committed {
         let Some(state) = sequence.first_state_with(lane, attempt.number) else { continue };
@@ -71,7 +72,7 @@ pub fn check(
             report.violate(Violation::Early, format!("lane {lane}, {attempt:?}, is in state {state}"));
         }
     }
-    let refused = check_refusals(book, sequence, skew, report);
+    let refused = check_refusals(book, sequence, skew_ns, report);
     let mut snapshots = HashMap::new();
     for &(heading, read, state) in &sequence.reads {
         let (clock, role) = (heading.clock, heading.role);
@@ -91,7 +92,7 @@ pub fn check(
 }
 
 /// A refusal needs enough updates of its gate to have been sent by then. It also tells of a state.
-fn check_refusals(book: &Book, sequence: &Sequence, skew: i64, report: &mut Report) -> Highest {
+fn check_refusals(book: &Book, sequence: &Sequence, skew_ns: i64, report: &mut Report) -> Highest {
     let mut sent_at = HashMap::new();
     for &(lane, _, attempt) in
         book.attempts.iter().filter(|(_, _, attempt)| attempt.answer == Answer::Committed)
@@ -100,7 +101,7 @@ fn check_refusals(book: &Book, sequence: &Sequence, skew: i64, report: &mut Repo
     }
     let mut raised: [Vec<i64>; GATES] = Default::default();
     for lane in 0..book.shape.lanes() as u16 {
-        // Where the record is lost, an update was at least sent after the one before it.
+        // Where the recording is lost, an update was at least sent after the one before it.
         let mut sent = 0;
         for number in 1..=sequence.final_count(lane) {
             sent = sent_at.get(&(lane, number)).copied().unwrap_or(sent);
@@ -116,7 +117,7 @@ fn check_refusals(book: &Book, sequence: &Sequence, skew: i64, report: &mut Repo
         let gates = Plan::new(&book.shape, book.number, lane, attempt.number).gates;
         let tested = gates.into_iter().zip(attempt.bounds).nth(condition.into());
         let could_fail = |&(gate, bound): &(usize, u32)| {
-            raised[gate].get(bound as usize).is_some_and(|&sent| sent <= attempt.span.to + skew)
+            raised[gate].get(bound as usize).is_some_and(|&sent| sent <= attempt.span.to + skew_ns)
         };
         if let Some((gate, bound)) = tested.filter(could_fail) {
             implied.push((
@@ -128,7 +129,7 @@ fn check_refusals(book: &Book, sequence: &Sequence, skew: i64, report: &mut Repo
             report.violate(Violation::WronglyRefused, format!("lane {lane}, {attempt:?}"));
         }
     }
-    Highest::new(implied, skew)
+    Highest::new(implied, skew_ns)
 }
 
 /// A worker that lived to the end knows of every update of its lane.

@@ -5,10 +5,11 @@ use std::collections::HashMap;
 
 use super::{Book, Report, Violation};
 use crate::plan::{CELLS, GATES, PAGES, Plan, Selection, cell_words, fold, page_words};
-use crate::record::{Answer, Heading, Read, Role};
+use crate::recording::{Answer, Heading, Read, Role};
 
 /// The states that were seen, numbered from 0, which is the empty one.
 pub struct Sequence<'a> {
+    /// Each with the state that it shows.
     pub reads: Vec<(&'a Heading, &'a Read, usize)>,
     /// For each lane and each of its updates, the first state that has it.
     first_with: Vec<Vec<u32>>,
@@ -34,15 +35,18 @@ struct Page {
     written_in: usize,
 }
 
+/// What a book must hold.
 struct Model {
     gates: [u64; GATES],
+    /// For each, the sums added to its plain fields and to its counters.
     cells: Vec<(u64, u64)>,
     pages: Vec<Page>,
 }
 
-/// An update's gates, and its bounds on them unless its worker's record is lost.
+/// An update's gates, and its bounds on them unless its worker's recording is lost.
 type Conditional = (Vec<usize>, Option<[u32; 2]>);
 
+/// Gives no sequence if the book was not audited.
 pub fn check<'a>(book: &Book<'a>, report: &mut Report) -> Option<Sequence<'a>> {
     let Some(&(_, last)) = book.reads.iter().find(|(heading, _)| heading.role == Role::Audit) else {
         report.violate(Violation::Unexpected, "it was not audited".into());

@@ -39,7 +39,7 @@ pub enum Violation {
     Unexpected,
 }
 
-const MOST_EXAMPLES: usize = 5;
+const EXAMPLES_MAX: usize = 5;
 
 #[derive(Default, Serialize)]
 pub struct Finding {
@@ -69,11 +69,12 @@ impl Report {
     pub fn violate(&mut self, violation: Violation, example: String) {
         let finding = self.violations.entry(violation).or_default();
         finding.count += 1;
-        if finding.examples.len() < MOST_EXAMPLES {
+        if finding.examples.len() < EXAMPLES_MAX {
             finding.examples.push(example);
         }
     }
 
+    /// Adds what was found in one book.
     pub fn absorb(&mut self, book: u16, other: Report) {
         other.counts.into_iter().for_each(|(what, amount)| self.count(what, amount as usize));
         other.longest_milliseconds.into_iter().for_each(|(what, longest)| self.longest(&what, longest));
@@ -82,7 +83,7 @@ impl Report {
             let finding = self.violations.entry(violation).or_default();
             finding.count += found.count;
             finding.examples.extend(found.examples.iter().map(|example| format!("book {book}: {example}")));
-            finding.examples.truncate(MOST_EXAMPLES);
+            finding.examples.truncate(EXAMPLES_MAX);
         }
     }
 }

@@ -1,35 +1,43 @@
 //! The promises that speak of faults and time: 2 s for a writer, 5 s for a failover, and three machines.
 
 use super::{Book, Report, Violation};
-use crate::record::{Answer, Event, Fault, Harm, MILLISECOND, Record, Role, SECOND, Span};
+use crate::recording::{
+    Answer, Event, Fault, Harm, MILLISECOND_NS, Recording, Role, SECOND_NS, Span, Waiter,
+};
 
-const WRITER_BOUND: i64 = 2 * SECOND;
-const FAILOVER_BOUND: i64 = 5 * SECOND;
+const WRITER_BOUND_NS: i64 = 2 * SECOND_NS;
+const FAILOVER_BOUND_NS: i64 = 5 * SECOND_NS;
 
 /// From 2 s after a writer stopped until it wakes, its lane must stand still.
-pub fn check_settling(book: &Book, faults: &[Fault], skew: i64, report: &mut Report) {
+pub fn check_settling(book: &Book, faults: &[Fault], skew_ns: i64, report: &mut Report) {
     for fault in faults {
         let Harm::Writer(lane) = fault.harm else { continue };
         let meanwhile = (book.reads.iter().map(|(_, read)| read))
-            .filter(|read| read.span.from > fault.span.from + skew && read.span.to < fault.span.to - skew)
-            .map(|read| (read.span.from - fault.span.from - skew, read.count_of(lane)));
+            .filter(|read| {
+                read.span.from > fault.span.from + skew_ns && read.span.to < fault.span.to - skew_ns
+            })
+            .map(|read| (read.span.from - fault.span.from - skew_ns, read.count_of(lane)));
         let Some(settled) = meanwhile.clone().map(|(_, count)| count).max() else { continue };
         let unsettled =
             meanwhile.filter(|&(_, count)| count < settled).map(|(after, _)| after).max().unwrap_or(0);
         report.count("stopped_lanes_watched", 1);
-        report.longest("until a stopped writer's update appeared", unsettled / MILLISECOND);
-        if unsettled > WRITER_BOUND {
-            let example =
-                format!("update {settled} was still missing {} ms after {fault:?}", unsettled / MILLISECOND);
+        report.longest("until a stopped writer's update appeared", unsettled / MILLISECOND_NS);
+        if unsettled > WRITER_BOUND_NS {
+            let example = format!(
+                "update {settled} was still missing {} ms after {fault:?}",
+                unsettled / MILLISECOND_NS
+            );
             report.violate(Violation::LateWrite, example);
         }
     }
 }
 
-pub fn check_copies(book: &Book, faults: &[Fault], skew: i64, report: &mut Report) {
+/// While too few nodes run, nothing may be both sent and acknowledged.
+pub fn check_copies(book: &Book, faults: &[Fault], skew_ns: i64, report: &mut Report) {
     for fault in faults.iter().filter(|fault| fault.harm == Harm::TooFew) {
         for (lane, _, attempt) in &book.attempts {
-            let within = attempt.span.from > fault.span.from + skew && attempt.span.to < fault.span.to - skew;
+            let within =
+                attempt.span.from > fault.span.from + skew_ns && attempt.span.to < fault.span.to - skew_ns;
             if within && attempt.answer == Answer::Committed {
                 report.violate(Violation::TooFewCopies, format!("lane {lane}, {attempt:?}"));
             }
@@ -54,54 +62,57 @@ fn longest_unexcused(wait: Span, mut excuses: Vec<Span>) -> Span {
 
 /// A wait counts from the latest fault. It does not count while the worker stood still or was cut off,
 /// while etcd had no quorum, or for an update while there were too few nodes. Mending is no fault.
-fn excuse(fault: &Fault, machine: u16, update: bool) -> Option<Span> {
+fn excuse(fault: &Fault, machine: u16, waiter: Waiter) -> Option<Span> {
     match fault.harm {
         Harm::Writer(_) => None,
         Harm::NoRegister => Some(fault.span),
-        Harm::TooFew if update => Some(fault.span),
+        Harm::TooFew if waiter == Waiter::Update => Some(fault.span),
         _ if fault.cut_off.contains(&machine) => Some(fault.span),
         Harm::TooFew | Harm::Cluster => Some(Span { from: fault.span.from, to: fault.span.from }),
     }
 }
 
-pub fn check_stalls(record: &Record, report: &mut Report) {
+/// Holds every long wait to 5 s, and to 2 s if only a writer had failed.
+pub fn check_stalls(recording: &Recording, report: &mut Report) {
     let (of_writers, of_cluster): (Vec<&Fault>, Vec<&Fault>) =
-        record.faults.iter().partition(|fault| matches!(fault.harm, Harm::Writer(_)));
-    for log in &record.logs {
+        recording.faults.iter().partition(|fault| matches!(fault.harm, Harm::Writer(_)));
+    for log in &recording.logs {
         let Role::Worker { machine, lane } = log.heading.role else { continue };
         let frozen: Vec<Span> = (log.events.iter())
             .filter_map(|event| if let Event::Frozen(span) = event { Some(*span) } else { None })
             .chain(of_writers.iter().filter(|fault| fault.harm == Harm::Writer(lane)).map(|fault| fault.span))
             .collect();
         for event in &log.events {
-            let &Event::Stall { span, update } = event else { continue };
+            let &Event::Stall { span, waiter } = event else { continue };
             let describe = |part: Span, cause: &str| {
-                let (what, milliseconds) =
-                    (if update { "an update" } else { "a read" }, (part.to - part.from) / MILLISECOND);
+                let (what, milliseconds) = (
+                    if waiter == Waiter::Update { "an update" } else { "a read" },
+                    (part.to - part.from) / MILLISECOND_NS,
+                );
                 format!(
                     "{what} of lane {lane} on machine {machine} waited {milliseconds} ms, {part:?}, after: {cause}"
                 )
             };
-            let excuses = of_cluster.iter().filter_map(|fault| excuse(fault, machine, update));
+            let excuses = of_cluster.iter().filter_map(|fault| excuse(fault, machine, waiter));
             let part = longest_unexcused(span, excuses.chain(frozen.iter().copied()).collect());
             let is_near =
-                |fault: &&&Fault| fault.span.from <= part.to && part.from < fault.span.to + FAILOVER_BOUND;
+                |fault: &&&Fault| fault.span.from <= part.to && part.from < fault.span.to + FAILOVER_BOUND_NS;
             let failover = of_cluster.iter().rfind(is_near);
             let latest =
-                of_cluster.iter().filter(is_near).rfind(|fault| fault.span.from <= part.from + SECOND);
+                of_cluster.iter().filter(is_near).rfind(|fault| fault.span.from <= part.from + SECOND_NS);
             let cause = latest.or(failover).map_or("no fault of the cluster", |fault| &fault.name);
-            report.longest(&format!("wait after: {cause}"), (part.to - part.from) / MILLISECOND);
-            if part.to - part.from > FAILOVER_BOUND {
+            report.longest(&format!("wait after: {cause}"), (part.to - part.from) / MILLISECOND_NS);
+            if part.to - part.from > FAILOVER_BOUND_NS {
                 report.violate(Violation::Stalled, describe(part, cause));
             }
 
             let stops = of_writers.iter().map(|fault| Span { from: fault.span.from, to: fault.span.from });
             let stops: Vec<Span> =
-                stops.filter(|stop| part.from - WRITER_BOUND < stop.from && stop.from < part.to).collect();
+                stops.filter(|stop| part.from - WRITER_BOUND_NS < stop.from && stop.from < part.to).collect();
             if failover.is_none() && !stops.is_empty() {
                 let part = longest_unexcused(part, stops);
-                report.longest("wait behind a stopped writer", (part.to - part.from) / MILLISECOND);
-                if part.to - part.from > WRITER_BOUND {
+                report.longest("wait behind a stopped writer", (part.to - part.from) / MILLISECOND_NS);
+                if part.to - part.from > WRITER_BOUND_NS {
                     report.violate(Violation::HeldUp, describe(part, "a writer stopped"));
                 }
             }

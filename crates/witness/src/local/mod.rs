@@ -19,7 +19,7 @@ use rustix::process::Signal;
 use crate::audit;
 use crate::crew::Crew;
 use crate::plan::Shape;
-use crate::record::{Clock, Heading, Role, Span};
+use crate::recording::{Clock, Heading, Role, Span};
 use crate::tables::Tables;
 use cluster::{Cluster, Program};
 use network::Network;
@@ -29,7 +29,7 @@ use scenes::{Scene, Stage};
 pub struct Local {
     #[command(flatten)]
     shape: Shape,
-    /// A new directory for the record, the logs and the nodes' disks
+    /// A new directory for the recording, the logs and the nodes' disks
     #[arg(long)]
     pub directory: PathBuf,
     /// The `farline` command
@@ -96,7 +96,7 @@ impl Local {
         let clock = Clock::start();
         let last_checkpoint = self.work(&mut cluster, clock);
         let heading = |role| Heading { shape: self.shape, role, clock };
-        // Even a run that went wrong is audited, so that its record can be checked.
+        // Even a run that went wrong is audited, so that its recording can be checked.
         let audited = audit::run(&cluster.name, &self.directory, heading(Role::Audit), None);
         let last_checkpoint = last_checkpoint?;
         audited?;
@@ -122,7 +122,7 @@ impl Local {
                     machine,
                     hosts: cluster.network.hosts.clone(),
                     port,
-                    record: self.directory.clone(),
+                    recording: self.directory.clone(),
                     seconds_between_faults: self.seconds_between_faults,
                 };
                 let launcher = cluster.network.launcher(machine.into());
@@ -140,7 +140,7 @@ impl Local {
         let mut scenes = if self.scenes.is_empty() { Scene::value_variants() } else { &self.scenes }.to_vec();
         scenes.retain(|scene| cluster.network.can_be_cut() || !scene.cuts_links());
         let random = fastrand::Rng::with_seed(self.shape.seed);
-        let mut stage = Stage { cluster, record: &self.directory, clock, random };
+        let mut stage = Stage { cluster, recording: &self.directory, clock, random };
         let end = Instant::now() + Duration::from_secs(self.seconds);
         for (played, &scene) in scenes.iter().cycle().enumerate() {
             if played >= scenes.len() && Instant::now() > end {

@@ -4,18 +4,21 @@
 use std::ffi::OsStr;
 use std::fs;
 use std::io::{BufRead, BufReader};
+use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 
 /// Set once this program has moved into a network namespace of its own.
-const INSIDE: &str = "FARLINE_WITNESS_INSIDE";
+const INSIDE_VARIABLE: &str = "FARLINE_WITNESS_INSIDE";
+/// This process's address, through which the machines reach each other.
 const HUB: &str = "10.9.0.254";
 
 pub struct Network {
     /// A process in each machine's namespaces; none if all machines share the loopback device.
     holders: Vec<Child>,
     pub hosts: Vec<String>,
+    /// Those of the latest cut.
     rules: Vec<String>,
 }
 
@@ -25,15 +28,15 @@ pub fn machine_name(machine: usize) -> String {
 
 /// Starts this program anew in a namespace of its own, unless it is in one. Its children end with it.
 pub fn enter_namespace() -> Result<()> {
-    use std::os::unix::process::CommandExt;
-    if std::env::var_os(INSIDE).is_some() {
+    if std::env::var_os(INSIDE_VARIABLE).is_some() {
         return Ok(());
     }
     let mut command = Command::new("unshare");
     command
         .args(["--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child"])
         .arg(std::env::current_exe()?);
-    Err(command.args(std::env::args_os().skip(1)).env(INSIDE, "yes").exec()).context("running unshare")
+    Err(command.args(std::env::args_os().skip(1)).env(INSIDE_VARIABLE, "yes").exec())
+        .context("running unshare")
 }
 
 fn run_script(mut shell: Command, script: &str) -> Result<()> {

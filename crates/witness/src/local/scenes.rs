@@ -13,7 +13,7 @@ use rustix::process::Signal;
 
 use super::cluster::Cluster;
 use super::cluster::Program::{Etcd, Node};
-use crate::record::{Clock, Fault, Harm};
+use crate::recording::{Clock, Fault, Harm};
 
 #[derive(clap::ValueEnum, Clone, Copy, Debug, PartialEq)]
 pub enum Scene {
@@ -52,11 +52,12 @@ impl Scene {
 }
 
 /// Longer than any wait may be, so that mending cannot hide a stall.
-const LONG: u64 = 6500;
+const LONG_MS: u64 = 6500;
 
+/// What scenes are played on.
 pub struct Stage<'a> {
     pub cluster: &'a mut Cluster,
-    pub record: &'a Path,
+    pub recording: &'a Path,
     pub clock: Clock,
     pub random: Rng,
 }
@@ -81,7 +82,7 @@ impl Stage<'_> {
             Scene::Calm => rest(10_000),
             Scene::KillTwo => {
                 self.cluster.signal(Node, &[first, second], Signal::KILL)?;
-                self.hold("two nodes killed, back with empty disks", Harm::Cluster, &[], LONG)?;
+                self.hold("two nodes killed, back with empty disks", Harm::Cluster, &[], LONG_MS)?;
                 [first, second]
                     .into_iter()
                     .try_for_each(|machine| fs::remove_dir_all(self.cluster.disk(machine)))?;
@@ -91,32 +92,32 @@ impl Stage<'_> {
                 let gap = self.random.u64(100..700);
                 self.hold("node killed", Harm::Cluster, &[], gap)?;
                 self.cluster.signal(Node, &[second], Signal::KILL)?;
-                self.hold("second node killed in the failover", Harm::Cluster, &[], LONG)?;
+                self.hold("second node killed in the failover", Harm::Cluster, &[], LONG_MS)?;
             }
             Scene::OldDisk => self.restart_with_old_disk(first)?,
             Scene::Pause => {
                 self.cluster.signal(Node, victims, Signal::STOP)?;
-                let length = if self.random.bool() { LONG } else { self.random.u64(300..2500) };
+                let length = if self.random.bool() { LONG_MS } else { self.random.u64(300..2500) };
                 self.hold("nodes paused", Harm::Cluster, &[], length)?;
                 self.cluster.signal(Node, victims, Signal::CONT)?;
             }
             Scene::KillEtcdLeader => {
                 self.cluster.signal(Etcd, &[self.cluster.etcd_leader()?], Signal::KILL)?;
                 self.cluster.signal(Node, &[first], Signal::KILL)?;
-                self.hold("etcd's leader and a node killed", Harm::Cluster, &[], LONG)?;
+                self.hold("etcd's leader and a node killed", Harm::Cluster, &[], LONG_MS)?;
             }
             Scene::PauseEtcdLeader => {
                 let leader = self.cluster.etcd_leader()?;
                 self.cluster.signal(Etcd, &[leader], Signal::STOP)?;
                 self.cluster.signal(Node, &[first], Signal::STOP)?;
-                self.hold("etcd's leader and a node paused", Harm::Cluster, &[], LONG)?;
+                self.hold("etcd's leader and a node paused", Harm::Cluster, &[], LONG_MS)?;
                 self.cluster.signal(Etcd, &[leader], Signal::CONT)?;
                 self.cluster.signal(Node, &[first], Signal::CONT)?;
             }
             Scene::SilenceTwo => {
                 self.cluster.signal(Etcd, &[0, 1], Signal::STOP)?;
                 self.cluster.signal(Node, &[0, 1], Signal::STOP)?;
-                self.hold("two nodes and their members of etcd silent", Harm::Cluster, &[], 2 * LONG)?;
+                self.hold("two nodes and their members of etcd silent", Harm::Cluster, &[], 2 * LONG_MS)?;
                 self.cluster.signal(Etcd, &[0, 1], Signal::CONT)?;
                 self.cluster.signal(Node, &[0, 1], Signal::CONT)?;
             }
@@ -153,13 +154,13 @@ impl Stage<'_> {
     fn note(&self, name: &str, harm: Harm, cut_off: &[usize], from: i64) -> Result<()> {
         let cut_off = cut_off.iter().map(|&machine| machine as u16).collect();
         Fault { name: name.into(), harm, span: self.clock.since(from), cut_off }
-            .append_to(self.record, "cluster")
+            .append_to(self.recording, "cluster")
     }
 
     fn cut(&mut self, name: &str, pairs: &[(usize, usize)], cut_off: &[usize]) -> Result<()> {
         self.cluster.network.cut(pairs)?;
         let from = self.clock.now();
-        rest(LONG + self.random.u64(..3000));
+        rest(LONG_MS + self.random.u64(..3000));
         self.cluster.network.heal()?;
         self.note(name, Harm::Cluster, cut_off, from)
     }
@@ -182,7 +183,7 @@ impl Stage<'_> {
     /// Without etcd the cluster must serve on, until a node fails too.
     fn lose_etcd(&mut self, machines: &[usize]) -> Result<()> {
         self.cluster.signal(Etcd, &machines[..machines.len() / 2 + 1], Signal::KILL)?;
-        self.hold("etcd without a quorum", Harm::Cluster, &[], LONG)?;
+        self.hold("etcd without a quorum", Harm::Cluster, &[], LONG_MS)?;
         let from = self.clock.now();
         self.cluster.signal(Node, &machines[..1], Signal::KILL)?;
         rest(3000);
@@ -200,6 +201,6 @@ impl Stage<'_> {
             self.note("nodes killed, down to three", Harm::Cluster, &[], from)?;
         }
         self.cluster.signal(Node, &[last], Signal::KILL)?;
-        self.hold("only two nodes left", Harm::TooFew, &[], LONG)
+        self.hold("only two nodes left", Harm::TooFew, &[], LONG_MS)
     }
 }

@@ -1,7 +1,7 @@
 //! A worker process: what both kinds share. It stops itself at a step of a commit when a byte on its
 //! standard input names one, and finishes when that input ends.
 
-mod patient;
+mod blocking;
 mod pipeline;
 
 use std::io::Read as _;
@@ -15,14 +15,16 @@ use farline::{Client, CommitStep, Error, Options, Outcome, UpdateId};
 use rustix::process::{Signal, getpid, kill_process};
 
 use crate::crew::Crew;
-use crate::plan::{LIVES, is_patient};
-use crate::record::{Answer, Clock, Event, Heading, MILLISECOND, News, Recorder, Role, SECOND, Span};
+use crate::plan::{is_blocking, worker_of};
+use crate::recording::{
+    Answer, Clock, Event, Heading, MILLISECOND_NS, News, Recorder, Role, SECOND_NS, Span, Waiter,
+};
 use crate::tables::Tables;
 
 /// Shorter waits and pauses are not recorded.
-const NOTABLE: i64 = 200 * MILLISECOND;
+const NOTABLE_NS: i64 = 200 * MILLISECOND_NS;
 /// How long answers are awaited once the run is over.
-const PATIENCE_AT_END: i64 = 20 * SECOND;
+const PATIENCE_AT_END_NS: i64 = 20 * SECOND_NS;
 const NO_STEP: u8 = u8::MAX;
 
 static STOP_AT_STEP: AtomicU8 = AtomicU8::new(NO_STEP);
@@ -36,14 +38,16 @@ struct Worker {
     tables: Tables,
     recorder: Recorder,
     socket: UdpSocket,
+    /// The workers that it passes acknowledgements to.
     peers: Vec<SocketAddr>,
+    /// Set once the run is over.
     give_up_at: Option<i64>,
 }
 
 pub fn run(crew: Crew, lane: u16, clock: Clock) -> Result<()> {
-    let (shape, worker) = (crew.shape, lane / LIVES);
+    let (shape, worker) = (crew.shape, worker_of(lane));
     let role = Role::Worker { machine: crew.machine, lane };
-    let recorder = Recorder::create(&crew.record, Heading { shape, role, clock })?;
+    let recorder = Recorder::create(&crew.recording, Heading { shape, role, clock })?;
     thread::spawn(take_orders);
     let watching = recorder.clone();
     thread::spawn(move || watch_for_pauses(&watching, clock));
@@ -51,7 +55,7 @@ pub fn run(crew: Crew, lane: u16, clock: Clock) -> Result<()> {
     let socket = UdpSocket::bind(("0.0.0.0", crew.port + worker))?;
     socket.set_nonblocking(true)?;
     let peers = (0..shape.workers())
-        .filter(|&other| other != worker && !is_patient(other))
+        .filter(|&other| other != worker && !is_blocking(other))
         .map(|other| {
             let host = crew.hosts[usize::from(other / shape.workers_each)].as_str();
             (host, crew.port + other).to_socket_addrs()?.find(SocketAddr::is_ipv4).context("no address")
@@ -70,9 +74,9 @@ pub fn run(crew: Crew, lane: u16, clock: Clock) -> Result<()> {
     };
     client.set_timeout(timeout_of(lane));
     let mut this = Worker { crew, lane, clock, client, tables, recorder, socket, peers, give_up_at: None };
-    this.note_wait(began, false);
-    if is_patient(worker) {
-        patient::run(&mut this)?;
+    this.note_wait(began, Waiter::Read);
+    if is_blocking(worker) {
+        blocking::run(&mut this)?;
     } else {
         pipeline::run(&mut this)?;
     }
@@ -82,7 +86,7 @@ pub fn run(crew: Crew, lane: u16, clock: Clock) -> Result<()> {
 
 /// Half of the workers give up early, so that failovers end in `TimedOut` and `Unknown`.
 fn timeout_of(lane: u16) -> Duration {
-    if lane / LIVES % 2 == 1 { Duration::from_millis(700) } else { Options::default().timeout }
+    if worker_of(lane) % 2 == 1 { Duration::from_millis(700) } else { Options::default().timeout }
 }
 
 fn connect(crew: &Crew) -> farline::Result<(Client, Tables)> {
@@ -111,7 +115,7 @@ fn watch_for_pauses(recorder: &Recorder, clock: Clock) {
     loop {
         thread::sleep(Duration::from_millis(10));
         let span = clock.since(last);
-        if span.to - span.from > NOTABLE {
+        if span.to - span.from > NOTABLE_NS {
             recorder.note(&Event::Frozen(span));
         }
         last = span.to;
@@ -126,16 +130,16 @@ impl Worker {
 
     fn must_give_up(&mut self) -> bool {
         let now = self.clock.now();
-        self.is_ending() && now > *self.give_up_at.get_or_insert(now + PATIENCE_AT_END)
+        self.is_ending() && now > *self.give_up_at.get_or_insert(now + PATIENCE_AT_END_NS)
     }
 
-    fn note_wait(&self, from: i64, update: bool) {
-        self.note_span(self.clock.since(from), update);
+    fn note_wait(&self, from: i64, waiter: Waiter) {
+        self.note_span(self.clock.since(from), waiter);
     }
 
-    fn note_span(&self, span: Span, update: bool) {
-        if span.to - span.from > NOTABLE {
-            self.recorder.note(&Event::Stall { span, update });
+    fn note_span(&self, span: Span, waiter: Waiter) {
+        if span.to - span.from > NOTABLE_NS {
+            self.recorder.note(&Event::Stall { span, waiter });
         }
     }
 

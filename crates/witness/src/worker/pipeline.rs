@@ -8,12 +8,12 @@ use farline::{Comparison, Completion, Records, Update, UpdateId};
 
 use super::Worker;
 use crate::plan::{GATES, Plan};
-use crate::record::{Answer, Attempt, Event, MILLISECOND};
+use crate::recording::{Answer, Attempt, Event, MILLISECOND_NS, Waiter};
 use crate::tables::gate_id;
 
-const READ_EVERY: i64 = 2 * MILLISECOND;
-const TELL_EVERY: i64 = 5 * MILLISECOND;
-const MOST_READS: usize = 64;
+const READ_EVERY_NS: i64 = 2 * MILLISECOND_NS;
+const TELL_EVERY_NS: i64 = 5 * MILLISECOND_NS;
+const READS_MAX: usize = 64;
 
 /// How far this worker is in one book.
 #[derive(Clone, Default)]
@@ -59,7 +59,7 @@ pub fn run(worker: &mut Worker) -> Result<()> {
             pipeline.read_if_room(news.book)?;
         }
         let now = pipeline.worker.clock.now();
-        if now - last_read > READ_EVERY {
+        if now - last_read > READ_EVERY_NS {
             last_read = now;
             pipeline.read_if_room(fastrand::u16(..book_count))?;
         }
@@ -137,13 +137,13 @@ impl Pipeline<'_> {
         }
         let progress = &mut self.books[usize::from(book)];
         if let Some(since) = progress.waiting_since.take() {
-            self.worker.note_wait(since, true);
+            self.worker.note_wait(since, Waiter::Update);
         }
         match answer {
             Answer::Committed => {
                 (progress.committed, progress.refusals) = (progress.committed + 1, 0);
                 let now = self.worker.clock.now();
-                if now - self.last_told > TELL_EVERY {
+                if now - self.last_told > TELL_EVERY_NS {
                     self.last_told = now;
                     self.worker.tell(book, progress.committed);
                 }
@@ -158,7 +158,7 @@ impl Pipeline<'_> {
     }
 
     fn read_if_room(&mut self, book: u16) -> Result<()> {
-        if self.reads.len() < MOST_READS && !self.worker.is_ending() {
+        if self.reads.len() < READS_MAX && !self.worker.is_ending() {
             self.read(book, false, None)?;
         }
         Ok(())
@@ -188,18 +188,18 @@ impl Pipeline<'_> {
         let worker = &*self.worker;
         let read = worker.tables.summarise(book, pick, worker.clock.since(sent), &records);
         worker.recorder.note(&Event::Read(read));
-        worker.note_wait(waiting_since, false);
+        worker.note_wait(waiting_since, Waiter::Read);
         self.books[usize::from(book)].gates = worker.tables.gates_in(&records);
         if then_update { self.update(book) } else { Ok(()) }
     }
 
     /// What never ended counts with its whole wait.
     fn abandon_the_rest(&self) {
-        self.reads.values().for_each(|read| self.worker.note_wait(read.waiting_since, false));
+        self.reads.values().for_each(|read| self.worker.note_wait(read.waiting_since, Waiter::Read));
         for (book, progress) in (0..).zip(&self.books) {
             if let Some(since) = progress.waiting_since {
                 self.note_attempt(book, Answer::InDoubt, false);
-                self.worker.note_wait(since, true);
+                self.worker.note_wait(since, Waiter::Update);
             }
         }
     }

@@ -1,4 +1,6 @@
-//! The record of a run: a file of events for each client, and files of faults, as JSON lines.
+//! The recording of a run: a file of events for each client, in postcard's encoding, and files of faults, as JSON lines.
+//!
+//! Every time in it is in Unix nanoseconds.
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{BufWriter, Write};
@@ -11,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::plan::Shape;
 
-pub const MILLISECOND: i64 = 1_000_000;
-pub const SECOND: i64 = 1000 * MILLISECOND;
+pub const MILLISECOND_NS: i64 = 1_000_000;
+pub const SECOND_NS: i64 = 1000 * MILLISECOND_NS;
 
 /// Unix nanoseconds that never jump. Processes that share `offset` on one machine agree exactly.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]
@@ -22,7 +24,7 @@ pub struct Clock {
 
 fn nanoseconds(clock: ClockId) -> i64 {
     let time = clock_gettime(clock);
-    time.tv_sec * SECOND + time.tv_nsec
+    time.tv_sec * SECOND_NS + time.tv_nsec
 }
 
 impl Clock {
@@ -57,6 +59,7 @@ pub enum Role {
     Restored,
 }
 
+/// The start of a client's file.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 pub struct Heading {
     pub shape: Shape,
@@ -91,6 +94,7 @@ pub struct Attempt {
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Read {
     pub book: u16,
+    /// Fixes its `Selection`.
     pub pick: u16,
     /// When the state was chosen: the read itself, or the call that gave its snapshot.
     pub span: Span,
@@ -98,6 +102,7 @@ pub struct Read {
     pub snapshot: Option<u32>,
     /// Each lane that has committed anything, and how much.
     pub counts: Box<[(u16, u32)]>,
+    /// For each of its pages, the update that wrote it.
     pub authors: Box<[u64]>,
     /// A hash of all words of the gates, cells and pages.
     pub digest: u64,
@@ -111,10 +116,18 @@ pub struct News {
     pub number: u32,
 }
 
+/// What waited.
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
+pub enum Waiter {
+    Read,
+    Update,
+}
+
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub enum Event {
     Attempt(Attempt),
     Read(Read),
+    /// Another worker passed on an acknowledgement.
     Heard {
         news: News,
         at: i64,
@@ -122,7 +135,7 @@ pub enum Event {
     /// A long wait for a real answer, through any number of timeouts.
     Stall {
         span: Span,
-        update: bool,
+        waiter: Waiter,
     },
     /// This process did not run.
     Frozen(Span),
@@ -189,11 +202,11 @@ impl Recorder {
     }
 
     pub fn note(&self, event: &Event) {
-        postcard::to_io(event, &mut *self.0.lock().unwrap()).expect("the record cannot be written");
+        postcard::to_io(event, &mut *self.0.lock().unwrap()).expect("the recording cannot be written");
     }
 
     pub fn flush(&self) {
-        self.0.lock().unwrap().flush().expect("the record cannot be written");
+        self.0.lock().unwrap().flush().expect("the recording cannot be written");
     }
 
     pub fn finish(&self) {
@@ -202,6 +215,7 @@ impl Recorder {
     }
 }
 
+/// One client's file, read back.
 #[derive(Clone)]
 pub struct Log {
     pub heading: Heading,
@@ -233,14 +247,14 @@ impl Log {
 }
 
 #[derive(Clone)]
-pub struct Record {
+pub struct Recording {
     pub shape: Shape,
     pub logs: Vec<Log>,
     pub faults: Vec<Fault>,
 }
 
-impl Record {
-    pub fn load(directory: &Path) -> Result<Record> {
+impl Recording {
+    pub fn load(directory: &Path) -> Result<Recording> {
         let (mut logs, mut faults) = (Vec::new(), Vec::<Fault>::new());
         let mut paths =
             fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
@@ -257,13 +271,13 @@ impl Record {
                 _ => {}
             }
         }
-        let shape = logs.first().context("there is no record here")?.heading.shape;
+        let shape = logs.first().context("there is no recording here")?.heading.shape;
         ensure!(logs.iter().all(|log| log.heading.shape == shape), "these files are of different runs");
         faults.sort_by_key(|fault| fault.span.from);
-        Ok(Record { shape, logs, faults })
+        Ok(Recording { shape, logs, faults })
     }
 
-    /// Writes a far smaller record, which has all that concerns one book.
+    /// Writes a far smaller recording, which has all that concerns one book.
     pub fn write_excerpt(&self, book: u16, directory: &Path) -> Result<()> {
         for log in &self.logs {
             let recorder = Recorder::create(directory, log.heading)?;

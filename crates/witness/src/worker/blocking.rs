@@ -7,13 +7,14 @@ use farline::{Error, Outcome, Snapshot, UpdateId};
 
 use super::Worker;
 use crate::plan::{Plan, WHOLE_BOOK};
-use crate::record::{Answer, Attempt, Event, Read, SECOND, Span};
+use crate::recording::{Answer, Attempt, Event, Read, SECOND_NS, Span, Waiter};
 use crate::tables::gate_id;
 
 /// Transactions keep to so few books that they meet.
 const BOOKS: u16 = 2;
-const KEEP_FOR: i64 = 15 * SECOND;
+const KEEP_FOR_NS: i64 = 15 * SECOND_NS;
 
+/// A snapshot, with its number in the recording and the time of the call that gave it.
 #[derive(Clone, Copy)]
 struct Held {
     snapshot: Snapshot,
@@ -25,6 +26,7 @@ pub fn run(worker: &mut Worker) -> Result<()> {
     let books = worker.crew.shape.books;
     let mut committed = vec![0; BOOKS.min(books).into()];
     let mut kept: Option<Held> = None;
+    // A round numbers two snapshots: that of its read, and perhaps a kept one.
     for round in (0..).step_by(2) {
         let book = fastrand::u16(..BOOKS.min(books));
         if worker.is_ending() || !transact(worker, book, &mut committed[usize::from(book)]) {
@@ -33,8 +35,8 @@ pub fn run(worker: &mut Worker) -> Result<()> {
         if let Some(free) = read_latest(worker, book, round) {
             read_at(worker, free, book);
         }
-        kept = kept.filter(|held| worker.clock.now() - held.taken.to < KEEP_FOR).or_else(|| {
-            let (snapshot, taken) = persist(worker, true, |worker| worker.client.snapshot())?;
+        kept = kept.filter(|held| worker.clock.now() - held.taken.to < KEEP_FOR_NS).or_else(|| {
+            let (snapshot, taken) = persist(worker, Waiter::Update, |worker| worker.client.snapshot())?;
             Some(Held { snapshot, number: round + 1, taken })
         });
         kept = kept.filter(|&held| read_at(worker, held, fastrand::u16(..books)));
@@ -45,7 +47,7 @@ pub fn run(worker: &mut Worker) -> Result<()> {
 /// Repeats a call that times out. Gives its result, and the time of the try that worked.
 fn persist<T>(
     worker: &mut Worker,
-    update: bool,
+    waiter: Waiter,
     mut call: impl FnMut(&mut Worker) -> farline::Result<T>,
 ) -> Option<(T, Span)> {
     let began = worker.clock.now();
@@ -58,21 +60,21 @@ fn persist<T>(
                 break None;
             }
             // Asking for a snapshot is a change too, if a harmless one.
-            Err(Error::Unknown { .. }) if update => {}
+            Err(Error::Unknown { .. }) if waiter == Waiter::Update => {}
             Err(error) => worker.note_error(&error),
         }
         if worker.must_give_up() {
             break None;
         }
     };
-    worker.note_wait(began, update);
+    worker.note_wait(began, waiter);
     result
 }
 
 fn read_latest(worker: &mut Worker, book: u16, number: u32) -> Option<Held> {
     let pick = fastrand::u16(..);
     let (records, taken) =
-        persist(worker, false, |worker| worker.client.read_set(worker.tables.select(book, pick)))?;
+        persist(worker, Waiter::Read, |worker| worker.client.read_set(worker.tables.select(book, pick)))?;
     let read = worker.tables.summarise(book, pick, taken, &records);
     worker.recorder.note(&Event::Read(Read { snapshot: Some(number), ..read }));
     Some(Held { snapshot: records.snapshot(), number, taken })
@@ -82,7 +84,7 @@ fn read_latest(worker: &mut Worker, book: u16, number: u32) -> Option<Held> {
 fn read_at(worker: &mut Worker, held: Held, book: u16) -> bool {
     let pick = if fastrand::u8(..8) == 0 { WHOLE_BOOK } else { fastrand::u16(..) };
     let call = |worker: &mut Worker| worker.client.read_at(held.snapshot, worker.tables.select(book, pick));
-    let Some((records, _)) = persist(worker, false, call) else { return false };
+    let Some((records, _)) = persist(worker, Waiter::Read, call) else { return false };
     let read = worker.tables.summarise(book, pick, held.taken, &records);
     worker.recorder.note(&Event::Read(Read { snapshot: Some(held.number), ..read }));
     true
@@ -111,7 +113,7 @@ fn transact(worker: &mut Worker, book: u16, committed: &mut u32) -> bool {
             }
             Ok(Outcome::Committed)
         });
-        waits.into_iter().for_each(|span| worker.note_span(span, true));
+        waits.into_iter().for_each(|span| worker.note_span(span, Waiter::Update));
         let (answer, asked_later) = match worker.interpret(result) {
             Ok(answer) => (answer, false),
             Err(update) => (await_outcome(worker, update), true),
@@ -121,7 +123,7 @@ fn transact(worker: &mut Worker, book: u16, committed: &mut u32) -> bool {
         let attempt = Attempt { book, number, bounds, span: worker.clock.since(sent), answer, asked_later };
         worker.recorder.note(&Event::Attempt(attempt));
         if answer != Answer::NeverHappened || worker.must_give_up() {
-            worker.note_wait(waiting_since, true);
+            worker.note_wait(waiting_since, Waiter::Update);
             if answer == Answer::Committed {
                 *committed = number;
                 worker.tell(book, number);
