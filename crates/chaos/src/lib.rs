@@ -49,7 +49,7 @@ pub struct Settings {
     pub seed: u64,
     /// The most that the workers are given, in all.
     pub operations_per_s: u32,
-    /// The kinds of fault to choose from. None means all.
+    /// The kinds of fault to choose from. If it is empty, all.
     pub bursts: Vec<Burst>,
     /// Once this is set, no new fault begins.
     pub interrupted: Arc<AtomicBool>,

@@ -81,9 +81,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
     settings.validate(part)?;
     eprintln!("seed {}", settings.seed);
 
-    let session = arguments.cluster.open_or_temporary()?;
+    let cluster = arguments.cluster.open_or_temporary()?;
     let launcher = Launcher::this_program(&["bench-worker"])?;
-    let Some(report) = bench::run(session.name(), &settings, part, &launcher)? else {
+    let Some(report) = bench::run(cluster.name(), &settings, part, &launcher)? else {
         eprintln!("part {part} is done; part 0 prints the figures");
         if json {
             println!("{}", serde_json::json!({ "part": part }));

@@ -10,6 +10,7 @@ use farline_workloads::interruption;
 use farline_workloads::louvain::{self, Options, Planted, Source, Summary};
 use farline_workloads::workers::Launcher;
 
+use crate::arguments::new_seed;
 use crate::cluster::ClusterArguments;
 
 #[derive(clap::Args)]
@@ -71,7 +72,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let planted = Planted {
         vertices: generated.vertices,
         edges: generated.edges.unwrap_or(15 * u64::from(generated.vertices)),
-        seed: generated.seed.unwrap_or_else(|| fastrand::u64(..)),
+        seed: generated.seed.unwrap_or_else(new_seed),
     };
     if let Some(path) = generated.write_graph {
         eprintln!("writing {planted}");
@@ -82,10 +83,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
         ensure!(path.exists(), "there is no file {}", path.display());
     }
 
-    let session = cluster.open_or_temporary()?;
+    let cluster = cluster.open_or_temporary()?;
     let half_the_cores = std::thread::available_parallelism().map_or(0, |cores| cores.get() / 2);
     let options = Options {
-        cluster: session.name().to_owned(),
+        cluster: cluster.name().to_owned(),
         run: parts.run.unwrap_or_else(|| format!("{:08x}", fastrand::u32(..))),
         source: graph.map_or(Source::Planted(planted), Source::File),
         out,

@@ -115,7 +115,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Chaos(arguments) => chaos::run(arguments),
         Command::ChaosWorker => farline_chaos::run_worker(),
         Command::Janitor(arguments) => janitor::run(arguments),
-        Command::LouvainWorker => farline_workloads::louvain::work(),
+        Command::LouvainWorker => farline_workloads::louvain::run_worker(),
     };
     result.map(|()| ExitCode::SUCCESS)
 }

@@ -85,8 +85,8 @@ impl Connection {
                 Some(Found::Founders(0)) => reason = "none of its nodes has started".into(),
                 Some(Found::Founders(count)) => reason = format!("only {count} of its nodes have started"),
                 Some(Found::Garbage(error)) => return Err(fail(&error)),
-                Some(Found::Nothing(error)) if remembered.is_empty() => reason = error,
-                Some(Found::Nothing(error)) => break (remembered, Some(error), None),
+                Some(Found::Unreadable(error)) if remembered.is_empty() => reason = error,
+                Some(Found::Unreadable(error)) => break (remembered, Some(error), None),
                 None if remembered.is_empty() || clock.now() < asked + REGISTER_PATIENCE => {}
                 None => break (remembered, Some(reason), Some(lookup)),
             }
@@ -172,6 +172,7 @@ impl Connection {
     fn find_nodes_again(&mut self) {
         if self.session.needs_introduction() {
             self.lookup = self.lookup.take().or_else(|| Lookup::start(&self.name).ok());
+            // This keeps the addresses, and has the session try them for another while before it asks again.
             self.session.introduce(Vec::new());
         }
         let Some(found) = self.lookup.as_ref().and_then(|lookup| lookup.answer(Duration::ZERO)) else {
@@ -184,7 +185,7 @@ impl Connection {
                 None
             }
             Found::Founders(_) => None,
-            Found::Garbage(reason) | Found::Nothing(reason) => Some(reason),
+            Found::Garbage(reason) | Found::Unreadable(reason) => Some(reason),
         };
     }
 

@@ -15,7 +15,7 @@ pub(crate) enum Found {
     /// It holds something else than a map, as this explains.
     Garbage(String),
     /// It could not be read, for this reason.
-    Nothing(String),
+    Unreadable(String),
 }
 
 /// Its thread ends once it has been dropped.
@@ -55,6 +55,6 @@ fn find(name: &ClusterName, register: &mut Register) -> Found {
         Ok(Some(Ok(registered))) => Found::Founders(registered.founders.len()),
         Ok(None) => Found::Founders(0),
         Ok(Some(Err(error))) => Found::Garbage(error.to_string()),
-        Err(error) => Found::Nothing(error.to_string()),
+        Err(error) => Found::Unreadable(error.to_string()),
     }
 }

@@ -93,6 +93,7 @@ impl Client {
         self.await_answer(token).map(drop)
     }
 
+    /// Whether any node has yet to back all of a new table with real memory.
     pub(crate) fn is_touching_memory(&mut self) -> bool {
         let map = self.description().map.clone();
         self.reports(&map.members).into_iter().flatten().any(|report| report.untouched_bytes > 0)

@@ -38,6 +38,7 @@ impl Registrar {
         self.requests.send(Some(value)).expect("the registrar runs as long as the node");
     }
 
+    /// An answer is what the register holds, or `None` if it could not be used.
     pub fn next_answer(&self) -> Option<Option<Registered>> {
         self.answers.try_recv().ok()
     }

@@ -40,9 +40,6 @@ impl Etcd {
         // At most one copy succeeds, and it need not be the first to be answered.
         let Answer { mut body, mut other_copies } = self.members.ask("txn", request)?;
         while body["succeeded"] != true {
-            if other_copies.are_accounted_for() {
-                return Ok(None);
-            }
             match other_copies.next_answer() {
                 Some(next) => body = next,
                 None if other_copies.are_accounted_for() => return Ok(None),

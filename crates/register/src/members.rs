@@ -122,9 +122,9 @@ impl Members {
 }
 
 impl OtherCopies {
-    /// The next answer that one of them gets, unless that takes long.
+    /// The next answer that one of them gets, unless none is in doubt or that takes long.
     pub(crate) fn next_answer(&mut self) -> Option<Value> {
-        loop {
+        while self.in_doubt > 0 {
             match self.replies.recv_timeout(self.patience).ok()?.result {
                 Ok(body) => {
                     self.in_doubt -= 1;
@@ -133,6 +133,7 @@ impl OtherCopies {
                 Err(failure) => self.in_doubt -= usize::from(failure.was_never_sent),
             }
         }
+        None
     }
 
     pub(crate) fn are_accounted_for(&self) -> bool {

@@ -7,26 +7,16 @@ use crate::Fault;
 pub struct AgentCounters {
     /// Requests answered, faults included.
     pub requests: u64,
-    /// Calls received.
-    pub calls: u64,
     /// Lines fetched by READs.
     pub lines_read: u64,
-    /// Lines landed by WRITEs.
-    pub lines_written: u64,
-    /// CASes, whether or not they swapped.
-    pub compare_and_swaps: u64,
     /// READs of several lines, each of which fetched them in a random order.
     pub reads_shuffled: u64,
     /// READs that left lines to be fetched late, and WRITEs that paused between lines.
     pub gaps_opened: u64,
-    /// Gaps that were stretched by a pause.
-    pub gaps_stretched: u64,
     /// WRITEs held back.
     pub writes_held: u64,
     /// Requests and held-back WRITEs stopped because their key was not granted.
     pub keys_rejected: u64,
-    /// Requests and held-back WRITEs stopped because their queue had a successor.
-    pub superseded: u64,
     /// Requests and frames refused as malformed or out of bounds.
     pub invalid: u64,
     /// Connections that proved that they know the secret.
@@ -49,7 +39,7 @@ impl AgentCounters {
             Fault::KeyRejected => self.keys_rejected += 1,
             Fault::Invalid(_) => self.invalid += 1,
             Fault::Denied(_) => self.links_denied += 1,
-            Fault::Broken(_) => self.superseded += 1,
+            Fault::Broken(_) => {}
         }
     }
 }

@@ -65,7 +65,6 @@ impl Executor {
                 outbound.push(header, &answer);
                 return Ok(None);
             }
-            self.lines.counters.gaps_stretched += 1;
             let (targets, late) = (std::mem::take(&mut self.targets), std::mem::take(&mut self.lines.late));
             Ok(Some(Parked { due: Instant::now() + duration, key: claim.key, header, answer, targets, late }))
         });

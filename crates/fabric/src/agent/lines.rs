@@ -187,7 +187,6 @@ impl Lines {
             }
             let (offset, part) = span.part(line);
             target.region.write_words(offset, &words[part]);
-            self.counters.lines_written += 1;
         }
         Ok(pass)
     }
@@ -208,7 +207,6 @@ impl Lines {
             }
         }
         self.doorbell_due |= target.has_doorbell;
-        self.counters.compare_and_swaps += offsets.len() as u64;
     }
 
     /// The coin keeps the pause from always falling in a request's first gap.
@@ -218,7 +216,6 @@ impl Lines {
     }
 
     fn stretch<'a>(&mut self, pass: Pass<'a>) -> Result<Pass<'a>, Fault> {
-        self.counters.gaps_stretched += 1;
         pass.step_out(|| linger(self.pause.take().unwrap_or_default()))
     }
 }

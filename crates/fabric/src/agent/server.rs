@@ -272,7 +272,6 @@ impl Worker {
     }
 
     fn pass_on_call(&mut self, token: usize, header: Header, message: &[u64]) -> Result<(), Fault> {
-        self.executor.lines.counters.calls += 1;
         let mut calls = lock(&self.shared.calls);
         if calls.len() >= CALLS_MAX {
             return Err(Fault::Broken(format!("the node has {CALLS_MAX} calls waiting already")));

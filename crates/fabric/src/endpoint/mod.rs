@@ -34,8 +34,10 @@ pub struct Endpoint {
     secret: Secret,
     waker: Option<Waker>,
     remotes: Vec<Remote>,
+    /// The relay to use. The link may still be to an earlier one, until all that went that way is answered.
     relay_address: Option<SocketAddr>,
     relay_link: Option<Link>,
+    /// When it last failed, and when it last sent anything.
     relay_failed: Option<Instant>,
     relay_heard: Option<Instant>,
     relay_trial: Option<Trial>,

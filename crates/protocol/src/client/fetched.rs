@@ -43,7 +43,7 @@ pub(super) struct Entry {
 }
 
 impl Entry {
-    /// Its start is set when the round is sealed.
+    /// Its start is set when the round is prepared.
     #[inline]
     pub fn new(place: Place) -> Entry {
         Entry { start: 0, table: place.table, record_bytes: place.record_bytes }

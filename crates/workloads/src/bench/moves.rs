@@ -16,8 +16,6 @@ use super::tally::Count;
 const READ_SIZES: [usize; 3] = [6, 7, 7];
 /// In `hot-total`, one move in this many goes to the hot community.
 const HOT_PERIOD: u32 = 4;
-/// Waking for every arrival would cost more than the arrival. Its wait still runs from when it was due.
-const SLEEP_MIN_NS: u64 = 1_000_000;
 
 #[derive(Clone, Copy, Default)]
 struct Visit {
@@ -87,8 +85,8 @@ impl Moves {
         }
     }
 
-    /// Starts all that is due and has room. Returns when the next is due, if there is room for it.
-    pub fn start_due(&mut self, driver: &mut Driver) -> Result<Option<u64>> {
+    /// Starts all that is due and has room.
+    pub fn start_due(&mut self, driver: &mut Driver) -> Result<()> {
         driver.record_moves(std::mem::take(&mut self.committed));
         // Operations end in about the order that they start, so all that is kept by tag is then met in order.
         self.free_tags.sort();
@@ -97,7 +95,7 @@ impl Moves {
             if let Some(arrivals) = &mut self.arrivals {
                 due_ns = arrivals.due_ns(arrivals.started);
                 if due_ns > driver.now_ns {
-                    return Ok(Some(due_ns.max(driver.now_ns + SLEEP_MIN_NS)));
+                    break;
                 }
                 arrivals.started += 1;
             }
@@ -107,7 +105,7 @@ impl Moves {
                 _ => self.start_visit(driver, tag, due_ns)?,
             }
         }
-        Ok(None)
+        Ok(())
     }
 
     fn start_visit(&mut self, driver: &mut Driver, tag: usize, due_ns: u64) -> Result<()> {

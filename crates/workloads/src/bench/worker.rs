@@ -23,10 +23,9 @@ use crate::workers::Parent;
 pub const DRAIN_NS: u64 = 6 * SECOND_NS;
 /// A worker that is killed takes at most this much of its figures with it.
 const REPORT_PERIOD_NS: u64 = 100 * MILLISECOND_NS;
-/// The longest that a poll may keep a probe from starting.
+/// The longest that a poll may keep a probe or an open loop's arrival from starting. Waking for every arrival
+/// would cost more than the arrival, whose wait still runs from when it was due.
 const POLL_MAX_NS: u64 = MILLISECOND_NS;
-/// An open loop gathers arrivals for this long, and counts it in their waits, so as not to spin.
-const POLL_MIN_NS: u64 = MILLISECOND_NS / 10;
 /// A commit takes several trips, and each waits for a poll. Polling more often makes messages too small.
 const ANSWERS_PER_POLL: usize = 500;
 
@@ -92,11 +91,8 @@ fn work(parent: &mut Parent<Order, Progress>, assignment: &Assignment) -> Result
 
     let mut report_ns = driver.now_ns;
     loop {
-        let mut until_ns = driver.now_ns + POLL_MAX_NS;
         if let Some(moves) = &mut moves {
-            if let Some(due_ns) = moves.start_due(&mut driver)? {
-                until_ns = due_ns.clamp(driver.now_ns + POLL_MIN_NS, until_ns);
-            }
+            moves.start_due(&mut driver)?;
             if !driver.is_running() {
                 moves.abandon_backlog(&mut driver, schedule.end_ns);
             }
@@ -112,7 +108,7 @@ fn work(parent: &mut Parent<Order, Progress>, assignment: &Assignment) -> Result
             report_ns = driver.now_ns + REPORT_PERIOD_NS;
         }
 
-        driver.poll(until_ns)?;
+        driver.poll(driver.now_ns + POLL_MAX_NS)?;
         for _ in 0..ANSWERS_PER_POLL {
             let Some((tag, answer)) = driver.next_answer() else { break };
             match &mut moves {

@@ -1,7 +1,7 @@
 //! Multi-level Louvain community detection, with every label and total in the store.
 //!
 //! A run has one *part* on each machine: a parent process ([`run`]) that reads its share of the
-//! edges, and its workers ([`work`]). They meet only in the store, so machines need no shared disk.
+//! edges, and its workers ([`run_worker`]). They meet only in the store, so machines need no shared disk.
 //!
 //! | file | role |
 //! | --- | --- |
@@ -34,7 +34,7 @@ use serde::{Deserialize, Serialize};
 
 pub use part::run;
 pub use planted::Planted;
-pub use worker::work;
+pub use worker::run_worker;
 
 /// Where the graph comes from.
 #[derive(Clone, Debug)]

@@ -57,7 +57,7 @@ pub fn group_name(prefix: &str) -> String {
 }
 
 /// Runs this process as a worker of the [`run`](super::run) that started it.
-pub fn work() -> Result<()> {
+pub fn run_worker() -> Result<()> {
     let mut parent = Parent::<Order, Report>::attach()?;
     let order = parent.receive()?;
     let report = match detect(order, &mut parent) {

@@ -13,7 +13,7 @@ use crate::message::{self, Answer, Order, Question};
 use crate::table::Place;
 use crate::tags::{self, Label};
 use farline_fabric::{Fault, Outbox};
-use round::{Progress, Recent, Round};
+use round::{Added, Progress, Round};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -29,7 +29,8 @@ const LONG_READ_WORDS: usize = 1 << 19;
 /// Buffers up to this size are used again, once the caller has let go of their records.
 const SPARE_BUFFER_WORDS_MAX: usize = 1 << 21;
 const SPARE_BUFFERS_MAX: usize = 16;
-/// A first trip that has taken this long no longer holds the next round back.
+/// A first trip that has taken this long no longer holds the next round back. Where trips take this
+/// long, reads that need no further one are delivered ahead of their round.
 const LONG_TRIP: Duration = Duration::from_millis(6);
 const PAUSE_AFTER_FAULT: Duration = Duration::from_millis(5);
 
@@ -61,7 +62,7 @@ pub struct Reader {
     rounds: Vec<Round>,
     spare_rounds: Vec<Round>,
     spare_buffers: VecDeque<Arc<Buffer>>,
-    recent: Recent,
+    added: Added,
     /// No later read can be of an earlier state than this.
     closed: CutNumber,
     not_before: Time,
@@ -212,11 +213,11 @@ impl Reader {
             free.and_then(|index| Arc::into_inner(self.spare_buffers.remove(index)?)).unwrap_or_default();
         let at = self.waiting[0].at;
         round.begin(shared, at, self.closed, buffer);
-        self.recent.forget();
-        let fits = |read: &&Read| read.at == at && round.add(read, view.map(), &mut self.recent);
+        self.added.forget();
+        let fits = |read: &&Read| read.at == at && round.add(read, view.map(), &mut self.added);
         let count = self.waiting.iter().take_while(fits).count();
         round.take_reads(self.waiting.drain(..count));
-        round.seal(view.map());
+        round.prepare(view.map());
         round
     }
 

@@ -27,7 +27,8 @@ const WAY_BACK_MAX: Duration = Duration::from_millis(2500);
 /// Or sooner, if a read has waited this long in all, as it may have behind a stalled link.
 const WAIT_MAX: Duration = Duration::from_millis(3800);
 const UNTIMED_TRIPS: u32 = 6;
-const RECENT_BITS: u32 = 11;
+/// [`Added`] has two to this power cells.
+const ADDED_BITS: u32 = 11;
 
 /// How a round stands.
 #[derive(Debug)]
@@ -42,7 +43,7 @@ pub enum Progress {
 
 /// Remembers the entries of recently added records, so that a hot one is fetched once. It may forget.
 #[derive(Debug)]
-pub struct Recent(Box<[Noted; 1 << RECENT_BITS]>);
+pub struct Added(Box<[Noted; 1 << ADDED_BITS]>);
 
 #[derive(Clone, Copy, Debug)]
 struct Noted {
@@ -54,13 +55,13 @@ struct Noted {
 /// No slot has this offset.
 const NOTHING: Noted = Noted { offset: u64::MAX, table: TableId(0), entry: 0 };
 
-impl Default for Recent {
-    fn default() -> Recent {
-        Recent(Box::new([NOTHING; _]))
+impl Default for Added {
+    fn default() -> Added {
+        Added(Box::new([NOTHING; _]))
     }
 }
 
-impl Recent {
+impl Added {
     pub fn forget(&mut self) {
         self.0.fill(NOTHING);
     }
@@ -103,7 +104,7 @@ pub struct Round {
     /// How many trips it has made, and when the last untimed one ended.
     trips: u32,
     timed_from: Time,
-    /// Its items are entries until the round is sealed, and then starts in the buffer.
+    /// Its items are entries until the round is prepared, and then starts in the buffer.
     fanout: Fanout,
     /// Each entry whose record an earlier one fetches, and that one.
     repeats: Vec<(u32, u32)>,
@@ -145,22 +146,22 @@ impl Round {
 
     /// Adds a read's records, if there is room for them.
     #[inline]
-    pub fn add(&mut self, read: &Read, map: &Map, recent: &mut Recent) -> bool {
+    pub fn add(&mut self, read: &Read, map: &Map, added: &mut Added) -> bool {
         let first = self.buffer.entries.len();
         if first > 0 && first + read.places.len() > ROUND_RECORDS {
             return false;
         }
         self.buffer.entries.extend(read.places.iter().map(|&place| Entry::new(place)));
         let places = read.places.iter().zip(first as u32..);
-        if read.places.len() > recent.0.len() {
+        if read.places.len() > added.0.len() {
             // It would overrun the cells, and pay for each look with few finds.
             places.for_each(|(&place, entry)| {
                 self.fanout.push(map.primary(place.shard), place, place.offset, entry)
             });
         } else {
             for (&place @ Place { offset, table, .. }, entry) in places {
-                let cell = &mut recent.0
-                    [(offset.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> (64 - RECENT_BITS)) as usize];
+                let cell =
+                    &mut added.0[(offset.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> (64 - ADDED_BITS)) as usize];
                 if (cell.offset, cell.table) == (offset, table) {
                     self.repeats.push((entry, cell.entry));
                 } else {
@@ -204,7 +205,7 @@ impl Round {
     }
 
     /// Called when all reads have been added.
-    pub fn seal(&mut self, map: &Map) {
+    pub fn prepare(&mut self, map: &Map) {
         self.lay_out_buffer();
         self.sequencer = map.sequencer();
         if self.at.is_none() {
