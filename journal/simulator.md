@@ -5,8 +5,8 @@
     cargo run --release -p farline-verify -- 0 --count 10000      a range of seeds, with counts of what happened
     cargo run --release -p farline-verify -- 828 --show faults    one seed; also `operations` or `frames`
 
-Ordinary seeds have 3 to 10 nodes. Those from 1,000,000,000 have [large clusters](#large-clusters), and those from
-2,000,000,000 have [slow members](#slow-members), up to 3,000,000,000. The suite runs fixed and new seeds of all three kinds.
+Ordinary seeds have 3 to 10 nodes. The billion from 1,000,000,000 have [large clusters](#large-clusters), the next have
+[slow members](#slow-members), and the next aim at [rare races](#racing-seeds). The suite runs fixed and new seeds of all four kinds.
 
 ## Deciding strict serializability
 
@@ -49,9 +49,6 @@ The tests remove each rule and require harm, since a mere stall might only show 
 
 R2 needs real threads, and is tested in the fabric.
 
-Harm without R1 or R8 has since become much rarer: the first such seeds are now 14,967 and 6,505. We suppose that is because a writer now repeats
-a request after a reset, where it used to be evicted. Their tests try those seeds first. Worlds aimed at the two rules would be sharper.
-
 Eight changes by hand, 2,400 seeds each, before node faults were added: it caught no fence after `applied`, no flush
 after a post, a horizon off by one, joining while verdicts were owed, not abandoning an evicted writer's updates, and
 2.1 s of patience with a writer. It missed no fence before the horizon, which needs a ring to lap within one request.
@@ -61,6 +58,11 @@ now has a story in `crates/protocol/tests/stories/session.rs`, which fails with 
 R7 first failed 1 seed in 2,400, because a cut-off client's reads queued behind others that could not finish. Workers
 that read only from their own machine made it 14 in 1,800. R10 was first taken out by not stopping at Seal, which
 nearly always just kept rebuilds from ending; now the old keys stay in force.
+
+### Racing seeds
+
+Harm without R1 or R8 later became much rarer: the first such ordinary seeds were 14,967 and 6,505. So the seeds from 3,000,000,000 aim at
+those two, and at R7 and R11. Of the first 1,200, these many do harm: 274 without R1, 89 without R7, 26 without R8 and 18 without R11.
 
 ## Bugs that it found
 

@@ -1,7 +1,9 @@
 //! The simulator's seeds: fixed ones, those that ever failed, and a few new ones. With the `sabotage`
 //! feature, also that every rule is needed.
 
-use farline_verify::simulator::{Detail, LARGE_SEEDS, Report, SLUGGISH_SEEDS, Summary, run, sweep};
+use farline_verify::simulator::{
+    Detail, LARGE_SEEDS, RACING_SEEDS, Report, SLUGGISH_SEEDS, Summary, run, sweep,
+};
 use std::ops::Range;
 use std::sync::{Mutex, PoisonError};
 
@@ -67,6 +69,19 @@ fn clusters_with_sluggish_nodes_keep_every_promise() {
 }
 
 #[test]
+fn faults_aimed_at_rare_races_break_no_promise() {
+    let summary = require_range_passes(RACING_SEEDS, 20);
+    for what in [
+        "fault: links fray",
+        "fault: a dead worker's post lands late",
+        "fault: the sequencer dies in mid-cut",
+        "fault: the sequencer is cut off",
+    ] {
+        assert!(summary.counts.contains_key(what), "{summary}\nThis never happened: {what}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let reports: Vec<_> = (0..20).map(quietly).collect();
     let again = std::thread::spawn(|| (0..20).rev().map(quietly).collect::<Vec<_>>()).join().unwrap();
@@ -76,19 +91,17 @@ fn a_seed_replays_exactly() {
 
 #[cfg(feature = "sabotage")]
 mod without {
-    use super::{cores, quietly, sweep};
+    use super::{RACING_SEEDS, cores, quietly, sweep};
     use farline_fabric::rules::Rule;
 
-    const SEEDS_MAX: u64 = 20_000;
-    /// Few seeds need these rules, so the search starts where it last ended. It still covers every seed.
-    const LAST_FOUND: [(Rule, u64); 2] = [(Rule::R1, 14_967), (Rule::R8, 6_505)];
+    const SEEDS_MAX: usize = 20_000;
 
     /// A stall or a panic might only show that the code around the rule expects it. These show harm.
     const HARM: [&str; 3] = ["no serial order", "saw bit", "was acknowledged when"];
 
     fn some_seed_fails(rule: Rule) {
-        let first = LAST_FOUND.iter().find(|(rare, _)| *rare == rule).map_or(0, |&(_, seed)| seed);
-        let summary = sweep((first..SEEDS_MAX).chain(0..first), cores().min(8), 1, |seed| {
+        let seeds = (0..).zip(RACING_SEEDS).flat_map(|(ordinary, racing)| [ordinary, racing]);
+        let summary = sweep(seeds.take(SEEDS_MAX), cores().min(8), 1, |seed| {
             let mut report = rule.without(|| quietly(seed));
             report.violation.take_if(|violation| !HARM.iter().any(|harm| violation.contains(harm)));
             report

@@ -7,6 +7,7 @@ use super::stage::{Event, Health, Machine, ProcessId};
 use super::world::World;
 use farline_protocol::Time;
 use farline_protocol::client::CommitStep;
+use farline_protocol::layout::{BOARD, board};
 use farline_protocol::map::COPIES;
 use farline_protocol::message::Question;
 use std::collections::BTreeSet;
@@ -46,6 +47,14 @@ pub enum Strike {
     LosePeers,
     /// One of those two overlaps with the death of two machines, and all of it counts as one fault.
     StallAndCrashTwo,
+    /// The workers' links are reset in bursts, and what they carried is slow to land.
+    FrayLinks,
+    /// A worker dies as it posts, and the agents get to that only when another writer has its seat.
+    StrandPost,
+    /// The sequencer dies as it sends a cut, so that only some members get it.
+    CrashInMidCut,
+    /// The sequencer's machine is cut off for long enough that the others go on without it.
+    IsolateSequencer,
 }
 
 impl Strike {
@@ -79,6 +88,13 @@ impl Strike {
     };
     pub const ON_LARGE_CLUSTERS: [Strike; 4] =
         [Strike::StallPair, Strike::LosePeers, Strike::StallAndCrashTwo, Strike::StallAndCrashTwo];
+    pub const ON_RARE_RACES: [Strike; 5] = [
+        Strike::FrayLinks,
+        Strike::FrayLinks,
+        Strike::StrandPost,
+        Strike::CrashInMidCut,
+        Strike::IsolateSequencer,
+    ];
 }
 
 /// How a fault ends.
@@ -89,6 +105,7 @@ pub enum Remedy {
     Restart(SocketAddr),
     Reconnect(u64),
     SteadyLinks,
+    MendLinks,
     StartRegister,
     MendRegister,
     /// A lagging link has caught up by itself.
@@ -139,6 +156,19 @@ impl World {
                 self.network.flapping += 1;
                 self.watch.links_failed = true;
                 self.heal_at(until, Remedy::SteadyLinks);
+            }
+            Strike::FrayLinks => {
+                self.disturb("fault: links fray", format_args!("until {until:?}"));
+                self.network.fraying += 1;
+                self.heal_at(until, Remedy::MendLinks);
+            }
+            Strike::StrandPost => return self.strand_post(),
+            Strike::CrashInMidCut => return self.crash_in_mid_cut(),
+            Strike::IsolateSequencer => {
+                let Some(sequencer) = self.sequencer_to_strike() else { return Ok(()) };
+                let until = self.stage.now + self.stage.dice.time(millis(2500), millis(6000));
+                self.stage.diary.count("fault: the sequencer is cut off");
+                self.cut_off(Strike::Isolate, &[self.stage[sequencer].machine], until);
             }
             Strike::StopRegister => {
                 self.disturb("fault: register down", format_args!("until {until:?}"));
@@ -198,6 +228,7 @@ impl World {
             }
             Remedy::Reconnect(fault) => self.network.paths.lower(fault),
             Remedy::SteadyLinks => self.network.flapping -= 1,
+            Remedy::MendLinks => self.network.fraying -= 1,
             Remedy::StartRegister => self.register.outages -= 1,
             Remedy::MendRegister => self.register.flaws -= 1,
         }
@@ -234,6 +265,51 @@ impl World {
             sequencer.filter(|_| self.stage.dice.one_in(3)).or_else(|| self.stage.dice.choice(candidates))?;
         self.stage.diary.add("fault: struck the sequencer", (Some(victim) == sequencer).into());
         Some(victim)
+    }
+
+    /// The sequencer, if it is healthy and the data can survive its failure.
+    fn sequencer_to_strike(&self) -> Option<ProcessId> {
+        let map = self.register.holds.opened.as_ref().filter(|_| self.watch.hurt.len() < 2)?;
+        self.process_of(&map.members[map.sequencer().index()])
+            .filter(|&id| self.stage[id].health == Health::Running)
+    }
+
+    fn strand_post(&mut self) -> Result<(), String> {
+        let posting = |world: &World| {
+            let running = world.workers.values().filter(|worker| world.stage[worker.id].thread_runs());
+            running
+                .filter(|worker| worker.steps_begun.contains(&CommitStep::Post))
+                .map(|worker| worker.id)
+                .next()
+        };
+        self.run_until(millis(200), |world| posting(world).is_some())?;
+        let Some(worker) = posting(self) else { return Ok(()) };
+        self.stage.diary.count("fault: a dead worker's post lands late");
+        let evicted_by = self.stage.now + millis(1200);
+        self.network.strand(&mut self.stage, worker, evicted_by);
+        // Its frames get to the agents first.
+        self.run_for(2 * self.stage.weather.latency)?;
+        self.stop_worker(worker, true);
+        self.run_for(evicted_by - self.stage.now)?;
+        self.start_sprees(1);
+        Ok(())
+    }
+
+    fn crash_in_mid_cut(&mut self) -> Result<(), String> {
+        let Some(sequencer) = self.sequencer_to_strike() else { return Ok(()) };
+        let before = self.latest_cut(sequencer);
+        if self.run_until(millis(200), |world| world.latest_cut(sequencer) != before)?
+            && self.sequencer_to_strike() == Some(sequencer)
+        {
+            self.stage.diary.count("fault: the sequencer dies in mid-cut");
+            self.crash(sequencer, false);
+        }
+        Ok(())
+    }
+
+    /// The number of the last cut that a node has made or been sent.
+    fn latest_cut(&self, node: ProcessId) -> Option<u64> {
+        Some(self.stage[node].memory.as_ref()?.registry().region(BOARD)?.load(board::CUT_HEADING))
     }
 
     fn crash(&mut self, node: ProcessId, whole_machine: bool) {
@@ -353,6 +429,10 @@ impl World {
         let count = if strike == Strike::Isolate && self.stage.dice.one_in(3) { 2 } else { 1 };
         let victims: Vec<_> = (0..count).filter_map(|_| self.victim()).collect();
         let side: Vec<_> = victims.into_iter().map(|node| self.stage[node].machine).collect();
+        self.cut_off(strike, &side, until);
+    }
+
+    fn cut_off(&mut self, strike: Strike, side: &[Machine], until: Time) {
         let dice = &mut self.stage.dice;
         let mut others: Vec<_> = (0..self.plan.nodes_max).map(Machine).chain([paths::WORKERS]).collect();
         others.extend(dice.bool().then_some(REGISTER));
@@ -371,7 +451,7 @@ impl World {
             _ => "fault: machine cut off",
         };
         let fault = self.stage.scheduled;
-        for &near in &side {
+        for &near in side {
             let mut raised: Vec<_> = others.iter().flat_map(|&far| barriers(near, far)).collect();
             raised.dedup();
             self.hurt(what, near, format_args!("{raised:?}"));

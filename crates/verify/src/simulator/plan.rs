@@ -12,6 +12,8 @@ use std::time::Duration;
 pub const LARGE_SEEDS: Range<u64> = 1_000_000_000..2_000_000_000;
 /// The seeds in which half the faults make a node about as slow as the cluster will bear.
 pub const SLUGGISH_SEEDS: Range<u64> = 2_000_000_000..3_000_000_000;
+/// The seeds that aim at the races which R1, R7, R8 and R11 guard against. Others seldom run into those.
+pub const RACING_SEEDS: Range<u64> = 3_000_000_000..4_000_000_000;
 
 /// How the fabric and the machines behave when there is no fault.
 #[derive(Clone, Debug)]
@@ -55,6 +57,12 @@ impl Plan {
             plan.strikes.extend((0..plan.strikes.len()).map(|_| dice.pick(&Strike::ON_LARGE_CLUSTERS)));
         } else if SLUGGISH_SEEDS.contains(&seed) {
             plan.strikes.extend(vec![Strike::HamperNode; plan.strikes.len()]);
+        } else if RACING_SEEDS.contains(&seed) {
+            plan.strikes.extend((0..2 * plan.strikes.len()).map(|_| dice.pick(&Strike::ON_RARE_RACES)));
+            // A race needs many updates under way, and appliers that are well behind their agents.
+            (plan.workers, plan.spree) = (plan.workers + 4, plan.spree * 3);
+            (plan.settings.apply_step_records, plan.settings.applier_lanes) = (1, 1);
+            plan.weather.step = plan.weather.latency * dice.pick(&[2, 8]);
         }
         plan
     }

@@ -24,6 +24,10 @@ use std::time::Duration;
 const SILENCE_LIMIT: Duration = Duration::from_secs(3);
 /// While links flap, one frame in so many has its link reset behind it.
 const FLAPPING_RESET_ONE_IN: u32 = 40;
+/// While links fray, one of a worker's frames in so many starts a burst of resets on its queue.
+const FRAYING_BURST_ONE_IN: u32 = 30;
+/// Twice as many resets as a writer bears in one batch, before it asks to join again.
+const BURST_RESETS_MAX: u32 = 10;
 
 #[derive(Clone, Copy, Debug)]
 pub enum LinkEvent {
@@ -38,6 +42,10 @@ pub struct Network {
     pub paths: Paths,
     /// How many faults keep resetting links.
     pub flapping: usize,
+    /// How many faults reset the workers' links in bursts.
+    pub fraying: usize,
+    /// The resets that are left of each queue's burst.
+    bursts: HashMap<(ProcessId, SocketAddr), u32>,
     links: Vec<Link>,
     /// The latest link of each queue.
     queues: HashMap<(ProcessId, SocketAddr), usize>,
@@ -116,6 +124,23 @@ impl Network {
         link.outward.push_back((arrival, frame));
         if self.flapping > 0 && stage.dice.one_in(FLAPPING_RESET_ONE_IN) {
             self.reset(stage, id);
+        } else if self.fraying > 0 {
+            self.fray(stage, id);
+        }
+    }
+
+    /// A burst makes a writer join again while an earlier batch is on its way into a cut (R8). And the agent
+    /// sits on what it had taken for so long that the writer has come round to that place in its inbox (R1).
+    fn fray(&mut self, stage: &mut Stage, id: usize) {
+        let Link { caller, address, .. } = self.links[id];
+        let resets_left = self.bursts.entry((caller, address)).or_default();
+        if *resets_left == 0 && stage[caller].memory.is_none() && stage.dice.one_in(FRAYING_BURST_ONE_IN) {
+            *resets_left = stage.dice.u32(1..=BURST_RESETS_MAX);
+        }
+        if *resets_left > 0 {
+            *resets_left -= 1;
+            self.reset(stage, id);
+            self.links[id].service.stall(stage.now + lingering(stage));
         }
     }
 
@@ -293,6 +318,13 @@ impl Network {
         }
     }
 
+    /// The agents take what a process has sent, but each leaves it undone until some moment after `until`.
+    pub fn strand(&mut self, stage: &mut Stage, process: ProcessId, until: Time) {
+        for link in self.links.iter_mut().filter(|link| link.caller == process) {
+            link.service.stall(until + lingering(stage));
+        }
+    }
+
     /// Ends a process and closes its links. If its machine has gone dark, nobody is told.
     pub fn bury(&mut self, stage: &mut Stage, process: ProcessId, is_dark: bool) {
         stage[process].health = Health::Dead;
@@ -316,4 +348,9 @@ impl Network {
 /// When a frame that leaves now arrives.
 fn arrival(stage: &mut Stage) -> Time {
     stage.now + stage.weather.latency / 2 + stage.dice.up_to(stage.weather.latency) + stage.hiccup()
+}
+
+/// As long as a busy writer takes for a few batches, or for a few dozen.
+fn lingering(stage: &mut Stage) -> Duration {
+    stage.dice.time(10 * stage.weather.latency, 300 * stage.weather.latency)
 }
