@@ -13,6 +13,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [older-versions.md](older-versions.md): two rings and a horizon, so that a reader never waits.
 - [hot-conditions.md](hot-conditions.md): back-off, turns and a combiner, raced on contended locks.
 - [failover.md](failover.md): the choices in failover that the model leaves open, or that were changed.
+- [salvage.md](salvage.md): going on without a shard's last whole replica, and what a partial one has right.
 - [checkpoints.md](checkpoints.md): holding a state still while updates go on, and restoring it.
 
 **Speed**

@@ -135,8 +135,3 @@ Five nodes on one machine, two workers beside one of them, and two runs of each 
 | out of its peers' reach | 1.68, 1.68 s | 1.66, 1.70 s | direct | through its relay |
 
 The gain on 64 machines has not been measured.
-
-## Not built
-
-The operator's way of going on with a partial replica when a shard's last whole one is lost. The cluster says
-which shards and waits for one of their nodes. The way on is `farline restore`.

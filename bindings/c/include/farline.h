@@ -240,6 +240,9 @@ typedef uint32_t FarlineComparison;
 // A load, a checkpoint or a restore stopped after it had changed something, or may have. It can be run again.
 #define FARLINE_PARTIAL 13
 
+// The record went with its shard's last whole replica, and an operator has given it up. The message names it.
+#define FARLINE_LOST 14
+
 // No operation is over.
 #define FARLINE_COMPLETION_NONE 0
 

@@ -38,6 +38,8 @@ pub const FARLINE_STOPPED: FarlineError = 11;
 pub const FARLINE_BUG: FarlineError = 12;
 /// A load, a checkpoint or a restore stopped after it had changed something, or may have. It can be run again.
 pub const FARLINE_PARTIAL: FarlineError = 13;
+/// The record went with its shard's last whole replica, and an operator has given it up. The message names it.
+pub const FARLINE_LOST: FarlineError = 14;
 
 thread_local! {
     static LAST_MESSAGE: RefCell<CString> = RefCell::default();
@@ -91,6 +93,7 @@ pub(crate) fn report(error: &Error) -> FarlineError {
         Error::Unknown { .. } => FARLINE_UNKNOWN,
         Error::Partial(_) => FARLINE_PARTIAL,
         Error::SnapshotTooOld => FARLINE_SNAPSHOT_TOO_OLD,
+        Error::Lost { .. } => FARLINE_LOST,
         Error::Io(_) => FARLINE_STOPPED,
         _ => FARLINE_FAILED,
     }
@@ -112,6 +115,13 @@ pub(crate) fn c_text(text: &str) -> CString {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_lost_record_has_a_code_of_its_own_and_is_named() {
+        assert_eq!(guard(|| Err(Error::Lost { table: "graph".into(), id: 7 })), FARLINE_LOST);
+        let message = LAST_MESSAGE.with_borrow(|message| message.to_str().unwrap().to_owned());
+        assert!(message.starts_with("record 7 of table \"graph\" is lost"), "{message}");
+    }
 
     #[test]
     fn a_panic_becomes_an_error_with_its_message() {

@@ -9,6 +9,7 @@ import_exception!(farline.errors, ConnectError);
 import_exception!(farline.errors, FailedError);
 import_exception!(farline.errors, ForkedError);
 import_exception!(farline.errors, InvalidError);
+import_exception!(farline.errors, LostError);
 import_exception!(farline.errors, NoSuchTableError);
 import_exception!(farline.errors, PartialError);
 import_exception!(farline.errors, SnapshotTooOldError);
@@ -42,6 +43,7 @@ pub fn exception_like(error: &Error) -> PyErr {
         Error::Unknown { update, .. } => UnknownError::new_err((message, update.map(UpdateId))),
         Error::Partial(_) => PartialError::new_err(message),
         Error::SnapshotTooOld => SnapshotTooOldError::new_err(message),
+        Error::Lost { .. } => LostError::new_err(message),
         _ => FailedError::new_err(message),
     }
 }

@@ -1,8 +1,10 @@
 """Nodes that die or stop, and Ctrl-C."""
 
+import json
 import os
 import pickle
 import signal
+import subprocess
 import threading
 from contextlib import contextmanager
 
@@ -11,6 +13,7 @@ import pytest
 from conftest import VERTICES, assert_totals_match_labels, moves, stopped, wait_until
 
 import farline
+from farline._command import PROGRAM
 
 EVERY_ID = np.arange(VERTICES)
 
@@ -36,6 +39,29 @@ def test_a_killed_node_loses_and_repeats_no_move(client, graph, victim):
             os.kill(pid, signal.SIGKILL)
         assert pending.result()["committed"].all()
     assert pid not in [node["pid"] for node in client.status()["nodes"]]
+
+
+def test_records_that_an_operator_has_given_up_raise_lost_error(cluster, client, graph):
+    def command(*words):
+        return subprocess.run(
+            [PROGRAM, *words, "--json", f"--cluster={os.fspath(cluster)}"], capture_output=True
+        )
+
+    # The one node that is left holds three shards in five.
+    before, total, gone = client.export(graph), graph.field("total"), client.status()["nodes"][:4]
+    for node in gone:
+        os.kill(node["pid"], signal.SIGKILL)
+    wait_until(lambda: command("salvage", "--give-up", *(node["address"] for node in gone)).returncode == 0)
+    lost = json.loads(command("table", "lost", graph.name).stdout)
+    kept = np.setdiff1d(EVERY_ID, lost)
+    assert np.array_equal(client.read(graph, kept), before[kept])
+    for call in [
+        lambda: client.read(graph, EVERY_ID),
+        lambda: client.export(graph),
+        lambda: client.update(farline.Update().add(lost[0], total, 1)),
+    ]:
+        with pytest.raises(farline.LostError, match=f'record {lost[0]} of table "{graph.name}"'):
+            call()
 
 
 def assert_all_is_accounted_for(client, graph, before, error):

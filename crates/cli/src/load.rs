@@ -44,10 +44,14 @@ pub fn run(Arguments { source, first_id }: Arguments) -> Result<()> {
         Ok(rows)
     };
     let nothing_loaded = || format!("nothing was loaded from {}", file.display());
-    let rows = check().with_context(nothing_loaded)?;
+    let (rows, first_id) = (check().with_context(nothing_loaded)?, first_id.unwrap_or(0));
+    let mut lost_ids = client.lost_ids(&table).with_context(nothing_loaded)?;
+    if let Some(id) = lost_ids.find(|&id| id >= first_id).filter(|&id| id < first_id + rows) {
+        return Err(Error::Lost { table: name.into(), id }).with_context(nothing_loaded);
+    }
 
     bar.finish_and_clear();
-    let (bar, first_id) = (progress::records("loading", rows), first_id.unwrap_or(0));
+    let bar = progress::records("loading", rows);
     let loaded = format.read(&file, table.schema(), &mut |records| {
         let count = (records.len() / record_bytes) as u64;
         ensure!(bar.position() + count <= rows, "the file has grown");

@@ -17,6 +17,7 @@ mod louvain;
 mod node;
 mod progress;
 mod restore;
+mod salvage;
 mod secret;
 mod status;
 mod table;
@@ -58,6 +59,8 @@ enum Command {
     Checkpoint(arguments::Reporting),
     /// Bring a checkpoint back, on any number of nodes
     Restore(restore::Arguments),
+    /// Go on after a shard's last whole replica is gone for good, with the records that are left
+    Salvage(salvage::Arguments),
     /// Compare all replicas at one committed state
     Verify(arguments::Reporting),
     /// Move a node's shards to the others, and wait until it has left
@@ -104,6 +107,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Export(arguments) => export::run(arguments),
         Command::Checkpoint(arguments) => checkpoint::run(arguments),
         Command::Restore(arguments) => restore::run(arguments),
+        Command::Salvage(arguments) => salvage::run(arguments),
         Command::Verify(arguments) => verify::run(arguments),
         Command::Drain(arguments) => drain::run(arguments),
         Command::Louvain(arguments) => louvain::run(arguments),

@@ -1,10 +1,11 @@
-//! `farline table`: creates, lists, describes and drops tables.
+//! `farline table`: creates, lists, describes and drops tables, and lists their lost records.
 
-use std::io::Write;
+use std::io::{BufWriter, Write};
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use farline::{FieldSpec, Schema, Table};
+use serde::Serializer;
 use serde_json::{Value, json};
 
 use crate::cluster::ClusterArguments;
@@ -42,6 +43,11 @@ enum Action {
         /// The table's name
         name: String,
     },
+    /// Print the ids of the records that `farline salvage` has given up
+    Lost {
+        /// The table's name
+        name: String,
+    },
     /// Drop a table and free its memory
     Drop {
         /// The table's name
@@ -65,6 +71,10 @@ pub fn run(Arguments { cluster, json, action }: Arguments) -> Result<()> {
             let table = client.open_table(&name)?;
             (to_json(&table), description(&table))
         }
+        Action::Lost { name } => {
+            let table = client.open_table(&name)?;
+            return print_ids(client.lost_ids(&table)?, json);
+        }
         Action::Drop { name } => {
             let table = client.open_table(&name)?;
             client.drop_table(&table)?;
@@ -73,6 +83,18 @@ pub fn run(Arguments { cluster, json, action }: Arguments) -> Result<()> {
     };
     let output = if json { format!("{object}\n") } else { text };
     Ok(std::io::stdout().write_all(output.as_bytes())?)
+}
+
+/// There may be more than would fit in memory.
+fn print_ids(mut ids: impl Iterator<Item = u64>, json: bool) -> Result<()> {
+    let mut output = BufWriter::new(std::io::stdout().lock());
+    if json {
+        serde_json::Serializer::new(&mut output).collect_seq(ids).map_err(std::io::Error::from)?;
+        writeln!(output)?;
+    } else {
+        ids.try_for_each(|id| writeln!(output, "{id}"))?;
+    }
+    Ok(output.flush()?)
 }
 
 fn parse_field(text: &str) -> Result<FieldSpec> {

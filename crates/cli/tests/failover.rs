@@ -11,9 +11,13 @@ mod etcd_server;
 mod kills;
 #[path = "failover/rig.rs"]
 mod rig;
+#[path = "failover/salvage.rs"]
+mod salvage;
 #[path = "failover/shortage.rs"]
 mod shortage;
 #[path = "failover/surroundings.rs"]
 mod surroundings;
+#[path = "failover/throttle.rs"]
+mod throttle;
 #[path = "failover/waking.rs"]
 mod waking;

@@ -58,8 +58,9 @@ impl Client {
     fn load_checked<'a>(
         &mut self,
         table: &Table,
-        records: impl Iterator<Item = (u64, &'a [u8])>,
+        records: impl Iterator<Item = (u64, &'a [u8])> + Clone,
     ) -> Result<()> {
+        self.check_not_lost(table, records.clone().map(|(id, _)| id))?;
         let step_records = LOAD_STEP_BYTES / table.record_bytes().max(64);
         let mut records = records.peekable();
         let (mut in_flight, mut loaded, mut failure) = (VecDeque::new(), false, None);
@@ -87,13 +88,14 @@ impl Client {
     /// each, and its records. Updates go on meanwhile.
     ///
     /// It fails with [`Error::SnapshotTooOld`] if, before it is done, the records that change on one
-    /// node outgrow that node's room for kept versions.
+    /// node outgrow that node's room for kept versions, and with [`Error::Lost`] if any record is.
     pub fn export(
         &mut self,
         table: &Table,
         mut sink: impl FnMut(u64, &[u8]) -> io::Result<()>,
     ) -> Result<()> {
         let snapshot = self.snapshot_of(table)?;
+        self.check_not_lost(table, 0..table.record_count())?;
         let (count, step_records) = (table.record_count(), EXPORT_STEP_BYTES / table.record_bytes().max(64));
         let mut firsts = (0..count).step_by(step_records);
         let (mut in_flight, mut piece, mut result) = (VecDeque::new(), Vec::new(), Ok(()));

@@ -86,9 +86,12 @@ impl Client {
     }
 
     pub(crate) fn no_such_table(&self, table: TableId) -> Error {
-        Error::NoSuchTable(
-            self.known_tables.get(&table).map_or_else(|| format!("#{table}"), |known| known.name().into()),
-        )
+        Error::NoSuchTable(self.name_of(table))
+    }
+
+    pub(crate) fn name_of(&self, table: TableId) -> String {
+        let entry = self.description().table(table).or(self.known_tables.get(&table).map(|known| &known.0));
+        entry.map_or_else(|| format!("#{table}"), |entry| entry.spec.name.clone())
     }
 }
 

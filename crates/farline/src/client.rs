@@ -365,6 +365,7 @@ impl Client {
             },
             Failure::SnapshotTooOld => Error::SnapshotTooOld,
             Failure::NoSuchTable(table) => self.no_such_table(table),
+            Failure::Lost(table, id) => Error::Lost { table: self.name_of(table), id },
             Failure::Denied(reason) => Error::Connect { cluster: self.connection.name.to_string(), reason },
         })
     }

@@ -67,6 +67,15 @@ pub enum Error {
     /// So much has changed since the snapshot that some of its records are no longer kept.
     #[error("the snapshot is too old: take a new one")]
     SnapshotTooOld,
+    /// The record went with its shard's last whole replica, and an operator has given it up. It can be neither
+    /// read nor changed, for as long as its table exists.
+    #[error("record {id} of table {table:?} is lost: the nodes that held it have been given up")]
+    Lost {
+        /// The table's name.
+        table: String,
+        /// The first lost record that the call named.
+        id: u64,
+    },
     /// A checkpoint, a verification or a restore did not get as far as changing anything.
     #[error("{0}")]
     Failed(String),

@@ -62,6 +62,8 @@ impl Map {
             && self.shards.len().is_power_of_two()
             && self.shard_bits() <= SHARD_BITS_MAX
             && self.shards.iter().all(has_sound_members)
+            && self.losses.is_sorted()
+            && self.losses.iter().all(|loss| loss.from.shard.index() < self.shards.len())
     }
 }
 

@@ -5,7 +5,7 @@ use crate::client::Snapshot;
 use crate::errand::{Errand, Progress, StateId, WalkOrder};
 use crate::ids::{CutNumber, Epoch, ErrandId, Incarnation, NodeId, Seat, TableId};
 use crate::ledger::{Account, Cut, Keep, Ledger};
-use crate::map::{Map, Member};
+use crate::map::{Map, Member, Streamed};
 use crate::table::{TableEntry, TableSpec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -55,6 +55,15 @@ pub enum Question {
     Open(Arc<Map>),
     /// Any node: how an errand is going, after starting this one if the id is new.
     Errand(ErrandId, Option<Errand>),
+    /// From an operator: the members that this one waits for, since some shard has no whole replica.
+    Salvage {
+        /// Whom the operator means, since another process may have its address by now.
+        node: NodeId,
+        /// The last map that was opened.
+        epoch: Epoch,
+        /// If these are the very ones, the node claims an epoch without them.
+        given_up: Option<Vec<NodeId>>,
+    },
 }
 
 /// What the sequencer can be asked. Asking twice does no harm.
@@ -121,6 +130,8 @@ pub enum Answer {
     Sealed(Sealed),
     /// How an errand is going.
     Errand(Progress),
+    /// The members that the node waits for, in the map's order.
+    Missing(Vec<NodeId>),
 }
 
 /// A node that wants to become a member.
@@ -162,6 +173,8 @@ pub struct Sealed {
     pub closed: Option<CutNumber>,
     /// See [`Condition::rebuilt`].
     pub rebuilt: bool,
+    /// How far its stream came, if every image that it took is installed.
+    pub streamed: Option<Streamed>,
 }
 
 /// Why an order was turned down.

@@ -22,6 +22,7 @@ from .errors import (
     ForkedError,
     IncompleteError,
     InvalidError,
+    LostError,
     NoSuchTableError,
     PartialError,
     SnapshotTooOldError,
@@ -34,7 +35,7 @@ from .errors import (
 __all__ = [
     "OUTCOME", "BusyError", "Checkpoint", "Client", "Comparison", "ConnectError", "Counters", "Difference",
     "Error", "FailedError", "Field", "ForkedError", "IncompleteError", "InvalidError", "LocalCluster",
-    "NoSuchTableError", "NodeStatus", "Outcome", "PartialError", "PendingRead", "PendingUpdates", "Restored",
-    "Snapshot", "SnapshotTooOldError", "Status", "Table", "TableExistsError", "TimedOutError",
+    "LostError", "NoSuchTableError", "NodeStatus", "Outcome", "PartialError", "PendingRead", "PendingUpdates",
+    "Restored", "Snapshot", "SnapshotTooOldError", "Status", "Table", "TableExistsError", "TimedOutError",
     "TooLargeError", "Transaction", "UnknownError", "Update", "UpdateId", "Verification", "restore",
 ]  # fmt: skip

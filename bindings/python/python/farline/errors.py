@@ -45,6 +45,10 @@ class SnapshotTooOldError(Error):
     """So much has changed since the snapshot that some of its records are no longer kept."""
 
 
+class LostError(Error):
+    """The record went with its shard's last whole replica, and an operator has given it up."""
+
+
 class FailedError(Error):
     """A checkpoint, a verification, a restore or the start of a local cluster failed, and changed nothing."""
 

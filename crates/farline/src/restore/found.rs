@@ -22,7 +22,7 @@ fn failed(error: impl std::fmt::Display) -> Error {
     Error::Failed(format!("cannot use the register: {error}"))
 }
 
-fn read(register: &mut Register) -> Result<(Option<Version>, Registered)> {
+pub fn read_register(register: &mut Register) -> Result<(Option<Version>, Registered)> {
     let Some((version, bytes)) = register.read().map_err(failed)? else { return Ok(Default::default()) };
     Ok((Some(version), serde_json::from_slice(&bytes).map_err(failed)?))
 }
@@ -45,7 +45,7 @@ pub fn serving_cluster(
     }
     let name = cluster.parse::<ClusterName>().map_err(|error| Error::Invalid(error.to_string()))?;
     let mut register = name.register();
-    let (version, registered) = read(&mut register)?;
+    let (version, registered) = read_register(&mut register)?;
     if let Some(map) = &registered.opened {
         let mut client = Client::open(cluster, Options { timeout: RECOVERY_TIMEOUT, ..Options::default() })?;
         if !has_lost_a_shard(&mut client, map)? {
@@ -105,7 +105,7 @@ fn nothing_listens_at(address: SocketAddr) -> bool {
 fn await_founders(register: &mut Register, enough: Option<usize>, has_changed: &mut bool) -> Result<()> {
     let started = Instant::now();
     loop {
-        let (version, mut registered) = read(register)?;
+        let (version, mut registered) = read_register(register)?;
         let count = registered.founders.len();
         if registered.opened.is_some() {
             return Ok(());

@@ -7,6 +7,8 @@
 mod found;
 mod sources;
 
+pub(crate) use found::read_register;
+
 use crate::errands::Progress;
 use crate::{Client, Error, Result, Table, random};
 use farline_protocol::errand::Errand;

@@ -62,6 +62,8 @@ pub enum Failure {
     Unknown(String),
     /// The table has been dropped.
     NoSuchTable(TableId),
+    /// An operator has given up the record with this id.
+    Lost(TableId, u64),
     /// An older version that the snapshot needs has been overwritten, or it is another cluster's.
     SnapshotTooOld,
     /// A node will not talk to this client.
@@ -105,6 +107,8 @@ struct View {
     /// The agent of each member.
     peers: Vec<Peer>,
     takes_updates: bool,
+    /// Whether any table has lost records.
+    has_losses: bool,
 }
 
 impl View {
@@ -120,8 +124,15 @@ impl View {
         self.peer(self.map().sequencer())
     }
 
-    fn missing_table(&self, mut places: impl Iterator<Item = Place>) -> Option<TableId> {
-        places.find(|place| self.description.table(place.table).is_none()).map(|place| place.table)
+    /// Why an operation on these records can never succeed, if their table is gone or one of them is lost.
+    fn unusable(&self, mut places: impl Iterator<Item = Place>) -> Option<Failure> {
+        places.find_map(|place| {
+            let Some(entry) = self.description.table(place.table) else {
+                return Some(Failure::NoSuchTable(place.table));
+            };
+            let is_lost = self.has_losses && self.map().is_lost(place);
+            is_lost.then(|| Failure::Lost(place.table, entry.shape.occupant(place.offset).1))
+        })
     }
 }
 
@@ -210,12 +221,24 @@ impl Session {
         if at.zip(self.view.as_ref()).is_some_and(|(at, view)| at.cluster != view.map().cluster) {
             return self.shared.done.push_back(Done::Read(token, Err(Failure::SnapshotTooOld)));
         }
-        self.reader.submit(token, deadline, places, at);
+        match self.refusal(places.iter().copied()) {
+            Some(failure) => self.shared.done.push_back(Done::Read(token, Err(failure))),
+            None => self.reader.submit(token, deadline, places, at),
+        }
     }
 
     /// Carries out an update as one step. Its places must be in range, and in known tables.
     pub fn update(&mut self, token: Token, deadline: Time, steps: &[Step]) {
-        self.writer.submit(token, deadline, steps);
+        match self.refusal(steps.iter().map(|step| step.place)) {
+            Some(failure) => self.shared.done.push_back(Done::Update(token, Err(failure))),
+            None => self.writer.submit(token, deadline, steps),
+        }
+    }
+
+    /// Records are lost only with a new epoch, which has every waiting operation looked at again.
+    #[inline]
+    fn refusal(&self, places: impl Iterator<Item = Place>) -> Option<Failure> {
+        self.view.as_ref().filter(|view| view.has_losses)?.unusable(places)
     }
 
     /// Asks one node once, or with no address the sequencer, until it answers.
@@ -322,10 +345,12 @@ impl Session {
             .is_some_and(|old| old.tables.iter().any(|entry| description.table(entry.shape.table).is_none()));
         self.control.introduce(description.map.members.iter().map(|member| member.address).collect());
         let peers = description.map.members.iter().map(|member| outbox.peer(member.address)).collect();
+        let Description { map, tables, .. } = &description;
+        let has_losses = tables.iter().any(|entry| !map.lost_tails(entry.shape).is_empty());
         let view =
-            self.view.insert(View { takes_updates: description.map.takes_updates(), description, peers });
-        if dropped {
-            self.reader.fail_dropped(&mut self.shared, view);
+            self.view.insert(View { takes_updates: map.takes_updates(), has_losses, description, peers });
+        if dropped || has_losses {
+            self.reader.fail_unusable(&mut self.shared, view);
         }
     }
 }

@@ -1,7 +1,10 @@
 //! The map: who the members are, and which of them hold each shard.
 
+mod loss;
 mod placement;
 
+pub(crate) use loss::Remains;
+pub use loss::{Loss, Position, Streamed};
 pub(crate) use placement::Succession;
 
 use crate::ids::{Epoch, MemberIndex, NodeId, ShardId};
@@ -60,6 +63,9 @@ pub struct Map {
     pub members: Vec<Member>,
     /// The replicas of each shard. Their number is a power of two.
     pub shards: Vec<Replicas>,
+    /// The records that an operator has given up, in rising order.
+    #[serde(default)]
+    pub losses: Vec<Loss>,
 }
 
 impl Map {

@@ -23,8 +23,8 @@ impl Map {
     pub fn first(cluster: u64, epoch: Epoch, members: Vec<Member>) -> Map {
         // Enough shards that a lost node's share spreads evenly over the others.
         let shard_count = (16 * members.len()).next_power_of_two().clamp(64, 4096);
-        let empty =
-            Map { cluster, epoch, members: Vec::new(), shards: vec![Replicas::default(); shard_count] };
+        let shards = vec![Replicas::default(); shard_count];
+        let empty = Map { cluster, epoch, members: Vec::new(), shards, losses: Vec::new() };
         empty.next(Succession { epoch, members, rebuilt: Vec::new(), shard_bytes: 0 })
     }
 
@@ -37,7 +37,7 @@ impl Map {
         let is_rebuilt = |old: MemberIndex| rebuilt.contains(&self.members[old.index()].id);
         let shards =
             self.shards.iter().map(|replicas| carry_over(replicas, &positions, is_rebuilt)).collect();
-        let mut map = Map { cluster: self.cluster, epoch, members, shards };
+        let mut map = Map { cluster: self.cluster, epoch, members, shards, losses: self.losses.clone() };
 
         let mut loads = Loads::new(&map, shard_bytes);
         map.shards.iter_mut().for_each(|replicas| loads.fill(&map.members, replicas));

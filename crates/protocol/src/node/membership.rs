@@ -12,7 +12,7 @@ use crate::activity::Activity;
 use crate::ids::{CutNumber, Epoch, NodeId};
 use crate::layout::{BOARD, board};
 use crate::ledger::{Cut, Ledger};
-use crate::map::Map;
+use crate::map::{Map, Streamed};
 use crate::message::{Answer, Description, Order, Sealed, Version};
 use crate::tags::{self, Label};
 use farline_fabric::rules::Rule;
@@ -43,6 +43,7 @@ pub struct Membership {
     serving: Option<Serving>,
     /// What it had done under that map when it stopped serving.
     rebuilt: bool,
+    streamed: Option<Streamed>,
     backlog: Backlog,
     closed: Option<CutNumber>,
 }
@@ -61,6 +62,7 @@ impl Membership {
             role: None,
             serving: None,
             rebuilt: false,
+            streamed: None,
             backlog: Backlog::new(),
             closed: None,
         }
@@ -184,7 +186,9 @@ impl Membership {
             return Ok(());
         };
         self.closed = serving.sequencer.map(|sequencer| sequencer.resign(shared));
+        let streamed = serving.rebuild.streamed();
         (self.rebuilt, self.backlog) = serving.rebuild.stop(shared, role, applier);
+        self.streamed = self.backlog.is_empty().then_some(streamed);
         applier.catch_up(shared, role, None)
     }
 
@@ -220,7 +224,12 @@ impl Membership {
             self.adopt(shared, outbox, base)?;
         }
         let last = self.applier.as_ref().map(|applier| applier.last_cut.clone());
-        Ok(Answer::Sealed(Sealed { last, closed: self.closed, rebuilt: self.rebuilt }))
+        Ok(Answer::Sealed(Sealed {
+            last,
+            closed: self.closed,
+            rebuilt: self.rebuilt,
+            streamed: self.streamed,
+        }))
     }
 
     /// R11: applies up to `last` in its role under the old map. A newcomer takes the `ledger` instead.
@@ -298,7 +307,7 @@ impl Membership {
         let me = map.index_of(shared.me.id).expect("a node adopts only a map that includes it");
         let role = Role::new(map, me, outbox);
         applier.begin(shared, self.role.as_ref(), &role);
-        (self.role, self.rebuilt, self.closed) = (Some(role), false, None);
+        (self.role, self.rebuilt, self.streamed, self.closed) = (Some(role), false, None, None);
         Ok(())
     }
 
@@ -306,7 +315,8 @@ impl Membership {
     pub fn wipe(&mut self, shared: &mut Shared) -> io::Result<()> {
         self.stop(shared)?;
         self.applier.take().into_iter().for_each(|applier| applier.release(shared));
-        (self.role, self.rebuilt, self.closed, self.backlog) = (None, false, None, Backlog::new());
+        (self.role, self.rebuilt, self.streamed, self.closed) = (None, false, None, None);
+        self.backlog.clear();
         Ok(())
     }
 }

@@ -300,6 +300,10 @@ impl Node {
             }
             Question::Seal { node, epoch, base } => membership.seal(shared, outbox, node, epoch, base)?,
             Question::Settle { epoch, last, ledger } => membership.settle(shared, epoch, last, ledger)?,
+            Question::Salvage { node, .. } if node != shared.me.id => {
+                Answer::NotNow("the node has restarted".into())
+            }
+            Question::Salvage { epoch, given_up, .. } => self.steward.salvage(shared, epoch, given_up),
             Question::Open(map) => {
                 self.steward.opened(shared, membership, outbox, map)?;
                 Answer::Done

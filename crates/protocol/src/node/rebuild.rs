@@ -11,6 +11,7 @@
 use super::applier::{Applier, Changed};
 use super::{CallId, RETRY_INTERVAL, Role, Settings, Shared, purpose};
 use crate::ids::{CutNumber, Epoch, MemberIndex, ShardId, TableId};
+use crate::map::{Position, Streamed};
 use crate::message::{self, Answer};
 use crate::tags::{self, Label};
 use crate::{Time, layout};
@@ -54,6 +55,12 @@ struct Unfetched {
     range: Range<u64>,
 }
 
+impl Unfetched {
+    fn position(&self, offset: u64) -> Position {
+        Position { shard: self.shard, table: self.table, offset }
+    }
+}
+
 #[derive(Debug)]
 pub struct Rebuild {
     epoch: Epoch,
@@ -70,6 +77,10 @@ pub struct Rebuild {
     /// all come once this node has applied this cut.
     complete_from: CutNumber,
     complete: bool,
+    /// See [`Streamed`].
+    began: CutNumber,
+    new_tables: TableId,
+    passed_over: Option<(CutNumber, Position)>,
 }
 
 impl Rebuild {
@@ -96,12 +107,21 @@ impl Rebuild {
             next_fetch: Time::ZERO,
             complete_from: applier.ledger.cut.next().next(),
             complete: false,
+            began: applier.ledger.cut,
+            new_tables: applier.ledger.next_table,
+            passed_over: None,
         }
     }
 
     /// Whether this node has the whole stream, and the images of every cut that has closed.
     pub fn is_complete(&self) -> bool {
         self.complete
+    }
+
+    /// How far it has come, in case the whole replicas are lost before it is complete.
+    pub fn streamed(&self) -> Streamed {
+        let reached = self.unfetched.front().map_or(Position::END, |part| part.position(part.range.start));
+        Streamed { began: self.began, new_tables: self.new_tables, reached, passed_over: self.passed_over }
     }
 
     pub fn left_bytes(&self) -> u64 {
@@ -155,7 +175,12 @@ impl Rebuild {
                 self.next_fetch = shared.now + RETRY_INTERVAL;
                 return;
             };
-            applier.install(part.table, part.range.start, slots);
+            // Slots that were passed over for a cut that this node has since applied are left to its images.
+            if let Some(offset) = applier.install(part.table, part.range.start, slots)
+                && self.passed_over.is_none_or(|(cut, _)| cut <= applier.ledger.cut)
+            {
+                self.passed_over = Some((applier.ledger.cut.next(), part.position(offset)));
+            }
             part.range.start += 8 * slots.len() as u64;
             // The primary was at most one cut ahead, and that cut has closed when the next one comes.
             self.complete_from = applier.ledger.cut.next().next();

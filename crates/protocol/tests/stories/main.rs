@@ -2,6 +2,7 @@
 
 mod locks;
 mod node;
+mod salvage;
 mod session;
 mod steward;
 
@@ -30,7 +31,7 @@ fn map(epoch: u32, members: &[u16], whole: u8) -> Arc<Map> {
     let shard =
         Replicas { members: (0..members.len() as u16).map(MemberIndex).collect(), whole, leaving: None };
     let members = members.iter().map(|&number| member(number)).collect();
-    Arc::new(Map { cluster: CLUSTER, epoch: Epoch(epoch), members, shards: vec![shard] })
+    Arc::new(Map { cluster: CLUSTER, epoch: Epoch(epoch), members, shards: vec![shard], losses: Vec::new() })
 }
 
 /// A table of one record with one number.

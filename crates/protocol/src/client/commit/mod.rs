@@ -278,13 +278,11 @@ impl Writer {
 
     pub fn drive(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox) {
         if std::mem::take(&mut self.just_joined) {
-            // Dropping a table evicts every writer, so this is the only moment to look.
+            // Dropping a table or losing records evicts every writer, so this is the only moment to look.
             self.queues.retain_unsent(|pending| {
-                let missing = view.missing_table(pending.steps.iter().map(|step| step.place));
-                missing
-                    .map(|table| {
-                        shared.done.push_back(Done::Update(pending.token, Err(Failure::NoSuchTable(table))))
-                    })
+                let failure = view.unusable(pending.steps.iter().map(|step| step.place));
+                failure
+                    .map(|failure| shared.done.push_back(Done::Update(pending.token, Err(failure))))
                     .is_none()
             });
         }

@@ -117,8 +117,8 @@ impl Reader {
         self.fail(shared, |read| (read.deadline <= passed).then(|| Failure::TimedOut(trouble.clone())));
     }
 
-    pub fn fail_dropped(&mut self, shared: &mut Shared, view: &View) {
-        self.fail(shared, |read| view.missing_table(read.places.iter().copied()).map(Failure::NoSuchTable));
+    pub fn fail_unusable(&mut self, shared: &mut Shared, view: &View) {
+        self.fail(shared, |read| view.unusable(read.places.iter().copied()));
     }
 
     fn fail(&mut self, shared: &mut Shared, failure: impl Fn(&Read) -> Option<Failure>) {

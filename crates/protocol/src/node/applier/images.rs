@@ -48,15 +48,17 @@ impl Applier {
     }
 
     /// Installs consecutive slots, each unless it is torn, older than what is here, or stamped above the
-    /// last cut that this node has applied.
-    pub fn install(&self, table: TableId, offset: u64, slots: &[u64]) {
-        let Some(Store { shape, region, .. }) = self.store(table) else { return };
-        let slot_bytes = shape.slot_bytes();
+    /// last cut that this node has applied. Returns the offset of the first that was torn or too new.
+    pub fn install(&self, table: TableId, offset: u64, slots: &[u64]) -> Option<u64> {
+        let Store { shape, region, .. } = self.store(table)?;
+        let (slot_bytes, mut passed_over) = (shape.slot_bytes(), None);
         let offsets = (offset..=region.bytes() - slot_bytes).step_by(slot_bytes as usize);
         for (slot, offset) in slots.chunks_exact(slot_bytes as usize / 8).zip(offsets) {
-            if slot::stamp(slot)
-                .is_some_and(|stamp| stamp > 0 && stamp <= self.ledger.cut.0 && stamp > region.load(offset))
-            {
+            let Some(stamp) = slot::stamp(slot).filter(|&stamp| stamp <= self.ledger.cut.0) else {
+                passed_over.get_or_insert(offset);
+                continue;
+            };
+            if stamp > 0 && stamp > region.load(offset) {
                 let (&first, rest) = slot.split_first_chunk::<LINE_WORDS>().expect("a slot has a line");
                 region.change_line(offset, |line| {
                     *line = first;
@@ -65,5 +67,6 @@ impl Applier {
                 region.write(offset + 8 * LINE_WORDS as u64, rest);
             }
         }
+        passed_over
     }
 }

@@ -11,6 +11,7 @@ use crate::node::{Effect, Role, Shared};
 use crate::slot::{self, STAMP_WORD};
 use crate::table::{Shape, TableEntry};
 use farline_fabric::Region;
+use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
@@ -74,8 +75,13 @@ impl Applier {
     }
 
     pub(super) fn start_walk(&mut self, shared: &mut Shared, role: &Role, cut: CutNumber, order: WalkOrder) {
+        let lost: Vec<_> = self.stores.iter().map(|store| role.map.lost_tails(store.shape)).collect();
+        let damaged = self.ledger.tables.values().zip(&lost).find(|(_, tails)| !tails.is_empty());
         let walk = if self.is_walking() {
             Err("another checkpoint or verification is under way".into())
+        } else if let Some((entry, _)) = damaged.filter(|_| order.save) {
+            // A restore would bring them back as zeros, and the checkpoint before may be all that has them.
+            Err(format!("table {:?} has lost records, and must be dropped first", entry.spec.name))
         } else {
             let (map, unix_milliseconds) = (&role.map, order.unix_milliseconds);
             let state = StateId { unix_milliseconds, cluster: map.cluster, epoch: map.epoch, cut };
@@ -83,7 +89,7 @@ impl Applier {
             let regions = self.stores.iter().map(|store| Arc::clone(&store.region));
             let tables = self.ledger.tables.values().cloned().zip(regions).collect();
             let mut walk = Walk::new(state, tables, shards.collect(), HANDED_BYTES_MAX / 8);
-            walk.restored_from = self.ledger.restored_from;
+            (walk.restored_from, walk.lost) = (self.ledger.restored_from, lost);
             self.handover = Some(Arc::clone(&walk.handover));
             Ok(Box::new(walk))
         };
@@ -136,6 +142,8 @@ pub struct Walk {
     /// One for each table and shard, in the order of the scan.
     pub digests: Vec<Digest>,
     regions: Vec<Arc<Region>>,
+    /// For each table, where the lost records of a shard begin. Replicas need not agree on those slots.
+    lost: Vec<BTreeMap<ShardId, u64>>,
     handover: Arc<Handover>,
     /// Which of the digests the scan is at, and how far into that shard.
     position: (usize, u64),
@@ -164,6 +172,7 @@ impl Walk {
             handover: Arc::new(Handover { cut: state.cut, shapes, words_max, pile: Mutex::new(pile) }),
             state,
             restored_from: None,
+            lost: vec![BTreeMap::new(); tables.len()],
             tables,
             shards,
             digests,
@@ -235,6 +244,9 @@ impl Walk {
         let shape = self.tables[table].shape;
         let Some(stamp) = slot::stamp(slot).filter(|&stamp| stamp <= self.state.cut.0) else { return };
         let (shard, id) = shape.occupant(offset);
+        if self.lost[table].get(&shard).is_some_and(|&first| offset >= first) {
+            return;
+        }
         let Some(shard) = self.shards.binary_search(&shard).ok().filter(|_| id < shape.record_count) else {
             return;
         };

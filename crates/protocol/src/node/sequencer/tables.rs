@@ -82,7 +82,13 @@ mod tests {
 
     #[test]
     fn tables_are_refused_before_the_ledger_outgrows_a_frame() {
-        let map = Map { cluster: 7, epoch: Epoch(1), members: Vec::new(), shards: vec![Replicas::default()] };
+        let map = Map {
+            cluster: 7,
+            epoch: Epoch(1),
+            members: Vec::new(),
+            shards: vec![Replicas::default()],
+            losses: Vec::new(),
+        };
         let long_name = |field: u32| format!("{field:0NAME_BYTES_MAX$}");
         let schema = (0..4096).fold(Schema::new(), |schema, field| schema.plain(long_name(field), Type::U8));
         let mut ledger = Ledger::new(map.cluster);

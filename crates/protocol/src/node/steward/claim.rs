@@ -4,11 +4,11 @@
 //! records the map as opened, so another claim simply starts again, perhaps with other members.
 
 use super::watch::Watch;
-use super::{announce, machines};
+use super::{announce, machines, salvage};
 use crate::Time;
 use crate::ids::{Epoch, NodeId};
 use crate::ledger::Cut;
-use crate::map::{COPIES, Map, Member, Succession};
+use crate::map::{COPIES, Map, Member, Remains, Succession};
 use crate::message::{self, Answer, Question, Sealed};
 use crate::node::membership::Membership;
 use crate::node::{RETRY_INTERVAL, Shared, purpose};
@@ -63,6 +63,7 @@ pub struct Claim {
     /// The last map that was opened.
     base: Arc<Map>,
     members: Vec<Member>,
+    salvages: bool,
     step: Step,
     step_began: Time,
     asking: Vec<Asking>,
@@ -70,12 +71,13 @@ pub struct Claim {
 }
 
 impl Claim {
-    pub fn new(shared: &Shared, epoch: Epoch, base: Arc<Map>, members: Vec<Member>) -> Claim {
+    pub fn new(shared: &Shared, epoch: Epoch, base: Arc<Map>, members: Vec<Member>, salvages: bool) -> Claim {
         let reports = vec![None; members.len()];
         let mut claim = Claim {
             epoch,
             base,
             members,
+            salvages,
             step: Step::Enlisting,
             step_began: shared.now,
             asking: Vec::new(),
@@ -125,6 +127,9 @@ impl Claim {
         outbox: &mut Outbox,
         watch: &Watch,
     ) -> io::Result<Progress<'_>> {
+        if self.salvages && salvage::has_one_returned(watch, &self.members) {
+            return Ok(Progress::Failed);
+        }
         while self.asking.is_empty() {
             let next = match self.step {
                 Step::Enlisting => Step::Quieting,
@@ -220,11 +225,16 @@ impl Claim {
 
     fn draw_map(&self, membership: &Membership) -> Map {
         // R13: a replica becomes whole only with the images of every cut, which closing the last one shows.
-        let last = Some(self.last_cut().number);
-        let has_all_images = self.reports.iter().flatten().any(|report| report.closed == last);
+        let last = &self.last_cut();
+        let has_all_images = self.reports.iter().flatten().any(|report| report.closed == Some(last.number));
         let is_rebuilt =
             |report: &Option<Sealed>| has_all_images && report.as_ref().is_some_and(|report| report.rebuilt);
-        self.base.next(Succession {
+        let salvaged = membership.ledger().filter(|_| self.salvages).map(|ledger| {
+            let streams = self.reports.iter().map(|report| report.as_ref()?.streamed);
+            let members = self.members.iter().zip(streams).collect();
+            self.base.salvaged(&Remains { members, last, last_has_closed: has_all_images, ledger })
+        });
+        let mut map = salvaged.as_ref().unwrap_or(&self.base).next(Succession {
             epoch: self.epoch,
             members: self.members.clone(),
             rebuilt: self
@@ -235,7 +245,9 @@ impl Claim {
                 .map(|(member, _)| member.id)
                 .collect(),
             shard_bytes: membership.ledger().map_or(0, |ledger| ledger.shard_bytes()),
-        })
+        });
+        membership.ledger().into_iter().for_each(|ledger| map.forget_idle_losses(ledger));
+        map
     }
 
     /// The register shows that this claim has opened, or never will. A member that misses the news

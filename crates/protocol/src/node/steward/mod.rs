@@ -2,10 +2,11 @@
 //!
 //! Timeouts decide when to act, never what is true. The register is used only while something is
 //! amiss, so a healthy cluster serves without it. `watch` probes the members, `reasons` says when
-//! to claim, and `claim` takes one change of map through its steps.
+//! to claim, and `claim` takes one change of map through its steps. `salvage` claims at an operator's word.
 
 mod claim;
 mod reasons;
+mod salvage;
 mod watch;
 
 use super::membership::Membership;
@@ -45,6 +46,8 @@ const PLANNING_PAUSE: Duration = Duration::from_secs(2);
 struct Intent {
     epoch: Epoch,
     members: Vec<Member>,
+    /// Whether an operator has given up the others, and with them the last whole replica of some shard.
+    salvages: bool,
 }
 
 #[derive(Debug, Default)]
@@ -257,10 +260,10 @@ impl Steward {
         {
             claim.end(membership, outbox, &opened);
         }
-        if let Some(Intent { epoch, members }) = intent
+        if let Some(Intent { epoch, members, salvages }) = intent
             && (self.known.claimed, self.known.claimant) == (epoch, shared.me.id)
         {
-            self.claim = Some(Claim::new(shared, epoch, Arc::clone(&opened), members));
+            self.claim = Some(Claim::new(shared, epoch, Arc::clone(&opened), members, salvages));
         }
         self.opened(shared, membership, outbox, opened)
     }
@@ -303,7 +306,7 @@ impl Steward {
             .map(|old| old.address)
             .collect();
         tracing::info!(%epoch, reason, ?left_out, "claiming an epoch");
-        self.intent = Some(Intent { epoch, members });
+        self.intent = Some(Intent { epoch, members, salvages: false });
         self.swap(shared, Registered { claimed: epoch, claimant: shared.me.id, ..self.known.clone() });
     }
 

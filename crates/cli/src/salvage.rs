@@ -1,0 +1,70 @@
+//! `farline salvage`: goes on without the nodes that held a shard's last whole replica. Nothing else ever does.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use anyhow::{Context, Result};
+use farline::{Client, Shortfall, StrandedShard};
+use serde::Serialize;
+
+use crate::arguments::{Reporting, resolve};
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Without --give-up it only says which nodes are missing, and which shards that affects."
+)]
+pub struct Arguments {
+    #[command(flatten)]
+    reporting: Reporting,
+    /// Go on without these nodes, which must be all the missing ones. This cannot be undone
+    #[arg(long, value_name = "HOST:PORT", num_args = 1.., value_parser = resolve)]
+    give_up: Vec<SocketAddr>,
+}
+
+#[derive(Serialize)]
+struct Salvaged {
+    /// By table.
+    lost_records: BTreeMap<String, usize>,
+}
+
+pub fn run(Arguments { reporting, give_up }: Arguments) -> Result<()> {
+    let cluster = reporting.cluster.required()?.to_string();
+    if give_up.is_empty() {
+        return reporting.print(&Client::shortfall(&cluster)?, print_shortfall);
+    }
+    Client::salvage(&cluster, &give_up)?;
+    let salvaged = count_losses(&cluster)
+        .map_err(farline::Error::into_partial)
+        .context("a new map has opened, but the lost records were not counted")?;
+    reporting.print(&salvaged, |Salvaged { lost_records }| {
+        println!("the cluster is serving again");
+        lost_records.iter().for_each(|(table, count)| println!("{table}: {count} records are lost"));
+    })
+}
+
+fn count_losses(cluster: &str) -> farline::Result<Salvaged> {
+    let (mut client, mut lost_records) = (Client::connect(cluster)?, BTreeMap::new());
+    for table in client.tables()? {
+        lost_records.insert(table.name().to_owned(), client.lost_ids(&table)?.count());
+    }
+    Ok(Salvaged { lost_records })
+}
+
+fn print_shortfall(Shortfall { missing, shards, shard_count, missing_may_serve }: &Shortfall) {
+    let list = |nodes: &[SocketAddr]| nodes.iter().map(SocketAddr::to_string).collect::<Vec<_>>().join(" ");
+    println!("{} of {shard_count} shards have no whole replica within reach:", shards.len());
+    for StrandedShard { shard, partial } in shards {
+        if partial.is_empty() {
+            println!("  shard {shard}: all its records would be lost");
+        } else {
+            println!("  shard {shard}: some or all would be lost; it was being rebuilt on {}", list(partial));
+        }
+    }
+    if *missing_may_serve {
+        println!(
+            "Make sure that the missing nodes have ended: if only cut off, they would serve old records."
+        );
+    }
+    println!("Nothing has been changed. If none of those nodes can be brought back, run");
+    println!("  farline salvage --give-up {}", list(missing));
+}

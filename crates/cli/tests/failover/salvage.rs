@@ -1,0 +1,323 @@
+//! An operator goes on without a shard's last whole replica. Every record is then exactly right, or lost.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use farline::{Client, CommitStep, Comparison, Completion, Error, Field, Options, Outcome};
+use farline::{Schema, Table, Type, Update};
+use farline_node::local::{LocalCluster, Plan};
+use farline_protocol::ids::{MemberIndex, ShardId};
+use farline_protocol::layout;
+use farline_protocol::map::{Map, Member};
+use rustix::process::Signal;
+
+use crate::common::wire::Wire;
+use crate::common::{FARLINE, PATIENCE, assert_serves, cluster_with, complete, connect, fail, json};
+use crate::common::{map, signal, stop, succeed, wait_until};
+use crate::rig::{farline, kill, pids, share_processors, wait_until_whole};
+use crate::throttle::Throttle;
+
+/// So that each of 64 shards takes four READs of a stream, and a second under the throttle.
+const LARGE: u64 = 1 << 20;
+const SHARD_BYTES: u64 = 2 << 20;
+
+/// A table of 96-byte records, and what each should hold. None is ever zero.
+struct Tally {
+    table: Table,
+    label: Field<u64>,
+    total: Field<u64>,
+    totals: Vec<u64>,
+}
+
+impl Tally {
+    fn create(client: &mut Client, records: u64) -> Tally {
+        let schema = Schema::new().plain("label", Type::U64).plain("rest", Type::Bytes(80));
+        let table = client.create_table("tally", &schema.counter("total", Type::U64), records).unwrap();
+        let bytes: Vec<_> = (0..records).map(|id| (!id).to_le_bytes().repeat(12)).collect();
+        client.load(&table, 0, &bytes.concat()).unwrap();
+        let (label, total) = (table.field("label").unwrap(), table.field("total").unwrap());
+        Tally { table, label, total, totals: (0..records).map(|id| !id).collect() }
+    }
+
+    /// The two records that the update with this number takes one from.
+    fn pair(&self, number: u64) -> [u64; 2] {
+        [
+            number % self.table.record_count(),
+            fastrand::Rng::with_seed(number).u64(..self.table.record_count()),
+        ]
+    }
+
+    fn submit(&self, client: &mut Client, number: u64) {
+        let mut update = Update::new();
+        self.pair(number).iter().for_each(|&id| _ = update.add(id, self.total, 1u64.wrapping_neg()));
+        client.submit_update(number, update).unwrap();
+    }
+
+    /// Waits for so many updates, and returns how many of them failed for a lost record.
+    fn settle(&mut self, client: &mut Client, count: usize) -> usize {
+        let mut failures = 0;
+        for completion in complete(client, count) {
+            match completion {
+                Completion::Update { tag, result: Ok(Outcome::Committed) } => {
+                    self.pair(tag).iter().for_each(|&id| self.totals[id as usize] -= 1)
+                }
+                Completion::Update { tag, result: Err(Error::Lost { id, .. }) }
+                    if self.pair(tag).contains(&id) =>
+                {
+                    failures += 1
+                }
+                other => panic!("{other:?}"),
+            }
+        }
+        failures
+    }
+
+    /// Reads every record, and returns the ids of those that are lost.
+    #[track_caller]
+    fn check(&self, client: &mut Client) -> BTreeSet<u64> {
+        let lost: Vec<_> = client.lost_ids(&self.table).unwrap().collect();
+        for ids in lost.chunks(1 << 14) {
+            ids.iter().for_each(|&id| client.submit_read(id, [self.table.record(id)]).unwrap());
+            for completion in complete(client, ids.len()) {
+                let Completion::Read { tag, result: Err(Error::Lost { table, id }) } = completion else {
+                    panic!("{completion:?}")
+                };
+                assert_eq!((table.as_str(), id), ("tally", tag));
+            }
+        }
+        let kept: Vec<_> =
+            (0..self.table.record_count()).filter(|id| lost.binary_search(id).is_err()).collect();
+        for ids in kept.chunks(1 << 14) {
+            let records = client.read(&self.table, ids).unwrap();
+            for (index, &id) in ids.iter().enumerate() {
+                let found = (records.get(index, self.label), records.get(index, self.total));
+                assert_eq!(found, (!id, self.totals[id as usize]), "record {id}");
+            }
+        }
+        lost.into_iter().collect()
+    }
+
+    /// The records whose shards have no whole replica but on `gone`.
+    fn stranded(&self, cluster: &LocalCluster, map: &Map, gone: &[Member]) -> BTreeSet<u64> {
+        let is_left = |member: MemberIndex| !gone.contains(&map.members[member.index()]);
+        let shards: BTreeSet<_> = map.shards_without(is_left).collect();
+        let shape = Wire::to(&cluster.name().parse().unwrap()).shape(gone[0].address, "tally");
+        (0..shape.record_count).filter(|&id| shards.contains(&shape.place(id).shard())).collect()
+    }
+}
+
+fn give_up(cluster: &LocalCluster, gone: &[Member]) -> serde_json::Value {
+    wait_until("the others miss them", || {
+        Client::shortfall(cluster.name()).is_ok_and(|shortfall| shortfall.missing.len() == gone.len())
+    });
+    json(
+        farline(cluster)
+            .args(["salvage", "--give-up"])
+            .args(gone.iter().map(|member| member.address.to_string())),
+    )
+}
+
+fn replenish(cluster: &mut LocalCluster, members: usize) {
+    (map(cluster.name()).members.len()..members).for_each(|_| _ = cluster.add_node().unwrap());
+}
+
+/// A cluster that is rebuilding slowly on three machines, after two of its founders have died.
+struct Rebuilding {
+    cluster: LocalCluster,
+    throttle: Throttle,
+    client: Client,
+    tally: Tally,
+    /// A founder that has the last whole replica of some shards. Of three founders it is the sequencer.
+    last: Member,
+    stranded: BTreeSet<u64>,
+}
+
+impl Rebuilding {
+    /// Returns once another member has some of the shards of `last`, and updates have changed them since.
+    fn catch(founders: usize) -> Rebuilding {
+        let (plan, throttle) = (Plan { nodes: founders, ..Plan::default() }, Throttle::default());
+        let mut cluster = LocalCluster::without_nodes(Path::new(FARLINE), plan).unwrap();
+        (0..founders).for_each(|_| _ = cluster.add_node_at(throttle.site()).unwrap());
+        cluster.wait_until_serving().unwrap();
+        let mut client = connect(&cluster);
+        client.set_timeout(PATIENCE);
+        let mut tally = Tally::create(&mut client, LARGE);
+        let pids = pids(&map(cluster.name()));
+        throttle.set(true);
+        kill(&pids[founders - 2..]);
+        (founders - 2..3).for_each(|_| _ = cluster.add_node().unwrap());
+        wait_until("updates go on without the two", || {
+            let map = map(cluster.name());
+            map.takes_updates()
+                && map.members.iter().all(|member| !pids[founders - 2..].contains(&member.pid))
+        });
+
+        let map = map(cluster.name());
+        let last = map.members.iter().find(|member| member.pid == pids[founders - 3]).unwrap().clone();
+        let heir = map.indexes().find(|member| map.members[member.index()] != last).unwrap();
+        let sent =
+            map.shard_ids().filter(|&shard| map.rebuilding_replicas(shard).contains(&heir)).count() as u64;
+        wait_until("more than a shard has been streamed", || {
+            let nodes = client.status().unwrap().nodes;
+            let node = nodes.iter().find(|node| node.address == map.members[heir.index()].address).unwrap();
+            node.activity.epoch == Some(map.epoch.0)
+                && node.activity.rebuild_left_bytes < (sent - 1) * SHARD_BYTES
+        });
+        (0..4096).for_each(|number| tally.submit(&mut client, number));
+        assert_eq!(tally.settle(&mut client, 4096), 0);
+        let stranded = tally.stranded(&cluster, &map, std::slice::from_ref(&last));
+        Rebuilding { cluster, throttle, client, tally, last, stranded }
+    }
+
+    /// Returns how many records the command says are lost.
+    fn lose_the_last(&mut self) -> usize {
+        kill(&[self.last.pid]);
+        self.throttle.set(false);
+        let report = give_up(&self.cluster, std::slice::from_ref(&self.last));
+        report["lost_records"]["tally"].as_u64().unwrap() as usize
+    }
+
+    /// Returns the lost records. Some others of the same shards are kept, with what changed after their READ.
+    #[track_caller]
+    fn check_partial(&mut self, reported: usize) -> BTreeSet<u64> {
+        let lost = self.tally.check(&mut self.client);
+        assert!(!lost.is_empty(), "the rebuild was not caught midway");
+        assert!(lost.len() == reported && lost.is_subset(&self.stranded));
+        assert!(self.stranded.difference(&lost).any(|&id| id < 4096), "no partial replica was used");
+        lost
+    }
+}
+
+#[test]
+fn a_partial_replica_keeps_what_it_has_and_the_rest_stays_lost_through_rebuilds_and_failovers() {
+    let (_turn, mut scene) = (share_processors(), Rebuilding::catch(4));
+    let reported = scene.lose_the_last();
+    let lost = scene.check_partial(reported);
+
+    let Rebuilding { cluster, client, tally, .. } = &mut scene;
+    replenish(cluster, 4);
+    wait_until_whole(cluster.name(), 4);
+    (0..4096).for_each(|number| tally.submit(client, number));
+    let doomed = (0..4096).filter(|&number| tally.pair(number).iter().any(|id| lost.contains(id))).count();
+    assert_eq!(tally.settle(client, 4096), doomed);
+    assert_eq!(client.verify(|_| {}).unwrap().differences, []);
+
+    // These are the two that were left, so only copies of copies remain.
+    kill(&map(cluster.name()).members[..2].iter().map(|member| member.pid).collect::<Vec<_>>());
+    assert_eq!(tally.check(client), lost);
+}
+
+#[test]
+fn the_sequencer_may_be_the_last_whole_replica_of_every_shard() {
+    let (_turn, mut scene) = (share_processors(), Rebuilding::catch(3));
+    // Nobody will know whether the last cut closed, so it must be one with no batch.
+    scene.client.tables().unwrap();
+    let reported = scene.lose_the_last();
+    scene.check_partial(reported);
+}
+
+#[test]
+fn a_partial_replica_that_may_have_missed_the_last_cut_serves_nothing_stale() {
+    let (_turn, mut scene) = (share_processors(), Rebuilding::catch(4));
+    // The batch is in its inboxes and goes in a cut, which the last whole replica never applies.
+    let (victim, (spring, sprung)) = (scene.last.pid, mpsc::channel());
+    let mut spring = Some(spring);
+    let trap = move |step| {
+        if let Some(spring) = spring.take_if(|_| step == CommitStep::Ready) {
+            stop(victim);
+            spring.send(()).unwrap();
+        }
+    };
+    let options = Options { timeout: PATIENCE, on_commit_step: Some(Box::new(trap)), ..Options::default() };
+    let mut writer = Client::connect_with(scene.cluster.name(), options).unwrap();
+    (0..4096).for_each(|number| scene.tally.submit(&mut writer, number));
+    wait_until("the batch is ready", || {
+        writer.poll(Duration::from_millis(200));
+        sprung.try_recv().is_ok()
+    });
+    scene.lose_the_last();
+    let Rebuilding { cluster, client, tally, stranded, .. } = &mut scene;
+    replenish(cluster, 3);
+    assert!(tally.settle(&mut writer, 4096) < 4096);
+    let lost = tally.check(client);
+    assert!(!lost.is_empty() && lost.is_subset(stranded));
+}
+
+#[test]
+fn only_an_operator_gives_shards_up_and_nothing_then_takes_their_records_for_zeros() {
+    let (_turn, mut cluster) = (share_processors(), cluster_with(Plan::default()));
+    let (mut client, mut reader) = (connect(&cluster), connect(&cluster));
+    client.set_timeout(PATIENCE);
+    let mut tally = Tally::create(&mut client, 1000);
+    reader.open_table("tally").unwrap();
+    client.checkpoint(|_| {}).unwrap();
+    let (before, saved_totals) = (map(cluster.name()), tally.totals.clone());
+    let gone: Vec<_> =
+        before.replicas(ShardId(0)).iter().map(|member| before.members[member.index()].clone()).collect();
+    let stranded = tally.stranded(&cluster, &before, &gone);
+    let (kept, lost) = ((0..).find(|id| !stranded.contains(id)).unwrap(), *stranded.first().unwrap());
+    let first = gone[0].address.to_string();
+    fail(farline(&cluster).arg("salvage"), "nothing to salvage");
+    fail(farline(&cluster).args(["salvage", "--give-up", &first]), "nothing to salvage");
+
+    (0..100).for_each(|number| tally.submit(&mut client, number));
+    assert_eq!(tally.settle(&mut client, 100), 0);
+    gone.iter().for_each(|member| stop(member.pid));
+    (100..1100).for_each(|number| tally.submit(&mut client, number));
+    wait_until("the others miss them", || Client::shortfall(cluster.name()).is_ok());
+    let preview = succeed(farline(&cluster).arg("salvage"));
+    assert!(preview.contains("shard 0: all its records") && preview.contains("if only cut off"), "{preview}");
+    fail(farline(&cluster).args(["salvage", "--give-up", &first]), "the missing members are");
+    assert_eq!(map(cluster.name()), before);
+
+    // Both clients still have the old map, and the nodes that were given up come back with their bytes.
+    assert_eq!(give_up(&cluster, &gone)["lost_records"]["tally"], stranded.len());
+    gone.iter().for_each(|member| signal(member.pid, Signal::CONT));
+    wait_until_whole(cluster.name(), 5);
+    assert!(matches!(reader.read(&tally.table, &[kept, lost]), Err(Error::Lost { id, .. }) if id == lost));
+    assert!(tally.settle(&mut client, 1000) > 0);
+
+    let (mut tests, mut overwrites) = (Update::new(), Update::new());
+    tests.add(kept, tally.total, 1).require(lost, tally.label, Comparison::Equal, 0);
+    overwrites.add(kept, tally.total, 1).set(lost, tally.label, 1);
+    for error in [
+        client.update(tests).unwrap_err(),
+        client.update(overwrites).unwrap_err(),
+        client.load(&tally.table, 0, &[0; 96 * 1000]).unwrap_err(),
+        client.export(&tally.table, |_, _| panic!("a part was exported")).unwrap_err(),
+        client.transact(|transaction| transaction.get(lost, tally.label)).unwrap_err(),
+    ] {
+        assert!(
+            error.to_string().starts_with(&format!("record {lost} of table \"tally\" is lost")),
+            "{error}"
+        );
+    }
+    assert_eq!(tally.check(&mut client), stranded);
+    assert_eq!(json(farline(&cluster).args(["table", "lost", "tally"])), serde_json::json!(stranded));
+    fail(farline(&cluster).arg("checkpoint"), "table \"tally\" has lost records");
+    assert_serves(cluster.name());
+
+    // Partial replicas may have taken different images, so the slot of a lost record holds anything.
+    let (after, mut wire) = (map(cluster.name()), Wire::to(&cluster.name().parse().unwrap()));
+    let shape = wire.shape(after.members[0].address, "tally");
+    let (place, region) = (shape.place(lost), layout::table_region(shape.table));
+    wire.request(
+        after.members[after.primary(place.shard()).index()].address,
+        after.member_key(),
+        |request| {
+            request.write(region, place.offset(), &[1; 16]).flush(region);
+        },
+    );
+    assert_eq!(client.verify(|_| {}).unwrap().differences, []);
+
+    // The refused checkpoint has left the one before alone, and a restore drops the table.
+    succeed(farline(&cluster).args(["restore", "--force"]));
+    let table = client.open_table("tally").unwrap();
+    let (label, total) = (table.field("label").unwrap(), table.field("total").unwrap());
+    assert_eq!(Tally { table, label, total, totals: saved_totals }.check(&mut client), BTreeSet::new());
+    client.checkpoint(|_| {}).unwrap();
+    cluster.add_node().unwrap();
+    wait_until("the map forgets the loss", || map(cluster.name()).losses.is_empty());
+}

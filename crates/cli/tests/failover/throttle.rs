@@ -1,0 +1,58 @@
+//! A stretch of network in front of a node, which can slow its answers so that a rebuild takes long.
+
+use std::io::{self, Read, Write};
+use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::thread;
+use std::time::Duration;
+
+use farline_node::local::Site;
+
+/// For each link. One READ of a stream then takes a quarter of a second, which gets nobody suspected.
+const BYTES_PER_SECOND: u32 = 2 << 20;
+
+#[derive(Clone, Default)]
+pub struct Throttle(Arc<AtomicBool>);
+
+impl Throttle {
+    pub fn set(&self, is_on: bool) {
+        self.0.store(is_on, SeqCst);
+    }
+
+    /// A place for a node that others reach through this throttle.
+    pub fn site(&self) -> Site {
+        // An address of the test's own, so that no other process takes the port before the node does.
+        let host = Ipv4Addr::new(127, fastrand::u8(1..), fastrand::u8(..), fastrand::u8(1..255));
+        let listeners = [(); 2].map(|()| TcpListener::bind((host, 0)).unwrap());
+        let [listen, advertise] = listeners.each_ref().map(|listener| listener.local_addr().unwrap());
+        let ([_, front], throttle) = (listeners, self.clone());
+        thread::spawn(move || front.incoming().flatten().for_each(|near| _ = throttle.link(near, listen)));
+        Site { listen: Some(listen), advertise: Some(advertise), ..Site::default() }
+    }
+
+    fn link(&self, near: TcpStream, node: SocketAddr) -> io::Result<()> {
+        let far = TcpStream::connect(node)?;
+        for (from, to, throttle) in
+            [(near.try_clone()?, far.try_clone()?, Throttle::default()), (far, near, self.clone())]
+        {
+            to.set_nodelay(true)?;
+            thread::spawn(move || {
+                let _ = throttle.carry(&from, &to);
+                to.shutdown(Shutdown::Both)
+            });
+        }
+        Ok(())
+    }
+
+    fn carry(&self, mut from: &TcpStream, mut to: &TcpStream) -> io::Result<()> {
+        let mut buffer = vec![0; 1 << 16];
+        while let length @ 1.. = from.read(&mut buffer)? {
+            if self.0.load(SeqCst) {
+                thread::sleep(Duration::from_secs(length as u64) / BYTES_PER_SECOND);
+            }
+            to.write_all(&buffer[..length])?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,158 @@
+//! Going on without the members that held a shard's last whole replica, and saying which records that cost.
+
+use crate::restore::read_register;
+use crate::{Client, Error, Options, Result, Table};
+use farline_protocol::ids::{MemberIndex, NodeId};
+use farline_protocol::map::{Map, Member};
+use farline_protocol::message::{Answer, Question};
+use serde::Serialize;
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+/// An order starts one claim at most, and that may fail.
+const ORDER_INTERVAL: Duration = Duration::from_millis(100);
+
+/// What a cluster is waiting for, when some shard has no whole replica within reach.
+#[derive(Clone, Debug, Serialize)]
+pub struct Shortfall {
+    /// The members that nobody reaches.
+    pub missing: Vec<SocketAddr>,
+    /// The shards whose whole replicas are all among them.
+    pub shards: Vec<StrandedShard>,
+    /// How many shards there are in all.
+    pub shard_count: usize,
+    /// Whether every replica of shard 0 is missing. Then nothing can stop those members from serving old
+    /// records to the clients that reach them, if they are only cut off.
+    pub missing_may_serve: bool,
+}
+
+/// A shard with no whole replica within reach.
+#[derive(Clone, Debug, Serialize)]
+pub struct StrandedShard {
+    /// Its number.
+    pub shard: u16,
+    /// The members that were being sent it, and may have a part.
+    pub partial: Vec<SocketAddr>,
+}
+
+/// What the members of the last opened map agree on.
+struct Survey {
+    client: Client,
+    map: Map,
+    missing: Vec<NodeId>,
+}
+
+impl Survey {
+    fn take(cluster: &str) -> Result<Survey> {
+        let mut client = Client::open(cluster, Options::default())?;
+        let map = opened_map(&client)?;
+        let answers = client.ask_each(map.members.iter().map(|member| question(&map, member, None)));
+        let (mut missing, mut opinions) = (Vec::new(), Vec::new());
+        for (member, answer) in map.members.iter().zip(answers) {
+            match answer {
+                Ok(Answer::Missing(members)) => opinions.push((member.address, members)),
+                Ok(other) => {
+                    let (address, reason) = (member.address, Error::unexpected(other));
+                    return Err(Error::Invalid(format!(
+                        "there is nothing to salvage, says {address}: {reason}"
+                    )));
+                }
+                Err(denied @ Error::Connect { .. }) => return Err(denied),
+                Err(_) => missing.push(member.id),
+            }
+        }
+        if opinions.is_empty() {
+            return Err(Error::Failed("no member answers, so only a checkpoint is left to restore".into()));
+        }
+        // A member that some can still reach may be brought back with all that it holds.
+        if let Some((address, _)) = opinions.iter().find(|(_, members)| *members != missing) {
+            return Err(Error::Failed(format!(
+                "{address} and this machine do not miss the same members: mend the network, or try again"
+            )));
+        }
+        Ok(Survey { client, map, missing })
+    }
+
+    fn shortfall(&self) -> Shortfall {
+        let Survey { map, missing, .. } = self;
+        let is_left = |member: MemberIndex| !missing.contains(&map.members[member.index()].id);
+        let address = |member: MemberIndex| map.members[member.index()].address;
+        let stranded = map.shards_without(is_left).map(|shard| {
+            let partial = map.rebuilding_replicas(shard).iter().copied().filter(|&member| is_left(member));
+            StrandedShard { shard: shard.0, partial: partial.map(address).collect() }
+        });
+        Shortfall {
+            missing: map.indexes().filter(|&member| !is_left(member)).map(address).collect(),
+            shards: stranded.collect(),
+            shard_count: map.shards.len(),
+            missing_may_serve: !map.shards[0].members.iter().any(|&member| is_left(member)),
+        }
+    }
+}
+
+fn opened_map(client: &Client) -> Result<Map> {
+    let (_, registered) = read_register(&mut client.connection.name.register())?;
+    registered.opened.ok_or_else(|| Error::Failed("the cluster is being founded anew".into()))
+}
+
+fn question(map: &Map, member: &Member, given_up: Option<Vec<NodeId>>) -> (SocketAddr, Question) {
+    (member.address, Question::Salvage { node: member.id, epoch: map.epoch, given_up })
+}
+
+impl Client {
+    /// What [`salvage`](Self::salvage) would give up. It changes nothing, and fails unless the cluster is
+    /// waiting for a whole replica of some shard.
+    pub fn shortfall(cluster: &str) -> Result<Shortfall> {
+        Ok(Survey::take(cluster)?.shortfall())
+    }
+
+    /// Has the cluster go on without the members `given_up`, which must be those that it is waiting for.
+    /// This cannot be undone, even if they come back.
+    ///
+    /// Of the shards that they leave with no whole replica, it keeps the records that a partial replica is
+    /// known to have right. Reads and updates of the others fail with [`Error::Lost`].
+    pub fn salvage(cluster: &str, given_up: &[SocketAddr]) -> Result<()> {
+        let survey = Survey::take(cluster)?;
+        let addresses = survey.shortfall().missing;
+        if BTreeSet::from_iter(given_up) != BTreeSet::from_iter(&addresses) {
+            return Err(Error::Invalid(format!(
+                "the missing members are {addresses:?}, and not {given_up:?}"
+            )));
+        }
+        let (Survey { mut client, map, missing }, started) = (survey, Instant::now());
+        let claimant =
+            map.members.iter().find(|member| !missing.contains(&member.id)).expect("one has answered");
+        let order = question(&map, claimant, Some(missing));
+        loop {
+            // Whatever it answers, only the register can say whether a map has opened.
+            client.ask_each([order.clone()]);
+            std::thread::sleep(ORDER_INTERVAL);
+            let reason = match opened_map(&client) {
+                Ok(opened) if opened.epoch > map.epoch => return Ok(()),
+                Ok(_) => format!("{} has opened no new map, and its log may say why", claimant.address),
+                Err(error) => error.to_string(),
+            };
+            if started.elapsed() >= client.connection.options.timeout {
+                return Err(Error::Unknown { reason, update: None });
+            }
+        }
+    }
+
+    /// The ids of the table's records that a [`salvage`](Self::salvage) has given up, in rising order.
+    pub fn lost_ids(&mut self, table: &Table) -> Result<impl Iterator<Item = u64> + use<>> {
+        self.tables()?;
+        self.live_table(table.shape().table)?;
+        Ok(self.description().map.lost_ids(table.shape()))
+    }
+
+    /// Refuses work in many steps before the first, if one of them is known to need a lost record.
+    pub(crate) fn check_not_lost(&self, table: &Table, mut ids: impl Iterator<Item = u64>) -> Result<()> {
+        let (map, shape) = (&self.description().map, table.shape());
+        if !self.is_live(shape.table) || map.lost_tails(shape).is_empty() {
+            return Ok(());
+        }
+        let lost = ids.find(|&id| map.is_lost(shape.place(id)));
+        lost.map_or(Ok(()), |id| Err(Error::Lost { table: table.name().into(), id }))
+    }
+}
