@@ -32,11 +32,15 @@ fn require_all_pass(seeds: impl Iterator<Item = u64> + Send) -> Summary {
     summary
 }
 
+fn require_all_happened<'a>(summary: &Summary, things: impl IntoIterator<Item = &'a str>) {
+    let missed: Vec<_> = things.into_iter().filter(|&what| !summary.counts.contains_key(what)).collect();
+    assert!(missed.is_empty(), "{summary}\nThese never happened: {missed:#?}");
+}
+
 #[test]
 fn fixed_seeds_keep_every_promise_and_reach_the_rare_branches() {
     let summary = require_all_pass(0..FIXED_SEEDS_PER_CORE * cores() as u64);
-    let missed: Vec<_> = MUST_HAPPEN.lines().filter(|&what| !summary.counts.contains_key(what)).collect();
-    assert!(missed.is_empty(), "{summary}\nThese never happened: {missed:#?}");
+    require_all_happened(&summary, MUST_HAPPEN.lines());
 }
 
 #[test]
@@ -60,7 +64,7 @@ fn require_range_passes(range: Range<u64>, per_core: usize) -> Summary {
 #[test]
 fn clusters_of_13_to_24_keep_every_promise() {
     let summary = require_range_passes(LARGE_SEEDS, 8);
-    assert!(summary.counts.contains_key("fault: a stall overlaps with two crashes"), "{summary}");
+    require_all_happened(&summary, ["fault: lost peers overlap with two crashes"]);
 }
 
 #[test]
@@ -71,14 +75,13 @@ fn clusters_with_sluggish_nodes_keep_every_promise() {
 #[test]
 fn faults_aimed_at_rare_races_break_no_promise() {
     let summary = require_range_passes(RACING_SEEDS, 20);
-    for what in [
+    let aimed = [
         "fault: links fray",
         "fault: a dead worker's post lands late",
         "fault: the sequencer dies in mid-cut",
         "fault: the sequencer is cut off",
-    ] {
-        assert!(summary.counts.contains_key(what), "{summary}\nThis never happened: {what}");
-    }
+    ];
+    require_all_happened(&summary, aimed);
 }
 
 #[test]

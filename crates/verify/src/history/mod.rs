@@ -5,9 +5,9 @@
 //! cell. So each value that a client sees says exactly which updates came before. A torn record, a
 //! half-applied update, a lost one and a stale read all show as the lack of an order.
 //!
-//! `claims` works out what the replies assert, and `replay` looks for the order.
+//! `assertions` works out what the replies assert, and `replay` looks for the order.
 
-mod claims;
+mod assertions;
 mod replay;
 #[cfg(test)]
 mod tests;
@@ -121,6 +121,6 @@ impl History {
 
     /// Finds a serial order that respects real time and explains every reply, or says why none does.
     pub fn check(&self) -> Result<(), String> {
-        replay::find_order(&claims::gather(self)?)
+        replay::find_order(&assertions::gather(self)?)
     }
 }

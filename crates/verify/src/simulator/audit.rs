@@ -1,6 +1,7 @@
 //! The promises that no client can see, checked in the nodes' memory and the register: three copies,
 //! equal ones, and no healthy node dropped.
 
+use super::Violation;
 use super::network::paths::machine_of;
 use super::stage::ProcessId;
 use super::world::World;
@@ -31,8 +32,8 @@ fn held(region: &Region, place: Place) -> (Option<u64>, Vec<u64>) {
 }
 
 impl World {
-    fn region(&self, node: ProcessId, table: TableId) -> Option<Arc<Region>> {
-        self.stage[node].memory.as_ref()?.registry().region(layout::table_region(table)).cloned()
+    fn table_region(&self, node: ProcessId, table: TableId) -> Option<Arc<Region>> {
+        self.stage[node].region(layout::table_region(table))
     }
 
     /// A node gets and loses the regions of the tables only in a change of map.
@@ -42,14 +43,14 @@ impl World {
                 let is_new = |region: &Arc<Region>| {
                     self.stores.iter().all(|known| !Arc::ptr_eq(&known.region, region))
                 };
-                let region = self.region(node, table).filter(is_new);
+                let region = self.table_region(node, table).filter(is_new);
                 self.stores.extend(region.map(|region| Store { node, table, region }));
             }
         }
     }
 
     /// An update that has just been acknowledged is in memory on three machines, or was until they failed.
-    pub fn audit_copies(&self, update: OperationId) -> Result<(), String> {
+    pub fn audit_copies(&self, update: OperationId) -> Result<(), Violation> {
         let Operation { request: Request::Update { additions, .. }, started, .. } =
             self.history.operation(update)
         else {
@@ -74,12 +75,14 @@ impl World {
     }
 
     /// A new map leaves out only nodes that have failed or asked to go, unless links have failed too.
-    pub fn audit_drops(&mut self, before: &Registered) -> Result<(), String> {
+    pub fn audit_drops(&mut self, before: &Registered) -> Result<(), Violation> {
         let (Some(old), Some(new)) = (&before.opened, &self.register.holds.opened) else { return Ok(()) };
         let is_dropped =
             |member: &&Member| new.index_of(member.id).is_none() && self.addresses.contains(&member.address);
         for member in old.members.iter().filter(is_dropped) {
-            if self.watch.hurt.insert(machine_of(member.address)) && !self.watch.links_failed {
+            // R12: being dropped counts as a failure from now on, whatever the cause.
+            let was_healthy = self.watch.hurt.insert(machine_of(member.address));
+            if was_healthy && !self.watch.links_failed {
                 return Err(format!(
                     "the healthy node at {} was dropped in epoch {}",
                     member.address, new.epoch
@@ -90,7 +93,7 @@ impl World {
     }
 
     /// In a settled cluster with no update under way, every record is the same on three machines.
-    pub fn audit_replicas(&self) -> Result<(), String> {
+    pub fn audit_replicas(&self) -> Result<(), Violation> {
         let map = self.register.holds.opened.as_ref().expect("the cluster is settled");
         for record in self.workload.tables.records() {
             let place = self.workload.tables.place(record);
@@ -99,7 +102,7 @@ impl World {
                 replicas.filter_map(|member| self.process_of(&map.members[member.index()])).collect();
             let copies: Vec<_> = nodes
                 .iter()
-                .map(|&node| self.region(node, place.table()).map(|region| held(&region, place)))
+                .map(|&node| self.table_region(node, place.table()).map(|region| held(&region, place)))
                 .collect();
             let machines: BTreeSet<_> = nodes.iter().map(|&node| self.stage[node].machine).collect();
             if machines.len() < COPIES || copies.iter().any(|copy| *copy != copies[0]) {

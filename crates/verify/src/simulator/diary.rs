@@ -34,13 +34,15 @@ thread_local! {
 
 #[derive(Debug, Default)]
 pub struct Diary {
-    pub detail: Detail,
+    detail: Detail,
+    /// What the simulator has counted, and what the protocol has logged.
     own: foldhash::HashMap<&'static str, u64>,
     logged: Counts,
 }
 
 impl Diary {
     pub fn new(detail: Detail) -> Diary {
+        // A run that panicked on this thread may have left some.
         LOGGED.take();
         Diary { detail, ..Diary::default() }
     }
@@ -55,6 +57,7 @@ impl Diary {
 
     pub fn tell(&self, detail: Detail, now: Time, line: Arguments) {
         if self.detail >= detail {
+            // Unlike `println!`, this does not panic in a pipe to `head`, which would count as a violation.
             let _reader_may_have_left = std::io::Write::write_fmt(
                 &mut std::io::stdout(),
                 format_args!("{:11.6}  {line}\n", now.as_secs_f64()),

@@ -1,4 +1,7 @@
 //! The only source of chance in a run. It uses no floats, so a seed means the same on every machine.
+//!
+//! One draw more or fewer, or two in another order, changes all that every seed does from there on. To show
+//! that a change does neither, compare the [`Report`](super::Report)s of some hundred seeds before and after.
 
 use std::ops::{Deref, DerefMut};
 use std::time::Duration;
@@ -26,6 +29,7 @@ impl Dice {
 
     /// A number from `least` to `most`, with every order of magnitude about as likely.
     pub fn spread(&mut self, least: u64, most: u64) -> u64 {
+        // A number within one of the doublings of `least`. The last of those stretches to `most`.
         let base = least << self.u32(..(most / least).max(2).ilog2());
         self.u64(base..=if 4 * base > most { most.max(base) } else { 2 * base })
     }
@@ -40,6 +44,7 @@ impl Dice {
         Duration::from_nanos(self.u64(..=most.as_nanos() as u64))
     }
 
+    /// As `choice`, where there is sure to be one.
     pub fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
         choices[self.u32(..choices.len() as u32) as usize]
     }

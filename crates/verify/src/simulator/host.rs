@@ -1,7 +1,9 @@
 //! A node process: it drives a [`Node`] as the real host does.
 
+use super::Violation;
 use super::network::Network;
-use super::register::Register;
+use super::network::paths::machine_of;
+use super::register;
 use super::stage::{Input, ProcessId, Stage};
 use farline_fabric::{Memory, Outbox};
 use farline_protocol::Time;
@@ -18,6 +20,7 @@ pub struct Host {
     pub member: Member,
     node: Node,
     outbox: Outbox,
+    /// Until when it is touching fresh memory, which holds its images back.
     touching_until: Time,
     /// Whether it has been drained.
     pub has_left: bool,
@@ -25,7 +28,7 @@ pub struct Host {
 
 impl Host {
     pub fn start(stage: &mut Stage, network: &mut Network, address: SocketAddr, settings: Settings) -> Host {
-        let (machine, memory) = (super::network::paths::machine_of(address), Memory::default());
+        let (machine, memory) = (machine_of(address), Memory::default());
         let member = Member {
             id: NodeId(stage.dice.u64(..)),
             address,
@@ -47,12 +50,8 @@ impl Host {
         }
     }
 
-    pub fn run(
-        &mut self,
-        stage: &mut Stage,
-        network: &mut Network,
-        register: &mut Register,
-    ) -> Result<(), String> {
+    /// Takes one turn, and carries out all that the node asks for.
+    pub fn run(&mut self, stage: &mut Stage, network: &mut Network) -> Result<(), Violation> {
         while let Some(input) = stage[self.id].inputs.pop_front() {
             match input {
                 Input::Answer(tag, result) => self.node.answer(tag, result.as_deref().map_err(Clone::clone)),
@@ -62,6 +61,7 @@ impl Host {
         }
         let (now, is_touching) = (stage.clock(self.id), stage.now < self.touching_until);
         self.node.set_touching(is_touching);
+        // For the audit, which cannot see the images that wait.
         stage[self.id].backlog_until =
             if is_touching { Time::MAX } else { stage[self.id].backlog_until.min(stage.now) };
         let wake = self
@@ -74,8 +74,8 @@ impl Host {
                 Effect::Report(call) => {
                     network.answer_call(stage, call, message::encode(&Answer::Reported(Report::default())))
                 }
-                Effect::ReadRegister => register.ask(stage, self.id, None),
-                Effect::SwapRegister(value) => register.ask(stage, self.id, Some(value)),
+                Effect::ReadRegister => register::ask(stage, self.id, None),
+                Effect::SwapRegister(value) => register::ask(stage, self.id, Some(value)),
                 Effect::Touch(..) => self.touching_until = stage.now + stage.dice.up_to(stage.weather.touch),
                 Effect::Release(_) => {}
                 Effect::Exit => self.has_left = true,

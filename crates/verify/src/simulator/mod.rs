@@ -1,9 +1,15 @@
 //! A deterministic simulator. It runs the state machines that ship, on one thread, with a simulated
 //! fabric, register and clock. A seed picks the cluster, the workload, every delay and every fault.
 //!
-//! Start with `script`, the course of a run. `network` is the fabric; `host` and `worker` are the
-//! processes; `faults` strikes them. The promises are checked by [`History`](crate::history::History),
-//! by `progress` and by `audit`.
+//! Start with `script`, the course of a run. The rest is:
+//!
+//! - what a seed picks: `plan`, `tables` and `workload`, all by `dice`;
+//! - the `world` and its `stage`: `host` and `worker` are the processes, and `network` and `register`
+//!   connect them;
+//! - the `faults` that strike those;
+//! - the checks: [`History`](crate::history::History) for what clients saw, `audit` for what they cannot
+//!   see, and `progress` for their waits, given the `outlook`;
+//! - what is told of it: `diary` for one run, and `sweep` for many.
 
 mod audit;
 mod diary;
@@ -11,6 +17,7 @@ mod dice;
 mod faults;
 mod host;
 mod network;
+mod outlook;
 mod plan;
 mod progress;
 mod register;
@@ -30,13 +37,16 @@ use std::hash::BuildHasher;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
+/// A broken promise, in words.
+pub type Violation = String;
+
 /// How one run went.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Report {
     /// What replays it.
     pub seed: u64,
     /// The first broken promise that was found.
-    pub violation: Option<String>,
+    pub violation: Option<Violation>,
     /// Its operations, faults and rare branches.
     pub counts: Counts,
     /// How long it took in simulated time.
@@ -50,6 +60,7 @@ pub struct Report {
 /// Runs one seed on the calling thread, and prints as much of it as `detail` says.
 pub fn run(seed: u64, detail: Detail) -> Report {
     let mut world = world::World::new(seed, detail);
+    // A failed assertion in the protocol is one more violation, and must not end the sweep.
     let played = catch_unwind(AssertUnwindSafe(|| {
         tracing::subscriber::with_default(diary::Listener, || world.play())
     }));
@@ -59,10 +70,11 @@ pub fn run(seed: u64, detail: Detail) -> Report {
         Err(format!("panic: {}", text.unwrap_or_default()))
     });
     let stopped = played.map_err(|violation| format!("at {:?}: {violation}", world.stage.now));
-    world.workers.values().for_each(|worker| worker.account(&mut world.stage));
+    world.workers.values().for_each(|worker| worker.enter_counters(&mut world.stage.diary));
     world.stage.diary.add("simulator: events", world.stage.scheduled);
     Report {
         seed,
+        // A wrong history says more than the stall that it may have led to.
         violation: world.history.check().and(stopped).err(),
         simulated: world.stage.now,
         longest_stall: world.watch.longest_stall,

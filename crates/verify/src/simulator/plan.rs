@@ -40,11 +40,13 @@ pub struct Plan {
     /// Bounds the nodes, and the numbers of their machines.
     pub nodes_max: u8,
     pub settings: Settings,
+    /// Beside the one that creates the tables.
     pub workers: usize,
     /// How many operations a worker sends in one spree, at most.
     pub spree: usize,
     /// How many times faults strike.
     pub episodes: usize,
+    /// The kinds that they are drawn from.
     pub strikes: Vec<Strike>,
 }
 
@@ -54,11 +56,11 @@ impl Plan {
         if LARGE_SEEDS.contains(&seed) {
             plan.nodes = (0..dice.u8(13..=24)).map(Machine).collect();
             (plan.settings.founders, plan.nodes_max) = (plan.nodes.len(), plan.nodes.len() as u8 + 2);
-            plan.strikes.extend((0..plan.strikes.len()).map(|_| dice.pick(&Strike::ON_LARGE_CLUSTERS)));
+            plan.strikes.extend((0..plan.strikes.len()).map(|_| dice.pick(Strike::ON_LARGE_CLUSTERS)));
         } else if SLUGGISH_SEEDS.contains(&seed) {
             plan.strikes.extend(vec![Strike::HamperNode; plan.strikes.len()]);
         } else if RACING_SEEDS.contains(&seed) {
-            plan.strikes.extend((0..2 * plan.strikes.len()).map(|_| dice.pick(&Strike::ON_RARE_RACES)));
+            plan.strikes.extend((0..2 * plan.strikes.len()).map(|_| dice.pick(Strike::ON_RARE_RACES)));
             // A race needs many updates under way, and appliers that are well behind their agents.
             (plan.workers, plan.spree) = (plan.workers + 4, plan.spree * 3);
             (plan.settings.apply_step_records, plan.settings.applier_lanes) = (1, 1);

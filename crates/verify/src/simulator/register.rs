@@ -27,10 +27,6 @@ pub struct Register {
 }
 
 impl Register {
-    pub fn ask(&mut self, stage: &mut Stage, process: ProcessId, value: Option<Box<Registered>>) {
-        travel(stage, Visit::Arriving(process, value));
-    }
-
     pub fn is_reached(&self, paths: &Paths, from: Machine) -> bool {
         self.outages == 0 && paths.reach(from, REGISTER)
     }
@@ -74,6 +70,11 @@ impl Register {
         }
         before
     }
+}
+
+/// Sends a request: to swap `value` in, or else only to read.
+pub fn ask(stage: &mut Stage, process: ProcessId, value: Option<Box<Registered>>) {
+    travel(stage, Visit::Arriving(process, value));
 }
 
 fn travel(stage: &mut Stage, visit: Visit) {

@@ -1,5 +1,6 @@
 //! The course of every run: found a cluster, strike it under load, let it heal, and require progress.
 
+use super::Violation;
 use super::diary::Detail;
 use super::dice::{micros, millis};
 use super::stage::Event;
@@ -15,22 +16,25 @@ use std::time::Duration;
 const PATIENCE: Duration = Duration::from_secs(20);
 
 impl World {
-    pub fn play(&mut self) -> Result<(), String> {
+    pub fn play(&mut self) -> Result<(), Violation> {
         self.stage.tell(Detail::Faults, format_args!("{:?}\n{:?}", self.plan, self.workload));
         self.found()?;
         for _ in 0..self.plan.episodes {
             self.episode()?;
         }
         self.recover()?;
+        // Only now is it known which of the stops had no other fault near them.
         self.watch.calm_stops().for_each(|(worker, during)| self.history.stop(worker.0, during));
         Ok(())
     }
 
-    fn require(&mut self, what: &str, goal: impl FnMut(&mut World) -> bool) -> Result<(), String> {
+    /// Runs until `goal` is reached, which must be within [`PATIENCE`].
+    fn require(&mut self, what: &str, goal: impl FnMut(&mut World) -> bool) -> Result<(), Violation> {
         self.run_until(PATIENCE, goal)?.then_some(()).ok_or_else(|| format!("{what} took over {PATIENCE:?}"))
     }
 
-    fn found(&mut self) -> Result<(), String> {
+    /// Starts the nodes, creates the tables, and starts the workers.
+    fn found(&mut self) -> Result<(), Violation> {
         self.plan.nodes.clone().into_iter().for_each(|machine| self.add_node(machine));
         self.require("founding", |world| world.register.holds.opened.is_some())?;
         let first = self.add_worker();
@@ -57,7 +61,7 @@ impl World {
     }
 
     /// Starts load, strikes in the middle of it, and lets some time pass.
-    fn episode(&mut self) -> Result<(), String> {
+    fn episode(&mut self) -> Result<(), Violation> {
         self.start_sprees(1);
         let lead = self.stage.dice.up_to(40 * self.stage.weather.latency);
         self.run_for(lead)?;
@@ -79,7 +83,8 @@ impl World {
         self.run_for(rest)
     }
 
-    fn recover(&mut self) -> Result<(), String> {
+    /// Waits for every fault to heal, and then requires that all is well and nothing is missing.
+    fn recover(&mut self) -> Result<(), Violation> {
         self.traps.clear();
         self.require("healing", |world| world.remedies_due == 0)?;
         self.start_sprees(2);

@@ -6,7 +6,7 @@ use super::faults::Remedy;
 use super::network::LinkEvent;
 use super::plan::Weather;
 use super::register::Visit;
-use farline_fabric::{Fault, Memory, Tag};
+use farline_fabric::{Fault, Memory, Region, RegionId, Tag};
 use farline_protocol::Time;
 use farline_protocol::map::Registered;
 use farline_protocol::node::CallId;
@@ -14,6 +14,7 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::fmt::Arguments;
 use std::ops::{Index, IndexMut};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// One life of a node or a worker.
@@ -41,6 +42,7 @@ pub enum Event {
 pub enum Input {
     Answer(Tag, Result<Vec<u64>, Fault>),
     Call(CallId, Vec<u64>),
+    /// `None` if the register did not answer.
     Register(Option<Box<Registered>>),
 }
 
@@ -68,6 +70,7 @@ pub struct Process {
     /// Until when it may have had images that were waiting for fresh memory.
     pub backlog_until: Time,
     pub inputs: VecDeque<Input>,
+    /// Whether a turn of its is on the agenda.
     is_roused: bool,
     /// When it asked to be driven, and the earliest alarm that is on the agenda for it.
     wanted: Time,
@@ -75,6 +78,14 @@ pub struct Process {
 }
 
 impl Process {
+    pub fn is_worker(&self) -> bool {
+        self.memory.is_none()
+    }
+
+    pub fn region(&self, id: RegionId) -> Option<Arc<Region>> {
+        self.memory.as_ref()?.registry().region(id).cloned()
+    }
+
     pub fn thread_runs(&self) -> bool {
         matches!(self.health, Health::Running | Health::Slow(_))
     }
@@ -90,7 +101,9 @@ pub struct Stage {
     /// When, in what order among equals, and where in `events`.
     agenda: BinaryHeap<Reverse<(Time, u64, usize)>>,
     events: Vec<Option<Event>>,
+    /// The places in `events` that are free.
     vacant: Vec<usize>,
+    /// How many events there have been on the agenda.
     pub scheduled: u64,
 }
 
@@ -126,6 +139,7 @@ impl Stage {
         self.diary.tell(detail, self.now, line);
     }
 
+    /// Starts a process. A node has memory, and a worker has none.
     pub fn spawn(&mut self, machine: Machine, memory: Option<Memory>) -> ProcessId {
         self.processes.push(Process {
             machine,
@@ -200,6 +214,7 @@ impl Stage {
         self.check_alarm(id);
     }
 
+    /// An alarm cannot be taken off the agenda, so one that is no longer wanted rings for nothing.
     pub fn check_alarm(&mut self, id: ProcessId) {
         let Process { wanted, alarm, .. } = self[id];
         if wanted <= self.now {

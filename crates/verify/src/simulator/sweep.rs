@@ -1,6 +1,6 @@
 //! Runs many seeds on several threads, and adds their reports up.
 
-use super::{Counts, Report};
+use super::{Counts, Report, Violation};
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::{Mutex, PoisonError};
@@ -15,7 +15,7 @@ pub struct Summary {
     /// How many there were.
     pub runs: u64,
     /// The seeds that broke a promise, and how.
-    pub violations: BTreeMap<u64, String>,
+    pub violations: BTreeMap<u64, Violation>,
     /// Their operations, faults and rare branches.
     pub counts: Counts,
     /// Their simulated time.
@@ -58,6 +58,7 @@ pub fn sweep(
     run: impl Fn(u64) -> Report + Sync,
 ) -> Summary {
     let shared = Mutex::new((seeds, Summary::default()));
+    // A thread hands in its last report, and gets its next seed.
     let exchange = |report: Option<Report>| {
         let (seeds, summary) = &mut *shared.lock().unwrap_or_else(PoisonError::into_inner);
         report.into_iter().for_each(|report| summary.add(report));
@@ -65,7 +66,12 @@ pub fn sweep(
     };
     std::thread::scope(|scope| {
         for _ in 0..threads.min(THREADS_MAX) {
-            scope.spawn(|| std::iter::successors(exchange(None), |&seed| exchange(Some(run(seed)))).count());
+            scope.spawn(|| {
+                let mut last = None;
+                while let Some(seed) = exchange(last) {
+                    last = Some(run(seed));
+                }
+            });
         }
     });
     shared.into_inner().unwrap_or_else(PoisonError::into_inner).1

@@ -13,6 +13,7 @@ const CELLS_PER_RECORD_MAX: u32 = 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Record(pub u32);
 
+/// Where a cell is in its record.
 #[derive(Clone, Copy, Debug)]
 pub struct Field {
     offset: usize,
@@ -99,6 +100,7 @@ impl Tables {
         records.iter().enumerate().flat_map(of_record).collect()
     }
 
+    /// An update in the protocol's terms. It overwrites where it can, so both kinds of change run.
     pub fn steps(&self, conditions: &[Condition], additions: &[(Cell, u64)]) -> Steps {
         let step = |cell, action, operand| {
             let Field { offset, bytes, .. } = self.field(cell);

@@ -1,6 +1,7 @@
 //! A client process: it drives a [`Session`] as the library does, and records all that it sends and gets.
 
-use super::diary::Detail;
+use super::Violation;
+use super::diary::{Detail, Diary};
 use super::dice::{micros, millis};
 use super::network::paths::machine_of;
 use super::stage::{Input, ProcessId, Stage};
@@ -23,6 +24,9 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 const TRICKLE_INTERVAL: Duration = millis(400);
 /// It does so even while earlier ones are stuck, up to this many.
 const OPEN_MAX: usize = 40;
+/// For a question whose answer nobody waits for. The serials of operations start at 1.
+const UNRECORDED: Token = Token { serial: 0, tag: 0 };
+/// The table that [`Job::Churn`] creates and drops.
 const SCRATCH_TABLE: &str = "scratch";
 
 /// An operation whose outcome the worker does not know yet.
@@ -32,6 +36,7 @@ pub struct Open {
     pub sent: Time,
     /// `None` once it has ended as unknown.
     pub deadline: Option<Time>,
+    /// `None` if it is no part of the history.
     id: Option<OperationId>,
 }
 
@@ -46,20 +51,23 @@ pub struct Worker {
     pub id: ProcessId,
     pub session: Session,
     pub outbox: Outbox,
+    /// By the serials of their tokens.
     pub open: BTreeMap<u64, Open>,
     /// What it sends next, before any new job.
     pub queued: VecDeque<Job>,
     /// How many new jobs it sends as fast as its window allows.
     pub spree: usize,
     /// `None` once it is to send nothing new.
-    pub next_trickle: Option<Time>,
+    next_trickle: Option<Time>,
     /// The steps of commits that began in its last turn.
     pub steps_begun: Vec<CommitStep>,
     /// The updates that were acknowledged in its last turn.
     pub acknowledged: Vec<OperationId>,
     /// Whether it only reads, and only from its own machine, as it might go on doing when cut off.
     is_local: bool,
+    /// How many operations it keeps open during a spree.
     window: usize,
+    /// One operation in so many gets a short deadline.
     impatient_one_in: u32,
     last_serial: u64,
 }
@@ -87,7 +95,7 @@ impl Worker {
 
     /// Asks a node, or else the sequencer, something that is no part of the history.
     pub fn ask(&mut self, node: Option<SocketAddr>, question: Question) {
-        self.session.ask(Token { serial: 0, tag: 0 }, Time::MAX, node, &question);
+        self.session.ask(UNRECORDED, Time::MAX, node, &question);
     }
 
     /// Makes it finish what it has, without hurry, and send nothing new.
@@ -105,7 +113,7 @@ impl Worker {
         stage: &mut Stage,
         workload: &mut Workload,
         history: &mut History,
-    ) -> Result<(), String> {
+    ) -> Result<(), Violation> {
         while let Some(input) = stage[self.id].inputs.pop_front() {
             match input {
                 Input::Answer(tag, result) => {
@@ -170,6 +178,7 @@ impl Worker {
             }
             &Job::Keep(keep) => {
                 self.session.ask(token, deadline, None, &Question::Order(Order::Keep(keep)));
+                // To the history it is a read of no cells, to which the reads at its snapshot are added.
                 Some(Request::Read)
             }
             Job::Churn => {
@@ -188,16 +197,17 @@ impl Worker {
             .insert(token.serial, Open { job, sent: stage.now, deadline: Some(stage.now + timeout), id });
     }
 
+    /// Records how an operation ended. An ending that its job and deadline do not allow is a violation.
     fn finish(
         &mut self,
         stage: &mut Stage,
         workload: &mut Workload,
         history: &mut History,
         done: Done,
-    ) -> Result<(), String> {
+    ) -> Result<(), Violation> {
         let (Done::Read(token, _) | Done::Update(token, _) | Done::Late(token, _) | Done::Asked(token, _)) =
             done;
-        if token.serial == 0 {
+        if token.serial == UNRECORDED.serial {
             return Ok(());
         }
         let open = self.open.remove(&token.serial).ok_or_else(|| format!("{done:?} had ended already"))?;
@@ -259,15 +269,15 @@ impl Worker {
         Ok(())
     }
 
-    /// Adds what its session has counted to the diary.
-    pub fn account(&self, stage: &mut Stage) {
+    /// Adds what its session has counted to the diary. To be called once, at its end.
+    pub fn enter_counters(&self, diary: &mut Diary) {
         let counters = self.session.counters();
-        stage.diary.add("session: torn slot read again", counters.torn_reads);
-        stage.diary.add("session: further trip of a read", counters.extra_trips);
-        stage.diary.add("session: lock found taken", counters.lock_conflicts);
-        stage.diary.add("session: update forwarded to the combiner", counters.forwarded);
-        stage.diary.add("session: evicted with updates under way", counters.evictions);
-        stage.diary.add("session: late write rejected", counters.late_writes_rejected);
+        diary.add("session: torn slot read again", counters.torn_reads);
+        diary.add("session: further trip of a read", counters.extra_trips);
+        diary.add("session: lock found taken", counters.lock_conflicts);
+        diary.add("session: update forwarded to the combiner", counters.forwarded);
+        diary.add("session: evicted with updates under way", counters.evictions);
+        diary.add("session: late write rejected", counters.late_writes_rejected);
     }
 }
 

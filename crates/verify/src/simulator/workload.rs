@@ -24,6 +24,7 @@ pub enum Job {
     Churn,
 }
 
+/// What a new job is to be.
 #[derive(Clone, Copy, Debug)]
 enum Kind {
     Read,
@@ -39,12 +40,15 @@ enum Kind {
 #[derive(Debug)]
 pub struct Workload {
     pub tables: Tables,
+    /// A kind that is listed twice comes twice as often.
     mix: Vec<Kind>,
     /// So many records draw half of all picks, starting from `first_hot`.
     hot_records: u32,
     first_hot: u32,
+    /// One job in so many has dozens of records, and one in so many is [`Job::Churn`].
     wide_one_in: u32,
     churn_one_in: u32,
+    /// The bit that each cell's next update adds. The cell is full once that is its sole bit.
     next_bits: HashMap<Cell, u64>,
     /// Recent states, which any worker may read again.
     snapshots: VecDeque<(OperationId, Snapshot)>,
@@ -122,6 +126,7 @@ impl Workload {
         Job::Update(first_cells.map(|cell| Condition::AtLeast(cell, 0)).collect(), Vec::new())
     }
 
+    /// Remembers every kept state, and some of the others.
     pub fn offer_snapshot(&mut self, dice: &mut Dice, read: OperationId, snapshot: Snapshot) {
         if snapshot.kept.is_some() || dice.one_in(8) {
             if self.snapshots.len() == SNAPSHOTS_MAX {
@@ -154,6 +159,7 @@ impl Workload {
         additions
     }
 
+    /// A bit that no other update has had for this cell, unless it is full.
     fn take_bit(&mut self, dice: &mut Dice, cell: Cell) -> Option<(Cell, u64)> {
         let (next, sole) = (self.next_bits.entry(cell).or_insert(1), self.tables.field(cell).sole_bit());
         if *next == sole {

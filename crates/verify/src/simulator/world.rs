@@ -1,11 +1,12 @@
 //! All the processes of a run, and the loop that gives each its turn.
 
+use super::Violation;
 use super::audit::Store;
 use super::diary::{Detail, Diary};
 use super::dice::Dice;
 use super::faults::Trap;
 use super::host::Host;
-use super::network::{Network, paths};
+use super::network::{Farewell, Network, paths};
 use super::plan::Plan;
 use super::progress::Watch;
 use super::register::Register;
@@ -33,7 +34,7 @@ pub struct World {
     pub hosts: BTreeMap<ProcessId, Host>,
     pub workers: BTreeMap<ProcessId, Worker>,
     /// Every member that there has been, and its process.
-    pub lives: Vec<(NodeId, ProcessId)>,
+    lives: Vec<(NodeId, ProcessId)>,
     /// Every region in which a node has held a table.
     pub stores: Vec<Store>,
     /// Where there are nodes, or will be again, that have not been asked to leave.
@@ -42,6 +43,7 @@ pub struct World {
     pub history: History,
     pub watch: Watch,
     pub traps: Vec<Trap>,
+    /// How many faults have yet to heal.
     pub remedies_due: usize,
     /// Whether the workers are to send new operations.
     pub is_loaded: bool,
@@ -70,6 +72,7 @@ impl World {
         }
     }
 
+    /// Starts a node at a new address.
     pub fn add_node(&mut self, machine: Machine) {
         let address = paths::address(machine, 7000 + self.lives.len() as u16);
         self.addresses.push(address);
@@ -118,7 +121,8 @@ impl World {
         self.lives.iter().find(|&&(id, _)| id == member.id).map(|&(_, process)| process)
     }
 
-    pub fn run_for(&mut self, duration: Duration) -> Result<(), String> {
+    /// This and `run_until` stop at the first violation.
+    pub fn run_for(&mut self, duration: Duration) -> Result<(), Violation> {
         self.run_until(duration, |_| false).map(drop)
     }
 
@@ -127,7 +131,7 @@ impl World {
         &mut self,
         limit: Duration,
         mut goal: impl FnMut(&mut World) -> bool,
-    ) -> Result<bool, String> {
+    ) -> Result<bool, Violation> {
         let limit = self.stage.now + limit;
         while !goal(self) {
             let Some(event) = self.stage.next_event(limit) else { return Ok(false) };
@@ -139,7 +143,7 @@ impl World {
         Ok(true)
     }
 
-    fn handle(&mut self, event: Event) -> Result<(), String> {
+    fn handle(&mut self, event: Event) -> Result<(), Violation> {
         match event {
             Event::Run(id) if self.stage.take_turn(id) => {
                 let turn = if self.hosts.contains_key(&id) { self.run_host(id) } else { self.run_worker(id) };
@@ -150,6 +154,7 @@ impl World {
             Event::Alarm(id) => self.stage.check_alarm(id),
             Event::Link(event) => self.network.handle(&mut self.stage, event),
             Event::Register(visit) => {
+                // This may be the answer that makes it known.
                 if !self.register.is_known() {
                     self.watch.reconsider();
                 }
@@ -166,19 +171,19 @@ impl World {
         Ok(())
     }
 
-    fn run_host(&mut self, id: ProcessId) -> Result<(), String> {
+    fn run_host(&mut self, id: ProcessId) -> Result<(), Violation> {
         let host = self.hosts.get_mut(&id).expect("a process that runs is alive");
-        host.run(&mut self.stage, &mut self.network, &mut self.register)?;
+        host.run(&mut self.stage, &mut self.network)?;
         if host.has_left {
             self.stage.diary.count("node: drained and gone");
             self.hosts.remove(&id);
-            self.network.bury(&mut self.stage, id, false);
+            self.network.bury(&mut self.stage, id, Farewell::Reset);
             self.watch.reconsider();
         }
         Ok(())
     }
 
-    fn run_worker(&mut self, id: ProcessId) -> Result<(), String> {
+    fn run_worker(&mut self, id: ProcessId) -> Result<(), Violation> {
         let worker = self.workers.get_mut(&id).expect("a process that runs is alive");
         if worker.session.needs_introduction() {
             self.stage.diary.count("session: lost touch with every node");
@@ -187,14 +192,10 @@ impl World {
         }
         worker.run(&mut self.stage, &mut self.workload, &mut self.history)?;
         self.network.send(&mut self.stage, id, &mut worker.outbox);
-        let sprung =
-            self.traps.iter().position(|trap| trap.worker == id && worker.steps_begun.contains(&trap.step));
         std::mem::take(&mut worker.acknowledged)
             .into_iter()
             .try_for_each(|update| self.audit_copies(update))?;
-        if let Some(Trap { kills, .. }) = sprung.map(|index| self.traps.remove(index)) {
-            self.stop_worker(id, kills);
-        }
+        self.spring_trap(id);
         Ok(())
     }
 }

@@ -7,6 +7,43 @@ use farline_protocol::Time;
 use farline_protocol::node::CallId;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::ops::{Index, IndexMut};
+
+#[derive(Clone, Copy, Debug)]
+pub struct LinkId(usize);
+
+/// Every link that the run has had.
+#[derive(Debug, Default)]
+pub struct Links(Vec<Link>);
+
+impl Links {
+    pub fn add(&mut self, link: Link) -> LinkId {
+        self.0.push(link);
+        LinkId(self.0.len() - 1)
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = LinkId> + use<> {
+        (0..self.0.len()).map(LinkId)
+    }
+
+    pub fn opened_by(&mut self, caller: ProcessId) -> impl Iterator<Item = &mut Link> {
+        self.0.iter_mut().filter(move |link| link.caller == caller)
+    }
+}
+
+impl Index<LinkId> for Links {
+    type Output = Link;
+
+    fn index(&self, id: LinkId) -> &Link {
+        &self.0[id.0]
+    }
+}
+
+impl IndexMut<LinkId> for Links {
+    fn index_mut(&mut self, id: LinkId) -> &mut Link {
+        &mut self.0[id.0]
+    }
+}
 
 #[derive(Debug)]
 pub enum Outward {
@@ -23,7 +60,7 @@ pub enum Homeward {
 }
 
 /// Frames in order, each with the time at which it can arrive.
-pub type Lane<T> = VecDeque<(Time, T)>;
+pub type Frames<T> = VecDeque<(Time, T)>;
 
 #[derive(Debug)]
 pub struct Link {
@@ -32,9 +69,9 @@ pub struct Link {
     /// The node that was listening when the first frame arrived.
     pub callee: Option<ProcessId>,
     /// The links before it in its queue, on which something may still land.
-    pub predecessors: Vec<usize>,
-    pub outward: Lane<Outward>,
-    pub homeward: Lane<Homeward>,
+    pub predecessors: Vec<LinkId>,
+    pub outward: Frames<Outward>,
+    pub homeward: Frames<Homeward>,
     pub service: Service,
     /// When the service is to be looked at again.
     pub service_due: Time,
@@ -42,10 +79,12 @@ pub struct Link {
     pub unread_until: Time,
     /// Each request's tag, and whether it ends in a WRITE.
     pub owed: VecDeque<(Tag, bool)>,
+    /// The calls that have yet to be answered.
     pub calls: Vec<(CallId, Tag)>,
     /// Since when the next move has been the other side's.
     pub silent_since: Time,
-    pub is_watched: bool,
+    /// Whether a check of its silence is on the agenda.
+    pub is_timed: bool,
     /// Whether the endpoint has given it up.
     pub is_broken: bool,
     /// Whether the agent may be holding a WRITE that it has answered, and nobody knows of a break.
@@ -53,21 +92,21 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(caller: ProcessId, address: SocketAddr, predecessors: Vec<usize>) -> Link {
+    pub fn new(caller: ProcessId, address: SocketAddr, predecessors: Vec<LinkId>) -> Link {
         Link {
             caller,
             address,
             callee: None,
             predecessors,
-            outward: Lane::new(),
-            homeward: Lane::new(),
+            outward: Frames::new(),
+            homeward: Frames::new(),
             service: Service::default(),
             service_due: Time::ZERO,
             unread_until: Time::ZERO,
             owed: VecDeque::new(),
             calls: Vec::new(),
             silent_since: Time::ZERO,
-            is_watched: false,
+            is_timed: false,
             is_broken: false,
             unflushed: false,
         }
@@ -77,12 +116,14 @@ impl Link {
         !self.owed.is_empty() || !self.calls.is_empty()
     }
 
+    /// Whether anything that was sent on it may yet touch memory.
     pub fn may_land(&self) -> bool {
         !self.outward.is_empty() || self.service.is_busy()
     }
 
     /// Hands the endpoint what has come back.
     pub fn deliver(&mut self, stage: &mut Stage, frame: Homeward) {
+        // A call may be answered long after it was taken, which says nothing of the requests behind it.
         if self.owed.is_empty() || !matches!(frame, Homeward::CallAnswer(..)) {
             self.silent_since = stage.now;
         }
@@ -105,6 +146,7 @@ impl Link {
     /// Gives the link up, and fails all that it owes.
     pub fn fail(&mut self, stage: &mut Stage, why: &str) {
         self.is_broken = true;
+        // If a request fails here, the caller knows of the break.
         self.unflushed &= self.owed.is_empty();
         for tag in self.owed.drain(..).map(|(tag, _)| tag).chain(self.calls.drain(..).map(|(_, tag)| tag)) {
             stage.give(
@@ -114,7 +156,7 @@ impl Link {
         }
     }
 
-    /// Loses all but a first part of the frames that are on their way out.
+    /// Loses all but a first part of the frames that are on their way out, and now and then everything.
     pub fn lose_suffix(&mut self, stage: &mut Stage) {
         self.outward.truncate(stage.dice.usize(..=self.outward.len()));
         if stage.dice.one_in(3) {

@@ -1,11 +1,14 @@
 //! The simulated fabric. It carries out outboxes as an endpoint and its agents would.
 //!
-//! This file moves frames. `link` is one connection, `service` touches memory, and `paths` knows the
-//! partitions.
+//! This file moves frames. `link` is one connection, `service` touches memory, `paths` knows the
+//! partitions, and `damage` is what the other faults do.
 
+mod damage;
 mod link;
 pub mod paths;
 mod service;
+
+pub use damage::Farewell;
 
 use super::diary::Detail;
 use super::stage::{Event, Health, Input, ProcessId, Stage};
@@ -15,26 +18,23 @@ use farline_fabric::{Fault, Key, Outbox, Tag};
 use farline_protocol::Time;
 use farline_protocol::node::CallId;
 use foldhash::HashMap;
-use link::{Homeward, Link, Outward};
+use link::{Homeward, Link, LinkId, Links, Outward};
 use paths::{Paths, machine_of};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 /// A link that owes an answer and says nothing for this long is broken.
 const SILENCE_LIMIT: Duration = Duration::from_secs(3);
-/// While links flap, one frame in so many has its link reset behind it.
-const FLAPPING_RESET_ONE_IN: u32 = 40;
-/// While links fray, one of a worker's frames in so many starts a burst of resets on its queue.
-const FRAYING_BURST_ONE_IN: u32 = 30;
-/// Twice as many resets as a writer bears in one batch, before it asks to join again.
-const BURST_RESETS_MAX: u32 = 10;
 
 #[derive(Clone, Copy, Debug)]
 pub enum LinkEvent {
-    Outward(usize),
-    Serve(usize),
-    Homeward(usize),
-    Watch(usize),
+    /// A frame may have reached the agent.
+    Outward(LinkId),
+    /// A gap in the agent's work has ended.
+    Serve(LinkId),
+    /// A frame may have reached the endpoint.
+    Homeward(LinkId),
+    CheckSilence(LinkId),
 }
 
 #[derive(Debug, Default)]
@@ -46,13 +46,13 @@ pub struct Network {
     pub fraying: usize,
     /// The resets that are left of each queue's burst.
     bursts: HashMap<(ProcessId, SocketAddr), u32>,
-    links: Vec<Link>,
+    links: Links,
     /// The latest link of each queue.
-    queues: HashMap<(ProcessId, SocketAddr), usize>,
+    queues: HashMap<(ProcessId, SocketAddr), LinkId>,
     /// The latest node at each address. Where there is none, not even a reset comes back.
     listeners: HashMap<SocketAddr, ProcessId>,
     /// The link that each call came on.
-    calls: Vec<usize>,
+    calls: Vec<LinkId>,
     /// What waits for a path to heal or a process to wake.
     parked: Vec<LinkEvent>,
 }
@@ -64,16 +64,17 @@ impl Network {
 
     /// Sends and clears an outbox.
     pub fn send(&mut self, stage: &mut Stage, caller: ProcessId, outbox: &mut Outbox) {
-        let mut untold = Vec::new();
+        // Where a WRITE has been lost. All the requests to there were made in ignorance of that.
+        let mut failing = Vec::new();
         for (header, body) in outbox.frames() {
             let (address, tag) = (outbox.address(farline_fabric::Peer(header.peer)), Tag(header.tag));
             stage.tell(Detail::Frames, format_args!("{caller:?} to {address}: {:x} {body:x?}", header.tag));
             let latest = self.queues.get(&(caller, address)).copied();
             // A flush must never vouch for a WRITE that was lost with its link.
             let lost_write = latest.filter(|&id| self.links[id].is_broken && self.links[id].unflushed);
-            if header.kind == Header::REQUEST && (lost_write.is_some() || untold.contains(&address)) {
+            if header.kind == Header::REQUEST && (lost_write.is_some() || failing.contains(&address)) {
                 lost_write.into_iter().for_each(|id| self.links[id].unflushed = false);
-                untold.push(address);
+                failing.push(address);
                 stage
                     .give(caller, Input::Answer(tag, Err(Fault::Broken(format!("{address}: lost a WRITE")))));
                 continue;
@@ -86,29 +87,27 @@ impl Network {
         outbox.clear();
     }
 
-    fn open(&mut self, caller: ProcessId, address: SocketAddr, broken: Option<usize>) -> usize {
+    fn open(&mut self, caller: ProcessId, address: SocketAddr, broken: Option<LinkId>) -> LinkId {
         let mut predecessors =
             broken.map_or(Vec::new(), |id| [&self.links[id].predecessors[..], &[id]].concat());
         predecessors.retain(|&id| self.links[id].may_land());
-        self.links.push(Link::new(caller, address, predecessors));
-        self.queues.insert((caller, address), self.links.len() - 1);
-        self.links.len() - 1
+        let id = self.links.add(Link::new(caller, address, predecessors));
+        self.queues.insert((caller, address), id);
+        id
     }
 
-    fn post(&mut self, stage: &mut Stage, id: usize, header: Header, body: &[u64]) {
+    fn post(&mut self, stage: &mut Stage, id: LinkId, header: Header, body: &[u64]) {
         let link = &mut self.links[id];
         if !link.owes_answer() {
             link.silent_since = stage.now;
         }
-        if !std::mem::replace(&mut link.is_watched, true) {
-            stage.schedule(stage.now + SILENCE_LIMIT, Event::Link(LinkEvent::Watch(id)));
+        if !std::mem::replace(&mut link.is_timed, true) {
+            stage.schedule(stage.now + SILENCE_LIMIT, Event::Link(LinkEvent::CheckSilence(id)));
         }
         let frame = if header.kind == Header::REQUEST {
             let last = verbs::parse(body).flatten().last();
-            link.owed.push_back((
-                Tag(header.tag),
-                last.is_some_and(|verb| matches!(verb.action, Action::Write { .. })),
-            ));
+            let ends_in_write = last.is_some_and(|verb| matches!(verb.action, Action::Write { .. }));
+            link.owed.push_back((Tag(header.tag), ends_in_write));
             Outward::Request(Key(header.key), body.to_vec())
         } else {
             let call = CallId(self.calls.len() as u64);
@@ -122,33 +121,14 @@ impl Network {
             stage.schedule(arrival, Event::Link(LinkEvent::Outward(id)));
         }
         link.outward.push_back((arrival, frame));
-        if self.flapping > 0 && stage.dice.one_in(FLAPPING_RESET_ONE_IN) {
-            self.reset(stage, id);
-        } else if self.fraying > 0 {
-            self.fray(stage, id);
-        }
-    }
-
-    /// A burst makes a writer join again while an earlier batch is on its way into a cut (R8). And the agent
-    /// sits on what it had taken for so long that the writer has come round to that place in its inbox (R1).
-    fn fray(&mut self, stage: &mut Stage, id: usize) {
-        let Link { caller, address, .. } = self.links[id];
-        let resets_left = self.bursts.entry((caller, address)).or_default();
-        if *resets_left == 0 && stage[caller].memory.is_none() && stage.dice.one_in(FRAYING_BURST_ONE_IN) {
-            *resets_left = stage.dice.u32(1..=BURST_RESETS_MAX);
-        }
-        if *resets_left > 0 {
-            *resets_left -= 1;
-            self.reset(stage, id);
-            self.links[id].service.stall(stage.now + lingering(stage));
-        }
+        self.reset_if_unsteady(stage, id);
     }
 
     pub fn answer_call(&mut self, stage: &mut Stage, call: CallId, answer: Vec<u64>) {
         self.reply(stage, self.calls[call.0 as usize], Homeward::CallAnswer(call, answer));
     }
 
-    fn reply(&mut self, stage: &mut Stage, id: usize, frame: Homeward) {
+    fn reply(&mut self, stage: &mut Stage, id: LinkId, frame: Homeward) {
         let (link, arrival) = (&mut self.links[id], arrival(stage));
         if link.homeward.is_empty() {
             stage.schedule(arrival, Event::Link(LinkEvent::Homeward(id)));
@@ -156,26 +136,27 @@ impl Network {
         link.homeward.push_back((arrival, frame));
     }
 
+    /// Each of the four returns whether it could go on. If not, it is tried again when a fault has changed.
     pub fn handle(&mut self, stage: &mut Stage, event: LinkEvent) {
         let could_go_on = match event {
             LinkEvent::Outward(id) => self.carry_outward(stage, id),
             LinkEvent::Serve(id) => self.serve(stage, id),
             LinkEvent::Homeward(id) => self.carry_homeward(stage, id),
-            LinkEvent::Watch(id) => self.watch(stage, id),
+            LinkEvent::CheckSilence(id) => self.check_silence(stage, id),
         };
         if !could_go_on {
             self.parked.push(event);
         }
     }
 
-    fn carry_outward(&mut self, stage: &mut Stage, id: usize) -> bool {
+    fn carry_outward(&mut self, stage: &mut Stage, id: LinkId) -> bool {
         let link = &mut self.links[id];
         if link.unread_until > stage.now {
             stage.schedule(link.unread_until, Event::Link(LinkEvent::Outward(id)));
             return true;
         }
-        let is_open = self.paths.carry_requests(stage[link.caller].machine, machine_of(link.address));
-        let Some(&listener) = self.listeners.get(&link.address).filter(|_| is_open) else {
+        let is_passable = self.paths.carry_requests(stage[link.caller].machine, machine_of(link.address));
+        let Some(&listener) = self.listeners.get(&link.address).filter(|_| is_passable) else {
             return link.outward.is_empty();
         };
         let callee = *link.callee.get_or_insert(listener);
@@ -206,7 +187,7 @@ impl Network {
     }
 
     /// R1: a broken queue is revoked before its successor is served.
-    fn revoke_predecessors(&mut self, stage: &mut Stage, id: usize) {
+    fn revoke_predecessors(&mut self, stage: &mut Stage, id: LinkId) {
         for old in std::mem::take(&mut self.links[id].predecessors) {
             if self.links[old].may_land() && Rule::R1.holds() {
                 stage.diary.count("fabric: broken queue revoked by its successor");
@@ -215,7 +196,7 @@ impl Network {
         }
     }
 
-    fn serve(&mut self, stage: &mut Stage, id: usize) -> bool {
+    fn serve(&mut self, stage: &mut Stage, id: LinkId) -> bool {
         let link = &mut self.links[id];
         let Some(callee) = link.callee.filter(|&callee| stage[callee].health != Health::Dead) else {
             return true;
@@ -235,7 +216,7 @@ impl Network {
         true
     }
 
-    fn carry_homeward(&mut self, stage: &mut Stage, id: usize) -> bool {
+    fn carry_homeward(&mut self, stage: &mut Stage, id: LinkId) -> bool {
         let link = &mut self.links[id];
         if !self.paths.carry_answers(stage[link.caller].machine, machine_of(link.address)) {
             return link.is_broken;
@@ -250,16 +231,16 @@ impl Network {
         true
     }
 
-    fn watch(&mut self, stage: &mut Stage, id: usize) -> bool {
+    fn check_silence(&mut self, stage: &mut Stage, id: LinkId) -> bool {
         let link = &mut self.links[id];
         // A process that was itself away does not blame the link.
         let limit = link.silent_since.max(stage[link.caller].woke) + SILENCE_LIMIT;
         if !link.owes_answer() || stage[link.caller].health == Health::Dead {
-            link.is_watched = false;
+            link.is_timed = false;
         } else if !stage[link.caller].thread_runs() {
             return false;
         } else if limit > stage.now {
-            stage.schedule(limit, Event::Link(LinkEvent::Watch(id)));
+            stage.schedule(limit, Event::Link(LinkEvent::CheckSilence(id)));
         } else {
             stage.diary.count("fabric: link broken by silence");
             link.fail(stage, "silent");
@@ -275,82 +256,9 @@ impl Network {
             stage.schedule(arrival, Event::Link(event));
         }
     }
-
-    /// A link with something under way, or else any.
-    pub fn busy_link(&self, stage: &mut Stage) -> Option<usize> {
-        let open = || (0..self.links.len()).filter(|&id| !self.links[id].is_broken);
-        let busy: Vec<_> = open().filter(|&id| self.links[id].may_land()).collect();
-        stage.dice.choice(if busy.is_empty() { open().collect() } else { busy })
-    }
-
-    /// Holds up one link: its requests, the agent's work on it, or its answers.
-    pub fn lag(&mut self, stage: &mut Stage, id: usize, until: Time) {
-        let link = &mut self.links[id];
-        stage
-            .tell(Detail::Faults, format_args!("{:?} to {} lags until {until:?}", link.caller, link.address));
-        match (stage.dice.u8(..3), link.outward.front_mut(), link.homeward.front_mut()) {
-            (0, Some((arrival, _)), _) | (1, _, Some((arrival, _))) => *arrival = until.max(*arrival),
-            _ => {
-                link.service.stall(until);
-                link.unread_until = link.unread_until.max(until);
-            }
-        }
-    }
-
-    /// Breaks a link. The endpoint learns of it at once, and a first part of its frames may yet land.
-    pub fn reset(&mut self, stage: &mut Stage, id: usize) {
-        let link = &mut self.links[id];
-        stage.tell(Detail::Faults, format_args!("{:?} to {} is reset", link.caller, link.address));
-        stage.diary.count("fabric: link reset");
-        link.fail(stage, "reset");
-        link.lose_suffix(stage);
-        if stage.dice.bool() {
-            link.service
-                .stall(stage.now + stage.dice.time(stage.weather.latency, 30 * stage.weather.latency));
-        }
-    }
-
-    /// A process stops in the middle of sending, so some of its frames leave only when it wakes.
-    pub fn interrupt(&mut self, stage: &mut Stage, process: ProcessId, until: Time) {
-        for link in self.links.iter_mut().filter(|link| link.caller == process) {
-            let sent = stage.dice.usize(..=link.outward.len());
-            link.outward.range_mut(sent..).for_each(|(arrival, _)| *arrival = until.max(*arrival));
-        }
-    }
-
-    /// The agents take what a process has sent, but each leaves it undone until some moment after `until`.
-    pub fn strand(&mut self, stage: &mut Stage, process: ProcessId, until: Time) {
-        for link in self.links.iter_mut().filter(|link| link.caller == process) {
-            link.service.stall(until + lingering(stage));
-        }
-    }
-
-    /// Ends a process and closes its links. If its machine has gone dark, nobody is told.
-    pub fn bury(&mut self, stage: &mut Stage, process: ProcessId, is_dark: bool) {
-        stage[process].health = Health::Dead;
-        for id in 0..self.links.len() {
-            let link = &mut self.links[id];
-            if link.caller == process {
-                link.is_broken = true;
-                link.lose_suffix(stage);
-            } else if link.callee == Some(process) && !link.is_broken {
-                link.homeward.truncate(stage.dice.usize(..=link.homeward.len()));
-                if !is_dark {
-                    self.reply(stage, id, Homeward::Reset);
-                }
-            }
-        }
-        self.listeners.retain(|_, &mut listener| !(is_dark && listener == process));
-        self.try_parked(stage);
-    }
 }
 
 /// When a frame that leaves now arrives.
 fn arrival(stage: &mut Stage) -> Time {
     stage.now + stage.weather.latency / 2 + stage.dice.up_to(stage.weather.latency) + stage.hiccup()
-}
-
-/// As long as a busy writer takes for a few batches, or for a few dozen.
-fn lingering(stage: &mut Stage) -> Duration {
-    stage.dice.time(10 * stage.weather.latency, 300 * stage.weather.latency)
 }

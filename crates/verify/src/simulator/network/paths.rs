@@ -18,7 +18,7 @@ pub fn machine_of(address: SocketAddr) -> Machine {
     Machine(ip.octets()[3])
 }
 
-/// What a partition stops. It waits, as TCP would have it, until the path heals or its link breaks.
+/// What a partition stops. That waits, as TCP would have it, until the path heals or its link breaks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Barrier {
     /// All that the first machine sends to the second, answers included.
@@ -27,19 +27,26 @@ pub enum Barrier {
     Links(Machine, Machine),
 }
 
+/// The barriers that one fault has raised.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PartitionId(u32);
+
 #[derive(Debug, Default)]
 pub struct Paths {
-    /// Each with the number of the fault that raised it.
-    barriers: Vec<(u64, Barrier)>,
+    barriers: Vec<(PartitionId, Barrier)>,
+    partitions: u32,
 }
 
 impl Paths {
-    pub fn raise(&mut self, fault: u64, barrier: Barrier) {
-        self.barriers.push((fault, barrier));
+    pub fn raise(&mut self, barriers: Vec<Barrier>) -> PartitionId {
+        self.partitions += 1;
+        let partition = PartitionId(self.partitions);
+        self.barriers.extend(barriers.into_iter().map(|barrier| (partition, barrier)));
+        partition
     }
 
-    pub fn lower(&mut self, fault: u64) {
-        self.barriers.retain(|&(raised_by, _)| raised_by != fault);
+    pub fn lower(&mut self, partition: PartitionId) {
+        self.barriers.retain(|&(raised_by, _)| raised_by != partition);
     }
 
     pub fn are_clear(&self) -> bool {

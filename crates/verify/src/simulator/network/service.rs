@@ -24,7 +24,7 @@ struct Target {
     words: usize,
 }
 
-/// A position is where in the answer the result goes.
+/// A position is where in the answer the result goes. `End` follows the instructions of that request.
 #[derive(Debug)]
 enum Instruction {
     Fence,
@@ -49,6 +49,7 @@ pub struct Service {
     /// Issued, and landing in this order.
     writes: VecDeque<Instruction>,
     unanswered: VecDeque<Unanswered>,
+    /// How many requests came before the first of those.
     answered: usize,
     /// How many gaps to open among the instructions that there are.
     gaps: usize,
@@ -143,7 +144,7 @@ impl Service {
     }
 
     /// Opens a long gap.
-    pub fn stall(&mut self, until: Time) {
+    pub fn hold_up(&mut self, until: Time) {
         self.gap_until = self.gap_until.max(until);
     }
 
@@ -177,6 +178,7 @@ impl Service {
             };
             let Some(instruction) = next else { continue };
             self.touch(stage, node, registry, instruction);
+            // This spreads the gaps evenly over what is left.
             let left = self.instructions.len() + self.reads.len() + self.writes.len();
             if self.gaps > 0 && left > 0 && stage.dice.usize(..left) < self.gaps {
                 self.gaps -= 1;
@@ -211,6 +213,7 @@ impl Service {
         (until > stage.now).then_some(until)
     }
 
+    /// R1: the key is checked here, and not only when the request arrives.
     fn touch(&mut self, stage: &mut Stage, node: ProcessId, registry: &Registry, instruction: Instruction) {
         let (Instruction::Read(target, _) | Instruction::Write(target, _) | Instruction::Swap { target, .. }) =
             &instruction
@@ -218,15 +221,17 @@ impl Service {
             unreachable!("fences and ends touch nothing")
         };
         let Target { request, key, ref region, has_doorbell, offset, words } = *target;
+        // A WRITE may land after its request has been answered.
         let mut unanswered = request.checked_sub(self.answered).map(|index| &mut self.unanswered[index]);
         if let Some(unanswered) = &mut unanswered {
             unanswered.missing -= usize::from(!matches!(instruction, Instruction::Write(..)));
         }
         if !registry.admits(key) && Rule::R1.holds() {
             stage.diary.count("fabric: key rejected in mid-request");
-            return unanswered
-                .into_iter()
-                .for_each(|unanswered| unanswered.outcome = Err(Fault::KeyRejected));
+            if let Some(unanswered) = unanswered {
+                unanswered.outcome = Err(Fault::KeyRejected);
+            }
+            return;
         }
         match (&instruction, unanswered.map(|unanswered| &mut unanswered.outcome)) {
             (Instruction::Write(_, line), None | Some(Ok(_))) => region.write_words(offset, &line[..words]),

@@ -1,4 +1,4 @@
-//! Turns replies into claims: for each operation that took effect, what was true at its instant.
+//! Turns replies into assertions: for each operation that took effect, what was true at its instant.
 
 use super::{Cell, Condition, History, Operation, OperationId, Reply, Request, SETTLED_WITHIN};
 use farline_protocol::Time;
@@ -6,8 +6,9 @@ use foldhash::HashMap;
 
 /// What must hold at one instant between `started` and `ended`, and what changes then.
 #[derive(Debug)]
-pub struct Claim {
+pub struct Assertion {
     pub id: OperationId,
+    /// What an explanation calls it.
     pub kind: &'static str,
     pub started: Time,
     pub ended: Time,
@@ -28,26 +29,29 @@ struct Seen {
     in_doubt: bool,
 }
 
+/// What all the reads show.
 struct Evidence {
     cells: HashMap<Cell, Seen>,
     /// For each update that was seen, when the first read to show it ended.
     first_seen: HashMap<OperationId, Time>,
 }
 
-pub fn gather(history: &History) -> Result<Vec<Claim>, String> {
+/// The assertions, in the order in which their operations started.
+pub fn gather(history: &History) -> Result<Vec<Assertion>, String> {
     let evidence = weigh(history)?;
-    let mut claims: Vec<Option<Claim>> = Vec::new();
+    let mut assertions: Vec<Option<Assertion>> = Vec::new();
     for (id, operation) in numbered(history) {
         let blank = |kind, ended| {
             let (sightings, lasting, additions) = Default::default();
-            Claim { id, kind, started: operation.started, ended, sightings, lasting, additions }
+            Assertion { id, kind, started: operation.started, ended, sightings, lasting, additions }
         };
-        let claim = match (&operation.request, &operation.ending) {
+        let assertion = match (&operation.request, &operation.ending) {
             (Request::Read, Some((ended, Reply::Saw(seen)))) => {
-                Some(Claim { sightings: seen.clone(), ..blank("read", *ended) })
+                Some(Assertion { sightings: seen.clone(), ..blank("read", *ended) })
             }
             (Request::ReadAt(first), Some((_, Reply::Saw(seen)))) => {
-                let first = claims.get_mut(first.0).and_then(Option::as_mut);
+                // It is of the same instant as the read that took the snapshot.
+                let first = assertions.get_mut(first.0).and_then(Option::as_mut);
                 first
                     .ok_or(format!("read {} is of a snapshot that nobody took", id.0))?
                     .sightings
@@ -58,33 +62,35 @@ pub fn gather(history: &History) -> Result<Vec<Claim>, String> {
                 let condition = *conditions
                     .get(position)
                     .ok_or(format!("update {} was refused for a condition that it lacks", id.0))?;
+                // An update that no read could show may be what made the condition false.
                 let unknowable = |seen: &Seen| seen.in_doubt && seen.last_read < ended;
                 (!evidence.cells.get(&condition.cell()).is_some_and(unknowable))
-                    .then(|| Claim { lasting: vec![(condition, false)], ..blank("refusal", ended) })
+                    .then(|| Assertion { lasting: vec![(condition, false)], ..blank("refusal", ended) })
             }
             (Request::Update { conditions, additions }, ending) => {
                 let first_seen = evidence.first_seen.get(&id).copied();
+                // One that was not acknowledged happened only if a read shows it, and may have at any time.
                 let ended = match ending {
                     Some((ended, Reply::Committed)) => Some(*ended),
                     _ => first_seen.map(|_| Time::MAX),
                 };
                 ended.map(|ended| {
                     let ended = ended.min(settled_by(history, operation, first_seen));
-                    let mut claim = Claim { additions: additions.clone(), ..blank("update", ended) };
+                    let mut assertion = Assertion { additions: additions.clone(), ..blank("update", ended) };
                     for &condition in conditions {
                         match condition {
-                            Condition::Equal(cell, value) => claim.sightings.push((cell, value)),
-                            Condition::AtLeast(..) => claim.lasting.push((condition, true)),
+                            Condition::Equal(cell, value) => assertion.sightings.push((cell, value)),
+                            Condition::AtLeast(..) => assertion.lasting.push((condition, true)),
                         }
                     }
-                    claim
+                    assertion
                 })
             }
             _ => None,
         };
-        claims.push(claim);
+        assertions.push(assertion);
     }
-    Ok(claims.into_iter().flatten().collect())
+    Ok(assertions.into_iter().flatten().collect())
 }
 
 fn numbered(history: &History) -> impl Iterator<Item = (OperationId, &Operation)> {

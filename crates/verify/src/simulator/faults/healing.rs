@@ -1,0 +1,63 @@
+//! How faults end. Every one that lasts puts its remedy on the agenda as it strikes.
+
+use crate::simulator::diary::Detail;
+use crate::simulator::network::paths::PartitionId;
+use crate::simulator::stage::{Event, Health, ProcessId};
+use crate::simulator::world::World;
+use farline_protocol::Time;
+use std::net::SocketAddr;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Remedy {
+    /// A process that was paused, stuck or slow is well again, unless it has died since.
+    Wake(ProcessId),
+    ReplaceWorker,
+    RestartNode(SocketAddr),
+    Reconnect(PartitionId),
+    /// A lagging link catches up by itself. This only marks the end of the fault.
+    EndLag,
+    EndFlapping,
+    EndFraying,
+    StartRegister,
+    MendRegister,
+}
+
+impl World {
+    pub(super) fn heal_at(&mut self, moment: Time, remedy: Remedy) {
+        self.watch.faults_in_force += usize::from(!self.concerns_only_a_worker(remedy));
+        self.remedies_due += 1;
+        self.stage.schedule(moment, Event::Heal(remedy));
+    }
+
+    fn concerns_only_a_worker(&self, remedy: Remedy) -> bool {
+        matches!(remedy, Remedy::ReplaceWorker)
+            || matches!(remedy, Remedy::Wake(id) if self.stage[id].is_worker())
+    }
+
+    pub fn heal(&mut self, remedy: Remedy) {
+        self.stage.tell(Detail::Faults, format_args!("healing: {remedy:?}"));
+        self.watch.faults_in_force -= usize::from(!self.concerns_only_a_worker(remedy));
+        self.remedies_due -= 1;
+        match remedy {
+            Remedy::Wake(id) if self.stage[id].health != Health::Dead => {
+                (self.stage[id].health, self.stage[id].woke) = (Health::Running, self.stage.now);
+                self.stage.rouse(id);
+            }
+            Remedy::Wake(_) | Remedy::EndLag => {}
+            Remedy::ReplaceWorker => drop(self.add_worker()),
+            Remedy::RestartNode(address) => {
+                self.stage.diary.count("fault: node restarted");
+                self.start_node(address);
+            }
+            Remedy::Reconnect(partition) => self.network.paths.lower(partition),
+            Remedy::EndFlapping => self.network.flapping -= 1,
+            Remedy::EndFraying => self.network.fraying -= 1,
+            Remedy::StartRegister => self.register.outages -= 1,
+            Remedy::MendRegister => self.register.flaws -= 1,
+        }
+        self.network.try_parked(&mut self.stage);
+        self.watch.reconsider();
+        // The return of what was away has races of its own, which show only under load.
+        self.start_sprees(2);
+    }
+}
