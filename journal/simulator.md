@@ -32,21 +32,22 @@ every shard, can reach the register if they need it, and can be reached by the c
 
 The tests remove each rule and require harm, since a mere stall might only show that the code expects the rule.
 
-| out | seeds of 600 with a wrong history | with an acknowledgement on too few machines | that only stalled or stopped |
+| out | ordinary seeds of 600 with a wrong history | with an acknowledgement on too few machines | that only stalled or stopped |
 | --- | --- | --- | --- |
-| R1 | 0 | 2 | 3 |
-| R3 | 104 | 0 | 0 |
-| R4 | 68 | 450 | 5 |
-| R5 | 73 | 227 | 297 |
-| R6 | 585 | 0 | 0 |
-| R7 | 5 | 0 | 0 |
-| R8 | 1 | 0 | 0 |
-| R9 | 9 | 0 | 0 |
-| R10 | 97 | 98 | 4 |
-| R11 | 1 | 2 | 31 |
-| R12 | 57 | 1 | 20 |
-| R13 | 63 | 215 | 34 |
+| R1 | 0 | 0 | 4 |
+| R3 | 109 | 0 | 0 |
+| R4 | 56 | 442 | 1 |
+| R5 | 32 | 95 | 469 |
+| R6 | 584 | 0 | 0 |
+| R7 | 9 | 0 | 0 |
+| R8 | 0 | 0 | 0 |
+| R9 | 8 | 0 | 0 |
+| R10 | 108 | 99 | 4 |
+| R11 | 3 | 1 | 42 |
+| R12 | 59 | 5 | 24 |
+| R13 | 54 | 222 | 26 |
 
+That is at ac2946f. R1, R7, R8 and R11 have [seeds of their own](#racing-seeds), and the tests try those and ordinary ones in turn.
 R2 needs real threads, and is tested in the fabric.
 
 Eight changes by hand, 2,400 seeds each, before node faults were added: it caught no fence after `applied`, no flush
@@ -61,8 +62,33 @@ nearly always just kept rebuilds from ending; now the old keys stay in force.
 
 ### Racing seeds
 
-Harm without R1 or R8 later became much rarer: the first such ordinary seeds were 14,967 and 6,505. So the seeds from 3,000,000,000 aim at
-those two, and at R7 and R11. Of the first 1,200, these many do harm: 274 without R1, 89 without R7, 26 without R8 and 18 without R11.
+Harm without R1 or R8 once showed in 2 and 1 seeds of 600. Later the first such seeds were 14,967 and 6,505, so any change
+to the protocol might have left none in the tests' 20,000. The cause is that a writer now repeats a request after a reset,
+where it used to join again. With the repeats taken out, 10 and 17 seeds of 6,000 do harm; with them, none does.
+
+So the seeds from 3,000,000,000 have four more workers, three times the load, and appliers that lag well behind their agents. Two faults in
+three are of these kinds (`simulator/faults/races.rs`):
+
+| fault | the race |
+| --- | --- |
+| Workers' links are reset in bursts, and the agent sits on what it had taken. | R8: a writer joins again, so one cut has both its batch and its eviction, and the combiner takes its lock before that batch is applied. R1: an old post lands on a later batch in the same place of the inbox. |
+| A worker dies as it posts, and the agents get to that 1.2 s later. | R1: it lands on a batch of the seat's next writer. |
+| The sequencer dies as it sends a cut. | R11: the members seal with different cuts. |
+| The sequencer's machine is cut off for 2.5 to 6 s. | R7: workers beside it read an old state. |
+
+| out | ordinary seeds of 6,000 that do harm | racing seeds of 1,200 that do harm | of those, with a wrong history |
+| --- | --- | --- | --- |
+| R1 | 0 | 274 | 36 |
+| R7 | 75 | 89 | 89 |
+| R8 | 0 | 26 | 19 |
+| R11 | 20 | 18 | 18 |
+
+With every rule in force the first 12,000 passed, at ac2946f. The longest stall was 3.98 s.
+
+R1 has two halves: a broken queue is revoked before its successor is served, and a key is checked when memory is touched.
+Bursts alone tested only the first: with just the second taken out, no seed of 1,200 did harm. The dead worker's post makes that 9.
+For R8, bursts alone gave 3 of 600. Hotter records gave 7 of 900, and bursts three times as often 1. What helped was
+an applier that takes one record a turn (13 of 900), more workers (11), and both (28).
 
 ## Bugs that it found
 
