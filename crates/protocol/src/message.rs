@@ -139,10 +139,21 @@ pub enum Answer {
 pub struct Applicant {
     /// Who it is.
     pub member: Member,
-    /// Whether it reaches every member. If not, it applies only while the map takes no updates.
-    pub reaches_all: bool,
+    /// How it fares with the members.
+    pub standing: Standing,
     /// The map whose members it has tried.
     pub epoch: Epoch,
+}
+
+/// How an applicant fares with the members.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// It has passed its probation.
+    ReachesAll,
+    /// It misses some members of a map that takes no updates.
+    ReachesSome,
+    /// It is prompt, and so is the member that it tells. It could replace those that are not.
+    Reserve,
 }
 
 /// How a node is.
@@ -156,6 +167,8 @@ pub struct Condition {
     pub serving: Option<Epoch>,
     /// Whether it has the whole of every shard that this epoch's map gives it.
     pub rebuilt: bool,
+    /// Whether it has signs of its own that it is slow.
+    pub is_slow: bool,
     /// The members that it cannot reach in good time.
     pub suspects: Vec<NodeId>,
     /// Those of them that do answer, but too slowly.

@@ -58,6 +58,7 @@ impl Newcomer {
                 sealed: epoch,
                 serving: Some(epoch),
                 rebuilt: false,
+                is_slow: false,
                 suspects: Vec::new(),
                 laggards: Vec::new(),
                 claiming: None,

@@ -122,6 +122,7 @@ impl Partial {
                 sealed: EPOCH,
                 serving: Some(EPOCH),
                 rebuilt: true,
+                is_slow: false,
                 suspects: Vec::new(),
                 laggards: Vec::new(),
                 claiming: None,

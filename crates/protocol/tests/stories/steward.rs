@@ -6,7 +6,7 @@ use farline_fabric::{Memory, Outbox, Peer, Tag};
 use farline_protocol::Time;
 use farline_protocol::ids::{Epoch, NodeId};
 use farline_protocol::map::{Map, Registered};
-use farline_protocol::message::{self, Answer, Applicant, Condition, Question};
+use farline_protocol::message::{self, Answer, Applicant, Condition, Question, Standing};
 use farline_protocol::node::{CallId, Effect, Node, Settings};
 
 const ME: u16 = 9;
@@ -61,6 +61,7 @@ fn first_claim(
                 sealed: EPOCH,
                 serving: Some(EPOCH),
                 rebuilt: true,
+                is_slow: false,
                 suspects: Vec::new(),
                 laggards: Vec::new(),
                 claiming: None,
@@ -90,7 +91,7 @@ fn first_claim(
 
 #[test]
 fn if_the_sequencer_does_not_take_the_newcomer_that_updates_wait_for_another_member_does() {
-    let newcomer = [Applicant { member: member(4), reaches_all: true, epoch: EPOCH }];
+    let newcomer = [Applicant { member: member(4), standing: Standing::ReachesAll, epoch: EPOCH }];
     let claim = first_claim(&[1, ME], &newcomer, |_, _, _| {}).expect("it claims");
     assert!(claim.asked == [4] && (250..1000).contains(&claim.at_ms), "{claim:?}");
     assert!(first_claim(&[1, 2, ME], &newcomer, |_, _, _| {}).is_none());
@@ -99,7 +100,8 @@ fn if_the_sequencer_does_not_take_the_newcomer_that_updates_wait_for_another_mem
 #[test]
 fn one_of_two_machines_is_not_given_up_for_applicants_that_miss_the_members_of_an_old_map() {
     let regroups = |epoch| {
-        let applicants = [4, 5].map(|number| Applicant { member: member(number), reaches_all: false, epoch });
+        let applicants =
+            [4, 5].map(|number| Applicant { member: member(number), standing: Standing::ReachesSome, epoch });
         first_claim(&[ME, 1], &applicants, |_, _, _| {}).is_some()
     };
     assert!(regroups(EPOCH) && !regroups(Epoch(0)));
@@ -129,6 +131,35 @@ fn a_member_that_takes_120_ms_is_dropped_unless_it_is_needed_or_being_sent_shard
     };
     assert!(is_dropped(&[ME, 1, 2, 3], true));
     assert!(!is_dropped(&[ME, 1, 2, 3], false) && !is_dropped(&[ME, 1, 2], true));
+}
+
+#[test]
+fn a_slow_half_is_dropped_if_it_admits_it_and_the_rest_can_make_three_machines() {
+    let reserve = [Applicant { member: member(7), standing: Standing::Reserve, epoch: EPOCH }];
+    let kept = |applicants: &[Applicant], admits| {
+        let slow = |number, _, reply: &mut Reply| {
+            if [2, 3].contains(&number) {
+                (reply.after_ms, reply.condition.is_slow) = (280, admits);
+            }
+        };
+        first_claim(&[ME, 1, 2, 3], applicants, slow).map(|claim| (claim.asked, claim.at_ms < 2500))
+    };
+    assert_eq!(kept(&reserve, true), Some((vec![ME, 1], true)));
+    // Two racks with a busy link between them would each say this of the other.
+    assert_eq!(kept(&reserve, false), None);
+    assert_eq!(kept(&[], true), None);
+}
+
+#[test]
+fn a_member_that_has_just_become_slow_goes_with_one_that_is_too_slow_only_if_it_admits_it() {
+    for (admits, kept) in [(true, &[ME, 1, 4][..]), (false, &[ME, 1, 3, 4])] {
+        let claim = first_claim(&[ME, 1, 2, 3, 4], &[], |number, now_ms, reply| {
+            if number == 2 || (number == 3 && now_ms >= 800) {
+                (reply.after_ms, reply.condition.is_slow) = (280, admits);
+            }
+        });
+        assert_eq!(claim.expect("it claims").asked, kept);
+    }
 }
 
 #[test]

@@ -134,6 +134,7 @@ impl Steward {
             sealed: membership.sealed,
             serving: membership.serving(),
             rebuilt: membership.is_rebuilt(),
+            is_slow: self.watch.as_ref().is_some_and(|watch| watch.finds_itself_slow(shared.me.id)),
             suspects: self.watch.iter().flat_map(Watch::suspects).collect(),
             laggards: self.watch.iter().flat_map(Watch::laggards).collect(),
             claiming: self.claim.as_ref().and_then(Claim::awaited_members),
@@ -208,6 +209,12 @@ impl Steward {
             self.look(shared, 2 * TICK);
             return Ok(());
         };
+        watch.time_probes(shared.now);
+        watch.judge(
+            shared.now,
+            shared.me.id,
+            self.applicants.values().map(|(applicant, _)| &applicant.member),
+        );
         // One that keeps being dropped stays out for longer each time, unless updates wait for it.
         let doublings = if watch.map.takes_updates() { self.drops.0.min(4) } else { 0 };
         watch.drive(shared, outbox, PROBATION * (1 << doublings));

@@ -1,11 +1,13 @@
 //! When a member claims an epoch, and with whom: after a fault, by plan, or to reach three machines.
 
 use super::claim::{ENLISTING_LIMIT, STEP_LIMIT};
+use super::watch::Watch;
 use super::{LOOK_INTERVAL, Steward, machines};
 use crate::Time;
+use crate::ids::NodeId;
 use crate::layout::MEMBERS_MAX;
 use crate::map::{COPIES, Member};
-use crate::message::Applicant;
+use crate::message::{Applicant, Standing};
 use crate::node::Shared;
 use crate::node::membership::Membership;
 use std::time::Duration;
@@ -15,6 +17,7 @@ const GATHERING: Duration = Duration::from_millis(120);
 /// Each node lets those before it, and those that can keep more members, claim first.
 const TURN: Duration = Duration::from_millis(250);
 const TURNS_MAX: u32 = 4;
+/// A side that could take no updates gives the others this long to claim.
 const MINORITY_DELAY: Duration = Duration::from_millis(1500);
 /// Among the thousands of links of a large cluster, one stalls for a second or two every few minutes.
 /// Waiting it out costs two machines that long, where a drop costs everybody a rebuild.
@@ -24,6 +27,18 @@ const GRACE: Duration = Duration::from_millis(1200);
 const SHORT_GRACE: Duration = Duration::from_millis(400);
 /// The same while it is waiting for its members, which takes two steps at most.
 const LONG_GRACE: Duration = STEP_LIMIT.saturating_mul(2);
+
+/// How long a trouble must last before any of `members` claims an epoch for them.
+fn claim_delay(watch: &Watch, members: &[Member], me: NodeId) -> Duration {
+    let (dropped, machines) = (watch.map.members.len() - members.len(), machines(members));
+    // Where all hear each other, there is no other side that could do better.
+    let for_better_sides = if dropped >= members.len() && machines < COPIES && !watch.all_hear_all() {
+        MINORITY_DELAY + TURN * (COPIES - 1 - machines) as u32
+    } else {
+        TURN * (dropped.saturating_sub(watch.accused_by_most().max(1)) as u32).min(TURNS_MAX)
+    };
+    GATHERING + for_better_sides + if watch.blames_only_links(me) { LINK_PATIENCE } else { Duration::ZERO }
+}
 
 impl Steward {
     /// Some member is unreachable, or a change of map has been left half done.
@@ -41,17 +56,8 @@ impl Steward {
             && let Some(rank) = members.iter().position(|member| member.id == shared.me.id)
         {
             let dropped = watch.map.members.len() - members.len();
-            let turns = (rank as u32).min(TURNS_MAX)
-                + (dropped.saturating_sub(watch.accused_by_most().max(1)) as u32).min(TURNS_MAX)
-                + if is_second_best { TURNS_MAX } else { 0 };
-            let delay = GATHERING
-                + TURN * turns
-                + if watch.blames_only_links(shared.me.id) { LINK_PATIENCE } else { Duration::ZERO }
-                + if dropped >= members.len() && machines(&members) < COPIES {
-                    MINORITY_DELAY
-                } else {
-                    Duration::ZERO
-                };
+            let delay = claim_delay(watch, &members, shared.me.id)
+                + TURN * ((rank as u32).min(TURNS_MAX) + if is_second_best { TURNS_MAX } else { 0 });
             let anybody_sealed = membership.serving().is_none() || watch.sees_a_change_begun();
             let is_others = self.known.claimed > watch.map.epoch && self.known.claimant != shared.me.id;
             // A node that has just been cut off can still claim, and will get no further.
@@ -104,7 +110,8 @@ impl Steward {
         let newcomers: Vec<_> = self
             .applicants
             .values()
-            .filter_map(|(applicant, _)| applicant.reaches_all.then_some(&applicant.member))
+            .filter(|(applicant, _)| applicant.standing == Standing::ReachesAll)
+            .map(|(applicant, _)| &applicant.member)
             .filter(|applicant| is_new(applicant) && shared.now >= self.crawling_until)
             .take(if is_restoring { 0 } else { MEMBERS_MAX - members.len() })
             .cloned()
@@ -143,13 +150,15 @@ impl Steward {
     /// has every shard, it goes on with the applicants instead, since updates need three.
     pub(super) fn regroup(&mut self, shared: &mut Shared) {
         let Some(watch) = &self.watch else { return };
-        let (map, has_laggard) = (&watch.map, watch.has_laggard(shared.me.id));
+        let (map, has_laggard) = (&watch.map, watch.has_laggard_elsewhere(&shared.me));
         // It may be missing a member of an old map, or one that has since come back, and not the other machine.
         let is_current = |applicant: &Applicant, heard: Time| {
             applicant.epoch == map.epoch && self.last_trouble.is_none_or(|moment| heard >= moment + TURN)
         };
-        let partial = self.applicants.values().filter(|(applicant, heard)| {
-            (!applicant.reaches_all && is_current(applicant, *heard)) || has_laggard
+        let partial = self.applicants.values().filter(|(applicant, heard)| match applicant.standing {
+            Standing::ReachesAll => has_laggard,
+            Standing::ReachesSome => has_laggard || is_current(applicant, *heard),
+            Standing::Reserve => false,
         });
         let mut newcomers: Vec<_> = partial.map(|(applicant, _)| applicant.member.clone()).collect();
         newcomers.retain(|newcomer| map.members.iter().all(|member| member.address != newcomer.address));

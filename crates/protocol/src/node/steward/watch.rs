@@ -7,7 +7,7 @@ use super::{announce, machines};
 use crate::Time;
 use crate::ids::{MemberIndex, NodeId};
 use crate::map::{COPIES, Map, Member};
-use crate::message::{self, Answer, Applicant, Condition, Question};
+use crate::message::{self, Answer, Applicant, Condition, Question, Standing};
 use crate::node::{Shared, purpose};
 use crate::tags::{self, Label};
 use farline_fabric::Outbox;
@@ -28,8 +28,12 @@ const REFUSAL_LIMIT: Duration = Duration::from_millis(250);
 const BRISK: Duration = Duration::from_millis(100);
 /// The same for a member that is busy being sent shards, or without which there would be too few machines.
 const PROMPT: Duration = Duration::from_millis(150);
-/// A member that lags this much, while most do not, is too slow to keep.
+/// A member that lags this much is too slow to keep, unless the whole cluster is busy.
 const LAG_LIMIT: Duration = Duration::from_millis(1500);
+/// A member that lags less counts as prompt.
+const PROMPT_LAG_LIMIT: Duration = Duration::from_millis(375);
+/// If more members than this are not prompt, they have some cause in common, and each is judged alone.
+const DROPPED_TOGETHER_MAX: usize = 3;
 /// One spell of silence adds no more than this, so that a member which comes back is not taken for slow.
 const LAG_OF_ONE_SILENCE_MAX: Duration = Duration::from_secs(1);
 /// With a slow member, updates take up to this long to get over a change of map.
@@ -64,6 +68,14 @@ struct Watched {
 impl Watched {
     fn is_gone(&self) -> bool {
         self.unheard >= SILENCE_LIMIT || self.refused >= Some(REFUSAL_LIMIT)
+    }
+
+    fn is_prompt(&self) -> bool {
+        self.lag < PROMPT_LAG_LIMIT
+    }
+
+    fn admits_slowness(&self) -> bool {
+        self.condition.as_ref().is_some_and(|condition| condition.is_slow)
     }
 
     fn time_allowed(&self) -> Duration {
@@ -146,7 +158,6 @@ impl Watch {
     /// A node that is no member applies to be one, once all have been answering it for `probation`, or
     /// once all have answered, if updates are waiting and it is not slow. So the quick ones come first.
     pub fn drive(&mut self, shared: &mut Shared, outbox: &mut Outbox, probation: Duration) {
-        self.judge(shared.now, shared.me.id);
         // Slowness on either side keeps a node out, unless updates are waiting for it.
         let is_choosy = self.map.index_of(shared.me.id).is_some() || self.map.takes_updates();
         let was_away = is_choosy && shared.now > self.last_look + APPLICANT_GAP_MAX;
@@ -160,15 +171,21 @@ impl Watch {
         let is_spared_probation = !is_choosy && shared.now >= self.slow_until;
         let reaches_all =
             self.all_well_since.is_some_and(|since| is_spared_probation || shared.now >= since + probation);
-        let applies = self.map.index_of(shared.me.id).is_none()
-            && (reaches_all || (self.suspects().next().is_some() && !is_choosy));
+        let standing = match self.map.index_of(shared.me.id) {
+            Some(_) => None,
+            None if reaches_all => Some(Standing::ReachesAll),
+            None if is_choosy => (shared.now >= self.slow_until).then_some(Standing::Reserve),
+            None => self.suspects().next().map(|_| Standing::ReachesSome),
+        };
         let interval = PROBE_INTERVAL_MIN.max(PROBE_SPACING * self.members.len() as u32);
         for (index, (watched, member)) in self.members.iter_mut().zip(&self.map.members).enumerate() {
             if watched.probe.is_none() && shared.now >= watched.next_probe {
                 let (serial, peer) = (shared.serials.take(), outbox.peer(member.address));
-                let applicant = (applies && is_well(watched)).then(|| Applicant {
+                let is_told =
+                    is_well(watched) && (standing != Some(Standing::Reserve) || watched.is_prompt());
+                let applicant = standing.filter(|_| is_told).map(|standing| Applicant {
                     member: shared.me.clone(),
-                    reaches_all,
+                    standing,
                     epoch: self.map.epoch,
                 });
                 let question = Question::Probe { applicant };
@@ -184,7 +201,8 @@ impl Watch {
         }
     }
 
-    fn judge(&mut self, now: Time, me: NodeId) {
+    /// Charges the time since the last look to the members that owe an answer.
+    pub fn time_probes(&mut self, now: Time) {
         let elapsed = (now - self.last_look).min(OWN_GAP_MAX);
         for watched in &mut self.members {
             watched.probe.iter_mut().for_each(|(_, waited)| *waited += elapsed);
@@ -208,13 +226,33 @@ impl Watch {
         if elapsed > OWN_GAP_MAX * 2 / 3 {
             (self.has_seen_lag, self.slow_until) = (true, now + SILENCE_LIMIT);
         }
-        let most_are_prompt = 2 * self.members.iter().filter(|watched| watched.lag < LAG_LIMIT / 4).count()
-            > self.members.len();
+    }
+
+    /// Decides whom to suspect. Lag counts only if it is not the lot of the whole cluster: either most
+    /// members are prompt, or the laggard admits it, and as many prompt nodes could go on without it.
+    pub fn judge<'a>(&mut self, now: Time, me: NodeId, applicants: impl Iterator<Item = &'a Member>) {
+        let members = self.members.iter().zip(&self.map.members);
+        let mut prompt: Vec<_> =
+            members.filter_map(|(watched, member)| watched.is_prompt().then_some(member)).collect();
+        let late = self.members.len() - prompt.len();
+        let most_are_prompt = prompt.len() > late;
+        prompt.extend(
+            applicants
+                .filter(|applicant| self.map.index_of(applicant.id).is_none())
+                .map(|applicant| applicant as &Member),
+        );
+        let prompt_would_do = now >= self.slow_until && prompt.len() >= late && machines(prompt) >= COPIES;
+        let is_replaceable = |watched: &Watched| prompt_would_do && watched.admits_slowness();
+        let must_go =
+            |watched: &Watched| watched.lag >= LAG_LIMIT && (most_are_prompt || is_replaceable(watched));
+        // Each change of map starts the updates again, so slow members leave together if they can.
+        let others_go_along = late <= DROPPED_TOGETHER_MAX
+            && self.members.iter().any(|watched| must_go(watched) && !watched.is_gone());
         let mut kept: Vec<_> = self.members.iter().map(|watched| !watched.is_gone()).collect();
         for (index, (watched, member)) in self.members.iter_mut().zip(&self.map.members).enumerate() {
+            let goes_along = others_go_along && !watched.is_prompt() && is_replaceable(watched);
             // A slow member with the last copy of a shard must stay.
-            let is_too_slow =
-                watched.lag >= LAG_LIMIT && most_are_prompt && is_spare(&self.map, &kept, index);
+            let is_too_slow = (must_go(watched) || goes_along) && is_spare(&self.map, &kept, index);
             let suspected = member.id != me && (watched.is_gone() || is_too_slow);
             kept[index] = !suspected;
             if !std::mem::replace(&mut watched.suspected, suspected) && suspected {
@@ -230,11 +268,23 @@ impl Watch {
         self.has_seen_lag && now < self.began + RECOVERY && self.map.takes_updates()
     }
 
-    /// Whether another member is too slow to keep, though there are too few for a majority to say so.
-    pub fn has_laggard(&self, me: NodeId) -> bool {
-        let is_prompt = |me: MemberIndex| self.members[me.index()].lag < LAG_LIMIT / 4;
-        self.map.index_of(me).is_some_and(is_prompt)
-            && self.members.iter().any(|watched| watched.lag >= LAG_LIMIT)
+    /// Whether a member on another machine is too slow to keep, though there are too few for a majority to say so.
+    pub fn has_laggard_elsewhere(&self, me: &Member) -> bool {
+        let mut members = self.members.iter().zip(&self.map.members);
+        self.map.index_of(me.id).is_some_and(|me| self.members[me.index()].is_prompt())
+            && members.any(|(watched, member)| member.machine != me.machine && watched.lag >= LAG_LIMIT)
+    }
+
+    /// A node that is short of a core sees gaps in its own time. One with a slow network finds all others late.
+    pub fn finds_itself_slow(&self, me: NodeId) -> bool {
+        let mut members = self.members.iter().zip(&self.map.members);
+        self.last_look < self.slow_until
+            || members.all(|(watched, member)| member.id == me || !watched.is_prompt())
+    }
+
+    /// Whether the only complaints are of lag.
+    pub fn all_hear_all(&self) -> bool {
+        !self.members.iter().any(Watched::is_gone) && self.quarrels().all(|quarrel| quarrel.is_over_lag)
     }
 
     fn members_that(&self, chosen: fn(&Watched) -> bool) -> impl Iterator<Item = NodeId> {
@@ -295,7 +345,7 @@ impl Watch {
     /// How many members a claimant is waiting for, if it is prompt itself.
     pub fn claiming(&self, claimant: NodeId) -> Option<usize> {
         let watched = &self.members[self.map.index_of(claimant)?.index()];
-        watched.condition.as_ref().filter(|_| watched.lag < LAG_LIMIT / 4)?.claiming
+        watched.condition.as_ref().filter(|_| watched.is_prompt())?.claiming
     }
 
     pub fn sees_a_change_begun(&self) -> bool {
@@ -358,7 +408,7 @@ impl Watch {
             };
             kept[worst] = false;
         }
-        // A node speaks of lag only while most members are prompt to it, so it is not itself to blame.
+        // A node speaks of lag only while enough others are prompt to it, so it is not itself to blame.
         for Quarrel { accuser, accused, .. } in over_lag {
             kept[accused] = kept[accused] && !(kept[accuser] && is_spare(&self.map, &kept, accused));
         }
