@@ -303,7 +303,7 @@ impl Session {
         }
         let shared = &mut self.shared;
         if let Some(view) = &self.view {
-            self.reader.drive(shared, view, outbox);
+            self.reader.drive(shared, view, outbox, self.writer.updates());
             self.writer.drive(shared, view, outbox);
         }
         self.control.drive(shared, self.view.as_ref(), outbox);

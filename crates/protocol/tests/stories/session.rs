@@ -316,3 +316,56 @@ fn after_a_long_trip_a_read_does_not_wait_for_another_reads_older_version() {
     client.run_with(1, agent);
     assert_eq!(delivered(&mut client), Some(vec![2, 4]));
 }
+
+/// With this many updates that the combiner never decides, how many of `reads` are over after each millisecond.
+fn reads_over(updates: usize, reads: usize, at: Option<Snapshot>) -> Vec<usize> {
+    let mut client = Client::connect(map(1, &[1, 2, 3], 3));
+    (0..updates).for_each(|_| client.update(1));
+    client.run(50);
+    (0..reads).for_each(|_| client.session.read(TOKEN, Time::MAX, &[SHAPE.place(0)], at));
+    let mut over = 0;
+    let millisecond = |_| {
+        client.run(1);
+        while let Some(done) = client.session.next_done() {
+            assert!(matches!(done, Done::Read(_, Ok(_))), "it ended as {done:?}");
+            over += 1;
+        }
+        over
+    };
+    (0..150).map(millisecond).collect()
+}
+
+#[test]
+fn a_backlog_of_reads_is_held_behind_a_backlog_of_updates_but_never_stopped() {
+    let over = reads_over(5000, 10_000, None);
+    assert!(over[5] < 2000, "{over:?}");
+    assert_eq!(over.last(), Some(&10_000));
+}
+
+#[test]
+fn no_other_reads_are_held() {
+    let snapshot = Snapshot { cluster: CLUSTER, epoch: Epoch(1), cut: CutNumber(100), kept: None };
+    for (updates, reads, at) in
+        [(0, 10_000, None), (5000, 1000, None), (1000, 2000, None), (5000, 10_000, Some(snapshot))]
+    {
+        assert_eq!(reads_over(updates, reads, at)[1], reads, "{updates} updates, at {at:?}");
+    }
+}
+
+#[test]
+fn each_read_ends_at_its_own_deadline_in_whatever_order_they_came() {
+    let mut client = Client::connect(map(1, &[1, 2, 3], 3));
+    // No node describes this epoch, so the reads wait.
+    let snapshot = Snapshot { cluster: CLUSTER, epoch: Epoch(2), cut: CutNumber(100), kept: None };
+    for tag in [300, 100, 200] {
+        let deadline = client.now + Time::from_millis(tag);
+        client.session.read(Token { serial: tag, tag }, deadline, &[SHAPE.place(0)], Some(snapshot));
+    }
+    client.run(50);
+    for tag in [100, 200, 300] {
+        assert!(!client.session.has_done());
+        client.run(100);
+        let done = client.session.next_done();
+        assert!(matches!(done, Some(Done::Read(token, Err(Failure::TimedOut(_)))) if token.tag == tag));
+    }
+}

@@ -177,6 +177,15 @@ impl Writer {
         waiting.is_empty() && self.batches.is_empty() && forwarded.is_empty() && overflow.is_empty()
     }
 
+    /// How many are not over.
+    pub fn updates(&self) -> usize {
+        let Queues { waiting, overflow, forwarded, .. } = &self.queues;
+        waiting.len()
+            + overflow.len()
+            + forwarded.len()
+            + self.batches.iter().map(Batch::updates).sum::<usize>()
+    }
+
     pub fn steps_begun(&mut self) -> impl Iterator<Item = CommitStep> {
         self.steps_begun.drain(..)
     }

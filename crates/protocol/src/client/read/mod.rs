@@ -1,6 +1,7 @@
 //! Reads. All that are waiting go in one round, which fetches each record once and never waits for a
-//! writer. This file queues the reads; `round` fetches them.
+//! writer. This file queues the reads, `pace` holds a backlog of them back, and `round` fetches them.
 
+mod pace;
 mod round;
 
 use super::control::{self, RETRY_INTERVAL};
@@ -13,6 +14,7 @@ use crate::message::{self, Answer, Order, Question};
 use crate::table::Place;
 use crate::tags::{self, Label};
 use farline_fabric::{Fault, Outbox};
+use pace::Pace;
 use round::{Added, Progress, Round};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
@@ -66,8 +68,11 @@ pub struct Reader {
     /// No later read can be of an earlier state than this.
     closed: CutNumber,
     not_before: Time,
+    pace: Pace,
     /// Whether a read of a chosen state has come since the session was last driven.
     has_undated: bool,
+    /// No read's deadline is earlier, so until then a long queue need not be looked through.
+    first_deadline: Time,
 }
 
 impl Read {
@@ -93,6 +98,7 @@ impl Reader {
             asked: None,
         };
         self.has_undated |= read.chosen;
+        self.first_deadline = self.first_deadline.min(deadline);
         if at.is_none()
             && places.len() > SHORT_READ_RECORDS
             && places.iter().map(|place| place.slot_words()).sum::<usize>() > LONG_READ_WORDS
@@ -114,14 +120,21 @@ impl Reader {
             .keeping
             .iter()
             .any(|keeping| keeping.call.is_some() && now > keeping.next_try + STALL_BEFORE_DOUBT);
-        self.fail(shared, |read| (read.deadline <= passed).then(|| Failure::TimedOut(trouble.clone())));
+        if self.first_deadline <= passed {
+            let mut first = Time::MAX;
+            self.fail(shared, |read| {
+                first = first.min(read.deadline);
+                (read.deadline <= passed).then(|| Failure::TimedOut(trouble.clone()))
+            });
+            self.first_deadline = first;
+        }
     }
 
     pub fn fail_unusable(&mut self, shared: &mut Shared, view: &View) {
         self.fail(shared, |read| view.unusable(read.places.iter().copied()));
     }
 
-    fn fail(&mut self, shared: &mut Shared, failure: impl Fn(&Read) -> Option<Failure>) {
+    fn fail(&mut self, shared: &mut Shared, mut failure: impl FnMut(&Read) -> Option<Failure>) {
         let mut survives = |read: &Read| {
             failure(read).map(|failure| shared.done.push_back(Done::Read(read.token, Err(failure)))).is_none()
         };
@@ -156,7 +169,8 @@ impl Reader {
         }
     }
 
-    pub fn drive(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox) {
+    /// `updates` is how many of this client's are not over.
+    pub fn drive(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox, updates: usize) {
         if std::mem::take(&mut self.has_undated) {
             let chosen = self.waiting.iter_mut().rev().filter(|read| read.chosen);
             chosen.take_while(|read| read.asked.is_none()).for_each(|read| read.asked = Some(shared.now));
@@ -185,7 +199,9 @@ impl Reader {
                 shared.doubt = true;
                 break;
             }
-            let mut round = self.gather(shared, view);
+            let Some(reads_max) = self.room(shared, updates) else { break };
+            let mut round = self.gather(shared, view, reads_max);
+            self.pace.note_round(shared.now, round.reads.len());
             match round.advance(shared, view, outbox) {
                 Progress::UnderWay => self.rounds.push(round),
                 end => self.finish(shared, round, end),
@@ -205,8 +221,17 @@ impl Reader {
             }
     }
 
+    /// How many reads a round may take now, if any. Those of a fixed state gain nothing by waiting.
+    fn room(&self, shared: &mut Shared, updates: usize) -> Option<usize> {
+        if updates == 0 || self.waiting[0].at.is_some() {
+            return Some(usize::MAX);
+        }
+        let under_way: usize = self.rounds.iter().map(|round| round.reads.len()).sum();
+        self.pace.room(shared, self.waiting.len(), under_way + shared.done.len() + updates)
+    }
+
     /// Takes the reads at the head of the queue that are of the same state.
-    fn gather(&mut self, shared: &mut Shared, view: &View) -> Round {
+    fn gather(&mut self, shared: &mut Shared, view: &View, reads_max: usize) -> Round {
         let mut round = self.spare_rounds.pop().unwrap_or_default();
         let free = self.spare_buffers.iter().position(|buffer| Arc::strong_count(buffer) == 1);
         let buffer =
@@ -215,7 +240,7 @@ impl Reader {
         round.begin(shared, at, self.closed, buffer);
         self.added.forget();
         let fits = |read: &&Read| read.at == at && round.add(read, view.map(), &mut self.added);
-        let count = self.waiting.iter().take_while(fits).count();
+        let count = self.waiting.iter().take(reads_max).take_while(fits).count();
         round.take_reads(self.waiting.drain(..count));
         round.prepare(view.map());
         round
