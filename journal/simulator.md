@@ -83,7 +83,7 @@ three are of these kinds (`simulator/faults/races.rs`):
 | R8 | 0 | 26 | 19 |
 | R11 | 20 | 18 | 18 |
 
-With every rule in force the first 12,000 passed, at ac2946f. The longest stall was 3.98 s.
+With every rule in force the first 12,000 passed at ac2946f, and 12,000 from 3,000,100,000 at 6631de1. The longest stall was 4.19 s.
 
 R1 has two halves: a broken queue is revoked before its successor is served, and a key is checked when memory is touched.
 Bursts alone tested only the first: with just the second taken out, no seed of 1,200 did harm. The dead worker's post makes that 9.
