@@ -15,7 +15,7 @@ use std::path::PathBuf;
 use std::process::{Command, ExitCode};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Parser;
 use farline::Client;
 
@@ -86,7 +86,13 @@ fn judge(evidence: &Evidence, excerpt: Option<PathBuf>) -> Result<bool> {
     if let Some(directory) = excerpt {
         recording.write_excerpt(report.first_failing_book.unwrap_or(0), &directory)?;
     }
-    Ok(report.violations.is_empty())
+    let is_clean = report.violations.is_empty();
+    ensure!(
+        !is_clean || recording.shows_work(),
+        "the workers' files in {} lack reads or attempts, so there is nothing to judge",
+        evidence.recording.display()
+    );
+    Ok(is_clean)
 }
 
 /// Says whether all was well.

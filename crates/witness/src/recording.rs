@@ -277,6 +277,14 @@ impl Recording {
         Ok(Recording { shape, logs, faults })
     }
 
+    /// Whether the workers both read and tried to update. The audit reads even if they did nothing.
+    pub fn shows_work(&self) -> bool {
+        let workers = self.logs.iter().filter(|log| matches!(log.heading.role, Role::Worker { .. }));
+        let events = || workers.clone().flat_map(|log| &log.events);
+        events().any(|event| matches!(event, Event::Read(_)))
+            && events().any(|event| matches!(event, Event::Attempt(_)))
+    }
+
     /// Writes a far smaller recording, which has all that concerns one book.
     pub fn write_excerpt(&self, book: u16, directory: &Path) -> Result<()> {
         for log in &self.logs {

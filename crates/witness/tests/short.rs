@@ -36,12 +36,14 @@ fn run_with_faults(directory: &Path) {
     let mut command = Command::new(WITNESS);
     command.args(["local", "--books", "4", "--seconds-between-faults", "12"]);
     command.args(["--seed", &fastrand::u32(..).to_string()]);
-    if namespaces_work() {
+    let silence = if namespaces_work() {
         command.args(["--scenes", "calm,kill-two,partition,old-disk,kill-etcd-leader"]);
+        "machines cut off"
     } else {
         println!("there are no network namespaces here, so a pause stands in for the partition");
         command.args(["--scenes", "calm,kill-two,pause,old-disk,kill-etcd-leader", "--loopback"]);
-    }
+        "nodes paused"
+    };
     let output = command.arg("--farline").arg(farline()).arg("--directory").arg(directory).output().unwrap();
     let (report, log) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
     assert!(output.status.success(), "{command:?} failed, and its recording is kept:\n{log}{report}");
@@ -57,6 +59,17 @@ fn run_with_faults(directory: &Path) {
     for name in evidence {
         assert!(number(&report["counts"], name) >= 50, "too few {name}: {report}");
     }
+    let faults = [
+        "two nodes killed, back with empty disks",
+        silence,
+        "node restarted with an old disk",
+        "etcd's leader and a node killed",
+    ];
+    for name in faults {
+        assert_eq!(number(&report["faults"], name), 1, "{name}: {report}");
+    }
+    let mut names = report["faults"].as_object().unwrap().keys();
+    assert!(names.any(|name| name.starts_with("worker ")), "no worker was paused or killed: {report}");
 }
 
 fn scan() {
@@ -82,4 +95,19 @@ fn a_short_run_keeps_every_promise_and_planted_faults_are_caught() {
     );
     std::fs::remove_dir_all(scratch).unwrap();
     scan();
+}
+
+#[test]
+fn a_recording_of_no_work_does_not_pass() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (cluster, recording) = (scratch.path().join("cluster"), scratch.path().join("recording"));
+    let operate = |task| Command::new(farline()).args([task, "--cluster"]).arg(&cluster).status().unwrap();
+    assert!(operate("up").success());
+    let audit = format!("audit --seed 1 --books 1 --record {} --cluster", recording.display());
+    let steps = ["prepare --seed 1 --books 1 --cluster", &audit].map(|step| witness(step, &cluster).status);
+    assert!(operate("down").success() && steps.iter().all(|status| status.success()));
+
+    let output = witness("check", &recording);
+    assert_eq!(output.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("nothing to judge"));
 }
