@@ -25,6 +25,8 @@ pub struct Arguments {
 struct Salvaged {
     /// By table.
     lost_records: BTreeMap<String, usize>,
+    /// Whether three machines are left for every shard.
+    takes_updates: bool,
 }
 
 pub fn run(Arguments { reporting, give_up }: Arguments) -> Result<()> {
@@ -36,8 +38,12 @@ pub fn run(Arguments { reporting, give_up }: Arguments) -> Result<()> {
     let salvaged = count_losses(&cluster)
         .map_err(farline::Error::into_partial)
         .context("a new map has opened, but the lost records were not counted")?;
-    reporting.print(&salvaged, |Salvaged { lost_records }| {
-        println!("the cluster is serving again");
+    reporting.print(&salvaged, |Salvaged { lost_records, takes_updates }| {
+        if *takes_updates {
+            println!("the cluster is serving again");
+        } else {
+            println!("the cluster is serving reads again; updates wait until you add nodes");
+        }
         lost_records.iter().for_each(|(table, count)| println!("{table}: {count} records are lost"));
     })
 }
@@ -47,7 +53,8 @@ fn count_losses(cluster: &str) -> farline::Result<Salvaged> {
     for table in client.tables()? {
         lost_records.insert(table.name().to_owned(), client.lost_ids(&table)?.count());
     }
-    Ok(Salvaged { lost_records })
+    let takes_updates = client.status()?.nodes.iter().any(|node| node.activity.takes_updates);
+    Ok(Salvaged { lost_records, takes_updates })
 }
 
 fn print_shortfall(Shortfall { missing, shards, shard_count, missing_may_serve }: &Shortfall) {
@@ -62,7 +69,7 @@ fn print_shortfall(Shortfall { missing, shards, shard_count, missing_may_serve }
     }
     if *missing_may_serve {
         println!(
-            "Make sure that the missing nodes have ended: if only cut off, they would serve old records."
+            "Make sure that the missing nodes have ended: if only cut off or paused, they may serve old records."
         );
     }
     println!("Nothing has been changed. If none of those nodes can be brought back, run");

@@ -23,7 +23,7 @@ pub struct Shortfall {
     /// How many shards there are in all.
     pub shard_count: usize,
     /// Whether every replica of shard 0 is missing. Then nothing can stop those members from serving old
-    /// records to the clients that reach them, if they are only cut off.
+    /// records to the clients that reach them, if they are only cut off or paused.
     pub missing_may_serve: bool,
 }
 

@@ -273,7 +273,11 @@ fn only_an_operator_gives_shards_up_and_nothing_then_takes_their_records_for_zer
     assert_eq!(map(cluster.name()), before);
 
     // Both clients still have the old map, and the nodes that were given up come back with their bytes.
-    assert_eq!(give_up(&cluster, &gone)["lost_records"]["tally"], stranded.len());
+    let report = give_up(&cluster, &gone);
+    assert_eq!(
+        report,
+        serde_json::json!({"lost_records": {"tally": stranded.len()}, "takes_updates": false})
+    );
     gone.iter().for_each(|member| signal(member.pid, Signal::CONT));
     wait_until_whole(cluster.name(), 5);
     assert!(matches!(reader.read(&tally.table, &[kept, lost]), Err(Error::Lost { id, .. }) if id == lost));
