@@ -6,8 +6,8 @@ use farline_fabric::Disorder;
 use farline_node::local::Plan;
 
 use crate::common::bench::number;
-use crate::common::{Sandbox, assert_serves, cluster, cluster_with, connect, fail, json};
-use crate::rig::{farline, is_whole, map, share_processors};
+use crate::common::{Sandbox, assert_serves, cluster, cluster_with, connect, fail, json, map};
+use crate::rig::{farline, is_whole, share_processors};
 
 #[test]
 fn a_short_run_breaks_no_promise_and_draws_its_timeline() {

@@ -8,9 +8,9 @@ use farline::{Client, Options};
 use farline_register::SECRET_FILE_VARIABLE;
 
 use crate::common::bench::number;
-use crate::common::{Sandbox, json, run_again, stop, succeed, this_test, wait_until};
+use crate::common::{Sandbox, json, map, run_again, stop, succeed, this_test, wait_until};
 use crate::etcd_server::{EtcdServer, cluster_in, put_leader_first};
-use crate::rig::{Numbers, finish_load, kill, map, pids, share_processors, start_load, wait_until_whole};
+use crate::rig::{Numbers, finish_load, kill, pids, share_processors, start_load, wait_until_whole};
 
 /// Five nodes that use `etcd`.
 struct Lab {

@@ -6,10 +6,8 @@ use std::path::Path;
 use farline_fabric::Disorder;
 use farline_node::local::{LocalCluster, Plan, Site};
 
-use crate::common::{FARLINE, cluster, connect, wait_until};
-use crate::rig::{
-    Numbers, farline, finish_load, kill, map, pids, share_processors, start_load, wait_until_whole,
-};
+use crate::common::{FARLINE, cluster, connect, map, wait_until};
+use crate::rig::{Numbers, farline, finish_load, kill, pids, share_processors, start_load, wait_until_whole};
 
 #[test]
 fn the_sequencer_and_another_node_are_killed_together() {

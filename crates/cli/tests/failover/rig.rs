@@ -5,13 +5,12 @@ use std::sync::{PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use farline::{Client, Field, Outcome, Result, Schema, Table, Type, Update};
 use farline_node::local::LocalCluster;
-use farline_protocol::map::{Map, Registered};
-use farline_register::ClusterName;
+use farline_protocol::map::Map;
 use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::common::bench::{Run, number};
-use crate::common::{FARLINE, signal, wait_until};
+use crate::common::{FARLINE, map, signal, wait_until};
 
 /// The fifth promise.
 const STALL_MAX_MS: f64 = 5000.0;
@@ -51,12 +50,6 @@ pub fn finish_load(run: Run) -> Value {
     assert!(number(&report, "moves_per_s") > 0.0);
     assert!(number(&report, "longest_stall_ms") <= STALL_MAX_MS, "{report}");
     report
-}
-
-/// The map that was last opened, straight from the register.
-pub fn map(cluster: &str) -> Map {
-    let (_, bytes) = cluster.parse::<ClusterName>().unwrap().register().read().unwrap().unwrap();
-    serde_json::from_slice::<Registered>(&bytes).unwrap().opened.unwrap()
 }
 
 /// The members' processes, the sequencer first.

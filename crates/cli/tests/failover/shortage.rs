@@ -7,8 +7,8 @@ use farline_node::local::{Plan, Site};
 use farline_protocol::ids::ShardId;
 use rustix::process::Pid;
 
-use crate::common::{PATIENCE, cluster_with, complete, connect, fail, wait_until};
-use crate::rig::{Numbers, RECORDS, farline, kill, map, pids, share_processors, wait_until_whole};
+use crate::common::{PATIENCE, cluster_with, complete, connect, fail, map, wait_until};
+use crate::rig::{Numbers, RECORDS, farline, kill, pids, share_processors, wait_until_whole};
 
 #[test]
 fn on_two_machines_reads_go_on_and_updates_wait_for_a_third() {

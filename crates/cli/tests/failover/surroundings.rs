@@ -10,9 +10,9 @@ use farline_fabric::Disorder;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::common::bench::{Run, number};
-use crate::common::{PATIENCE, Sandbox, cluster, succeed};
+use crate::common::{PATIENCE, Sandbox, cluster, map, succeed};
 use crate::rig::{
-    farline, finish_load, kill, map, pids, share_processors, start_load, take_processors, wait_until_whole,
+    farline, finish_load, kill, pids, share_processors, start_load, take_processors, wait_until_whole,
 };
 
 fn libfaketime() -> PathBuf {

@@ -8,9 +8,9 @@ use farline_fabric::Disorder;
 use farline_node::local::Site;
 use rustix::process::{Pid, Signal};
 
-use crate::common::{PATIENCE, cluster, connect, signal, stop, wait_until};
+use crate::common::{PATIENCE, cluster, connect, map, signal, stop, wait_until};
 use crate::rig::{
-    Numbers, farline, finish_load, is_whole, kill, map, pids, share_processors, start_load, wait_until_whole,
+    Numbers, farline, finish_load, is_whole, kill, pids, share_processors, start_load, wait_until_whole,
 };
 
 #[test]

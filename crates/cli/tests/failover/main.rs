@@ -1,0 +1,15 @@
+//! Real nodes fail, and the promises hold.
+
+mod chaos;
+#[path = "../common/mod.rs"]
+mod common;
+mod etcd;
+#[path = "../../../register/tests/etcd_server/mod.rs"]
+mod etcd_server;
+mod kills;
+mod rig;
+mod salvage;
+mod shortage;
+mod surroundings;
+mod throttle;
+mod waking;
