@@ -8,7 +8,7 @@ use crate::client::Shared;
 use std::time::Duration;
 
 /// So many operations keep a client busy, where trips are short.
-const AHEAD_MAX: usize = 3072;
+const AHEAD_MAX: usize = 4096;
 /// Fewer waiting reads are no backlog, and go at once however many updates there are.
 const BACKLOG_MIN: usize = 1024;
 /// A smaller round is not worth its messages.
