@@ -11,7 +11,9 @@ use std::time::Duration;
 /// The seeds whose clusters have 13 to 24 members, with the troubles of a large network.
 pub const LARGE_SEEDS: Range<u64> = 1_000_000_000..2_000_000_000;
 /// The seeds in which half the faults make a node about as slow as the cluster will bear.
-pub const SLUGGISH_SEEDS: Range<u64> = 2_000_000_000..3_000_000_000;
+pub const SLUGGISH_SEEDS: Range<u64> = 2_000_000_000..2_100_000_000;
+/// The seeds in which half the faults slow up to three nodes at once, for longer than a stall may last.
+pub const LIMPING_SEEDS: Range<u64> = 2_100_000_000..3_000_000_000;
 /// The seeds that aim at the races which R1, R7, R8 and R11 guard against. Others seldom run into those.
 pub const RACING_SEEDS: Range<u64> = 3_000_000_000..4_000_000_000;
 
@@ -59,6 +61,8 @@ impl Plan {
             plan.strikes.extend((0..plan.strikes.len()).map(|_| dice.pick(Strike::ON_LARGE_CLUSTERS)));
         } else if SLUGGISH_SEEDS.contains(&seed) {
             plan.strikes.extend(vec![Strike::HamperNode; plan.strikes.len()]);
+        } else if LIMPING_SEEDS.contains(&seed) {
+            plan.strikes.extend(vec![Strike::HamperSeveral; plan.strikes.len()]);
         } else if RACING_SEEDS.contains(&seed) {
             plan.strikes.extend((0..2 * plan.strikes.len()).map(|_| dice.pick(Strike::ON_RARE_RACES)));
             // A race needs many updates under way, and appliers that are well behind their agents.

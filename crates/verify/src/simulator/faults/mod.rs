@@ -45,6 +45,8 @@ pub enum Strike {
     SlowNode,
     /// By 80 to 300 ms, which may be too little for it to be dropped.
     HamperNode,
+    /// One to three nodes, by 80 to 400 ms, and for at least 5 s.
+    HamperSeveral,
     /// One or two machines are cut off, with the workers on them.
     Isolate,
     CutOneWay,
@@ -110,7 +112,9 @@ impl Strike {
 impl World {
     /// Does nothing if there is nobody fit to strike. Some kinds let time pass, and so may find a violation.
     pub fn strike(&mut self, strike: Strike) -> Result<(), Violation> {
-        let until = self.stage.now + self.fault_duration();
+        // That kind draws a time for each of its nodes.
+        let lasts = if strike == Strike::HamperSeveral { Duration::ZERO } else { self.fault_duration() };
+        let until = self.stage.now + lasts;
         match strike {
             Strike::PauseWorker => self.stop_some_worker(Stop::Pause),
             Strike::KillWorker => self.stop_some_worker(Stop::Kill),
@@ -124,6 +128,7 @@ impl World {
             Strike::StickNode => self.sicken("fault: node's thread stuck", until, |_| Health::Stuck),
             Strike::SlowNode => self.slow_down(millis(2), millis(1000), until),
             Strike::HamperNode => self.slow_down(millis(80), millis(300), until),
+            Strike::HamperSeveral => self.hamper_several(),
             Strike::Isolate => self.cut_off_victims(Severance::Whole, until),
             Strike::CutOneWay => self.cut_off_victims(Severance::OneWay, until),
             Strike::CutPartly => self.cut_off_victims(Severance::FromSome, until),

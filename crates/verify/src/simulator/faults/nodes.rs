@@ -1,7 +1,7 @@
 //! Nodes crash, fall ill, are added and are drained.
 
 use super::Remedy;
-use crate::simulator::dice::Dice;
+use crate::simulator::dice::{Dice, millis};
 use crate::simulator::network::{Farewell, paths};
 use crate::simulator::stage::{Health, Machine, ProcessId};
 use crate::simulator::world::World;
@@ -61,12 +61,30 @@ impl World {
     pub(super) fn sicken(&mut self, what: &'static str, until: Time, illness: impl Fn(&mut Dice) -> Health) {
         let Some(node) = self.victim() else { return };
         let health = illness(&mut self.stage.dice);
+        self.afflict(what, node, health, until);
+    }
+
+    fn afflict(&mut self, what: &'static str, node: ProcessId, health: Health, until: Time) {
         self.hurt(what, self.stage[node].machine, format_args!("{node:?} {health:?}"));
         self.stage[node].health = health;
         if health == Health::Paused {
             self.network.interrupt(&mut self.stage, node, until);
         }
         self.heal_at(until, Remedy::Wake(node));
+    }
+
+    pub(super) fn hamper_several(&mut self) {
+        for _ in 0..self.stage.dice.usize(1..=3) {
+            if self.watch.hurt.len() >= COPIES {
+                return;
+            }
+            let running = self.hosts.keys().copied().filter(|&id| self.stage[id].health == Health::Running);
+            let running: Vec<_> = running.collect();
+            let Some(node) = self.stage.dice.choice(running) else { return };
+            let health = Health::Slow(self.stage.dice.time(millis(80), millis(400)));
+            let until = self.stage.now + self.stage.dice.time(millis(5000), millis(12_000));
+            self.afflict("fault: node slow", node, health, until);
+        }
     }
 
     pub(super) fn add_node_if_room(&mut self) {
