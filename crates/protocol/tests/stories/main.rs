@@ -1,5 +1,6 @@
 //! Races that a random schedule would seldom find, each told step by step to one state machine.
 
+mod founding;
 mod locks;
 mod node;
 mod salvage;

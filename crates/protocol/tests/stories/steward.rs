@@ -163,6 +163,35 @@ fn a_member_that_has_just_become_slow_goes_with_one_that_is_too_slow_only_if_it_
 }
 
 #[test]
+fn a_member_that_has_paused_once_does_not_go_with_one_that_is_too_slow() {
+    let claim = first_claim(&[ME, 1, 2, 3, 4], &[], |number, now_ms, reply| {
+        reply.condition.is_slow = number == 2 || (number == 3 && now_ms >= 700);
+        match number {
+            2 => reply.after_ms = 280,
+            3 if (700..1500).contains(&now_ms) => reply.after_ms = 1500 - now_ms,
+            _ => {}
+        }
+    });
+    assert_eq!(claim.expect("it claims").asked, [ME, 1, 3, 4]);
+}
+
+#[test]
+fn in_a_cluster_of_forty_the_later_members_claim_one_by_one() {
+    let claims_at_ms = |rank| {
+        let mut members: Vec<_> = (20..59).collect();
+        members.insert(rank, ME);
+        let claim = first_claim(&members, &[], |number, _, reply| match number {
+            58 => reply.after_ms = 10_000,
+            _ => reply.condition.suspects = ids(&[58]),
+        });
+        claim.map(|claim| claim.at_ms)
+    };
+    let [first, fifth, ninth] = [0, 4, 8].map(|rank| claims_at_ms(rank).expect("it claims"));
+    assert!(fifth >= first + 900 && ninth >= fifth + 900, "{first}, {fifth}, {ninth}");
+    assert_eq!(claims_at_ms(38), None);
+}
+
+#[test]
 fn a_link_that_recovers_just_in_time_gets_nobody_dropped() {
     let claim = first_claim(&large_cluster(), &[], |number, now_ms, reply| {
         if number == 20 && now_ms < 100 {

@@ -2,7 +2,7 @@
 //!
 //! Only records whose plain fields are tested or changed are locked, once for all the updates in the
 //! batch. A batch never waits for a lock. An update that misses one is refused if its condition is
-//! already false, and otherwise tries once more and then goes to the combiner.
+//! already false, and otherwise tries again, and after a few losses goes to the combiner.
 
 use super::{PREFETCH_AHEAD, Pending, Queues};
 use crate::activity::Testimony;

@@ -1,10 +1,12 @@
 //! Keeps the map true: founds the cluster, notices that the map must change, and sees who should change it.
 //!
 //! Timeouts decide when to act, never what is true. The register is used only while something is
-//! amiss, so a healthy cluster serves without it. `watch` probes the members, `reasons` says when
+//! amiss, so a healthy cluster serves without it. `founding` draws the first map,
+//! `watch` probes the members, `reasons` says when
 //! to claim, and `claim` takes one change of map through its steps. `salvage` claims at an operator's word.
 
 mod claim;
+mod founding;
 mod reasons;
 mod salvage;
 mod watch;
@@ -28,8 +30,12 @@ use watch::Watch;
 const TICK: Duration = Duration::from_millis(25);
 /// How often a node that has a reason to looks at the register.
 const LOOK_INTERVAL: Duration = Duration::from_millis(200);
+/// So many nodes can all ask the register as often as they like. 256 kept etcd from answering any of them.
+const UNPACED_MAX: usize = 32;
 /// A node applies to be a member once all have answered it promptly for this long.
 const PROBATION: Duration = Duration::from_millis(300);
+/// A node that is dropped again within this time serves a longer probation.
+const DROP_MEMORY: Duration = Duration::from_secs(30);
 /// A drained node may have opened the map that lets it go, and stays until the news has left.
 const FAREWELL: Duration = Duration::from_millis(300);
 /// A node that has been away for this long at a time takes no newcomers for a while. It would keep the
@@ -53,6 +59,8 @@ struct Intent {
 #[derive(Debug, Default)]
 pub struct Steward {
     founders: usize,
+    /// Whether the register's next answer is to this node's attempt to become a founder.
+    is_enrolling: bool,
     /// What the register last held, and since when it has shown that claim.
     known: Registered,
     claim_seen_at: Time,
@@ -66,8 +74,9 @@ pub struct Steward {
     applicants: BTreeMap<NodeId, (Applicant, Time)>,
     /// Applicants that can call but not be called, and until when they hold up no other change.
     shunned: BTreeMap<NodeId, Time>,
-    /// How often this node has been dropped lately, and when it last was.
-    drops: (u32, Time),
+    /// How often this node had been dropped lately when it last was, and when that was.
+    earlier_drops: u32,
+    dropped_at: Time,
     troubled_since: Option<Time>,
     /// When something was last amiss under this map.
     last_trouble: Option<Time>,
@@ -156,8 +165,9 @@ impl Steward {
         let includes_me = |map: &Map| map.index_of(shared.me.id).is_some();
         if old.is_some_and(|old| includes_me(old)) && !includes_me(&map) {
             tracing::warn!(epoch = %map.epoch, draining = shared.me.draining, "this node has been left out of the map");
-            let lately = shared.now < self.drops.1 + Duration::from_secs(30);
-            self.drops = (if lately { self.drops.0 + 1 } else { 0 }, shared.now);
+            let is_again = shared.now < self.dropped_at + DROP_MEMORY;
+            (self.earlier_drops, self.dropped_at) =
+                (if is_again { self.earlier_drops + 1 } else { 0 }, shared.now);
         }
         if shared.me.draining && !includes_me(&map) {
             self.exit_at.get_or_insert(shared.now + FAREWELL);
@@ -175,6 +185,8 @@ impl Steward {
         }
         membership.open(shared, outbox, Arc::clone(&map))?;
         self.table_changes = membership.ledger().map_or(0, |ledger| ledger.table_changes);
+        // In a large cluster, the next look may have been put off for long.
+        self.next_look = self.next_look.min(shared.now + LOOK_INTERVAL);
         self.watch = Some(Watch::new(shared, map, self.watch.as_ref()));
         (self.troubled_since, self.last_trouble, self.obstacle) = (None, None, None);
         Ok(())
@@ -206,7 +218,7 @@ impl Steward {
             shared.now < *heard + APPLICATION_LASTS && !self.shunned.contains_key(id)
         });
         let Some(watch) = &mut self.watch else {
-            self.look(shared, 2 * TICK);
+            self.await_first_map(shared);
             return Ok(());
         };
         watch.time_probes(shared.now);
@@ -216,7 +228,7 @@ impl Steward {
             self.applicants.values().map(|(applicant, _)| &applicant.member),
         );
         // One that keeps being dropped stays out for longer each time, unless updates wait for it.
-        let doublings = if watch.map.takes_updates() { self.drops.0.min(4) } else { 0 };
+        let doublings = if watch.map.takes_updates() { self.earlier_drops.min(4) } else { 0 };
         watch.drive(shared, outbox, PROBATION * (1 << doublings));
         if watch.map.index_of(shared.me.id).is_none() {
             self.obstacle = watch.survivors().err();
@@ -262,6 +274,7 @@ impl Steward {
         let Some(opened) = self.known.opened.clone().map(Arc::new) else {
             return self.found(shared, membership);
         };
+        self.end_founding(outbox, &opened);
         if let Some(claim) =
             self.claim.take_if(|claim| claim.epoch < self.known.claimed || claim.epoch <= opened.epoch)
         {
@@ -273,28 +286,6 @@ impl Steward {
             self.claim = Some(Claim::new(shared, epoch, Arc::clone(&opened), members, salvages));
         }
         self.opened(shared, membership, outbox, opened)
-    }
-
-    /// Each node adds itself to the register, and the last one draws the first map. An operator who
-    /// clears the opened map, to restore a checkpoint, brings every node back here.
-    fn found(&mut self, shared: &mut Shared, membership: &mut Membership) -> io::Result<()> {
-        if self.watch.as_ref().is_some_and(|watch| watch.map.epoch > self.known.claimed) {
-            // The register's answer was overtaken by the first map.
-            return Ok(());
-        }
-        (self.watch, self.claim, self.obstacle) = (None, None, None);
-        membership.wipe(shared)?;
-        if self.known.founders.iter().all(|founder| founder.id != shared.me.id) {
-            let mut registered = self.known.clone();
-            // An earlier process at this address is gone.
-            registered.founders.retain(|founder| founder.address != shared.me.address);
-            registered.founders.push(shared.me.clone());
-            if registered.founders.len() >= self.founders {
-                registered.open_first_map(shared.random.u64(..));
-            }
-            self.swap(shared, registered);
-        }
-        Ok(())
     }
 
     fn start_claim(&mut self, shared: &mut Shared, members: Vec<Member>, reason: &str) {

@@ -2,11 +2,11 @@
 
 use super::claim::{ENLISTING_LIMIT, STEP_LIMIT};
 use super::watch::Watch;
-use super::{LOOK_INTERVAL, Steward, machines};
+use super::{LOOK_INTERVAL, Steward, UNPACED_MAX, machines};
 use crate::Time;
 use crate::ids::NodeId;
 use crate::layout::MEMBERS_MAX;
-use crate::map::{COPIES, Member};
+use crate::map::{COPIES, Map, Member};
 use crate::message::{Applicant, Standing};
 use crate::node::Shared;
 use crate::node::membership::Membership;
@@ -40,6 +40,12 @@ fn claim_delay(watch: &Watch, members: &[Member], me: NodeId) -> Duration {
     GATHERING + for_better_sides + if watch.blames_only_links(me) { LINK_PATIENCE } else { Duration::ZERO }
 }
 
+/// In a large cluster, all but the first few members leave the register to those for a while.
+fn holding_back(map: &Map, members: &[Member], me: NodeId) -> Duration {
+    let rank = members.iter().position(|member| member.id == me).filter(|_| map.members.len() > UNPACED_MAX);
+    TURN * (rank.unwrap_or(0) as u32).saturating_sub(TURNS_MAX)
+}
+
 impl Steward {
     /// Some member is unreachable, or a change of map has been left half done.
     pub(super) fn repair(&mut self, shared: &mut Shared, membership: &Membership) {
@@ -52,11 +58,14 @@ impl Steward {
         }
         self.obstacle = survivors.as_ref().err().cloned();
         self.blocked_at = self.obstacle.as_ref().map(|_| shared.now).or(self.blocked_at);
+        let held_back =
+            holding_back(&watch.map, survivors.as_ref().unwrap_or(&watch.map.members), shared.me.id);
         if let Ok(members) = survivors
             && let Some(rank) = members.iter().position(|member| member.id == shared.me.id)
         {
             let dropped = watch.map.members.len() - members.len();
             let delay = claim_delay(watch, &members, shared.me.id)
+                + held_back
                 + TURN * ((rank as u32).min(TURNS_MAX) + if is_second_best { TURNS_MAX } else { 0 });
             let anybody_sealed = membership.serving().is_none() || watch.sees_a_change_begun();
             let is_others = self.known.claimed > watch.map.epoch && self.known.claimant != shared.me.id;
@@ -84,8 +93,8 @@ impl Steward {
                 self.start_claim(shared, members, reason);
             }
         }
-        if self.claim.is_none() && shared.now >= since + GATHERING / 2 {
-            self.look(shared, LOOK_INTERVAL);
+        if self.claim.is_none() && shared.now >= since + GATHERING / 2 + held_back {
+            self.look(shared, LOOK_INTERVAL + 4 * held_back);
         }
     }
 

@@ -1,0 +1,199 @@
+//! Probes every member of a map. `suspicion` judges each by its answers, and `survivors` works out
+//! which of them can all reach each other.
+//!
+//! A probe is answered by the node's own thread, through its agent, so it tests the network, the agent
+//! and the applier's thread together. The answer says whom that node suspects.
+
+mod survivors;
+mod suspicion;
+
+use super::{announce, machines};
+use crate::Time;
+use crate::ids::NodeId;
+use crate::map::{COPIES, Map, Member};
+use crate::message::{self, Answer, Applicant, Condition, Question, Standing};
+use crate::node::{Shared, purpose};
+use crate::tags::{self, Label};
+use farline_fabric::Outbox;
+use std::sync::Arc;
+use std::time::Duration;
+
+const PROBE_INTERVAL_MIN: Duration = Duration::from_millis(100);
+/// In a large cluster, each node sends at most one probe in this time.
+const PROBE_SPACING: Duration = Duration::from_micros(1600);
+/// A member is suspected when a probe has gone unanswered for so long. A busy machine delays a healthy
+/// node by far less, and the promise is 5 s.
+const SILENCE_LIMIT: Duration = Duration::from_millis(1500);
+/// Or when its links have been refused for so long, which takes a dead process and not a slow one.
+const REFUSAL_LIMIT: Duration = Duration::from_millis(250);
+/// A probe that takes longer adds all its time to a member's lag, and other time wears the lag off. A
+/// contended update takes some twenty such trips, and must fit in the promise together with a failover.
+const BRISK: Duration = Duration::from_millis(100);
+/// The same for a member that is busy being sent shards, or without which there would be too few machines.
+const PROMPT: Duration = Duration::from_millis(150);
+/// A member that lags this much is too slow to keep, unless the whole cluster is busy.
+const LAG_LIMIT: Duration = Duration::from_millis(1500);
+/// A member that lags less counts as prompt.
+const PROMPT_LAG_LIMIT: Duration = Duration::from_millis(375);
+/// A member that has not heard by now that the map has opened is told, since the register may be down.
+const NEWS_LIMIT: Duration = Duration::from_millis(500);
+/// A node that is no member has nothing to do. With longer gaps, it would only be dropped again.
+const APPLICANT_GAP_MAX: Duration = Duration::from_millis(75);
+
+#[derive(Debug, Default)]
+struct Watched {
+    /// The probe that is under way, and for how long it has been.
+    probe: Option<(u32, Duration)>,
+    next_probe: Time,
+    /// For how long its probes have failed or gone unanswered.
+    unheard: Duration,
+    /// For how long they have been failing.
+    refused: Option<Duration>,
+    lag: Duration,
+    /// How many probes have been late since it last had no lag. One is a pause, and not slowness.
+    late_probes: u32,
+    /// Whether the others are on enough machines to take updates.
+    is_surplus: bool,
+    /// Whether it lagged before this map gave it any work.
+    was_slow: bool,
+    condition: Option<Condition>,
+    suspected: bool,
+}
+
+impl Watched {
+    fn is_gone(&self) -> bool {
+        self.unheard >= SILENCE_LIMIT || self.refused >= Some(REFUSAL_LIMIT)
+    }
+
+    fn is_prompt(&self) -> bool {
+        self.lag < PROMPT_LAG_LIMIT
+    }
+
+    fn admits_slowness(&self) -> bool {
+        self.condition.as_ref().is_some_and(|condition| condition.is_slow)
+    }
+
+    fn time_allowed(&self) -> Duration {
+        let is_at_leisure = self.condition.as_ref().is_some_and(|condition| condition.rebuilt);
+        if self.is_surplus && (is_at_leisure || self.was_slow) { BRISK } else { PROMPT }
+    }
+}
+
+#[derive(Debug)]
+pub struct Watch {
+    pub map: Arc<Map>,
+    members: Vec<Watched>,
+    began: Time,
+    has_seen_lag: bool,
+    /// Until when this node counts itself as slow.
+    slow_until: Time,
+    last_look: Time,
+    /// Since when every member has been answering promptly.
+    all_well_since: Option<Time>,
+}
+
+impl Watch {
+    /// Lag and silence carry over from the `old` map, or each change would hide a failing member anew.
+    pub fn new(shared: &Shared, map: Arc<Map>, old: Option<&Watch>) -> Watch {
+        let slow_until = old.map_or(Time::ZERO, |old| old.slow_until);
+        let old = old.filter(|old| old.map.index_of(shared.me.id).is_some());
+        let carried = |id| {
+            let Watched { lag, unheard, .. } = old?.members[old?.map.index_of(id)?.index()];
+            // The claimant has just heard from it, so it gets another chance.
+            let (lag, unheard) = (lag.min(LAG_LIMIT - PROMPT), unheard.min(SILENCE_LIMIT * 2 / 3));
+            Some(Watched { lag, unheard, was_slow: lag >= LAG_LIMIT / 3, ..Watched::default() })
+        };
+        let has_many_machines = machines(&map.members) > COPIES;
+        let watched = |member: &Member| {
+            let others = map.members.iter().filter(|other| other.id != member.id);
+            let is_surplus = has_many_machines || machines(others) >= COPIES;
+            Watched { is_surplus, ..carried(member.id).unwrap_or_default() }
+        };
+        let members = map.members.iter().map(watched).collect();
+        Watch {
+            map,
+            members,
+            began: shared.now,
+            has_seen_lag: shared.now < slow_until,
+            slow_until,
+            last_look: shared.now,
+            all_well_since: None,
+        }
+    }
+
+    pub fn answer(&mut self, label: Label, answer: Option<Answer>) {
+        let is_asked =
+            |watched: &&mut Watched| watched.probe.is_some_and(|(serial, _)| serial == label.serial);
+        let Some(watched) = self.members.get_mut(label.part).filter(is_asked) else { return };
+        watched.probe = None;
+        match answer {
+            Some(Answer::Alive(condition)) if condition.member.is(&self.map.members[label.part]) => {
+                (watched.condition, watched.unheard, watched.refused) =
+                    (Some(condition), Duration::ZERO, None);
+            }
+            _ => {
+                (watched.refused, watched.next_probe) = (watched.refused.or(Some(Duration::ZERO)), Time::ZERO)
+            }
+        }
+    }
+
+    /// A node that is no member applies to be one, once all have been answering it for `probation`, or
+    /// once all have answered, if updates are waiting and it is not slow. So the quick ones come first.
+    pub fn drive(&mut self, shared: &mut Shared, outbox: &mut Outbox, probation: Duration) {
+        // Slowness on either side keeps a node out, unless updates are waiting for it.
+        let is_choosy = self.map.index_of(shared.me.id).is_some() || self.map.takes_updates();
+        let was_away = is_choosy && shared.now > self.last_look + APPLICANT_GAP_MAX;
+        self.last_look = shared.now;
+        let limit = if is_choosy { PROMPT } else { SILENCE_LIMIT };
+        let is_well = |watched: &Watched| watched.condition.is_some() && watched.unheard < limit;
+        self.all_well_since = self
+            .all_well_since
+            .or(Some(shared.now))
+            .filter(|_| !was_away && self.members.iter().all(is_well));
+        let is_spared_probation = !is_choosy && shared.now >= self.slow_until;
+        let reaches_all =
+            self.all_well_since.is_some_and(|since| is_spared_probation || shared.now >= since + probation);
+        let standing = match self.map.index_of(shared.me.id) {
+            Some(_) => None,
+            None if reaches_all => Some(Standing::ReachesAll),
+            None if is_choosy => (shared.now >= self.slow_until).then_some(Standing::Reserve),
+            None => self.suspects().next().map(|_| Standing::ReachesSome),
+        };
+        let interval = PROBE_INTERVAL_MIN.max(PROBE_SPACING * self.members.len() as u32);
+        for (index, (watched, member)) in self.members.iter_mut().zip(&self.map.members).enumerate() {
+            if watched.probe.is_none() && shared.now >= watched.next_probe {
+                let (serial, peer) = (shared.serials.take(), outbox.peer(member.address));
+                let is_told =
+                    is_well(watched) && (standing != Some(Standing::Reserve) || watched.is_prompt());
+                let applicant = standing.filter(|_| is_told).map(|standing| Applicant {
+                    member: shared.me.clone(),
+                    standing,
+                    epoch: self.map.epoch,
+                });
+                let question = Question::Probe { applicant };
+                outbox.call(peer, tags::tag(purpose::PROBE, serial, index), &message::encode(&question));
+                let is_waiting =
+                    |condition: &Condition| condition.sealed == self.map.epoch && condition.serving.is_none();
+                if shared.now > self.began + NEWS_LIMIT && watched.condition.as_ref().is_some_and(is_waiting)
+                {
+                    announce(outbox, &self.map, [member]);
+                }
+                (watched.probe, watched.next_probe) = (Some((serial, Duration::ZERO)), shared.now + interval);
+            }
+        }
+    }
+
+    fn members_that(&self, chosen: fn(&Watched) -> bool) -> impl Iterator<Item = NodeId> {
+        let members = self.members.iter().zip(&self.map.members);
+        members.filter(move |(watched, _)| chosen(watched)).map(|(_, member)| member.id)
+    }
+
+    pub fn suspects(&self) -> impl Iterator<Item = NodeId> {
+        self.members_that(|watched| watched.suspected)
+    }
+
+    /// The suspects that do answer.
+    pub fn laggards(&self) -> impl Iterator<Item = NodeId> {
+        self.members_that(|watched| watched.suspected && !watched.is_gone())
+    }
+}

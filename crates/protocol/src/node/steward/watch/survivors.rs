@@ -1,0 +1,172 @@
+//! From what the members say of each other, which of them the next map should keep.
+
+use super::{Watch, Watched};
+use crate::ids::{MemberIndex, NodeId};
+use crate::map::{Map, Member};
+use crate::message::Condition;
+use crate::node::steward::machines;
+use farline_fabric::rules::Rule;
+
+/// A node of which at most one in so many members complain is not itself at fault.
+const MEMBERS_PER_BAD_LINK: usize = 12;
+
+/// One member suspects another.
+#[derive(Clone, Copy, Debug)]
+struct Quarrel {
+    accuser: usize,
+    accused: usize,
+    is_over_lag: bool,
+}
+
+/// Whether the other members that are `kept` have a whole replica of every shard.
+pub fn is_spare(map: &Map, kept: &[bool], index: usize) -> bool {
+    map.shards_without(|member| kept[member.index()] && member.index() != index).next().is_none()
+}
+
+impl Watch {
+    /// What the members that are not suspected last said.
+    fn conditions(&self) -> impl Iterator<Item = (usize, &Condition)> {
+        self.members
+            .iter()
+            .enumerate()
+            .filter(|(_, watched)| !watched.suspected)
+            .filter_map(|(index, watched)| Some((index, watched.condition.as_ref()?)))
+    }
+
+    fn quarrels(&self) -> impl Iterator<Item = Quarrel> {
+        let current = self.conditions().filter(|(_, condition)| condition.sealed >= self.map.epoch);
+        current.flat_map(move |(accuser, condition)| {
+            condition.suspects.iter().filter_map(move |suspect| {
+                let accused = self.map.index_of(*suspect)?.index();
+                Some(Quarrel { accuser, accused, is_over_lag: condition.laggards.contains(suspect) })
+            })
+        })
+    }
+
+    /// For each member, how many accuse it.
+    fn accusers(&self) -> Vec<usize> {
+        let mut counts = vec![0; self.members.len()];
+        self.quarrels().for_each(|quarrel| counts[quarrel.accused] += 1);
+        counts
+    }
+
+    /// Whether only a few members complain of any one, and no other complains of many, so that links are
+    /// at fault and no node. If this one complains of many, it does well to wait for the others.
+    pub fn blames_only_links(&self, me: NodeId) -> bool {
+        let others = self.conditions().filter(|(_, condition)| condition.member.id != me);
+        let complaints = others.map(|(_, condition)| condition.suspects.len());
+        let most = self.accusers().into_iter().chain(complaints).chain(self.suspects().map(|_| 1)).max();
+        (1..=self.members.len() / MEMBERS_PER_BAD_LINK).contains(&most.unwrap_or(0))
+            && !self.sees_a_change_begun()
+    }
+
+    /// How many members a majority accuses. Nobody could keep more members by keeping those.
+    pub fn accused_by_most(&self) -> usize {
+        self.accusers().into_iter().filter(|count| 2 * count > self.members.len()).count()
+    }
+
+    /// How many members a claimant is waiting for, if it is prompt itself.
+    pub fn claiming(&self, claimant: NodeId) -> Option<usize> {
+        let watched = &self.members[self.map.index_of(claimant)?.index()];
+        watched.condition.as_ref().filter(|_| watched.is_prompt())?.claiming
+    }
+
+    /// Whether the only complaints are of lag.
+    pub fn all_hear_all(&self) -> bool {
+        !self.members.iter().any(Watched::is_gone) && self.quarrels().all(|quarrel| quarrel.is_over_lag)
+    }
+
+    pub fn sees_a_change_begun(&self) -> bool {
+        self.conditions().any(|(_, condition)| condition.sealed > self.map.epoch)
+    }
+
+    pub fn is_troubled(&self) -> bool {
+        self.suspects().next().is_some() || self.quarrels().next().is_some() || self.sees_a_change_begun()
+    }
+
+    pub fn all_rebuilt(&self) -> bool {
+        self.conditions()
+            .filter(|(_, condition)| condition.rebuilt && condition.serving == Some(self.map.epoch))
+            .count()
+            == self.members.len()
+    }
+
+    /// As many members as can all reach each other, or else why they would not do (R9).
+    pub fn survivors(&self) -> Result<Vec<Member>, String> {
+        self.survivors_around(None)
+    }
+
+    /// The members that `me` would keep, and whether that is only second best. The best may be unable to
+    /// reach the register, so nobody waits for them for ever.
+    pub fn choice(&self, me: NodeId) -> (Result<Vec<Member>, String>, bool) {
+        match (self.survivors(), self.survivors_around(self.map.index_of(me))) {
+            // The accusers of a node that knows itself to be slow are right.
+            (Ok(best), _) if self.last_look < self.slow_until => (Ok(best), false),
+            (Ok(best), Ok(own)) if (machines(&own), own.len()) > (machines(&best), best.len()) => {
+                (Ok(own), false)
+            }
+            (Ok(best), Ok(own)) if best.iter().all(|member| member.id != me) => (Ok(own), true),
+            (Err(_), Ok(own)) => (Ok(own), false),
+            (best, _) => (best, false),
+        }
+    }
+
+    fn survivors_around(&self, favourite: Option<MemberIndex>) -> Result<Vec<Member>, String> {
+        let mut kept: Vec<bool> = self.members.iter().map(|watched| !watched.suspected).collect();
+        let (over_lag, over_silence): (Vec<_>, Vec<_>) =
+            self.quarrels().partition(|quarrel| quarrel.is_over_lag);
+        for &Quarrel { accuser, accused, .. } in &over_silence {
+            kept[accused] &= favourite.map(MemberIndex::index) != Some(accuser);
+            kept[accuser] &= favourite.map(MemberIndex::index) != Some(accused);
+        }
+        loop {
+            let mut counts = vec![0; kept.len()];
+            for quarrel in
+                over_silence.iter().filter(|quarrel| kept[quarrel.accuser] && kept[quarrel.accused])
+            {
+                // Where only one side complains, the other is the slow one.
+                counts[quarrel.accuser] += 2;
+                counts[quarrel.accused] += 3;
+            }
+            let quarrelling = (0..kept.len()).filter(|&index| counts[index] > 0);
+            let Some(worst) =
+                quarrelling.max_by_key(|&index| (is_spare(&self.map, &kept, index), counts[index]))
+            else {
+                break;
+            };
+            kept[worst] = false;
+        }
+        // A node speaks of lag only while enough others are prompt to it, so it is not itself to blame.
+        for Quarrel { accuser, accused, .. } in over_lag {
+            kept[accused] = kept[accused] && !(kept[accuser] && is_spare(&self.map, &kept, accused));
+        }
+        let lost: Vec<_> =
+            self.map.shards_without(|member| kept[member.index()]).map(|shard| shard.0).collect();
+        if !lost.is_empty() && Rule::R9.holds() {
+            let missing: Vec<_> = self
+                .map
+                .indexes()
+                .filter(|member| !kept[member.index()])
+                .map(|member| self.map.members[member.index()].address)
+                .collect();
+            return Err(format!(
+                "no whole replica of shards {lost:?} can be reached, so the cluster waits for one of the nodes {missing:?}"
+            ));
+        }
+        Ok(self
+            .map
+            .indexes()
+            .filter(|member| kept[member.index()])
+            .map(|member| self.latest(member))
+            .collect())
+    }
+
+    /// A member as it last described itself.
+    fn latest(&self, member: MemberIndex) -> Member {
+        self.members[member.index()]
+            .condition
+            .as_ref()
+            .map_or(&self.map.members[member.index()], |condition| &condition.member)
+            .clone()
+    }
+}
