@@ -19,6 +19,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 **Speed**
 
 - [one-machine-speed.md](one-machine-speed.md): the work on speed on one machine.
+- [overload.md](overload.md): telling the host from the store at twice the load, and keeping a backlog before the reads.
 - [many-machines.md](many-machines.md): the runs on separate machines.
 - [slow-machines.md](slow-machines.md): why the slowest machine set the pace, and how fewer messages gave it slack.
 - [louvain.md](louvain.md): Louvain on the store, against sequential Louvain and plain memory.
