@@ -26,6 +26,8 @@ pub enum Question {
     Report,
     /// The sequencer: something that takes effect in a cut, and is answered when the cut closes.
     Order(Order),
+    /// The same, from a client that holds this description and need not be sent it again.
+    OrderHolding(Order, Edition),
     /// Any node: hand its shards over to others, and then leave.
     Drain,
     /// From a node: its [`Condition`].
@@ -97,7 +99,7 @@ pub enum Order {
 pub enum Answer {
     /// The cluster, after whatever was ordered.
     Described(Description),
-    /// The node knows nothing newer.
+    /// The node knows nothing newer. After an order: `Described`, with the very description that was held.
     NoNews,
     /// The state that is kept.
     Kept(Snapshot),
@@ -112,6 +114,14 @@ pub enum Answer {
         /// The first incarnation of this epoch. The locks of earlier ones are void.
         first_of_epoch: Incarnation,
         /// What became of the previous one, unless that is too long ago.
+        account: Option<Account>,
+    },
+    /// `Joined`, with the very description that was held.
+    #[allow(missing_docs)]
+    JoinedNoNews {
+        seat: Seat,
+        incarnation: Incarnation,
+        first_of_epoch: Incarnation,
         account: Option<Account>,
     },
     /// The node's own state.
@@ -132,6 +142,33 @@ pub enum Answer {
     Errand(Progress),
     /// The members that the node waits for, in the map's order.
     Missing(Vec<NodeId>),
+}
+
+impl Answer {
+    /// The short form of the answer to an order, if the description in it is the one that the asker holds.
+    pub fn abridged(&self, held: Edition) -> Option<Answer> {
+        match *self {
+            Answer::Described(ref description) if description.edition() == held => Some(Answer::NoNews),
+            Answer::Joined { ref description, seat, incarnation, first_of_epoch, ref account }
+                if description.edition() == held =>
+            {
+                Some(Answer::JoinedNoNews { seat, incarnation, first_of_epoch, account: account.clone() })
+            }
+            _ => None,
+        }
+    }
+
+    /// Undoes [`abridged`](Self::abridged). `held` must be what the order named, not what has been learnt
+    /// since, which may come from a cut that has yet to close.
+    pub(crate) fn in_full(self, held: Description) -> Answer {
+        match self {
+            Answer::NoNews => Answer::Described(held),
+            Answer::JoinedNoNews { seat, incarnation, first_of_epoch, account } => {
+                Answer::Joined { description: held, seat, incarnation, first_of_epoch, account }
+            }
+            other => other,
+        }
+    }
 }
 
 /// A node that wants to become a member.
@@ -207,6 +244,9 @@ pub enum Rejection {
 /// Orders descriptions: the epoch, and how many times tables have been created, dropped or renamed.
 pub type Version = (Epoch, u64);
 
+/// Names one description: the cluster, since one that is founded anew counts from the start, and the version.
+pub type Edition = (u64, Version);
+
 /// What a client needs to know of the cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Description {
@@ -222,6 +262,11 @@ impl Description {
     pub(crate) fn new(map: &Arc<Map>, ledger: &Ledger) -> Description {
         let tables = ledger.tables.values().cloned().collect();
         Description { version: (map.epoch, ledger.table_changes), map: Arc::clone(map), tables }
+    }
+
+    /// Its name. Descriptions with the same one are equal.
+    pub fn edition(&self) -> Edition {
+        (self.map.cluster, self.version)
     }
 
     /// The table with this id.

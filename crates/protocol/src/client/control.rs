@@ -12,6 +12,8 @@ use std::time::Duration;
 pub const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 /// After asking for the view so often in vain, a client needs to be told again where the nodes are.
 const VAIN_DESCRIBES_MAX: u32 = 60;
+/// Every node that is asked by a client with no view sends it the whole map, so it waits for so many at most.
+const FIRST_DESCRIBES_MAX: usize = 8;
 
 #[derive(Debug)]
 struct Asking {
@@ -19,7 +21,9 @@ struct Asking {
     deadline: Time,
     /// `None` is the sequencer.
     node: Option<SocketAddr>,
-    message: Vec<u64>,
+    question: Question,
+    /// The description that its last call named.
+    held: Option<Description>,
     /// The call that is under way.
     serial: Option<u32>,
     next_try: Time,
@@ -32,6 +36,8 @@ pub struct Control {
     next_describe: Time,
     /// How often it has asked for the view since a member last answered.
     vain_describes: u32,
+    /// The calls for a first view that are under way, each to a different node.
+    first_describes: Vec<(u32, SocketAddr)>,
     learnt: Option<Description>,
     asking: Vec<Asking>,
 }
@@ -64,12 +70,12 @@ impl Control {
     }
 
     pub fn submit(&mut self, token: Token, deadline: Time, node: Option<SocketAddr>, question: &Question) {
-        let message = message::encode(question);
         self.asking.push(Asking {
             token,
             deadline,
             node,
-            message,
+            question: question.clone(),
+            held: None,
             serial: None,
             next_try: Time::ZERO,
             sent: false,
@@ -97,7 +103,12 @@ impl Control {
             shared.done.extend(self.asking.extract_if(.., |asking| !asking.sent).map(denied));
         }
         let doubted = shared.doubt;
-        let answer = parse(shared, result);
+        self.first_describes.retain(|&(serial, _)| serial != label.serial);
+        let index = self.asking.iter().position(|asking| asking.serial == Some(label.serial));
+        let answer = match (parse(shared, result), index.and_then(|index| self.asking[index].held.take())) {
+            (Some(answer), Some(held)) => Some(answer.in_full(held)),
+            (answer, _) => answer,
+        };
         // A node that does not answer when asked for the view is no reason to ask again.
         shared.doubt &= doubted || label.purpose != purpose::DESCRIBE;
         if matches!(answer, Some(Answer::Described(_) | Answer::NoNews)) {
@@ -106,9 +117,7 @@ impl Control {
         if let Some(Answer::Described(description)) = &answer {
             self.learn(description.clone());
         }
-        let Some(index) = self.asking.iter().position(|asking| asking.serial == Some(label.serial)) else {
-            return;
-        };
+        let Some(index) = index else { return };
         if answer.is_none() && self.asking[index].node.is_none() {
             self.asking[index].serial = None;
         } else {
@@ -135,6 +144,11 @@ impl Control {
         }
     }
 
+    fn has_room_for_first_describe(&self, address: SocketAddr) -> bool {
+        self.first_describes.len() < FIRST_DESCRIBES_MAX
+            && self.first_describes.iter().all(|&(_, asked)| asked != address)
+    }
+
     pub fn drive(&mut self, shared: &mut Shared, view: Option<&View>, outbox: &mut Outbox) {
         for asking in self.asking.iter_mut().filter(|asking| asking.serial.is_none()) {
             let sequencer = view.map(View::sequencer);
@@ -144,7 +158,14 @@ impl Control {
             };
             if shared.is_due(asking.next_try) {
                 let serial = shared.serials.take();
-                outbox.call(peer, tags::tag(purpose::ASK, serial, 0), &asking.message);
+                let message = match (&asking.question, view) {
+                    (Question::Order(order), Some(view)) => {
+                        let held = asking.held.insert(view.description.clone());
+                        message::encode(&Question::OrderHolding(order.clone(), held.edition()))
+                    }
+                    (question, _) => message::encode(question),
+                };
+                outbox.call(peer, tags::tag(purpose::ASK, serial, 0), &message);
                 (asking.serial, asking.next_try, asking.sent) =
                     (Some(serial), shared.now + RETRY_INTERVAL, true);
             }
@@ -153,11 +174,14 @@ impl Control {
             shared.doubt = false;
             self.vain_describes += 1;
             self.next_describe = shared.now + RETRY_INTERVAL;
-            if let Some(&address) = shared.random.choice(&self.addresses) {
-                let peer = outbox.peer(address);
+            if let Some(&address) = shared.random.choice(&self.addresses)
+                && (view.is_some() || self.has_room_for_first_describe(address))
+            {
+                let (peer, serial) = (outbox.peer(address), shared.serials.take());
+                self.first_describes.extend(view.is_none().then_some((serial, address)));
                 outbox.call(
                     peer,
-                    tags::tag(purpose::DESCRIBE, shared.serials.take(), 0),
+                    tags::tag(purpose::DESCRIBE, serial, 0),
                     &message::encode(&Question::Describe(view.map(|view| view.description.version))),
                 );
             }

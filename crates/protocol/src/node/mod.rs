@@ -19,12 +19,12 @@ use crate::activity::{Activity, Totals};
 use crate::errand::{Errand, WalkOrder};
 use crate::ids::{ErrandId, MemberIndex};
 use crate::map::{Map, Member, Registered};
-use crate::message::{self, Answer, Question, Rejection};
+use crate::message::{self, Answer, Edition, Question, Rejection};
 use crate::tags;
 use busiest::Busiest;
 use farline_fabric::{Fault, Memory, Outbox, Peer, Region, Tag};
 use membership::Membership;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -47,7 +47,7 @@ mod purpose {
 }
 
 /// The host's name for a call that waits for its answer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CallId(pub u64);
 
 /// What a node needs its host to do, besides carrying its outbox.
@@ -129,6 +129,8 @@ struct Shared {
     random: fastrand::Rng,
     serials: tags::Serials,
     effects: VecDeque<Effect>,
+    /// The description that the asker holds, for each order that waits for its answer and named one.
+    held: BTreeMap<CallId, Edition>,
     /// Whether the host is still busy with an [`Effect::Touch`].
     touching: bool,
     totals: Totals,
@@ -146,7 +148,8 @@ impl Shared {
     }
 
     fn answer(&mut self, call: CallId, answer: &Answer) {
-        self.effects.push_back(Effect::Answer(call, message::encode(answer)));
+        let abridged = self.held.remove(&call).and_then(|held| answer.abridged(held));
+        self.effects.push_back(Effect::Answer(call, message::encode(abridged.as_ref().unwrap_or(answer))));
     }
 }
 
@@ -191,6 +194,7 @@ impl Node {
                 random: fastrand::Rng::with_seed(me.id.0),
                 serials: tags::Serials::default(),
                 effects: VecDeque::new(),
+                held: BTreeMap::new(),
                 touching: false,
                 totals: Totals::default(),
                 hottest: Busiest::default(),
@@ -279,6 +283,10 @@ impl Node {
     ) -> io::Result<Option<Answer>> {
         let (shared, membership) = (&mut self.shared, &mut self.membership);
         Ok(Some(match question {
+            Question::OrderHolding(order, held) => {
+                shared.held.insert(call, held);
+                return Ok(membership.order(call, order));
+            }
             Question::Report => {
                 shared.effects.push_back(Effect::Report(call));
                 return Ok(None);

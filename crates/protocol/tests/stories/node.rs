@@ -9,7 +9,7 @@ use farline_protocol::ids::{BatchNumber, CutNumber, Epoch, ErrandId, Incarnation
 use farline_protocol::layout::{self, BATCH_BYTES, BATCHES_IN_FLIGHT, BOARD, CUT, INBOXES, board};
 use farline_protocol::ledger::{Cut, Event, Ledger};
 use farline_protocol::map::{Map, Registered};
-use farline_protocol::message::{self, Answer, Condition, Question};
+use farline_protocol::message::{self, Answer, Condition, Order, Question};
 use farline_protocol::node::{CallId, Effect, Node, Settings};
 use std::sync::Arc;
 
@@ -113,6 +113,33 @@ fn a_seal_that_arrives_again_after_settle_does_not_empty_a_newcomer() {
     newcomer.seal(new.epoch, &old);
     newcomer.open(&new);
     assert_eq!(newcomer.serves(&new), Some(LAST));
+}
+
+#[test]
+fn a_sequencer_leaves_out_only_the_very_description_that_the_asker_holds() {
+    let mut sequencer = Newcomer::start();
+    sequencer.change_map(&map(1, &[1, 2, 3], 3), &map(2, &[ME], 1));
+    let mut tables_sent = |order, held| {
+        while sequencer.node.next_effect().is_some() {}
+        sequencer.call(&message::encode(&Question::OrderHolding(order, held)));
+        (0..10).for_each(|_| sequencer.drive());
+        let answer = std::iter::from_fn(|| sequencer.node.next_effect()).find_map(|effect| match effect {
+            Effect::Answer(_, words) => message::decode(&words).ok(),
+            _ => None,
+        });
+        match answer {
+            Some(Answer::NoNews) => None,
+            Some(Answer::Described(description)) => Some(description.tables.len()),
+            other => panic!("it answers {other:?}"),
+        }
+    };
+    let current = (CLUSTER, (Epoch(2), 1));
+    assert_eq!(tables_sent(Order::Describe, current), None);
+    for other in [(CLUSTER + 1, (Epoch(2), 1)), (CLUSTER, (Epoch(1), 1)), (CLUSTER, (Epoch(2), 2))] {
+        assert_eq!(tables_sent(Order::Describe, other), Some(1), "to one that holds {other:?}");
+    }
+    // It is current when the order arrives, but not when the cut closes.
+    assert_eq!(tables_sent(Order::Drop(SHAPE.table), current), Some(0));
 }
 
 #[test]

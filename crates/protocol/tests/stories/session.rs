@@ -4,7 +4,7 @@ use crate::{CLUSTER, SHAPE, map, member, table};
 use farline_fabric::verbs::{self, Action, Header, Verb};
 use farline_fabric::{Fault, Outbox, Peer, Tag};
 use farline_protocol::Time;
-use farline_protocol::client::{Done, Failure, Session, Snapshot, Token};
+use farline_protocol::client::{CommitStep, Done, Failure, Session, Snapshot, Token};
 use farline_protocol::ids::{CutNumber, Epoch, Incarnation, Seat};
 use farline_protocol::layout::{BOARD, FORWARDED_MAX, FORWARDED_STEPS_MAX, HISTORY, board};
 use farline_protocol::map::Map;
@@ -27,12 +27,24 @@ pub struct Client {
     map: Arc<Map>,
     /// The node that each request has gone to.
     requested: Vec<u16>,
+    /// Whether the table has been dropped.
+    dropped: bool,
+    /// How many answers have carried a description.
+    descriptions_sent: usize,
 }
 
 impl Client {
     pub fn connect(map: Arc<Map>) -> Client {
         let (session, outbox) = (Session::new(0), Outbox::default());
-        let mut client = Client { session, outbox, now: Time::ZERO, map, requested: Vec::new() };
+        let mut client = Client {
+            session,
+            outbox,
+            now: Time::ZERO,
+            map,
+            requested: Vec::new(),
+            dropped: false,
+            descriptions_sent: 0,
+        };
         client.session.introduce(vec![member(1).address]);
         client.session.ask(TOKEN, Time::MAX, None, &Question::Order(Order::Describe));
         client.run(10);
@@ -52,7 +64,10 @@ impl Client {
             self.session.drive(self.now, &mut self.outbox);
             for (header, body) in self.outbox.frames() {
                 let answer = if header.kind == Header::CALL {
-                    message::encode(&self.answer_call(message::decode(body).expect("it is a question")))
+                    let answer = self.answer_call(message::decode(body).expect("it is a question"));
+                    self.descriptions_sent +=
+                        usize::from(matches!(answer, Answer::Described(_) | Answer::Joined { .. }));
+                    message::encode(&answer)
                 } else {
                     self.requested.push(self.outbox.address(Peer(header.peer)).port());
                     verbs::parse(body).flatten().flat_map(&mut agent).collect()
@@ -74,9 +89,14 @@ impl Client {
     }
 
     fn answer_call(&self, question: Question) -> Answer {
+        let (changes, tables) = if self.dropped { (2, Vec::new()) } else { (1, vec![table()]) };
         let description =
-            Description { version: (self.map.epoch, 1), map: Arc::clone(&self.map), tables: vec![table()] };
+            Description { version: (self.map.epoch, changes), map: Arc::clone(&self.map), tables };
         match question {
+            Question::OrderHolding(order, held) => {
+                let answer = self.answer_call(Question::Order(order));
+                answer.abridged(held).unwrap_or(answer)
+            }
             Question::Order(Order::Join { .. }) => Answer::Joined {
                 description,
                 seat: SEAT,
@@ -86,6 +106,14 @@ impl Client {
             },
             _ => Answer::Described(description),
         }
+    }
+
+    fn count_tables(&mut self) -> usize {
+        self.session.ask(TOKEN, Time::MAX, None, &Question::Order(Order::Describe));
+        self.run(10);
+        let Some(Done::Asked(_, Ok(answer))) = self.session.next_done() else { panic!("it is answered") };
+        let Answer::Described(description) = *answer else { panic!("it is answered with {answer:?}") };
+        description.tables.len()
     }
 
     /// Submits an update that needs the record's lock.
@@ -129,6 +157,48 @@ fn a_snapshot_of_a_later_epoch_is_not_read_from_a_node_that_was_dropped_before_i
     client.map = map(2, &[2, 3, 4], 2);
     assert!(matches!(client.read_at(CLUSTER, 2), Some(Done::Read(_, Ok(_)))));
     assert_eq!(client.requested, [2]);
+}
+
+#[test]
+fn a_client_that_connects_lists_tables_and_joins_is_sent_each_description_once() {
+    let mut client = Client::connect(map(1, &[1, 2, 3], 3));
+    assert_eq!([client.count_tables(), client.count_tables()], [1, 1]);
+    client.update(1);
+    client.run(50);
+    assert_eq!((client.session.counters().forwarded, client.descriptions_sent), (1, 1));
+
+    client.dropped = true;
+    assert_eq!([client.count_tables(), client.count_tables()], [0, 0]);
+    assert_eq!(client.descriptions_sent, 2);
+}
+
+#[test]
+fn a_writer_that_joins_with_an_old_description_sends_nothing_to_a_dropped_table() {
+    let mut client = Client::connect(map(1, &[1, 2, 3], 3));
+    client.dropped = true;
+    client.update(1);
+    client.run(10);
+    assert!(matches!(client.session.next_done(), Some(Done::Update(_, Err(Failure::NoSuchTable(_))))));
+    assert_eq!(client.session.steps_begun().filter(|&step| step == CommitStep::Lock).count(), 0);
+}
+
+#[test]
+fn a_client_that_connects_to_slow_nodes_asks_eight_at_most_and_each_once_until_their_links_break() {
+    for (nodes, calls) in [(3, 3), (100, 8)] {
+        let (mut session, mut outbox) = (Session::new(0), Outbox::default());
+        session.introduce((1..=nodes).map(|number| member(number).address).collect());
+        session.ask(TOKEN, Time::MAX, None, &Question::Order(Order::Describe));
+        for start in [0, 3000] {
+            for milliseconds in start..start + 3000 {
+                session.drive(Time::from_millis(milliseconds), &mut outbox);
+            }
+            assert_eq!(outbox.frames().count(), calls, "of {nodes} nodes");
+            for (header, _) in outbox.frames() {
+                session.answer(Tag(header.tag), Err(Fault::Broken("silent".into())));
+            }
+            outbox.clear();
+        }
+    }
 }
 
 #[test]

@@ -152,7 +152,8 @@ pub struct Writer {
     /// The epoch in which it last joined.
     epoch: Epoch,
     first_of_epoch: Incarnation,
-    joining: Option<u32>,
+    /// The call that is under way, and the description that it named.
+    joining: Option<(u32, Description)>,
     next_join: Time,
     /// Whether the waiting updates have yet to be checked against the tables that there are.
     just_joined: bool,
@@ -245,9 +246,9 @@ impl Writer {
         label: Label,
         result: Result<&[u64], Fault>,
     ) -> Option<Description> {
-        self.joining.take_if(|serial| *serial == label.serial)?;
+        let (_, held) = self.joining.take_if(|(serial, _)| *serial == label.serial)?;
         let Answer::Joined { description, seat, incarnation, first_of_epoch, account } =
-            control::parse(shared, result)?
+            control::parse(shared, result)?.in_full(held)
         else {
             return None;
         };
@@ -384,15 +385,13 @@ impl Writer {
     fn join(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox) {
         if !self.is_idle() && self.joining.is_none() && shared.is_due(self.next_join) {
             let [previous, forget] = self.incarnations;
-            let serial = *self.joining.insert(shared.serials.take());
+            let serial = shared.serials.take();
+            self.joining = Some((serial, view.description.clone()));
+            let order = Order::Join { cluster: view.map().cluster, previous, forget };
             outbox.call(
                 view.sequencer(),
                 tags::tag(purpose::JOIN, serial, 0),
-                &message::encode(&Question::Order(Order::Join {
-                    cluster: view.map().cluster,
-                    previous,
-                    forget,
-                })),
+                &message::encode(&Question::OrderHolding(order, view.description.edition())),
             );
             self.next_join = shared.now + RETRY_INTERVAL;
         }
