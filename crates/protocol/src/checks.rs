@@ -1,4 +1,4 @@
-//! What a map, a table, a ledger and a cut must satisfy before anything acts on them.
+//! What a map, a table, a description, a ledger and a cut must satisfy before anything acts on them.
 //!
 //! They come from sockets and from the register, and the code that uses them indexes and counts freely.
 //! All but a cut are checked as they are decoded, so that a malformed one never exists.
@@ -7,6 +7,7 @@ use crate::ids::{CutNumber, Epoch, Incarnation, Seat, TableId};
 use crate::layout::{BATCHES_IN_FLIGHT, COMBINER_SEAT, FIRST_TABLE, MEMBERS_MAX, SEATS};
 use crate::ledger::{Cut, Event, Ledger};
 use crate::map::{Map, Registered, Replicas};
+use crate::message::Description;
 use crate::table::{Shape, TableEntry};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,7 +39,7 @@ macro_rules! checked_when_decoded {
     )*};
 }
 
-checked_when_decoded!(Registered, Map, TableEntry, Ledger);
+checked_when_decoded!(Registered, Map, TableEntry, Description, Ledger);
 
 impl Registered {
     fn is_sound(&self) -> bool {
@@ -76,6 +77,12 @@ impl TableEntry {
                 == (self.spec.schema.record_bytes(), self.spec.record_count)
             && shard_bits <= SHARD_BITS_MAX
             && self.shape.region_bytes() <= TABLE_BYTES_MAX
+    }
+}
+
+impl Description {
+    fn is_sound(&self) -> bool {
+        self.tables.iter().all(|entry| entry.shape.shard_bits == self.map.shard_bits())
     }
 }
 

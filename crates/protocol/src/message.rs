@@ -249,6 +249,7 @@ pub type Edition = (u64, Version);
 
 /// What a client needs to know of the cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Description {
     /// How new it is.
     pub version: Version,
