@@ -201,6 +201,7 @@ impl Sequencer {
         let seat =
             free.ok_or_else(|| Answer::NotNow(format!("the cluster has {} writers already", SEATS - 1)))?;
         let incarnation = self.ledger.next_incarnation;
+        self.last_rejoin = previous.map(|_| shared.now).or(self.last_rejoin);
         forget.into_iter().for_each(|known| self.record(cut, Event::Forget(known)));
         self.record(cut, Event::Join(seat, incarnation));
         self.writers.insert(

@@ -74,6 +74,8 @@ pub struct Sequencer {
     orders: VecDeque<(CallId, Order)>,
     writers: BTreeMap<Seat, Watched>,
     evictions: Evictions,
+    /// When a writer last came back for a new seat, and so began its updates again.
+    pub last_rejoin: Option<Time>,
     /// R8: the writers whose locks stand. One leaves only when the cut that evicts it has closed.
     standing: BTreeSet<Incarnation>,
     /// A clock that runs only while cuts advance.
@@ -106,6 +108,7 @@ impl Sequencer {
             orders: VecDeque::new(),
             writers: BTreeMap::new(),
             evictions: Evictions::default(),
+            last_rejoin: None,
             standing: BTreeSet::new(),
             running: Duration::ZERO,
             last_closed_at: shared.now,

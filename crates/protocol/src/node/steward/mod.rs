@@ -87,6 +87,8 @@ pub struct Steward {
     /// The tables as they were when the map was drawn.
     table_changes: u64,
     next_plan: Time,
+    /// Since when a change that nothing forces has been giving way to writers.
+    put_off_since: Option<Time>,
     /// Since when this node has been leaving it to the sequencer to take the newcomers that updates need.
     newcomers_wanted_since: Option<Time>,
     intent: Option<Intent>,
@@ -189,6 +191,7 @@ impl Steward {
         self.next_look = self.next_look.min(shared.now + LOOK_INTERVAL);
         self.watch = Some(Watch::new(shared, map, self.watch.as_ref()));
         (self.troubled_since, self.last_trouble, self.obstacle) = (None, None, None);
+        self.put_off_since = None;
         Ok(())
     }
 

@@ -28,6 +28,9 @@ const SHORT_GRACE: Duration = Duration::from_millis(400);
 /// The same while it is waiting for its members, which takes two steps at most.
 const LONG_GRACE: Duration = STEP_LIMIT.saturating_mul(2);
 
+/// A change that restores no copy gives way to writers that have just rejoined, but they may never stop coming.
+const PUTTING_OFF_MAX: Duration = Duration::from_secs(3);
+
 /// How long a trouble must last before any of `members` claims an epoch for them.
 fn claim_delay(watch: &Watch, members: &[Member], me: NodeId) -> Duration {
     let (dropped, machines) = (watch.map.members.len() - members.len(), machines(members));
@@ -106,7 +109,7 @@ impl Steward {
         let Some(watch) = self.watch.as_ref().filter(|watch| {
             (is_sequencer || !watch.map.takes_updates())
                 && shared.now >= self.next_plan
-                && !watch.is_recovering(shared.now)
+                && !watch.is_recovering(None, shared.now)
         }) else {
             return;
         };
@@ -151,6 +154,13 @@ impl Steward {
         } else {
             return;
         };
+        let last_rejoin = membership.sequencer().and_then(|sequencer| sequencer.last_rejoin);
+        if watch.map.short_shards() == 0
+            && watch.is_recovering(last_rejoin, shared.now)
+            && shared.now < *self.put_off_since.get_or_insert(shared.now) + PUTTING_OFF_MAX
+        {
+            return;
+        }
         members.extend(newcomers);
         self.start_claim(shared, members, reason);
     }

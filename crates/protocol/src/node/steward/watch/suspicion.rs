@@ -14,6 +14,8 @@ const DROPPED_TOGETHER_MAX: usize = 3;
 const LAG_OF_ONE_SILENCE_MAX: Duration = Duration::from_secs(1);
 /// With a slow member, updates take up to this long to get over a change of map.
 const RECOVERY: Duration = Duration::from_secs(3);
+/// Members whose probes take this long are kept, but make a recovery slow all the same.
+const UNHURRIED: Duration = Duration::from_millis(70);
 /// A longer gap between two looks was this node's own doing, and counts against nobody.
 const OWN_GAP_MAX: Duration = Duration::from_millis(150);
 
@@ -41,7 +43,8 @@ impl Watch {
             };
             watched.lag = lag.min(LAG_LIMIT + PROMPT);
             watched.late_probes = if lag.is_zero() { 0 } else { watched.late_probes };
-            self.has_seen_lag |= !lag.is_zero();
+            self.has_seen_lag |=
+                !lag.is_zero() || watched.probe.is_some_and(|(_, waited)| waited > UNHURRIED);
         }
         // A slow node finds its probes answered when it wakes, and knows itself only by its gaps.
         if elapsed > OWN_GAP_MAX * 2 / 3 {
@@ -84,10 +87,10 @@ impl Watch {
         }
     }
 
-    /// Whether a member was slow so soon after this map opened that updates from before may still be
-    /// under way. Another change would make them start again.
-    pub fn is_recovering(&self, now: Time) -> bool {
-        self.has_seen_lag && now < self.began + RECOVERY && self.map.takes_updates()
+    /// Whether a member has been slow, so that updates which began again at `restart`, or when this map opened,
+    /// may still be under way. Another change would make them start once more.
+    pub fn is_recovering(&self, restart: Option<Time>, now: Time) -> bool {
+        self.has_seen_lag && now < restart.unwrap_or(self.began) + RECOVERY && self.map.takes_updates()
     }
 
     /// Whether a member on another machine is too slow to keep, though there are too few for a majority to say so.
