@@ -36,7 +36,7 @@ pub use agent::{Agent, AgentCounters, AgentOptions, Call};
 pub use disorder::Disorder;
 pub use endpoint::Endpoint;
 pub use handshake::Secret;
-pub use link::set_source_address;
+pub use link::{SILENCE_LIMIT, set_source_address};
 pub use memory::{Key, Memory, RegionId, Registry};
 pub use region::{LINE_BYTES, LINE_WORDS, Line, Region, prefetch_all};
 pub use verbs::{Fault, Outbox, Peer, Request, Tag};

@@ -14,7 +14,7 @@ use super::diary::Detail;
 use super::stage::{Event, Health, Input, ProcessId, Stage};
 use farline_fabric::rules::Rule;
 use farline_fabric::verbs::{self, Action, Header};
-use farline_fabric::{Fault, Key, Outbox, Tag};
+use farline_fabric::{Fault, Key, Outbox, SILENCE_LIMIT, Tag};
 use farline_protocol::Time;
 use farline_protocol::node::CallId;
 use foldhash::HashMap;
@@ -22,9 +22,6 @@ use link::{Homeward, Link, LinkId, Links, Outward};
 use paths::{Paths, machine_of};
 use std::net::SocketAddr;
 use std::time::Duration;
-
-/// A link that owes an answer and says nothing for this long is broken.
-const SILENCE_LIMIT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug)]
 pub enum LinkEvent {
