@@ -15,11 +15,16 @@ use crate::update::{Action, Change, Outcome, failed_condition, is_a_race};
 use crate::{Time, layout, tags};
 use farline_fabric::{LINE_WORDS, Outbox, prefetch_all};
 use smallvec::SmallVec;
+use std::time::Duration;
 
 /// By its second try the holder that it met has finished, so a further loss means a hot record.
 const LOSSES_BEFORE_FORWARDING: u8 = 2;
 /// The loser of a race is nearly always refused on its next try, which costs the combiner nothing.
 const RACE_LOSSES_BEFORE_FORWARDING: u8 = 4;
+/// Beside a slow node there is no time for further tries. Large batches make them all the same, since under
+/// a backlog all trips are this slow, and the combiner would be flooded.
+const SLOW_TRIP: Duration = Duration::from_millis(75);
+const FEW_LOCKS: usize = 64;
 /// Repeating a request costs far less than joining again, unless its node is gone.
 const REPEATS_MAX: u8 = 4;
 /// The part of a tag, for a request that frees a void lock.
@@ -342,7 +347,9 @@ impl Batch {
             || (0..steps.len()).filter(|&step| steps[step].needs_lock()).map(|step| wanted(step).found);
         if locks().any(|lock| lock != Lock::FREE) {
             shared.counters.lock_conflicts += 1;
+            let is_short_of_time = self.wanted.len() <= FEW_LOCKS && shared.now > self.started + SLOW_TRIP;
             let patience = match (is_a_race(steps), locks().any(Lock::involves_combiner)) {
+                _ if is_short_of_time => 0,
                 (true, _) => RACE_LOSSES_BEFORE_FORWARDING,
                 (false, true) => 0,
                 (false, false) => LOSSES_BEFORE_FORWARDING,
