@@ -42,6 +42,8 @@ const FAREWELL: Duration = Duration::from_millis(300);
 /// members sealed for seconds, and of two members neither is dropped for being slow.
 const CRAWLING_GAP: Duration = Duration::from_millis(500);
 const CRAWLING_LASTS: Duration = Duration::from_millis(1500);
+/// After a gap this long, it lets the others claim first for as long. Each step of its claim might meet another.
+const LIMPING_GAP: Duration = Duration::from_millis(250);
 /// An applicant counts for this long after its last probe.
 const APPLICATION_LASTS: Duration = Duration::from_millis(600);
 /// A change that nothing forces is not tried again sooner after it has failed.
@@ -96,6 +98,7 @@ pub struct Steward {
     next_tick: Time,
     last_tick: Time,
     crawling_until: Time,
+    limping_until: Time,
     exit_at: Option<Time>,
 }
 
@@ -213,6 +216,9 @@ impl Steward {
         }
         if shared.now > self.last_tick + CRAWLING_GAP {
             self.crawling_until = shared.now + CRAWLING_LASTS;
+        }
+        if shared.now > self.last_tick + LIMPING_GAP && self.watch.is_some() {
+            self.limping_until = shared.now + CRAWLING_LASTS;
         }
         (self.last_tick, self.next_tick) = (shared.now, shared.now + TICK);
         shared.is_due(self.next_tick);

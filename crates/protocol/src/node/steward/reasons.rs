@@ -69,6 +69,7 @@ impl Steward {
             let dropped = watch.map.members.len() - members.len();
             let delay = claim_delay(watch, &members, shared.me.id)
                 + held_back
+                + if shared.now < self.limping_until { 2 * TURN } else { Duration::ZERO }
                 + TURN * ((rank as u32).min(TURNS_MAX) + if is_second_best { TURNS_MAX } else { 0 });
             let anybody_sealed = membership.serving().is_none() || watch.sees_a_change_begun();
             let is_others = self.known.claimed > watch.map.epoch && self.known.claimant != shared.me.id;
