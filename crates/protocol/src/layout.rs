@@ -1,6 +1,6 @@
 //! The regions that every node registers, what lies where in them, and the keys that open them.
 
-use crate::ids::{BatchNumber, Incarnation, MemberIndex, Seat, TableId};
+use crate::ids::{BatchNumber, Incarnation, Seat, TableId};
 use crate::map::Map;
 use farline_fabric::{Key, LINE_BYTES, RegionId};
 use std::ops::Range;
@@ -19,19 +19,15 @@ pub const BATCH_BYTES: u64 = 6 << 20;
 pub const FORWARDED_MAX: usize = 8192;
 /// A writer forwards no further update while those with the combiner have this many steps, of 24 bytes each.
 pub const FORWARDED_STEPS_MAX: usize = 1 << 14;
-/// The room for one encoded cut.
-pub const CUT_BYTES: u64 = 16 << 20;
 
 /// Small words by which nodes and writers tell each other how far they have come. See [`board`].
 pub const BOARD: RegionId = RegionId(0);
-/// The body of the latest cut.
-pub const CUT: RegionId = RegionId(1);
 /// Each writer's inbox.
-pub const INBOXES: RegionId = RegionId(2);
+pub const INBOXES: RegionId = RegionId(1);
 /// The rings of older versions.
-pub const HISTORY: RegionId = RegionId(3);
+pub const HISTORY: RegionId = RegionId(2);
 /// On the sequencer: for each writer, a ring of the combiner's verdicts.
-pub const VERDICTS: RegionId = RegionId(4);
+pub const VERDICTS: RegionId = RegionId(3);
 /// Table ids start above the fixed regions.
 pub const FIRST_TABLE: TableId = TableId(16);
 
@@ -64,7 +60,7 @@ pub fn verdict_offset(seat: Seat, number: u64) -> u64 {
 
 /// Offsets in [`BOARD`].
 pub mod board {
-    use super::{LINE_BYTES, MEMBERS_MAX, MemberIndex, SEATS, Seat};
+    use super::{LINE_BYTES, SEATS, Seat};
     use crate::slot::Ring;
 
     /// The last cut that this node has applied.
@@ -72,10 +68,7 @@ pub mod board {
     /// On the sequencer: the last cut that every node has applied.
     pub const CLOSED: u64 = 8;
     const HORIZONS: u64 = 16;
-    /// Two words that the sequencer writes after the body of a cut: its number, and its length.
-    pub const CUT_HEADING: u64 = LINE_BYTES;
-    const APPLIED_BY: u64 = 2 * LINE_BYTES;
-    const READY: u64 = APPLIED_BY + MEMBERS_MAX as u64 * 8;
+    const READY: u64 = LINE_BYTES;
     const RECEIPTS: u64 = READY + SEATS as u64 * LINE_BYTES;
     /// The size of the board.
     pub const BYTES: u64 = RECEIPTS + SEATS as u64 * LINE_BYTES;
@@ -83,11 +76,6 @@ pub mod board {
     /// The earliest state that can still be read through a ring.
     pub fn horizon(ring: Ring) -> u64 {
         HORIZONS + 8 * ring as u64
-    }
-
-    /// On the sequencer: the last cut that `member` has applied.
-    pub fn applied_by(member: MemberIndex) -> u64 {
-        APPLIED_BY + 8 * u64::from(member.0)
     }
 
     /// On the sequencer, from a writer: its incarnation, its last ready batch, the verdicts that it has

@@ -1,4 +1,4 @@
-//! The calls that a node answers. An ordinary read, or a commit by a seated writer, needs none.
+//! The calls that a node answers. A client makes none for an ordinary read, or for a commit once it is seated.
 
 use crate::activity::Activity;
 use crate::client::Snapshot;
@@ -65,6 +65,15 @@ pub enum Question {
         epoch: Epoch,
         /// If these are the very ones, the node claims an epoch without them.
         given_up: Option<Vec<NodeId>>,
+    },
+    /// From the sequencer: apply a cut, and answer only then. Asking twice does no harm.
+    Apply {
+        /// The cut.
+        cut: Cut,
+        /// The epoch in which it was made.
+        epoch: Epoch,
+        /// The cluster, since one that is founded anew counts its epochs from the start.
+        cluster: u64,
     },
 }
 

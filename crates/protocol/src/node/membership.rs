@@ -7,14 +7,12 @@ use super::applier::Applier;
 use super::rebuild::{Backlog, Rebuild};
 use super::sequencer::Sequencer;
 use super::{CallId, Role, Settings, Shared, purpose};
-use crate::Time;
 use crate::activity::Activity;
 use crate::ids::{CutNumber, Epoch, NodeId};
-use crate::layout::{BOARD, board};
 use crate::ledger::{Cut, Ledger};
 use crate::map::{Map, Streamed};
 use crate::message::{Answer, Description, Order, Sealed, Version};
-use crate::tags::{self, Label};
+use crate::tags::Label;
 use farline_fabric::rules::Rule;
 use farline_fabric::{Memory, Outbox};
 use std::io;
@@ -25,9 +23,8 @@ use std::sync::Arc;
 struct Serving {
     sequencer: Option<Sequencer>,
     rebuild: Rebuild,
-    /// The last cut that the sequencer has been told of, and when it may be told again.
-    told: CutNumber,
-    next_tell: Time,
+    /// The sequencer's calls, each of which is answered when its cut counts as applied.
+    awaiting: Vec<(CallId, CutNumber)>,
 }
 
 #[derive(Debug)]
@@ -77,6 +74,10 @@ impl Membership {
         self.applier.as_ref().map(|applier| &applier.ledger)
     }
 
+    pub fn latest_cut(&self) -> Option<CutNumber> {
+        self.applier.as_ref().map(Applier::latest_cut)
+    }
+
     /// Whether it has the whole of every shard that the map gives it, and is ready for the next map. That
     /// would end a checkpoint, so one that merely evens things out waits.
     pub fn is_rebuilt(&self) -> bool {
@@ -122,6 +123,21 @@ impl Membership {
         None
     }
 
+    /// `None` means that the answer comes when the cut has been applied.
+    pub fn take_cut(&mut self, call: CallId, cut: Cut, epoch: Epoch, cluster: u64) -> Option<Answer> {
+        // R10: a call has no key to revoke, so this is what keeps an earlier epoch's cuts out.
+        let role = self.role.as_ref().filter(|role| (role.map.epoch, role.map.cluster) == (epoch, cluster));
+        let (Some(serving), Some(role), Some(applier)) = (&mut self.serving, role, &mut self.applier) else {
+            return Some(not_now("the node is not serving in that epoch"));
+        };
+        let number = cut.number;
+        if !applier.take_cut(role, cut) {
+            return Some(not_now("that cut does not follow from what the node has applied"));
+        }
+        serving.awaiting.push((call, number));
+        None
+    }
+
     pub fn take_images(&mut self, shared: &mut Shared, call: CallId, words: &[u64]) {
         let taken = self.serving.as_mut().is_some_and(|serving| serving.rebuild.offer(call, words));
         if !taken {
@@ -132,9 +148,6 @@ impl Membership {
     pub fn answer(&mut self, shared: &Shared, label: Label, words: Option<&[u64]>) {
         let (Some(serving), Some(applier)) = (&mut self.serving, &self.applier) else { return };
         match (label.purpose, &mut serving.sequencer) {
-            (purpose::APPLIED, _) if words.is_none() => {
-                (serving.told, serving.next_tell) = (CutNumber(0), shared.now + super::RETRY_INTERVAL)
-            }
             (purpose::IMAGES | purpose::STREAM, _) => serving.rebuild.answer(shared, applier, label, words),
             (purpose::CUT | purpose::POST | purpose::LOCK, Some(sequencer)) => {
                 sequencer.answer(shared, label, words)
@@ -154,24 +167,15 @@ impl Membership {
         serving.rebuild.drive(shared, role, applier, outbox);
         applier.discard_some(shared);
         // R13: a cut counts as applied only once the rebuilding replicas have its images.
-        let applied = applier.ledger.cut;
-        if serving.told < applied && serving.rebuild.owes_nothing() && shared.is_due(serving.next_tell) {
-            serving.told = applied;
-            if serving.sequencer.is_some() {
-                applier.board.store(board::applied_by(role.me), applied.0);
-            } else {
-                outbox
-                    .request(
-                        role.peer(role.map.sequencer()),
-                        role.map.member_key(),
-                        tags::tag(purpose::APPLIED, 0, 0),
-                    )
-                    .write(BOARD, board::applied_by(role.me), &[applied.0])
-                    .flush(BOARD);
+        if serving.rebuild.owes_nothing() {
+            let applied = applier.ledger.cut;
+            for (call, _) in serving.awaiting.extract_if(.., |(_, cut)| *cut <= applied) {
+                shared.answer(call, &Answer::Done);
             }
+            serving.sequencer.iter_mut().for_each(|sequencer| sequencer.applied_here = applied);
         }
         if let Some(sequencer) = &mut serving.sequencer {
-            sequencer.drive(shared, role, outbox);
+            sequencer.drive(shared, role, applier, outbox);
         }
         Ok(())
     }
@@ -185,6 +189,9 @@ impl Membership {
         else {
             return Ok(());
         };
+        for (call, _) in serving.awaiting {
+            shared.answer(call, &not_now("the node has been sealed"));
+        }
         self.closed = serving.sequencer.map(|sequencer| sequencer.resign(shared));
         let streamed = serving.rebuild.streamed();
         (self.rebuilt, self.backlog) = serving.rebuild.stop(shared, role, applier);
@@ -283,7 +290,7 @@ impl Membership {
         let sequencer =
             is_sequencer.then(|| Sequencer::new(shared, role, applier, &self.memory)).transpose()?;
         let rebuild = Rebuild::new(role, applier, &self.settings, std::mem::take(&mut self.backlog));
-        self.serving = Some(Serving { sequencer, rebuild, told: applier.ledger.cut, next_tell: Time::ZERO });
+        self.serving = Some(Serving { sequencer, rebuild, awaiting: Vec::new() });
         self.memory.grant(role.map.member_key());
         self.memory.grant(role.map.reader_key());
         Ok(())

@@ -17,7 +17,7 @@ pub use applier::{Visited, Walk};
 use crate::Time;
 use crate::activity::{Activity, Totals};
 use crate::errand::{Errand, WalkOrder};
-use crate::ids::{ErrandId, MemberIndex};
+use crate::ids::{CutNumber, ErrandId, MemberIndex};
 use crate::map::{Map, Member, Registered};
 use crate::message::{self, Answer, Edition, Question, Rejection};
 use crate::tags;
@@ -36,14 +36,13 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 /// What the tags of a node's requests and calls say they are for.
 mod purpose {
-    pub const APPLIED: u8 = 1;
-    pub const CUT: u8 = 2;
-    pub const POST: u8 = 3;
-    pub const LOCK: u8 = 4;
-    pub const IMAGES: u8 = 5;
-    pub const STREAM: u8 = 6;
-    pub const PROBE: u8 = 7;
-    pub const CLAIM: u8 = 8;
+    pub const CUT: u8 = 1;
+    pub const POST: u8 = 2;
+    pub const LOCK: u8 = 3;
+    pub const IMAGES: u8 = 4;
+    pub const STREAM: u8 = 5;
+    pub const PROBE: u8 = 6;
+    pub const CLAIM: u8 = 7;
 }
 
 /// The host's name for a call that waits for its answer.
@@ -222,6 +221,11 @@ impl Node {
         self.shared.touching = touching;
     }
 
+    /// The last cut that it has made or been sent.
+    pub fn latest_cut(&self) -> Option<CutNumber> {
+        self.membership.latest_cut()
+    }
+
     /// What it has done and how it stands, as of the last time that it was driven.
     pub fn activity(&mut self) -> Activity {
         let Shared { now, totals, hottest, most_contended, .. } = &mut self.shared;
@@ -296,6 +300,9 @@ impl Node {
                 return Ok(None);
             }
             Question::Order(order) => return Ok(membership.order(call, order)),
+            Question::Apply { cut, epoch, cluster } => {
+                return Ok(membership.take_cut(call, cut, epoch, cluster));
+            }
             Question::Describe(known) => {
                 self.steward.obstacle().map_or_else(|| membership.describe(known), Answer::Blocked)
             }

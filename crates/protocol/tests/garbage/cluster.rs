@@ -6,10 +6,10 @@ use farline_fabric::{Fault, Key, Memory, Outbox, Peer, Tag};
 use farline_protocol::Time;
 use farline_protocol::client::{Done, Session, Token};
 use farline_protocol::ids::NodeId;
-use farline_protocol::layout::{BOARD, CUT, INBOXES};
+use farline_protocol::layout::{BOARD, INBOXES};
 use farline_protocol::ledger::Keep;
 use farline_protocol::map::{Member, Registered};
-use farline_protocol::message::{Order, Question};
+use farline_protocol::message::{self, Order, Question};
 use farline_protocol::node::{CallId, Effect, Node, Settings};
 use farline_protocol::schema::{Schema, Type};
 use farline_protocol::table::TableSpec;
@@ -185,7 +185,11 @@ impl Cluster {
                 Some((node, _)) if header.kind == Header::CALL => {
                     let mut words = body.to_vec();
                     let channel = if words[0] == IMAGES_MARKER { Channel::Images } else { Channel::Call };
-                    self.vandal.damage_message(channel, &mut words);
+                    if let Ok(Question::Apply { .. }) = message::decode(body) {
+                        self.vandal.damage(Channel::Cut, body.len().min(10) as u64, &mut words);
+                    } else {
+                        self.vandal.damage_message(channel, &mut words);
+                    }
                     node.call(CallId(self.calls.len() as u64), &words);
                     self.calls.push((sender, tag));
                 }
@@ -241,7 +245,6 @@ fn serve(memory: &Memory, key: Key, body: &[u64], vandal: &mut Vandal) -> Result
                             vandal.damage(Channel::Entries, 0, entries);
                             vandal.damage(Channel::Parcel, 0, parcel);
                         }
-                        (CUT, _) => vandal.damage(Channel::Cut, words.min(8) as u64, &mut data),
                         (BOARD, _) => vandal.damage(Channel::Board, words as u64, &mut data),
                         _ => {}
                     }

@@ -6,7 +6,7 @@ use farline_fabric::{Fault, Memory, Outbox, Peer, Tag};
 use farline_protocol::Time;
 use farline_protocol::errand::WalkOrder;
 use farline_protocol::ids::{BatchNumber, CutNumber, Epoch, ErrandId, Incarnation, Seat};
-use farline_protocol::layout::{self, BATCH_BYTES, BATCHES_IN_FLIGHT, BOARD, CUT, INBOXES, board};
+use farline_protocol::layout::{self, BATCH_BYTES, BATCHES_IN_FLIGHT, BOARD, INBOXES, board};
 use farline_protocol::ledger::{Cut, Event, Ledger};
 use farline_protocol::map::{Map, Registered};
 use farline_protocol::message::{self, Answer, Condition, Order, Question};
@@ -23,6 +23,8 @@ struct Newcomer {
     node: Node,
     memory: Memory,
     outbox: Outbox,
+    /// That of the last map that it was told of.
+    epoch: Epoch,
 }
 
 impl Newcomer {
@@ -32,6 +34,7 @@ impl Newcomer {
             node: Node::new(member(ME), Settings::default(), memory.clone()),
             memory,
             outbox: Outbox::default(),
+            epoch: Epoch(0),
         }
     }
 
@@ -78,6 +81,7 @@ impl Newcomer {
     }
 
     fn open(&mut self, map: &Arc<Map>) {
+        self.epoch = map.epoch;
         self.call(&message::encode(&Question::Open(Arc::clone(map))));
     }
 
@@ -88,13 +92,20 @@ impl Newcomer {
     }
 
     fn apply_cut(&mut self, number: CutNumber, events: Vec<Event>) {
-        let cut = Cut { number, events, ..Cut::default() };
-        let (body, registry) = (message::encode(&cut), self.memory.registry());
-        registry.region(CUT).expect("it has settled").write(0, &body);
-        let heading = [number.0, body.len() as u64];
-        registry.region(BOARD).expect("it has settled").write_words(board::CUT_HEADING, &heading);
-        drop(registry);
-        self.drive();
+        self.offer_cut(Cut { number, events, ..Cut::default() }, self.epoch, CLUSTER);
+    }
+
+    fn offer_cut(&mut self, cut: Cut, epoch: Epoch, cluster: u64) {
+        self.call(&message::encode(&Question::Apply { cut, epoch, cluster }));
+    }
+
+    /// What it has answered since the last look.
+    fn answers(&mut self) -> Vec<Answer> {
+        let answer = |effect| match effect {
+            Effect::Answer(_, words) => message::decode(&words).ok(),
+            _ => None,
+        };
+        std::iter::from_fn(|| self.node.next_effect()).filter_map(answer).collect()
     }
 
     /// The last cut that it has applied, if it lets the readers of `map` in.
@@ -156,6 +167,32 @@ fn a_node_sealed_for_a_later_epoch_takes_no_step_of_an_earlier_one() {
     });
     assert_eq!(refusals.count(), 2, "of Seal and Settle");
     assert_eq!([newcomer.serves(&maps[1]), newcomer.serves(&maps[2])], [None; 2]);
+}
+
+#[test]
+fn a_node_applies_only_the_next_cut_of_the_epoch_that_it_serves() {
+    let (mut newcomer, old, new) = (Newcomer::start(), map(1, &[1, 2, 3], 3), map(2, &[1, 2, ME], 2));
+    newcomer.change_map(&old, &new);
+    newcomer.answers();
+    let cut = |number| Cut { number, ..Cut::default() };
+    let (next, later) = (LAST.next(), LAST.next().next());
+    newcomer.offer_cut(cut(next), old.epoch, CLUSTER);
+    newcomer.offer_cut(cut(next), new.epoch, CLUSTER + 1);
+    newcomer.offer_cut(cut(later), new.epoch, CLUSTER);
+    assert!(matches!(newcomer.answers()[..], [Answer::NotNow(_), Answer::NotNow(_), Answer::NotNow(_)]));
+    assert_eq!(newcomer.serves(&new), Some(LAST));
+
+    // The first answer may have been lost with its link.
+    (0..2).for_each(|_| newcomer.offer_cut(cut(next), new.epoch, CLUSTER));
+    assert_eq!((newcomer.answers(), newcomer.serves(&new)), (vec![Answer::Done; 2], Some(next)));
+
+    newcomer.seal(new.epoch.next(), &new);
+    newcomer.offer_cut(cut(later), new.epoch, CLUSTER);
+    newcomer.seal(new.epoch.next(), &new);
+    let [Answer::Sealed(first), Answer::NotNow(_), Answer::Sealed(again)] = &newcomer.answers()[..] else {
+        panic!("a sealed node took a cut");
+    };
+    assert_eq!([&first.last, &again.last], [&Some(cut(next)); 2]);
 }
 
 #[test]

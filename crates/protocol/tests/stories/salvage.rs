@@ -5,7 +5,7 @@ use farline_fabric::verbs::{self, Action, Header};
 use farline_fabric::{Fault, Memory, Outbox, Peer, Tag};
 use farline_protocol::Time;
 use farline_protocol::ids::{BatchNumber, CutNumber, Epoch, TableId};
-use farline_protocol::layout::{self, BOARD, COMBINER_SEAT, CUT, board};
+use farline_protocol::layout::{self, COMBINER_SEAT};
 use farline_protocol::ledger::{Advance, Cut, Event, Ledger};
 use farline_protocol::map::{Map, Registered};
 use farline_protocol::message::{self, Answer, Condition, Question};
@@ -34,7 +34,6 @@ fn create(shape: Shape) -> Event {
 /// A node that is being sent the one shard, two records at a time.
 struct Partial {
     node: Node,
-    memory: Memory,
     outbox: Outbox,
     now: Time,
     registered: Registered,
@@ -49,11 +48,10 @@ struct Partial {
 
 impl Partial {
     fn join() -> Partial {
-        let (memory, new) = (Memory::default(), map(EPOCH.0, &[PRIMARY, ME], 1));
+        let new = map(EPOCH.0, &[PRIMARY, ME], 1);
         let settings = Settings { apply_step_records: 2, ..Settings::default() };
         let mut partial = Partial {
-            node: Node::new(member(ME), settings, memory.clone()),
-            memory,
+            node: Node::new(member(ME), settings, Memory::default()),
             outbox: Outbox::default(),
             now: Time::ZERO,
             registered: Registered {
@@ -145,12 +143,8 @@ impl Partial {
 
     fn apply_cut(&mut self, advances: Vec<Advance>, events: Vec<Event>) {
         self.last_cut = self.last_cut.next();
-        let (body, registry) =
-            (message::encode(&Cut { number: self.last_cut, advances, events }), self.memory.registry());
-        registry.region(CUT).expect("it has settled").write(0, &body);
-        let heading = [self.last_cut.0, body.len() as u64];
-        registry.region(BOARD).expect("it has settled").write_words(board::CUT_HEADING, &heading);
-        drop(registry);
+        let cut = Cut { number: self.last_cut, advances, events };
+        self.ask(Question::Apply { cut, epoch: EPOCH, cluster: CLUSTER });
         self.run(5);
     }
 

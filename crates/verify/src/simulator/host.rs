@@ -18,7 +18,7 @@ use std::time::Duration;
 pub struct Host {
     pub id: ProcessId,
     pub member: Member,
-    node: Node,
+    pub node: Node,
     outbox: Outbox,
     /// Until when it is touching fresh memory, which holds its images back.
     touching_until: Time,

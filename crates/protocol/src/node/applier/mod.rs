@@ -16,9 +16,8 @@ pub use walk::{Visited, Walk};
 use super::{Crew, Effect, Role, Settings, Shared};
 use crate::ids::{BatchNumber, CutNumber, Incarnation, ShardId, TableId};
 use crate::inbox::{Posted, Stay};
-use crate::layout::{self, BOARD, CUT, CUT_BYTES, INBOXES, INBOXES_BYTES, board};
+use crate::layout::{self, BOARD, INBOXES, INBOXES_BYTES, board};
 use crate::ledger::{Cut, Event, Ledger};
-use crate::message;
 use crate::table::Shape;
 use farline_fabric::{Memory, Region};
 use history::History;
@@ -67,12 +66,13 @@ pub struct Applier {
     pub last_cut: Cut,
     pub board: Arc<Region>,
     pub inboxes: Arc<Region>,
-    pub cuts: Arc<Region>,
     memory: Memory,
     /// By rising table id.
     stores: Vec<Store>,
     lanes: Vec<Lane>,
     crew: Option<Arc<dyn Crew>>,
+    /// A cut that it holds, and has yet to start on.
+    next_cut: Option<Cut>,
     /// The cut that is being applied, and those of its batches that concern this node.
     applying: Option<Cut>,
     batches: Vec<(Incarnation, Posted)>,
@@ -94,10 +94,8 @@ impl Applier {
     /// An applier that has the tables of `ledger`, and no record yet.
     pub fn new(memory: &Memory, settings: &Settings, ledger: Ledger, last_cut: Cut) -> io::Result<Applier> {
         let board = Arc::new(Region::new(board::BYTES)?);
-        let (cuts, inboxes) =
-            (Arc::new(Region::sparse(CUT_BYTES)?), Arc::new(Region::sparse(INBOXES_BYTES)?));
+        let inboxes = Arc::new(Region::sparse(INBOXES_BYTES)?);
         memory.register_with_doorbell(BOARD, Arc::clone(&board));
-        memory.register(CUT, Arc::clone(&cuts));
         memory.register(INBOXES, Arc::clone(&inboxes));
         let lane = |(index, history)| Lane::new(Plan::new(index, settings.applier_lanes), history);
         Ok(Applier {
@@ -114,7 +112,7 @@ impl Applier {
             board,
             inboxes,
             memory: memory.clone(),
-            cuts,
+            next_cut: None,
             applying: None,
             batches: Vec::new(),
             step_records: settings.apply_step_records,
@@ -207,23 +205,28 @@ impl Applier {
         self.applying = Some(cut);
     }
 
-    /// Garbage is passed over, since a cut that ended one node would end them all.
-    fn next_cut(&self, role: &Role) -> Option<Cut> {
-        let [number, words, ..] = self.board.read_line(board::CUT_HEADING);
-        if number != self.ledger.cut.next().0 || words > CUT_BYTES / 8 {
-            return None;
+    /// The last cut that it holds, applied or not.
+    pub fn latest_cut(&self) -> CutNumber {
+        self.next_cut.as_ref().or(self.applying.as_ref()).map_or(self.ledger.cut, |held| held.number)
+    }
+
+    /// Takes a cut of this epoch, unless it has it already, and returns whether it has it now. Garbage is
+    /// passed over, since a cut that ended one node would end them all.
+    pub fn take_cut(&mut self, role: &Role, cut: Cut) -> bool {
+        if cut.number <= self.latest_cut() {
+            return true;
         }
-        let mut body = vec![0; words as usize];
-        self.cuts.read(0, &mut body);
-        message::decode(&body).ok().filter(|cut| self.ledger.can_take(cut, &role.map))
+        let follows = self.ledger.can_take(&cut, &role.map);
+        if follows {
+            self.next_cut = Some(cut);
+        }
+        follows
     }
 
     /// Applies some more of the cut, and returns whether that finished it. Going in steps keeps the
     /// node answering while a large cut is under way.
     pub fn step(&mut self, shared: &mut Shared, role: &Role) -> io::Result<bool> {
-        if self.applying.is_none()
-            && let Some(cut) = self.next_cut(role)
-        {
+        if let Some(cut) = self.next_cut.take() {
             self.start(role, cut);
         }
         let Some(cut) = self.applying.take() else { return Ok(false) };

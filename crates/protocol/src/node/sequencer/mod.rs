@@ -1,6 +1,7 @@
 //! The sequencer makes cuts out of the writers' ready lines, one at a time and with no timer.
 //!
-//! This file sends cuts and closes them. `draft` decides what goes in one.
+//! This file sends cuts and closes them. `draft` decides what goes in one. A cut travels as a call, which
+//! a member answers when it has applied it: two messages, where a WRITE each way would take four.
 
 mod draft;
 mod evictions;
@@ -14,9 +15,9 @@ use crate::activity::Testimony;
 use crate::client::Snapshot;
 use crate::ids::{CutNumber, Incarnation, MemberIndex, Seat};
 use crate::inbox::Stay;
-use crate::layout::{self, BOARD, COMBINER_SEAT, CUT, VERDICTS, VERDICTS_BYTES, board};
+use crate::layout::{self, COMBINER_SEAT, VERDICTS, VERDICTS_BYTES, board};
 use crate::ledger::{Cut, Event, Keep, Ledger};
-use crate::message::{self, Answer, Description, Order};
+use crate::message::{self, Answer, Description, Order, Question};
 use crate::tags::{self, Label};
 use evictions::Evictions;
 use farline_fabric::rules::Rule;
@@ -42,12 +43,12 @@ struct OpenCut {
     cut: Cut,
     serial: u32,
     made: Time,
-    body: Vec<u64>,
+    message: Vec<u64>,
     owed: Vec<(CallId, Owed)>,
-    /// The members to which it has yet to be posted, and when.
+    /// The members to which it has yet to be sent, and when.
     unsent: Vec<(MemberIndex, Time)>,
-    /// The members before this one have applied it.
-    applied: usize,
+    /// How many of the other members have yet to say that they have applied it.
+    unapplied: usize,
 }
 
 /// What the sequencer has seen of one writer.
@@ -66,11 +67,12 @@ pub struct Sequencer {
     /// With the open cut in it.
     ledger: Ledger,
     board: Arc<Region>,
-    cuts: Arc<Region>,
     inboxes: Arc<Region>,
     verdicts: Arc<Region>,
     combiner: Combiner,
     open: Option<OpenCut>,
+    /// The last cut that counts as applied on this node.
+    pub applied_here: CutNumber,
     orders: VecDeque<(CallId, Order)>,
     writers: BTreeMap<Seat, Watched>,
     evictions: Evictions,
@@ -94,17 +96,15 @@ impl Sequencer {
     ) -> std::io::Result<Sequencer> {
         let verdicts = Arc::new(Region::sparse(VERDICTS_BYTES)?);
         memory.register(VERDICTS, Arc::clone(&verdicts));
-        // An earlier epoch may have left word of a cut that never closed, whose number is used again.
-        role.map.indexes().for_each(|member| applier.board.store(board::applied_by(member), 0));
         applier.board.store(board::CLOSED, applier.ledger.cut.0);
         Ok(Sequencer {
             ledger: applier.ledger.clone(),
             board: Arc::clone(&applier.board),
-            cuts: Arc::clone(&applier.cuts),
             inboxes: Arc::clone(&applier.inboxes),
             verdicts,
             combiner: Combiner::new(role.map.epoch),
             open: None,
+            applied_here: applier.ledger.cut,
             orders: VecDeque::new(),
             writers: BTreeMap::new(),
             evictions: Evictions::default(),
@@ -144,42 +144,34 @@ impl Sequencer {
     pub fn answer(&mut self, shared: &Shared, label: Label, words: Option<&[u64]>) {
         if label.purpose != purpose::CUT {
             self.combiner.answer(shared, label, words);
-        } else if let Some(open) = &mut self.open
-            && words.is_none()
-            && label.serial == open.serial
-        {
-            open.unsent.push((MemberIndex(label.part as u16), shared.now + RETRY_INTERVAL));
+        } else if let Some(open) = self.open.as_mut().filter(|open| open.serial == label.serial) {
+            match words.map(message::decode) {
+                Some(Ok(Answer::Done)) => open.unapplied -= 1,
+                _ => open.unsent.push((MemberIndex(label.part as u16), shared.now + RETRY_INTERVAL)),
+            }
         }
     }
 
-    pub fn drive(&mut self, shared: &mut Shared, role: &Role, outbox: &mut Outbox) {
-        if let Some(open) = &mut self.open {
-            let has_applied = |member| self.board.load(board::applied_by(member)) == open.cut.number.0;
-            open.applied +=
-                role.map.indexes().skip(open.applied).take_while(|&member| has_applied(member)).count();
-            if !Rule::R5.holds() && has_applied(role.me) && open.unsent.is_empty() {
-                open.applied = role.map.members.len();
-            }
-        }
+    pub fn drive(&mut self, shared: &mut Shared, role: &Role, applier: &mut Applier, outbox: &mut Outbox) {
         // R5: a cut closes only when every node has applied it.
-        if let Some(open) = self.open.take_if(|open| open.applied == role.map.members.len()) {
+        let may_close = |open: &mut OpenCut| {
+            self.applied_here == open.cut.number
+                && if Rule::R5.holds() { open.unapplied == 0 } else { open.unsent.is_empty() }
+        };
+        if let Some(open) = self.open.take_if(may_close) {
             self.close(shared, role, open);
         }
         if self.open.is_none() && !self.paused {
             self.open = self.draft(shared, role);
+            if let Some(open) = &self.open {
+                // This node has the most to do, so it should not also wait for its own agent.
+                applier.take_cut(role, open.cut.clone());
+                shared.wake = shared.now;
+            }
         }
-        if let Some(OpenCut { cut, serial, body, unsent, .. }) = &mut self.open {
+        if let Some(OpenCut { serial, message, unsent, .. }) = &mut self.open {
             for (member, _) in unsent.extract_if(.., |&mut (_, moment)| shared.is_due(moment)) {
-                // WRITEs land in order, so a node that sees the heading has the whole body.
-                outbox
-                    .request(
-                        role.peer(member),
-                        role.map.member_key(),
-                        tags::tag(purpose::CUT, *serial, member.index()),
-                    )
-                    .write(CUT, 0, body)
-                    .write(BOARD, board::CUT_HEADING, &[cut.number.0, body.len() as u64])
-                    .flush(BOARD);
+                outbox.call(role.peer(member), tags::tag(purpose::CUT, *serial, member.index()), message);
             }
         }
         self.evictions.log_if_due(shared.now);
@@ -252,13 +244,18 @@ impl Sequencer {
 
     fn open(&mut self, shared: &mut Shared, role: &Role, cut: Cut, owed: Vec<(CallId, Owed)>) -> OpenCut {
         self.ledger.cut = cut.number;
-        let body = message::encode(&cut);
-        // This node has the most to do, so it should not also wait for its own agent.
-        self.cuts.write(0, &body);
-        self.board.write_words(board::CUT_HEADING, &[cut.number.0, body.len() as u64]);
-        shared.wake = shared.now;
+        let (epoch, cluster) = (role.map.epoch, role.map.cluster);
+        let message = message::encode(&Question::Apply { cut: cut.clone(), epoch, cluster });
         let others = role.map.indexes().filter(|&member| member != role.me);
-        let unsent = others.map(|member| (member, shared.now)).collect();
-        OpenCut { serial: shared.serials.take(), made: shared.now, body, cut, owed, unsent, applied: 0 }
+        let unsent: Vec<_> = others.map(|member| (member, shared.now)).collect();
+        OpenCut {
+            serial: shared.serials.take(),
+            made: shared.now,
+            message,
+            cut,
+            owed,
+            unapplied: unsent.len(),
+            unsent,
+        }
     }
 }

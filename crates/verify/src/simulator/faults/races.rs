@@ -10,7 +10,7 @@ use crate::simulator::stage::{Health, ProcessId};
 use crate::simulator::world::World;
 use farline_protocol::Time;
 use farline_protocol::client::CommitStep;
-use farline_protocol::layout::{BOARD, board};
+use farline_protocol::ids::CutNumber;
 use std::time::Duration;
 
 /// How long a fault waits for its moment.
@@ -60,8 +60,8 @@ impl World {
     }
 
     /// The number of the last cut that a node has made or been sent.
-    fn latest_cut(&self, node: ProcessId) -> Option<u64> {
-        Some(self.stage[node].region(BOARD)?.load(board::CUT_HEADING))
+    fn latest_cut(&self, node: ProcessId) -> Option<CutNumber> {
+        self.hosts.get(&node)?.node.latest_cut()
     }
 
     /// For R7: the workers beside it could go on reading a state that the others have left behind.
