@@ -90,28 +90,38 @@ impl Header {
 /// Work for the fabric, in the order posted. All that goes to one peer is one queue.
 #[derive(Debug, Default)]
 pub struct Outbox {
-    addresses: Vec<SocketAddr>,
+    /// Where each peer listens, and whether it is reached only directly.
+    peers: Vec<(SocketAddr, bool)>,
     frames: Vec<u64>,
 }
 
 impl Outbox {
     /// The number for the agent at `address`. It stays the same for the life of the outbox.
     pub fn peer(&mut self, address: SocketAddr) -> Peer {
-        let index = self.addresses.iter().position(|&known| known == address).unwrap_or_else(|| {
-            self.addresses.push(address);
-            self.addresses.len() - 1
+        self.number((address, false))
+    }
+
+    /// Another number for that agent, and so a second queue, whose requests never wait in a relay.
+    pub fn direct_peer(&mut self, address: SocketAddr) -> Peer {
+        self.number((address, true))
+    }
+
+    fn number(&mut self, peer: (SocketAddr, bool)) -> Peer {
+        let index = self.peers.iter().position(|&known| known == peer).unwrap_or_else(|| {
+            self.peers.push(peer);
+            self.peers.len() - 1
         });
         Peer(index.try_into().expect("an outbox talks to at most 65,536 addresses"))
     }
 
     /// Where `peer` listens.
     pub fn address(&self, peer: Peer) -> SocketAddr {
-        self.addresses[usize::from(peer.0)]
+        self.peers[usize::from(peer.0)].0
     }
 
-    /// Where each peer listens, in the order of their numbers.
-    pub(crate) fn addresses(&self) -> &[SocketAddr] {
-        &self.addresses
+    /// In the order of their numbers.
+    pub(crate) fn peers(&self) -> &[(SocketAddr, bool)] {
+        &self.peers
     }
 
     /// Posts a frame taken from another outbox with the same numbering.

@@ -99,7 +99,7 @@ impl Connection {
                 asked = clock.now();
             }
         };
-        let mut session = Session::new(random::draw());
+        let mut session = Session::new(random::draw()).on_machine(host_name());
         session.introduce(addresses);
         let (endpoint, outbox) = (Endpoint::new(secret), Outbox::default());
         Ok(Connection {

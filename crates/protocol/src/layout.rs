@@ -84,7 +84,8 @@ pub mod board {
         READY + LINE_BYTES * u64::from(seat.0)
     }
 
-    /// On the sequencer, for a writer: its last batch in a closed cut, and the verdicts issued to it.
+    /// For a writer: its last batch in a cut that this node knows to have closed, and on the sequencer
+    /// the verdicts issued to it.
     pub fn receipt(seat: Seat) -> u64 {
         RECEIPTS + LINE_BYTES * u64::from(seat.0)
     }

@@ -56,6 +56,7 @@ struct Trial {
 #[derive(Debug)]
 struct Remote {
     queue: Queue,
+    shuns_relay: bool,
     link: Option<Link>,
     /// Outstanding calls by their number on the wire, since tags need not be unique.
     calls: HashMap<u64, Tag>,
@@ -142,10 +143,11 @@ impl Endpoint {
     }
 
     fn meet_peers(&mut self, outbox: &Outbox) {
-        for &address in &outbox.addresses()[self.remotes.len()..] {
+        for &(address, shuns_relay) in &outbox.peers()[self.remotes.len()..] {
             let [id] = random_words();
             self.remotes.push(Remote {
                 queue: Queue::new(address, id),
+                shuns_relay,
                 link: None,
                 calls: HashMap::default(),
             });
@@ -190,7 +192,8 @@ impl Endpoint {
     }
 
     fn post_request(&mut self, header: Header, body: &[u64], wanted: Route) {
-        let Remote { queue, link, .. } = &mut self.remotes[usize::from(header.peer)];
+        let Remote { queue, link, shuns_relay, .. } = &mut self.remotes[usize::from(header.peer)];
+        let wanted = if *shuns_relay { Route::Direct } else { wanted };
         let route = queue.route.filter(|_| !queue.is_drained()).unwrap_or(wanted);
         let (mut owed, mut sent_body) = Owed::for_request(Tag(header.tag), body);
         if route != wanted || !queue.parked.is_empty() {
@@ -225,7 +228,7 @@ impl Endpoint {
         if body.len() > BODY_WORDS_MAX {
             return Err(queue::oversized("call", body.len()));
         }
-        let Remote { queue, link, calls } = &mut self.remotes[usize::from(header.peer)];
+        let Remote { queue, link, calls, .. } = &mut self.remotes[usize::from(header.peer)];
         self.calls_made += 1;
         open_once(link, queue.address, &self.secret)?
             .outbound()
@@ -311,7 +314,7 @@ impl Endpoint {
 
 impl Remote {
     fn turn(&mut self, readiness: Readiness, looked: Instant, deliver: &mut impl Deliver) {
-        let Remote { queue, link: Some(link), calls } = self else { return };
+        let Remote { queue, link: Some(link), calls, .. } = self else { return };
         let is_direct = queue.route == Some(Route::Direct);
         let turned = link.turn(readiness, |header, body| match header.kind {
             frame::ANSWER if is_direct => queue.take_answer(header, body, deliver),

@@ -69,6 +69,18 @@ fn calls_go_direct() {
 }
 
 #[test]
+fn a_direct_peer_is_a_second_queue_that_the_relay_never_sees() {
+    let (relay, node) = (Node::start(Disorder::Mild), Node::start(Disorder::Mild));
+    let mut client = relay.client_of(node.address());
+    let direct = client.outbox.direct_peer(node.address());
+    client.outbox.request(direct, client.key, Tag(1)).write(REGION, 0, &[7]).flush(REGION);
+    client.outcome().unwrap();
+    assert_eq!(client.flush(), Ok(vec![7]));
+    eventually("the relay has counted", || relay.agent.counters().relayed_requests == 1);
+    assert_eq!(node.agent.counters().links_accepted, 2);
+}
+
+#[test]
 fn a_silent_peer_fails_only_its_own_requests() {
     let (relay, deaf) = (Node::start(Disorder::Mild), listener());
     let mut client = relay.client_of(deaf.local_addr().unwrap());

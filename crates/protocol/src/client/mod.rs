@@ -106,6 +106,9 @@ struct View {
     description: Description,
     /// The agent of each member.
     peers: Vec<Peer>,
+    /// A direct queue to a member on this client's machine. Reads keep to `peers`, since a round whose
+    /// first request came early would find an older state, and have to go back for it more often.
+    neighbour: Option<Peer>,
     takes_updates: bool,
     /// Whether any table has lost records.
     has_losses: bool,
@@ -169,6 +172,7 @@ impl Shared {
 #[derive(Debug)]
 pub struct Session {
     shared: Shared,
+    machine: Option<String>,
     view: Option<View>,
     control: control::Control,
     reader: read::Reader,
@@ -192,12 +196,19 @@ impl Session {
                 trouble: String::new(),
                 obstacle: None,
             },
+            machine: None,
             view: None,
             control: control::Control::default(),
             reader: read::Reader::default(),
             writer: commit::Writer::default(),
             next_expiry: Time::ZERO,
         }
+    }
+
+    /// Names the machine that it runs on, where a member costs next to nothing to ask.
+    #[must_use]
+    pub fn on_machine(self, machine: String) -> Session {
+        Session { machine: Some(machine), ..self }
     }
 
     /// Tells the session where nodes may be found.
@@ -347,8 +358,10 @@ impl Session {
         let peers = description.map.members.iter().map(|member| outbox.peer(member.address)).collect();
         let Description { map, tables, .. } = &description;
         let has_losses = tables.iter().any(|entry| !map.lost_tails(entry.shape).is_empty());
-        let view =
-            self.view.insert(View { takes_updates: map.takes_updates(), has_losses, description, peers });
+        let beside = map.members.iter().find(|member| Some(&member.machine) == self.machine.as_ref());
+        let neighbour = beside.map(|member| outbox.direct_peer(member.address));
+        let takes_updates = map.takes_updates();
+        let view = self.view.insert(View { description, peers, neighbour, takes_updates, has_losses });
         if dropped || has_losses {
             self.reader.fail_unusable(&mut self.shared, view);
         }

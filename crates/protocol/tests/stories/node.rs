@@ -7,7 +7,7 @@ use farline_protocol::Time;
 use farline_protocol::errand::WalkOrder;
 use farline_protocol::ids::{BatchNumber, CutNumber, Epoch, ErrandId, Incarnation, Seat};
 use farline_protocol::layout::{self, BATCH_BYTES, BATCHES_IN_FLIGHT, BOARD, INBOXES, board};
-use farline_protocol::ledger::{Cut, Event, Ledger};
+use farline_protocol::ledger::{Advance, Cut, Event, Ledger};
 use farline_protocol::map::{Map, Registered};
 use farline_protocol::message::{self, Answer, Condition, Order, Question};
 use farline_protocol::node::{CallId, Effect, Node, Settings};
@@ -193,6 +193,26 @@ fn a_node_applies_only_the_next_cut_of_the_epoch_that_it_serves() {
         panic!("a sealed node took a cut");
     };
     assert_eq!([&first.last, &again.last], [&Some(cut(next)); 2]);
+}
+
+#[test]
+fn a_node_gives_a_receipt_only_when_the_next_cut_comes_and_never_to_the_seats_next_holder() {
+    let (mut newcomer, old, new) = (Newcomer::start(), map(1, &[1, 2, 3], 3), map(2, &[1, 2, ME], 2));
+    newcomer.change_map(&old, &new);
+    let (seat, mut number) = (Seat(1), LAST);
+    let board = Arc::clone(newcomer.memory.registry().region(BOARD).expect("it has settled"));
+    let mut receipt_after = |batch: Option<u64>, events| {
+        number = number.next();
+        let advance = batch.map(|batch| Advance { seat, batch: BatchNumber(batch), verdicts_taken: 0 });
+        newcomer.offer_cut(Cut { number, advances: Vec::from_iter(advance), events }, new.epoch, CLUSTER);
+        assert_eq!(newcomer.serves(&new), Some(number));
+        board.load(board::receipt(seat))
+    };
+    assert_eq!(receipt_after(None, vec![Event::Join(seat, Incarnation(1))]), 0);
+    assert_eq!(receipt_after(Some(1), Vec::new()), 0);
+    assert_eq!(receipt_after(Some(3), Vec::new()), 1);
+    assert_eq!(receipt_after(Some(4), vec![Event::Evict(seat), Event::Join(seat, Incarnation(2))]), 0);
+    assert_eq!(receipt_after(None, Vec::new()), 0);
 }
 
 #[test]

@@ -74,7 +74,7 @@ pub struct Worker {
 
 impl Worker {
     pub fn new(stage: &mut Stage, id: ProcessId, addresses: Vec<SocketAddr>) -> Worker {
-        let mut session = Session::new(stage.dice.u64(..));
+        let mut session = Session::new(stage.dice.u64(..)).on_machine(format!("{:?}", stage[id].machine));
         session.introduce(addresses);
         Worker {
             id,

@@ -1,15 +1,18 @@
 //! A writer's exchange with the sequencer, all of it one-sided: it WRITEs its ready line, and READs
 //! its receipt and the combiner's verdicts.
+//!
+//! A node on the writer's own machine has the receipt too, once the next cut has reached it. A look there
+//! needs no network and waits for no sweep of the relay, so under load it is the first to bring the news.
 
 use super::{CommitStep, Queues};
 use crate::activity::Testimony;
 use crate::client::{STALL_BEFORE_DOUBT, Shared, View, purpose};
-use crate::ids::BatchNumber;
+use crate::ids::{BatchNumber, Seat};
 use crate::inbox::Stay;
 use crate::layout::{self, BOARD, FORWARDED_MAX, VERDICTS, board};
 use crate::parcel::Verdict;
 use crate::{Time, tags};
-use farline_fabric::Outbox;
+use farline_fabric::{Key, Outbox, Peer};
 use std::time::Duration;
 
 /// How often a writer with work under way shows that it is alive.
@@ -18,10 +21,14 @@ const PULSE_INTERVAL: Duration = Duration::from_millis(100);
 /// looks cost little, and a timer and the sleep that it ends would be a large part of the wait.
 const PAUSE_MIN: Duration = Duration::from_micros(300);
 const PAUSE_MAX: Duration = Duration::from_millis(10);
+/// How many looks there are in a usual wait: at the sequencer, and at the neighbour.
+const LOOKS_PER_WAIT: u32 = 3;
+const NEARBY_LOOKS_PER_WAIT: u32 = 10;
 
-/// The part of a tag, for the two kinds of request.
+/// The part of a tag, for the three kinds of request.
 const TELL: usize = 0;
 const LOOK: usize = 1;
+const LOOK_NEARBY: usize = 2;
 
 #[derive(Debug, Default)]
 pub struct Receipts {
@@ -40,6 +47,8 @@ pub struct Receipts {
     pulse: u64,
     looking: bool,
     next_look: Time,
+    looking_nearby: bool,
+    looked_nearby: Time,
     /// Since when it has been waiting without news.
     waiting_since: Time,
     /// How long it usually does.
@@ -62,30 +71,49 @@ impl Receipts {
     }
 
     pub fn answer(&mut self, shared: &mut Shared, part: usize, words: &[u64], queues: &mut Queues) {
-        let (LOOK, [closed, verdicts_issued, verdicts @ ..]) = (part, words) else { return };
-        verdicts.iter().for_each(|&word| queues.take_verdict(shared, Verdict::from_word(word)));
-        self.verdicts_taken += verdicts.len() as u64;
-        if *closed > self.closed.0 || *verdicts_issued > self.verdicts_issued {
-            self.usual_wait =
-                (7 * self.usual_wait + shared.now.saturating_sub(self.waiting_since).min(8 * PAUSE_MAX)) / 8;
-            self.waiting_since = shared.now;
+        match (part, words) {
+            (LOOK, [closed, verdicts_issued, verdicts @ ..]) => {
+                verdicts.iter().for_each(|&word| queues.take_verdict(shared, Verdict::from_word(word)));
+                self.verdicts_taken += verdicts.len() as u64;
+                self.learn(shared.now, BatchNumber(*closed), *verdicts_issued);
+                self.looking = false;
+                self.plan_look(shared.now);
+            }
+            (LOOK_NEARBY, &[closed]) => {
+                self.learn(shared.now, BatchNumber(closed), self.verdicts_issued);
+                self.looking_nearby = false;
+            }
+            _ => {}
         }
-        (self.closed, self.verdicts_issued, self.looking) = (BatchNumber(*closed), *verdicts_issued, false);
-        self.plan_look(shared.now);
     }
 
-    /// A request's link has broken. Either kind can be sent twice, which costs far less than joining again.
-    pub fn ask_again(&mut self, shared: &Shared, part: usize) {
-        if part == LOOK {
-            (self.looking, self.next_look) = (false, shared.now + PAUSE_MAX);
-        } else {
-            self.next_pulse = self.next_pulse.min(shared.now + PAUSE_MAX);
+    /// Either source may be behind the other.
+    fn learn(&mut self, now: Time, closed: BatchNumber, verdicts_issued: u64) {
+        if closed > self.closed || verdicts_issued > self.verdicts_issued {
+            self.usual_wait =
+                (7 * self.usual_wait + now.saturating_sub(self.waiting_since).min(8 * PAUSE_MAX)) / 8;
+            self.waiting_since = now;
         }
+        (self.closed, self.verdicts_issued) = (self.closed.max(closed), verdicts_issued);
+    }
+
+    /// A request's link has broken. Any kind can be sent twice, which costs far less than joining again.
+    pub fn ask_again(&mut self, shared: &Shared, part: usize) {
+        let later = shared.now + PAUSE_MAX;
+        match part {
+            LOOK => (self.looking, self.next_look) = (false, later),
+            LOOK_NEARBY => (self.looking_nearby, self.looked_nearby) = (false, later),
+            _ => self.next_pulse = self.next_pulse.min(later),
+        }
+    }
+
+    fn pause(&self, now: Time, looks_per_wait: u32) -> Duration {
+        (self.usual_wait.max(now.saturating_sub(self.waiting_since)) / looks_per_wait).min(PAUSE_MAX)
     }
 
     /// Looking more often than a few times for each cut would only load the sequencer's agent.
     fn plan_look(&mut self, now: Time) {
-        let pause = (self.usual_wait.max(now.saturating_sub(self.waiting_since)) / 3).min(PAUSE_MAX);
+        let pause = self.pause(now, LOOKS_PER_WAIT);
         self.next_look =
             if pause < PAUSE_MIN || self.verdicts_issued > self.verdicts_taken { now } else { now + pause };
     }
@@ -128,18 +156,48 @@ impl Receipts {
             shared.wake = shared.wake.min(self.next_look.max(now));
             return Some(CommitStep::Ready);
         }
-        if self.looking || !(self.ready > self.closed || forwarded) || !shared.is_due(self.next_look) {
-            return None;
+        let is_waiting = self.ready > self.closed;
+        if let Some(neighbour) = view.neighbour.filter(|_| is_waiting) {
+            self.look_nearby(shared, neighbour, outbox, key, stay.seat);
+        }
+        if is_waiting || forwarded {
+            self.look(shared, view.sequencer(), outbox, key, stay.seat);
+        }
+        let has_begun = (self.looking || self.looking_nearby) && self.announced_wait < self.ready;
+        has_begun.then(|| {
+            self.announced_wait = self.ready;
+            CommitStep::Wait
+        })
+    }
+
+    fn look(&mut self, shared: &mut Shared, sequencer: Peer, outbox: &mut Outbox, key: Key, seat: Seat) {
+        if self.looking || !shared.is_due(self.next_look) {
+            return;
         }
         self.looking = true;
-        let mut request =
-            outbox.request(view.sequencer(), key, tags::tag(purpose::RECEIPT, self.serial, LOOK));
-        request.read(BOARD, 2, [board::receipt(stay.seat)]);
+        let mut request = outbox.request(sequencer, key, tags::tag(purpose::RECEIPT, self.serial, LOOK));
+        request.read(BOARD, 2, [board::receipt(seat)]);
         if self.verdicts_issued > self.verdicts_taken {
             let before_wrapping = FORWARDED_MAX - self.verdicts_taken as usize % FORWARDED_MAX;
             let count = before_wrapping.min((self.verdicts_issued - self.verdicts_taken) as usize);
-            request.read(VERDICTS, count, [layout::verdict_offset(stay.seat, self.verdicts_taken)]);
+            request.read(VERDICTS, count, [layout::verdict_offset(seat, self.verdicts_taken)]);
         }
-        (std::mem::replace(&mut self.announced_wait, self.ready) < self.ready).then_some(CommitStep::Wait)
+    }
+
+    /// Where cuts are quick, the sequencer is looked at without a pause, and knows sooner.
+    fn look_nearby(
+        &mut self,
+        shared: &mut Shared,
+        neighbour: Peer,
+        outbox: &mut Outbox,
+        key: Key,
+        seat: Seat,
+    ) {
+        let pause = self.pause(shared.now, NEARBY_LOOKS_PER_WAIT);
+        if !self.looking_nearby && pause >= PAUSE_MIN && shared.is_due(self.looked_nearby + pause) {
+            (self.looking_nearby, self.looked_nearby) = (true, shared.now);
+            let tag = tags::tag(purpose::RECEIPT, self.serial, LOOK_NEARBY);
+            outbox.request(neighbour, key, tag).read(BOARD, 1, [board::receipt(seat)]);
+        }
     }
 }

@@ -17,7 +17,7 @@ use super::{Crew, Effect, Role, Settings, Shared};
 use crate::ids::{BatchNumber, CutNumber, Incarnation, ShardId, TableId};
 use crate::inbox::{Posted, Stay};
 use crate::layout::{self, BOARD, INBOXES, INBOXES_BYTES, board};
-use crate::ledger::{Cut, Event, Ledger};
+use crate::ledger::{Advance, Cut, Event, Ledger};
 use crate::table::Shape;
 use farline_fabric::{Memory, Region};
 use history::History;
@@ -218,9 +218,20 @@ impl Applier {
         }
         let follows = self.ledger.can_take(&cut, &role.map);
         if follows {
+            self.issue_receipts();
             self.next_cut = Some(cut);
         }
         follows
+    }
+
+    /// R5: a cut is made only when the last has closed, so its coming is news of that for the writers
+    /// beside this node. The last cut of an earlier epoch may not have closed, but its writers have no seats.
+    fn issue_receipts(&self) {
+        for &Advance { seat, .. } in &self.last_cut.advances {
+            if let Some((_, account)) = self.ledger.seats.get(&seat) {
+                self.board.store(board::receipt(seat), account.last_batch.0);
+            }
+        }
     }
 
     /// Applies some more of the cut, and returns whether that finished it. Going in steps keeps the
@@ -269,7 +280,11 @@ impl Applier {
         event: &Event,
     ) -> io::Result<()> {
         match *event {
-            Event::Join(_, writer) if !self.sealed => self.memory.grant(role.map.writer_key(writer)),
+            Event::Join(seat, writer) if !self.sealed => {
+                // The seat's last holder left its receipt.
+                self.board.store(board::receipt(seat), 0);
+                self.memory.grant(role.map.writer_key(writer));
+            }
             Event::Evict(seat) => {
                 self.memory.revoke(role.map.writer_key(self.ledger.seats[&seat].0));
                 // Its last batches are applied, and the seat's next writer has no key yet.

@@ -14,7 +14,7 @@ use super::diary::Detail;
 use super::stage::{Event, Health, Input, ProcessId, Stage};
 use farline_fabric::rules::Rule;
 use farline_fabric::verbs::{self, Action, Header};
-use farline_fabric::{Fault, Key, Outbox, SILENCE_LIMIT, Tag};
+use farline_fabric::{Fault, Key, Outbox, Peer, SILENCE_LIMIT, Tag};
 use farline_protocol::Time;
 use farline_protocol::node::CallId;
 use foldhash::HashMap;
@@ -45,7 +45,7 @@ pub struct Network {
     bursts: HashMap<(ProcessId, SocketAddr), u32>,
     links: Links,
     /// The latest link of each queue.
-    queues: HashMap<(ProcessId, SocketAddr), LinkId>,
+    queues: HashMap<(ProcessId, Peer), LinkId>,
     /// The latest node at each address. Where there is none, not even a reset comes back.
     listeners: HashMap<SocketAddr, ProcessId>,
     /// The link that each call came on.
@@ -64,14 +64,15 @@ impl Network {
         // Where a WRITE has been lost. All the requests to there were made in ignorance of that.
         let mut failing = Vec::new();
         for (header, body) in outbox.frames() {
-            let (address, tag) = (outbox.address(farline_fabric::Peer(header.peer)), Tag(header.tag));
+            let peer = Peer(header.peer);
+            let (address, tag) = (outbox.address(peer), Tag(header.tag));
             stage.tell(Detail::Frames, format_args!("{caller:?} to {address}: {:x} {body:x?}", header.tag));
-            let latest = self.queues.get(&(caller, address)).copied();
+            let latest = self.queues.get(&(caller, peer)).copied();
             // A flush must never vouch for a WRITE that was lost with its link.
             let lost_write = latest.filter(|&id| self.links[id].is_broken && self.links[id].unflushed);
-            if header.kind == Header::REQUEST && (lost_write.is_some() || failing.contains(&address)) {
+            if header.kind == Header::REQUEST && (lost_write.is_some() || failing.contains(&peer)) {
                 lost_write.into_iter().for_each(|id| self.links[id].unflushed = false);
-                failing.push(address);
+                failing.push(peer);
                 stage
                     .give(caller, Input::Answer(tag, Err(Fault::Broken(format!("{address}: lost a WRITE")))));
                 continue;
@@ -79,6 +80,7 @@ impl Network {
             let id = latest
                 .filter(|&id| !self.links[id].is_broken)
                 .unwrap_or_else(|| self.open(caller, address, latest));
+            self.queues.insert((caller, peer), id);
             self.post(stage, id, header, body);
         }
         outbox.clear();
@@ -88,9 +90,7 @@ impl Network {
         let mut predecessors =
             broken.map_or(Vec::new(), |id| [&self.links[id].predecessors[..], &[id]].concat());
         predecessors.retain(|&id| self.links[id].may_land());
-        let id = self.links.add(Link::new(caller, address, predecessors));
-        self.queues.insert((caller, address), id);
-        id
+        self.links.add(Link::new(caller, address, predecessors))
     }
 
     fn post(&mut self, stage: &mut Stage, id: LinkId, header: Header, body: &[u64]) {
