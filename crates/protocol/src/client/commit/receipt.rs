@@ -24,6 +24,10 @@ const PAUSE_MAX: Duration = Duration::from_millis(10);
 /// How many looks there are in a usual wait: at the sequencer, and at the neighbour.
 const LOOKS_PER_WAIT: u32 = 3;
 const NEARBY_LOOKS_PER_WAIT: u32 = 10;
+/// When the neighbour has been first with the news so often in a row, cuts are following each other with no
+/// gap, and the sequencer is left alone. Only it knows of the last cut before a lull, so not for long.
+const NEARBY_FIRSTS_TO_RELY_ON: u8 = 4;
+const USUAL_WAITS_RELYING: u32 = 2;
 
 /// The part of a tag, for the three kinds of request.
 const TELL: usize = 0;
@@ -49,6 +53,7 @@ pub struct Receipts {
     next_look: Time,
     looking_nearby: bool,
     looked_nearby: Time,
+    nearby_firsts: u8,
     /// Since when it has been waiting without news.
     waiting_since: Time,
     /// How long it usually does.
@@ -75,11 +80,13 @@ impl Receipts {
             (LOOK, [closed, verdicts_issued, verdicts @ ..]) => {
                 verdicts.iter().for_each(|&word| queues.take_verdict(shared, Verdict::from_word(word)));
                 self.verdicts_taken += verdicts.len() as u64;
+                self.nearby_firsts = if *closed > self.closed.0 { 0 } else { self.nearby_firsts };
                 self.learn(shared.now, BatchNumber(*closed), *verdicts_issued);
                 self.looking = false;
                 self.plan_look(shared.now);
             }
             (LOOK_NEARBY, &[closed]) => {
+                self.nearby_firsts = self.nearby_firsts.saturating_add(u8::from(closed > self.closed.0));
                 self.learn(shared.now, BatchNumber(closed), self.verdicts_issued);
                 self.looking_nearby = false;
             }
@@ -160,7 +167,7 @@ impl Receipts {
         if let Some(neighbour) = view.neighbour.filter(|_| is_waiting) {
             self.look_nearby(shared, neighbour, outbox, key, stay.seat);
         }
-        if is_waiting || forwarded {
+        if forwarded || (is_waiting && !self.relies_on_neighbour(shared)) {
             self.look(shared, view.sequencer(), outbox, key, stay.seat);
         }
         let has_begun = (self.looking || self.looking_nearby) && self.announced_wait < self.ready;
@@ -168,6 +175,11 @@ impl Receipts {
             self.announced_wait = self.ready;
             CommitStep::Wait
         })
+    }
+
+    fn relies_on_neighbour(&self, shared: &mut Shared) -> bool {
+        self.nearby_firsts >= NEARBY_FIRSTS_TO_RELY_ON
+            && !shared.is_due(self.waiting_since + USUAL_WAITS_RELYING * self.usual_wait)
     }
 
     fn look(&mut self, shared: &mut Shared, sequencer: Peer, outbox: &mut Outbox, key: Key, seat: Seat) {
