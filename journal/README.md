@@ -22,6 +22,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [overload.md](overload.md): telling the host from the store at twice the load, and keeping a backlog before the reads.
 - [many-machines.md](many-machines.md): the runs on separate machines.
 - [slow-machines.md](slow-machines.md): why the slowest machine set the pace, and how fewer messages gave it slack.
+- [cuts.md](cuts.md): half the messages for a cut, receipts from the same machine, and why cuts do not overlap.
 - [louvain.md](louvain.md): Louvain on the store, against sequential Louvain and plain memory.
 
 **Evidence**
