@@ -16,7 +16,7 @@ wall was the sequencer's machine.
 | the cut goes out, is applied, and that is reported | one cut | the same |
 | the writer hears of it | a pause of up to 10 ms, the wait for a sweep, and a round trip | one way, and a pause of about 2 ms |
 | messages at the sequencer for each cut and member | 4: a WRITE each way, each with its answer | 2 |
-| looks at the sequencer under load | up to 3 for each writer and wait | only for verdicts, or when news is late |
+| looks at the sequencer under load | up to 3 for each writer and wait | only for verdicts, when news is late, and in every eighth wait |
 
 A cut's body is a few bytes for each writer, and was left alone.
 
@@ -44,6 +44,9 @@ Medians of three runs. In all rows but the first, every request to a worker's ow
 - **Calls** have no key, so the node checks the epoch and cluster itself (R10). The region for cuts and the members' words on the board went.
 - **Receipts from the neighbour** need no message: a cut is made only when the last has closed, so its coming says so. The looks cost
   2.2 cores over the 64 workers. Leaving the sequencer alone gave 1.0 of that back, and no time, since those looks had ridden in the sweeps.
+- **Leaving the sequencer wholly alone was a trap.** After a spell of slow cuts, a lone writer went on getting each receipt from the idle cut
+  100 ms later, which kept its usual wait long. In a story with a scripted cluster, 40 commits of 40 took 108 ms. So every eighth wait asks both.
+  The tables here were measured before that.
 - **Overlapping cuts lost.** We had expected 10 to 15 ms. A trial started a second cut when the first was half way through its usual time. That
   can save only a quarter of a cut, it loads the sequencer, and reads were slower, probably because more nodes are ahead of `closed`. It would also have
   needed Settle to carry two cuts, and a new argument for when a rebuilt replica is complete. It may yet pay where cuts are much longer than 11 ms.
@@ -72,4 +75,4 @@ Of the 75 ms that are left, by arithmetic about 20 lie between the ready line an
 
 The models are unchanged. They let a writer be told as soon as its cut has closed, and a node's receipt comes later than that. They let
 a node take a cut whenever it is in that epoch, and a call is taken only then. With a node made to give receipts as soon as it had applied a cut,
-152 of 300 simulator seeds failed, so the simulator does watch the new path. `crates/protocol/tests/stories/node.rs` has a story for each change.
+152 of 300 simulator seeds failed, so the simulator does watch the new path. `crates/protocol/tests/stories/` has a story for each change.

@@ -35,7 +35,11 @@ pub struct Client {
 
 impl Client {
     pub fn connect(map: Arc<Map>) -> Client {
-        let (session, outbox) = (Session::new(0), Outbox::default());
+        Client::connect_with(Session::new(0), map)
+    }
+
+    fn connect_with(session: Session, map: Arc<Map>) -> Client {
+        let outbox = Outbox::default();
         let mut client = Client {
             session,
             outbox,
@@ -311,6 +315,43 @@ fn a_writer_that_loses_its_link_while_it_waits_for_the_sequencer_keeps_its_seat(
     client.run(20);
     assert!(client.requested.len() >= 2, "it tells and looks again");
     assert_eq!(client.session.counters().evictions, 0);
+}
+
+/// How many milliseconds a commit takes, if its receipt can be had so long after its ready line, and
+/// whether the writer looks at the sequencer meanwhile.
+fn time_commit(client: &mut Client, at_sequencer: u32, at_neighbour: u32) -> (u32, bool) {
+    client.update(1);
+    let (mut ready, mut asks_sequencer) = (None, false);
+    let is_over = |&now: &u32| {
+        client.run_with(1, |verb| match verb.action {
+            Action::Write { items: &[offset, _, batch, ..], .. } if offset == board::ready(SEAT) => {
+                ready = ready.filter(|&(known, _)| known == batch).or(Some((batch, now)));
+                Vec::new()
+            }
+            Action::Read { offsets, words } if offsets == [board::receipt(SEAT)] => {
+                let (batch, since) = ready.expect("it looks only when it waits");
+                // Only the sequencer is asked for the count of verdicts too.
+                asks_sequencer |= words == 2;
+                let delay = if words == 1 { at_neighbour } else { at_sequencer };
+                [batch - u64::from(now < since + delay), 0][..words].to_vec()
+            }
+            action => vec![0; action.answer_words()],
+        });
+        client.session.next_done().is_some()
+    };
+    ((0..1000).find(is_over).expect("it commits"), asks_sequencer)
+}
+
+#[test]
+fn a_writer_that_came_to_rely_on_its_neighbour_does_not_go_on_waiting_for_idle_cuts() {
+    let mut client =
+        Client::connect_with(Session::new(0).on_machine(member(2).machine), map(1, &[1, 2, 3], 3));
+    // Under a heavy load cuts are slow, and the neighbour is first.
+    let loaded: Vec<_> = (0..41).map(|_| time_commit(&mut client, 200, 70)).collect();
+    assert!(loaded[33..].iter().filter(|(_, asks_sequencer)| *asks_sequencer).count() <= 1, "{loaded:?}");
+    // Then the writer is alone, and its neighbour learns of each cut only from the idle one that follows.
+    let alone: Vec<_> = (0..40).map(|_| time_commit(&mut client, 1, 100).0).collect();
+    assert!(alone[8..].iter().all(|&milliseconds| milliseconds < 20), "{alone:?}");
 }
 
 #[test]

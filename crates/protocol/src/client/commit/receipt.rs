@@ -26,8 +26,11 @@ const LOOKS_PER_WAIT: u32 = 3;
 const NEARBY_LOOKS_PER_WAIT: u32 = 10;
 /// When the neighbour has been first with the news so often in a row, cuts are following each other with no
 /// gap, and the sequencer is left alone. Only it knows of the last cut before a lull, so not for long.
-const NEARBY_FIRSTS_TO_RELY_ON: u8 = 4;
+const NEARBY_FIRSTS_TO_RELY_ON: u64 = 4;
 const USUAL_WAITS_RELYING: u32 = 2;
+/// A neighbour with no rival is always first, even if it only hears of each cut from the idle one that
+/// follows, and that wait then becomes the usual one. So in one wait of this many, both are asked.
+const WAITS_PER_CONTEST: u64 = 8;
 
 /// The part of a tag, for the three kinds of request.
 const TELL: usize = 0;
@@ -53,7 +56,7 @@ pub struct Receipts {
     next_look: Time,
     looking_nearby: bool,
     looked_nearby: Time,
-    nearby_firsts: u8,
+    nearby_firsts: u64,
     /// Since when it has been waiting without news.
     waiting_since: Time,
     /// How long it usually does.
@@ -86,7 +89,7 @@ impl Receipts {
                 self.plan_look(shared.now);
             }
             (LOOK_NEARBY, &[closed]) => {
-                self.nearby_firsts = self.nearby_firsts.saturating_add(u8::from(closed > self.closed.0));
+                self.nearby_firsts += u64::from(closed > self.closed.0);
                 self.learn(shared.now, BatchNumber(closed), self.verdicts_issued);
                 self.looking_nearby = false;
             }
@@ -179,6 +182,7 @@ impl Receipts {
 
     fn relies_on_neighbour(&self, shared: &mut Shared) -> bool {
         self.nearby_firsts >= NEARBY_FIRSTS_TO_RELY_ON
+            && !self.nearby_firsts.is_multiple_of(WAITS_PER_CONTEST)
             && !shared.is_due(self.waiting_since + USUAL_WAITS_RELYING * self.usual_wait)
     }
 
