@@ -56,8 +56,9 @@ fn start_node(index: usize) -> Option<(Node, Memory)> {
 
 impl Cluster {
     pub fn new(vandal: Vandal) -> Cluster {
-        let client = |seed| {
-            let mut session = Session::new(seed as u64);
+        let client = |seed: usize| {
+            // The first has no node on its machine, and so no second source of receipts.
+            let mut session = Session::new(seed as u64).on_machine((NODES - 2 * seed).to_string());
             session.introduce((0..NODES).map(address).collect());
             session
         };
@@ -187,9 +188,8 @@ impl Cluster {
                     let channel = if words[0] == IMAGES_MARKER { Channel::Images } else { Channel::Call };
                     if let Ok(Question::Apply { .. }) = message::decode(body) {
                         self.vandal.damage(Channel::Cut, body.len().min(10) as u64, &mut words);
-                    } else {
-                        self.vandal.damage_message(channel, &mut words);
                     }
+                    self.vandal.damage_message(channel, &mut words);
                     node.call(CallId(self.calls.len() as u64), &words);
                     self.calls.push((sender, tag));
                 }
