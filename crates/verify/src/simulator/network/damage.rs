@@ -1,9 +1,10 @@
 //! What faults do to links and to the frames on them.
 
 use super::Network;
-use super::link::{Homeward, Link, LinkId};
+use super::link::{Homeward, LinkId};
 use crate::simulator::diary::Detail;
 use crate::simulator::stage::{Health, ProcessId, Stage};
+use farline_fabric::Peer;
 use farline_protocol::Time;
 use std::time::Duration;
 
@@ -25,19 +26,19 @@ pub enum Farewell {
 
 impl Network {
     /// To be called behind every frame that is sent.
-    pub(super) fn reset_if_unsteady(&mut self, stage: &mut Stage, id: LinkId) {
+    pub(super) fn reset_if_unsteady(&mut self, stage: &mut Stage, id: LinkId, peer: Peer) {
         if self.flapping > 0 && stage.dice.one_in(FLAPPING_RESET_ONE_IN) {
             self.reset(stage, id);
         } else if self.fraying > 0 {
-            self.fray(stage, id);
+            self.fray(stage, id, peer);
         }
     }
 
     /// A burst makes a writer join again while an earlier batch is on its way into a cut (R8). And the agent
     /// sits on what it had taken for so long that the writer has come round to that place in its inbox (R1).
-    fn fray(&mut self, stage: &mut Stage, id: LinkId) {
-        let Link { caller, address, .. } = self.links[id];
-        let resets_left = self.bursts.entry((caller, address)).or_default();
+    fn fray(&mut self, stage: &mut Stage, id: LinkId, peer: Peer) {
+        let caller = self.links[id].caller;
+        let resets_left = self.bursts.entry((caller, peer)).or_default();
         if *resets_left == 0 && stage[caller].is_worker() && stage.dice.one_in(FRAYING_BURST_ONE_IN) {
             *resets_left = stage.dice.u32(1..=BURST_RESETS_MAX);
         }

@@ -42,7 +42,7 @@ pub struct Network {
     /// How many faults reset the workers' links in bursts.
     pub fraying: usize,
     /// The resets that are left of each queue's burst.
-    bursts: HashMap<(ProcessId, SocketAddr), u32>,
+    bursts: HashMap<(ProcessId, Peer), u32>,
     links: Links,
     /// The latest link of each queue.
     queues: HashMap<(ProcessId, Peer), LinkId>,
@@ -82,6 +82,7 @@ impl Network {
                 .unwrap_or_else(|| self.open(caller, address, latest));
             self.queues.insert((caller, peer), id);
             self.post(stage, id, header, body);
+            self.reset_if_unsteady(stage, id, peer);
         }
         outbox.clear();
     }
@@ -118,7 +119,6 @@ impl Network {
             stage.schedule(arrival, Event::Link(LinkEvent::Outward(id)));
         }
         link.outward.push_back((arrival, frame));
-        self.reset_if_unsteady(stage, id);
     }
 
     pub fn answer_call(&mut self, stage: &mut Stage, call: CallId, answer: Vec<u64>) {
