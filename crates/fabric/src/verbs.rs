@@ -37,6 +37,11 @@ pub struct Peer(pub u16);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Tag(pub u64);
 
+impl Tag {
+    /// Marks a small request that much else waits for, so that a relay holds it only briefly.
+    pub const PRESSING: u64 = 1 << 63;
+}
+
 /// Why a request or call got no answer.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Fault {

@@ -19,6 +19,7 @@ pub fn tag(purpose: u8, serial: u32, part: usize) -> Tag {
 }
 
 pub fn label(Tag(tag): Tag) -> Label {
+    let tag = tag & !Tag::PRESSING;
     Label { purpose: (tag >> 56) as u8, serial: (tag >> 24) as u32, part: (tag & 0xFF_FFFF) as usize }
 }
 

@@ -11,11 +11,11 @@ use crate::connection::Connection;
 use crate::frame::{self, QueueName};
 use crate::handshake::Purpose;
 use crate::link::{Link, WATCH_INTERVAL, broken};
-use crate::verbs::Header;
+use crate::verbs::{Header, Tag};
 use crate::waker::{Mailbox, Readiness, lock, wait_for};
 use crate::{AgentCounters, Fault, Secret};
 use foldhash::HashMap;
-use pacing::{AMPLE_BYTES, ANSWER_WRITES_PER_SECOND, Pacer, UPLINK_WRITES_PER_SECOND};
+use pacing::{AMPLE_BYTES, ANSWER_WRITES_PER_SECOND, PRESSING_GAP, Pacer, UPLINK_WRITES_PER_SECOND};
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::net::SocketAddr;
@@ -62,6 +62,9 @@ struct Uplink {
     askers: VecDeque<ClientId>,
     /// The queue that the last request belonged to.
     queue: Option<QueueName>,
+    /// Whether a pressing request is among those not yet written.
+    is_pressing: bool,
+    written: Instant,
 }
 
 impl Relay {
@@ -134,9 +137,12 @@ impl Relay {
         let now = Instant::now();
         let (delay, mut writes) = (self.uplink_pacer.delay(now), 0);
         let mut timeout = if self.uplinks.open.is_empty() { Duration::MAX } else { WATCH_INTERVAL };
-        for Uplink { link, .. } in self.uplinks.open.values_mut().filter(|uplink| uplink.link.can_send()) {
-            if delay.is_zero() || link.outbound().unsent_bytes() >= AMPLE_BYTES {
-                link.send();
+        for uplink in self.uplinks.open.values_mut().filter(|uplink| uplink.link.can_send()) {
+            let gap_left = (uplink.written + PRESSING_GAP).saturating_duration_since(now);
+            let delay = if uplink.is_pressing { delay.min(gap_left) } else { delay };
+            if delay.is_zero() || uplink.link.outbound().unsent_bytes() >= AMPLE_BYTES {
+                uplink.link.send();
+                (uplink.is_pressing, uplink.written) = (false, now);
                 writes += 1;
             } else {
                 timeout = timeout.min(delay);
@@ -238,7 +244,8 @@ impl Uplinks {
                 let opened = Link::open(address, &self.secret, Purpose::Serve);
                 let mut link = opened.map_err(|fault| self.failed.push((address, fault))).ok()?;
                 link.outbound().packs = true;
-                Some(entry.insert(Uplink { link, askers: VecDeque::new(), queue: None }))
+                let (askers, written) = (VecDeque::new(), Instant::now());
+                Some(entry.insert(Uplink { link, askers, queue: None, is_pressing: false, written }))
             }
         }
     }
@@ -251,6 +258,7 @@ impl Uplink {
         }
         self.link.outbound().push(header, body);
         self.askers.push_back(asker);
+        self.is_pressing |= header.tag & Tag::PRESSING != 0;
     }
 
     /// Passes answers back. An error breaks the uplink.

@@ -11,6 +11,8 @@ use std::time::{Duration, Instant};
 pub const UPLINK_WRITES_PER_SECOND: u32 = 3_500;
 /// For all local endpoints together. An endpoint's last outstanding answer never waits.
 pub const ANSWER_WRITES_PER_SECOND: u32 = 3_000;
+/// An uplink with a pressing request is written between sweeps, but at most this often.
+pub const PRESSING_GAP: Duration = Duration::from_millis(7);
 /// With this much waiting for a socket, gathering more would save nothing.
 pub const AMPLE_BYTES: usize = 256 << 10;
 /// How far a relay that has been quiet may run ahead of its budget: two rounds to 64 machines.

@@ -12,7 +12,7 @@ use crate::inbox::Stay;
 use crate::layout::{self, BOARD, FORWARDED_MAX, VERDICTS, board};
 use crate::parcel::Verdict;
 use crate::{Time, tags};
-use farline_fabric::{Key, Outbox, Peer};
+use farline_fabric::{Key, Outbox, Peer, Tag};
 use std::time::Duration;
 
 /// How often a writer with work under way shows that it is alive.
@@ -148,8 +148,9 @@ impl Receipts {
         if newly_ready || is_due {
             (self.told, self.next_pulse, self.pulse) =
                 ((self.ready, self.verdicts_taken), now + PULSE_INTERVAL, self.pulse + 1);
+            let Tag(tag) = tags::tag(purpose::RECEIPT, self.serial, TELL);
             outbox
-                .request(view.sequencer(), key, tags::tag(purpose::RECEIPT, self.serial, TELL))
+                .request(view.sequencer(), key, Tag(if newly_ready { tag | Tag::PRESSING } else { tag }))
                 .write(
                     BOARD,
                     board::ready(stay.seat),
