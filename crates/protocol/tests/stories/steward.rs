@@ -176,19 +176,46 @@ fn a_member_that_has_paused_once_does_not_go_with_one_that_is_too_slow() {
 }
 
 #[test]
-fn in_a_cluster_of_forty_the_later_members_claim_one_by_one() {
+fn in_a_cluster_of_64_the_later_members_claim_one_by_one_and_the_last_still_in_time() {
+    // Nobody before it claims, as when they cannot reach the register.
     let claims_at_ms = |rank| {
-        let mut members: Vec<_> = (20..59).collect();
+        let mut members: Vec<_> = (20..83).collect();
         members.insert(rank, ME);
         let claim = first_claim(&members, &[], |number, _, reply| match number {
-            58 => reply.after_ms = 10_000,
-            _ => reply.condition.suspects = ids(&[58]),
+            82 => reply.after_ms = 10_000,
+            _ => reply.condition.suspects = ids(&[82]),
         });
-        claim.map(|claim| claim.at_ms)
+        claim.expect("it claims").at_ms
     };
-    let [first, fifth, ninth] = [0, 4, 8].map(|rank| claims_at_ms(rank).expect("it claims"));
-    assert!(fifth >= first + 900 && ninth >= fifth + 900, "{first}, {fifth}, {ninth}");
-    assert_eq!(claims_at_ms(38), None);
+    let [first, fifth, ninth, last] = [0, 4, 8, 62].map(claims_at_ms);
+    assert!(
+        fifth >= first + 900 && ninth >= fifth + 50 && last >= ninth + 900,
+        "{first}, {fifth}, {ninth}, {last}"
+    );
+    // The others took 1.5 s to suspect the member, and updates need time to start again.
+    assert!(last < 2500, "{last}");
+}
+
+#[test]
+fn the_last_of_64_members_keeps_looking_at_the_register_while_no_map_can_follow() {
+    let members: Vec<_> = (20..83).chain([ME]).collect();
+    let opened = Some(Map::clone(&map(EPOCH.0, &members, 3)));
+    let registered = Registered { claimed: EPOCH, opened, ..Registered::default() };
+    let (mut node, mut outbox) =
+        (Node::new(member(ME), Settings::default(), Memory::default()), Outbox::default());
+    let mut last_look_ms = 0;
+    // No probe is answered. Only the register can say that it has been dropped, or that a restore has begun.
+    for now_ms in (0..20_000).step_by(5) {
+        node.drive(Time::from_millis(now_ms), &mut outbox).expect("the node goes on");
+        outbox.clear();
+        while let Some(effect) = node.next_effect() {
+            if let Effect::ReadRegister = effect {
+                last_look_ms = now_ms;
+                node.register_holds(Some(registered.clone()));
+            }
+        }
+        assert!(now_ms < last_look_ms + 3500, "it has not looked since {last_look_ms} ms");
+    }
 }
 
 #[test]

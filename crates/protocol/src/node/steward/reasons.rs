@@ -17,6 +17,8 @@ const GATHERING: Duration = Duration::from_millis(120);
 /// Each node lets those before it, and those that can keep more members, claim first.
 const TURN: Duration = Duration::from_millis(250);
 const TURNS_MAX: u32 = 4;
+/// The turn of each later member of a large cluster. Those before it may all be out of the register's reach.
+const SHORT_TURN: Duration = Duration::from_millis(20);
 /// A side that could take no updates gives the others this long to claim.
 const MINORITY_DELAY: Duration = Duration::from_millis(1500);
 /// Among the thousands of links of a large cluster, one stalls for a second or two every few minutes.
@@ -46,7 +48,7 @@ fn claim_delay(watch: &Watch, members: &[Member], me: NodeId) -> Duration {
 /// In a large cluster, all but the first few members leave the register to those for a while.
 fn holding_back(map: &Map, members: &[Member], me: NodeId) -> Duration {
     let rank = members.iter().position(|member| member.id == me).filter(|_| map.members.len() > UNPACED_MAX);
-    TURN * (rank.unwrap_or(0) as u32).saturating_sub(TURNS_MAX)
+    SHORT_TURN * (rank.unwrap_or(0) as u32).saturating_sub(TURNS_MAX)
 }
 
 impl Steward {
@@ -98,7 +100,7 @@ impl Steward {
             }
         }
         if self.claim.is_none() && shared.now >= since + GATHERING / 2 + held_back {
-            self.look(shared, LOOK_INTERVAL + 4 * held_back);
+            self.look(shared, LOOK_INTERVAL + 2 * held_back);
         }
     }
 
