@@ -191,7 +191,7 @@ The longest stalls are of these kinds.
 - A link between two of only three nodes stalls. One is dropped, and can be taken back only when the link breaks: 3.7 to 4 s.
 - Two members are slow, and one is dropped while the other is kept, or one is kept for want of a third machine: up to
   4.85 s, and **this can pass 5 s**. While a slow member is kept, applicants do not pass their probation, so none replaces it.
-- A client's link stalls, lets one answer through, and stalls again. It is given up only after 3 s of silence. The simulator
+- A client's link stalls, lets one answer through, and stalls again. It is given up only after 3 s of silence (since cut to 2.5 s). The simulator
   dates both stalls from when it ordered them, and so has seen 4.97 s (seed 10565).
 
 ## Sweeps

@@ -8,8 +8,8 @@ use std::process::ExitCode;
 /// Runs farline's state machines through simulated faults, and checks every promise.
 #[derive(Parser)]
 struct Arguments {
-    /// The first seed. From 1000000000 the clusters are large, from 2000000000 their nodes are sluggish, and
-    /// from 3000000000 the faults aim at rare races.
+    /// The first seed. From 1000000000 the clusters are large, from 2000000000 their nodes are sluggish,
+    /// from 2100000000 several at once, and from 3000000000 the faults aim at rare races.
     seed: u64,
     /// How many seeds to run.
     #[arg(long, default_value_t = 1)]
