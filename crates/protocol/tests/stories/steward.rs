@@ -163,6 +163,20 @@ fn a_member_that_has_just_become_slow_goes_with_one_that_is_too_slow_only_if_it_
 }
 
 #[test]
+fn a_member_that_is_only_a_little_slow_goes_along_too_unless_many_are() {
+    for (a_little_slow, kept_count) in [(&[3][..], 7), (&[3, 4, 5], 8)] {
+        let claim = first_claim(&[ME, 1, 2, 3, 4, 5, 6, 7, 8], &[], |number, now_ms, reply| {
+            if number == 2 {
+                (reply.after_ms, reply.condition.is_slow) = (280, true);
+            } else if a_little_slow.contains(&number) && now_ms >= 1300 {
+                (reply.after_ms, reply.condition.is_slow) = (126, true);
+            }
+        });
+        assert_eq!(claim.expect("it claims").asked.len(), kept_count);
+    }
+}
+
+#[test]
 fn a_member_that_has_paused_once_does_not_go_with_one_that_is_too_slow() {
     let claim = first_claim(&[ME, 1, 2, 3, 4], &[], |number, now_ms, reply| {
         reply.condition.is_slow = number == 2 || (number == 3 && now_ms >= 700);

@@ -50,7 +50,7 @@ struct Watched {
     /// For how long they have been failing.
     refused: Option<Duration>,
     lag: Duration,
-    /// How many probes have been late since it last had no lag. One is a pause, and not slowness.
+    /// How many probes have been late since it last had no lag.
     late_probes: u32,
     /// Whether the others are on enough machines to take updates.
     is_surplus: bool,
@@ -67,6 +67,11 @@ impl Watched {
 
     fn is_prompt(&self) -> bool {
         self.lag < PROMPT_LAG_LIMIT
+    }
+
+    /// One late probe is a pause, and not slowness.
+    fn keeps_being_late(&self) -> bool {
+        self.late_probes > 1
     }
 
     fn admits_slowness(&self) -> bool {

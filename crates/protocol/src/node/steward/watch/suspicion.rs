@@ -8,7 +8,7 @@ use crate::map::{COPIES, Member};
 use crate::node::steward::machines;
 use std::time::Duration;
 
-/// If more members than this are not prompt, they have some cause in common, and each is judged alone.
+/// If more members than this are late, they have some cause in common, and each is judged alone.
 const DROPPED_TOGETHER_MAX: usize = 3;
 /// One spell of silence adds no more than this, so that a member which comes back is not taken for slow.
 const LAG_OF_ONE_SILENCE_MAX: Duration = Duration::from_secs(1);
@@ -70,12 +70,13 @@ impl Watch {
         let must_go =
             |watched: &Watched| watched.lag >= LAG_LIMIT && (most_are_prompt || is_replaceable(watched));
         // Each change of map starts the updates again, so slow members leave together if they can.
-        let others_go_along = late <= DROPPED_TOGETHER_MAX
+        let stragglers =
+            self.members.iter().filter(|watched| !watched.is_prompt() || watched.keeps_being_late());
+        let others_go_along = stragglers.count() <= DROPPED_TOGETHER_MAX
             && self.members.iter().any(|watched| must_go(watched) && !watched.is_gone());
         let mut kept: Vec<_> = self.members.iter().map(|watched| !watched.is_gone()).collect();
         for (index, (watched, member)) in self.members.iter_mut().zip(&self.map.members).enumerate() {
-            let goes_along =
-                others_go_along && watched.late_probes > 1 && !watched.is_prompt() && is_replaceable(watched);
+            let goes_along = others_go_along && watched.keeps_being_late() && is_replaceable(watched);
             // A slow member with the last copy of a shard must stay.
             let is_too_slow = (must_go(watched) || goes_along) && is_spare(&self.map, &kept, index);
             let suspected = member.id != me && (watched.is_gone() || is_too_slow);
