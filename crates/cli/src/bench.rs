@@ -3,6 +3,7 @@
 use std::num::NonZero;
 use std::time::Duration;
 
+use anstream::println;
 use anyhow::{Result, ensure};
 use farline_workloads::bench::{self, Plant, Settings, Workload};
 use farline_workloads::workers::Launcher;

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anstream::println;
 use anyhow::{Context, Result, bail, ensure};
 use clap::value_parser;
 use farline_chaos::{Burst, Settings};

@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use anstream::println;
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use farline::Checkpoint;

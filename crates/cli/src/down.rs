@@ -1,5 +1,6 @@
 //! `farline down`: stops a cluster on this machine and removes its files, but not its checkpoints unasked.
 
+use anstream::println;
 use anyhow::Result;
 use farline_node::local::ClusterDirectory;
 

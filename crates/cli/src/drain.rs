@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use anstream::println;
 use anyhow::{Result, ensure};
 
 use crate::arguments::resolve;

@@ -9,6 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use anstream::println;
 use anyhow::{Context, Result, ensure};
 use farline::{Client, Options, Table};
 use farline_workloads::interruption;

@@ -2,6 +2,7 @@
 //!
 //! The file is read twice, first only to check it. So a fault in its last line changes nothing.
 
+use anstream::println;
 use anyhow::{Context, Result, anyhow, ensure};
 use farline::Error;
 

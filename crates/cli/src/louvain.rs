@@ -5,6 +5,7 @@ use std::io::BufWriter;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
+use anstream::println;
 use anyhow::{Context, Result, ensure};
 use farline_workloads::interruption;
 use farline_workloads::louvain::{self, Options, Planted, Source, Summary};

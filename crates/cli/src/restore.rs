@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
+use anstream::println;
 use anyhow::Result;
 use farline::{Client, Restore};
 use farline_node::local::ClusterDirectory;

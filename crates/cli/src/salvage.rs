@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
+use anstream::println;
 use anyhow::{Context, Result};
 use farline::{Client, Shortfall, StrandedShard};
 use serde::Serialize;

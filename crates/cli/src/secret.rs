@@ -1,5 +1,6 @@
 //! `farline secret`: makes the secret of a cluster whose nodes are started by hand.
 
+use anstream::println;
 use anyhow::Result;
 use farline_node::local::ClusterDirectory;
 use farline_register::ClusterName;

@@ -1,5 +1,6 @@
 //! `farline up`: starts a cluster of separate processes on this machine, and leaves it running.
 
+use anstream::println;
 use anyhow::Result;
 use farline_node::local::{ClusterDirectory, LocalCluster, Plan};
 

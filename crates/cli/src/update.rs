@@ -2,6 +2,7 @@
 
 use std::process::ExitCode;
 
+use anstream::println;
 use anyhow::{Context, Result};
 use farline::{Comparison, Field, Outcome, Table, Untyped, Update};
 

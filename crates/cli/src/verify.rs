@@ -1,5 +1,6 @@
 //! `farline verify`: compares all replicas at one committed state, and fails if any differ.
 
+use anstream::println;
 use anyhow::{Result, ensure};
 use farline::Verification;
 
