@@ -13,6 +13,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [older-versions.md](older-versions.md): two rings and a horizon, so that a reader never waits.
 - [hot-conditions.md](hot-conditions.md): back-off, turns and a combiner, raced on contended locks.
 - [failover.md](failover.md): the choices in failover that the model leaves open, or that were changed.
+- [slow-members.md](slow-members.md): telling a slow half from a busy whole.
 - [salvage.md](salvage.md): going on without a shard's last whole replica, and what a partial one has right.
 - [checkpoints.md](checkpoints.md): holding a state still while updates go on, and restoring it.
 
@@ -20,7 +21,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 
 - [one-machine-speed.md](one-machine-speed.md): the work on speed on one machine.
 - [overload.md](overload.md): telling the host from the store at twice the load, and keeping a backlog before the reads.
-- [many-machines.md](many-machines.md): the runs on separate machines.
+- [many-machines.md](many-machines.md): the runs on separate machines, and the walls at 256.
 - [slow-machines.md](slow-machines.md): why the slowest machine set the pace, and how fewer messages gave it slack.
 - [cuts.md](cuts.md): half the messages for a cut, receipts from the same machine, and why cuts do not overlap.
 - [louvain.md](louvain.md): Louvain on the store, against sequential Louvain and plain memory.

@@ -3,9 +3,10 @@
 **The problem.** On 64 machines a move took 92 ms at the median and 197 at the 99th percentile, against a bound of 200. On 128 the
 wall was the sequencer's machine.
 
-**What was chosen.** A cut is a call, answered when it has been applied. A writer reads its receipt on its own machine. Cuts still do not overlap.
+**What was chosen.** A cut is a call, answered when it has been applied. A writer reads its receipt on its own machine. A ready line does not wait for the relay's sweep.
+Cuts still do not overlap.
 
-**Every figure here is from one computer.** None of this has run on separate machines yet.
+The figures are from one computer, but for [the race on 64 machines](#on-64-machines).
 
 ## Counting
 
@@ -70,6 +71,26 @@ Four runs of each, in turn, on a host that became very busy. They are listed by 
 
 Any other machine handled about 4,100 messages a second. On one machine the ranges overlap, so these runs show neither a gain nor a cost.
 Of the 75 ms that are left, by arithmetic about 20 lie between the ready line and the receipt. The rest is three sweeps.
+
+## On 64 machines
+
+8 cores each, 128 M records, 6.55 M moves a second offered, 12 s a run, in the order A B C C B A. The last two came ten minutes later.
+C also lets a ready line leave between sweeps, at most once in 7 ms.
+
+| | move p50/p99 ms | read p50/p99 ms | a cut, ms |
+| --- | --- | --- | --- |
+| A, before (a705c0d) | 172 / 333, 155 / 317 | 49 / 129, 59 / 562 | 27, 26 |
+| B, calls and the neighbour (25f3d01) | 109 / 254, 157 / 323 | 45 / 109, 64 / 583 | 20, 28 |
+| **C** (647c607) | **101 / 235, 98 / 197** | 43 / 292, 41 / 95 | 21, 21 |
+| later: the code of the earlier five-minute runs (128d84c) | 157 / 321 | 60 / 373 | 26 |
+| later: C | 133 / 283 | 62 / 164 | 27 |
+
+All three runs of C beat all three of the older code, by 15 to 43% at the median. B's two runs differ more than B does from either, so they do not say which
+change did it. C's workers and nodes take 10 to 20% more CPU.
+
+These machines were worse than the earlier ones: five lost a core or more to their hosts. Over five minutes one lost 3.3 of its 8, and
+[the bounds were missed](../docs/performance.md#64-machines-of-8-cores-moves). Cuts then took 38 ms, and that machine's own workers fell ever further behind.
+It answered its probes in time, so it was kept. What would help is to give such a node fewer shards, or to drop it for slow cuts as well as for slow probes.
 
 ## Is it still safe?
 

@@ -39,7 +39,7 @@ memory. This was caught on paper.
 | --- | --- | --- |
 | links refused | 250 ms | Only a dead process refuses. A reset link is reopened well within this. |
 | a probe unanswered | 1.5 s | A pause, a cut or a dead machine look the same. It leaves 3.5 s of the promise. |
-| probes slower than 100 ms, added up | 1.5 s | A node that answers each probe in a second would never be silent, yet a commit through it takes six. It counts only while most others are prompt. |
+| probes slower than 100 ms, added up | 1.5 s | A node that answers each probe in a second would never be silent, yet a commit through it takes six. It counts only while most others are prompt, or [the node admits it](slow-members.md). |
 
 A member has 150 ms instead while it is being sent shards or takes a checkpoint, unless it lagged before, and when
 there would be too few machines without it. [The simulator](simulator.md#slow-members) chose the 100 ms. In two long runs

@@ -104,10 +104,26 @@ the rate is the work in flight divided by 70 ms until the tunnels fill. The node
 What to try next, for the tail: keep a dropped node's records when it comes back within seconds and send it only
 what changed, instead of 12 GB; and send a request round a stalled link through a third machine.
 
+## 256 machines
+
+256 of one core each, with etcd on the same machines. We expected the sequencer's cuts to be the wall, as [on 128](../docs/performance.md#128-small-machines).
+**No move was ever measured.** Four other walls came first, all of them in traffic that we had thought of as rare.
+
+| wall | how it showed | what was done |
+| --- | --- | --- |
+| Founding. Every founder retried its swap at once, and read the register 20 times a second. | No map in 70 s, and etcd silent. A first, milder pacing gave none in 50 s. | Founders spread out, and are told of the map. 15 to 20 s, in three tries. |
+| After one member lagged, all 256 read the register, of 236 KB, five times a second. | etcd's machine had no idle time, and no map followed. | Later members hold back. With that, and seven members of etcd, maps opened. |
+| The sequencer sent the whole map with every answer to a client. | Its machine had no idle time and sent 43 MB/s, all that its network gave. The median sent 0.3. Links broke, writers joined again, and the seats ran out. | A client that has the map is not sent it. On 96 local nodes, 49 MB became 2.6. **Not tried on 256.** |
+| Every node probes every other. | With no load, a machine sent 2,400 packets a second and had half its core left. As the benchmark set up, 18 nodes were dropped. | Nothing. It needs probes of a few neighbours. |
+
+The third was measured in a build with the probes and timeouts relaxed, so that nobody was dropped. It would not get past setting up either.
+
+Holding back was first 250 ms a rank. A reviewer showed that with 40 nodes a restore then timed out, so it is 20 ms, which spares etcd less and has not run on 256.
+Also left: a join whose answer is lost keeps a seat for at least six cuts, and a new table or map still sends every client the whole map at once.
+
 ## 1,000 machines, on paper
 
-A run on 256 machines was prepared, and so many were not to be had. A [later one on 128](../docs/performance.md#128-small-machines) met the wall at the
-sequencer's machine. The rest is arithmetic, and hopeful: 3,500 writes a second have since proved better than the 8,000 that it assumes.
+This is arithmetic, and hopeful: 3,500 writes a second have since proved better than the 8,000 that it assumes.
 
 Each machine can afford about 8,000 writes a second, and at the target rate carries 94,000 moves a second.
 

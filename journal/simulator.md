@@ -6,7 +6,7 @@
     cargo run --release -p farline-verify -- 828 --show faults    one seed; also `operations` or `frames`
 
 Ordinary seeds have 3 to 10 nodes. The billion from 1,000,000,000 have [large clusters](#large-clusters), the next have
-[slow members](#slow-members), and the next aim at [rare races](#racing-seeds). The suite runs fixed and new seeds of all four kinds.
+[slow members](#slow-members) ([several at once](slow-members.md) from 2,100,000,000), and the next aim at [rare races](#racing-seeds). The suite runs fixed and new seeds of all five kinds.
 
 ## Deciding strict serializability
 
@@ -187,10 +187,9 @@ Seeds 0 to 599 gave the same counts and the same longest stall both ways.
 
 The longest stalls are of these kinds.
 
-- Fewer than three machines are left. They wait 1.5 s longer before they claim, so reads stall for 3.4 to 4.3 s.
+- Fewer than three machines are left. They wait 1.5 s longer before they claim, so reads stall for up to 4.3 s.
 - A link between two of only three nodes stalls. One is dropped, and can be taken back only when the link breaks: 3.7 to 4 s.
-- Two members are slow, and one is dropped while the other is kept, or one is kept for want of a third machine: up to
-  4.85 s, and **this can pass 5 s**. While a slow member is kept, applicants do not pass their probation, so none replaces it.
+- A slow member meets a further fault: up to 4.7 s. [This used to pass 5 s](slow-members.md).
 - A client's link stalls, lets one answer through, and stalls again. It is given up only after 3 s of silence (since cut to 2.5 s). The simulator
   dates both stalls from when it ordered them, and so has seen 4.97 s (seed 10565).
 
@@ -235,7 +234,7 @@ Then, with the fixes for slow members and large clusters. Every seed was new, an
 Only the last row ran with all those fixes. With slow members, expect about one stall over 5 s in 20,000 new seeds.
 An earlier large seed (1000001545) reached 4.51 s: a machine lost many peers and was dropped, and then two crashed.
 
-And on the last code:
+Later:
 
 | commit | seeds | from | kind | stalls over 5 s | the longest other |
 | --- | --- | --- | --- | --- | --- |
@@ -244,7 +243,7 @@ And on the last code:
 | | 2,100 | 1,020,000,000 | large | 0 | 3.79 s |
 | f705498 | **100,000** | 7,000,000 | ordinary | **0** | 4.74 s |
 | | 2,100 | 1,030,000,000 | large | 0 | 3.79 s |
-| | 35,000 | 2,030,000,000 | slow members | **2, not fixed** | 4.72 s |
+| | 35,000 | 2,030,000,000 | slow members | 2 | 4.72 s |
 
 No history was wrong. The 100,000 of f705498 committed 27.9 M updates and made 46.9 M reads, under these faults:
 
@@ -260,10 +259,7 @@ No history was wrong. The 100,000 of f705498 committed 27.9 M updates and made 4
 | node slow | 15,314 | register loses answers | 16,350 |
 | node added | 16,667 | node asked to drain | 11,894 |
 
-**The two that are not fixed** are 2030021138 and 2030027979. In each, half the members are slow at once, by 150 to 290 ms a step: three of six,
-and two of four. A member is dropped for slowness only while most are prompt, or a busy cluster would drop itself. So none is, a plain
-commit takes about 2 s, and a contended update, which takes two or three, passes 5. Nothing is failing over meanwhile, but for a planned change of map.
-It would take a commit of fewer steps, or telling a slow half from a busy whole. The two are not among the kept seeds, where they would fail the suite.
+Those two, 2030021138 and 2030027979, had half the members slow at once. [They are fixed](slow-members.md), and among the kept seeds.
 
 ## What it does not see
 

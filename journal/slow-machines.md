@@ -102,5 +102,5 @@ With two machines destroyed the longest stall fell from 5.1 and 5.3 s to 3.7, of
 
 - **A window that shrinks with the delay.** It would keep commits short under a backlog, but the caller's own window does the same.
 - **A detour round a stalled link.** With the slack above, the stalls fit within the slowest 1%.
-- **Overlapping cuts**, and **a shorter gap on the sequencer's link.** Each should save 10 to 15 ms of a move's 100. They are what to try next.
+- **Overlapping cuts**, and **a shorter gap on the sequencer's link.** We expected 10 to 15 ms of a move's 100 from each. [Later](cuts.md), the first lost and the second was built.
 - **Shorter entries in the inbox**, which would save about 8% of the bytes.

@@ -1,0 +1,63 @@
+# Several slow members at once
+
+**The problem.** A member was dropped for slowness only while most were prompt, or a busy cluster would have dropped itself. So with two
+of four slow, or three of six, nobody was, and a contended update could wait over 5 s. Two simulator seeds of 70,000 showed it.
+
+**What was chosen.** A member that knows itself to be slow says so, and is dropped if as many prompt nodes, members or not, can go on without it.
+Slow members leave together.
+
+## First, more failures
+
+Two seeds are too few to judge a remedy by. The *limping* seeds, from 2,100,000,000, slow up to three nodes at once, by 80 to 400 ms a step
+and for at least 5 s, on top of the ordinary faults. One in 1,300 stalled. Most had a healthy node standing outside, which could not pass its
+probation, since that needs every member to be prompt.
+
+## Telling a slow half from a busy whole
+
+Accepting a tie would have passed both old seeds, and is wrong: two racks with a busy link between them would each drop the other.
+The evidence has to come from the accused. A node that is short of a core sees gaps in its own time, and one with a slow network finds
+*all* the others late. Neither is true of a rack. A node outside the map that has no gaps offers itself as a *reserve* to the members that it finds prompt.
+
+| 12,000 limping seeds | over 5 s | over 4 s | nodes left out of a map |
+| --- | --: | --: | --: |
+| before | 9 | 46 | 18,494 |
+| a laggard that admits it is dropped, if the prompt nodes make three machines | 0 | 29 | 18,912 |
+| **and other slow members go with it** | 0 | 20 | 19,107 |
+| or instead, it goes after 1 s of lag, not 1.5 | 0 | 17 | 20,854 |
+
+The last was not taken: one pause of a second would get a node dropped.
+
+| 18,000 more | over 5 s | over 4 s |
+| --- | --: | --: |
+| others go along from 750 ms of lag | 2 | 33 |
+| the same, with no planned change of map while anyone lags | 2 | 32 |
+| the same, with slow members last in the order of claimants | 2 | 28 |
+| from 375 ms | 0 | 26 |
+| from 100 ms | 0 | 19 |
+
+We took 375 ms, and **that was a bug**. A reviewer slowed one real node of 16 and paused two others once, for 0.8 s, and all three were dropped.
+Now a member goes along only if it *keeps* being late, two probes or more, and only if at most three members are late at all.
+
+The price, from the same review: with four of five nodes stopped at random for 100 to 300 ms, 6 nodes were dropped in seven runs, against 2 before.
+With all five stopped like that, or with everything on two cores under full load, none was.
+
+## The tail
+
+Further sweeps found about one failure in 30,000. Each had a slow member and at least one other fault.
+
+| seed | what happened | fix |
+| --- | --- | --- |
+| 2100020414 | A laggard on a node's own machine got the other, healthy machine given up. | Only a laggard elsewhere counts. |
+| 2100033791 | A lone machine waited both for larger sides and as a minority. | It waits once. |
+| 2100122280 | A writer rejoined after a stalled link, and a node's joining made it start again. | A change that can wait gives way to such writers, for up to 3 s. |
+| 2100158452 | Two members were too quick to count as slow, so two more changes followed a failover at once. | A probe of 70 ms is enough to space them. |
+| 2100254672 | A failover, a contended update, and then the late drop of a slow member. | After a slow trip, a small batch forwards its losers at once. That also cut waits over 3 s by 9%. |
+| 2100229060 | A very slow node won the claim, and then took too long over it. | After a gap of 250 ms it lets others go first. Ranking by what members admit had no effect. |
+| 2100233504 | A stalled link, and then only one of two slow members was dropped. | They go together from the second late probe. A silent link is given up after 2.5 s, not 3. |
+
+Any change to the protocol's timing changes what a seed does, so a seed can pass for no good reason. The last one did, and a reviewer
+noticed that the 2.5 s had not been enough. The last two fixes in the table were therefore each tried alone on the code in which their seed failed.
+The fabric's tests had pinned the 3 s and now pin 2.5, and the simulator takes the fabric's constant. The reviewer found them as strict as before.
+
+**This is a thin margin, and not a proof.** A stalled link, a change of map and a contended commit through a slow member add up to nearly 5 s.
+[The last sweeps](simulator.md#sweeps) found no run over it. Slow members are also kept if the prompt nodes are fewer, or on fewer than three machines.
