@@ -92,7 +92,7 @@ is given a deadline of under a second). 1,686 ended as unknown, of which 1,048 p
 
 ## Two more hours
 
-After the work on speed, on a machine that was busy with other tests: **no violation**. f705498 is the last change to what the code does.
+After the work on speed, on a machine that was busy with other tests: **no violation**.
 
 | commit | minutes | seed | operations | faults | longest stall |
 | --- | --: | --- | --: | --: | --: |
@@ -119,6 +119,19 @@ After the work on speed, on a machine that was busy with other tests: **no viola
 | two kills at once | 46 | 45 |
 | worker killed | 117 | 108 |
 | worker paused | 111 | 106 |
+
+## The last code
+
+After the work on cuts and slow members, again on a busy machine: **no violation**.
+
+| commit | minutes | seed | operations | faults | longest stall |
+| --- | --: | --- | --: | --: | --: |
+| 35639b1 | 30 | 210942227318356 | 14,223,318 | 643 | 3.22 s |
+| 35639b1 | 30 | 178084811410125 | 14,288,958 | 633 | 3.14 s |
+
+The faults of those two: add 45, cut 76, drain 45, kill 125, link resets 45, one-way cut 72, partial cut 46, pause 66, power off
+58, restart at a new address 145, restart at once 46, restart at the same address 128, slow node 68, two cut off together 45, two
+kills at once 45, worker killed 116, worker paused 105.
 
 ## Bugs found
 

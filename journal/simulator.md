@@ -189,7 +189,7 @@ The longest stalls are of these kinds.
 
 - Fewer than three machines are left. They wait 1.5 s longer before they claim, so reads stall for up to 4.3 s.
 - A link between two of only three nodes stalls. One is dropped, and can be taken back only when the link breaks: 3.7 to 4 s.
-- A slow member meets a further fault: up to 4.7 s. [This used to pass 5 s](slow-members.md).
+- A slow member meets a further fault: up to 4.75 s. [This used to pass 5 s](slow-members.md).
 - A client's link stalls, lets one answer through, and stalls again. It is given up only after 3 s of silence (since cut to 2.5 s). The simulator
   dates both stalls from when it ordered them, and so has seen 4.97 s (seed 10565).
 
@@ -245,21 +245,31 @@ Later:
 | | 2,100 | 1,030,000,000 | large | 0 | 3.79 s |
 | | 35,000 | 2,030,000,000 | slow members | 2 | 4.72 s |
 
-No history was wrong. The 100,000 of f705498 committed 27.9 M updates and made 46.9 M reads, under these faults:
+No history was wrong. The two stalls, 2030021138 and 2030027979, had half the members slow at once. [They are fixed](slow-members.md), and among the kept seeds.
+
+**On the last code**, 35639b1, 266,100 new seeds had no violation.
+
+| seeds | from | kind | the longest stall |
+| --: | --- | --- | --: |
+| 100,000 | 9,000,000 | ordinary | 4.70 s |
+| 35,000 | 2,040,000,000 | slow members | 4.08 s |
+| 35,000 and 84,000 | 2,100,400,000 and 2,100,500,000 | several at once | 4.75 s |
+| 10,000 | 3,100,000,000 | racing | 4.09 s |
+| 2,100 | 1,040,000,000 | large | 3.59 s |
+
+The ordinary ones committed 28.0 M updates and made 47.2 M reads, under these faults:
 
 | fault | times | fault | times |
 | --- | --- | --- | --- |
-| worker paused | 40,530 | machine cut off | 44,865 |
-| worker killed | 20,163 | cut off one way | 16,648 |
-| node crashed | 32,728 | cut off from some | 16,488 |
-| machine crashed | 32,452 | a link lags | 25,219 |
-| node restarted | 69,480 | a link reset | 24,343 |
-| node paused | 16,183 | links flap | 48,525 |
-| node's thread stuck | 16,428 | register down | 16,030 |
-| node slow | 15,314 | register loses answers | 16,350 |
-| node added | 16,667 | node asked to drain | 11,894 |
-
-Those two, 2030021138 and 2030027979, had half the members slow at once. [They are fixed](slow-members.md), and among the kept seeds.
+| worker paused | 40,696 | machine cut off | 44,450 |
+| worker killed | 20,120 | cut off one way | 16,709 |
+| node crashed | 31,922 | cut off from some | 16,418 |
+| machine crashed | 32,235 | a link lags | 24,780 |
+| node restarted | 68,372 | a link reset | 24,425 |
+| node paused | 16,044 | links flap | 49,038 |
+| node's thread stuck | 16,158 | register down | 15,969 |
+| node slow | 15,453 | register loses answers | 16,073 |
+| node added | 16,567 | node asked to drain | 11,682 |
 
 ## What it does not see
 
