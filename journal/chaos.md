@@ -126,10 +126,11 @@ After the work on cuts and slow members, again on a busy machine: **no violation
 
 | commit | minutes | seed | operations | faults | longest stall |
 | --- | --: | --- | --: | --: | --: |
+| 25f3d01, three small changes earlier | 60 | 139011890426875 | 28,732,769 | 1,319 | 3.37 s |
 | 35639b1 | 30 | 210942227318356 | 14,223,318 | 643 | 3.22 s |
 | 35639b1 | 30 | 178084811410125 | 14,288,958 | 633 | 3.14 s |
 
-The faults of those two: add 45, cut 76, drain 45, kill 125, link resets 45, one-way cut 72, partial cut 46, pause 66, power off
+The faults of the last two: add 45, cut 76, drain 45, kill 125, link resets 45, one-way cut 72, partial cut 46, pause 66, power off
 58, restart at a new address 145, restart at once 46, restart at the same address 128, slow node 68, two cut off together 45, two
 kills at once 45, worker killed 116, worker paused 105.
 
