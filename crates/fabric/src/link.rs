@@ -15,9 +15,8 @@ use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 use zerocopy::IntoBytes;
 
-/// A link that owes an answer and says nothing for this long is broken. Real links stall for up to 2 s and
-/// recover, and an update that waited on one must still have time to start again within the promise of 5 s.
-pub const SILENCE_LIMIT: Duration = Duration::from_millis(2500);
+/// A link that owes an answer and says nothing for this long is broken.
+pub const SILENCE_LIMIT: Duration = Duration::from_secs(3);
 /// How often the owner of a link that owes an answer should call [`Link::watch`].
 pub const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// Keeps one busy link from holding up the others.

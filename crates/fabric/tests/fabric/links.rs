@@ -90,8 +90,8 @@ fn an_address_where_nothing_listens_is_broken() {
 fn silence_breaks_a_link() {
     let deaf = listener();
     let started = Instant::now();
-    assert_fault(&Client::new(deaf.local_addr().unwrap()).flush(), "silent for 2.5s");
-    assert!(started.elapsed() >= Duration::from_millis(2500));
+    assert_fault(&Client::new(deaf.local_addr().unwrap()).flush(), "silent for 3s");
+    assert!(started.elapsed() >= Duration::from_secs(3));
 }
 
 #[test]
@@ -109,7 +109,7 @@ fn late_answers_to_calls_do_not_keep_a_link_whose_requests_are_stuck() {
         std::thread::sleep(Duration::from_millis(300));
         client.poll();
     }
-    assert_fault(&client.answers.pop().unwrap().1, "silent for 2.5s");
+    assert_fault(&client.answers.pop().unwrap().1, "silent for 3s");
 }
 
 #[test]

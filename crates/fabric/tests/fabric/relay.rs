@@ -151,7 +151,7 @@ fn a_paused_endpoint_holds_up_nobody_and_is_dropped_in_the_end() {
 
 #[test]
 fn a_paused_relay_is_given_up_sooner_once_it_is_no_longer_wanted() {
-    for (is_wanted, complaint) in [(false, "silent for 1s"), (true, "silent for 2.5s")] {
+    for (is_wanted, complaint) in [(false, "silent for 1s"), (true, "silent for 3s")] {
         let (relay, node) = (Node::start(Disorder::Mild), Node::start(Disorder::Mild));
         let proxy = Proxy::start(relay.address());
         let mut client = node.client();
@@ -186,7 +186,7 @@ fn a_relay_on_trial_is_used_until_it_fails_and_then_only_if_it_is_named_again() 
         fail(&proxy);
         let outcome = client.flush();
         assert_fault(&outcome, "the relay failed");
-        assert!(!format!("{outcome:?}").contains("silent for 2.5s"));
+        assert!(!format!("{outcome:?}").contains("silent for 3s"));
         client.flush().unwrap();
         assert_eq!(node.agent.counters().links_accepted, 2);
         assert!(!client.endpoint.keep_relay_on_trial());

@@ -135,6 +135,7 @@ fn a_member_that_takes_120_ms_is_dropped_unless_it_is_needed_or_being_sent_shard
 
 #[test]
 fn a_slow_half_is_dropped_if_it_admits_it_and_the_rest_can_make_three_machines() {
+    // The lag takes 1,926 ms to add up. Then come 120 for gathering, one turn of 250, and at most one tick.
     let reserve = [Applicant { member: member(7), standing: Standing::Reserve, epoch: EPOCH }];
     let kept = |applicants: &[Applicant], admits| {
         let slow = |number, _, reply: &mut Reply| {
@@ -142,7 +143,7 @@ fn a_slow_half_is_dropped_if_it_admits_it_and_the_rest_can_make_three_machines()
                 (reply.after_ms, reply.condition.is_slow) = (280, admits);
             }
         };
-        first_claim(&[ME, 1, 2, 3], applicants, slow).map(|claim| (claim.asked, claim.at_ms < 2500))
+        first_claim(&[ME, 1, 2, 3], applicants, slow).map(|claim| (claim.asked, claim.at_ms <= 2321))
     };
     assert_eq!(kept(&reserve, true), Some((vec![ME, 1], true)));
     // Two racks with a busy link between them would each say this of the other.
@@ -173,6 +174,21 @@ fn a_member_that_is_only_a_little_slow_goes_along_too_unless_many_are() {
             }
         });
         assert_eq!(claim.expect("it claims").asked.len(), kept_count);
+    }
+}
+
+#[test]
+fn a_member_does_not_go_along_if_it_is_needed_for_three_machines() {
+    for is_late in [1600..1850, 1800..6000, 1600..6000] {
+        let claim = first_claim(&[ME, 1, 2, 3], &[], |number, now_ms, reply| {
+            reply.condition.is_slow = [2, 3].contains(&number);
+            match number {
+                2 => reply.after_ms = 280,
+                3 if is_late.contains(&now_ms) => reply.after_ms = 126,
+                _ => {}
+            }
+        });
+        assert_eq!(claim.expect("it claims").asked, [ME, 1, 3], "{is_late:?}");
     }
 }
 

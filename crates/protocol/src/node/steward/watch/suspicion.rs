@@ -65,6 +65,12 @@ impl Watch {
                 .filter(|(watched, _)| watched.is_prompt() && !watched.is_gone())
                 .map(|(_, member)| member),
         );
+        // A member that goes along cannot also be one of those that go on.
+        let would_go_along = |member: &Member| {
+            self.map.index_of(member.id).is_some_and(|member| self.members[member.index()].keeps_being_late())
+        };
+        let steady_would_do =
+            machines(prompt.iter().copied().filter(|member| !would_go_along(member))) >= COPIES;
         let prompt_would_do = now >= self.slow_until && prompt.len() >= late && machines(prompt) >= COPIES;
         let is_replaceable = |watched: &Watched| prompt_would_do && watched.admits_slowness();
         let must_go =
@@ -72,7 +78,8 @@ impl Watch {
         // Each change of map starts the updates again, so slow members leave together if they can.
         let stragglers =
             self.members.iter().filter(|watched| !watched.is_prompt() || watched.keeps_being_late());
-        let others_go_along = stragglers.count() <= DROPPED_TOGETHER_MAX
+        let others_go_along = steady_would_do
+            && stragglers.count() <= DROPPED_TOGETHER_MAX
             && self.members.iter().any(|watched| must_go(watched) && !watched.is_gone());
         let mut kept: Vec<_> = self.members.iter().map(|watched| !watched.is_gone()).collect();
         for (index, (watched, member)) in self.members.iter_mut().zip(&self.map.members).enumerate() {
