@@ -120,9 +120,9 @@ After the work on speed, on a machine that was busy with other tests: **no viola
 | worker killed | 117 | 108 |
 | worker paused | 111 | 106 |
 
-## The last code
+## After the work on cuts
 
-After the work on cuts and slow members, again on a busy machine: **no violation**.
+Again on a busy machine: **no violation**.
 
 | commit | minutes | seed | operations | faults | longest stall |
 | --- | --: | --- | --: | --: | --: |

@@ -20,7 +20,7 @@ members of etcd, which do not outlive two machines.
 
 ## The runs
 
-Commit 35639b1, with the agent at `harsh`, and no violation in any. After it, the code changed only in how the command prints to a closed pipe.
+Commit 35639b1, with the agent at `harsh`, and no violation in any. [A shorter check](#after-the-last-fix) followed the last fix.
 The same runs had also passed at 9ae1bd3.
 
 | where | updates committed | reads | faults of the cluster, of workers | longest wait | planted faults caught |
@@ -42,12 +42,23 @@ found its port still in use, ended with that error, and so was away for the next
 | 2. Held on three machines | Nothing acknowledged was missing from any final audit, and nothing committed with two nodes left. The simulator counts the copies at each acknowledgement. | 35639b1 |
 | 3. Later reads see it | 562,637 acknowledgements were passed between workers on the ten machines, and each was seen. Only the simulator is shown to catch the lack of R7. | 35639b1 |
 | 4. A stopped writer, 2 s | Its update appeared within 0.68 s or never, and nobody waited behind it for over 0.88 s. | 35639b1 |
-| 5. A failover, 5 s | 2.5 s at most in the runs above. On 64 machines at full load with two destroyed, an update waited at most 3.7 s (d1110a4, 647c607). With [several slow members](slow-members.md), 4.75 s in the simulator. | 35639b1 |
+| 5. A failover, 5 s | 2.5 s at most in the runs above. On 64 machines at full load with two destroyed, an update waited at most 3.7 s (d1110a4, 647c607). With [several slow members](slow-members.md), one simulator seed passes 5 s. | 35639b1 |
 | Conditions, refusals, timeouts, transactions, snapshots, errors | The same runs. | 35639b1 |
 | Checkpoint and restore, and replicas that agree | Each run on one machine ends with every node killed, two disks emptied, and a restore. | 35639b1 |
 | After a salvage, a record is right or `Lost` | A reviewer's 48 random runs on real processes, with 123 salvages under load. | 52dde8b |
 | All five, in simulated time | [266,100 new seeds](simulator.md#sweeps) with no violation. | 35639b1 |
-| All five, under random faults | [An hour of `farline chaos`](chaos.md#the-last-code), in two halves, with no violation. | 35639b1 |
+| All five, under random faults | [An hour of `farline chaos`](chaos.md#after-the-work-on-cuts), in two halves, with no violation. | 35639b1 |
+
+## After the last fix
+
+At c1ff7d4 the witness found no violation, and caught 20 of 20 planted faults in each run. The scan was not repeated.
+
+| where | updates committed | reads | faults of the cluster, of workers | longest wait |
+| --- | --: | --: | --- | --: |
+| one machine as eight | 4,148,847 | 1,335,577 | 58, 130 | 2.26 s |
+| ten separate machines | 4,306,947 | 3,707,818 | 20, 87 | 2.47 s |
+
+Eleven minutes of chaos, with 244 faults, had no violation either. The simulator had [one stall](simulator.md#sweeps) in 151,000 seeds.
 
 ## What it does not show
 

@@ -189,8 +189,8 @@ The longest stalls are of these kinds.
 
 - Fewer than three machines are left. They wait 1.5 s longer before they claim, so reads stall for up to 4.3 s.
 - A link between two of only three nodes stalls. One is dropped, and can be taken back only when the link breaks: 3.7 to 4 s.
-- A slow member meets a further fault: up to 4.75 s. [This used to pass 5 s](slow-members.md).
-- A client's link stalls, lets one answer through, and stalls again. It is given up only after 3 s of silence (since cut to 2.5 s). The simulator
+- A slow member meets a further fault: [this can still pass 5 s](slow-members.md).
+- A client's link stalls, lets one answer through, and stalls again. It is given up only after 3 s of silence. The simulator
   dates both stalls from when it ordered them, and so has seen 4.97 s (seed 10565).
 
 ## Sweeps
@@ -247,7 +247,7 @@ Later:
 
 No history was wrong. The two stalls, 2030021138 and 2030027979, had half the members slow at once. [They are fixed](slow-members.md), and among the kept seeds.
 
-**On the last code**, 35639b1, 266,100 new seeds had no violation.
+At 35639b1, which gave a silent link up after 2.5 s, 266,100 new seeds had no violation.
 
 | seeds | from | kind | the longest stall |
 | --: | --- | --- | --: |
@@ -270,6 +270,16 @@ The ordinary ones committed 28.0 M updates and made 47.2 M reads, under these fa
 | node's thread stuck | 16,158 | register down | 15,969 |
 | node slow | 15,453 | register loses answers | 16,073 |
 | node added | 16,567 | node asked to drain | 11,682 |
+
+**On the last code**, c1ff7d4, 151,000 more had no wrong history, and [one stall over 5 s, which is not fixed](slow-members.md#the-tail).
+
+| seeds | from | kind | stalls over 5 s | the longest stall |
+| --: | --- | --- | --: | --: |
+| 100,000 | 10,000,000 | ordinary | 0 | 4.62 s |
+| 12,000 | 2,050,000,000 | slow members | 0 | 3.87 s |
+| 36,000 | 2,100,600,000 | several at once | **1** | stopped at 5 s |
+| 2,400 | 3,200,000,000 | racing | 0 | 3.99 s |
+| 600 | 1,050,000,000 | large | 0 | 3.19 s |
 
 ## What it does not see
 

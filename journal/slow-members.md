@@ -53,11 +53,21 @@ Further sweeps found about one failure in 30,000. Each had a slow member and at 
 | 2100158452 | Two members were too quick to count as slow, so two more changes followed a failover at once. | A probe of 70 ms is enough to space them. |
 | 2100254672 | A failover, a contended update, and then the late drop of a slow member. | After a slow trip, a small batch forwards its losers at once. That also cut waits over 3 s by 9%. |
 | 2100229060 | A very slow node won the claim, and then took too long over it. | After a gap of 250 ms it lets others go first. Ranking by what members admit had no effect. |
-| 2100233504 | A stalled link, and then only one of two slow members was dropped. | They go together from the second late probe. A silent link is given up after 2.5 s, not 3. |
+| 2100233504 | A stalled link, and then only one of two slow members was dropped. | They go together from the second late probe. |
 
-Any change to the protocol's timing changes what a seed does, so a seed can pass for no good reason. The last one did, and a reviewer
-noticed that the 2.5 s had not been enough. The last two fixes in the table were therefore each tried alone on the code in which their seed failed.
-The fabric's tests had pinned the 3 s and now pin 2.5, and the simulator takes the fabric's constant. The reviewer found them as strict as before.
+Any change to the protocol's timing changes what a seed does, so a seed can pass for no good reason. The last one did, as a reviewer noticed.
+The last two fixes in the table were therefore each tried alone on the code in which their seed failed.
 
-**This is a thin margin, and not a proof.** A stalled link, a change of map and a contended commit through a slow member add up to nearly 5 s.
-[The last sweeps](simulator.md#sweeps) found no run over it. Slow members are also kept if the prompt nodes are fewer, or on fewer than three machines.
+The last fix had a bug of its own, found by another review. A member that went along still counted among the three machines that would go on,
+so a hiccup of 250 ms could leave two. It has a story.
+
+**Giving a silent link up after 2.5 s, not 3** (3d4ec52), was tried and taken out again. It did not fix its seed, and it meant lowering a limit in the
+fabric's tests. It does buy slack: the longest stall in the same 84,000 seeds was 4.75 s with it, and 4.94 s without.
+
+One story's bound was raised from 2 s to 2.5 when it first failed, before it was committed. A later review found that 2 s had been a wrong guess, and set it to the sum of the waits, 2.32 s.
+
+**One seed still fails: 2100635530**, of the last 36,000. Two members are a little slow, a worker's link stalls for 3 s, and then a planned change of map and
+the drop of one of the two each start its update again. It passes at 35639b1, with the 2.5 s. It is not among the kept seeds, where it would fail the suite.
+What to try next: let a writer whose link has stalled go round it on a new one, without waiting for the old to break.
+
+Slow members are also kept if the prompt nodes are fewer, or on fewer than three machines.
