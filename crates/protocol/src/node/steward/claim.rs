@@ -168,9 +168,9 @@ impl Claim {
                 self.asking.iter().map(|asking| self.members[asking.member].id).collect(),
             ));
         }
-        let is_lost = |suspect| self.asking.iter().any(|asking| self.members[asking.member].id == suspect);
+        let is_awaited = |suspect| self.asking.iter().any(|asking| self.members[asking.member].id == suspect);
         if shared.is_due(self.step_began + STEP_LIMIT)
-            || watch.suspects().any(is_lost)
+            || watch.suspects().any(is_awaited)
             || membership.sealed > self.epoch
         {
             return Ok(Progress::Failed);

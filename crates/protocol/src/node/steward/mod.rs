@@ -1,9 +1,9 @@
 //! Keeps the map true: founds the cluster, notices that the map must change, and sees who should change it.
 //!
 //! Timeouts decide when to act, never what is true. The register is used only while something is
-//! amiss, so a healthy cluster serves without it. `founding` draws the first map,
-//! `watch` probes the members, `reasons` says when
-//! to claim, and `claim` takes one change of map through its steps. `salvage` claims at an operator's word.
+//! amiss, so a healthy cluster serves without it. `founding` draws the first map, `watch` probes the
+//! members, `reasons` says when to claim, and `claim` takes one change of map through its steps.
+//! `salvage` claims at an operator's word.
 
 mod claim;
 mod founding;
@@ -41,9 +41,10 @@ const FAREWELL: Duration = Duration::from_millis(300);
 /// A node that has been away for this long at a time takes no newcomers for a while. It would keep the
 /// members sealed for seconds, and of two members neither is dropped for being slow.
 const CRAWLING_GAP: Duration = Duration::from_millis(500);
-const CRAWLING_LASTS: Duration = Duration::from_millis(1500);
-/// After a gap this long, it lets the others claim first for as long. Each step of its claim might meet another.
+/// After a gap this long, it lets the others claim first for a while. Each step of its claim might meet another.
 const LIMPING_GAP: Duration = Duration::from_millis(250);
+/// How long that while is, in both cases.
+const GAP_MEMORY: Duration = Duration::from_millis(1500);
 /// An applicant counts for this long after its last probe.
 const APPLICATION_LASTS: Duration = Duration::from_millis(600);
 /// A change that nothing forces is not tried again sooner after it has failed.
@@ -214,12 +215,7 @@ impl Steward {
         if !shared.is_due(self.next_tick) {
             return Ok(());
         }
-        if shared.now > self.last_tick + CRAWLING_GAP {
-            self.crawling_until = shared.now + CRAWLING_LASTS;
-        }
-        if shared.now > self.last_tick + LIMPING_GAP && self.watch.is_some() {
-            self.limping_until = shared.now + CRAWLING_LASTS;
-        }
+        self.note_gap(shared.now);
         (self.last_tick, self.next_tick) = (shared.now, shared.now + TICK);
         shared.is_due(self.next_tick);
         self.shunned.retain(|_, until| shared.now < *until);
@@ -250,6 +246,16 @@ impl Steward {
             self.regroup(shared);
         }
         Ok(())
+    }
+
+    /// A tick that comes late shows that this node is short of a core.
+    fn note_gap(&mut self, now: Time) {
+        if now > self.last_tick + CRAWLING_GAP {
+            self.crawling_until = now + GAP_MEMORY;
+        }
+        if now > self.last_tick + LIMPING_GAP && self.watch.is_some() {
+            self.limping_until = now + GAP_MEMORY;
+        }
     }
 
     fn look(&mut self, shared: &mut Shared, interval: Duration) {

@@ -29,7 +29,6 @@ const GRACE: Duration = Duration::from_millis(1200);
 const SHORT_GRACE: Duration = Duration::from_millis(400);
 /// The same while it is waiting for its members, which takes two steps at most.
 const LONG_GRACE: Duration = STEP_LIMIT.saturating_mul(2);
-
 /// A change that restores no copy gives way to writers that have just rejoined, but they may never stop coming.
 const PUTTING_OFF_MAX: Duration = Duration::from_secs(3);
 
@@ -47,125 +46,159 @@ fn claim_delay(watch: &Watch, members: &[Member], me: NodeId) -> Duration {
 
 /// In a large cluster, all but the first few members leave the register to those for a while.
 fn holding_back(map: &Map, members: &[Member], me: NodeId) -> Duration {
-    let rank = members.iter().position(|member| member.id == me).filter(|_| map.members.len() > UNPACED_MAX);
+    let rank = rank_among(members, me).filter(|_| map.members.len() > UNPACED_MAX);
     SHORT_TURN * (rank.unwrap_or(0) as u32).saturating_sub(TURNS_MAX)
+}
+
+/// The turns of those that come before the member of this rank.
+fn turns_before(rank: usize) -> Duration {
+    TURN * (rank as u32).min(TURNS_MAX)
+}
+
+fn rank_among(members: &[Member], me: NodeId) -> Option<usize> {
+    members.iter().position(|member| member.id == me)
 }
 
 impl Steward {
     /// Some member is unreachable, or a change of map has been left half done.
     pub(super) fn repair(&mut self, shared: &mut Shared, membership: &Membership) {
         let Some(watch) = &self.watch else { return };
-        let since = *self.troubled_since.get_or_insert(shared.now);
-        self.last_trouble = Some(shared.now);
-        let (survivors, is_second_best) = watch.choice(shared.me.id);
+        let (now, me) = (shared.now, shared.me.id);
+        let since = *self.troubled_since.get_or_insert(now);
+        self.last_trouble = Some(now);
+        let (survivors, is_second_best) = watch.choice(me);
         if let (Err(obstacle), None) = (&survivors, &self.obstacle) {
             tracing::error!("{obstacle}");
         }
         self.obstacle = survivors.as_ref().err().cloned();
-        self.blocked_at = self.obstacle.as_ref().map(|_| shared.now).or(self.blocked_at);
-        let held_back =
-            holding_back(&watch.map, survivors.as_ref().unwrap_or(&watch.map.members), shared.me.id);
+        self.blocked_at = self.obstacle.as_ref().map(|_| now).or(self.blocked_at);
+        let held_back = holding_back(&watch.map, survivors.as_ref().unwrap_or(&watch.map.members), me);
         if let Ok(members) = survivors
-            && let Some(rank) = members.iter().position(|member| member.id == shared.me.id)
+            && let Some(rank) = rank_among(&members, me)
+            && now
+                >= since + claim_delay(watch, &members, me) + held_back + self.turn(now, rank, is_second_best)
+            && self.blocked_at.is_none_or(|moment| now >= moment + TURN)
+            && !self.yields_to_a_claim(shared, membership, watch, members.len(), rank)
         {
-            let dropped = watch.map.members.len() - members.len();
-            let delay = claim_delay(watch, &members, shared.me.id)
-                + held_back
-                + if shared.now < self.limping_until { 2 * TURN } else { Duration::ZERO }
-                + TURN * ((rank as u32).min(TURNS_MAX) + if is_second_best { TURNS_MAX } else { 0 });
-            let anybody_sealed = membership.serving().is_none() || watch.sees_a_change_begun();
-            let is_others = self.known.claimed > watch.map.epoch && self.known.claimant != shared.me.id;
-            // A node that has just been cut off can still claim, and will get no further.
-            let is_heard = watch.suspects().all(|suspect| suspect != self.known.claimant);
-            // Overtaking a claim that waits for a slow member is of no use to one who would keep it too.
-            let is_as_good = watch.claiming(self.known.claimant).is_some_and(|kept| kept <= members.len());
-            let grace = match (anybody_sealed && is_heard, is_as_good) {
-                (true, true) => LONG_GRACE,
-                (true, false) => GRACE,
-                (false, _) => SHORT_GRACE,
-            } + TURN * (rank as u32).min(TURNS_MAX);
-            // A seal shows a claim that this node has yet to see in the register.
-            let is_unseen = membership.sealed > self.known.claimed;
-            if shared.now >= since + delay
-                && self.blocked_at.is_none_or(|moment| shared.now >= moment + TURN)
-                && !is_unseen
-                && !(is_others && shared.now < self.claim_seen_at + grace)
-            {
-                let reason = if dropped > 0 {
-                    "members are unreachable"
-                } else {
-                    "the last change was left half done"
-                };
-                self.start_claim(shared, members, reason);
-            }
+            let reason = if members.len() < watch.map.members.len() {
+                "members are unreachable"
+            } else {
+                "the last change was left half done"
+            };
+            self.start_claim(shared, members, reason);
         }
-        if self.claim.is_none() && shared.now >= since + GATHERING / 2 + held_back {
+        if self.claim.is_none() && now >= since + GATHERING / 2 + held_back {
             self.look(shared, LOOK_INTERVAL + 2 * held_back);
         }
+    }
+
+    /// How long this member leaves a repair to those that are better placed to make it.
+    fn turn(&self, now: Time, rank: usize, is_second_best: bool) -> Duration {
+        let for_limping = if now < self.limping_until { 2 * TURN } else { Duration::ZERO };
+        let for_the_best = if is_second_best { TURNS_MAX * TURN } else { Duration::ZERO };
+        turns_before(rank) + for_limping + for_the_best
+    }
+
+    /// Whether another node's claim should be left to finish, by one that would keep `kept` members.
+    fn yields_to_a_claim(
+        &self,
+        shared: &Shared,
+        membership: &Membership,
+        watch: &Watch,
+        kept: usize,
+        rank: usize,
+    ) -> bool {
+        let anybody_sealed = membership.serving().is_none() || watch.sees_a_change_begun();
+        // A node that has just been cut off can still claim, and will get no further.
+        let is_heard = !watch.is_suspect(self.known.claimant);
+        // Overtaking a claim that waits for a slow member is of no use to one who would keep it too.
+        let is_as_good = watch.claiming(self.known.claimant).is_some_and(|awaited| awaited <= kept);
+        let grace = match (anybody_sealed && is_heard, is_as_good) {
+            (true, true) => LONG_GRACE,
+            (true, false) => GRACE,
+            (false, _) => SHORT_GRACE,
+        };
+        // A seal shows a claim that this node has yet to see in the register.
+        let is_unseen = membership.sealed > self.known.claimed;
+        is_unseen || self.has_rival(shared, &watch.map, grace + turns_before(rank))
+    }
+
+    /// Whether the register has shown another node's claim to follow `map`, for less than `grace`.
+    fn has_rival(&self, shared: &Shared, map: &Map, grace: Duration) -> bool {
+        self.known.claimed > map.epoch
+            && self.known.claimant != shared.me.id
+            && shared.now < self.claim_seen_at + grace
     }
 
     /// On a healthy cluster, the sequencer makes the changes that nothing forces. It may be out of the
     /// register's reach, so the others take the newcomers that updates wait for, if it does not.
     pub(super) fn plan(&mut self, shared: &mut Shared, membership: &mut Membership) {
-        let is_sequencer = membership.sequencer().is_some();
-        let wanted_since = self.newcomers_wanted_since.take().unwrap_or(shared.now);
-        let Some(watch) = self.watch.as_ref().filter(|watch| {
-            (is_sequencer || !watch.map.takes_updates())
-                && shared.now >= self.next_plan
-                && !watch.is_recovering(None, shared.now)
-        }) else {
+        let (now, is_sequencer) = (shared.now, membership.sequencer().is_some());
+        let wanted_since = self.newcomers_wanted_since.take().unwrap_or(now);
+        let Some(watch) = &self.watch else { return };
+        let updates_wait = !watch.map.takes_updates();
+        if !(is_sequencer || updates_wait) || now < self.next_plan || watch.is_recovering(None, now) {
             return;
-        };
+        }
         let Ok(mut members) = watch.survivors() else { return };
-        let is_new = |applicant: &&Member| {
-            members.iter().all(|member| member.id != applicant.id && member.address != applicant.address)
-        };
-        // A change of map starts the streams again, and restoring three copies comes first.
-        let is_restoring = watch.map.short_shards() > 0 && watch.map.takes_updates() && !watch.all_rebuilt();
-        let newcomers: Vec<_> = self
-            .applicants
-            .values()
-            .filter(|(applicant, _)| applicant.standing == Standing::ReachesAll)
-            .map(|(applicant, _)| &applicant.member)
-            .filter(|applicant| is_new(applicant) && shared.now >= self.crawling_until)
-            .take(if is_restoring { 0 } else { MEMBERS_MAX - members.len() })
-            .cloned()
-            .collect();
-        let is_rivalled = self.known.claimed > watch.map.epoch
-            && self.known.claimant != shared.me.id
-            && shared.now < self.claim_seen_at + ENLISTING_LIMIT;
+        let newcomers = self.newcomers(now, watch, &members);
         if !is_sequencer {
             self.newcomers_wanted_since = (!newcomers.is_empty()).then_some(wanted_since);
-            let rank = members.iter().take_while(|member| member.id != shared.me.id).count() as u32;
-            if newcomers.is_empty() || shared.now < wanted_since + TURN * (1 + rank.min(TURNS_MAX)) {
+            let rank = rank_among(&members, shared.me.id).unwrap_or(members.len());
+            if newcomers.is_empty() || now < wanted_since + TURN + turns_before(rank) {
                 return;
             }
         }
-        if is_rivalled && !watch.map.takes_updates() {
+        if updates_wait && self.has_rival(shared, &watch.map, ENLISTING_LIMIT) {
             return;
         }
-        let tables_changed =
-            membership.ledger().is_some_and(|ledger| ledger.table_changes != self.table_changes);
-        let reason = if !newcomers.is_empty() {
-            "a node is joining"
-        } else if members != watch.map.members {
-            "a node is draining"
-        } else if watch.all_rebuilt() && watch.map.is_rebuilding() {
-            "replicas have become whole"
-        } else if tables_changed && !watch.map.takes_updates() {
-            "there may be room for more replicas"
-        } else {
-            return;
-        };
+        let Some(reason) = self.reason_to_change(membership, watch, &members, &newcomers) else { return };
         let last_rejoin = membership.sequencer().and_then(|sequencer| sequencer.last_rejoin);
-        if watch.map.short_shards() == 0
-            && watch.is_recovering(last_rejoin, shared.now)
-            && shared.now < *self.put_off_since.get_or_insert(shared.now) + PUTTING_OFF_MAX
-        {
+        let gives_way_to_writers = watch.map.short_shards() == 0 && watch.is_recovering(last_rejoin, now);
+        if gives_way_to_writers && now < *self.put_off_since.get_or_insert(now) + PUTTING_OFF_MAX {
             return;
         }
         members.extend(newcomers);
         self.start_claim(shared, members, reason);
+    }
+
+    /// The applicants that may join `members` now.
+    fn newcomers(&self, now: Time, watch: &Watch, members: &[Member]) -> Vec<Member> {
+        // A change of map starts the streams again, and restoring three copies comes first.
+        let is_restoring = watch.map.short_shards() > 0 && watch.map.takes_updates() && !watch.all_rebuilt();
+        if is_restoring || now < self.crawling_until {
+            return Vec::new();
+        }
+        let is_new = |applicant: &&Member| {
+            members.iter().all(|member| member.id != applicant.id && member.address != applicant.address)
+        };
+        let ready =
+            self.applicants.values().filter(|(applicant, _)| applicant.standing == Standing::ReachesAll);
+        let new = ready.map(|(applicant, _)| &applicant.member).filter(is_new);
+        new.take(MEMBERS_MAX - members.len()).cloned().collect()
+    }
+
+    /// Why a healthy cluster should have a new map, if it should. `members` are as they last described themselves.
+    fn reason_to_change(
+        &self,
+        membership: &Membership,
+        watch: &Watch,
+        members: &[Member],
+        newcomers: &[Member],
+    ) -> Option<&'static str> {
+        let tables_changed =
+            membership.ledger().is_some_and(|ledger| ledger.table_changes != self.table_changes);
+        if !newcomers.is_empty() {
+            Some("a node is joining")
+        } else if members != watch.map.members {
+            Some("a node is draining")
+        } else if watch.all_rebuilt() && watch.map.is_rebuilding() {
+            Some("replicas have become whole")
+        } else if tables_changed && !watch.map.takes_updates() {
+            Some("there may be room for more replicas")
+        } else {
+            None
+        }
     }
 
     /// Of two machines that are left, one may be very slow or out of the applicants' reach. If the other

@@ -17,7 +17,7 @@ fn refuse(reason: &str) -> Answer {
 /// Whether a member that a claim gives up is being heard again. It may have the last copy of a shard.
 pub fn has_one_returned(watch: &Watch, kept: &[Member]) -> bool {
     let is_given_up = |member: &&Member| kept.iter().all(|kept| kept.id != member.id);
-    watch.map.members.iter().filter(is_given_up).any(|member| watch.suspects().all(|id| id != member.id))
+    watch.map.members.iter().filter(is_given_up).any(|member| !watch.is_suspect(member.id))
 }
 
 impl Steward {

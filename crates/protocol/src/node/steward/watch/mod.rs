@@ -69,6 +69,11 @@ impl Watched {
         self.lag < PROMPT_LAG_LIMIT
     }
 
+    /// Whether it is answering, as an applicant requires.
+    fn is_well(&self, is_choosy: bool) -> bool {
+        self.condition.is_some() && self.unheard < if is_choosy { PROMPT } else { SILENCE_LIMIT }
+    }
+
     /// One late probe is a pause, and not slowness.
     fn keeps_being_late(&self) -> bool {
         self.late_probes > 1
@@ -142,63 +147,69 @@ impl Watch {
         }
     }
 
-    /// A node that is no member applies to be one, once all have been answering it for `probation`, or
-    /// once all have answered, if updates are waiting and it is not slow. So the quick ones come first.
+    /// Sends the probes that are due. With them, a node that is no member applies to be one.
     pub fn drive(&mut self, shared: &mut Shared, outbox: &mut Outbox, probation: Duration) {
+        let is_member = self.map.index_of(shared.me.id).is_some();
         // Slowness on either side keeps a node out, unless updates are waiting for it.
-        let is_choosy = self.map.index_of(shared.me.id).is_some() || self.map.takes_updates();
+        let is_choosy = is_member || self.map.takes_updates();
         let was_away = is_choosy && shared.now > self.last_look + APPLICANT_GAP_MAX;
         self.last_look = shared.now;
-        let limit = if is_choosy { PROMPT } else { SILENCE_LIMIT };
-        let is_well = |watched: &Watched| watched.condition.is_some() && watched.unheard < limit;
-        self.all_well_since = self
-            .all_well_since
-            .or(Some(shared.now))
-            .filter(|_| !was_away && self.members.iter().all(is_well));
-        let is_spared_probation = !is_choosy && shared.now >= self.slow_until;
-        let reaches_all =
-            self.all_well_since.is_some_and(|since| is_spared_probation || shared.now >= since + probation);
-        let standing = match self.map.index_of(shared.me.id) {
-            Some(_) => None,
-            None if reaches_all => Some(Standing::ReachesAll),
-            None if is_choosy => (shared.now >= self.slow_until).then_some(Standing::Reserve),
-            None => self.suspects().next().map(|_| Standing::ReachesSome),
-        };
-        let interval = PROBE_INTERVAL_MIN.max(PROBE_SPACING * self.members.len() as u32);
-        for (index, (watched, member)) in self.members.iter_mut().zip(&self.map.members).enumerate() {
+        let all_are_well = !was_away && self.members.iter().all(|watched| watched.is_well(is_choosy));
+        self.all_well_since = all_are_well.then(|| self.all_well_since.unwrap_or(shared.now));
+        let standing = if is_member { None } else { self.standing(shared.now, is_choosy, probation) };
+        for index in 0..self.members.len() {
+            let watched = &self.members[index];
             if watched.probe.is_none() && shared.now >= watched.next_probe {
-                let (serial, peer) = (shared.serials.take(), outbox.peer(member.address));
-                let is_told =
-                    is_well(watched) && (standing != Some(Standing::Reserve) || watched.is_prompt());
-                let applicant = standing.filter(|_| is_told).map(|standing| Applicant {
-                    member: shared.me.clone(),
-                    standing,
-                    epoch: self.map.epoch,
-                });
-                let question = Question::Probe { applicant };
-                outbox.call(peer, tags::tag(purpose::PROBE, serial, index), &message::encode(&question));
-                let is_waiting =
-                    |condition: &Condition| condition.sealed == self.map.epoch && condition.serving.is_none();
-                if shared.now > self.began + NEWS_LIMIT && watched.condition.as_ref().is_some_and(is_waiting)
-                {
-                    announce(outbox, &self.map, [member]);
-                }
-                (watched.probe, watched.next_probe) = (Some((serial, Duration::ZERO)), shared.now + interval);
+                let is_told = watched.is_well(is_choosy)
+                    && (standing != Some(Standing::Reserve) || watched.is_prompt());
+                self.probe(shared, outbox, index, standing.filter(|_| is_told));
             }
         }
     }
 
-    fn members_that(&self, chosen: fn(&Watched) -> bool) -> impl Iterator<Item = NodeId> {
+    /// An applicant reaches all once they have been answering it for `probation`, or once they have answered,
+    /// if updates are waiting and it is not slow. So the quick ones come first.
+    fn standing(&self, now: Time, is_choosy: bool, probation: Duration) -> Option<Standing> {
+        let is_quick = now >= self.slow_until;
+        let is_spared_probation = !is_choosy && is_quick;
+        if self.all_well_since.is_some_and(|since| is_spared_probation || now >= since + probation) {
+            Some(Standing::ReachesAll)
+        } else if is_choosy {
+            is_quick.then_some(Standing::Reserve)
+        } else {
+            self.suspects().next().map(|_| Standing::ReachesSome)
+        }
+    }
+
+    fn probe(&mut self, shared: &mut Shared, outbox: &mut Outbox, index: usize, standing: Option<Standing>) {
+        let interval = PROBE_INTERVAL_MIN.max(PROBE_SPACING * self.members.len() as u32);
+        let (watched, member, epoch) = (&mut self.members[index], &self.map.members[index], self.map.epoch);
+        let (serial, peer) = (shared.serials.take(), outbox.peer(member.address));
+        let applicant = standing.map(|standing| Applicant { member: shared.me.clone(), standing, epoch });
+        let question = Question::Probe { applicant };
+        outbox.call(peer, tags::tag(purpose::PROBE, serial, index), &message::encode(&question));
+        let awaits_news = |condition: &Condition| condition.sealed == epoch && condition.serving.is_none();
+        if shared.now > self.began + NEWS_LIMIT && watched.condition.as_ref().is_some_and(awaits_news) {
+            announce(outbox, &self.map, [member]);
+        }
+        (watched.probe, watched.next_probe) = (Some((serial, Duration::ZERO)), shared.now + interval);
+    }
+
+    fn members_that(&self, chosen: fn(&Watched) -> bool) -> impl Iterator<Item = &Member> {
         let members = self.members.iter().zip(&self.map.members);
-        members.filter(move |(watched, _)| chosen(watched)).map(|(_, member)| member.id)
+        members.filter(move |(watched, _)| chosen(watched)).map(|(_, member)| member)
     }
 
     pub fn suspects(&self) -> impl Iterator<Item = NodeId> {
-        self.members_that(|watched| watched.suspected)
+        self.members_that(|watched| watched.suspected).map(|member| member.id)
+    }
+
+    pub fn is_suspect(&self, id: NodeId) -> bool {
+        self.suspects().any(|suspect| suspect == id)
     }
 
     /// The suspects that do answer.
     pub fn laggards(&self) -> impl Iterator<Item = NodeId> {
-        self.members_that(|watched| watched.suspected && !watched.is_gone())
+        self.members_that(|watched| watched.suspected && !watched.is_gone()).map(|member| member.id)
     }
 }

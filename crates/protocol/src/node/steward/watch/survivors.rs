@@ -111,6 +111,7 @@ impl Watch {
         }
     }
 
+    /// With a `favourite`, whoever has a quarrel over silence with that member goes.
     fn survivors_around(&self, favourite: Option<MemberIndex>) -> Result<Vec<Member>, String> {
         let mut kept: Vec<bool> = self.members.iter().map(|watched| !watched.suspected).collect();
         let (over_lag, over_silence): (Vec<_>, Vec<_>) =
@@ -119,46 +120,36 @@ impl Watch {
             kept[accused] &= favourite.map(MemberIndex::index) != Some(accuser);
             kept[accuser] &= favourite.map(MemberIndex::index) != Some(accused);
         }
-        loop {
-            let mut counts = vec![0; kept.len()];
-            for quarrel in
-                over_silence.iter().filter(|quarrel| kept[quarrel.accuser] && kept[quarrel.accused])
-            {
-                // Where only one side complains, the other is the slow one.
-                counts[quarrel.accuser] += 2;
-                counts[quarrel.accused] += 3;
-            }
-            let quarrelling = (0..kept.len()).filter(|&index| counts[index] > 0);
-            let Some(worst) =
-                quarrelling.max_by_key(|&index| (is_spare(&self.map, &kept, index), counts[index]))
-            else {
-                break;
-            };
+        while let Some(worst) = self.most_quarrelsome(&over_silence, &kept) {
             kept[worst] = false;
         }
         // A node speaks of lag only while enough others are prompt to it, so it is not itself to blame.
         for Quarrel { accuser, accused, .. } in over_lag {
             kept[accused] = kept[accused] && !(kept[accuser] && is_spare(&self.map, &kept, accused));
         }
-        let lost: Vec<_> =
-            self.map.shards_without(|member| kept[member.index()]).map(|shard| shard.0).collect();
-        if !lost.is_empty() && Rule::R9.holds() {
-            let missing: Vec<_> = self
-                .map
-                .indexes()
-                .filter(|member| !kept[member.index()])
-                .map(|member| self.map.members[member.index()].address)
-                .collect();
+        let is_kept = |member: &MemberIndex| kept[member.index()];
+        let stranded: Vec<_> =
+            self.map.shards_without(|member| is_kept(&member)).map(|shard| shard.0).collect();
+        if !stranded.is_empty() && Rule::R9.holds() {
+            let missing = self.map.indexes().filter(|member| !is_kept(member));
+            let missing: Vec<_> = missing.map(|member| self.map.members[member.index()].address).collect();
             return Err(format!(
-                "no whole replica of shards {lost:?} can be reached, so the cluster waits for one of the nodes {missing:?}"
+                "no whole replica of shards {stranded:?} can be reached, so the cluster waits for one of the nodes {missing:?}"
             ));
         }
-        Ok(self
-            .map
-            .indexes()
-            .filter(|member| kept[member.index()])
-            .map(|member| self.latest(member))
-            .collect())
+        Ok(self.map.indexes().filter(is_kept).map(|member| self.latest(member)).collect())
+    }
+
+    /// Which of the `kept` members should go next, if any two of them quarrel. One that is spare goes first.
+    fn most_quarrelsome(&self, quarrels: &[Quarrel], kept: &[bool]) -> Option<usize> {
+        let mut blame = vec![0; kept.len()];
+        for quarrel in quarrels.iter().filter(|quarrel| kept[quarrel.accuser] && kept[quarrel.accused]) {
+            // Where only one side complains, the other is the slow one.
+            blame[quarrel.accuser] += 2;
+            blame[quarrel.accused] += 3;
+        }
+        let quarrelling = (0..kept.len()).filter(|&index| blame[index] > 0);
+        quarrelling.max_by_key(|&index| (is_spare(&self.map, kept, index), blame[index]))
     }
 
     /// A member as it last described itself.

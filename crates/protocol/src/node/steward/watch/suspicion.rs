@@ -19,32 +19,63 @@ const UNHURRIED: Duration = Duration::from_millis(70);
 /// A longer gap between two looks was this node's own doing, and counts against nobody.
 const OWN_GAP_MAX: Duration = Duration::from_millis(150);
 
+impl Watched {
+    /// Counts `elapsed` against it if it owes an answer, and otherwise wears its lag off.
+    fn charge(&mut self, elapsed: Duration) {
+        self.probe.iter_mut().for_each(|(_, waited)| *waited += elapsed);
+        if self.probe.is_some() || self.refused.is_some() {
+            self.unheard += elapsed;
+        }
+        // A probe that hangs after one that failed may yet be answered.
+        if self.probe.is_none() {
+            self.refused.iter_mut().for_each(|refused| *refused += elapsed);
+        }
+        let lag = match self.probe {
+            Some(_) if self.unheard > LAG_OF_ONE_SILENCE_MAX => self.lag,
+            Some((_, waited)) if waited > self.time_allowed() + elapsed => self.lag + elapsed,
+            // The probe has just become late, so all its time so far counts.
+            Some((_, waited)) if waited > self.time_allowed() => {
+                self.late_probes += 1;
+                self.lag + waited
+            }
+            _ => self.lag.saturating_sub(elapsed / 3),
+        };
+        self.lag = lag.min(LAG_LIMIT + PROMPT);
+        self.late_probes = if lag.is_zero() { 0 } else { self.late_probes };
+    }
+
+    fn slows_a_recovery(&self) -> bool {
+        !self.lag.is_zero() || self.probe.is_some_and(|(_, waited)| waited > UNHURRIED)
+    }
+}
+
+/// Who could go on without the slow members. Lag counts only if it is not the lot of the whole cluster.
+#[derive(Clone, Copy, Debug)]
+struct Rest {
+    most_are_prompt: bool,
+    /// Whether the prompt members and applicants are on three machines, and no fewer than the late members.
+    prompt_would_do: bool,
+    /// Whether they are on three machines even without those that keep being late, and so might go along.
+    steady_would_do: bool,
+}
+
+impl Rest {
+    fn can_replace(self, watched: &Watched) -> bool {
+        self.prompt_would_do && watched.admits_slowness()
+    }
+
+    fn cannot_keep(self, watched: &Watched) -> bool {
+        watched.lag >= LAG_LIMIT && (self.most_are_prompt || self.can_replace(watched))
+    }
+}
+
 impl Watch {
     /// Charges the time since the last look to the members that owe an answer.
     pub fn time_probes(&mut self, now: Time) {
         let elapsed = (now - self.last_look).min(OWN_GAP_MAX);
         for watched in &mut self.members {
-            watched.probe.iter_mut().for_each(|(_, waited)| *waited += elapsed);
-            if watched.probe.is_some() || watched.refused.is_some() {
-                watched.unheard += elapsed;
-            }
-            // A probe that hangs after one that failed may yet be answered.
-            if watched.probe.is_none() {
-                watched.refused.iter_mut().for_each(|refused| *refused += elapsed);
-            }
-            let lag = match watched.probe {
-                Some(_) if watched.unheard > LAG_OF_ONE_SILENCE_MAX => watched.lag,
-                Some((_, waited)) if waited > watched.time_allowed() + elapsed => watched.lag + elapsed,
-                Some((_, waited)) if waited > watched.time_allowed() => {
-                    watched.late_probes += 1;
-                    watched.lag + waited
-                }
-                _ => watched.lag.saturating_sub(elapsed / 3),
-            };
-            watched.lag = lag.min(LAG_LIMIT + PROMPT);
-            watched.late_probes = if lag.is_zero() { 0 } else { watched.late_probes };
-            self.has_seen_lag |=
-                !lag.is_zero() || watched.probe.is_some_and(|(_, waited)| waited > UNHURRIED);
+            watched.charge(elapsed);
+            self.has_seen_lag |= watched.slows_a_recovery();
         }
         // A slow node finds its probes answered when it wakes, and knows itself only by its gaps.
         if elapsed > OWN_GAP_MAX * 2 / 3 {
@@ -52,47 +83,49 @@ impl Watch {
         }
     }
 
-    /// Decides whom to suspect. Lag counts only if it is not the lot of the whole cluster: either most
-    /// members are prompt, or the laggard admits it, and as many prompt nodes could go on without it.
+    /// Decides whom to suspect: the members that are gone, those too slow to keep, and those that go along.
     pub fn judge<'a>(&mut self, now: Time, me: NodeId, applicants: impl Iterator<Item = &'a Member>) {
-        let late = self.members.iter().filter(|watched| !watched.is_prompt()).count();
-        let most_are_prompt = self.members.len() > 2 * late;
-        let mut prompt: Vec<_> =
-            applicants.filter(|applicant| self.map.index_of(applicant.id).is_none()).collect();
-        let members = self.members.iter().zip(&self.map.members);
-        prompt.extend(
-            members
-                .filter(|(watched, _)| watched.is_prompt() && !watched.is_gone())
-                .map(|(_, member)| member),
-        );
-        // A member that goes along cannot also be one of those that go on.
-        let would_go_along = |member: &Member| {
-            self.map.index_of(member.id).is_some_and(|member| self.members[member.index()].keeps_being_late())
-        };
-        let steady_would_do =
-            machines(prompt.iter().copied().filter(|member| !would_go_along(member))) >= COPIES;
-        let prompt_would_do = now >= self.slow_until && prompt.len() >= late && machines(prompt) >= COPIES;
-        let is_replaceable = |watched: &Watched| prompt_would_do && watched.admits_slowness();
-        let must_go =
-            |watched: &Watched| watched.lag >= LAG_LIMIT && (most_are_prompt || is_replaceable(watched));
-        // Each change of map starts the updates again, so slow members leave together if they can.
-        let stragglers =
-            self.members.iter().filter(|watched| !watched.is_prompt() || watched.keeps_being_late());
-        let others_go_along = steady_would_do
-            && stragglers.count() <= DROPPED_TOGETHER_MAX
-            && self.members.iter().any(|watched| must_go(watched) && !watched.is_gone());
+        let rest = self.rest(now, applicants);
+        let late_go_along = self.late_go_along(rest);
         let mut kept: Vec<_> = self.members.iter().map(|watched| !watched.is_gone()).collect();
         for (index, (watched, member)) in self.members.iter_mut().zip(&self.map.members).enumerate() {
-            let goes_along = others_go_along && watched.keeps_being_late() && is_replaceable(watched);
+            let goes_along = late_go_along && watched.keeps_being_late() && rest.can_replace(watched);
             // A slow member with the last copy of a shard must stay.
-            let is_too_slow = (must_go(watched) || goes_along) && is_spare(&self.map, &kept, index);
+            let is_too_slow = (rest.cannot_keep(watched) || goes_along) && is_spare(&self.map, &kept, index);
             let suspected = member.id != me && (watched.is_gone() || is_too_slow);
             kept[index] = !suspected;
-            if !std::mem::replace(&mut watched.suspected, suspected) && suspected {
+            if suspected && !watched.suspected {
                 let Watched { unheard, refused, lag, .. } = watched;
                 tracing::info!(member = %member.address, ?unheard, ?refused, ?lag, "suspecting a member");
             }
+            watched.suspected = suspected;
         }
+    }
+
+    fn rest<'a>(&self, now: Time, applicants: impl Iterator<Item = &'a Member>) -> Rest {
+        let outsiders: Vec<_> =
+            applicants.filter(|applicant| self.map.index_of(applicant.id).is_none()).collect();
+        let outsiders_and = |chosen| outsiders.iter().copied().chain(self.members_that(chosen));
+        let is_prompt: fn(&Watched) -> bool = |watched| watched.is_prompt() && !watched.is_gone();
+        let is_steady: fn(&Watched) -> bool =
+            |watched| watched.is_prompt() && !watched.is_gone() && !watched.keeps_being_late();
+        let late = self.members_that(|watched| !watched.is_prompt()).count();
+        Rest {
+            most_are_prompt: self.members.len() > 2 * late,
+            prompt_would_do: now >= self.slow_until
+                && outsiders_and(is_prompt).count() >= late
+                && machines(outsiders_and(is_prompt)) >= COPIES,
+            steady_would_do: machines(outsiders_and(is_steady)) >= COPIES,
+        }
+    }
+
+    /// Each change of map starts the updates again. So when one member is dropped for being slow, a few that
+    /// keep being late leave with it.
+    fn late_go_along(&self, rest: Rest) -> bool {
+        let stragglers = self.members_that(|watched| !watched.is_prompt() || watched.keeps_being_late());
+        rest.steady_would_do
+            && stragglers.count() <= DROPPED_TOGETHER_MAX
+            && self.members.iter().any(|watched| rest.cannot_keep(watched) && !watched.is_gone())
     }
 
     /// Whether a member has been slow, so that updates which began again at `restart`, or when this map opened,
