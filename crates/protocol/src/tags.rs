@@ -2,6 +2,9 @@
 
 use farline_fabric::Tag;
 
+/// How much of a tag is its part. The serial and the purpose lie above.
+pub const PART_BITS: u32 = 24;
+
 /// A tag taken apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Label {
@@ -13,14 +16,26 @@ pub struct Label {
     pub part: usize,
 }
 
+#[inline]
 pub fn tag(purpose: u8, serial: u32, part: usize) -> Tag {
-    debug_assert!(part < 1 << 24);
-    Tag(u64::from(purpose) << 56 | u64::from(serial) << 24 | part as u64)
+    debug_assert!(part < 1 << PART_BITS);
+    let purpose = u64::from(purpose) << 56;
+    assert!(purpose & Tag::PRESSING == 0, "a purpose must leave the relay's bit clear");
+    Tag(purpose | u64::from(serial) << PART_BITS | part as u64)
+}
+
+/// The same tag, for a request that the relay should not keep until its next sweep.
+pub fn pressing(Tag(tag): Tag) -> Tag {
+    Tag(tag | Tag::PRESSING)
 }
 
 pub fn label(Tag(tag): Tag) -> Label {
     let tag = tag & !Tag::PRESSING;
-    Label { purpose: (tag >> 56) as u8, serial: (tag >> 24) as u32, part: (tag & 0xFF_FFFF) as usize }
+    Label {
+        purpose: (tag >> 56) as u8,
+        serial: (tag >> PART_BITS) as u32,
+        part: (tag % (1 << PART_BITS)) as usize,
+    }
 }
 
 /// Hands out serials.

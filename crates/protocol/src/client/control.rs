@@ -22,7 +22,7 @@ struct Asking {
     /// `None` is the sequencer.
     node: Option<SocketAddr>,
     question: Question,
-    /// The description that its last call named.
+    /// The description that its last call said it holds, and which the answer may therefore leave out.
     held: Option<Description>,
     /// The call that is under way.
     serial: Option<u32>,
@@ -105,10 +105,11 @@ impl Control {
         let doubted = shared.doubt;
         self.first_describes.retain(|&(serial, _)| serial != label.serial);
         let index = self.asking.iter().position(|asking| asking.serial == Some(label.serial));
-        let answer = match (parse(shared, result), index.and_then(|index| self.asking[index].held.take())) {
-            (Some(answer), Some(held)) => Some(answer.in_full(held)),
-            (answer, _) => answer,
-        };
+        let held = index.and_then(|index| self.asking[index].held.take());
+        let answer = parse(shared, result).map(|answer| match held {
+            Some(held) => answer.in_full(held),
+            None => answer,
+        });
         // A node that does not answer when asked for the view is no reason to ask again.
         shared.doubt &= doubted || label.purpose != purpose::DESCRIBE;
         if matches!(answer, Some(Answer::Described(_) | Answer::NoNews)) {
@@ -171,20 +172,25 @@ impl Control {
             }
         }
         if shared.doubt && shared.is_due(self.next_describe) {
-            shared.doubt = false;
-            self.vain_describes += 1;
-            self.next_describe = shared.now + RETRY_INTERVAL;
-            if let Some(&address) = shared.random.choice(&self.addresses)
-                && (view.is_some() || self.has_room_for_first_describe(address))
-            {
-                let (peer, serial) = (outbox.peer(address), shared.serials.take());
-                self.first_describes.extend(view.is_none().then_some((serial, address)));
-                outbox.call(
-                    peer,
-                    tags::tag(purpose::DESCRIBE, serial, 0),
-                    &message::encode(&Question::Describe(view.map(|view| view.description.version))),
-                );
-            }
+            self.ask_for_view(shared, view, outbox);
+        }
+    }
+
+    /// Asks one node at random whether there is a newer description.
+    fn ask_for_view(&mut self, shared: &mut Shared, view: Option<&View>, outbox: &mut Outbox) {
+        shared.doubt = false;
+        self.vain_describes += 1;
+        self.next_describe = shared.now + RETRY_INTERVAL;
+        if let Some(&address) = shared.random.choice(&self.addresses)
+            && (view.is_some() || self.has_room_for_first_describe(address))
+        {
+            let (peer, serial) = (outbox.peer(address), shared.serials.take());
+            self.first_describes.extend(view.is_none().then_some((serial, address)));
+            outbox.call(
+                peer,
+                tags::tag(purpose::DESCRIBE, serial, 0),
+                &message::encode(&Question::Describe(view.map(|view| view.description.version))),
+            );
         }
     }
 }

@@ -90,8 +90,10 @@ impl Streamed {
 pub struct Remains<'a> {
     /// Each of them, and its stream if every image that it took is installed.
     pub members: Vec<(&'a Member, Option<Streamed>)>,
+    /// The cut that ended the old epoch.
     pub last: &'a Cut,
     pub last_has_closed: bool,
+    /// With that cut in it.
     pub ledger: &'a Ledger,
 }
 

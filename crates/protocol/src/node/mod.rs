@@ -129,7 +129,7 @@ struct Shared {
     serials: tags::Serials,
     effects: VecDeque<Effect>,
     /// The description that the asker holds, for each order that waits for its answer and named one.
-    held: BTreeMap<CallId, Edition>,
+    held_editions: BTreeMap<CallId, Edition>,
     /// Whether the host is still busy with an [`Effect::Touch`].
     touching: bool,
     totals: Totals,
@@ -147,7 +147,7 @@ impl Shared {
     }
 
     fn answer(&mut self, call: CallId, answer: &Answer) {
-        let abridged = self.held.remove(&call).and_then(|held| answer.abridged(held));
+        let abridged = self.held_editions.remove(&call).and_then(|held| answer.abridged(held));
         self.effects.push_back(Effect::Answer(call, message::encode(abridged.as_ref().unwrap_or(answer))));
     }
 }
@@ -193,7 +193,7 @@ impl Node {
                 random: fastrand::Rng::with_seed(me.id.0),
                 serials: tags::Serials::default(),
                 effects: VecDeque::new(),
-                held: BTreeMap::new(),
+                held_editions: BTreeMap::new(),
                 touching: false,
                 totals: Totals::default(),
                 hottest: Busiest::default(),
@@ -288,7 +288,7 @@ impl Node {
         let (shared, membership) = (&mut self.shared, &mut self.membership);
         Ok(Some(match question {
             Question::OrderHolding(order, held) => {
-                shared.held.insert(call, held);
+                shared.held_editions.insert(call, held);
                 return Ok(membership.order(call, order));
             }
             Question::Report => {

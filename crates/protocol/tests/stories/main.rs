@@ -9,6 +9,7 @@ mod steward;
 
 use farline_protocol::ids::{Epoch, MemberIndex, NodeId, TableId};
 use farline_protocol::map::{Map, Member, Replicas};
+use farline_protocol::message::Condition;
 use farline_protocol::schema::{Schema, Type};
 use farline_protocol::table::{Shape, TableEntry, TableSpec};
 use std::sync::Arc;
@@ -24,6 +25,20 @@ fn member(number: u16) -> Member {
         pid: 1,
         memory_bytes: 1 << 30,
         draining: false,
+    }
+}
+
+/// What a member says of itself when it serves in `epoch`, has all its shards and suspects nobody.
+fn well(number: u16, epoch: Epoch) -> Condition {
+    Condition {
+        member: member(number),
+        sealed: epoch,
+        serving: Some(epoch),
+        rebuilt: true,
+        is_slow: false,
+        suspects: Vec::new(),
+        laggards: Vec::new(),
+        claiming: None,
     }
 }
 

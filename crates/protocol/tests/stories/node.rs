@@ -1,6 +1,6 @@
 //! A node, with the test in the place of claimants, primaries and the register.
 
-use crate::{CLUSTER, SHAPE, map, member, table};
+use crate::{CLUSTER, SHAPE, map, member, table, well};
 use farline_fabric::verbs::Header;
 use farline_fabric::{Fault, Memory, Outbox, Peer, Tag};
 use farline_protocol::Time;
@@ -56,16 +56,7 @@ impl Newcomer {
         for (header, body) in self.outbox.frames().filter(|(header, _)| header.kind == Header::CALL) {
             let Ok(Question::Probe { .. }) = message::decode(body) else { continue };
             let number = self.outbox.address(Peer(header.peer)).port();
-            let alive = message::encode(&Answer::Alive(Condition {
-                member: member(number),
-                sealed: epoch,
-                serving: Some(epoch),
-                rebuilt: false,
-                is_slow: false,
-                suspects: Vec::new(),
-                laggards: Vec::new(),
-                claiming: None,
-            }));
+            let alive = message::encode(&Answer::Alive(Condition { rebuilt: false, ..well(number, epoch) }));
             let refused = Fault::Broken("refused".into());
             self.node.answer(Tag(header.tag), if number == dead { Err(refused) } else { Ok(&alive) });
         }

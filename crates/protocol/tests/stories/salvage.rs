@@ -1,6 +1,6 @@
 //! What a partial replica keeps when its primary dies. The test plays that primary, the operator and the register.
 
-use crate::{CLUSTER, SHAPE, map, member, table};
+use crate::{CLUSTER, SHAPE, map, member, table, well};
 use farline_fabric::verbs::{self, Action, Header};
 use farline_fabric::{Fault, Memory, Outbox, Peer, Tag};
 use farline_protocol::Time;
@@ -8,7 +8,7 @@ use farline_protocol::ids::{BatchNumber, CutNumber, Epoch, TableId};
 use farline_protocol::layout::{self, COMBINER_SEAT};
 use farline_protocol::ledger::{Advance, Cut, Event, Ledger};
 use farline_protocol::map::{Map, Registered};
-use farline_protocol::message::{self, Answer, Condition, Question};
+use farline_protocol::message::{self, Answer, Question};
 use farline_protocol::node::{CallId, Effect, Node, Settings};
 use farline_protocol::table::{Shape, TableEntry, TableSpec};
 use std::collections::VecDeque;
@@ -115,16 +115,7 @@ impl Partial {
 
     fn primarys_answer(&mut self, is_call: bool, body: &[u64]) -> Option<Vec<u64>> {
         if is_call {
-            let condition = Condition {
-                member: member(PRIMARY),
-                sealed: EPOCH,
-                serving: Some(EPOCH),
-                rebuilt: true,
-                is_slow: false,
-                suspects: Vec::new(),
-                laggards: Vec::new(),
-                claiming: None,
-            };
+            let condition = well(PRIMARY, EPOCH);
             let is_probe = matches!(message::decode(body), Ok(Question::Probe { .. }));
             return (is_probe && self.is_primary_alive).then(|| message::encode(&Answer::Alive(condition)));
         }

@@ -1,6 +1,6 @@
 //! Whom a member drops or takes, and when. The test answers its probes and plays the register.
 
-use crate::{map, member};
+use crate::{map, member, well};
 use farline_fabric::verbs::Header;
 use farline_fabric::{Memory, Outbox, Peer, Tag};
 use farline_protocol::Time;
@@ -56,17 +56,7 @@ fn first_claim(
                 asked.push(number);
                 continue;
             }
-            let condition = Condition {
-                member: member(number),
-                sealed: EPOCH,
-                serving: Some(EPOCH),
-                rebuilt: true,
-                is_slow: false,
-                suspects: Vec::new(),
-                laggards: Vec::new(),
-                claiming: None,
-            };
-            let mut reply = Reply { after_ms: 0, condition };
+            let mut reply = Reply { after_ms: 0, condition: well(number, EPOCH) };
             story(number, now_ms, &mut reply);
             replies.push((now_ms + reply.after_ms, Tag(header.tag), Answer::Alive(reply.condition)));
         }

@@ -4,15 +4,16 @@
 //! batch. A batch never waits for a lock. An update that misses one is refused if its condition is
 //! already false, and otherwise tries again, and after a few losses goes to the combiner.
 
+use super::request::Request;
 use super::{PREFETCH_AHEAD, Pending, Queues};
 use crate::activity::Testimony;
-use crate::client::{Failure, Shared, View, purpose};
+use crate::client::{Failure, Shared, View};
 use crate::fanout::Fanout;
 use crate::ids::{BatchNumber, Incarnation, MemberIndex, TableId};
 use crate::inbox::{Changes, Posts, Stay};
 use crate::slot::{self, LOCK_OFFSET, Lock};
 use crate::update::{Action, Change, Outcome, failed_condition, is_a_race};
-use crate::{Time, layout, tags};
+use crate::{Time, layout};
 use farline_fabric::{LINE_WORDS, Outbox, prefetch_all};
 use smallvec::SmallVec;
 use std::time::Duration;
@@ -27,10 +28,6 @@ const SLOW_TRIP: Duration = Duration::from_millis(75);
 const FEW_LOCKS: usize = 64;
 /// Repeating a request costs far less than joining again, unless its node is gone.
 const REPEATS_MAX: u8 = 4;
-/// The part of a tag, for a request that frees a void lock.
-const FREEING: usize = 1 << 23;
-/// Added to the part of a tag, for a request that gives needless locks back.
-const GIVING_BACK: usize = 1 << 22;
 const NOT_LOCKED: u32 = u32::MAX;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -77,7 +74,7 @@ pub struct Batch {
     lock: Lock,
     unanswered: usize,
     /// The unanswered requests whose links have broken, and how many there have been.
-    to_repeat: Vec<usize>,
+    to_repeat: Vec<Request>,
     repeats: u8,
     admitted: Vec<Admitted>,
     /// Empty, and kept for its capacity.
@@ -182,8 +179,7 @@ impl Batch {
     fn request_locks(&self, view: &View, outbox: &mut Outbox, stay: Stay, index: usize) {
         let (part, key) = (&self.fanout.parts()[index], view.map().writer_key(stay.incarnation));
         let (region, words) = (layout::table_region(part.place.table), self.fetch_words(part.place.table));
-        let mut request =
-            outbox.request(view.peer(part.member), key, tags::tag(purpose::BATCH, self.serial, index));
+        let mut request = outbox.request(view.peer(part.member), key, Request::Lock(index).tag(self.serial));
         let offsets = part.offsets.iter().map(|offset| offset + LOCK_OFFSET);
         request.compare_and_swap(region, Lock::FREE.0, self.lock.0, offsets);
         if words > 0 {
@@ -193,39 +189,38 @@ impl Batch {
 
     #[inline]
     fn post(&self, view: &View, outbox: &mut Outbox, stay: Stay, member: MemberIndex) {
-        let (key, tag) =
-            (view.map().writer_key(stay.incarnation), tags::tag(purpose::BATCH, self.serial, member.index()));
+        let (key, tag) = (view.map().writer_key(stay.incarnation), Request::Post(member).tag(self.serial));
         self.posts.post(member, stay.seat, self.number, &mut outbox.request(view.peer(member), key, tag));
     }
 
     /// A request's link has broken. Returns whether the batch can go on. By R1, whatever lands of that
     /// request does so before its repetition.
-    pub fn survives_broken(&mut self, part: usize) -> bool {
-        if part == FREEING {
+    pub fn survives_broken(&mut self, request: Request) -> bool {
+        if request == Request::FreeVoid {
+            // Nothing depends on it, and the next try meets that lock again.
             self.unanswered -= 1;
             return true;
         }
-        self.to_repeat.push(part);
+        self.to_repeat.push(request);
         self.repeats = self.repeats.saturating_add(1);
         self.repeats <= REPEATS_MAX
     }
 
     pub fn repeat_broken(&mut self, view: &View, outbox: &mut Outbox, stay: Stay) {
-        while let Some(part) = self.to_repeat.pop() {
-            match self.stage {
-                Stage::Locking => self.request_locks(view, outbox, stay, part),
-                _ if part >= GIVING_BACK => self.give_back(view, outbox, stay, part - GIVING_BACK),
-                Stage::Posting | Stage::Ready => self.post(view, outbox, stay, MemberIndex(part as u16)),
+        while let Some(request) = self.to_repeat.pop() {
+            match request {
+                Request::Lock(index) => self.request_locks(view, outbox, stay, index),
+                Request::Post(member) => self.post(view, outbox, stay, member),
+                Request::GiveBack(index) => self.give_back(view, outbox, stay, index),
+                Request::FreeVoid => unreachable!("it is never repeated"),
             }
         }
     }
 
-    pub fn answer(&mut self, part: usize, words: &[u64]) {
+    pub fn answer(&mut self, request: Request, words: &[u64]) {
         self.unanswered -= 1;
-        if self.stage != Stage::Locking {
-            return;
-        }
-        let part = &self.fanout.parts()[part];
+        let Request::Lock(index) = request else { return };
+        let part = &self.fanout.parts()[index];
         let (found, slots) = words.split_at(part.items.len());
         let stride = self.fetch_words(part.place.table);
         for (position, (&index, &found)) in part.items.iter().zip(found).enumerate() {
@@ -301,7 +296,7 @@ impl Batch {
             (layout::table_region(part.place.table), Lock::combiner(Incarnation::combiner(view.map().epoch)));
         // The combiner's mark is never taken off again, so one of the two succeeds.
         outbox
-            .request(view.peer(part.member), key, tags::tag(purpose::BATCH, self.serial, GIVING_BACK + index))
+            .request(view.peer(part.member), key, Request::GiveBack(index).tag(self.serial))
             .compare_and_swap(region, self.lock.0, Lock::FREE.0, self.needless_locks(index))
             .compare_and_swap(region, self.lock.wanted().0, combiners.0, self.needless_locks(index));
     }
@@ -319,7 +314,7 @@ impl Batch {
         for Wanted { place, found, .. } in self.wanted.iter().filter(is_void) {
             let (peer, key) =
                 (view.peer(view.map().primary(place.shard)), view.map().writer_key(stay.incarnation));
-            outbox.request(peer, key, tags::tag(purpose::BATCH, self.serial, FREEING)).compare_and_swap(
+            outbox.request(peer, key, Request::FreeVoid.tag(self.serial)).compare_and_swap(
                 layout::table_region(place.table),
                 found.0,
                 Lock::FREE.0,

@@ -1,11 +1,12 @@
 //! A writer: it locks, posts, says that it is ready, and waits for its cut to close.
 //!
-//! This file forms batches and outlives evictions. `batch` takes the locks and decides, `hot` says
-//! which are not worth trying, and `receipt` is the writer's exchange with the sequencer.
+//! This file forms batches and outlives evictions. `batch` takes the locks and decides, `request` tells its
+//! answers apart, `hot` says which locks are not worth trying, and `receipt` is the exchange with the sequencer.
 
 mod batch;
 mod hot;
 mod receipt;
+mod request;
 mod spare;
 
 use super::control::{self, RETRY_INTERVAL};
@@ -24,6 +25,7 @@ use farline_fabric::rules::Rule;
 use farline_fabric::{Fault, Outbox, prefetch_all};
 use hot::HotRecords;
 use receipt::Receipts;
+use request::Request;
 use spare::SpareSteps;
 use std::collections::VecDeque;
 
@@ -178,7 +180,7 @@ impl Writer {
         waiting.is_empty() && self.batches.is_empty() && forwarded.is_empty() && overflow.is_empty()
     }
 
-    /// How many are not over.
+    /// How many updates have been submitted and not reported.
     pub fn updates(&self) -> usize {
         let Queues { waiting, overflow, forwarded, .. } = &self.queues;
         waiting.len()
@@ -222,12 +224,12 @@ impl Writer {
         shared.counters.late_writes_rejected += u64::from(result == Err(Fault::KeyRejected));
         let batch = self.batches.iter_mut().find(|batch| batch.serial == label.serial);
         match (result, batch) {
-            (Ok(words), Some(batch)) => batch.answer(label.part, words),
+            (Ok(words), Some(batch)) => batch.answer(Request::of(label.part), words),
             (Ok(words), None) if self.receipts.serial == label.serial => {
                 self.receipts.answer(shared, label.part, words, &mut self.queues)
             }
             (Err(Fault::Broken(_)), Some(batch)) => {
-                let survives = batch.survives_broken(label.part);
+                let survives = batch.survives_broken(Request::of(label.part));
                 self.stay = self.stay.filter(|_| survives);
             }
             (Err(Fault::Broken(_)), None) if self.receipts.serial == label.serial => {

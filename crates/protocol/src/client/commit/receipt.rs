@@ -12,7 +12,7 @@ use crate::inbox::Stay;
 use crate::layout::{self, BOARD, FORWARDED_MAX, VERDICTS, board};
 use crate::parcel::Verdict;
 use crate::{Time, tags};
-use farline_fabric::{Key, Outbox, Peer, Tag};
+use farline_fabric::{Key, Outbox, Peer};
 use std::time::Duration;
 
 /// How often a writer with work under way shows that it is alive.
@@ -48,19 +48,22 @@ pub struct Receipts {
     pub testimony: Testimony,
     verdicts_issued: u64,
     verdicts_taken: u64,
-    /// The ready batch and verdicts taken, as last written.
-    told: (BatchNumber, u64),
+    /// What the ready line last said.
+    told_ready: BatchNumber,
+    told_verdicts_taken: u64,
     next_pulse: Time,
     pulse: u64,
     looking: bool,
     next_look: Time,
     looking_nearby: bool,
     looked_nearby: Time,
+    /// How often in a row the neighbour has been first with the news.
     nearby_firsts: u64,
     /// Since when it has been waiting without news.
     waiting_since: Time,
     /// How long it usually does.
     usual_wait: Duration,
+    /// The last batch for which `drive` has returned [`CommitStep::Wait`].
     announced_wait: BatchNumber,
 }
 
@@ -128,6 +131,8 @@ impl Receipts {
             if pause < PAUSE_MIN || self.verdicts_issued > self.verdicts_taken { now } else { now + pause };
     }
 
+    /// Tells and looks as is due, and returns the step of a commit that this begins. The writer is `busy` if it
+    /// has work under way, and has `forwarded` if it waits for verdicts.
     pub fn drive(
         &mut self,
         shared: &mut Shared,
@@ -138,30 +143,19 @@ impl Receipts {
         forwarded: bool,
     ) -> Option<CommitStep> {
         let (key, now) = (view.map().writer_key(stay.incarnation), shared.now);
-        let newly_ready = self.ready > self.told.0;
-        if newly_ready && self.told.0 == self.closed && !forwarded {
+        let newly_ready = self.ready > self.told_ready;
+        if newly_ready && self.told_ready == self.closed && !forwarded {
             self.waiting_since = now;
             self.plan_look(now);
         }
         // Saying at the end that all verdicts were taken lets the ledger forget them.
-        let is_due = if busy { shared.is_due(self.next_pulse) } else { self.verdicts_taken > self.told.1 };
+        let is_due = if busy {
+            shared.is_due(self.next_pulse)
+        } else {
+            self.verdicts_taken > self.told_verdicts_taken
+        };
         if newly_ready || is_due {
-            (self.told, self.next_pulse, self.pulse) =
-                ((self.ready, self.verdicts_taken), now + PULSE_INTERVAL, self.pulse + 1);
-            let Tag(tag) = tags::tag(purpose::RECEIPT, self.serial, TELL);
-            outbox
-                .request(view.sequencer(), key, Tag(if newly_ready { tag | Tag::PRESSING } else { tag }))
-                .write(
-                    BOARD,
-                    board::ready(stay.seat),
-                    &self.testimony.after([
-                        stay.incarnation.0,
-                        self.ready.0,
-                        self.verdicts_taken,
-                        self.pulse,
-                    ]),
-                )
-                .flush(BOARD);
+            self.tell(now, view.sequencer(), outbox, key, stay);
         }
         if newly_ready {
             shared.wake = shared.wake.min(self.next_look.max(now));
@@ -179,6 +173,16 @@ impl Receipts {
             self.announced_wait = self.ready;
             CommitStep::Wait
         })
+    }
+
+    /// Writes the ready line. With a new batch in it, a cut is waiting for it, and the relay should not.
+    fn tell(&mut self, now: Time, sequencer: Peer, outbox: &mut Outbox, key: Key, stay: Stay) {
+        let tag = tags::tag(purpose::RECEIPT, self.serial, TELL);
+        let tag = if self.ready > self.told_ready { tags::pressing(tag) } else { tag };
+        (self.told_ready, self.told_verdicts_taken) = (self.ready, self.verdicts_taken);
+        (self.next_pulse, self.pulse) = (now + PULSE_INTERVAL, self.pulse + 1);
+        let line = self.testimony.after([stay.incarnation.0, self.ready.0, self.verdicts_taken, self.pulse]);
+        outbox.request(sequencer, key, tag).write(BOARD, board::ready(stay.seat), &line).flush(BOARD);
     }
 
     fn relies_on_neighbour(&self, shared: &mut Shared) -> bool {

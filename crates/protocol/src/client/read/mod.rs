@@ -169,7 +169,7 @@ impl Reader {
         }
     }
 
-    /// `updates` is how many of this client's are not over.
+    /// `updates` is how many the writer has under way or waiting, which set the pace of a backlog of reads.
     pub fn drive(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox, updates: usize) {
         if std::mem::take(&mut self.has_undated) {
             let chosen = self.waiting.iter_mut().rev().filter(|read| read.chosen);

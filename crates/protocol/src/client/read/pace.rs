@@ -18,6 +18,7 @@ const HOLD_PER_READ: Duration = Duration::from_micros(10);
 
 #[derive(Debug, Default)]
 pub struct Pace {
+    /// Until then, a backlog of reads starts only as far as there is room for it.
     held_until: Time,
 }
 

@@ -1,0 +1,48 @@
+//! The kinds of request that a batch makes, and how each is told from its tag when the answer comes.
+
+use crate::client::purpose;
+use crate::ids::MemberIndex;
+use crate::tags::{self, PART_BITS};
+use farline_fabric::Tag;
+
+/// The top two bits of a tag's part give the kind, and the rest its index.
+const INDEX_BITS: u32 = PART_BITS - 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Request {
+    /// Takes the locks in this part of the batch's fanout.
+    Lock(usize),
+    /// Writes the batch to this member's inbox.
+    Post(MemberIndex),
+    /// Gives back the needless locks in this part of the fanout.
+    GiveBack(usize),
+    /// Frees a lock of an earlier epoch.
+    FreeVoid,
+}
+
+impl Request {
+    /// Its tag, in the batch with this serial.
+    #[inline]
+    pub fn tag(self, serial: u32) -> Tag {
+        let (kind, index) = match self {
+            Request::Lock(index) => (0, index),
+            Request::Post(member) => (1, member.index()),
+            Request::GiveBack(index) => (2, index),
+            Request::FreeVoid => (3, 0),
+        };
+        debug_assert!(index < 1 << INDEX_BITS);
+        tags::tag(purpose::BATCH, serial, kind << INDEX_BITS | index)
+    }
+
+    /// The request whose tag has this part.
+    #[inline]
+    pub fn of(part: usize) -> Request {
+        let index = part % (1 << INDEX_BITS);
+        match part >> INDEX_BITS {
+            0 => Request::Lock(index),
+            1 => Request::Post(MemberIndex(index as u16)),
+            2 => Request::GiveBack(index),
+            _ => Request::FreeVoid,
+        }
+    }
+}
