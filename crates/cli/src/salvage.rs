@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use anstream::println;
 use anyhow::{Context, Result};
-use farline::{Client, Shortfall, StrandedShard};
+use farline::{Client, Shortfall, Status, StrandedShard};
 use serde::Serialize;
 
 use crate::arguments::{Reporting, resolve};
@@ -25,7 +25,7 @@ pub struct Arguments {
 #[derive(Serialize)]
 struct Salvaged {
     /// By table.
-    lost_records: BTreeMap<String, usize>,
+    lost_records: BTreeMap<String, u64>,
     /// Whether three machines are left for every shard.
     takes_updates: bool,
 }
@@ -45,17 +45,21 @@ pub fn run(Arguments { reporting, give_up }: Arguments) -> Result<()> {
         } else {
             println!("the cluster is serving reads again; updates wait until you add nodes");
         }
-        lost_records.iter().for_each(|(table, count)| println!("{table}: {count} records are lost"));
+        print_losses(lost_records);
     })
 }
 
 fn count_losses(cluster: &str) -> farline::Result<Salvaged> {
-    let (mut client, mut lost_records) = (Client::connect(cluster)?, BTreeMap::new());
+    let mut client = Client::connect(cluster)?;
+    let Status { nodes, mut lost_records, .. } = client.status()?;
     for table in client.tables()? {
-        lost_records.insert(table.name().to_owned(), client.lost_ids(&table)?.count());
+        lost_records.entry(table.name().to_owned()).or_insert(0);
     }
-    let takes_updates = client.status()?.nodes.iter().any(|node| node.activity.takes_updates);
-    Ok(Salvaged { lost_records, takes_updates })
+    Ok(Salvaged { lost_records, takes_updates: nodes.iter().any(|node| node.activity.takes_updates) })
+}
+
+pub fn print_losses(lost_records: &BTreeMap<String, u64>) {
+    lost_records.iter().for_each(|(table, count)| println!("{table}: {count} records are lost"));
 }
 
 fn print_shortfall(Shortfall { missing, shards, shard_count, missing_may_serve }: &Shortfall) {

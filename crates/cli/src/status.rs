@@ -8,6 +8,7 @@ use bytesize::ByteSize;
 use farline::{Options, Status};
 
 use crate::arguments::Reporting;
+use crate::salvage;
 
 /// Twice what a failover may take.
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -23,7 +24,9 @@ fn print_table(status: &Status) {
         0 => "every shard has three whole replicas".to_owned(),
         short => format!("{short} shards have fewer than three whole replicas"),
     };
-    println!("epoch {}, {} nodes, {health}\n", status.epoch, status.nodes.len());
+    println!("epoch {}, {} nodes, {health}", status.epoch, status.nodes.len());
+    salvage::print_losses(&status.lost_records);
+    println!();
     println!("{:<22} {:<16} {:>8} {:>10} {:>11}  metrics", "address", "machine", "pid", "CPU", "wire");
     for (index, node) in status.nodes.iter().enumerate() {
         println!(

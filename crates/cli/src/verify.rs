@@ -5,7 +5,7 @@ use anyhow::{Result, ensure};
 use farline::Verification;
 
 use crate::arguments::Reporting;
-use crate::progress;
+use crate::{progress, salvage};
 
 pub fn run(arguments: Reporting) -> Result<()> {
     let mut client = arguments.cluster.connect()?;
@@ -19,7 +19,7 @@ pub fn run(arguments: Reporting) -> Result<()> {
     Ok(())
 }
 
-fn print_text(Verification { cut, tables, shards, short_shards, differences }: &Verification) {
+fn print_text(Verification { cut, tables, shards, short_shards, differences, lost_records }: &Verification) {
     differences.iter().for_each(|difference| println!("{difference}"));
     if differences.is_empty() {
         println!("all whole replicas are the same after cut {cut}: {tables} tables in {shards} shards");
@@ -27,4 +27,5 @@ fn print_text(Verification { cut, tables, shards, short_shards, differences }: &
     if *short_shards > 0 {
         println!("{short_shards} shards had fewer than three whole replicas to compare");
     }
+    salvage::print_losses(lost_records);
 }

@@ -2,7 +2,7 @@
 
 use crate::errands::{self, Progress};
 use crate::restore::is_unfinished;
-use crate::{Client, Error, Result, random};
+use crate::{Client, Error, Result, random, salvage};
 use farline_protocol::errand::{Errand, Finding, StateId, WalkOrder};
 use farline_protocol::ids::{ErrandId, ShardId, TableId};
 use farline_protocol::message::{Answer, Description, Order, Question};
@@ -34,6 +34,8 @@ pub struct Verification {
     pub short_shards: usize,
     /// Empty if all is well.
     pub differences: Vec<Difference>,
+    /// For each table that has lost records in a [salvage](Client::salvage), how many. They are not compared.
+    pub lost_records: BTreeMap<String, u64>,
 }
 
 /// A shard of a table whose replicas are not all the same.
@@ -161,6 +163,7 @@ fn compare(description: &Description, findings: Vec<Finding>) -> Result<Walked> 
         shards: map.shards.len(),
         short_shards: map.short_shards(),
         differences: differences.collect(),
+        lost_records: salvage::lost_records(description),
     };
     Ok(Walked { state, nodes, saved_bytes: total_bytes, verification })
 }

@@ -4,9 +4,9 @@ use crate::restore::read_register;
 use crate::{Client, Error, Options, Result, Table};
 use farline_protocol::ids::{MemberIndex, NodeId};
 use farline_protocol::map::{Map, Member};
-use farline_protocol::message::{Answer, Question};
+use farline_protocol::message::{Answer, Description, Question};
 use serde::Serialize;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
@@ -98,6 +98,12 @@ fn opened_map(client: &Client) -> Result<Map> {
 
 fn question(map: &Map, member: &Member, given_up: Option<Vec<NodeId>>) -> (SocketAddr, Question) {
     (member.address, Question::Salvage { node: member.id, epoch: map.epoch, given_up })
+}
+
+/// For each table that has lost records, how many.
+pub(crate) fn lost_records(Description { map, tables, .. }: &Description) -> BTreeMap<String, u64> {
+    let counts = tables.iter().map(|entry| (&entry.spec.name, map.lost_count(entry.shape)));
+    counts.filter(|&(_, count)| count > 0).map(|(name, count)| (name.clone(), count)).collect()
 }
 
 impl Client {

@@ -1,11 +1,11 @@
 //! What the cluster says of itself.
 
-use crate::{Activity, Client, Error, Result};
+use crate::{Activity, Client, Error, Result, salvage};
 use farline_protocol::ids::MemberIndex;
 use farline_protocol::map::{COPIES, Member};
 use farline_protocol::message::{Answer, Question, Report};
 use serde::Serialize;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 /// The state of a cluster.
@@ -19,6 +19,8 @@ pub struct Status {
     pub rebuilding: bool,
     /// The members, the sequencer first.
     pub nodes: Vec<NodeStatus>,
+    /// For each table that has lost records in a [salvage](Client::salvage), how many.
+    pub lost_records: BTreeMap<String, u64>,
 }
 
 /// The state of one member. Its figures are zero if it did not answer.
@@ -60,7 +62,7 @@ impl Client {
     /// Asks the cluster how it is.
     pub fn status(&mut self) -> Result<Status> {
         self.tables()?;
-        let map = self.description().map.clone();
+        let (map, lost_records) = (self.description().map.clone(), salvage::lost_records(self.description()));
         let describe = |(index, report): (MemberIndex, _)| {
             node_status(&map.members[index.index()], map.shards_of(index).count(), report)
         };
@@ -71,6 +73,7 @@ impl Client {
             short_shards: map.short_shards(),
             rebuilding: map.is_rebuilding(),
             nodes,
+            lost_records,
         })
     }
 

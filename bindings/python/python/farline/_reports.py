@@ -20,12 +20,16 @@ class NodeStatus(TypedDict):
 
 
 class Status(TypedDict):
-    """`short_shards` have fewer than three whole replicas. The sequencer is the first of `nodes`."""
+    """`short_shards` have fewer than three whole replicas. The sequencer is the first of `nodes`.
+
+    `lost_records` has a count for each table that has lost any in a salvage.
+    """
 
     epoch: int
     short_shards: int
     rebuilding: bool
     nodes: list[NodeStatus]
+    lost_records: dict[str, int]
 
 
 class Counters(TypedDict):
@@ -56,13 +60,14 @@ class Difference(TypedDict):
 
 
 class Verification(TypedDict):
-    """All is well if there are no `differences`."""
+    """All is well if there are no `differences`. The `lost_records`, counted by table, are not compared."""
 
     cut: int
     tables: int
     shards: int
     short_shards: int
     differences: list[Difference]
+    lost_records: dict[str, int]
 
 
 class Restored(TypedDict):

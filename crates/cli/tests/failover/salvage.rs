@@ -119,6 +119,18 @@ fn give_up(cluster: &LocalCluster, gone: &[Member]) -> serde_json::Value {
     )
 }
 
+/// What `status` and `verify` say of the lost records of the tally, as text and as JSON.
+#[track_caller]
+fn assert_reported(cluster: &LocalCluster, count: usize) {
+    let counts = if count > 0 { serde_json::json!({"tally": count}) } else { serde_json::json!({}) };
+    for command in ["status", "verify"] {
+        assert_eq!(json(farline(cluster).arg(command))["lost_records"], counts, "{command}");
+        let text = succeed(farline(cluster).arg(command));
+        let line = text.lines().find(|line| line.contains("lost")).map(str::to_owned);
+        assert_eq!(line, (count > 0).then(|| format!("tally: {count} records are lost")), "{text}");
+    }
+}
+
 fn replenish(cluster: &mut LocalCluster, members: usize) {
     (map(cluster.name()).members.len()..members).for_each(|_| _ = cluster.add_node().unwrap());
 }
@@ -315,6 +327,7 @@ fn only_an_operator_gives_shards_up_and_nothing_then_takes_their_records_for_zer
         },
     );
     assert_eq!(client.verify(|_| {}).unwrap().differences, []);
+    assert_reported(&cluster, stranded.len());
 
     // The refused checkpoint has left the one before alone, and a restore drops the table.
     succeed(farline(&cluster).args(["restore", "--force"]));
@@ -322,6 +335,7 @@ fn only_an_operator_gives_shards_up_and_nothing_then_takes_their_records_for_zer
     let (label, total) = (table.field("label").unwrap(), table.field("total").unwrap());
     assert_eq!(Tally { table, label, total, totals: saved_totals }.check(&mut client), BTreeSet::new());
     client.checkpoint(|_| {}).unwrap();
+    assert_reported(&cluster, 0);
     cluster.add_node().unwrap();
     wait_until("the map forgets the loss", || map(cluster.name()).losses.is_empty());
 }

@@ -118,6 +118,16 @@ impl Map {
         tails
     }
 
+    /// How many records a table has lost.
+    pub fn lost_count(&self, shape: Shape) -> u64 {
+        let in_shard = |(shard, first): (ShardId, u64)| {
+            let end = shape.shard_range(shard).end;
+            let ends_empty = shape.occupant(end - shape.slot_bytes()).1 >= shape.record_count;
+            ((end - first) / shape.slot_bytes()).saturating_sub(ends_empty.into())
+        };
+        self.lost_tails(shape).into_iter().map(in_shard).sum()
+    }
+
     /// The ids of a table's lost records, in rising order.
     pub fn lost_ids(&self, shape: Shape) -> impl Iterator<Item = u64> + use<> {
         let tails = self.lost_tails(shape);

@@ -4,10 +4,10 @@ use crate::{CLUSTER, SHAPE, map, member, table, well};
 use farline_fabric::verbs::{self, Action, Header};
 use farline_fabric::{Fault, Memory, Outbox, Peer, Tag};
 use farline_protocol::Time;
-use farline_protocol::ids::{BatchNumber, CutNumber, Epoch, TableId};
+use farline_protocol::ids::{BatchNumber, CutNumber, Epoch, ShardId, TableId};
 use farline_protocol::layout::{self, COMBINER_SEAT};
 use farline_protocol::ledger::{Advance, Cut, Event, Ledger};
-use farline_protocol::map::{Map, Registered};
+use farline_protocol::map::{Loss, Map, Position, Registered};
 use farline_protocol::message::{self, Answer, Question};
 use farline_protocol::node::{CallId, Effect, Node, Settings};
 use farline_protocol::table::{Shape, TableEntry, TableSpec};
@@ -174,6 +174,19 @@ fn what_the_stream_has_reached_is_kept_and_the_rest_is_lost() {
         let mut partial = Partial::join();
         (0..chunks).for_each(|_| partial.stream([0, BEGAN]));
         assert_eq!(partial.salvage(), ALL[2 * chunks..]);
+    }
+}
+
+#[test]
+fn lost_records_are_counted_as_they_are_listed_though_the_last_row_is_not_full() {
+    for (record_count, shard, rows_kept) in
+        (0..13 * 4 * 4).map(|case| (1 + case % 13, case / 13 % 4, case / 52))
+    {
+        let (shape, shard) = (Shape { record_count, shard_bits: 2, ..OLD }, ShardId(shard as u16));
+        let offset = shape.shard_range(shard).start + rows_kept * shape.slot_bytes();
+        let loss = Loss { from: Position { shard, table: OLD.table, offset }, until: NEW.table };
+        let map = Map { losses: vec![loss], ..Map::clone(&map(1, &[ME], 1)) };
+        assert_eq!(map.lost_count(shape), map.lost_ids(shape).count() as u64, "{shape:?}, {loss:?}");
     }
 }
 
