@@ -43,7 +43,8 @@ A part is kept if the job was only reading, between phases, or waiting for a thi
 | Serve the values from before the last cut. | Its updates would have happened on some shards and not on others, with no error to say so. |
 
 If every replica of shard 0 is given up, R7 has no sealed witness. Nodes that are only cut off could then serve old records to clients on their side.
-Nothing can prevent that, so the command warns of it.
+Nothing can prevent that. At first only the dry run warned of it, which an operator can skip. Now the order is refused without
+`--confirm-ended`. The client checks that, and no node needs to: the order names the epoch and the missing members, and is void for any others.
 
 Neither the models nor the simulator have an operator. The evidence is the stories and `cli/tests/failover/salvage.rs`.
 

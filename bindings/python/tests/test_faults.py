@@ -51,7 +51,8 @@ def test_records_that_an_operator_has_given_up_raise_lost_error(cluster, client,
     before, total, gone = client.export(graph), graph.field("total"), client.status()["nodes"][:4]
     for node in gone:
         os.kill(node["pid"], signal.SIGKILL)
-    wait_until(lambda: command("salvage", "--give-up", *(node["address"] for node in gone)).returncode == 0)
+    order = ["salvage", "--confirm-ended", "--give-up", *(node["address"] for node in gone)]
+    wait_until(lambda: command(*order).returncode == 0)
     lost = json.loads(command("table", "lost", graph.name).stdout)
     kept = np.setdiff1d(EVERY_ID, lost)
     assert np.array_equal(client.read(graph, kept), before[kept])

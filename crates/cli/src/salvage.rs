@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use anstream::println;
 use anyhow::{Context, Result};
-use farline::{Client, Shortfall, Status, StrandedShard};
+use farline::{Client, Fate, Shortfall, Status, StrandedShard};
 use serde::Serialize;
 
 use crate::arguments::{Reporting, resolve};
@@ -20,6 +20,10 @@ pub struct Arguments {
     /// Go on without these nodes, which must be all the missing ones. This cannot be undone
     #[arg(long, value_name = "HOST:PORT", num_args = 1.., value_parser = resolve)]
     give_up: Vec<SocketAddr>,
+    /// State that those nodes have ended, and are not just cut off or paused. It is required if they hold
+    /// every replica of shard 0, since nothing could then stop them from serving old records
+    #[arg(long, requires = "give_up")]
+    confirm_ended: bool,
 }
 
 #[derive(Serialize)]
@@ -30,12 +34,12 @@ struct Salvaged {
     takes_updates: bool,
 }
 
-pub fn run(Arguments { reporting, give_up }: Arguments) -> Result<()> {
+pub fn run(Arguments { reporting, give_up, confirm_ended }: Arguments) -> Result<()> {
     let cluster = reporting.cluster.required()?.to_string();
     if give_up.is_empty() {
         return reporting.print(&Client::shortfall(&cluster)?, print_shortfall);
     }
-    Client::salvage(&cluster, &give_up)?;
+    Client::salvage(&cluster, &give_up, if confirm_ended { Fate::Ended } else { Fate::Unknown })?;
     let salvaged = count_losses(&cluster)
         .map_err(farline::Error::into_partial)
         .context("a new map has opened, but the lost records were not counted")?;
@@ -72,11 +76,12 @@ fn print_shortfall(Shortfall { missing, shards, shard_count, missing_may_serve }
             println!("  shard {shard}: some or all would be lost; it was being rebuilt on {}", list(partial));
         }
     }
-    if *missing_may_serve {
-        println!(
-            "Make sure that the missing nodes have ended: if only cut off or paused, they may serve old records."
-        );
-    }
     println!("Nothing has been changed. If none of those nodes can be brought back, run");
     println!("  farline salvage --give-up {}", list(missing));
+    if *missing_may_serve {
+        println!(
+            "They hold every replica of shard 0: if only cut off or paused, they may serve old records."
+        );
+        println!("So make sure that they have ended, and add --confirm-ended.");
+    }
 }

@@ -59,7 +59,7 @@ pub use field::{Bytes, Field, FieldType, Number, Untyped};
 pub use records::Records;
 pub use restore::{Restore, Restored};
 pub use route::{ROUTE_VARIABLE, Route};
-pub use salvage::{Shortfall, StrandedShard};
+pub use salvage::{Fate, Shortfall, StrandedShard};
 pub use snapshot::Snapshot;
 pub use status::{NodeStatus, Status};
 pub use table::{RecordId, Table};

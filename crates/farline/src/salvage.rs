@@ -2,7 +2,7 @@
 
 use crate::restore::read_register;
 use crate::{Client, Error, Options, Result, Table};
-use farline_protocol::ids::{MemberIndex, NodeId};
+use farline_protocol::ids::{MemberIndex, NodeId, ShardId};
 use farline_protocol::map::{Map, Member};
 use farline_protocol::message::{Answer, Description, Question};
 use serde::Serialize;
@@ -23,7 +23,8 @@ pub struct Shortfall {
     /// How many shards there are in all.
     pub shard_count: usize,
     /// Whether every replica of shard 0 is missing. Then nothing can stop those members from serving old
-    /// records to the clients that reach them, if they are only cut off or paused.
+    /// records to the clients that reach them, if they are only cut off or paused. So a salvage needs
+    /// [`Fate::Ended`].
     pub missing_may_serve: bool,
 }
 
@@ -34,6 +35,15 @@ pub struct StrandedShard {
     pub shard: u16,
     /// The members that were being sent it, and may have a part.
     pub partial: Vec<SocketAddr>,
+}
+
+/// What an operator knows of the members that are given up. The cluster cannot find it out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// They may be only cut off or paused.
+    Unknown,
+    /// Their processes have ended, or their machines are off.
+    Ended,
 }
 
 /// What the members of the last opened map agree on.
@@ -86,7 +96,7 @@ impl Survey {
             missing: map.indexes().filter(|&member| !is_left(member)).map(address).collect(),
             shards: stranded.collect(),
             shard_count: map.shards.len(),
-            missing_may_serve: !map.shards[0].members.iter().any(|&member| is_left(member)),
+            missing_may_serve: !map.replicas(ShardId(0)).iter().any(|&member| is_left(member)),
         }
     }
 }
@@ -118,12 +128,22 @@ impl Client {
     ///
     /// Of the shards that they leave with no whole replica, it keeps the records that a partial replica is
     /// known to have right. Reads and updates of the others fail with [`Error::Lost`].
-    pub fn salvage(cluster: &str, given_up: &[SocketAddr]) -> Result<()> {
+    ///
+    /// If those members [could go on serving](Shortfall::missing_may_serve), it is refused unless their `fate`
+    /// is [`Fate::Ended`]. Should that be untrue, clients beside them may read stale records.
+    pub fn salvage(cluster: &str, given_up: &[SocketAddr], fate: Fate) -> Result<()> {
         let survey = Survey::take(cluster)?;
-        let addresses = survey.shortfall().missing;
+        let Shortfall { missing: addresses, missing_may_serve, .. } = survey.shortfall();
         if BTreeSet::from_iter(given_up) != BTreeSet::from_iter(&addresses) {
             return Err(Error::Invalid(format!(
                 "the missing members are {addresses:?}, and not {given_up:?}"
+            )));
+        }
+        // This cannot go out of date: a node obeys the order only under this map, and for these very members.
+        if missing_may_serve && fate != Fate::Ended {
+            return Err(Error::Invalid(format!(
+                "{addresses:?} hold every replica of shard 0, so they may serve old records if they are only cut \
+                 off or paused: make sure that they have ended, and say so (--confirm-ended, or Fate::Ended)"
             )));
         }
         let (Survey { mut client, map, missing }, started) = (survey, Instant::now());

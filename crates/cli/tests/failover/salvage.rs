@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::process::Command;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use farline::{Client, CommitStep, Comparison, Completion, Error, Field, Options, Outcome};
+use farline::{Client, CommitStep, Comparison, Completion, Error, Fate, Field, Options, Outcome};
 use farline::{Schema, Table, Type, Update};
 use farline_node::local::{LocalCluster, Plan};
 use farline_protocol::ids::{MemberIndex, ShardId};
@@ -108,15 +109,17 @@ impl Tally {
     }
 }
 
-fn give_up(cluster: &LocalCluster, gone: &[Member]) -> serde_json::Value {
+fn give_up(cluster: &LocalCluster, gone: &[Member], flags: &[&str]) -> serde_json::Value {
     wait_until("the others miss them", || {
         Client::shortfall(cluster.name()).is_ok_and(|shortfall| shortfall.missing.len() == gone.len())
     });
-    json(
-        farline(cluster)
-            .args(["salvage", "--give-up"])
-            .args(gone.iter().map(|member| member.address.to_string())),
-    )
+    json(order_to_give_up(cluster, gone).args(flags))
+}
+
+fn order_to_give_up(cluster: &LocalCluster, gone: &[Member]) -> Command {
+    let mut command = farline(cluster);
+    command.args(["salvage", "--give-up"]).args(gone.iter().map(|member| member.address.to_string()));
+    command
 }
 
 /// What `status` and `verify` say of the lost records of the tally, as text and as JSON.
@@ -187,7 +190,7 @@ impl Rebuilding {
     fn lose_the_last(&mut self) -> usize {
         kill(&[self.last.pid]);
         self.throttle.set(false);
-        let report = give_up(&self.cluster, std::slice::from_ref(&self.last));
+        let report = give_up(&self.cluster, std::slice::from_ref(&self.last), &[]);
         report["lost_records"]["tally"].as_u64().unwrap() as usize
     }
 
@@ -282,10 +285,13 @@ fn only_an_operator_gives_shards_up_and_nothing_then_takes_their_records_for_zer
     let preview = succeed(farline(&cluster).arg("salvage"));
     assert!(preview.contains("shard 0: all its records") && preview.contains("if only cut off"), "{preview}");
     fail(farline(&cluster).args(["salvage", "--give-up", &first]), "the missing members are");
+    fail(&mut order_to_give_up(&cluster, &gone), "make sure that they have ended");
+    let addresses: Vec<_> = gone.iter().map(|member| member.address).collect();
+    assert!(matches!(Client::salvage(cluster.name(), &addresses, Fate::Unknown), Err(Error::Invalid(_))));
     assert_eq!(map(cluster.name()), before);
 
-    // Both clients still have the old map, and the nodes that were given up come back with their bytes.
-    let report = give_up(&cluster, &gone);
+    // The operator is wrong. Both clients still have the old map, and those nodes come back with their bytes.
+    let report = give_up(&cluster, &gone, &["--confirm-ended"]);
     assert_eq!(
         report,
         serde_json::json!({"lost_records": {"tally": stranded.len()}, "takes_updates": false})
