@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering;
 
 use anstream::println;
 use anyhow::{Context, Result, ensure};
-use farline::{Client, Options, Table};
+use farline::{Client, Options, Schema, Table, Type};
 use farline_workloads::interruption;
 use signal_hook::consts::SIGXFSZ;
 
@@ -19,8 +19,17 @@ use crate::arguments::TableFile;
 use crate::files::Format;
 use crate::progress;
 
-pub fn run(arguments: TableFile) -> Result<()> {
-    let (format, TableFile { cluster, table, file, .. }) = (arguments.format()?, arguments);
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    target: TableFile,
+    /// Leave out the records that `farline salvage` has given up, and begin each row with its record's id
+    #[arg(long)]
+    surviving: bool,
+}
+
+pub fn run(Arguments { target, surviving }: Arguments) -> Result<()> {
+    let (format, TableFile { cluster, table, file, .. }) = (target.format()?, target);
     // Signals end the export with an error, and not the process, so that the draft is removed.
     let interrupted = interruption::by_any_signal()?;
     signal_hook::flag::register(SIGXFSZ, Arc::default())?;
@@ -33,7 +42,8 @@ pub fn run(arguments: TableFile) -> Result<()> {
     let export = || {
         let mut client = cluster.connect_with(options)?;
         let table = client.open_table(&table)?;
-        write(&mut client, &table, &file, format).map(|()| table.record_count())
+        let write_rows = if surviving { write_surviving } else { write_all };
+        replace(&file, |draft| write_rows(&mut client, &table, format, draft))
     };
     let count = export()
         .map_err(
@@ -44,7 +54,50 @@ pub fn run(arguments: TableFile) -> Result<()> {
     Ok(())
 }
 
-fn write(client: &mut Client, table: &Table, path: &Path, format: Format) -> Result<()> {
+/// Returns how many rows it has written.
+fn write_all(client: &mut Client, table: &Table, format: Format, file: File) -> Result<u64> {
+    let rows = table.record_count();
+    let (mut writer, bar) =
+        (format.writer(file, table.schema(), rows)?, progress::records("exporting", rows));
+    client.export(table, |_, records| {
+        bar.inc((records.len() / table.record_bytes()) as u64);
+        writer.write(records).map_err(io::Error::other)
+    })?;
+    writer.finish().map(|()| rows)
+}
+
+/// With records left out, a row's number is no longer its id, so the id gets a column.
+fn write_surviving(client: &mut Client, table: &Table, format: Format, file: File) -> Result<u64> {
+    let (schema, rows) =
+        (with_id(table.schema()), table.record_count() - client.lost_ids(table)?.count() as u64);
+    let (mut writer, bar) = (format.writer(file, &schema, rows)?, progress::records("exporting", rows));
+    let (row_bytes, mut piece, mut written) = (schema.record_bytes(), Vec::new(), 0);
+    client.export_surviving(table, |ids, records| {
+        piece.clear();
+        for (id, record) in ids.iter().zip(records.chunks(table.record_bytes())) {
+            piece.extend_from_slice(&id.to_le_bytes());
+            piece.extend_from_slice(record);
+            piece.resize(piece.len().next_multiple_of(row_bytes), 0);
+        }
+        written += ids.len() as u64;
+        bar.set_position(written);
+        writer.write(&piece).map_err(io::Error::other)
+    })?;
+    ensure!(written == rows, "more records were lost as the export began");
+    writer.finish().map(|()| rows)
+}
+
+/// No field is aligned to more than the id is, so a record lies behind it just as it is.
+fn with_id(schema: &Schema) -> Schema {
+    let mut name = "id".to_owned();
+    while schema.fields().any(|(field, _)| field.name == name) {
+        name.insert(0, '_');
+    }
+    schema.fields().map(|(field, _)| field.clone()).fold(Schema::new().plain(name, Type::U64), Schema::with)
+}
+
+/// Has `write` fill a draft, which then takes the place of `path`.
+fn replace(path: &Path, write: impl FnOnce(File) -> Result<u64>) -> Result<u64> {
     ensure!(path.symlink_metadata().ok().is_none_or(|found| found.is_file()), "it is not an ordinary file");
     let path = std::path::absolute(path)?;
     let folder = path.parent().context("it is not a file's name")?;
@@ -52,16 +105,10 @@ fn write(client: &mut Client, table: &Table, path: &Path, format: Format) -> Res
         .prefix(".farline-export-")
         .permissions(Permissions::from_mode(0o666))
         .tempfile_in(folder)?;
-    let mut writer = format.writer(draft.as_file().try_clone()?, table)?;
-    let bar = progress::records("exporting", table.record_count());
-    client.export(table, |_, records| {
-        bar.inc((records.len() / table.record_bytes()) as u64);
-        writer.write(records).map_err(io::Error::other)
-    })?;
-    writer.finish()?;
+    let rows = write(draft.as_file().try_clone()?)?;
     draft.as_file().sync_all()?;
     draft.persist(&path)?;
     // The file is there by now, and some file systems cannot sync a folder.
     let _ = File::open(folder).and_then(|folder| folder.sync_all());
-    Ok(())
+    Ok(rows)
 }

@@ -54,7 +54,7 @@ enum Command {
     Load(load::Arguments),
     /// Write one committed state of a table to a .npy, CSV or Parquet file
     #[command(after_help = "Row N is record N. A file that exists is replaced, once the new one is whole.")]
-    Export(arguments::TableFile),
+    Export(export::Arguments),
     /// Write one committed state of all tables to the nodes' disks, while traffic goes on
     Checkpoint(arguments::Reporting),
     /// Bring a checkpoint back, on any number of nodes

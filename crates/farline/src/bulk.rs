@@ -1,6 +1,6 @@
 //! Loading and exporting whole tables.
 
-use crate::{Client, Error, Result, Table, Update};
+use crate::{Client, Error, Result, Snapshot, Table, Update};
 use std::collections::VecDeque;
 use std::io;
 
@@ -96,24 +96,43 @@ impl Client {
     ) -> Result<()> {
         let snapshot = self.snapshot_of(table)?;
         self.check_not_lost(table, 0..table.record_count())?;
-        let (count, step_records) = (table.record_count(), EXPORT_STEP_BYTES / table.record_bytes().max(64));
-        let mut firsts = (0..count).step_by(step_records);
+        self.export_ids(table, snapshot, 0..table.record_count(), |ids, records| sink(ids[0], records))
+    }
+
+    /// As [`export`](Self::export), but it leaves out the records that a [`salvage`](Self::salvage) has given
+    /// up. So `sink` is handed the ids of each piece, and their records.
+    pub fn export_surviving(
+        &mut self,
+        table: &Table,
+        sink: impl FnMut(&[u64], &[u8]) -> io::Result<()>,
+    ) -> Result<()> {
+        let snapshot = self.snapshot_of(table)?;
+        let (map, shape) = (self.description().map.clone(), table.shape());
+        let ids = (0..table.record_count()).filter(|&id| !map.is_lost(shape.place(id)));
+        self.export_ids(table, snapshot, ids, sink)
+    }
+
+    fn export_ids(
+        &mut self,
+        table: &Table,
+        snapshot: Snapshot,
+        ids: impl Iterator<Item = u64>,
+        mut sink: impl FnMut(&[u64], &[u8]) -> io::Result<()>,
+    ) -> Result<()> {
+        let (mut ids, step_records) = (ids.peekable(), EXPORT_STEP_BYTES / table.record_bytes().max(64));
         let (mut in_flight, mut piece, mut result) = (VecDeque::new(), Vec::new(), Ok(()));
         loop {
-            while result.is_ok()
-                && in_flight.len() < EXPORTS_IN_FLIGHT
-                && let Some(first) = firsts.next()
-            {
-                let (token, ids) = (self.awaited_token(), first..count.min(first + step_records as u64));
-                result = self.start_read(token, Some(snapshot), ids.map(|id| table.record(id)));
-                in_flight.extend(result.is_ok().then_some((token, first)));
+            while result.is_ok() && in_flight.len() < EXPORTS_IN_FLIGHT && ids.peek().is_some() {
+                let (token, step) = (self.awaited_token(), Vec::from_iter(ids.by_ref().take(step_records)));
+                result = self.start_read(token, Some(snapshot), step.iter().map(|&id| table.record(id)));
+                in_flight.extend(result.is_ok().then_some((token, step)));
             }
-            let Some((token, first)) = in_flight.pop_front() else { return result };
+            let Some((token, step)) = in_flight.pop_front() else { return result };
             let records = self.await_read(token);
             result = result.and(records).and_then(|records| {
                 piece.clear();
                 (0..records.len()).for_each(|index| piece.extend_from_slice(records.bytes(index)));
-                Ok(sink(first, &piece)?)
+                Ok(sink(&step, &piece)?)
             });
         }
     }

@@ -10,7 +10,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
-use farline::{FieldSpec, Schema, Table, Type};
+use farline::{FieldSpec, Schema, Type};
 
 /// About how much a reader hands over at a time.
 const PIECE_BYTES: usize = 8 << 20;
@@ -50,11 +50,11 @@ impl Format {
         }
     }
 
-    pub fn writer(self, file: File, table: &Table) -> Result<Box<dyn Writer>> {
+    pub fn writer(self, file: File, schema: &Schema, rows: u64) -> Result<Box<dyn Writer>> {
         Ok(match self {
-            Format::Npy => Box::new(npy::Writer::new(file, table)?),
-            Format::Csv => Box::new(csv::Writer::new(file, table.schema())?),
-            Format::Parquet => Box::new(parquet::Writer::new(file, table.schema())?),
+            Format::Npy => Box::new(npy::Writer::new(file, schema, rows)?),
+            Format::Csv => Box::new(csv::Writer::new(file, schema)?),
+            Format::Parquet => Box::new(parquet::Writer::new(file, schema)?),
         })
     }
 }

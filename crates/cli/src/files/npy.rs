@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io::{BufReader, Read, Seek, Write};
 
 use anyhow::{Context, Result, bail, ensure};
-use farline::{Schema, Table, Type};
+use farline::{Schema, Type};
 use npyz::{DType, Endianness, Field, NpyHeader, TypeChar, WriteOptions, WriterBuilder};
 
 use super::{Column, PIECE_BYTES, Sink};
@@ -91,17 +91,17 @@ fn field(name: &str, letter: TypeChar, bytes: usize) -> Field {
 pub struct Writer(File);
 
 impl Writer {
-    pub fn new(file: File, table: &Table) -> Result<Writer> {
+    pub fn new(file: File, schema: &Schema, rows: u64) -> Result<Writer> {
         let padding = |bytes| (bytes > 0).then(|| field("", TypeChar::RawData, bytes));
         let (mut fields, mut end) = (Vec::new(), 0);
-        for Column { name, kind, range } in Column::all(table.schema()) {
+        for Column { name, kind, range } in Column::all(schema) {
             fields.extend(padding(range.start - end));
             fields.push(field(&name, letter(kind), range.len()));
             end = range.end;
         }
-        fields.extend(padding(table.record_bytes() - end));
+        fields.extend(padding(schema.record_bytes() - end));
         let options = WriteOptions::new_header_only().dtype(DType::Record(fields));
-        Ok(Writer(options.shape(&[table.record_count()]).writer(file).write_header_only()?))
+        Ok(Writer(options.shape(&[rows]).writer(file).write_header_only()?))
     }
 }
 

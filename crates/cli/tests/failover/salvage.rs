@@ -100,6 +100,21 @@ impl Tally {
         lost.into_iter().collect()
     }
 
+    /// An export is refused, unless it is of the surviving records, which then come with their ids.
+    fn check_export(&self, cluster: &LocalCluster, lost: &BTreeSet<u64>) {
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("tally.csv");
+        fail(farline(cluster).args(["export", "tally"]).arg(&file), "is lost");
+        succeed(farline(cluster).args(["export", "--surviving", "tally"]).arg(&file));
+        let text = std::fs::read_to_string(file).unwrap();
+        let without_rest =
+            |line: &str| [0, 1, 3].map(|column| line.split(',').nth(column).unwrap()).join(",");
+        let kept = (0..self.table.record_count()).filter(|id| !lost.contains(id));
+        let rows = kept.map(|id| format!("{id},{},{}", !id, self.totals[id as usize]));
+        let expected: Vec<_> = ["id,label,total".to_owned()].into_iter().chain(rows).collect();
+        assert_eq!(text.lines().map(without_rest).collect::<Vec<_>>(), expected);
+    }
+
     /// The records whose shards have no whole replica but on `gone`.
     fn stranded(&self, cluster: &LocalCluster, map: &Map, gone: &[Member]) -> BTreeSet<u64> {
         let is_left = |member: MemberIndex| !gone.contains(&map.members[member.index()]);
@@ -318,6 +333,7 @@ fn only_an_operator_gives_shards_up_and_nothing_then_takes_their_records_for_zer
     }
     assert_eq!(tally.check(&mut client), stranded);
     assert_eq!(json(farline(&cluster).args(["table", "lost", "tally"])), serde_json::json!(stranded));
+    tally.check_export(&cluster, &stranded);
     fail(farline(&cluster).arg("checkpoint"), "table \"tally\" has lost records");
     assert_serves(cluster.name());
 

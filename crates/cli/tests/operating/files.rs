@@ -46,6 +46,21 @@ fn every_type_comes_back_from_every_format() {
 }
 
 #[test]
+fn an_export_of_the_surviving_records_has_their_ids_under_a_name_that_no_field_has() {
+    let lab = Lab::new();
+    // With an id before it, this record needs more padding.
+    lab.run("table create source --records 3 id:u16 flag:u8");
+    lab.run("update source 1.id=7 2.flag=9");
+    for format in FORMATS {
+        lab.run(&format!("export --surviving source file.{format}"));
+        lab.run("table create copy --records 3 _id:u64 id:u16 flag:u8");
+        lab.run(&format!("load copy file.{format}"));
+        assert_eq!(lab.run("get copy 1..3"), "1: _id=1 id=7 flag=0\n2: _id=2 id=0 flag=9\n");
+        lab.run("table drop copy");
+    }
+}
+
+#[test]
 fn files_from_other_programs_load_by_column_name() {
     let lab = Lab::new();
     fs::write(
