@@ -12,9 +12,10 @@ use crate::tables::Tables;
 /// If the state comes from a checkpoint, `checkpoint` is when that was taken.
 pub fn run(cluster: &str, directory: &Path, heading: Heading, checkpoint: Option<Span>) -> Result<()> {
     let mut client = Client::connect(cluster)?;
-    let tables = Tables::open(&mut client, &heading.shape)?;
+    let mut tables = Tables::open(&mut client, &heading.shape)?;
+    tables.learn_loss(&mut client)?;
     let recorder = Recorder::create(directory, heading)?;
-    for book in 0..heading.shape.books {
+    for book in tables.loss.books_left(&heading.shape) {
         let sent = heading.clock.now();
         let records = client.read_set(tables.select(book, WHOLE_BOOK))?;
         let span = checkpoint.unwrap_or(heading.clock.since(sent));

@@ -49,6 +49,10 @@ pub fn lane_of(worker: u16, life: u16) -> u16 {
     worker * LIVES + life
 }
 
+pub fn id_in(book: u16, per_book: usize, index: usize) -> u64 {
+    (usize::from(book) * per_book + index) as u64
+}
+
 pub fn worker_of(lane: u16) -> u16 {
     lane / LIVES
 }

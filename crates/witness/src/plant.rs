@@ -4,16 +4,16 @@
 use anyhow::{Context, Result};
 
 use crate::check::{Violation, check};
-use crate::plan::{Plan, WHOLE_BOOK, is_blocking, worker_of};
+use crate::plan::{CELLS, GATES, Plan, WHOLE_BOOK, id_in, is_blocking, worker_of};
 use crate::recording::{
     Answer, Attempt, Event, FOREVER, Fault, Harm, Log, MILLISECOND_NS, News, Read, Recording, Role,
-    SECOND_NS, Span, Waiter,
+    SECOND_NS, Salvage, Span, Waiter,
 };
 
 /// Changes a recording, or gives `None` if that has nothing to change in this way.
 type Doctor = fn(&mut Recording) -> Option<()>;
 
-const PLANTS: [(&str, Violation, Doctor); 20] = [
+const PLANTS: [(&str, Violation, Doctor); 25] = [
     ("one bit of a read is wrong", Violation::WrongContents, flip_a_bit),
     (
         "a read has the counts of one state and the records of another",
@@ -33,26 +33,75 @@ const PLANTS: [(&str, Violation, Doctor); 20] = [
     ("two transactions committed on the same reading", Violation::ConditionIgnored, skew_writes),
     ("an update was refused for nothing", Violation::WronglyRefused, raise_a_bound),
     ("a snapshot shows two states", Violation::SnapshotMoved, join_two_snapshots),
-    ("a dead writer's update appeared late", Violation::LateWrite, die_earlier),
-    ("a dead writer held another up for 2.1 s", Violation::HeldUp, |recording| {
-        stall(recording, Harm::Writer(u16::MAX), 2100)
+    ("a dead writer's update appeared late", Violation::LateWrite, |recording| {
+        die_earlier(recording, 2500).map(drop)
     }),
-    ("a failover took 5.1 s", Violation::Stalled, |recording| stall(recording, Harm::Cluster, 5100)),
+    ("a dead writer held another up for 2.1 s", Violation::HeldUp, |recording| {
+        stall(recording, Harm::Writer(u16::MAX), Waiter::Update, 2100)
+    }),
+    ("a failover took 5.1 s", Violation::Stalled, |recording| {
+        stall(recording, Harm::Cluster, Waiter::Update, 5100)
+    }),
     ("two nodes acknowledged an update", Violation::TooFewCopies, commit_on_two),
     ("a call gave an undocumented error", Violation::Unexpected, fail_oddly),
+    ("a slow node or a stalled connection kept an update for 5.1 s", Violation::Stalled, |recording| {
+        stall(recording, Harm::Lasting, Waiter::Update, 5100)
+    }),
+    ("a read waited for 5.1 s while most nodes were slow", Violation::Stalled, |recording| {
+        stall(recording, Harm::MostSlow, Waiter::Read, 5100)
+    }),
+    ("a dead writer's update appeared after 5.5 s of slow nodes", Violation::LateWrite, |recording| {
+        let from = die_earlier(recording, 5500)?;
+        recording.faults.retain(|fault| matches!(fault.harm, Harm::Writer(_)));
+        add_fault(recording, Harm::Lasting, from, FOREVER)
+    }),
+    ("a record that is left was said to be lost", Violation::WronglyLost, |recording| {
+        let (id, at) = (id_in(audit(recording)?.book, GATES, 0), audit(recording)?.span.to);
+        add_event(recording, Event::Lost { table: 1, id, at })
+    }),
+    ("an export passed over a lost record", Violation::LostServed, |recording| {
+        add_event(recording, Event::LostServed("an export".into()))
+    }),
+];
+
+/// These need the recording of a salvage.
+const SALVAGE_PLANTS: [(&str, Violation, Doctor); 6] = [
+    ("a worker read a lost record", Violation::LostServed, |recording| {
+        audit(recording).map(|read| read.without_lost = false)
+    }),
+    ("a worker updated a lost record", Violation::LostServed, |recording| {
+        workers(recording).flat_map(|(_, log)| commits(log)).for_each(|attempt| attempt.without_lost = false);
+        Some(())
+    }),
+    ("a record that is left is wrong", Violation::WrongContents, |recording| {
+        audit(recording).filter(|read| read.without_lost).map(|read| read.digest ^= 1)
+    }),
+    ("the salvage went back to an earlier state", Violation::Stale, go_back),
+    ("records failed as lost before the order", Violation::WronglyLost, |recording| {
+        salvage(recording).map(|salvage| salvage.ordered = FOREVER)
+    }),
+    ("a shard more was lost than the operator was told", Violation::WronglyLost, |recording| {
+        let records = usize::from(recording.shape.books) * CELLS;
+        salvage(recording).map(|salvage| {
+            salvage.stranded_shards = (salvage.loss.ids[2].len() - 1) / records.div_ceil(salvage.shards);
+        })
+    }),
 ];
 
 /// Says whether all were caught. One book of the recording is enough.
 pub fn run(mut recording: Recording, skew_ns: i64) -> Result<bool> {
+    let salvage = recording.salvage();
+    let chosen = salvage.and_then(|salvage| salvage.loss.books_left(&recording.shape).next()).unwrap_or(0);
+    let plants = PLANTS.into_iter().chain(salvage.map(|_| SALVAGE_PLANTS).into_iter().flatten());
     recording
         .logs
         .iter_mut()
-        .for_each(|log| log.events.retain(|event| event.book().is_none_or(|book| book == 0)));
+        .for_each(|log| log.events.retain(|event| event.book().is_none_or(|book| book == chosen)));
     let count = |recording: &Recording, violation| {
         check(recording, skew_ns).violations.get(&violation).map_or(0, |found| found.count)
     };
     let mut all_caught = true;
-    for (name, violation, doctor) in PLANTS {
+    for (name, violation, doctor) in plants {
         let mut doctored = recording.clone();
         doctor(&mut doctored).with_context(|| format!("the recording is too poor to plant this: {name}"))?;
         let caught = count(&doctored, violation) > count(&recording, violation);
@@ -96,6 +145,10 @@ fn audit(recording: &mut Recording) -> Option<&mut Read> {
 fn add_fault(recording: &mut Recording, harm: Harm, from: i64, to: i64) -> Option<()> {
     recording.faults.push(Fault { name: "planted".into(), harm, span: Span { from, to }, cut_off: vec![] });
     Some(())
+}
+
+fn add_event(recording: &mut Recording, event: Event) -> Option<()> {
+    survivor(recording).map(|(_, log)| log.events.push(event))
 }
 
 fn flip_a_bit(recording: &mut Recording) -> Option<()> {
@@ -195,17 +248,18 @@ fn join_two_snapshots(recording: &mut Recording) -> Option<()> {
     Some(())
 }
 
-fn die_earlier(recording: &mut Recording) -> Option<()> {
+/// So long before the first read. Gives that time.
+fn die_earlier(recording: &mut Recording, milliseconds: i64) -> Option<i64> {
     let (lane, log) = survivor(recording)?;
-    let first = reads(log).next()?.span.from;
-    add_fault(recording, Harm::Writer(lane), first - 2500 * MILLISECOND_NS, FOREVER)
+    let from = reads(log).next()?.span.from - milliseconds * MILLISECOND_NS;
+    add_fault(recording, Harm::Writer(lane), from, FOREVER).map(|()| from)
 }
 
 /// Long after the run, where no real fault excuses it.
-fn stall(recording: &mut Recording, harm: Harm, milliseconds: i64) -> Option<()> {
+fn stall(recording: &mut Recording, harm: Harm, waiter: Waiter, milliseconds: i64) -> Option<()> {
     let from = audit(recording)?.span.to + 100 * SECOND_NS;
     let span = Span { from, to: from + milliseconds * MILLISECOND_NS };
-    survivor(recording)?.1.events.push(Event::Stall { span, waiter: Waiter::Update });
+    survivor(recording)?.1.events.push(Event::Stall { span, waiter });
     recording.faults.retain(|fault| fault.span.to < FOREVER);
     add_fault(recording, harm, from, FOREVER)
 }
@@ -216,5 +270,18 @@ fn commit_on_two(recording: &mut Recording) -> Option<()> {
 }
 
 fn fail_oddly(recording: &mut Recording) -> Option<()> {
-    survivor(recording).map(|(_, log)| log.events.push(Event::Unexpected("no such table".into())))
+    add_event(recording, Event::Unexpected("no such table".into()))
+}
+
+fn salvage(recording: &mut Recording) -> Option<&mut Salvage> {
+    let mut events = recording.logs.iter_mut().flat_map(|log| &mut log.events);
+    events.find_map(|event| if let Event::Salvaged(salvage) = event { Some(salvage) } else { None })
+}
+
+/// The first read of the run is made again just after the order.
+fn go_back(recording: &mut Recording) -> Option<()> {
+    let ordered = recording.salvage()?.ordered;
+    let first = workers(recording).flat_map(|(_, log)| reads(log)).min_by_key(|read| read.span.from)?;
+    first.span = Span { from: ordered, to: ordered };
+    Some(())
 }

@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
+use crate::loss::Loss;
 use crate::plan::Shape;
 
 pub const MILLISECOND_NS: i64 = 1_000_000;
@@ -57,6 +58,8 @@ pub enum Role {
     Audit,
     /// Read everything from a restored checkpoint. Its reads bear the time of the checkpoint.
     Restored,
+    /// Ordered a salvage, and then tried the lost records.
+    Operator,
 }
 
 /// The start of a client's file.
@@ -89,6 +92,8 @@ pub struct Attempt {
     pub answer: Answer,
     /// Whether the answer came from `Client::outcome`, after `Error::Unknown`.
     pub asked_later: bool,
+    /// Whether it left out the records that a salvage had given up.
+    pub without_lost: bool,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -106,6 +111,20 @@ pub struct Read {
     pub authors: Box<[u64]>,
     /// A hash of all words of the gates, cells and pages.
     pub digest: u64,
+    /// Whether it left out some records, which a salvage had given up.
+    pub without_lost: bool,
+}
+
+/// What an operator did and was told.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Salvage {
+    /// By then the last whole replica of the lost records had stopped.
+    pub stranded: i64,
+    /// Just before the order was given.
+    pub ordered: i64,
+    pub stranded_shards: usize,
+    pub shards: usize,
+    pub loss: Loss,
 }
 
 /// An acknowledgement, as it is passed from one worker to another outside the store.
@@ -144,6 +163,15 @@ pub enum Event {
     Unexpected(String),
     /// Nothing is missing from this file.
     Finished,
+    Salvaged(Salvage),
+    /// A call failed with `Error::Lost`. The table is given by its place in `loss::ROLES`.
+    Lost {
+        table: usize,
+        id: u64,
+        at: i64,
+    },
+    /// A call that named a lost record did not fail.
+    LostServed(String),
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
@@ -157,6 +185,12 @@ pub enum Harm {
     NoRegister,
     /// Fewer than three nodes ran.
     TooFew,
+    /// Nodes were slow or a connection was stalled throughout, within what the cluster must ride out.
+    Lasting,
+    /// More nodes were slow than prompt, so no bound holds for updates.
+    MostSlow,
+    /// Three machines had failed together, so no bound on waits holds.
+    Stranded,
 }
 
 /// A fault, from when it was in force until just before it was mended.
@@ -194,6 +228,7 @@ impl Recorder {
             Role::Worker { lane, .. } => lane_file(lane),
             Role::Audit => "audit.events".into(),
             Role::Restored => "restored.events".into(),
+            Role::Operator => "operator.events".into(),
         };
         fs::create_dir_all(directory)?;
         let mut file = File::create_new(directory.join(&name)).with_context(|| format!("creating {name}"))?;
@@ -283,6 +318,12 @@ impl Recording {
         let events = || workers.clone().flat_map(|log| &log.events);
         events().any(|event| matches!(event, Event::Read(_)))
             && events().any(|event| matches!(event, Event::Attempt(_)))
+    }
+
+    pub fn salvage(&self) -> Option<&Salvage> {
+        let operators = self.logs.iter().filter(|log| log.heading.role == Role::Operator);
+        let mut events = operators.flat_map(|log| &log.events);
+        events.find_map(|event| if let Event::Salvaged(salvage) = event { Some(salvage) } else { None })
     }
 
     /// Writes a far smaller recording, which has all that concerns one book.

@@ -1,11 +1,15 @@
 //! The four tables of a run, and the translation of plans and selections into the client's terms.
 
-use farline::{Bytes, Client, Field, RecordId, Records, Result, Schema, Table, Transaction, Type, Update};
-
-use crate::plan::{
-    CELLS, GATES, LIVES, PAGE_WORDS, PAGES, Plan, Selection, Shape, fold, lane_of, page_words, worker_of,
+use farline::{
+    Bytes, Client, Error, Field, RecordId, Records, Result, Schema, Table, Transaction, Type, Update,
 };
-use crate::recording::{Read, Span};
+
+use crate::loss::{Loss, ROLES, records_per_book};
+use crate::plan::{
+    CELLS, GATES, LIVES, PAGE_WORDS, PAGES, Plan, Selection, Shape, fold, id_in, lane_of, page_words,
+    worker_of,
+};
+use crate::recording::{Event, Read, Span};
 
 /// What updates and transactions have in common.
 pub trait Changes {
@@ -45,14 +49,12 @@ pub struct Tables {
     free: [Field<u64>; 2],
     version: Field<u64>,
     body: Field<Bytes>,
+    /// What this client knows to be lost, and so leaves out.
+    pub loss: Loss,
 }
 
-fn table_name(shape: &Shape, role: &str) -> String {
+pub fn table_name(shape: &Shape, role: &str) -> String {
     format!("witness-{}-{role}", shape.seed)
-}
-
-fn id_in(book: u16, per_book: usize, index: usize) -> u64 {
-    (usize::from(book) * per_book + index) as u64
 }
 
 pub fn gate_id(book: u16, gate: usize) -> u64 {
@@ -69,12 +71,9 @@ impl Tables {
         let cells = cells.counter("free_negated", Type::U64);
         let pages =
             Schema::new().plain("version", Type::U64).plain("body", Type::Bytes(8 * PAGE_WORDS as u16));
-        for (role, schema, per_book) in [
-            ("counts", counts, shape.workers().into()),
-            ("gates", gates, GATES),
-            ("cells", cells, CELLS),
-            ("pages", pages, PAGES),
-        ] {
+        for ((role, schema), per_book) in
+            ROLES.into_iter().zip([counts, gates, cells, pages]).zip(records_per_book(shape))
+        {
             client.create_table(&table_name(shape, role), &schema, id_in(shape.books, per_book, 0))?;
         }
         Ok(())
@@ -95,7 +94,48 @@ impl Tables {
             gates,
             cells,
             pages,
+            loss: Loss::default(),
         })
+    }
+
+    /// In the order of `ROLES`.
+    pub fn all(&self) -> [&Table; 4] {
+        [&self.counts, &self.gates, &self.cells, &self.pages]
+    }
+
+    pub fn learn_loss(&mut self, client: &mut Client) -> Result<()> {
+        let mut loss = Loss::default();
+        for (ids, table) in loss.ids.iter_mut().zip(self.all()) {
+            ids.extend(client.lost_ids(table)?);
+        }
+        self.loss = loss;
+        Ok(())
+    }
+
+    pub fn is_retired(&self, book: u16) -> bool {
+        self.loss.retires(&self.shape, book)
+    }
+
+    /// What to record, if the error says that a record of these tables is lost.
+    pub fn loss_in(&self, error: &Error, at: i64) -> Option<Event> {
+        let Error::Lost { table, id } = error else { return None };
+        Some(Event::Lost { table: self.all().iter().position(|known| known.name() == table)?, id: *id, at })
+    }
+
+    /// An update of a lost record that also spoils a cell which is left, so that any part of it would show.
+    pub fn spoil(&self, table: usize, id: u64) -> Update {
+        let mut update = Update::new();
+        let book = self.loss.books_left(&self.shape).next().unwrap_or(0);
+        for cell in self.loss.cells(book, Selection::new(id as u16).cells).take(1) {
+            update.add_word(id_in(book, CELLS, cell), self.free[0], 1);
+        }
+        match table {
+            0 => update.add_count(id, self.count[0]),
+            1 => update.add_word(id, self.gate, 1),
+            2 => update.add_word(id, if id.is_multiple_of(2) { self.locked[0] } else { self.free[0] }, 1),
+            _ => update.add_word(id, self.version, 1),
+        }
+        update
     }
 
     /// Adds a plan's changes. None of them guards against happening twice, so that would show.
@@ -106,11 +146,11 @@ impl Tables {
             changes.add_word(gate_id(book, gate), self.gate, 1);
         }
         let [first, second] = if plan.locked { self.locked } else { self.free };
-        for cell in plan.cells.indices() {
+        for cell in self.loss.cells(book, plan.cells) {
             changes.add_word(id_in(book, CELLS, cell), first, plan.amount);
             changes.add_word(id_in(book, CELLS, cell), second, plan.amount.wrapping_neg());
         }
-        for page in plan.pages.indices() {
+        for page in self.loss.pages(book, plan.pages) {
             let body: Vec<u8> = page_words(plan.author).flat_map(u64::to_le_bytes).collect();
             changes.add_word(id_in(book, PAGES, page), self.version, 1);
             changes.set_bytes(id_in(book, PAGES, page), self.body, &body);
@@ -122,8 +162,10 @@ impl Tables {
         let (selection, workers) = (Selection::new(pick), usize::from(self.shape.workers()));
         let counts = (0..workers).map(|worker| self.counts.record(id_in(book, workers, worker)));
         let gates = (0..GATES).map(|gate| self.gates.record(gate_id(book, gate)));
-        let cells = selection.cells.indices().map(|cell| self.cells.record(id_in(book, CELLS, cell)));
-        let pages = selection.pages.indices().map(|page| self.pages.record(id_in(book, PAGES, page)));
+        let cells =
+            self.loss.cells(book, selection.cells).map(|cell| self.cells.record(id_in(book, CELLS, cell)));
+        let pages =
+            self.loss.pages(book, selection.pages).map(|page| self.pages.record(id_in(book, PAGES, page)));
         counts.chain(gates).chain(cells).chain(pages).collect()
     }
 
@@ -141,10 +183,15 @@ impl Tables {
             })
             .filter(|&(_, count)| count > 0)
             .collect();
-        let first_page = records.len() - Selection::new(pick).pages.count;
-        let authors = (first_page..records.len()).map(|index| records.words(index)[1]).collect();
+        let Selection { cells, pages } = Selection::new(pick);
+        let without_lost = records.len() < usize::from(workers) + GATES + cells.count + pages.count;
+        let last = records.len().saturating_sub(pages.count)..records.len();
+        let authors = last
+            .filter(|&index| records.has_field(index, self.version))
+            .map(|index| records.words(index)[1])
+            .collect();
         let digest =
             (workers.into()..records.len()).flat_map(|index| records.words(index)).copied().fold(0, fold);
-        Read { book, pick, span, snapshot: None, counts, authors, digest }
+        Read { book, pick, span, snapshot: None, counts, authors, digest, without_lost }
     }
 }

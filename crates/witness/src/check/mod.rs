@@ -1,11 +1,12 @@
 //! The checker. It judges each book by itself, and then the waits of all.
 //!
 //! `replay` finds a book's sequence of states and checks the contents of its reads, `order` holds that sequence
-//! against the clock, and `waits` checks the bounds on time.
+//! against the clock, `waits` checks the bounds on time, and `salvage` what was given up.
 
 mod order;
 mod replay;
 mod report;
+mod salvage;
 mod waits;
 
 use std::collections::HashMap;
@@ -13,6 +14,7 @@ use std::sync::Mutex;
 
 pub use report::{Report, Violation};
 
+use crate::loss::{Loss, NO_LOSS};
 use crate::plan::{Shape, is_blocking, worker_of};
 use crate::recording::{Answer, Attempt, Clock, Event, Heading, News, Read, Recording, Role};
 
@@ -20,6 +22,8 @@ use crate::recording::{Answer, Attempt, Clock, Event, Heading, News, Read, Recor
 struct Book<'a> {
     shape: Shape,
     number: u16,
+    /// Of all books.
+    loss: &'a Loss,
     reads: Vec<(&'a Heading, &'a Read)>,
     /// Each with its lane.
     attempts: Vec<(u16, Clock, &'a Attempt)>,
@@ -48,11 +52,15 @@ pub fn check(recording: &Recording, skew_ns: i64) -> Report {
             scope.spawn(|| {
                 while let Some(book) = next_book() {
                     let mut found = Report::default();
-                    if let Some(sequence) = replay::check(&book, &mut found) {
+                    // A retired book has no final state to hold the acknowledgements against.
+                    if let Some(sequence) = replay::check(&book, &mut found).filter(|_| !book.is_retired()) {
                         order::check(&book, &sequence, &finished, skew_ns, &mut found);
                     }
                     waits::check_settling(&book, &recording.faults, skew_ns, &mut found);
                     waits::check_copies(&book, &recording.faults, skew_ns, &mut found);
+                    if let Some(salvage) = recording.salvage() {
+                        salvage::check_book(&book, salvage, &mut found);
+                    }
                     report.lock().unwrap().absorb(book.number, found);
                 }
             });
@@ -60,6 +68,7 @@ pub fn check(recording: &Recording, skew_ns: i64) -> Report {
     });
     let mut report = report.into_inner().unwrap();
     waits::check_stalls(recording, &mut report);
+    salvage::check_loss(recording, &mut report);
     for fault in &recording.faults {
         *report.faults.entry(fault.name.clone()).or_default() += 1;
     }
@@ -68,7 +77,8 @@ pub fn check(recording: &Recording, skew_ns: i64) -> Report {
 
 fn sort_into_books<'a>(recording: &'a Recording, report: &mut Report) -> Vec<Book<'a>> {
     let shape = recording.shape;
-    let empty = |number| Book { shape, number, reads: vec![], attempts: vec![], heard: vec![] };
+    let loss = recording.salvage().map_or(&NO_LOSS, |salvage| &salvage.loss);
+    let empty = |number| Book { shape, number, loss, reads: vec![], attempts: vec![], heard: vec![] };
     let mut books: Vec<Book> = (0..shape.books).map(empty).collect();
     for log in &recording.logs {
         let Heading { role, clock, .. } = log.heading;
@@ -103,6 +113,12 @@ fn sort_into_books<'a>(recording: &'a Recording, report: &mut Report) -> Vec<Boo
         }
     }
     books
+}
+
+impl Book<'_> {
+    fn is_retired(&self) -> bool {
+        self.loss.retires(&self.shape, self.number)
+    }
 }
 
 impl Read {

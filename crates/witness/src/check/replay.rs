@@ -4,6 +4,7 @@
 use std::collections::HashMap;
 
 use super::{Book, Report, Violation};
+use crate::loss::NO_LOSS;
 use crate::plan::{CELLS, GATES, PAGES, Plan, Selection, cell_words, fold, page_words};
 use crate::recording::{Answer, Heading, Read, Role};
 
@@ -48,7 +49,12 @@ type Conditional = (Vec<usize>, Option<[u32; 2]>);
 
 /// Gives no sequence if the book was not audited.
 pub fn check<'a>(book: &Book<'a>, report: &mut Report) -> Option<Sequence<'a>> {
-    let Some(&(_, last)) = book.reads.iter().find(|(heading, _)| heading.role == Role::Audit) else {
+    let last = if book.is_retired() {
+        book.reads.iter().max_by_key(|(_, read)| read.total())
+    } else {
+        book.reads.iter().find(|(heading, _)| heading.role == Role::Audit)
+    };
+    let Some(&(_, last)) = last else {
         report.violate(Violation::Unexpected, "it was not audited".into());
         return None;
     };
@@ -98,13 +104,15 @@ pub fn check<'a>(book: &Book<'a>, report: &mut Report) -> Option<Sequence<'a>> {
             sequence.gates.push(model.gates);
         }
         let selection = Selection::new(read.pick);
-        let records =
-            usize::from(book.shape.workers()) + GATES + selection.cells.count + selection.pages.count;
+        let loss = if read.without_lost { book.loss } else { &NO_LOSS };
+        let cells: Vec<usize> = loss.cells(book.number, selection.cells).collect();
+        let pages: Vec<usize> = loss.pages(book.number, selection.pages).collect();
+        let records = usize::from(book.shape.workers()) + GATES + cells.len() + pages.len();
         report.count("records_read", records);
-        if !model.accepts_authors(&selection, &read.authors) {
+        if !model.accepts_authors(&pages, &read.authors) {
             report.violate(Violation::WrongAuthor, describe());
         }
-        if model.digest(&selection, &read.authors) != read.digest {
+        if model.digest(&cells, &pages, &read.authors) != read.digest {
             report.violate(Violation::WrongContents, describe());
         }
         sequence.reads.push((heading, read, sequence.gates.len() - 1));
@@ -163,8 +171,8 @@ impl Model {
     }
 
     /// Once a read has shown which of several came last, all others must agree.
-    fn accepts_authors(&mut self, selection: &Selection, authors: &[u64]) -> bool {
-        selection.pages.indices().zip(authors).all(|(page, author)| {
+    fn accepts_authors(&mut self, pages: &[usize], authors: &[u64]) -> bool {
+        pages.iter().zip(authors).all(|(&page, author)| {
             let possible = &mut self.pages[page].authors;
             let accepted = possible.contains(author);
             possible.retain(|other| other == author || !accepted);
@@ -172,11 +180,12 @@ impl Model {
         })
     }
 
-    fn digest(&self, selection: &Selection, authors: &[u64]) -> u64 {
-        let cells =
-            selection.cells.indices().flat_map(|cell| cell_words(self.cells[cell].0, self.cells[cell].1));
-        let pages = (selection.pages.indices().zip(authors))
-            .flat_map(|(page, &author)| [self.pages[page].version].into_iter().chain(page_words(author)));
+    fn digest(&self, cells: &[usize], pages: &[usize], authors: &[u64]) -> u64 {
+        let cells = cells.iter().flat_map(|&cell| cell_words(self.cells[cell].0, self.cells[cell].1));
+        let pages = pages
+            .iter()
+            .zip(authors)
+            .flat_map(|(&page, &author)| [self.pages[page].version].into_iter().chain(page_words(author)));
         self.gates.into_iter().chain(cells).chain(pages).fold(0, fold)
     }
 }

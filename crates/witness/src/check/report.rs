@@ -35,6 +35,10 @@ pub enum Violation {
     Stalled,
     /// An update was acknowledged while fewer than three nodes ran.
     TooFewCopies,
+    /// A record that a salvage had given up was read or changed.
+    LostServed,
+    /// A record was said to be lost that should not be.
+    WronglyLost,
     /// An error or value that the documents do not allow.
     Unexpected,
 }

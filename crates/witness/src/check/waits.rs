@@ -8,7 +8,8 @@ use crate::recording::{
 const WRITER_BOUND_NS: i64 = 2 * SECOND_NS;
 const FAILOVER_BOUND_NS: i64 = 5 * SECOND_NS;
 
-/// From 2 s after a writer stopped until it wakes, its lane must stand still.
+/// From 2 s after a writer stopped until it wakes, its lane must stand still. While slow nodes or a stalled
+/// connection may keep cuts from closing, the bound of a failover holds instead.
 pub fn check_settling(book: &Book, faults: &[Fault], skew_ns: i64, report: &mut Report) {
     for fault in faults {
         let Harm::Writer(lane) = fault.harm else { continue };
@@ -21,8 +22,21 @@ pub fn check_settling(book: &Book, faults: &[Fault], skew_ns: i64, report: &mut 
         let unsettled =
             meanwhile.filter(|&(_, count)| count < settled).map(|(after, _)| after).max().unwrap_or(0);
         report.count("stopped_lanes_watched", 1);
-        report.longest("until a stopped writer's update appeared", unsettled / MILLISECOND_NS);
-        if unsettled > WRITER_BOUND_NS {
+        let hinders = |other: &Fault| {
+            matches!(other.harm, Harm::Lasting | Harm::MostSlow)
+                && other.span.from < fault.span.from + WRITER_BOUND_NS
+                && fault.span.from < other.span.to
+        };
+        let (what, counted, bound) = if faults.iter().any(hinders) {
+            let wait = Span { from: fault.span.from, to: fault.span.from + unsettled };
+            let excuses = faults.iter().filter_map(|other| excuse(other, None, Waiter::Update));
+            let part = longest_unexcused(wait, excuses.collect());
+            (", in a lasting fault", part.to - part.from, FAILOVER_BOUND_NS)
+        } else {
+            ("", unsettled, WRITER_BOUND_NS)
+        };
+        report.longest(&format!("until a stopped writer's update appeared{what}"), counted / MILLISECOND_NS);
+        if counted > bound {
             let example = format!(
                 "update {settled} was still missing {} ms after {fault:?}",
                 unsettled / MILLISECOND_NS
@@ -61,14 +75,17 @@ fn longest_unexcused(wait: Span, mut excuses: Vec<Span>) -> Span {
 }
 
 /// A wait counts from the latest fault. It does not count while the worker stood still or was cut off,
-/// while etcd had no quorum, or for an update while there were too few nodes. Mending is no fault.
-fn excuse(fault: &Fault, machine: u16, waiter: Waiter) -> Option<Span> {
+/// while etcd had no quorum or three machines were lost, or for an update while too few nodes ran or were prompt.
+/// Mending is no fault.
+fn excuse(fault: &Fault, machine: Option<u16>, waiter: Waiter) -> Option<Span> {
     match fault.harm {
         Harm::Writer(_) => None,
-        Harm::NoRegister => Some(fault.span),
-        Harm::TooFew if waiter == Waiter::Update => Some(fault.span),
-        _ if fault.cut_off.contains(&machine) => Some(fault.span),
-        Harm::TooFew | Harm::Cluster => Some(Span { from: fault.span.from, to: fault.span.from }),
+        Harm::NoRegister | Harm::Stranded => Some(fault.span),
+        Harm::TooFew | Harm::MostSlow if waiter == Waiter::Update => Some(fault.span),
+        _ if machine.is_some_and(|machine| fault.cut_off.contains(&machine)) => Some(fault.span),
+        Harm::TooFew | Harm::Cluster | Harm::Lasting | Harm::MostSlow => {
+            Some(Span { from: fault.span.from, to: fault.span.from })
+        }
     }
 }
 
@@ -93,7 +110,7 @@ pub fn check_stalls(recording: &Recording, report: &mut Report) {
                     "{what} of lane {lane} on machine {machine} waited {milliseconds} ms, {part:?}, after: {cause}"
                 )
             };
-            let excuses = of_cluster.iter().filter_map(|fault| excuse(fault, machine, waiter));
+            let excuses = of_cluster.iter().filter_map(|fault| excuse(fault, Some(machine), waiter));
             let part = longest_unexcused(span, excuses.chain(frozen.iter().copied()).collect());
             let is_near =
                 |fault: &&&Fault| fault.span.from <= part.to && part.from < fault.span.to + FAILOVER_BOUND_NS;

@@ -14,7 +14,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use super::network::{Network, machine_name};
 
-const NODE_PORT: u16 = 7400;
+pub const NODE_PORT: u16 = 7400;
 const ETCD_PORT: u16 = 12379;
 const ETCD_PEER_PORT: u16 = 12380;
 
@@ -56,14 +56,25 @@ impl Cluster {
         self.network.hosts.len()
     }
 
-    pub fn farline(&self, arguments: &[&str]) -> Result<()> {
+    /// Runs the command, and gives what it printed.
+    pub fn farline(&self, arguments: &[&str]) -> Result<String> {
         let output = Command::new(&self.farline).args(arguments).args(["--cluster", &self.name]).output()?;
         ensure!(
             output.status.success(),
             "farline {arguments:?}: {}",
             String::from_utf8_lossy(&output.stderr)
         );
-        Ok(())
+        Ok(String::from_utf8(output.stdout)?)
+    }
+
+    /// Where that machine's node listens.
+    pub fn address(&self, machine: usize) -> String {
+        format!("{}:{NODE_PORT}", self.network.hosts[machine])
+    }
+
+    pub fn node_id(&self, machine: usize) -> Result<Pid> {
+        let node = self.running.iter().find(|running| (running.0, running.1) == (Program::Node, machine));
+        Ok(Pid::from_child(&node.context("that node is not running")?.2))
     }
 
     pub fn disk(&self, machine: usize) -> PathBuf {
@@ -87,7 +98,7 @@ impl Cluster {
     fn node(&self, machine: usize) -> Command {
         let mut command = self.network.command(machine, &self.farline);
         command.args(["node", "--cluster", &self.name, "--nodes", &self.machines().to_string()]);
-        command.args(["--listen", &format!("{}:{NODE_PORT}", self.network.hosts[machine])]);
+        command.args(["--listen", &self.address(machine)]);
         command.args(["--machine", &machine_name(machine), "--disorder", &self.disorder]);
         command.args(["--memory", "1GiB", "--history", "128MiB", "--agent-threads", "1"]);
         command.arg("--data").arg(self.disk(machine));

@@ -1,7 +1,9 @@
 //! A whole run on one machine: cluster, workers, faults, an audit, and at last a power cut and a restore.
 
 mod cluster;
+mod lasting;
 mod network;
+mod salvage;
 mod scenes;
 
 use std::fs;
@@ -23,6 +25,7 @@ use crate::recording::{Clock, Heading, Role, Span};
 use crate::tables::Tables;
 use cluster::{Cluster, Program};
 use network::Network;
+use salvage::Disaster;
 use scenes::{Scene, Stage};
 
 #[derive(clap::Args)]
@@ -38,9 +41,15 @@ pub struct Local {
     /// Play the scenes again and again for so long; they are always played once
     #[arg(long, default_value_t = 0)]
     seconds: u64,
-    /// The faults of the cluster, in order [default: all]
+    /// The faults of the cluster, in order [default: all up to `partial`]
     #[arg(long, value_delimiter = ',')]
     scenes: Vec<Scene>,
+    /// After the scenes, lose three machines in this way, and salvage
+    #[arg(long)]
+    salvage: Option<Disaster>,
+    /// The workers of so many machines have connections of their own to all nodes
+    #[arg(long, default_value_t = 0)]
+    direct_machines: u16,
     /// The mean time between faults of each machine's workers
     #[arg(long, default_value_t = 15.0)]
     seconds_between_faults: f64,
@@ -101,15 +110,19 @@ impl Local {
         let last_checkpoint = last_checkpoint?;
         audited?;
 
-        cluster.signal(Program::Node, &(0..cluster.machines()).collect::<Vec<_>>(), Signal::KILL)?;
-        // A checkpoint is on three machines, so two may lose their disks as well.
-        (0..2).try_for_each(|machine| fs::remove_dir_all(cluster.disk(machine)))?;
-        cluster.start_all(Program::Node)?;
-        cluster.farline(&["restore"])?;
+        if self.salvage.is_some() {
+            cluster.farline(&["restore", "--force"])?;
+        } else {
+            cluster.signal(Program::Node, &(0..cluster.machines()).collect::<Vec<_>>(), Signal::KILL)?;
+            // A checkpoint is on three machines, so two may lose their disks as well.
+            (0..2).try_for_each(|machine| fs::remove_dir_all(cluster.disk(machine)))?;
+            cluster.start_all(Program::Node)?;
+            cluster.farline(&["restore"])?;
+        }
         audit::run(&cluster.name, &self.directory, heading(Role::Restored), Some(last_checkpoint))
     }
 
-    /// Runs the workers through all scenes, and then through a checkpoint, whose time it gives.
+    /// Runs the workers through all scenes, and then through a checkpoint, whose time it gives, and any salvage.
     fn work(&self, cluster: &mut Cluster, clock: Clock) -> Result<Span> {
         let (program, is_over) = (&std::env::current_exe()?, &AtomicBool::new(false));
         let port = fastrand::u16(13_000..30_000);
@@ -126,18 +139,27 @@ impl Local {
                     seconds_between_faults: self.seconds_between_faults,
                 };
                 let launcher = cluster.network.launcher(machine.into());
-                let command = move || network::launch(&launcher, program);
+                let command = move || {
+                    let mut command = network::launch(&launcher, program);
+                    command.envs(
+                        (machine < self.direct_machines).then_some((farline::ROUTE_VARIABLE, "direct")),
+                    );
+                    command
+                };
                 crews.push(scope.spawn(move || crew.run(clock, command, || is_over.load(Relaxed))));
             }
-            let played = self.play(cluster, clock).and_then(|()| checkpoint(cluster, clock));
+            let played = self.play(cluster, clock);
             is_over.store(true, Relaxed);
             crews.into_iter().try_for_each(|crew| crew.join().expect("a crew panicked"))?;
             played
         })
     }
 
-    fn play(&self, cluster: &mut Cluster, clock: Clock) -> Result<()> {
-        let mut scenes = if self.scenes.is_empty() { Scene::value_variants() } else { &self.scenes }.to_vec();
+    fn play(&self, cluster: &mut Cluster, clock: Clock) -> Result<Span> {
+        let mut scenes = self.scenes.clone();
+        if scenes.is_empty() {
+            scenes.extend(Scene::value_variants().iter().filter(|scene| scene.is_played_by_default()));
+        }
         scenes.retain(|scene| cluster.network.can_be_cut() || !scene.cuts_links());
         let random = fastrand::Rng::with_seed(self.shape.seed);
         let mut stage = Stage { cluster, recording: &self.directory, clock, random };
@@ -148,6 +170,9 @@ impl Local {
             }
             stage.play(scene)?;
         }
-        Ok(())
+        match self.salvage {
+            Some(disaster) => stage.salvage(self.shape, disaster),
+            None => checkpoint(cluster, clock),
+        }
     }
 }

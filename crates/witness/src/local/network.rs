@@ -22,6 +22,23 @@ pub struct Network {
     rules: Vec<String>,
 }
 
+/// A TCP connection, as the machine that opened it sees it.
+#[derive(Clone, Copy, Debug)]
+pub struct Connection {
+    pub from: usize,
+    pub to: usize,
+    /// At the end that opened it.
+    pub port: u16,
+    pub process: i32,
+    pub received_bytes: u64,
+}
+
+impl Connection {
+    pub fn is(&self, other: &Connection) -> bool {
+        (self.from, self.to, self.port) == (other.from, other.to, other.port)
+    }
+}
+
 pub fn machine_name(machine: usize) -> String {
     format!("machine-{machine}")
 }
@@ -108,6 +125,46 @@ impl Network {
         };
         self.rules = pairs.iter().map(rule).collect();
         self.change_rules("add")
+    }
+
+    /// The connections that `machine` has open to `far_port`, on any machine.
+    pub fn connections(&self, machine: usize, far_port: u16) -> Result<Vec<Connection>> {
+        let filter = format!("state established dport = :{far_port}");
+        let output = self.command(machine, "ss").arg("-HOtnpi").args(filter.split(' ')).output()?;
+        ensure!(output.status.success(), "ss: {}", String::from_utf8_lossy(&output.stderr));
+        let parse = |line: &str| {
+            let mut ends = line.split_whitespace().skip(2).map(|end| end.split_once(':'));
+            let ((_, port), (far, _)) = (ends.next()??, ends.next()??);
+            let after = |label| line.split_once(label)?.1.split([',', ' ']).next();
+            Some(Connection {
+                from: machine,
+                to: self.hosts.iter().position(|host| host == far)?,
+                port: port.parse().ok()?,
+                process: after("pid=")?.parse().ok()?,
+                received_bytes: after("bytes_received:")?.parse().ok()?,
+            })
+        };
+        Ok(String::from_utf8(output.stdout)?.lines().filter_map(parse).collect())
+    }
+
+    /// Drops all packets of one connection, both ways and for good. No later connection is given its port.
+    pub fn stall(&self, connection: &Connection, far_port: u16) -> Result<()> {
+        let (near, far, port) = (&self.hosts[connection.from], &self.hosts[connection.to], connection.port);
+        let reserve = format!(
+            "file=/proc/sys/net/ipv4/ip_local_reserved_ports; ports=$(cat $file); echo $ports${{ports:+,}}{port} > $file"
+        );
+        run_script(self.command(connection.from, "sh"), &reserve)?;
+        let rules = format!(
+            "ip rule add priority 10 from {near} to {far} ipproto tcp sport {port} dport {far_port} blackhole
+             ip rule add priority 10 from {far} to {near} ipproto tcp sport {far_port} dport {port} blackhole"
+        );
+        if connection.from != connection.to {
+            return run_script(Command::new("sh"), &rules);
+        }
+        // These packets never leave their machine, whose rule for its own addresses must come after the new ones.
+        let yield_place = "if ip rule list priority 0 | grep -q local; then
+            ip rule add priority 20 lookup local; ip rule delete priority 0; fi";
+        run_script(self.command(connection.from, "sh"), &format!("{yield_place}\n{rules}"))
     }
 
     pub fn heal(&mut self) -> Result<()> {

@@ -13,9 +13,10 @@ use rustix::process::Signal;
 
 use super::cluster::Cluster;
 use super::cluster::Program::{Etcd, Node};
+use super::lasting::Opener;
 use crate::recording::{Clock, Fault, Harm};
 
-#[derive(clap::ValueEnum, Clone, Copy, Debug, PartialEq)]
+#[derive(clap::ValueEnum, Clone, Copy, Debug, PartialEq, PartialOrd)]
 pub enum Scene {
     /// Only workers fail
     Calm,
@@ -43,16 +44,36 @@ pub enum Scene {
     OneWay,
     /// Two machines cannot reach each other, but reach the rest
     Partial,
+    /// A node stays slow (this scene and those after it are played only if named)
+    SlowOne,
+    /// From two up to half of the nodes stay slow
+    SlowSeveral,
+    /// More than half of the nodes stay slow, so that updates may wait
+    SlowMost,
+    /// One connection from a worker to a node stalls for good
+    StallWorker,
+    /// One connection between two nodes stalls for good
+    StallNodes,
+    /// A connection of either kind stalls while one or two nodes are slow
+    StallSlow,
+    /// A connection of either kind stalls, and a node is killed
+    StallKill,
+    /// A node is slow, a connection of either kind stalls, and another node is killed
+    StallSlowKill,
 }
 
 impl Scene {
     pub fn cuts_links(self) -> bool {
-        matches!(self, Scene::Partition | Scene::OneWay | Scene::Partial)
+        matches!(self, Scene::Partition | Scene::OneWay | Scene::Partial) || self >= Scene::StallWorker
+    }
+
+    pub fn is_played_by_default(self) -> bool {
+        self < Scene::SlowOne
     }
 }
 
 /// Longer than any wait may be, so that mending cannot hide a stall.
-const LONG_MS: u64 = 6500;
+pub const LONG_MS: u64 = 6500;
 
 /// What scenes are played on.
 pub struct Stage<'a> {
@@ -62,19 +83,25 @@ pub struct Stage<'a> {
     pub random: Rng,
 }
 
-fn rest(milliseconds: u64) {
+pub fn rest(milliseconds: u64) {
     sleep(Duration::from_millis(milliseconds));
 }
 
 impl Stage<'_> {
-    pub fn play(&mut self, scene: Scene) -> Result<()> {
-        // The victims come first, and half the time the sequencer leads them.
+    /// Once the cluster is well, gives all machines, and the sequencer's. The victims come first, and half
+    /// the time the sequencer leads them.
+    pub(super) fn draw_machines(&mut self) -> Result<(Vec<usize>, usize)> {
         let sequencer = self.cluster.await_health()?;
         let mut machines: Vec<usize> = (0..self.cluster.machines()).collect();
         self.random.shuffle(&mut machines);
         if self.random.bool() {
             machines.sort_by_key(|&machine| machine != sequencer);
         }
+        Ok((machines, sequencer))
+    }
+
+    pub fn play(&mut self, scene: Scene) -> Result<()> {
+        let (machines, sequencer) = self.draw_machines()?;
         let (victims, others) = machines.split_at(self.random.usize(1..=2));
         let (first, second) = (machines[0], machines[1]);
         eprintln!("{} {scene:?}: machines {machines:?}, sequencer {sequencer}", self.clock.now());
@@ -137,6 +164,23 @@ impl Stage<'_> {
             Scene::Partial => {
                 self.cut("one link cut", &[(first, second), (second, first)], &[first, second])?
             }
+            Scene::SlowOne => self.slow("one node slow", Harm::Lasting, &[first])?,
+            Scene::SlowSeveral => {
+                let slow = self.random.usize(2..=machines.len() / 2);
+                self.slow("several nodes slow", Harm::Lasting, &machines[..slow])?;
+            }
+            Scene::SlowMost => {
+                let slow = self.random.usize(machines.len() / 2 + 1..=machines.len());
+                self.slow("most nodes slow", Harm::MostSlow, &machines[..slow])?;
+            }
+            Scene::StallWorker => self.stall(Opener::Worker, &machines, "", None)?,
+            Scene::StallNodes => self.stall(Opener::Node, &machines, "", None)?,
+            Scene::StallSlow => self.stall_beside_slow(&machines, victims.len(), false)?,
+            Scene::StallKill => {
+                let opener = self.draw_opener();
+                self.stall(opener, &machines[1..], "", Some(first))?;
+            }
+            Scene::StallSlowKill => self.stall_beside_slow(&machines, 1, true)?,
         }
         self.cluster.start_all(Etcd)?;
         self.cluster.start_all(Node)?;
@@ -145,13 +189,13 @@ impl Stage<'_> {
     }
 
     /// Lets a fault last, and records it.
-    fn hold(&self, name: &str, harm: Harm, cut_off: &[usize], milliseconds: u64) -> Result<()> {
+    pub(super) fn hold(&self, name: &str, harm: Harm, cut_off: &[usize], milliseconds: u64) -> Result<()> {
         let from = self.clock.now();
         rest(milliseconds);
         self.note(name, harm, cut_off, from)
     }
 
-    fn note(&self, name: &str, harm: Harm, cut_off: &[usize], from: i64) -> Result<()> {
+    pub(super) fn note(&self, name: &str, harm: Harm, cut_off: &[usize], from: i64) -> Result<()> {
         let cut_off = cut_off.iter().map(|&machine| machine as u16).collect();
         Fault { name: name.into(), harm, span: self.clock.since(from), cut_off }
             .append_to(self.recording, "cluster")

@@ -2,16 +2,16 @@
 //!
 //! A transaction reads two gates and raises one, so two that commit on the same reading are write skew.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use farline::{Error, Outcome, Snapshot, UpdateId};
 
-use super::Worker;
+use super::{Worker, rest_if_told};
 use crate::plan::{Plan, WHOLE_BOOK};
 use crate::recording::{Answer, Attempt, Event, Read, SECOND_NS, Span, Waiter};
 use crate::tables::gate_id;
 
 /// Transactions keep to so few books that they meet.
-const BOOKS: u16 = 2;
+const BOOKS: usize = 2;
 const KEEP_FOR_NS: i64 = 15 * SECOND_NS;
 
 /// A snapshot, with its number in the recording and the time of the call that gave it.
@@ -23,12 +23,14 @@ struct Held {
 }
 
 pub fn run(worker: &mut Worker) -> Result<()> {
-    let books = worker.crew.shape.books;
-    let mut committed = vec![0; BOOKS.min(books).into()];
+    let shape = worker.crew.shape;
+    let mut committed = vec![0; shape.books.into()];
     let mut kept: Option<Held> = None;
     // A round numbers two snapshots: that of its read, and perhaps a kept one.
     for round in (0..).step_by(2) {
-        let book = fastrand::u16(..BOOKS.min(books));
+        rest_if_told();
+        let books: Vec<u16> = worker.tables.loss.books_left(&shape).collect();
+        let &book = fastrand::choice(&books[..BOOKS.min(books.len())]).context("every book is retired")?;
         if worker.is_ending() || !transact(worker, book, &mut committed[usize::from(book)]) {
             break;
         }
@@ -36,18 +38,19 @@ pub fn run(worker: &mut Worker) -> Result<()> {
             read_at(worker, free, book);
         }
         kept = kept.filter(|held| worker.clock.now() - held.taken.to < KEEP_FOR_NS).or_else(|| {
-            let (snapshot, taken) = persist(worker, Waiter::Update, |worker| worker.client.snapshot())?;
+            let (snapshot, taken) = persist(worker, Waiter::Update, None, |worker| worker.client.snapshot())?;
             Some(Held { snapshot, number: round + 1, taken })
         });
-        kept = kept.filter(|&held| read_at(worker, held, fastrand::u16(..books)));
+        kept = kept.filter(|&held| read_at(worker, held, books[fastrand::usize(..books.len())]));
     }
     Ok(())
 }
 
-/// Repeats a call that times out. Gives its result, and the time of the try that worked.
+/// Repeats a call that times out, unless its book is retired. Gives its result, and the time of the try that worked.
 fn persist<T>(
     worker: &mut Worker,
     waiter: Waiter,
+    book: Option<u16>,
     mut call: impl FnMut(&mut Worker) -> farline::Result<T>,
 ) -> Option<(T, Span)> {
     let began = worker.clock.now();
@@ -63,7 +66,7 @@ fn persist<T>(
             Err(Error::Unknown { .. }) if waiter == Waiter::Update => {}
             Err(error) => worker.note_error(&error),
         }
-        if worker.must_give_up() {
+        if worker.must_give_up() || book.is_some_and(|book| worker.tables.is_retired(book)) {
             break None;
         }
     };
@@ -73,8 +76,9 @@ fn persist<T>(
 
 fn read_latest(worker: &mut Worker, book: u16, number: u32) -> Option<Held> {
     let pick = fastrand::u16(..);
-    let (records, taken) =
-        persist(worker, Waiter::Read, |worker| worker.client.read_set(worker.tables.select(book, pick)))?;
+    let (records, taken) = persist(worker, Waiter::Read, Some(book), |worker| {
+        worker.client.read_set(worker.tables.select(book, pick))
+    })?;
     let read = worker.tables.summarise(book, pick, taken, &records);
     worker.recorder.note(&Event::Read(Read { snapshot: Some(number), ..read }));
     Some(Held { snapshot: records.snapshot(), number, taken })
@@ -84,13 +88,13 @@ fn read_latest(worker: &mut Worker, book: u16, number: u32) -> Option<Held> {
 fn read_at(worker: &mut Worker, held: Held, book: u16) -> bool {
     let pick = if fastrand::u8(..8) == 0 { WHOLE_BOOK } else { fastrand::u16(..) };
     let call = |worker: &mut Worker| worker.client.read_at(held.snapshot, worker.tables.select(book, pick));
-    let Some((records, _)) = persist(worker, Waiter::Read, call) else { return false };
+    let Some((records, _)) = persist(worker, Waiter::Read, Some(book), call) else { return false };
     let read = worker.tables.summarise(book, pick, held.taken, &records);
     worker.recorder.note(&Event::Read(Read { snapshot: Some(held.number), ..read }));
     true
 }
 
-/// Commits the lane's next update. It is false if that stays in doubt, which ends the lane.
+/// Commits the lane's next update, unless the book is retired. It is false if that stays in doubt, which ends the lane.
 fn transact(worker: &mut Worker, book: u16, committed: &mut u32) -> bool {
     let (number, lane) = (*committed + 1, worker.lane);
     let plan = Plan::new(&worker.crew.shape, book, lane, number);
@@ -98,7 +102,7 @@ fn transact(worker: &mut Worker, book: u16, committed: &mut u32) -> bool {
     loop {
         let (sent, mut bounds, mut last_seen) = (worker.clock.now(), [0; 2], None);
         let Worker { client, tables, recorder, clock, .. } = &mut *worker;
-        let mut waits = Vec::new();
+        let (mut waits, without_lost) = (Vec::new(), !tables.loss.is_empty());
         let result = client.transact(|transaction| {
             for (bound, &gate) in bounds.iter_mut().zip(&plan.gates) {
                 *bound = transaction.get(gate_id(book, gate), tables.gate)? as u32;
@@ -120,8 +124,20 @@ fn transact(worker: &mut Worker, book: u16, committed: &mut u32) -> bool {
         };
         // The order of a transaction's conditions is the client's own affair.
         let answer = if matches!(answer, Answer::Refused(_)) { Answer::NeverHappened } else { answer };
-        let attempt = Attempt { book, number, bounds, span: worker.clock.since(sent), answer, asked_later };
+        let attempt = Attempt {
+            book,
+            number,
+            bounds,
+            span: worker.clock.since(sent),
+            answer,
+            asked_later,
+            without_lost,
+        };
         worker.recorder.note(&Event::Attempt(attempt));
+        if answer == Answer::NeverHappened && worker.tables.is_retired(book) {
+            worker.note_wait(waiting_since, Waiter::Update);
+            return true;
+        }
         if answer != Answer::NeverHappened || worker.must_give_up() {
             worker.note_wait(waiting_since, Waiter::Update);
             if answer == Answer::Committed {

@@ -6,6 +6,7 @@ mod pipeline;
 
 use std::io::Read as _;
 use std::net::{SocketAddr, ToSocketAddrs, UdpSocket};
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
@@ -26,8 +27,11 @@ const NOTABLE_NS: i64 = 200 * MILLISECOND_NS;
 /// How long answers are awaited once the run is over.
 const PATIENCE_AT_END_NS: i64 = 20 * SECOND_NS;
 const NO_STEP: u8 = u8::MAX;
+/// While the recording has a file of this name, workers do nothing.
+pub const REST_FILE: &str = "rest";
 
 static STOP_AT_STEP: AtomicU8 = AtomicU8::new(NO_STEP);
+static RESTING: AtomicBool = AtomicBool::new(false);
 static ENDING: AtomicBool = AtomicBool::new(false);
 
 struct Worker {
@@ -49,8 +53,8 @@ pub fn run(crew: Crew, lane: u16, clock: Clock) -> Result<()> {
     let role = Role::Worker { machine: crew.machine, lane };
     let recorder = Recorder::create(&crew.recording, Heading { shape, role, clock })?;
     thread::spawn(take_orders);
-    let watching = recorder.clone();
-    thread::spawn(move || watch_for_pauses(&watching, clock));
+    let (watching, rest_file) = (recorder.clone(), crew.recording.join(REST_FILE));
+    thread::spawn(move || watch_for_pauses(&watching, clock, &rest_file));
 
     let socket = UdpSocket::bind(("0.0.0.0", crew.port + worker))?;
     socket.set_nonblocking(true)?;
@@ -109,8 +113,8 @@ fn take_orders() {
     ENDING.store(true, Relaxed);
 }
 
-/// Notes when the whole process stood still, which no wait inside the client can cause.
-fn watch_for_pauses(recorder: &Recorder, clock: Clock) {
+/// Notes when the whole process stood still, which no wait inside the client can cause. It also looks for `rest_file`.
+fn watch_for_pauses(recorder: &Recorder, clock: Clock, rest_file: &Path) {
     let mut last = clock.now();
     loop {
         thread::sleep(Duration::from_millis(10));
@@ -120,6 +124,13 @@ fn watch_for_pauses(recorder: &Recorder, clock: Clock) {
         }
         last = span.to;
         recorder.flush();
+        RESTING.store(rest_file.exists(), Relaxed);
+    }
+}
+
+fn rest_if_told() {
+    while RESTING.load(Relaxed) && !ENDING.load(Relaxed) {
+        thread::sleep(Duration::from_millis(1));
     }
 }
 
@@ -143,15 +154,23 @@ impl Worker {
         }
     }
 
-    /// Records any error but a timeout, which is the only one that a fault may cause.
-    fn note_error(&self, error: &Error) {
-        if !matches!(error, Error::TimedOut(_)) {
+    /// Records any error but a timeout, which is the only one that a fault may cause. If records are lost, it
+    /// learns which, and leaves them out from then on.
+    fn note_error(&mut self, error: &Error) {
+        if let Some(event) = self.tables.loss_in(error, self.clock.now()) {
+            self.recorder.note(&event);
+            if self.tables.loss.is_empty()
+                && let Err(error) = self.tables.learn_loss(&mut self.client)
+            {
+                self.note_error(&error);
+            }
+        } else if !matches!(error, Error::TimedOut(_)) {
             self.recorder.note(&Event::Unexpected(error.to_string()));
         }
     }
 
     /// What an update came to, or else what to ask about.
-    fn interpret(&self, result: farline::Result<Outcome>) -> Result<Answer, UpdateId> {
+    fn interpret(&mut self, result: farline::Result<Outcome>) -> Result<Answer, UpdateId> {
         match result {
             Ok(Outcome::Committed) => Ok(Answer::Committed),
             Ok(Outcome::Refused { condition }) => {

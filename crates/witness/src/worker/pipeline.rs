@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use farline::{Comparison, Completion, Records, Update, UpdateId};
 
-use super::Worker;
+use super::{Worker, rest_if_told};
 use crate::plan::{GATES, Plan};
 use crate::recording::{Answer, Attempt, Event, MILLISECOND_NS, Waiter};
 use crate::tables::gate_id;
@@ -25,6 +25,7 @@ struct Progress {
     gates: [u64; GATES],
     bounds: [u32; 2],
     sent: i64,
+    without_lost: bool,
     waiting_since: Option<i64>,
 }
 
@@ -55,6 +56,7 @@ pub fn run(worker: &mut Worker) -> Result<()> {
     (0..book_count).try_for_each(|book| pipeline.begin(book))?;
     let mut last_read = 0;
     while pipeline.worker.client.in_flight() + pipeline.doubts.len() > 0 && !pipeline.worker.must_give_up() {
+        rest_if_told();
         while let Some(news) = pipeline.worker.hear() {
             pipeline.read_if_room(news.book)?;
         }
@@ -97,6 +99,14 @@ impl Pipeline<'_> {
     fn update(&mut self, book: u16) -> Result<()> {
         let (plan, worker) = (self.plan(book), &mut *self.worker);
         let progress = &mut self.books[usize::from(book)];
+        if worker.tables.is_retired(book) {
+            progress
+                .waiting_since
+                .take()
+                .into_iter()
+                .for_each(|since| worker.note_wait(since, Waiter::Update));
+            return Ok(());
+        }
         let (comparison, slack) = match progress.refusals {
             0 if plan.race => (Comparison::Equal, 0),
             refusals => (Comparison::LessOrEqual, fastrand::u64(..4 << (2 * refusals).min(20))),
@@ -107,15 +117,17 @@ impl Pipeline<'_> {
             update.require(gate_id(book, gate), worker.tables.gate, comparison, u64::from(*bound));
         }
         worker.tables.change(&mut update, book, worker.lane, &plan);
+        progress.without_lost = !worker.tables.loss.is_empty();
         progress.sent = worker.clock.now();
         progress.waiting_since.get_or_insert(progress.sent);
         Ok(worker.client.submit_update(book.into(), update)?)
     }
 
     fn note_attempt(&self, book: u16, answer: Answer, asked_later: bool) {
-        let Progress { committed, bounds, sent, .. } = self.books[usize::from(book)];
+        let Progress { committed, bounds, sent, without_lost, .. } = self.books[usize::from(book)];
         let span = self.worker.clock.since(sent);
-        let attempt = Attempt { book, number: committed + 1, bounds, span, answer, asked_later };
+        let attempt =
+            Attempt { book, number: committed + 1, bounds, span, answer, asked_later, without_lost };
         self.worker.recorder.note(&Event::Attempt(attempt));
     }
 
@@ -167,6 +179,10 @@ impl Pipeline<'_> {
     fn read(&mut self, book: u16, then_update: bool, waiting_since: Option<i64>) -> Result<()> {
         let (pick, sent) = (fastrand::u16(..), self.worker.clock.now());
         let waiting_since = waiting_since.unwrap_or(sent);
+        if self.worker.tables.is_retired(book) {
+            self.worker.note_wait(waiting_since, Waiter::Read);
+            return Ok(());
+        }
         self.last_tag += 1;
         self.reads.insert(self.last_tag, PendingRead { book, pick, sent, waiting_since, then_update });
         Ok(self.worker.client.submit_read(self.last_tag, self.worker.tables.select(book, pick))?)
