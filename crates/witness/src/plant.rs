@@ -64,7 +64,7 @@ const PLANTS: [(&str, Violation, Doctor); 25] = [
     }),
 ];
 
-/// These need the recording of a salvage.
+/// These need the recording of a salvage in which records were lost.
 const SALVAGE_PLANTS: [(&str, Violation, Doctor); 6] = [
     ("a worker read a lost record", Violation::LostServed, |recording| {
         audit(recording).map(|read| read.without_lost = false)
@@ -90,7 +90,7 @@ const SALVAGE_PLANTS: [(&str, Violation, Doctor); 6] = [
 
 /// Says whether all were caught. One book of the recording is enough.
 pub fn run(mut recording: Recording, skew_ns: i64) -> Result<bool> {
-    let salvage = recording.salvage();
+    let salvage = recording.salvage().filter(|salvage| !salvage.loss.is_empty());
     let chosen = salvage.and_then(|salvage| salvage.loss.books_left(&recording.shape).next()).unwrap_or(0);
     let plants = PLANTS.into_iter().chain(salvage.map(|_| SALVAGE_PLANTS).into_iter().flatten());
     recording

@@ -63,9 +63,12 @@ pub fn run(cluster: &str, shape: &Shape, loss: &Loss, recorder: &Recorder, clock
         let bytes = vec![0xff; table.record_bytes() * (id - first + 1) as usize];
         note(format!("a load over {id} of {role}"), client.load(table, first, &bytes));
     }
-    match client.checkpoint(|_| {}) {
-        Err(Error::Failed(_) | Error::Lost { .. }) => {}
-        other => recorder.note(&Event::Unexpected(format!("a checkpoint gave {:?}", other.map(drop)))),
+    // Nothing is lost if the streams had ended, and then a checkpoint may be taken.
+    if !loss.is_empty() {
+        match client.checkpoint(|_| {}) {
+            Err(Error::Failed(_) | Error::Lost { .. }) => {}
+            other => recorder.note(&Event::Unexpected(format!("a checkpoint gave {:?}", other.map(drop)))),
+        }
     }
     if let Err(error) = use_a_new_table(client) {
         recorder.note(&Event::Unexpected(format!("a table that was created after the salvage: {error}")));

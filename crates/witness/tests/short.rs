@@ -1,4 +1,5 @@
-//! The short form: one run with faults, its recording doctored in every way, and a few seconds of scanning.
+//! The short form: one run with faults, its recording doctored in every way, one with lasting faults, and a few
+//! seconds of scanning.
 
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
@@ -32,10 +33,33 @@ fn namespaces_work() -> bool {
     command.output().is_ok_and(|output| output.status.success())
 }
 
+/// Gives the report of a run that must pass.
+fn run_locally(mut command: Command, directory: &Path) -> Value {
+    command.args(["--seed", &fastrand::u32(..).to_string()]);
+    let output = command.arg("--farline").arg(farline()).arg("--directory").arg(directory).output().unwrap();
+    let (report, log) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    assert!(output.status.success(), "{command:?} failed, and its recording is kept:\n{log}{report}");
+    serde_json::from_str(&report).unwrap()
+}
+
+fn run_with_lasting_faults(directory: &Path) {
+    let mut command = Command::new(WITNESS);
+    command.args(["local", "--books", "4", "--seconds-between-faults", "60", "--direct-machines", "2"]);
+    command.args(["--scenes", "slow-one,stall-worker,stall-nodes"]);
+    let can_stall = namespaces_work();
+    if !can_stall {
+        println!("there are no network namespaces here, so no connection is stalled");
+        command.arg("--loopback");
+    }
+    let report = run_locally(command, directory);
+    assert_eq!(number(&report["faults"], "one node slow"), 1, "{report}");
+    let stalls = report["faults"].as_object().unwrap().keys().filter(|name| name.ends_with("stalled"));
+    assert_eq!(stalls.count(), if can_stall { 2 } else { 0 }, "{report}");
+}
+
 fn run_with_faults(directory: &Path) {
     let mut command = Command::new(WITNESS);
     command.args(["local", "--books", "4", "--seconds-between-faults", "12"]);
-    command.args(["--seed", &fastrand::u32(..).to_string()]);
     let silence = if namespaces_work() {
         command.args(["--scenes", "calm,kill-two,partition,old-disk,kill-etcd-leader"]);
         "machines cut off"
@@ -44,10 +68,7 @@ fn run_with_faults(directory: &Path) {
         command.args(["--scenes", "calm,kill-two,pause,old-disk,kill-etcd-leader", "--loopback"]);
         "nodes paused"
     };
-    let output = command.arg("--farline").arg(farline()).arg("--directory").arg(directory).output().unwrap();
-    let (report, log) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
-    assert!(output.status.success(), "{command:?} failed, and its recording is kept:\n{log}{report}");
-    let report: Value = serde_json::from_str(&report).unwrap();
+    let report = run_locally(command, directory);
     let evidence = [
         "reads",
         "reads_at_snapshots",
@@ -93,6 +114,7 @@ fn a_short_run_keeps_every_promise_and_planted_faults_are_caught() {
         "the recording is kept in {}",
         directory.display()
     );
+    run_with_lasting_faults(&scratch.join("lasting"));
     std::fs::remove_dir_all(scratch).unwrap();
     scan();
 }

@@ -12,7 +12,7 @@ use rustix::process::Signal;
 use super::cluster::Program::Node;
 use super::scenes::{LONG_MS, Scene, Stage, rest};
 use crate::loss::{Loss, ROLES};
-use crate::plan::Shape;
+use crate::plan::{CELLS, Shape};
 use crate::probe;
 use crate::recording::{Event, Harm, Heading, Recorder, Role, Salvage, Span};
 use crate::tables::table_name;
@@ -85,7 +85,9 @@ impl Stage<'_> {
         self.note("three machines lost, and salvaged", Harm::Stranded, &[], stranded)?;
 
         let loss = self.list_loss(shape)?;
-        ensure!(!loss.is_empty(), "nothing was lost, so there is nothing to judge");
+        let (cells, lost) = (usize::from(shape.books) * CELLS, loss.ids[2].len());
+        let at_stake = cells * shortfall.shards.len() / shortfall.shard_count;
+        eprintln!("  {lost} cells are lost, of about {at_stake} in those shards");
         let books_left = loss.books_left(&shape).count();
         let (stranded_shards, shards) = (shortfall.shards.len(), shortfall.shard_count);
         recorder.note(&Event::Salvaged(Salvage {
@@ -151,7 +153,9 @@ impl Stage<'_> {
             while client.status()?.nodes.len() > self.cluster.machines() - 2 {
                 rest(2);
             }
-            rest(self.random.u64(..60));
+            let gap_ms = self.random.u64(..60);
+            eprintln!("  the third is killed {gap_ms} ms into the rebuild");
+            rest(gap_ms);
             self.note("two nodes killed, of three", Harm::Cluster, &[], from)?;
         }
         let from = self.clock.now();
