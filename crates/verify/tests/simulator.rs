@@ -2,7 +2,8 @@
 //! feature, also that every rule is needed.
 
 use farline_verify::simulator::{
-    Detail, LARGE_SEEDS, LIMPING_SEEDS, RACING_SEEDS, Report, SLUGGISH_SEEDS, Summary, run, sweep,
+    Detail, LARGE_SEEDS, LIMPING_SEEDS, RACING_SEEDS, Report, SLUGGISH_SEEDS, STALLING_SEEDS, Summary, run,
+    sweep,
 };
 use std::ops::Range;
 use std::sync::{Mutex, PoisonError};
@@ -75,6 +76,11 @@ fn clusters_with_sluggish_nodes_keep_every_promise() {
 #[test]
 fn clusters_with_several_slow_nodes_at_once_keep_every_promise() {
     require_range_passes(LIMPING_SEEDS, 20);
+}
+
+#[test]
+fn links_that_stall_beside_slow_nodes_break_no_promise() {
+    require_range_passes(STALLING_SEEDS, 20);
 }
 
 #[test]

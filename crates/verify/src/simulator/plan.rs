@@ -16,6 +16,8 @@ pub const SLUGGISH_SEEDS: Range<u64> = 2_000_000_000..2_100_000_000;
 pub const LIMPING_SEEDS: Range<u64> = 2_100_000_000..3_000_000_000;
 /// The seeds that aim at the races which R1, R7, R8 and R11 guard against. Others seldom run into those.
 pub const RACING_SEEDS: Range<u64> = 3_000_000_000..4_000_000_000;
+/// The seeds in which most faults either slow some nodes or stall one link, so that the two often meet.
+pub const STALLING_SEEDS: Range<u64> = 4_000_000_000..5_000_000_000;
 
 /// How the fabric and the machines behave when there is no fault.
 #[derive(Clone, Debug)]
@@ -69,6 +71,9 @@ impl Plan {
             (plan.workers, plan.spree) = (plan.workers + 4, plan.spree * 3);
             (plan.settings.apply_step_records, plan.settings.applier_lanes) = (1, 1);
             plan.weather.step = plan.weather.latency * dice.pick(&[2, 8]);
+        } else if STALLING_SEEDS.contains(&seed) {
+            plan.strikes
+                .extend([Strike::HamperSeveral, Strike::LagLink, Strike::LagLink].repeat(plan.strikes.len()));
         }
         plan
     }
