@@ -8,6 +8,11 @@ use std::time::Duration;
 
 /// A node reserves some 100 GiB of addresses, and a process has 128 TiB.
 const THREADS_MAX: usize = 16;
+/// Violations are too rare to compare two designs by, so the near misses are counted too.
+const NEAR_MISSES: [(Duration, &str); 2] = [
+    (Duration::from_secs(3), "slack: runs with a stall over 3 s"),
+    (Duration::from_secs(4), "slack: runs with a stall over 4 s"),
+];
 
 /// The sum of many runs.
 #[derive(Debug, Default)]
@@ -29,6 +34,9 @@ impl Summary {
         self.runs += 1;
         self.violations.extend(report.violation.map(|violation| (report.seed, violation)));
         report.counts.into_iter().for_each(|(what, times)| *self.counts.entry(what).or_default() += times);
+        for (_, what) in NEAR_MISSES.into_iter().filter(|&(least, _)| report.longest_stall > least) {
+            *self.counts.entry(what.into()).or_default() += 1;
+        }
         self.simulated += report.simulated;
         self.longest_stall = self.longest_stall.max((report.longest_stall, report.seed));
     }
