@@ -30,13 +30,14 @@ mod relay;
 pub mod rules;
 mod tls;
 pub mod verbs;
+pub mod vigil;
 mod waker;
 
 pub use agent::{Agent, AgentCounters, AgentOptions, Call};
 pub use disorder::Disorder;
 pub use endpoint::Endpoint;
 pub use handshake::Secret;
-pub use link::{SILENCE_LIMIT, set_source_address};
+pub use link::{SILENCE_LIMIT, WATCH_INTERVAL, set_source_address};
 pub use memory::{Key, Memory, RegionId, Registry};
 pub use region::{LINE_BYTES, LINE_WORDS, Line, Region, prefetch_all};
 pub use verbs::{Fault, Outbox, Peer, Request, Tag};

@@ -1,10 +1,11 @@
-//! The calling end of a link: it connects, shakes hands and notices silence, and never blocks.
+//! The calling end of a link: it connects, shakes hands and notices silence and stalls, and never blocks.
 
 use crate::connection::{Connection, Outbound, unless_blocked};
 use crate::handshake::{HANDSHAKE_LIMIT, Hello, PROOF_WORDS, Purpose};
 use crate::tls::Tls;
 use crate::verbs::Header;
-use crate::waker::Readiness;
+use crate::vigil::{Step, Vigil};
+use crate::waker::{Readiness, wait_for};
 use crate::{Fault, Secret, frame};
 use rustix::event::PollFd;
 use rustix::net::{AddressFamily, SocketFlags, SocketType};
@@ -17,7 +18,7 @@ use zerocopy::IntoBytes;
 
 /// A link that owes an answer and says nothing for this long is broken.
 pub const SILENCE_LIMIT: Duration = Duration::from_secs(3);
-/// How often the owner of a link that owes an answer should call [`Link::watch`].
+/// How often the owner of a link that owes an answer should look at it.
 pub const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// Keeps one busy link from holding up the others.
 const READS_PER_TURN_MAX: usize = 16;
@@ -27,10 +28,16 @@ static SOURCE: OnceLock<Ipv4Addr> = OnceLock::new();
 #[derive(Debug)]
 pub struct Link {
     address: SocketAddr,
+    secret: Secret,
+    opened: Instant,
     connection: Connection,
     handshake: Option<Handshake>,
     /// Since when the next move has been the other side's.
     silent_since: Option<Instant>,
+    /// Ends with any byte that moves, though a pong breaks no silence: it says nothing of the node.
+    vigil: Option<Vigil>,
+    scout: Option<Box<Link>>,
+    has_been_ponged: bool,
     /// While this is set, the answer to a call breaks no silence: the call may be far older than the
     /// requests, and so says nothing of the way out.
     pub awaits_requests: bool,
@@ -40,7 +47,6 @@ pub struct Link {
 
 #[derive(Debug)]
 struct Handshake {
-    secret: Secret,
     hello: Hello,
     hello_sent: bool,
     started: Instant,
@@ -52,17 +58,18 @@ impl Link {
         let mut connection = Connection::new(connect(address)?);
         // The proof goes here, to leave in the same write as the first frames.
         connection.outbound.push_words(&[0; PROOF_WORDS]);
-        let handshake = Handshake {
-            secret: secret.clone(),
-            hello: Hello::new(purpose, secret),
-            hello_sent: false,
-            started: Instant::now(),
-        };
+        let handshake =
+            Handshake { hello: Hello::new(purpose, secret), hello_sent: false, started: Instant::now() };
         Ok(Link {
             address,
+            secret: secret.clone(),
+            opened: Instant::now(),
             connection,
             handshake: Some(handshake),
             silent_since: None,
+            vigil: None,
+            scout: None,
+            has_been_ponged: false,
             awaits_requests: false,
             send_error: None,
         })
@@ -128,11 +135,13 @@ impl Link {
             (handshake.started, handshake.hello_sent) = (Instant::now(), false);
             (self.connection.stream, self.connection.blocked) = (connect(self.address)?, false);
             (self.connection.inbound, self.silent_since, self.send_error) = Default::default();
+            self.end_vigil();
             return Ok(());
         }
         if readiness.writable && self.write() {
             // The other side made room, and may be waiting for the rest of a frame.
             self.silent_since = None;
+            self.end_vigil();
         }
         if readiness.readable {
             for _ in 0..READS_PER_TURN_MAX {
@@ -155,10 +164,13 @@ impl Link {
             .connection
             .receive()
             .map_err(|error| broken(address, self.send_error.take().unwrap_or(error)))?;
-        let mut only_calls = None;
+        let (mut breaks_silence, mut has_pong, awaits_requests) = (None, false, self.awaits_requests);
         let mut on_frame = |header: Header, body: &[u64]| {
-            *only_calls.get_or_insert(true) &= header.kind == frame::CALL_ANSWER;
-            on_frame(header, body)
+            let is_pong = header.kind == frame::PONG;
+            has_pong |= is_pong;
+            *breaks_silence.get_or_insert(false) |=
+                !(is_pong || (awaits_requests && header.kind == frame::CALL_ANSWER));
+            if is_pong { Ok(()) } else { on_frame(header, body) }
         };
         let has_come = self.connection.wire_bytes() > wire_bytes;
         self.take_frames(&mut on_frame).map_err(|fault| match fault {
@@ -167,8 +179,10 @@ impl Link {
             // Other requests on the link may have been carried out, which only `Broken` allows for.
             other => broken(address, other),
         })?;
-        if has_come && !(self.awaits_requests && only_calls == Some(true)) {
-            self.silent_since = None;
+        self.has_been_ponged |= has_pong;
+        if has_come {
+            self.silent_since.take_if(|_| breaks_silence != Some(false));
+            self.end_vigil();
         }
         Ok(more)
     }
@@ -181,21 +195,21 @@ impl Link {
             let proof = match self.connection.inbound.next_frame() {
                 Ok(None) => return Ok(()),
                 Ok(Some((header, body))) if header.kind == frame::CHALLENGE => {
-                    handshake.hello.respond(&handshake.secret, body)?
+                    handshake.hello.respond(&self.secret, body)?
                 }
                 Ok(Some((header, body))) if header.kind == frame::CLOSING => {
                     return Err(frame::decode_fault(header, body));
                 }
                 _ => return Err(Fault::Denied("what listens there is not a farline agent".into())),
             };
-            if !handshake.secret.uses_tls {
+            if !self.secret.uses_tls {
                 self.connection.outbound.replace_start(&proof);
             } else if self.connection.inbound.waiting_bytes() > 0 {
                 // They would pass for frames that had come through TLS.
                 return Err(Fault::Broken("bytes came between the challenge and TLS".into()));
             } else {
                 self.connection.outbound.advance(size_of_val(&proof));
-                let tls = Tls::for_endpoint(&handshake.secret, self.address, proof.as_bytes());
+                let tls = Tls::for_endpoint(&self.secret, self.address, proof.as_bytes());
                 self.connection.tls = Some(Box::new(tls));
             }
             self.handshake = None;
@@ -210,13 +224,60 @@ impl Link {
         Ok(())
     }
 
-    /// Fails if the link has been silent for too long. `looked` is a time before the socket was last
-    /// found empty, so a process that was itself paused does not blame the link.
+    /// Fails if the link to an agent has been silent for too long, or has [stalled](crate::vigil). `looked` is
+    /// a time before the socket was last found empty, so a process that was itself paused does not blame the link.
     pub fn watch(&mut self, owes_answer: bool, looked: Instant) -> Result<(), Fault> {
-        self.watch_within(SILENCE_LIMIT, owes_answer, looked)
+        self.watch_within(SILENCE_LIMIT, owes_answer, looked)?;
+        if !owes_answer {
+            self.end_vigil();
+            return Ok(());
+        }
+        self.turn_scout();
+        let looked = looked.saturating_duration_since(self.opened);
+        // Starting from `looked` may ping early, but saves every busy link a look at the clock.
+        match self.vigil.get_or_insert(Vigil::begin(looked)).step(looked) {
+            None => {}
+            Some(Step::Ping) => self.ping(),
+            Some(Step::Scout) => {
+                self.scout = Link::open(self.address, &self.secret, Purpose::Serve).ok().map(Box::new);
+                self.scout.iter_mut().for_each(|scout| scout.ping());
+                self.turn_scout();
+            }
+            Some(Step::Replace) => {
+                return Err(broken(self.address, "stalled, while a new link was answered"));
+            }
+        }
+        Ok(())
     }
 
-    /// As [`watch`](Self::watch), with another limit.
+    /// The link to go on with after this one has failed, if a scout has found the agent well.
+    pub fn into_successor(self) -> Option<Link> {
+        self.scout.filter(|scout| scout.has_been_ponged).map(|scout| *scout)
+    }
+
+    fn ping(&mut self) {
+        self.connection.outbound.push(frame::header(frame::PING, 0, 0), &[]);
+    }
+
+    fn end_vigil(&mut self) {
+        (self.vigil, self.scout) = (None, None);
+    }
+
+    /// Nobody waits on a scout's socket. It moves on whenever the link is watched.
+    fn turn_scout(&mut self) {
+        let (Some(scout), Some(vigil)) = (&mut self.scout, &mut self.vigil) else { return };
+        let readiness = wait_for([scout.interest()].into_iter(), Duration::ZERO).next().unwrap_or_default();
+        if scout.turn(readiness, |header, _| Err(frame::unexpected(header))).is_err() {
+            self.scout = None;
+            return;
+        }
+        scout.send();
+        if scout.has_been_ponged {
+            vigil.hear_scout(self.opened.elapsed());
+        }
+    }
+
+    /// Fails only for silence, and after another limit.
     pub fn watch_within(&mut self, limit: Duration, owes_answer: bool, looked: Instant) -> Result<(), Fault> {
         match self.silent_since {
             _ if !owes_answer => self.silent_since = None,
@@ -263,7 +324,6 @@ pub fn broken(address: SocketAddr, why: impl Display) -> Fault {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::waker::wait_for;
     use crate::{Agent, AgentOptions, Disorder, Memory, Waker};
 
     #[test]

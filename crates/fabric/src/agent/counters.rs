@@ -29,8 +29,6 @@ pub struct AgentCounters {
     pub relayed_requests: u64,
     /// The writes in which they left.
     pub uplink_writes: u64,
-    /// The writes in which their answers went back to local endpoints.
-    pub relay_answer_writes: u64,
 }
 
 impl AgentCounters {

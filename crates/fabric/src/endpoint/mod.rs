@@ -332,7 +332,7 @@ impl Remote {
                 queue.fail(&fault, deliver);
             }
             calls.drain().for_each(|(_, tag)| deliver(tag, Err(fault.clone())));
-            self.link = None;
+            self.link = self.link.take().and_then(Link::into_successor);
         }
     }
 }

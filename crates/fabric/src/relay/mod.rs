@@ -120,8 +120,11 @@ impl Relay {
 
     fn break_failed_queues(&mut self) {
         for (address, fault) in self.uplinks.failed.drain(..) {
-            for asker in self.uplinks.open.remove(&address).into_iter().flat_map(|uplink| uplink.askers) {
-                self.clients.entry(asker).and_modify(|client| client.outstanding -= 1);
+            if let Some(Uplink { link, askers, .. }) = self.uplinks.open.remove(&address) {
+                for asker in askers {
+                    self.clients.entry(asker).and_modify(|client| client.outstanding -= 1);
+                }
+                self.uplinks.open.extend(link.into_successor().map(|link| (address, Uplink::new(link))));
             }
             for client in self.clients.values_mut() {
                 for (peer, (name, _)) in client.queues.extract_if(|_, queue| queue.1 == address) {
@@ -178,7 +181,6 @@ impl Relay {
                 timeout = timeout.min(delay);
             }
         }
-        self.counters.relay_answer_writes += u64::from(writes);
         if delay.is_zero() {
             self.answer_pacer.record(writes, now);
         }
@@ -242,16 +244,19 @@ impl Uplinks {
             Entry::Vacant(_) if self.failed.iter().any(|failure| failure.0 == address) => None,
             Entry::Vacant(entry) => {
                 let opened = Link::open(address, &self.secret, Purpose::Serve);
-                let mut link = opened.map_err(|fault| self.failed.push((address, fault))).ok()?;
-                link.outbound().packs = true;
-                let (askers, written) = (VecDeque::new(), Instant::now());
-                Some(entry.insert(Uplink { link, askers, queue: None, is_pressing: false, written }))
+                let link = opened.map_err(|fault| self.failed.push((address, fault))).ok()?;
+                Some(entry.insert(Uplink::new(link)))
             }
         }
     }
 }
 
 impl Uplink {
+    fn new(mut link: Link) -> Uplink {
+        link.outbound().packs = true;
+        Uplink { link, askers: VecDeque::new(), queue: None, is_pressing: false, written: Instant::now() }
+    }
+
     fn forward(&mut self, asker: ClientId, queue: QueueName, header: Header, body: &[u64]) {
         if self.queue.replace(queue) != Some(queue) {
             self.link.outbound().push(queue.header(header.peer), &[]);

@@ -1,7 +1,9 @@
 //! Bad input gets an error that says what and where, changes nothing and harms nobody else.
 
 use crate::proxy::Proxy;
-use crate::rig::{Client, KEY, Node, PATIENCE, REGION, REGION_BYTES, assert_fault, eventually, listener};
+use crate::rig::{
+    Client, KEY, Node, PATIENCE, REGION, REGION_BYTES, VERSION, assert_fault, eventually, listener,
+};
 use farline_fabric::verbs::{self, BODY_WORDS_MAX, Header};
 use farline_fabric::{Disorder, Endpoint, Fault, RegionId, Secret, Tag};
 use proptest::prelude::*;
@@ -93,7 +95,7 @@ fn strangers_are_told_why_and_touch_nothing() {
     let write = frame(Header::REQUEST, &[2 | u64::from(REGION.0) << 32, 1 | 1 << 32, 0, 99]);
     assert!(reply_to(&node, b"GET / HTTP/1.1\r\n\r\n").contains("not those of farline's handshake"));
     assert!(reply_to(&node, &hello(77)).contains("wrong version: the endpoint speaks 77"));
-    assert!(reply_to(&node, &[hello(1), vec![0; 32], write].concat()).contains("wrong secret"));
+    assert!(reply_to(&node, &[hello(VERSION), vec![0; 32], write].concat()).contains("wrong secret"));
     assert_eq!((node.agent.counters().links_denied, node.agent.counters().requests), (3, 0));
     assert_eq!(node.client().flush(), Ok(vec![0]));
 }

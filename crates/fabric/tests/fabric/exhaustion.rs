@@ -1,7 +1,7 @@
 //! Connections that prove nothing, or that stall, take only a bounded part of an agent.
 
 use crate::proxy::Proxy;
-use crate::rig::{Client, Node, REGION, eventually};
+use crate::rig::{Client, Node, REGION, VERSION, eventually};
 use farline_fabric::Disorder;
 use farline_fabric::verbs::{BODY_WORDS_MAX, Header};
 use std::io::Write;
@@ -12,7 +12,7 @@ use zerocopy::IntoBytes;
 #[test]
 fn a_handshake_that_stalls_at_any_step_or_dribbles_is_ended() {
     let node = Node::start(Disorder::Mild);
-    let hello = [b"farline\n", [1u64, 1, 0, 0, 0, 0].as_bytes()].concat();
+    let hello = [b"farline\n", [VERSION, 1, 0, 0, 0, 0].as_bytes()].concat();
     let connect = |bytes: &[u8]| {
         let mut stream = TcpStream::connect(node.address()).unwrap();
         stream.write_all(bytes).unwrap();

@@ -9,4 +9,5 @@ mod proxy;
 mod relay;
 mod revocation;
 mod rig;
+mod stalls;
 mod tls;

@@ -16,6 +16,20 @@ struct State {
     pipes: Vec<[Arc<TcpStream>; 2]>,
     /// While this is set, what endpoints send ends up here.
     captured: Option<Vec<u8>>,
+    /// Whether only the first connection is captured.
+    spares_later: bool,
+}
+
+impl State {
+    /// Says whether it took the bytes.
+    fn capture(&mut self, near: &TcpStream, bytes: &[u8]) -> bool {
+        let is_spared = self.spares_later && !std::ptr::eq(near, &*self.pipes[0][0]);
+        self.captured
+            .as_mut()
+            .filter(|_| !is_spared)
+            .map(|captured| captured.extend_from_slice(bytes))
+            .is_some()
+    }
 }
 
 impl Proxy {
@@ -38,6 +52,12 @@ impl Proxy {
 
     pub fn start_capturing(&self) {
         self.state.lock().unwrap().captured = Some(Vec::new());
+    }
+
+    /// Captures on the first connection, and lets later ones through.
+    pub fn stall(&self) {
+        self.state.lock().unwrap().spares_later = true;
+        self.start_capturing();
     }
 
     pub fn has_captured(&self) -> bool {
@@ -65,8 +85,7 @@ impl Proxy {
 fn forward(mut near: &TcpStream, mut far: &TcpStream, state: &Mutex<State>) {
     let mut buffer = [0; 4096];
     while let Ok(length @ 1..) = near.read(&mut buffer) {
-        if let Some(captured) = &mut state.lock().unwrap().captured {
-            captured.extend_from_slice(&buffer[..length]);
+        if state.lock().unwrap().capture(near, &buffer[..length]) {
             continue;
         }
         if far.write_all(&buffer[..length]).is_err() {

@@ -49,9 +49,9 @@ impl Network {
         }
     }
 
-    /// A link with something under way, or else any.
+    /// A link with something under way, or else any. Scouts carry nothing that could be harmed.
     pub fn busy_link(&self, stage: &mut Stage) -> Option<LinkId> {
-        let open = || self.links.ids().filter(|&id| !self.links[id].is_broken);
+        let open = || self.links.ids().filter(|&id| !self.links[id].is_broken && !self.links[id].is_scout);
         let busy: Vec<_> = open().filter(|&id| self.links[id].may_land()).collect();
         stage.dice.choice(if busy.is_empty() { open().collect() } else { busy })
     }

@@ -2,6 +2,7 @@
 
 use super::service::Service;
 use crate::simulator::stage::{Input, ProcessId, Stage};
+use farline_fabric::vigil::Vigil;
 use farline_fabric::{Fault, Key, Tag};
 use farline_protocol::Time;
 use farline_protocol::node::CallId;
@@ -49,6 +50,7 @@ impl IndexMut<LinkId> for Links {
 pub enum Outward {
     Request(Key, Vec<u64>),
     Call(CallId, Vec<u64>),
+    Ping,
 }
 
 #[derive(Debug)]
@@ -56,6 +58,7 @@ pub enum Homeward {
     /// To the oldest request.
     Answer(Result<Vec<u64>, Fault>),
     CallAnswer(CallId, Vec<u64>),
+    Pong,
     Reset,
 }
 
@@ -85,6 +88,15 @@ pub struct Link {
     pub silent_since: Time,
     /// Whether a check of its silence is on the agenda.
     pub is_timed: bool,
+    /// `None` whenever a frame has come.
+    pub vigil: Option<Vigil>,
+    /// Whether the next step of its vigil is on the agenda.
+    pub is_watched: bool,
+    pub scout: Option<LinkId>,
+    pub is_scout: bool,
+    /// How many pings it has sent, and how many of them have been answered.
+    pub pings: u32,
+    pub pongs: u32,
     /// Whether the endpoint has given it up.
     pub is_broken: bool,
     /// Whether the agent may be holding a WRITE that it has answered, and nobody knows of a break.
@@ -107,6 +119,12 @@ impl Link {
             calls: Vec::new(),
             silent_since: Time::ZERO,
             is_timed: false,
+            vigil: None,
+            is_watched: false,
+            scout: None,
+            is_scout: false,
+            pings: 0,
+            pongs: 0,
             is_broken: false,
             unflushed: false,
         }
@@ -123,10 +141,16 @@ impl Link {
 
     /// Hands the endpoint what has come back.
     pub fn deliver(&mut self, stage: &mut Stage, frame: Homeward) {
-        // A call may be answered long after it was taken, which says nothing of the requests behind it.
-        if self.owed.is_empty() || !matches!(frame, Homeward::CallAnswer(..)) {
+        let breaks_silence = match frame {
+            Homeward::Pong => false,
+            // A call may be answered long after it was taken, which says nothing of the requests behind it.
+            Homeward::CallAnswer(..) => self.owed.is_empty(),
+            Homeward::Answer(_) | Homeward::Reset => true,
+        };
+        if breaks_silence {
             self.silent_since = stage.now;
         }
+        self.vigil = None;
         match frame {
             _ if self.is_broken => {}
             Homeward::Answer(outcome) => {
@@ -139,6 +163,7 @@ impl Link {
                 let (_, tag) = self.calls.remove(index.expect("a node answers each call once"));
                 stage.give(self.caller, Input::Answer(tag, Ok(answer)));
             }
+            Homeward::Pong => self.pongs += 1,
             Homeward::Reset => self.fail(stage, "reset"),
         }
     }

@@ -1,12 +1,13 @@
 //! The simulated fabric. It carries out outboxes as an endpoint and its agents would.
 //!
 //! This file moves frames. `link` is one connection, `service` touches memory, `paths` knows the
-//! partitions, and `damage` is what the other faults do.
+//! partitions, `damage` is what the other faults do, and `stalls` is how an endpoint notices them.
 
 mod damage;
 mod link;
 pub mod paths;
 mod service;
+mod stalls;
 
 pub use damage::Farewell;
 
@@ -14,7 +15,7 @@ use super::diary::Detail;
 use super::stage::{Event, Health, Input, ProcessId, Stage};
 use farline_fabric::rules::Rule;
 use farline_fabric::verbs::{self, Action, Header};
-use farline_fabric::{Fault, Key, Outbox, Peer, SILENCE_LIMIT, Tag};
+use farline_fabric::{Fault, Key, Outbox, Peer, SILENCE_LIMIT, Tag, WATCH_INTERVAL};
 use farline_protocol::Time;
 use farline_protocol::node::CallId;
 use foldhash::HashMap;
@@ -32,6 +33,7 @@ pub enum LinkEvent {
     /// A frame may have reached the endpoint.
     Homeward(LinkId),
     CheckSilence(LinkId),
+    KeepVigil(LinkId),
 }
 
 #[derive(Debug, Default)]
@@ -102,6 +104,9 @@ impl Network {
         if !std::mem::replace(&mut link.is_timed, true) {
             stage.schedule(stage.now + SILENCE_LIMIT, Event::Link(LinkEvent::CheckSilence(id)));
         }
+        if !std::mem::replace(&mut link.is_watched, true) {
+            stage.schedule(stage.now + WATCH_INTERVAL, Event::Link(LinkEvent::KeepVigil(id)));
+        }
         let frame = if header.kind == Header::REQUEST {
             let last = verbs::parse(body).flatten().last();
             let ends_in_write = last.is_some_and(|verb| matches!(verb.action, Action::Write { .. }));
@@ -113,6 +118,11 @@ impl Network {
             link.calls.push((call, Tag(header.tag)));
             Outward::Call(call, body.to_vec())
         };
+        self.dispatch(stage, id, frame);
+    }
+
+    fn dispatch(&mut self, stage: &mut Stage, id: LinkId, frame: Outward) {
+        let link = &mut self.links[id];
         let drag = self.listeners.get(&link.address).map_or(Duration::ZERO, |&node| stage.drag(node));
         let arrival = arrival(stage) + drag;
         if link.outward.is_empty() {
@@ -133,13 +143,14 @@ impl Network {
         link.homeward.push_back((arrival, frame));
     }
 
-    /// Each of the four returns whether it could go on. If not, it is tried again when a fault has changed.
+    /// Each of these returns whether it could go on. If not, it is tried again when a fault has changed.
     pub fn handle(&mut self, stage: &mut Stage, event: LinkEvent) {
         let could_go_on = match event {
             LinkEvent::Outward(id) => self.carry_outward(stage, id),
             LinkEvent::Serve(id) => self.serve(stage, id),
             LinkEvent::Homeward(id) => self.carry_homeward(stage, id),
             LinkEvent::CheckSilence(id) => self.check_silence(stage, id),
+            LinkEvent::KeepVigil(id) => self.keep_vigil(stage, id),
         };
         if !could_go_on {
             self.parked.push(event);
@@ -171,6 +182,7 @@ impl Network {
         {
             match frame {
                 Outward::Call(call, message) => stage.give(callee, Input::Call(call, message)),
+                Outward::Ping => self.reply(stage, id, Homeward::Pong),
                 Outward::Request(key, body) => {
                     self.revoke_predecessors(stage, id);
                     self.links[id].service.accept(stage, &memory.registry(), key, &body);
@@ -224,24 +236,6 @@ impl Network {
         }
         if let Some(&(arrival, _)) = link.homeward.front() {
             stage.schedule(arrival, Event::Link(LinkEvent::Homeward(id)));
-        }
-        true
-    }
-
-    fn check_silence(&mut self, stage: &mut Stage, id: LinkId) -> bool {
-        let link = &mut self.links[id];
-        // A process that was itself away does not blame the link.
-        let limit = link.silent_since.max(stage[link.caller].woke) + SILENCE_LIMIT;
-        if !link.owes_answer() || stage[link.caller].health == Health::Dead {
-            link.is_timed = false;
-        } else if !stage[link.caller].thread_runs() {
-            return false;
-        } else if limit > stage.now {
-            stage.schedule(limit, Event::Link(LinkEvent::CheckSilence(id)));
-        } else {
-            stage.diary.count("fabric: link broken by silence");
-            link.fail(stage, "silent");
-            link.lose_suffix(stage);
         }
         true
     }

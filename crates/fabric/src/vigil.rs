@@ -1,0 +1,102 @@
+//! Tells a link that has stalled from a peer that has. There is no I/O here, so the simulator runs it too.
+//!
+//! One connection can stall while both its ends are well: its packets take a bad path, or TCP is still backing
+//! off after a loss. A link that owes an answer and is quiet gets a *ping*, which an agent answers without its
+//! node's help. If that brings nothing either, a second link, the *scout*, is opened and pinged. An agent that
+//! answers the scout is not to blame, so the scout takes the link's place. One that answers neither may only be
+//! slow or paused, and keeps its link until the [`SILENCE_LIMIT`](crate::SILENCE_LIMIT).
+
+use std::time::Duration;
+
+/// How long a link is quiet before it is pinged, and before a scout is opened.
+const PING_AFTER: Duration = Duration::from_millis(300);
+const SCOUT_AFTER: Duration = Duration::from_millis(500);
+/// TCP gets over two losses in a row within this, which costs less than repeating all that a link owes.
+const REPLACE_AFTER: Duration = Duration::from_secs(1);
+/// An agent that wakes finds both links waiting, and may turn to the scout first.
+const HEAD_START: Duration = Duration::from_millis(200);
+
+/// What the owner of a link is to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// Send a ping on the link.
+    Ping,
+    /// Open a scout, and ping that.
+    Scout,
+    /// Give the link up as broken.
+    Replace,
+}
+
+/// The watch over one spell of quiet on a link. Times are from any fixed moment.
+#[derive(Clone, Copy, Debug)]
+pub struct Vigil {
+    quiet_since: Duration,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Stage {
+    Listening,
+    Pinged,
+    Scouting,
+    /// The scout was answered then.
+    Outrun(Duration),
+}
+
+impl Vigil {
+    /// For a link that owes an answer. It is to be dropped, with any scout, as soon as a byte moves on the link.
+    pub fn begin(now: Duration) -> Vigil {
+        Vigil { quiet_since: now, stage: Stage::Listening }
+    }
+
+    /// The scout's ping has been answered.
+    pub fn hear_scout(&mut self, now: Duration) {
+        if let Stage::Scouting = self.stage {
+            self.stage = Stage::Outrun(now);
+        }
+    }
+
+    /// What to do about a link that was still quiet at `looked`.
+    pub fn step(&mut self, looked: Duration) -> Option<Step> {
+        let quiet = looked.saturating_sub(self.quiet_since);
+        let step;
+        (step, self.stage) = match self.stage {
+            Stage::Listening if quiet >= PING_AFTER => (Step::Ping, Stage::Pinged),
+            Stage::Pinged if quiet >= SCOUT_AFTER => (Step::Scout, Stage::Scouting),
+            Stage::Outrun(answered) if quiet >= REPLACE_AFTER && looked >= answered + HEAD_START => {
+                (Step::Replace, self.stage)
+            }
+            _ => return None,
+        };
+        Some(step)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Looks every 100 ms for 5 s, and returns each step with its time.
+    fn steps(scout_answered_ms: Option<u64>) -> Vec<(u64, Step)> {
+        let (mut vigil, mut steps) = (Vigil::begin(Duration::ZERO), Vec::new());
+        for now_ms in (0..5000).step_by(100) {
+            if scout_answered_ms.is_some_and(|answered_ms| answered_ms <= now_ms) {
+                vigil.hear_scout(Duration::from_millis(now_ms));
+            }
+            steps.extend(vigil.step(Duration::from_millis(now_ms)).map(|step| (now_ms, step)));
+        }
+        steps.truncate(3);
+        steps
+    }
+
+    #[test]
+    fn a_link_is_replaced_only_if_its_scout_is_answered() {
+        assert_eq!(steps(None), [(300, Step::Ping), (500, Step::Scout)]);
+        assert_eq!(steps(Some(600))[2], (1000, Step::Replace));
+    }
+
+    #[test]
+    fn an_agent_that_wakes_has_time_to_answer_the_old_link() {
+        assert_eq!(steps(Some(2000))[2], (2200, Step::Replace));
+    }
+}

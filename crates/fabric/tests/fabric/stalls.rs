@@ -1,0 +1,82 @@
+//! A link that stalls is replaced. One that is only slow, or waits for a slow node, is not.
+
+use crate::proxy::Proxy;
+use crate::rig::{Client, Node, REGION, assert_fault, listener, secret};
+use farline_fabric::{AgentOptions, Disorder, Endpoint};
+use std::time::{Duration, Instant};
+
+const STALLED: &str = "stalled, while a new link was answered";
+/// Longer than a stalled link lasts, and shorter than a silent one does.
+const LONG_WAIT: Duration = Duration::from_millis(1800);
+
+#[test]
+fn a_stalled_link_is_replaced_by_its_scout_and_nothing_of_it_lands_later() {
+    for is_relayed in [false, true] {
+        let (relay, node) = (Node::start(Disorder::Mild), Node::start(Disorder::Mild));
+        let proxy = Proxy::start(node.address());
+        let mut client = if is_relayed { relay.client_of(proxy.address) } else { Client::new(proxy.address) };
+        client.flush().unwrap();
+        proxy.stall();
+        assert_fault(&client.ask(|request| request.write(REGION, 0, &[1]).flush(REGION)), STALLED);
+        assert_eq!(client.flush(), Ok(vec![0]));
+        assert_eq!(node.agent.counters().links_accepted, 2);
+
+        let requests = node.agent.counters().requests;
+        proxy.send_to_agent(&proxy.stop_capturing());
+        client.poll_until("the late WRITE has come", |_| node.agent.counters().requests > requests);
+        assert_eq!(client.flush(), Ok(vec![0]));
+    }
+}
+
+#[test]
+fn a_call_on_a_stalled_link_fails_as_soon_even_under_tls() {
+    for uses_tls in [false, true] {
+        let (listener, secret) = (listener(), secret().with_tls(uses_tls));
+        let proxy = Proxy::start(listener.local_addr().unwrap());
+        let mut client = Client { endpoint: Endpoint::new(secret.clone()), ..Client::new(proxy.address) };
+        let options =
+            AgentOptions { secret, advertised: Some(proxy.address), threads: 2, disorder: Disorder::Mild };
+        let _node = Node::start_with(listener, options);
+        client.flush().unwrap();
+        proxy.stall();
+        client.call(0, &[]);
+        assert_fault(&client.outcome(), STALLED);
+        client.flush().unwrap();
+    }
+}
+
+#[test]
+fn a_call_that_takes_long_keeps_its_link_but_not_for_ever() {
+    let node = Node::start(Disorder::Mild);
+    let mut client = node.client();
+    client.flush().unwrap();
+    let started = Instant::now();
+    client.call(0, &[]);
+    client.poll_until("time has passed", |_| started.elapsed() > LONG_WAIT);
+    node.agent.next_call().unwrap().answer(&[1]);
+    assert_eq!(client.outcome(), Ok(vec![1]));
+
+    client.call(0, &[]);
+    assert_fault(&client.outcome(), "silent for 3s");
+}
+
+#[test]
+fn a_long_frame_that_is_slow_to_arrive_keeps_its_link() {
+    const PIECES: usize = 36;
+    let node = Node::start(Disorder::Mild);
+    let proxy = Proxy::start(node.address());
+    let mut client = Client::new(proxy.address);
+    client.flush().unwrap();
+    proxy.stall();
+    client.post(0).write(REGION, 0, &[7; 4 * PIECES]).flush(REGION);
+    client.poll_until("the frame has left", |_| proxy.has_captured());
+    let frame = proxy.stop_capturing();
+    // The pings stay behind the frame, as they would on a slow path.
+    proxy.stall();
+    let started = Instant::now();
+    for (number, piece) in (1..).zip(frame.chunks(frame.len().div_ceil(PIECES))) {
+        client.poll_until("time has passed", |_| started.elapsed() > LONG_WAIT * number / PIECES as u32);
+        proxy.send_to_agent(piece);
+    }
+    assert_eq!(client.outcome(), Ok(vec![7]));
+}
