@@ -39,13 +39,22 @@ fn first_claim(
     applicants: &[Applicant],
     story: impl Fn(u16, u64, &mut Reply),
 ) -> Option<Claim> {
-    let opened = Some(Map::clone(&map(EPOCH.0, members, members.len() as u8)));
-    let mut registered = Registered { claimed: EPOCH, opened, ..Registered::default() };
+    first_claim_after(Registered { claimed: EPOCH, ..Registered::default() }, members, (0, applicants), story)
+}
+
+/// As [`first_claim`], with the claim that the register shows at first, and applicants that come later.
+fn first_claim_after(
+    mut registered: Registered,
+    members: &[u16],
+    (applying_from_ms, applicants): (u64, &[Applicant]),
+    story: impl Fn(u16, u64, &mut Reply),
+) -> Option<Claim> {
+    registered.opened = Some(Map::clone(&map(EPOCH.0, members, members.len() as u8)));
     let (mut node, mut outbox) =
         (Node::new(member(ME), Settings::default(), Memory::default()), Outbox::default());
     let mut replies = Vec::new();
     for now_ms in 0..6000 {
-        for applicant in applicants.iter().cloned().map(Some) {
+        for applicant in applicants.iter().filter(|_| now_ms >= applying_from_ms).cloned().map(Some) {
             node.call(CallId(0), &message::encode(&Question::Probe { applicant }));
         }
         node.drive(Time::from_millis(now_ms), &mut outbox).expect("the node goes on");
@@ -85,6 +94,22 @@ fn if_the_sequencer_does_not_take_the_newcomer_that_updates_wait_for_another_mem
     let claim = first_claim(&[1, ME], &newcomer, |_, _, _| {}).expect("it claims");
     assert!(claim.asked == [4] && (250..1000).contains(&claim.at_ms), "{claim:?}");
     assert!(first_claim(&[1, 2, ME], &newcomer, |_, _, _| {}).is_none());
+}
+
+#[test]
+fn two_machines_take_no_third_while_one_of_them_crawls() {
+    let newcomer = [Applicant { member: member(4), standing: Standing::ReachesAll, epoch: EPOCH }];
+    let claim = |after_ms| {
+        first_claim_after(
+            Registered { claimed: EPOCH, ..Registered::default() },
+            &[1, ME],
+            (2000, &newcomer),
+            |number, _, reply| {
+                reply.after_ms = if number == 1 { after_ms } else { 0 };
+            },
+        )
+    };
+    assert!(claim(280).is_some() && claim(800).is_none());
 }
 
 #[test]
@@ -180,6 +205,58 @@ fn a_member_does_not_go_along_if_it_is_needed_for_three_machines() {
         });
         assert_eq!(claim.expect("it claims").asked, [ME, 1, 3], "{is_late:?}");
     }
+}
+
+#[test]
+fn two_nodes_that_find_different_members_slow_do_not_leave_two_machines_between_them() {
+    let claim = first_claim(&[ME, 1, 2, 3, 4], &[], |number, now_ms, reply| match number {
+        1 if now_ms >= 1900 => {
+            (reply.condition.suspects, reply.condition.laggards) = (ids(&[2, 4]), ids(&[2, 4]))
+        }
+        2 => (reply.after_ms, reply.condition.is_slow) = (280, true),
+        3 if now_ms >= 800 => (reply.after_ms, reply.condition.is_slow) = (280, true),
+        _ => {}
+    });
+    assert_eq!(claim.expect("it claims").asked, [ME, 1, 4]);
+}
+
+#[test]
+fn a_member_that_has_recovered_soon_counts_against_one_that_is_still_slow() {
+    let claim = first_claim(&[ME, 1, 2, 3], &[], |number, now_ms, reply| {
+        if number == 2 || (number == 3 && now_ms < 2500) {
+            (reply.after_ms, reply.condition.is_slow) = (280, true);
+        }
+    });
+    // Its last late probe is answered by 2,780 ms. Then come 1,000 on time, 120 for gathering, and two ticks.
+    let claim = claim.expect("it claims");
+    assert!(claim.asked == [ME, 1, 3] && (3500..=3950).contains(&claim.at_ms), "{claim:?}");
+}
+
+#[test]
+fn two_machines_do_not_wait_for_a_third_just_because_it_has_two_nodes() {
+    let claimed_at_ms = |silent: [u16; 2]| {
+        let fall_silent =
+            |number, _, reply: &mut Reply| reply.after_ms = if silent.contains(&number) { 9000 } else { 0 };
+        first_claim(&[ME, 1, silent[0], silent[1]], &[], fall_silent).expect("it claims").at_ms
+    };
+    // Silence takes 1,500 ms, and a side that may be the lesser waits as long again.
+    assert!(claimed_at_ms([900, 901]) < 2000 && claimed_at_ms([2, 3]) > 3000);
+}
+
+#[test]
+fn a_claimant_that_is_late_and_admits_it_is_overtaken_sooner() {
+    let overtaken_at_ms = |admits| {
+        let rival = Registered { claimed: EPOCH.next(), claimant: member(1).id, ..Registered::default() };
+        let claim = first_claim_after(rival, &[ME, 1, 2], (0, &[]), |number, _, reply| {
+            reply.condition.sealed = EPOCH.next();
+            if number == 1 {
+                (reply.after_ms, reply.condition.is_slow) = (280, admits);
+            }
+        });
+        claim.expect("it claims").at_ms
+    };
+    // The second late probe comes within 500 ms, and a claim that is heard is otherwise left alone for 1,200.
+    assert!(overtaken_at_ms(true) < 600 && overtaken_at_ms(false) >= 1200);
 }
 
 #[test]

@@ -329,7 +329,7 @@ impl Steward {
         membership: &mut Membership,
         outbox: &mut Outbox,
     ) -> io::Result<()> {
-        let (Some(claim), Some(watch)) = (&mut self.claim, &self.watch) else { return Ok(()) };
+        let (Some(claim), Some(watch)) = (&mut self.claim, &mut self.watch) else { return Ok(()) };
         match claim.drive(shared, membership, outbox, watch)? {
             Progress::UnderWay => {}
             Progress::Settled(map) => {
@@ -349,6 +349,7 @@ impl Steward {
                 membership.sequencer().into_iter().for_each(|sequencer| _ = sequencer.set_paused(false));
                 (self.claim, self.next_plan) = (None, shared.now + PLANNING_PAUSE);
                 self.applicants.clear();
+                watch.condemn_laggards(shared.now);
             }
         }
         Ok(())

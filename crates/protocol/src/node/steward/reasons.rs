@@ -34,10 +34,12 @@ const PUTTING_OFF_MAX: Duration = Duration::from_secs(3);
 
 /// How long a trouble must last before any of `members` claims an epoch for them.
 fn claim_delay(watch: &Watch, members: &[Member], me: NodeId) -> Duration {
-    let (dropped, machines) = (watch.map.members.len() - members.len(), machines(members));
+    let dropped = watch.map.members.len() - members.len();
+    let is_dropped = |old: &&Member| rank_among(members, old.id).is_none();
+    let (ours, theirs) = (machines(members), machines(watch.map.members.iter().filter(is_dropped)));
     // Where all hear each other, there is no other side that could do better.
-    let for_better_sides = if dropped >= members.len() && machines < COPIES && !watch.all_hear_all() {
-        MINORITY_DELAY + TURN * (COPIES - 1 - machines) as u32
+    let for_better_sides = if theirs >= ours && ours < COPIES && !watch.all_hear_all() {
+        MINORITY_DELAY + TURN * (COPIES - 1 - ours) as u32
     } else {
         TURN * (dropped.saturating_sub(watch.accused_by_most().max(1)) as u32).min(TURNS_MAX)
     };
@@ -59,6 +61,11 @@ fn rank_among(members: &[Member], me: NodeId) -> Option<usize> {
     members.iter().position(|member| member.id == me)
 }
 
+/// Whether the machine that `me` is on has a whole replica of every shard.
+fn has_every_shard(map: &Map, me: &Member) -> bool {
+    map.shards_without(|member| map.members[member.index()].machine == me.machine).next().is_none()
+}
+
 impl Steward {
     /// Some member is unreachable, or a change of map has been left half done.
     pub(super) fn repair(&mut self, shared: &mut Shared, membership: &Membership) {
@@ -66,7 +73,7 @@ impl Steward {
         let (now, me) = (shared.now, shared.me.id);
         let since = *self.troubled_since.get_or_insert(now);
         self.last_trouble = Some(now);
-        let (survivors, is_second_best) = watch.choice(me);
+        let (survivors, better_placed) = watch.choice(me);
         if let (Err(obstacle), None) = (&survivors, &self.obstacle) {
             tracing::error!("{obstacle}");
         }
@@ -76,7 +83,11 @@ impl Steward {
         if let Ok(members) = survivors
             && let Some(rank) = rank_among(&members, me)
             && now
-                >= since + claim_delay(watch, &members, me) + held_back + self.turn(now, rank, is_second_best)
+                >= since
+                    + claim_delay(watch, &members, me)
+                    + held_back
+                    + turns_before(better_placed)
+                    + self.turn(now, rank)
             && self.blocked_at.is_none_or(|moment| now >= moment + TURN)
             && !self.yields_to_a_claim(shared, membership, watch, members.len(), rank)
         {
@@ -92,11 +103,9 @@ impl Steward {
         }
     }
 
-    /// How long this member leaves a repair to those that are better placed to make it.
-    fn turn(&self, now: Time, rank: usize, is_second_best: bool) -> Duration {
-        let for_limping = if now < self.limping_until { 2 * TURN } else { Duration::ZERO };
-        let for_the_best = if is_second_best { TURNS_MAX * TURN } else { Duration::ZERO };
-        turns_before(rank) + for_limping + for_the_best
+    /// How long this member lets the others of its side go first, whether to claim or to overtake a claim.
+    fn turn(&self, now: Time, rank: usize) -> Duration {
+        turns_before(rank) + if now < self.limping_until { 2 * TURN } else { Duration::ZERO }
     }
 
     /// Whether another node's claim should be left to finish, by one that would keep `kept` members.
@@ -113,14 +122,16 @@ impl Steward {
         let is_heard = !watch.is_suspect(self.known.claimant);
         // Overtaking a claim that waits for a slow member is of no use to one who would keep it too.
         let is_as_good = watch.claiming(self.known.claimant).is_some_and(|awaited| awaited <= kept);
-        let grace = match (anybody_sealed && is_heard, is_as_good) {
+        // Every step of a claim waits for the claimant. In a large cluster, the claim itself may make it late.
+        let is_slower = watch.map.members.len() <= UNPACED_MAX && watch.is_slower(self.known.claimant);
+        let grace = match (anybody_sealed && is_heard && !is_slower, is_as_good) {
             (true, true) => LONG_GRACE,
             (true, false) => GRACE,
             (false, _) => SHORT_GRACE,
         };
         // A seal shows a claim that this node has yet to see in the register.
         let is_unseen = membership.sealed > self.known.claimed;
-        is_unseen || self.has_rival(shared, &watch.map, grace + turns_before(rank))
+        is_unseen || self.has_rival(shared, &watch.map, grace + self.turn(shared.now, rank))
     }
 
     /// Whether the register has shown another node's claim to follow `map`, for less than `grace`.
@@ -138,6 +149,12 @@ impl Steward {
         let Some(watch) = &self.watch else { return };
         let updates_wait = !watch.map.takes_updates();
         if !(is_sequencer || updates_wait) || now < self.next_plan || watch.is_recovering(None, now) {
+            return;
+        }
+        // That member would keep this one sealed for seconds, and be dropped as soon as there were three.
+        // If enough applicants come, `regroup` goes on without it.
+        if updates_wait && watch.has_crawler_elsewhere(&shared.me) && has_every_shard(&watch.map, &shared.me)
+        {
             return;
         }
         let Ok(mut members) = watch.survivors() else { return };
@@ -222,7 +239,7 @@ impl Steward {
         if machines(newcomers.iter().chain([&shared.me])) >= COPIES
             && shared.now >= self.next_plan
             && !map.takes_updates()
-            && map.shards_without(|member| is_here(&map.members[member.index()])).next().is_none()
+            && has_every_shard(map, &shared.me)
         {
             let members =
                 map.members.iter().filter(|member| is_here(member)).cloned().chain(newcomers).collect();

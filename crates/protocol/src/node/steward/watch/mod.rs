@@ -52,6 +52,12 @@ struct Watched {
     lag: Duration,
     /// How many probes have been late since it last had no lag.
     late_probes: u32,
+    /// For how long no probe has been late.
+    on_time: Duration,
+    /// Until when it counts as so slow that a change of map with it would take seconds.
+    crawling_until: Time,
+    /// Until when it counts as too slow, whatever else is heard.
+    condemned_until: Time,
     /// Whether the others are on enough machines to take updates.
     is_surplus: bool,
     /// Whether it lagged before this map gave it any work.
@@ -108,10 +114,16 @@ impl Watch {
         let slow_until = old.map_or(Time::ZERO, |old| old.slow_until);
         let old = old.filter(|old| old.map.index_of(shared.me.id).is_some());
         let carried = |id| {
-            let Watched { lag, unheard, .. } = old?.members[old?.map.index_of(id)?.index()];
+            let Watched { lag, unheard, crawling_until, .. } = old?.members[old?.map.index_of(id)?.index()];
             // The claimant has just heard from it, so it gets another chance.
             let (lag, unheard) = (lag.min(LAG_LIMIT - PROMPT), unheard.min(SILENCE_LIMIT * 2 / 3));
-            Some(Watched { lag, unheard, was_slow: lag >= LAG_LIMIT / 3, ..Watched::default() })
+            Some(Watched {
+                lag,
+                unheard,
+                crawling_until,
+                was_slow: lag >= LAG_LIMIT / 3,
+                ..Watched::default()
+            })
         };
         let has_many_machines = machines(&map.members) > COPIES;
         let watched = |member: &Member| {
@@ -195,7 +207,7 @@ impl Watch {
         (watched.probe, watched.next_probe) = (Some((serial, Duration::ZERO)), shared.now + interval);
     }
 
-    fn members_that(&self, chosen: fn(&Watched) -> bool) -> impl Iterator<Item = &Member> {
+    fn members_that(&self, chosen: impl Fn(&Watched) -> bool) -> impl Iterator<Item = &Member> {
         let members = self.members.iter().zip(&self.map.members);
         members.filter(move |(watched, _)| chosen(watched)).map(|(_, member)| member)
     }

@@ -2,7 +2,7 @@
 
 use super::{Watch, Watched};
 use crate::ids::{MemberIndex, NodeId};
-use crate::map::{Map, Member};
+use crate::map::{COPIES, Map, Member};
 use crate::message::Condition;
 use crate::node::steward::machines;
 use farline_fabric::rules::Rule;
@@ -71,6 +71,14 @@ impl Watch {
         watched.condition.as_ref().filter(|_| watched.is_prompt())?.claiming
     }
 
+    /// Whether a member keeps being late and admits it, while this node has no gaps of its own.
+    pub fn is_slower(&self, id: NodeId) -> bool {
+        let is_slow = |watched: &Watched| {
+            !watched.is_prompt() && watched.keeps_being_late() && watched.admits_slowness()
+        };
+        self.last_look >= self.slow_until && self.members_that(is_slow).any(|member| member.id == id)
+    }
+
     /// Whether the only complaints are of lag.
     pub fn all_hear_all(&self) -> bool {
         !self.members.iter().any(Watched::is_gone) && self.quarrels().all(|quarrel| quarrel.is_over_lag)
@@ -96,18 +104,18 @@ impl Watch {
         self.survivors_around(None)
     }
 
-    /// The members that `me` would keep, and whether that is only second best. The best may be unable to
-    /// reach the register, so nobody waits for them for ever.
-    pub fn choice(&self, me: NodeId) -> (Result<Vec<Member>, String>, bool) {
+    /// The members that `me` would keep, and how many others have a better choice, which leaves it out.
+    /// Those may be unable to reach the register, so nobody waits for them for ever.
+    pub fn choice(&self, me: NodeId) -> (Result<Vec<Member>, String>, usize) {
         match (self.survivors(), self.survivors_around(self.map.index_of(me))) {
             // The accusers of a node that knows itself to be slow are right.
-            (Ok(best), _) if self.last_look < self.slow_until => (Ok(best), false),
+            (Ok(best), _) if self.last_look < self.slow_until => (Ok(best), 0),
             (Ok(best), Ok(own)) if (machines(&own), own.len()) > (machines(&best), best.len()) => {
-                (Ok(own), false)
+                (Ok(own), 0)
             }
-            (Ok(best), Ok(own)) if best.iter().all(|member| member.id != me) => (Ok(own), true),
-            (Err(_), Ok(own)) => (Ok(own), false),
-            (best, _) => (best, false),
+            (Ok(best), Ok(own)) if best.iter().all(|member| member.id != me) => (Ok(own), best.len()),
+            (Err(_), Ok(own)) => (Ok(own), 0),
+            (best, _) => (best, 0),
         }
     }
 
@@ -125,7 +133,9 @@ impl Watch {
         }
         // A node speaks of lag only while enough others are prompt to it, so it is not itself to blame.
         for Quarrel { accuser, accused, .. } in over_lag {
-            kept[accused] = kept[accused] && !(kept[accuser] && is_spare(&self.map, &kept, accused));
+            let goes =
+                kept[accuser] && is_spare(&self.map, &kept, accused) && !self.is_one_too_many(&kept, accused);
+            kept[accused] &= !goes;
         }
         let is_kept = |member: &MemberIndex| kept[member.index()];
         let stranded: Vec<_> =
@@ -138,6 +148,19 @@ impl Watch {
             ));
         }
         Ok(self.map.indexes().filter(is_kept).map(|member| self.latest(member)).collect())
+    }
+
+    /// Each accuser leaves three machines, but several together may not. So once somebody is being dropped,
+    /// a member that is prompt to this node is not dropped too, if updates would then have to wait.
+    fn is_one_too_many(&self, kept: &[bool], index: usize) -> bool {
+        let machines_without = |gone: Option<usize>| {
+            let stay = (0..kept.len()).filter(|&other| kept[other] && Some(other) != gone);
+            machines(stay.map(|other| &self.map.members[other]))
+        };
+        kept.contains(&false)
+            && self.members[index].is_prompt()
+            && machines_without(None) == COPIES
+            && machines_without(Some(index)) < COPIES
     }
 
     /// Which of the `kept` members should go next, if any two of them quarrel. One that is spare goes first.

@@ -5,13 +5,17 @@ use super::{LAG_LIMIT, PROMPT, SILENCE_LIMIT, Watch, Watched};
 use crate::Time;
 use crate::ids::NodeId;
 use crate::map::{COPIES, Member};
-use crate::node::steward::machines;
+use crate::node::steward::{CRAWLING_GAP, GAP_MEMORY, machines};
 use std::time::Duration;
 
 /// If more members than this are late, they have some cause in common, and each is judged alone.
 const DROPPED_TOGETHER_MAX: usize = 3;
 /// One spell of silence adds no more than this, so that a member which comes back is not taken for slow.
 const LAG_OF_ONE_SILENCE_MAX: Duration = Duration::from_secs(1);
+/// Lag takes 4 s to wear off. A member that has been on time for this long shields no slow one meanwhile.
+const ON_TIME_TO_COUNT: Duration = Duration::from_secs(1);
+/// Long enough to make another claim.
+const CONDEMNATION: Duration = Duration::from_millis(500);
 /// With a slow member, updates take up to this long to get over a change of map.
 const RECOVERY: Duration = Duration::from_secs(3);
 /// Members whose probes take this long are kept, but make a recovery slow all the same.
@@ -30,6 +34,8 @@ impl Watched {
         if self.probe.is_none() {
             self.refused.iter_mut().for_each(|refused| *refused += elapsed);
         }
+        self.on_time =
+            if self.unheard > self.time_allowed() { Duration::ZERO } else { self.on_time + elapsed };
         let lag = match self.probe {
             Some(_) if self.unheard > LAG_OF_ONE_SILENCE_MAX => self.lag,
             Some((_, waited)) if waited > self.time_allowed() + elapsed => self.lag + elapsed,
@@ -76,6 +82,9 @@ impl Watch {
         for watched in &mut self.members {
             watched.charge(elapsed);
             self.has_seen_lag |= watched.slows_a_recovery();
+            if (watched.keeps_being_late() || watched.was_slow) && watched.unheard > CRAWLING_GAP {
+                watched.crawling_until = now + GAP_MEMORY;
+            }
         }
         // A slow node finds its probes answered when it wakes, and knows itself only by its gaps.
         if elapsed > OWN_GAP_MAX * 2 / 3 {
@@ -91,7 +100,8 @@ impl Watch {
         for (index, (watched, member)) in self.members.iter_mut().zip(&self.map.members).enumerate() {
             let goes_along = late_go_along && watched.keeps_being_late() && rest.can_replace(watched);
             // A slow member with the last copy of a shard must stay.
-            let is_too_slow = (rest.cannot_keep(watched) || goes_along) && is_spare(&self.map, &kept, index);
+            let is_too_slow = (rest.cannot_keep(watched) || goes_along || now < watched.condemned_until)
+                && is_spare(&self.map, &kept, index);
             let suspected = member.id != me && (watched.is_gone() || is_too_slow);
             kept[index] = !suspected;
             if suspected && !watched.suspected {
@@ -102,14 +112,23 @@ impl Watch {
         }
     }
 
+    /// Keeps suspecting the laggards for a while, after a claim has been given up. Whether a member is too slow
+    /// can change with every probe, and each claim might otherwise keep it, and then be given up because of it.
+    pub fn condemn_laggards(&mut self, now: Time) {
+        let laggards = self.members.iter_mut().filter(|watched| watched.suspected && !watched.is_gone());
+        laggards.for_each(|watched| watched.condemned_until = now + CONDEMNATION);
+    }
+
     fn rest<'a>(&self, now: Time, applicants: impl Iterator<Item = &'a Member>) -> Rest {
         let outsiders: Vec<_> =
             applicants.filter(|applicant| self.map.index_of(applicant.id).is_none()).collect();
         let outsiders_and = |chosen| outsiders.iter().copied().chain(self.members_that(chosen));
-        let is_prompt: fn(&Watched) -> bool = |watched| watched.is_prompt() && !watched.is_gone();
-        let is_steady: fn(&Watched) -> bool =
-            |watched| watched.is_prompt() && !watched.is_gone() && !watched.keeps_being_late();
-        let late = self.members_that(|watched| !watched.is_prompt()).count();
+        let few_lag = self.members_that(|watched| !watched.is_prompt()).count() <= DROPPED_TOGETHER_MAX;
+        let is_late =
+            |watched: &Watched| !watched.is_prompt() && !(few_lag && watched.on_time >= ON_TIME_TO_COUNT);
+        let is_prompt: &dyn Fn(&Watched) -> bool = &|watched| !is_late(watched) && !watched.is_gone();
+        let is_steady = &|watched: &Watched| is_prompt(watched) && !watched.keeps_being_late();
+        let late = self.members_that(is_late).count();
         Rest {
             most_are_prompt: self.members.len() > 2 * late,
             prompt_would_do: now >= self.slow_until
@@ -139,6 +158,12 @@ impl Watch {
         let mut members = self.members.iter().zip(&self.map.members);
         self.map.index_of(me.id).is_some_and(|me| self.members[me.index()].is_prompt())
             && members.any(|(watched, member)| member.machine != me.machine && watched.lag >= LAG_LIMIT)
+    }
+
+    /// Whether a member on another machine keeps taking half a second to answer.
+    pub fn has_crawler_elsewhere(&self, me: &Member) -> bool {
+        self.members_that(|watched| self.last_look < watched.crawling_until)
+            .any(|member| member.machine != me.machine)
     }
 
     /// A node that is short of a core sees gaps in its own time. One with a slow network finds all others late.
