@@ -23,6 +23,8 @@ pub enum Burst {
     Split,
     /// Links are reset with operations in flight
     Reset,
+    /// Some links stall, while new ones between the same machines work
+    Stall,
     /// A node is killed, and another starts at its address at once
     Restart,
     /// Two nodes are killed at once
@@ -46,13 +48,16 @@ impl Burst {
 
     pub(crate) fn possible(wanted: &[Burst], has_network: bool) -> Result<Vec<Burst>> {
         let is_possible = |burst: &Burst| has_network || !burst.needs_network();
-        ensure!(wanted.iter().all(is_possible), "links can be cut or reset only if no cluster is named");
+        ensure!(
+            wanted.iter().all(is_possible),
+            "links can be cut, stalled or reset only if no cluster is named"
+        );
         let chosen = if wanted.is_empty() { clap::ValueEnum::value_variants() } else { wanted };
         Ok(chosen.iter().copied().filter(is_possible).collect())
     }
 
     pub(crate) fn needs_network(self) -> bool {
-        use Burst::{Cut, OneWayCut, PartialCut, PowerOff, Reset, Split};
-        matches!(self, PowerOff | Cut | OneWayCut | PartialCut | Split | Reset)
+        use Burst::{Cut, OneWayCut, PartialCut, PowerOff, Reset, Split, Stall};
+        matches!(self, PowerOff | Cut | OneWayCut | PartialCut | Split | Reset | Stall)
     }
 }

@@ -117,6 +117,7 @@ impl Nemesis<'_> {
                 return self.fault("restart at once", name);
             }
             Burst::Reset => return self.reset_links(),
+            Burst::Stall => self.stall_links()?,
             Burst::AddAndDrain => return self.add_and_drain(),
             single => self.strike(single, "")?,
         }
@@ -209,6 +210,15 @@ impl Nemesis<'_> {
             let gap = self.draw(5..400);
             self.hold(gap)?;
         }
+        Ok(())
+    }
+
+    fn stall_links(&mut self) -> Result<()> {
+        let network = self.machines.network.clone().context("there is no network")?;
+        let one_in = self.random.u8(1..=12);
+        self.fault("link stalls", format!("one link in {one_in}"))?;
+        let mut random = self.random.fork();
+        network.stall(|_| random.u8(..one_in) == 0);
         Ok(())
     }
 

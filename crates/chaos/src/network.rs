@@ -9,6 +9,8 @@ use rustix::net::sockopt::set_socket_linger;
 use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 use std::net::{IpAddr, Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, Weak};
 use std::thread;
 use std::time::Duration;
@@ -34,11 +36,19 @@ struct State {
     connections: Vec<Weak<Connection>>,
 }
 
+impl State {
+    fn connections(&self) -> impl Iterator<Item = Arc<Connection>> {
+        self.connections.iter().filter_map(Weak::upgrade)
+    }
+}
+
 #[derive(Debug)]
 struct Connection {
     path: Path,
     /// To the caller, and to the node.
     streams: [TcpStream; 2],
+    /// Changed only under the network's lock.
+    is_stalled: AtomicBool,
 }
 
 /// A node's public address. Connections to it are refused once this is dropped.
@@ -91,15 +101,23 @@ impl Network {
     }
 
     pub fn heal(&self) {
-        self.state().cuts.clear();
+        let mut state = self.state();
+        state.cuts.clear();
+        state.connections().for_each(|connection| connection.is_stalled.store(false, Relaxed));
         self.healed.notify_all();
+    }
+
+    /// Holds the bytes of the chosen connections, both ways, until the network heals.
+    pub fn stall(&self, mut is_chosen: impl FnMut(Path) -> bool) {
+        let state = self.state();
+        let chosen = state.connections().filter(|connection| is_chosen(connection.path));
+        chosen.for_each(|connection| connection.is_stalled.store(true, Relaxed));
     }
 
     /// Resets the chosen connections, and loses what is on its way through them.
     pub fn reset(&self, mut is_chosen: impl FnMut(Path) -> bool) {
         let state = self.state();
-        let connections = state.connections.iter().filter_map(Weak::upgrade);
-        for connection in connections.filter(|connection| is_chosen(connection.path)) {
+        for connection in state.connections().filter(|connection| is_chosen(connection.path)) {
             for stream in &connection.streams {
                 let _ = set_socket_linger(stream, Some(Duration::ZERO));
                 let _ = stream.shutdown(Shutdown::Read);
@@ -111,16 +129,23 @@ impl Network {
         self.state.lock().expect("nothing panics under this lock")
     }
 
-    fn wait_until_clear(&self, path: Path) {
-        drop(self.healed.wait_while(self.state(), |state| state.cuts.contains(&path)));
+    fn wait_until_clear(&self, path: Path, is_stalled: &AtomicBool) {
+        drop(
+            self.healed
+                .wait_while(self.state(), |state| state.cuts.contains(&path) || is_stalled.load(Relaxed)),
+        );
     }
 
     fn carry(&self, (from, to): Path, caller: TcpStream, node: SocketAddr) -> io::Result<()> {
         // Even a refusal takes a packet each way.
-        self.wait_until_clear((from, to));
-        self.wait_until_clear((to, from));
-        let connection =
-            Arc::new(Connection { path: (from, to), streams: [caller, TcpStream::connect(node)?] });
+        let is_stalled = AtomicBool::new(false);
+        self.wait_until_clear((from, to), &is_stalled);
+        self.wait_until_clear((to, from), &is_stalled);
+        let connection = Arc::new(Connection {
+            path: (from, to),
+            streams: [caller, TcpStream::connect(node)?],
+            is_stalled,
+        });
         {
             let connections = &mut self.state().connections;
             connections.retain(|connection| connection.strong_count() > 0);
@@ -132,17 +157,18 @@ impl Network {
         let [caller, node] = &connection.streams;
         caller.set_nodelay(true).and(node.set_nodelay(true))?;
         thread::scope(|scope| {
-            thread::Builder::new().spawn_scoped(scope, || self.pump((to, from), node, caller))?;
-            self.pump((from, to), caller, node);
+            thread::Builder::new()
+                .spawn_scoped(scope, || self.pump((to, from), node, caller, &connection.is_stalled))?;
+            self.pump((from, to), caller, node, &connection.is_stalled);
             Ok(())
         })
     }
 
-    fn pump(&self, path: Path, mut source: &TcpStream, mut sink: &TcpStream) {
+    fn pump(&self, path: Path, mut source: &TcpStream, mut sink: &TcpStream, is_stalled: &AtomicBool) {
         let mut buffer = vec![0; BUFFER_BYTES];
         loop {
             let bytes = source.read(&mut buffer).unwrap_or(0);
-            self.wait_until_clear(path);
+            self.wait_until_clear(path, is_stalled);
             if bytes == 0 {
                 let _ = sink.shutdown(Shutdown::Both);
                 return;
@@ -179,5 +205,28 @@ mod tests {
 
         network.reset(|_| true);
         assert!(node.read_exact(&mut byte).is_err() && caller.read_exact(&mut byte).is_err());
+    }
+
+    #[test]
+    fn a_stall_holds_the_connections_that_there_are_and_no_later_one() {
+        let network = Network::new();
+        let gate = network.open_gate(0).unwrap();
+        let listener = TcpListener::bind(gate.inside).unwrap();
+        let connect = || {
+            let mut ends = (TcpStream::connect(gate.outside).unwrap(), listener.accept().unwrap().0);
+            ends.0.write_all(b"a").and_then(|()| ends.1.read_exact(&mut [0])).unwrap();
+            ends
+        };
+        let (mut caller, mut node) = connect();
+
+        network.stall(|_| true);
+        caller.write_all(b"b").unwrap();
+        connect();
+        node.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+        assert_eq!(node.read(&mut [0]).unwrap_err().kind(), io::ErrorKind::WouldBlock);
+
+        network.heal();
+        node.set_read_timeout(None).unwrap();
+        node.read_exact(&mut [0]).unwrap();
     }
 }

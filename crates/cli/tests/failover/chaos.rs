@@ -9,10 +9,15 @@ use crate::common::bench::number;
 use crate::common::{Sandbox, assert_serves, cluster, cluster_with, connect, fail, json, map};
 use crate::rig::{farline, is_whole, share_processors};
 
+/// The kinds of fault that the short run's seed shuffles. With one more, it would meet other faults.
+const DEALT: &str = "kill,power-off,pause,slow,cut,one-way-cut,partial-cut,split,reset,restart,kill-two,\
+                     during-failover,during-rebuild,add-and-drain,kill-worker,pause-worker";
+
 #[test]
 fn a_short_run_breaks_no_promise_and_draws_its_timeline() {
     let (_turn, sandbox) = (share_processors(), Sandbox::new());
-    let report = json(&mut sandbox.farline("chaos --seconds 25 --seed 1 --rate 2000 --timeline run.svg"));
+    let mut chaos = sandbox.farline("chaos --seconds 25 --seed 1 --rate 2000 --timeline run.svg");
+    let report = json(chaos.args(["--faults", DEALT]));
     assert_eq!(report["violations"], 0);
     assert!(number(&report, "faults") >= 2.0 && number(&report, "operations_checked") > 0.0, "{report}");
     assert!(number(&report, "longest_stall_ms") > 1000.0, "no cut was felt: {report}");
@@ -21,6 +26,14 @@ fn a_short_run_breaks_no_promise_and_draws_its_timeline() {
     assert_eq!(report["faults"], picture.matches("<circle").count());
     fs::remove_file(sandbox.path("run.svg")).unwrap();
     sandbox.assert_empty();
+}
+
+#[test]
+fn links_that_stall_break_no_promise() {
+    let (_turn, sandbox) = (share_processors(), Sandbox::new());
+    let report = json(&mut sandbox.farline("chaos --seconds 12 --seed 1 --rate 2000 --faults stall"));
+    assert_eq!(report["violations"], 0);
+    assert!(number(&report, "longest_stall_ms") > 500.0, "no stall was felt: {report}");
 }
 
 #[test]
