@@ -125,7 +125,7 @@ impl Watch {
         let outsiders_and = |chosen| outsiders.iter().copied().chain(self.members_that(chosen));
         let few_lag = self.members_that(|watched| !watched.is_prompt()).count() <= DROPPED_TOGETHER_MAX;
         let is_late =
-            |watched: &Watched| !watched.is_prompt() && !(few_lag && watched.on_time >= ON_TIME_TO_COUNT);
+            |watched: &Watched| !(watched.is_prompt() || (few_lag && watched.on_time >= ON_TIME_TO_COUNT));
         let is_prompt: &dyn Fn(&Watched) -> bool = &|watched| !is_late(watched) && !watched.is_gone();
         let is_steady = &|watched: &Watched| is_prompt(watched) && !watched.keeps_being_late();
         let late = self.members_that(is_late).count();
