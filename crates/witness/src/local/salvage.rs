@@ -72,6 +72,14 @@ impl Stage<'_> {
         let mut order = vec!["salvage", "--give-up"];
         order.extend(missing.iter().map(String::as_str));
         self.cluster.farline(&["salvage"])?;
+        if shortfall.missing_may_serve {
+            self.expect_refusal(
+                recorder,
+                &order,
+                "of all of shard 0, with no word that its nodes had ended,",
+            );
+            order.insert(1, "--confirm-ended");
+        }
         if missing.len() > 1 {
             self.expect_refusal(recorder, &order[..order.len() - 1], "that named too few nodes");
         }
