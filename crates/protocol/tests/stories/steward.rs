@@ -8,9 +8,11 @@ use farline_protocol::ids::{Epoch, NodeId};
 use farline_protocol::map::{Map, Registered};
 use farline_protocol::message::{self, Answer, Applicant, Condition, Question, Standing};
 use farline_protocol::node::{CallId, Effect, Node, Settings};
+use std::ops::Range;
 
 const ME: u16 = 9;
 const EPOCH: Epoch = Epoch(1);
+const END_MS: u64 = 6000;
 
 /// A member's answer to a probe.
 struct Reply {
@@ -23,6 +25,17 @@ struct Claim {
     at_ms: u64,
     /// Those that it asks first to seal: the newcomers, or else the members that it keeps.
     asked: Vec<u16>,
+}
+
+/// What goes on besides the members' answers.
+#[derive(Default)]
+struct Scene<'a> {
+    /// A member whose claim the register shows from the start.
+    rival: Option<u16>,
+    applicants: &'a [Applicant],
+    applying_ms: Range<u64>,
+    /// When this node gets no core.
+    away_ms: Range<u64>,
 }
 
 fn ids(numbers: &[u16]) -> Vec<NodeId> {
@@ -39,22 +52,26 @@ fn first_claim(
     applicants: &[Applicant],
     story: impl Fn(u16, u64, &mut Reply),
 ) -> Option<Claim> {
-    first_claim_after(Registered { claimed: EPOCH, ..Registered::default() }, members, (0, applicants), story)
+    claims(members, Scene { applicants, applying_ms: 0..END_MS, ..Scene::default() }, story).next()
 }
 
-/// As [`first_claim`], with the claim that the register shows at first, and applicants that come later.
-fn first_claim_after(
-    mut registered: Registered,
+/// As [`first_claim`], and those that follow it. Nobody answers a seal.
+fn claims(
     members: &[u16],
-    (applying_from_ms, applicants): (u64, &[Applicant]),
+    scene: Scene,
     story: impl Fn(u16, u64, &mut Reply),
-) -> Option<Claim> {
+) -> impl Iterator<Item = Claim> {
+    let Scene { rival, applicants, applying_ms, away_ms } = scene;
+    let mut registered = Registered { claimed: EPOCH, ..Registered::default() };
+    if let Some(rival) = rival {
+        (registered.claimed, registered.claimant) = (EPOCH.next(), member(rival).id);
+    }
     registered.opened = Some(Map::clone(&map(EPOCH.0, members, members.len() as u8)));
     let (mut node, mut outbox) =
         (Node::new(member(ME), Settings::default(), Memory::default()), Outbox::default());
     let mut replies = Vec::new();
-    for now_ms in 0..6000 {
-        for applicant in applicants.iter().filter(|_| now_ms >= applying_from_ms).cloned().map(Some) {
+    (0..END_MS).filter(move |now_ms| !away_ms.contains(now_ms)).filter_map(move |now_ms| {
+        for applicant in applicants.iter().filter(|_| applying_ms.contains(&now_ms)).cloned().map(Some) {
             node.call(CallId(0), &message::encode(&Question::Probe { applicant }));
         }
         node.drive(Time::from_millis(now_ms), &mut outbox).expect("the node goes on");
@@ -70,9 +87,6 @@ fn first_claim_after(
             replies.push((now_ms + reply.after_ms, Tag(header.tag), Answer::Alive(reply.condition)));
         }
         outbox.clear();
-        if !asked.is_empty() {
-            return Some(Claim { at_ms: now_ms, asked });
-        }
         for (_, tag, answer) in replies.extract_if(.., |(due_ms, ..)| *due_ms <= now_ms) {
             node.answer(tag, Ok(&message::encode(&answer)));
         }
@@ -84,8 +98,8 @@ fn first_claim_after(
             }
             node.register_holds(Some(registered.clone()));
         }
-    }
-    None
+        (!asked.is_empty()).then_some(Claim { at_ms: now_ms, asked })
+    })
 }
 
 #[test]
@@ -100,14 +114,9 @@ fn if_the_sequencer_does_not_take_the_newcomer_that_updates_wait_for_another_mem
 fn two_machines_take_no_third_while_one_of_them_crawls() {
     let newcomer = [Applicant { member: member(4), standing: Standing::ReachesAll, epoch: EPOCH }];
     let claim = |after_ms| {
-        first_claim_after(
-            Registered { claimed: EPOCH, ..Registered::default() },
-            &[1, ME],
-            (2000, &newcomer),
-            |number, _, reply| {
-                reply.after_ms = if number == 1 { after_ms } else { 0 };
-            },
-        )
+        let scene = Scene { applicants: &newcomer, applying_ms: 2000..END_MS, ..Scene::default() };
+        claims(&[1, ME], scene, |number, _, reply| reply.after_ms = if number == 1 { after_ms } else { 0 })
+            .next()
     };
     assert!(claim(280).is_some() && claim(800).is_none());
 }
@@ -246,17 +255,56 @@ fn two_machines_do_not_wait_for_a_third_just_because_it_has_two_nodes() {
 #[test]
 fn a_claimant_that_is_late_and_admits_it_is_overtaken_sooner() {
     let overtaken_at_ms = |admits| {
-        let rival = Registered { claimed: EPOCH.next(), claimant: member(1).id, ..Registered::default() };
-        let claim = first_claim_after(rival, &[ME, 1, 2], (0, &[]), |number, _, reply| {
-            reply.condition.sealed = EPOCH.next();
-            if number == 1 {
-                (reply.after_ms, reply.condition.is_slow) = (280, admits);
-            }
-        });
-        claim.expect("it claims").at_ms
+        let mut claims =
+            claims(&[ME, 1, 2], Scene { rival: Some(1), ..Scene::default() }, |number, _, reply| {
+                reply.condition.sealed = EPOCH.next();
+                if number == 1 {
+                    (reply.after_ms, reply.condition.is_slow) = (280, admits);
+                }
+            });
+        claims.next().expect("it claims").at_ms
     };
     // The second late probe comes within 500 ms, and a claim that is heard is otherwise left alone for 1,200.
     assert!(overtaken_at_ms(true) < 600 && overtaken_at_ms(false) >= 1200);
+}
+
+#[test]
+fn a_node_that_has_just_had_a_gap_lets_the_others_overtake_a_claim_first() {
+    let overtaken_at_ms = |away_ms| {
+        let scene = Scene { rival: Some(1), away_ms, ..Scene::default() };
+        let mut claims = claims(&[ME, 1, 2], scene, |_, _, reply| reply.condition.sealed = EPOCH.next());
+        claims.next().expect("it claims").at_ms
+    };
+    // A claim that is heard is left alone for 1,200 ms, and after a gap of over 250 ms for two turns more.
+    let (steady, limping) = (overtaken_at_ms(500..700), overtaken_at_ms(500..800));
+    assert!((1200..1300).contains(&steady) && (1700..1800).contains(&limping), "{steady}, {limping}");
+}
+
+#[test]
+fn a_member_that_a_better_side_leaves_out_waits_a_turn_for_each_of_that_side_but_four_at_most() {
+    for (members, turns) in [(&[ME, 1, 2][..], 2), (&[ME, 1, 2, 3], 3), (&[ME, 1, 2, 3, 4, 5], 4)] {
+        // The others never claim, as when they cannot reach the register.
+        let claim = first_claim(members, &[], |number, _, reply| {
+            if number == 1 {
+                reply.condition.suspects = ids(&[ME]);
+            }
+        });
+        let (claim, due_ms) = (claim.expect("it claims"), 120 + turns * 250);
+        assert!(!claim.asked.contains(&1) && (due_ms..due_ms + 100).contains(&claim.at_ms), "{claim:?}");
+    }
+}
+
+#[test]
+fn the_laggards_for_which_a_claim_was_given_up_are_left_out_of_the_next() {
+    // They are too slow only while the reserve is known, and it is forgotten with the claim.
+    let reserve = [Applicant { member: member(7), standing: Standing::Reserve, epoch: EPOCH }];
+    let scene = Scene { applicants: &reserve, applying_ms: 3000..3001, ..Scene::default() };
+    let claims = claims(&[ME, 1, 2, 3], scene, |number, now_ms, reply| match number {
+        1 if now_ms >= 2200 => reply.condition.sealed = EPOCH.next(),
+        2 | 3 => (reply.after_ms, reply.condition.is_slow) = (280, true),
+        _ => {}
+    });
+    assert_eq!(claims.take(2).map(|claim| claim.asked).collect::<Vec<_>>(), [&[ME, 1, 2, 3][..], &[ME, 1]]);
 }
 
 #[test]
