@@ -10,6 +10,7 @@ use rustix::event::{PollFd, PollFlags};
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::ops::Range;
+use std::time::{Duration, Instant};
 use zerocopy::IntoBytes;
 
 const INBOUND_FIRST_WORDS: usize = 2 << 10;
@@ -18,6 +19,8 @@ const INBOUND_AMPLE_WORDS: usize = 64 << 10;
 
 /// Packing less than this saves less than its own frame costs.
 const PACKED_WORDS_MIN: usize = 16;
+/// How often an endpoint hears that a long frame is still arriving.
+const ARRIVING_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
 pub struct Connection {
@@ -28,12 +31,14 @@ pub struct Connection {
     pub blocked: bool,
     pub tls: Option<Box<Tls>>,
     wire_bytes: u64,
+    /// The number of the frame that has arrived in part, and since when the other side has not been told.
+    arriving: Option<(u64, Instant)>,
 }
 
 impl Connection {
     pub fn new(stream: TcpStream) -> Connection {
         let (inbound, outbound) = Default::default();
-        Connection { stream, inbound, outbound, blocked: false, tls: None, wire_bytes: 0 }
+        Connection { stream, inbound, outbound, blocked: false, tls: None, wire_bytes: 0, arriving: None }
     }
 
     /// Reads once, and says whether the socket may hold more. Whole frames must have been taken.
@@ -69,6 +74,22 @@ impl Connection {
         self.blocked = self.outbound.unsent_bytes() > 0;
         self.wire_bytes += bytes as u64;
         Ok(bytes)
+    }
+
+    /// For the called end, once it has taken all whole frames. A ping would wait behind a long one, so this
+    /// pongs unasked, and a slow link is not taken for one that has stalled.
+    pub fn acknowledge_part(&mut self) {
+        let frame = self.inbound.frames_taken;
+        match self.arriving {
+            _ if self.inbound.waiting_bytes() == 0 => {}
+            Some((arriving, since)) if arriving == frame => {
+                if since.elapsed() >= ARRIVING_INTERVAL {
+                    self.arriving = None;
+                    self.outbound.push_pong();
+                }
+            }
+            _ => self.arriving = Some((frame, Instant::now())),
+        }
     }
 
     /// Whether frames must wait for TLS to finish its handshake.
@@ -237,6 +258,10 @@ impl Outbound {
     pub fn push_fault(&mut self, header: Header, fault: &Fault) {
         let (status, body) = frame::encode_fault(fault);
         self.push(Header { key: status, ..header }, &body);
+    }
+
+    pub fn push_pong(&mut self) {
+        self.push(frame::header(frame::PONG, 0, 0), &[]);
     }
 
     pub fn push_words(&mut self, words: &[u64]) {

@@ -21,9 +21,9 @@ pub const ALIVE: u16 = 7;
 pub const CHALLENGE: u16 = 8;
 /// Why the sender is closing the link.
 pub const CLOSING: u16 = 9;
-/// To an agent, which answers when it has served all that came before.
+/// To an agent or a relay, which answers when it has dealt with all that came before.
 pub const PING: u16 = 10;
-/// From an agent: the link is moving. It answers a ping, or comes while a long frame is arriving.
+/// The link is moving. It answers a ping, or comes while a long frame is arriving.
 pub const PONG: u16 = 11;
 /// Either way: whole frames, packed. The tag is their number of words.
 pub const PACKED: u16 = 16;

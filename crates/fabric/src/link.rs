@@ -29,6 +29,7 @@ static SOURCE: OnceLock<Ipv4Addr> = OnceLock::new();
 pub struct Link {
     address: SocketAddr,
     secret: Secret,
+    purpose: Purpose,
     opened: Instant,
     connection: Connection,
     handshake: Option<Handshake>,
@@ -63,6 +64,7 @@ impl Link {
         Ok(Link {
             address,
             secret: secret.clone(),
+            purpose,
             opened: Instant::now(),
             connection,
             handshake: Some(handshake),
@@ -224,10 +226,10 @@ impl Link {
         Ok(())
     }
 
-    /// Fails if the link to an agent has been silent for too long, or has [stalled](crate::vigil). `looked` is
+    /// Fails if the link has been silent for over `limit`, or has [stalled](crate::vigil). `looked` is
     /// a time before the socket was last found empty, so a process that was itself paused does not blame the link.
-    pub fn watch(&mut self, owes_answer: bool, looked: Instant) -> Result<(), Fault> {
-        self.watch_within(SILENCE_LIMIT, owes_answer, looked)?;
+    pub fn watch(&mut self, limit: Duration, owes_answer: bool, looked: Instant) -> Result<(), Fault> {
+        self.time_silence(limit, owes_answer, looked)?;
         if !owes_answer {
             self.end_vigil();
             return Ok(());
@@ -239,7 +241,7 @@ impl Link {
             None => {}
             Some(Step::Ping) => self.ping(),
             Some(Step::Scout) => {
-                self.scout = Link::open(self.address, &self.secret, Purpose::Serve).ok().map(Box::new);
+                self.scout = Link::open(self.address, &self.secret, self.purpose).ok().map(Box::new);
                 self.scout.iter_mut().for_each(|scout| scout.ping());
                 self.turn_scout();
             }
@@ -277,8 +279,7 @@ impl Link {
         }
     }
 
-    /// Fails only for silence, and after another limit.
-    pub fn watch_within(&mut self, limit: Duration, owes_answer: bool, looked: Instant) -> Result<(), Fault> {
+    fn time_silence(&mut self, limit: Duration, owes_answer: bool, looked: Instant) -> Result<(), Fault> {
         match self.silent_since {
             _ if !owes_answer => self.silent_since = None,
             None if !self.can_send() => self.silent_since = Some(Instant::now()),
@@ -351,7 +352,7 @@ mod tests {
                 answered = Some(header.tag);
                 Ok(())
             };
-            link.turn(readiness, on_frame).and_then(|()| link.watch(true, looked)).unwrap();
+            link.turn(readiness, on_frame).and_then(|()| link.watch(SILENCE_LIMIT, true, looked)).unwrap();
             link.send();
         }
         assert_eq!(answered, Some(5));

@@ -26,8 +26,6 @@ const EVENTS_PER_WAIT: usize = 256;
 const UNSENT_BYTES_MAX: usize = 512 << 10;
 /// Calls that the node has not yet taken.
 const CALLS_MAX: usize = 4096;
-/// How often an endpoint hears that a long frame is still arriving, so that it takes no slow link for stalled.
-const ARRIVING_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What other threads send to a serving thread.
 #[derive(Debug)]
@@ -76,8 +74,6 @@ struct ServedLink {
     ending: bool,
     /// Whole frames may be waiting in the buffer.
     backlog: bool,
-    /// Since when bytes have been coming that complete no frame, and the endpoint has not been told.
-    arriving_since: Option<Instant>,
 }
 
 pub struct Server {
@@ -178,7 +174,6 @@ impl Server {
                 readable: false,
                 ending: false,
                 backlog: false,
-                arriving_since: None,
             },
         );
         if registered.is_err() {
@@ -255,15 +250,9 @@ impl Worker {
         while link.parked.is_none() && outbound.unsent_bytes() < UNSENT_BYTES_MAX {
             let Some((header, body)) = inbound.next_frame()? else {
                 link.backlog = false;
-                if inbound.waiting_bytes() > 0
-                    && link.arriving_since.get_or_insert_with(Instant::now).elapsed() >= ARRIVING_INTERVAL
-                {
-                    link.arriving_since = None;
-                    outbound.push(frame::header(frame::PONG, 0, 0), &[]);
-                }
+                link.connection.acknowledge_part();
                 break;
             };
-            link.arriving_since = None;
             match header.kind {
                 Header::REQUEST => {
                     let claim =

@@ -300,11 +300,12 @@ impl Endpoint {
         }
         let is_wanted = self.relay_trial.is_none() && self.relay_address == Some(link.address());
         let limit = if is_wanted { SILENCE_LIMIT } else { FORMER_RELAY_SILENCE_LIMIT };
-        if let Err(fault) = turned.and_then(|()| link.watch_within(limit, owes_answer, looked)) {
+        if let Err(fault) = turned.and_then(|()| link.watch(limit, owes_answer, looked)) {
             // Whatever the relay's reason, it says nothing about the peers behind it.
             let fault = Fault::Broken(format!("the relay failed ({fault})"));
             relayed.iter_mut().for_each(|queue| queue.fail(&fault, deliver));
-            (self.relay_link, self.relay_failed) = (None, Some(Instant::now()));
+            self.relay_link = self.relay_link.take().and_then(Link::into_successor);
+            self.relay_failed = self.relay_link.is_none().then(Instant::now);
             if self.relay_trial.take().is_some() {
                 self.relay_address = None;
             }
@@ -327,7 +328,7 @@ impl Remote {
         });
         link.awaits_requests = is_direct && !queue.owed.is_empty();
         let owes_answer = !calls.is_empty() || link.awaits_requests;
-        if let Err(fault) = turned.and_then(|()| link.watch(owes_answer, looked)) {
+        if let Err(fault) = turned.and_then(|()| link.watch(SILENCE_LIMIT, owes_answer, looked)) {
             if is_direct {
                 queue.fail(&fault, deliver);
             }

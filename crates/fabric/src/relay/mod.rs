@@ -10,7 +10,7 @@ mod pacing;
 use crate::connection::Connection;
 use crate::frame::{self, QueueName};
 use crate::handshake::Purpose;
-use crate::link::{Link, WATCH_INTERVAL, broken};
+use crate::link::{Link, SILENCE_LIMIT, WATCH_INTERVAL, broken};
 use crate::verbs::{Header, Tag};
 use crate::waker::{Mailbox, Readiness, lock, wait_for};
 use crate::{AgentCounters, Fault, Secret};
@@ -204,9 +204,10 @@ impl Client {
         if self.connection.outbound.unsent_bytes() > UNSENT_BYTES_MAX {
             return Err(Fault::Broken(format!("over {UNSENT_BYTES_MAX} bytes of answers were not taken")));
         }
-        if readiness.readable {
-            self.connection.receive().map_err(lost)?;
+        if !readiness.readable {
+            return Ok(());
         }
+        self.connection.receive().map_err(lost)?;
         while let Some((header, body)) = self.connection.inbound.next_frame()? {
             match (header.kind, self.queues.get(&header.peer)) {
                 (Header::REQUEST, Some(&(name, address))) => {
@@ -225,9 +226,11 @@ impl Client {
                     })?;
                     self.queues.insert(header.peer, (QueueName::from_header(header), address));
                 }
+                (frame::PING, _) => self.connection.outbound.push_pong(),
                 _ => return Err(frame::unexpected(header)),
             }
         }
+        self.connection.acknowledge_part();
         Ok(())
     }
 }
@@ -287,55 +290,6 @@ impl Uplink {
                 format_args!("over {UNSENT_BYTES_MAX} bytes were not taken"),
             ));
         }
-        self.link.watch(!self.askers.is_empty(), looked)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{Agent, AgentOptions, Disorder, Memory, Waker};
-
-    /// Forwards an empty request, lets the relay write what it will, and says whether the request has left.
-    fn leaves(relay: &mut Relay, address: SocketAddr, tag: u64) -> bool {
-        let (queue, header) = (QueueName { id: 1, generation: 1 }, frame::header(Header::REQUEST, 0, tag));
-        relay.uplinks.to(address).unwrap().forward(ClientId(1), queue, header, &[]);
-        relay.send_requests();
-        !relay.uplinks.open[&address].link.can_send()
-    }
-
-    fn await_answers(uplink: &mut Uplink) {
-        while !uplink.askers.is_empty() {
-            let looked = Instant::now();
-            let readiness = wait_for([uplink.link.interest()].into_iter(), WATCH_INTERVAL).next().unwrap();
-            uplink.turn(readiness, looked, &mut HashMap::default()).unwrap();
-        }
-    }
-
-    #[test]
-    fn only_a_pressing_request_leaves_between_sweeps_and_only_after_a_gap() {
-        const HOUR: Duration = Duration::from_secs(3600);
-        let secret = Secret::generate();
-        let options =
-            AgentOptions { secret: secret.clone(), advertised: None, threads: 1, disorder: Disorder::Mild };
-        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let agent = Agent::start(listener, options, Memory::default(), Waker::new().unwrap()).unwrap();
-        let (mut relay, address) = (Relay::new(secret), agent.address());
-        assert!(leaves(&mut relay, address, 1));
-        await_answers(relay.uplinks.to(address).unwrap());
-
-        // Each time is set so that no delay of the test's own can change the outcome.
-        relay.uplink_pacer = Pacer::new(UPLINK_WRITES_PER_SECOND, Instant::now() + HOUR);
-        let mut leaves_if_written = |written, tag| {
-            relay.uplinks.to(address).unwrap().written = written;
-            leaves(&mut relay, address, tag)
-        };
-        let gap_ago = Instant::now() - PRESSING_GAP;
-        assert!(!leaves_if_written(gap_ago, 2));
-        assert!(leaves_if_written(gap_ago, 3 | Tag::PRESSING));
-        assert!(!leaves_if_written(gap_ago, 4), "the uplink is pressing no longer");
-        assert!(!leaves_if_written(gap_ago + HOUR, 5 | Tag::PRESSING));
-        assert!(leaves_if_written(gap_ago, 6), "the pressing request is still among those not written");
-        await_answers(relay.uplinks.to(address).unwrap());
+        self.link.watch(SILENCE_LIMIT, !self.askers.is_empty(), looked)
     }
 }

@@ -29,6 +29,18 @@ fn a_stalled_link_is_replaced_by_its_scout_and_nothing_of_it_lands_later() {
 }
 
 #[test]
+fn so_is_a_link_to_a_relay() {
+    let (relay, node) = (Node::start(Disorder::Mild), Node::start(Disorder::Mild));
+    let (proxy, mut client) = (Proxy::start(relay.address()), node.client());
+    client.endpoint.set_relay(Some(proxy.address));
+    client.flush().unwrap();
+    proxy.stall();
+    assert_fault(&client.flush(), STALLED);
+    client.flush().unwrap();
+    assert_eq!(node.agent.counters().links_accepted, 1, "only the uplink");
+}
+
+#[test]
 fn a_call_on_a_stalled_link_fails_as_soon_even_under_tls() {
     for uses_tls in [false, true] {
         let (listener, secret) = (listener(), secret().with_tls(uses_tls));
@@ -63,20 +75,23 @@ fn a_call_that_takes_long_keeps_its_link_but_not_for_ever() {
 #[test]
 fn a_long_frame_that_is_slow_to_arrive_keeps_its_link() {
     const PIECES: usize = 36;
-    let node = Node::start(Disorder::Mild);
-    let proxy = Proxy::start(node.address());
-    let mut client = Client::new(proxy.address);
-    client.flush().unwrap();
-    proxy.stall();
-    client.post(0).write(REGION, 0, &[7; 4 * PIECES]).flush(REGION);
-    client.poll_until("the frame has left", |_| proxy.has_captured());
-    let frame = proxy.stop_capturing();
-    // The pings stay behind the frame, as they would on a slow path.
-    proxy.stall();
-    let started = Instant::now();
-    for (number, piece) in (1..).zip(frame.chunks(frame.len().div_ceil(PIECES))) {
-        client.poll_until("time has passed", |_| started.elapsed() > LONG_WAIT * number / PIECES as u32);
-        proxy.send_to_agent(piece);
+    for is_to_relay in [false, true] {
+        let node = Node::start(Disorder::Mild);
+        let proxy = Proxy::start(node.address());
+        let mut client = Client::new(if is_to_relay { node.address() } else { proxy.address });
+        client.endpoint.set_relay(is_to_relay.then_some(proxy.address));
+        client.flush().unwrap();
+        proxy.stall();
+        client.post(0).write(REGION, 0, &[7; 4 * PIECES]).flush(REGION);
+        client.poll_until("the frame has left", |_| proxy.has_captured());
+        let frame = proxy.stop_capturing();
+        // The pings stay behind the frame, as they would on a slow path.
+        proxy.stall();
+        let started = Instant::now();
+        for (number, piece) in (1..).zip(frame.chunks(frame.len().div_ceil(PIECES))) {
+            client.poll_until("time has passed", |_| started.elapsed() > LONG_WAIT * number / PIECES as u32);
+            proxy.send_to_agent(piece);
+        }
+        assert_eq!(client.outcome(), Ok(vec![7]));
     }
-    assert_eq!(client.outcome(), Ok(vec![7]));
 }
