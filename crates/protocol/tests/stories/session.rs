@@ -305,6 +305,23 @@ fn the_wait_behind_a_stalled_link_counts_against_a_long_way_back_and_not_against
 }
 
 #[test]
+fn a_read_does_not_wait_for_many_that_are_on_a_long_way_back_to_other_states() {
+    let mut client = Client::connect(map(1, &[1, 2, 3], 3));
+    for cut in 1..=20 {
+        let at = Snapshot { cluster: CLUSTER, epoch: Epoch(1), cut: CutNumber(cut), kept: None };
+        client.session.read(TOKEN, Time::MAX, &[SHAPE.place(0)], Some(at));
+    }
+    client.session.read(TOKEN, Time::MAX, &[SHAPE.place(0)], None);
+    // No older version is old enough for them, and the board says that the latest state is 100.
+    client.run_with(2, |verb| match verb.action {
+        Action::Read { words: 2, .. } if verb.region == BOARD => vec![100, 100],
+        _ if verb.region == BOARD => vec![0],
+        _ => stamped(100),
+    });
+    assert!(matches!(client.session.next_done(), Some(Done::Read(_, Ok(_)))));
+}
+
+#[test]
 fn a_writer_that_loses_its_link_while_it_waits_for_the_sequencer_keeps_its_seat() {
     let mut client = Client::connect(map(1, &[1, 2, 3], 3));
     client.update(1);

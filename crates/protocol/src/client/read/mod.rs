@@ -22,6 +22,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 const ROUNDS_IN_FLIGHT: usize = 8;
+/// With the light ones. Each state needs a round of its own, and its way back may take seconds.
+const ALL_ROUNDS_IN_FLIGHT: usize = 64;
 /// A round takes no further read once it has this many records.
 const ROUND_RECORDS: usize = 1 << 14;
 /// A read of no more than this never asks for its state to be kept: trying again is cheaper.
@@ -209,11 +211,12 @@ impl Reader {
         }
     }
 
-    /// While a short round is on its first trip, new reads gather, so that messages stay large. Only
-    /// where trips are long is that wait worth a second round.
+    /// While a short round is on its first trip, new reads of its state gather, so that messages stay large.
+    /// Only where trips are long is that wait worth a second round.
     fn may_start_round(&self, shared: &mut Shared) -> bool {
-        let mut short = self.rounds.iter().filter(|round| round.is_short_first_trip());
-        self.rounds.len() < ROUNDS_IN_FLIGHT
+        let mut short = self.rounds.iter().filter(|round| round.is_short_first_trip(self.waiting[0].at));
+        self.rounds.len() < ALL_ROUNDS_IN_FLIGHT
+            && self.rounds.iter().filter(|round| !round.is_light()).count() < ROUNDS_IN_FLIGHT
             && match (short.next(), short.next()) {
                 (None, _) => true,
                 (Some(round), None) => shared.is_due(round.started + LONG_TRIP),

@@ -3,7 +3,7 @@
 //! R6: the round's state is the least of the sequencer's `closed` and of `applied` on each node that
 //! it asks. A slot with a later stamp is followed back through its older versions to that state.
 
-use super::{LONG_TRIP, PAUSE_AFTER_FAULT, ROUND_RECORDS, Read};
+use super::{LONG_TRIP, PAUSE_AFTER_FAULT, ROUND_RECORDS, Read, SHORT_READ_RECORDS};
 use crate::client::fetched::{Buffer, Entry, Fetched, Snapshot};
 use crate::client::{Done, Shared, View, purpose};
 use crate::fanout::Fanout;
@@ -140,8 +140,13 @@ impl Round {
         self.failed.clear();
     }
 
-    pub fn is_short_first_trip(&self) -> bool {
-        self.trip == Trip::First && self.buffer.entries.len() <= ROUND_RECORDS / 2
+    pub fn is_short_first_trip(&self, at: Option<Snapshot>) -> bool {
+        self.trip == Trip::First && self.at == at && self.buffer.entries.len() <= ROUND_RECORDS / 2
+    }
+
+    /// Whether it reads a few records at a given state.
+    pub fn is_light(&self) -> bool {
+        self.at.is_some() && self.buffer.entries.len() <= SHORT_READ_RECORDS
     }
 
     /// Adds a read's records, if there is room for them.
