@@ -122,8 +122,11 @@ impl Steward {
         let is_heard = !watch.is_suspect(self.known.claimant);
         // Overtaking a claim that waits for a slow member is of no use to one who would keep it too.
         let is_as_good = watch.claiming(self.known.claimant).is_some_and(|awaited| awaited <= kept);
-        // Every step of a claim waits for the claimant. In a large cluster, the claim itself may make it late.
-        let is_slower = watch.map.members.len() <= UNPACED_MAX && watch.is_slower(self.known.claimant);
+        // Every step of a claim waits for the claimant. But in a large cluster the claim itself may make it late,
+        // and while updates wait it may be taking the newcomer that they need, which a repair would not.
+        let is_slower = watch.map.members.len() <= UNPACED_MAX
+            && watch.map.takes_updates()
+            && watch.is_slower(self.known.claimant);
         let grace = match (anybody_sealed && is_heard && !is_slower, is_as_good) {
             (true, true) => LONG_GRACE,
             (true, false) => GRACE,
