@@ -19,8 +19,8 @@ const INBOUND_AMPLE_WORDS: usize = 64 << 10;
 
 /// Packing less than this saves less than its own frame costs.
 const PACKED_WORDS_MIN: usize = 16;
-/// How often an endpoint hears that a long frame is still arriving.
-const ARRIVING_INTERVAL: Duration = Duration::from_millis(100);
+/// How often an endpoint hears that a long frame is still arriving. A relay would seem late at 100 ms.
+const ARRIVING_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Debug)]
 pub struct Connection {
@@ -79,17 +79,16 @@ impl Connection {
     /// For the called end, once it has taken all whole frames. A ping would wait behind a long one, so this
     /// pongs unasked, and a slow link is not taken for one that has stalled.
     pub fn acknowledge_part(&mut self) {
-        let frame = self.inbound.frames_taken;
-        match self.arriving {
-            _ if self.inbound.waiting_bytes() == 0 => {}
-            Some((arriving, since)) if arriving == frame => {
-                if since.elapsed() >= ARRIVING_INTERVAL {
-                    self.arriving = None;
-                    self.outbound.push_pong();
-                }
-            }
-            _ => self.arriving = Some((frame, Instant::now())),
+        if self.inbound.waiting_bytes() == 0 {
+            return;
         }
+        let (frame, now) = (self.inbound.frames_taken, Instant::now());
+        match self.arriving.filter(|&(arriving, _)| arriving == frame) {
+            Some((_, since)) if now < since + ARRIVING_INTERVAL => return,
+            Some(_) => self.outbound.push_pong(),
+            None => {}
+        }
+        self.arriving = Some((frame, now));
     }
 
     /// Whether frames must wait for TLS to finish its handshake.

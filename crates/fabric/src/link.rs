@@ -257,7 +257,13 @@ impl Link {
         self.scout.filter(|scout| scout.has_been_ponged).map(|scout| *scout)
     }
 
-    fn ping(&mut self) {
+    /// For how long it had owed an answer at `looked`, with no byte moving.
+    pub fn quiet_for(&self, looked: Instant) -> Duration {
+        self.vigil
+            .map_or(Duration::ZERO, |vigil| vigil.quiet_for(looked.saturating_duration_since(self.opened)))
+    }
+
+    pub fn ping(&mut self) {
         self.connection.outbound.push(frame::header(frame::PING, 0, 0), &[]);
     }
 

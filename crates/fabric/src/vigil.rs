@@ -49,6 +49,11 @@ impl Vigil {
         Vigil { quiet_since: now, stage: Stage::Listening }
     }
 
+    /// For how long the link had been quiet at `looked`.
+    pub fn quiet_for(&self, looked: Duration) -> Duration {
+        looked.saturating_sub(self.quiet_since)
+    }
+
     /// The scout's ping has been answered.
     pub fn hear_scout(&mut self, now: Duration) {
         if let Stage::Scouting = self.stage {
@@ -58,7 +63,7 @@ impl Vigil {
 
     /// What to do about a link that was still quiet at `looked`.
     pub fn step(&mut self, looked: Duration) -> Option<Step> {
-        let quiet = looked.saturating_sub(self.quiet_since);
+        let quiet = self.quiet_for(looked);
         let step;
         (step, self.stage) = match self.stage {
             Stage::Listening if quiet >= PING_AFTER => (Step::Ping, Stage::Pinged),

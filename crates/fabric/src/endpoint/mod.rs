@@ -1,9 +1,10 @@
 //! The endpoint: carries out an [`Outbox`] over links, on the caller's thread.
 
 mod queue;
+mod tardiness;
 
 use crate::handshake::{Purpose, random_words};
-use crate::link::{Link, SILENCE_LIMIT, WATCH_INTERVAL};
+use crate::link::{Link, SILENCE_LIMIT, WATCH_INTERVAL, broken};
 use crate::verbs::{BODY_WORDS_MAX, Header};
 use crate::waker::{Readiness, wait_for};
 use crate::{Fault, Outbox, Secret, Tag, Waker, frame};
@@ -12,6 +13,7 @@ use queue::{Owed, Queue, Route};
 use std::cell::Cell;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
+use tardiness::Tardiness;
 
 /// How long an endpoint does without a relay that failed it.
 const RELAY_RETRY_AFTER: Duration = Duration::from_secs(3);
@@ -41,6 +43,7 @@ pub struct Endpoint {
     relay_failed: Option<Instant>,
     relay_heard: Option<Instant>,
     relay_trial: Option<Trial>,
+    relay_tardiness: Tardiness,
     calls_made: u64,
     wire_bytes: u64,
 }
@@ -74,6 +77,7 @@ impl Endpoint {
             relay_failed: None,
             relay_heard: None,
             relay_trial: None,
+            relay_tardiness: Tardiness::default(),
             calls_made: 0,
             wire_bytes: 0,
         }
@@ -85,7 +89,7 @@ impl Endpoint {
     }
 
     /// Sends requests through the agent at `relay`, to share its links. Calls still go direct, and so
-    /// do requests for a few seconds after the relay fails.
+    /// do requests for a few seconds after the relay fails or proves too slow.
     pub fn set_relay(&mut self, relay: Option<SocketAddr>) {
         self.relay_trial = None;
         if self.relay_address != relay {
@@ -300,7 +304,11 @@ impl Endpoint {
         }
         let is_wanted = self.relay_trial.is_none() && self.relay_address == Some(link.address());
         let limit = if is_wanted { SILENCE_LIMIT } else { FORMER_RELAY_SILENCE_LIMIT };
-        if let Err(fault) = turned.and_then(|()| link.watch(limit, owes_answer, looked)) {
+        let mut watched = turned.and_then(|()| link.watch(limit, owes_answer, looked));
+        if watched.is_ok() && self.relay_tardiness.look(link, looked) {
+            watched = Err(broken(link.address(), "it keeps being late"));
+        }
+        if let Err(fault) = watched {
             // Whatever the relay's reason, it says nothing about the peers behind it.
             let fault = Fault::Broken(format!("the relay failed ({fault})"));
             relayed.iter_mut().for_each(|queue| queue.fail(&fault, deliver));

@@ -68,6 +68,13 @@ impl Proxy {
         self.state.lock().unwrap().captured.take().unwrap()
     }
 
+    /// Stops capturing, and passes what was captured on to the first connection's agent, ahead of anything later.
+    pub fn release(&self) {
+        let mut state = self.state.lock().unwrap();
+        let bytes = state.captured.take().unwrap();
+        (&*state.pipes[0][1]).write_all(&bytes).unwrap();
+    }
+
     /// Ends the first connection for the endpoint. The agent is not told.
     pub fn cut(&self) {
         self.state.lock().unwrap().pipes[0][0].shutdown(Shutdown::Both).unwrap();

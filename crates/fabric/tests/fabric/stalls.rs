@@ -1,4 +1,4 @@
-//! A link that stalls is replaced. One that is only slow, or waits for a slow node, is not.
+//! A link that stalls is replaced, and a slow relay is left. A link that is only slow, or waits for a slow node, is kept.
 
 use crate::proxy::Proxy;
 use crate::rig::{Client, Node, REGION, assert_fault, listener, secret};
@@ -93,5 +93,30 @@ fn a_long_frame_that_is_slow_to_arrive_keeps_its_link() {
             proxy.send_to_agent(piece);
         }
         assert_eq!(client.outcome(), Ok(vec![7]));
+    }
+}
+
+#[test]
+fn a_relay_that_runs_only_now_and_then_is_left_and_one_whose_peer_does_is_not() {
+    const STILL: Duration = Duration::from_millis(400);
+    for is_relay in [true, false] {
+        let (relay, node) = (Node::start(Disorder::Mild), Node::start(Disorder::Mild));
+        let proxy = Proxy::start(if is_relay { relay.address() } else { node.address() });
+        let mut client = Client::new(if is_relay { node.address() } else { proxy.address });
+        client.endpoint.set_relay(Some(if is_relay { proxy.address } else { relay.address() }));
+        client.flush().unwrap();
+        let late_trip = |_| {
+            let started = Instant::now();
+            proxy.start_capturing();
+            client.post(0).flush(REGION);
+            client.poll_until("time has passed", |_| started.elapsed() > STILL);
+            proxy.release();
+            client.outcome()
+        };
+        let failure = (0..6).map(late_trip).find(Result::is_err);
+        assert_eq!(failure.is_some(), is_relay, "{failure:?}");
+        failure.iter().for_each(|failure| assert_fault(failure, "keeps being late"));
+        client.flush().unwrap();
+        assert_eq!(node.agent.counters().links_accepted, 1 + u64::from(is_relay));
     }
 }
