@@ -31,8 +31,9 @@ pub struct Connection {
     pub blocked: bool,
     pub tls: Option<Box<Tls>>,
     wire_bytes: u64,
-    /// The number of the frame that has arrived in part, and since when the other side has not been told.
-    arriving: Option<(u64, Instant)>,
+    /// How many frames had been taken when bytes last came. If those completed none, since when the other
+    /// side has not been told.
+    arriving: Option<(u64, Option<Instant>)>,
 }
 
 impl Connection {
@@ -76,19 +77,24 @@ impl Connection {
         Ok(bytes)
     }
 
-    /// For the called end, once it has taken all whole frames. A ping would wait behind a long one, so this
-    /// pongs unasked, and a slow link is not taken for one that has stalled.
-    pub fn acknowledge_part(&mut self) {
-        if self.inbound.waiting_bytes() == 0 {
-            return;
+    /// As [`receive`](Self::receive), for the end that was called. A ping would wait behind a long frame, so
+    /// this pongs unasked, and a slow link is not taken for one that has stalled.
+    pub fn receive_as_called(&mut self) -> io::Result<bool> {
+        let (frames, wire_bytes) = (self.inbound.frames_taken, self.wire_bytes);
+        let was_shaking_hands = self.is_shaking_hands();
+        let more = self.receive()?;
+        match &mut self.arriving {
+            _ if self.wire_bytes == wire_bytes || was_shaking_hands => {}
+            Some((before, untold_since)) if *before == frames => {
+                let now = Instant::now();
+                if now >= *untold_since.get_or_insert(now) + ARRIVING_INTERVAL {
+                    *untold_since = Some(now);
+                    self.outbound.push_pong();
+                }
+            }
+            arriving => *arriving = Some((frames, None)),
         }
-        let (frame, now) = (self.inbound.frames_taken, Instant::now());
-        match self.arriving.filter(|&(arriving, _)| arriving == frame) {
-            Some((_, since)) if now < since + ARRIVING_INTERVAL => return,
-            Some(_) => self.outbound.push_pong(),
-            None => {}
-        }
-        self.arriving = Some((frame, now));
+        Ok(more)
     }
 
     /// Whether frames must wait for TLS to finish its handshake.

@@ -273,15 +273,17 @@ impl Link {
 
     /// Nobody waits on a scout's socket. It moves on whenever the link is watched.
     fn turn_scout(&mut self) {
-        let (Some(scout), Some(vigil)) = (&mut self.scout, &mut self.vigil) else { return };
-        let readiness = wait_for([scout.interest()].into_iter(), Duration::ZERO).next().unwrap_or_default();
-        if scout.turn(readiness, |header, _| Err(frame::unexpected(header))).is_err() {
-            self.scout = None;
-            return;
-        }
-        scout.send();
-        if scout.has_been_ponged {
-            vigil.hear_scout(self.opened.elapsed());
+        let Some(vigil) = self.vigil.as_mut().filter(|vigil| vigil.has_scout()) else { return };
+        self.scout.take_if(|scout| {
+            let readiness =
+                wait_for([scout.interest()].into_iter(), Duration::ZERO).next().unwrap_or_default();
+            let turned = scout.turn(readiness, |header, _| Err(frame::unexpected(header)));
+            turned.map(|()| scout.send()).is_err()
+        });
+        match &self.scout {
+            None => vigil.lose_scout(self.opened.elapsed()),
+            Some(scout) if scout.has_been_ponged => vigil.hear_scout(self.opened.elapsed()),
+            Some(_) => {}
         }
     }
 

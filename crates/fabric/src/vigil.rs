@@ -11,6 +11,7 @@ use std::time::Duration;
 /// How long a link is quiet before it is pinged, and before a scout is opened.
 const PING_AFTER: Duration = Duration::from_millis(300);
 const SCOUT_AFTER: Duration = Duration::from_millis(500);
+const SCOUT_AGAIN_AFTER: Duration = Duration::from_millis(200);
 /// TCP gets over two losses in a row within this, which costs less than repeating all that a link owes.
 const REPLACE_AFTER: Duration = Duration::from_secs(1);
 /// An agent that wakes finds both links waiting, and may turn to the scout first.
@@ -37,7 +38,8 @@ pub struct Vigil {
 #[derive(Clone, Copy, Debug)]
 enum Stage {
     Listening,
-    Pinged,
+    /// A scout is to be opened then.
+    Pinged(Duration),
     Scouting,
     /// The scout was answered then.
     Outrun(Duration),
@@ -54,6 +56,11 @@ impl Vigil {
         looked.saturating_sub(self.quiet_since)
     }
 
+    /// Whether a scout has been asked for, and has not been lost.
+    pub fn has_scout(&self) -> bool {
+        matches!(self.stage, Stage::Scouting | Stage::Outrun(_))
+    }
+
     /// The scout's ping has been answered.
     pub fn hear_scout(&mut self, now: Duration) {
         if let Stage::Scouting = self.stage {
@@ -61,13 +68,20 @@ impl Vigil {
         }
     }
 
+    /// The scout has failed.
+    pub fn lose_scout(&mut self, now: Duration) {
+        self.stage = Stage::Pinged(now + SCOUT_AGAIN_AFTER);
+    }
+
     /// What to do about a link that was still quiet at `looked`.
     pub fn step(&mut self, looked: Duration) -> Option<Step> {
         let quiet = self.quiet_for(looked);
         let step;
         (step, self.stage) = match self.stage {
-            Stage::Listening if quiet >= PING_AFTER => (Step::Ping, Stage::Pinged),
-            Stage::Pinged if quiet >= SCOUT_AFTER => (Step::Scout, Stage::Scouting),
+            Stage::Listening if quiet >= PING_AFTER => {
+                (Step::Ping, Stage::Pinged(self.quiet_since + SCOUT_AFTER))
+            }
+            Stage::Pinged(moment) if looked >= moment => (Step::Scout, Stage::Scouting),
             Stage::Outrun(answered) if quiet >= REPLACE_AFTER && looked >= answered + HEAD_START => {
                 (Step::Replace, self.stage)
             }
@@ -98,6 +112,14 @@ mod tests {
     fn a_link_is_replaced_only_if_its_scout_is_answered() {
         assert_eq!(steps(None), [(300, Step::Ping), (500, Step::Scout)]);
         assert_eq!(steps(Some(600))[2], (1000, Step::Replace));
+    }
+
+    #[test]
+    fn a_scout_that_fails_is_soon_followed_by_another() {
+        let (mut vigil, at) = (Vigil::begin(Duration::ZERO), Duration::from_millis);
+        assert_eq!([300, 500].map(|now_ms| vigil.step(at(now_ms))), [Some(Step::Ping), Some(Step::Scout)]);
+        vigil.lose_scout(at(600));
+        assert_eq!([700, 800].map(|now_ms| vigil.step(at(now_ms))), [None, Some(Step::Scout)]);
     }
 
     #[test]

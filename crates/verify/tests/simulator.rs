@@ -83,6 +83,15 @@ fn links_that_stall_beside_slow_nodes_break_no_promise() {
     require_range_passes(STALLING_SEEDS, 20);
 }
 
+/// A kept seed stops meeting its faults when the protocol's timing changes, so this is what guards the cure.
+/// If links are not replaced, one run in five has such a stall.
+#[test]
+fn a_link_that_stalls_is_seldom_waited_out() {
+    let summary = require_all_pass(STALLING_SEEDS.take(300));
+    let long_stalls = summary.counts.get("slack: runs with a stall over 3 s").copied().unwrap_or(0);
+    assert!(long_stalls <= 15, "{summary}");
+}
+
 #[test]
 fn faults_aimed_at_rare_races_break_no_promise() {
     let summary = require_range_passes(RACING_SEEDS, 20);

@@ -222,7 +222,7 @@ impl Worker {
     /// One read, the frames that it completes, and one write.
     fn turn(&mut self, token: usize, link: &mut ServedLink) -> io::Result<()> {
         if link.readable && !link.backlog {
-            link.readable = link.connection.receive()? || link.ending;
+            link.readable = link.connection.receive_as_called()? || link.ending;
         }
         let served = self.serve_frames(token, link);
         if let Err(fault) = &served {
@@ -250,7 +250,6 @@ impl Worker {
         while link.parked.is_none() && outbound.unsent_bytes() < UNSENT_BYTES_MAX {
             let Some((header, body)) = inbound.next_frame()? else {
                 link.backlog = false;
-                link.connection.acknowledge_part();
                 break;
             };
             match header.kind {

@@ -204,10 +204,9 @@ impl Client {
         if self.connection.outbound.unsent_bytes() > UNSENT_BYTES_MAX {
             return Err(Fault::Broken(format!("over {UNSENT_BYTES_MAX} bytes of answers were not taken")));
         }
-        if !readiness.readable {
-            return Ok(());
+        if readiness.readable {
+            self.connection.receive_as_called().map_err(lost)?;
         }
-        self.connection.receive().map_err(lost)?;
         while let Some((header, body)) = self.connection.inbound.next_frame()? {
             match (header.kind, self.queues.get(&header.peer)) {
                 (Header::REQUEST, Some(&(name, address))) => {
@@ -230,7 +229,6 @@ impl Client {
                 _ => return Err(frame::unexpected(header)),
             }
         }
-        self.connection.acknowledge_part();
         Ok(())
     }
 }

@@ -9,6 +9,16 @@ const STALLED: &str = "stalled, while a new link was answered";
 /// Longer than a stalled link lasts, and shorter than a silent one does.
 const LONG_WAIT: Duration = Duration::from_millis(1800);
 
+/// A node that can be reached only through a proxy, and a client of it.
+fn behind_a_proxy(uses_tls: bool) -> (Node, Proxy, Client) {
+    let (listener, secret) = (listener(), secret().with_tls(uses_tls));
+    let proxy = Proxy::start(listener.local_addr().unwrap());
+    let client = Client { endpoint: Endpoint::new(secret.clone()), ..Client::new(proxy.address) };
+    let options =
+        AgentOptions { secret, advertised: Some(proxy.address), threads: 2, disorder: Disorder::Mild };
+    (Node::start_with(listener, options), proxy, client)
+}
+
 #[test]
 fn a_stalled_link_is_replaced_by_its_scout_and_nothing_of_it_lands_later() {
     for is_relayed in [false, true] {
@@ -43,12 +53,7 @@ fn so_is_a_link_to_a_relay() {
 #[test]
 fn a_call_on_a_stalled_link_fails_as_soon_even_under_tls() {
     for uses_tls in [false, true] {
-        let (listener, secret) = (listener(), secret().with_tls(uses_tls));
-        let proxy = Proxy::start(listener.local_addr().unwrap());
-        let mut client = Client { endpoint: Endpoint::new(secret.clone()), ..Client::new(proxy.address) };
-        let options =
-            AgentOptions { secret, advertised: Some(proxy.address), threads: 2, disorder: Disorder::Mild };
-        let _node = Node::start_with(listener, options);
+        let (_node, proxy, mut client) = behind_a_proxy(uses_tls);
         client.flush().unwrap();
         proxy.stall();
         client.call(0, &[]);
@@ -75,10 +80,9 @@ fn a_call_that_takes_long_keeps_its_link_but_not_for_ever() {
 #[test]
 fn a_long_frame_that_is_slow_to_arrive_keeps_its_link() {
     const PIECES: usize = 36;
-    for is_to_relay in [false, true] {
-        let node = Node::start(Disorder::Mild);
-        let proxy = Proxy::start(node.address());
-        let mut client = Client::new(if is_to_relay { node.address() } else { proxy.address });
+    for (is_to_relay, uses_tls) in [(false, false), (true, false), (false, true)] {
+        let (node, proxy, mut client) = behind_a_proxy(uses_tls);
+        client.target = if is_to_relay { node.address() } else { proxy.address };
         client.endpoint.set_relay(is_to_relay.then_some(proxy.address));
         client.flush().unwrap();
         proxy.stall();

@@ -27,11 +27,15 @@ pub enum Farewell {
 impl Network {
     /// To be called behind every frame that is sent.
     pub(super) fn reset_if_unsteady(&mut self, stage: &mut Stage, id: LinkId, peer: Peer) {
-        if self.flapping > 0 && stage.dice.one_in(FLAPPING_RESET_ONE_IN) {
+        if self.flaps(stage) {
             self.reset(stage, id);
         } else if self.fraying > 0 {
             self.fray(stage, id, peer);
         }
+    }
+
+    pub(super) fn flaps(&self, stage: &mut Stage) -> bool {
+        self.flapping > 0 && stage.dice.one_in(FLAPPING_RESET_ONE_IN)
     }
 
     /// A burst makes a writer join again while an earlier batch is on its way into a cut (R8). And the agent
@@ -49,9 +53,9 @@ impl Network {
         }
     }
 
-    /// A link with something under way, or else any. Scouts carry nothing that could be harmed.
+    /// A link with something under way, or else any.
     pub fn busy_link(&self, stage: &mut Stage) -> Option<LinkId> {
-        let open = || self.links.ids().filter(|&id| !self.links[id].is_broken && !self.links[id].is_scout);
+        let open = || self.links.ids().filter(|&id| !self.links[id].is_broken);
         let busy: Vec<_> = open().filter(|&id| self.links[id].may_land()).collect();
         stage.dice.choice(if busy.is_empty() { open().collect() } else { busy })
     }

@@ -93,7 +93,6 @@ pub struct Link {
     /// Whether the next step of its vigil is on the agenda.
     pub is_watched: bool,
     pub scout: Option<LinkId>,
-    pub is_scout: bool,
     /// How many pings it has sent, and how many of them have been answered.
     pub pings: u32,
     pub pongs: u32,
@@ -122,7 +121,6 @@ impl Link {
             vigil: None,
             is_watched: false,
             scout: None,
-            is_scout: false,
             pings: 0,
             pongs: 0,
             is_broken: false,

@@ -7,8 +7,8 @@ use crate::simulator::stage::{Event, Health, Stage};
 use farline_fabric::vigil::{Step, Vigil};
 use farline_fabric::{SILENCE_LIMIT, WATCH_INTERVAL};
 
-/// A real scout connects, shakes hands and is pinged. Here each of those trips is a ping.
-const SCOUT_TRIPS: u32 = 3;
+/// A real scout connects, shakes hands, may set TLS up, and is pinged. Here each of those trips is a ping.
+const SCOUT_TRIPS: u32 = 5;
 
 impl Network {
     pub(super) fn check_silence(&mut self, stage: &mut Stage, id: LinkId) -> bool {
@@ -55,9 +55,9 @@ impl Network {
             Some(Step::Ping) => self.ping(stage, id),
             Some(Step::Scout) => {
                 stage.diary.count("fabric: scout opened");
-                let scout = self.links.add(Link { is_scout: true, ..Link::new(caller, address, Vec::new()) });
+                let scout = self.links.add(Link::new(caller, address, Vec::new()));
                 self.links[id].scout = Some(scout);
-                self.ping(stage, scout);
+                self.ping_scout(stage, scout);
             }
             // The scout need not be kept, since a new link costs nothing here.
             Some(Step::Replace) => {
@@ -72,11 +72,21 @@ impl Network {
 
     fn turn_scout(&mut self, stage: &mut Stage, id: LinkId) {
         let Some(scout) = self.links[id].scout else { return };
-        let Link { pings, pongs, .. } = self.links[scout];
-        if pongs == SCOUT_TRIPS {
+        let Link { pings, pongs, is_broken, .. } = self.links[scout];
+        if is_broken {
+            self.links[id].scout = None;
+            self.links[id].vigil.iter_mut().for_each(|vigil| vigil.lose_scout(stage.now));
+        } else if pongs == SCOUT_TRIPS {
             self.links[id].vigil.iter_mut().for_each(|vigil| vigil.hear_scout(stage.now));
         } else if pongs == pings {
-            self.ping(stage, scout);
+            self.ping_scout(stage, scout);
+        }
+    }
+
+    fn ping_scout(&mut self, stage: &mut Stage, scout: LinkId) {
+        self.ping(stage, scout);
+        if self.flaps(stage) {
+            self.reset(stage, scout);
         }
     }
 
