@@ -111,14 +111,14 @@ fn if_the_sequencer_does_not_take_the_newcomer_that_updates_wait_for_another_mem
 }
 
 #[test]
-fn two_machines_take_no_third_while_one_of_them_crawls() {
+fn if_one_of_two_machines_crawls_reads_get_a_turn_before_a_third_joins() {
     let newcomer = [Applicant { member: member(4), standing: Standing::ReachesAll, epoch: EPOCH }];
-    let claim = |after_ms| {
-        let scene = Scene { applicants: &newcomer, applying_ms: 2000..END_MS, ..Scene::default() };
-        claims(&[1, ME], scene, |number, _, reply| reply.after_ms = if number == 1 { after_ms } else { 0 })
-            .next()
+    let joined_at_ms = |after_ms| {
+        let scene = Scene { applicants: &newcomer, applying_ms: 1200..END_MS, ..Scene::default() };
+        let slow = |number, _, reply: &mut Reply| reply.after_ms = if number == 1 { after_ms } else { 0 };
+        claims(&[ME, 1], scene, slow).next().expect("it claims").at_ms
     };
-    assert!(claim(280).is_some() && claim(800).is_none());
+    assert!(joined_at_ms(280) < 1300 && (1500..1600).contains(&joined_at_ms(600)));
 }
 
 #[test]
@@ -239,6 +239,18 @@ fn a_member_that_has_recovered_soon_counts_against_one_that_is_still_slow() {
     // Its last late probe is answered by 2,780 ms. Then come 1,000 on time, 120 for gathering, and two ticks.
     let claim = claim.expect("it claims");
     assert!(claim.asked == [ME, 1, 3] && (3500..=3950).contains(&claim.at_ms), "{claim:?}");
+}
+
+#[test]
+fn of_two_members_that_were_slow_together_neither_is_then_dropped_for_one_pause() {
+    for members in [&[ME, 1, 2][..], &[ME, 1, 2, 3]] {
+        let claim = first_claim(members, &[], |number, now_ms, reply| match number {
+            1 | 2 if now_ms < 2300 => reply.after_ms = 280,
+            2 if (3500..4400).contains(&now_ms) => reply.after_ms = 4400 - now_ms,
+            _ => {}
+        });
+        assert!(claim.is_none(), "{claim:?}");
+    }
 }
 
 #[test]

@@ -38,11 +38,12 @@ fn claim_delay(watch: &Watch, members: &[Member], me: NodeId) -> Duration {
     let is_dropped = |old: &&Member| rank_among(members, old.id).is_none();
     let (ours, theirs) = (machines(members), machines(watch.map.members.iter().filter(is_dropped)));
     // Where all hear each other, there is no other side that could do better.
-    let for_better_sides = if theirs >= ours && ours < COPIES && !watch.all_hear_all() {
-        MINORITY_DELAY + TURN * (COPIES - 1 - ours) as u32
-    } else {
-        TURN * (dropped.saturating_sub(watch.accused_by_most().max(1)) as u32).min(TURNS_MAX)
-    };
+    let for_better_sides =
+        if (theirs, dropped) >= (ours, members.len()) && ours < COPIES && !watch.all_hear_all() {
+            MINORITY_DELAY + TURN * (COPIES - 1 - ours) as u32
+        } else {
+            TURN * (dropped.saturating_sub(watch.accused_by_most().max(1)) as u32).min(TURNS_MAX)
+        };
     GATHERING + for_better_sides + if watch.blames_only_links(me) { LINK_PATIENCE } else { Duration::ZERO }
 }
 
@@ -59,11 +60,6 @@ fn turns_before(rank: usize) -> Duration {
 
 fn rank_among(members: &[Member], me: NodeId) -> Option<usize> {
     members.iter().position(|member| member.id == me)
-}
-
-/// Whether the machine that `me` is on has a whole replica of every shard.
-fn has_every_shard(map: &Map, me: &Member) -> bool {
-    map.shards_without(|member| map.members[member.index()].machine == me.machine).next().is_none()
 }
 
 impl Steward {
@@ -124,8 +120,10 @@ impl Steward {
         let is_as_good = watch.claiming(self.known.claimant).is_some_and(|awaited| awaited <= kept);
         // Every step of a claim waits for the claimant. But in a large cluster the claim itself may make it late,
         // and while updates wait it may be taking the newcomer that they need, which a repair would not.
+        // Members with slow links all find each other slower, so only the first claim is treated so.
         let is_slower = watch.map.members.len() <= UNPACED_MAX
             && watch.map.takes_updates()
+            && self.known.claimed == watch.map.epoch.next()
             && watch.is_slower(self.known.claimant);
         let grace = match (anybody_sealed && is_heard && !is_slower, is_as_good) {
             (true, true) => LONG_GRACE,
@@ -151,12 +149,10 @@ impl Steward {
         let wanted_since = self.newcomers_wanted_since.take().unwrap_or(now);
         let Some(watch) = &self.watch else { return };
         let updates_wait = !watch.map.takes_updates();
-        if !(is_sequencer || updates_wait) || now < self.next_plan || watch.is_recovering(None, now) {
-            return;
-        }
-        // That member would keep this one sealed for seconds, and be dropped as soon as there were three.
-        // If enough applicants come, `regroup` goes on without it.
-        if updates_wait && watch.has_crawler_elsewhere(&shared.me) && has_every_shard(&watch.map, &shared.me)
+        if !(is_sequencer || updates_wait)
+            || now < self.next_plan
+            || watch.is_recovering(None, now)
+            || watch.owes_reads_a_turn(now)
         {
             return;
         }
@@ -242,7 +238,7 @@ impl Steward {
         if machines(newcomers.iter().chain([&shared.me])) >= COPIES
             && shared.now >= self.next_plan
             && !map.takes_updates()
-            && has_every_shard(map, &shared.me)
+            && map.shards_without(|member| is_here(&map.members[member.index()])).next().is_none()
         {
             let members =
                 map.members.iter().filter(|member| is_here(member)).cloned().chain(newcomers).collect();

@@ -159,6 +159,7 @@ impl Watch {
         };
         kept.contains(&false)
             && self.members[index].is_prompt()
+            && !self.members[index].admits_slowness()
             && machines_without(None) == COPIES
             && machines_without(Some(index)) < COPIES
     }

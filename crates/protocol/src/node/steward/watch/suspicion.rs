@@ -12,12 +12,14 @@ use std::time::Duration;
 const DROPPED_TOGETHER_MAX: usize = 3;
 /// One spell of silence adds no more than this, so that a member which comes back is not taken for slow.
 const LAG_OF_ONE_SILENCE_MAX: Duration = Duration::from_secs(1);
-/// Lag takes 4 s to wear off. A member that has been on time for this long shields no slow one meanwhile.
-const ON_TIME_TO_COUNT: Duration = Duration::from_secs(1);
+/// A member that has been on time for this long has recovered, though its lag takes 4 s to wear off.
+const ON_TIME_TO_RECOVER: Duration = Duration::from_secs(1);
 /// Long enough to make another claim.
 const CONDEMNATION: Duration = Duration::from_millis(500);
 /// With a slow member, updates take up to this long to get over a change of map.
 const RECOVERY: Duration = Duration::from_secs(3);
+/// With one that crawls, this lets it hear of the map and answer a read.
+const TURN_OF_READS: Duration = Duration::from_millis(1500);
 /// Members whose probes take this long are kept, but make a recovery slow all the same.
 const UNHURRIED: Duration = Duration::from_millis(70);
 /// A longer gap between two looks was this node's own doing, and counts against nobody.
@@ -94,6 +96,7 @@ impl Watch {
 
     /// Decides whom to suspect: the members that are gone, those too slow to keep, and those that go along.
     pub fn judge<'a>(&mut self, now: Time, me: NodeId, applicants: impl Iterator<Item = &'a Member>) {
+        self.forgive_the_recovered();
         let rest = self.rest(now, applicants);
         let late_go_along = self.late_go_along(rest);
         let mut kept: Vec<_> = self.members.iter().map(|watched| !watched.is_gone()).collect();
@@ -112,6 +115,20 @@ impl Watch {
         }
     }
 
+    /// In a small cluster, the old lag of one member can make the slow ones seem to be the many, and so shield
+    /// them. Members that were slow together are forgiven together, or one pause would get the last dropped.
+    fn forgive_the_recovered(&mut self) {
+        let late = self.members_that(|watched| !watched.is_prompt()).count();
+        let has_recovered = |watched: &Watched| !watched.is_prompt() && watched.on_time >= ON_TIME_TO_RECOVER;
+        if late <= DROPPED_TOGETHER_MAX
+            && 2 * late >= self.members.len()
+            && self.members.iter().any(has_recovered)
+        {
+            let on_time = self.members.iter_mut().filter(|watched| watched.on_time >= ON_TIME_TO_RECOVER / 2);
+            on_time.for_each(|watched| watched.lag = watched.lag.min(PROMPT));
+        }
+    }
+
     /// Keeps suspecting the laggards for a while, after a claim has been given up. Whether a member is too slow
     /// can change with every probe, and each claim might otherwise keep it, and then be given up because of it.
     pub fn condemn_laggards(&mut self, now: Time) {
@@ -123,12 +140,10 @@ impl Watch {
         let outsiders: Vec<_> =
             applicants.filter(|applicant| self.map.index_of(applicant.id).is_none()).collect();
         let outsiders_and = |chosen| outsiders.iter().copied().chain(self.members_that(chosen));
-        let few_lag = self.members_that(|watched| !watched.is_prompt()).count() <= DROPPED_TOGETHER_MAX;
-        let is_late =
-            |watched: &Watched| !(watched.is_prompt() || (few_lag && watched.on_time >= ON_TIME_TO_COUNT));
-        let is_prompt: &dyn Fn(&Watched) -> bool = &|watched| !is_late(watched) && !watched.is_gone();
-        let is_steady = &|watched: &Watched| is_prompt(watched) && !watched.keeps_being_late();
-        let late = self.members_that(is_late).count();
+        let is_prompt: fn(&Watched) -> bool = |watched| watched.is_prompt() && !watched.is_gone();
+        let is_steady: fn(&Watched) -> bool =
+            |watched| watched.is_prompt() && !watched.is_gone() && !watched.keeps_being_late();
+        let late = self.members_that(|watched| !watched.is_prompt()).count();
         Rest {
             most_are_prompt: self.members.len() > 2 * late,
             prompt_would_do: now >= self.slow_until
@@ -160,10 +175,10 @@ impl Watch {
             && members.any(|(watched, member)| member.machine != me.machine && watched.lag >= LAG_LIMIT)
     }
 
-    /// Whether a member on another machine keeps taking half a second to answer.
-    pub fn has_crawler_elsewhere(&self, me: &Member) -> bool {
-        self.members_that(|watched| self.last_look < watched.crawling_until)
-            .any(|member| member.machine != me.machine)
+    /// With a member that crawls, a change of map takes seconds. So even if updates wait for the next, reads
+    /// get a turn between two.
+    pub fn owes_reads_a_turn(&self, now: Time) -> bool {
+        now < self.began + TURN_OF_READS && self.members.iter().any(|watched| now < watched.crawling_until)
     }
 
     /// A node that is short of a core sees gaps in its own time. One with a slow network finds all others late.
