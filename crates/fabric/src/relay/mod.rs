@@ -291,3 +291,52 @@ impl Uplink {
         self.link.watch(SILENCE_LIMIT, !self.askers.is_empty(), looked)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Agent, AgentOptions, Disorder, Memory, Waker};
+
+    /// Forwards an empty request, lets the relay write what it will, and says whether the request has left.
+    fn leaves(relay: &mut Relay, address: SocketAddr, tag: u64) -> bool {
+        let (queue, header) = (QueueName { id: 1, generation: 1 }, frame::header(Header::REQUEST, 0, tag));
+        relay.uplinks.to(address).unwrap().forward(ClientId(1), queue, header, &[]);
+        relay.send_requests();
+        !relay.uplinks.open[&address].link.can_send()
+    }
+
+    fn await_answers(uplink: &mut Uplink) {
+        while !uplink.askers.is_empty() {
+            let looked = Instant::now();
+            let readiness = wait_for([uplink.link.interest()].into_iter(), WATCH_INTERVAL).next().unwrap();
+            uplink.turn(readiness, looked, &mut HashMap::default()).unwrap();
+        }
+    }
+
+    #[test]
+    fn only_a_pressing_request_leaves_between_sweeps_and_only_after_a_gap() {
+        const HOUR: Duration = Duration::from_secs(3600);
+        let secret = Secret::generate();
+        let options =
+            AgentOptions { secret: secret.clone(), advertised: None, threads: 1, disorder: Disorder::Mild };
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let agent = Agent::start(listener, options, Memory::default(), Waker::new().unwrap()).unwrap();
+        let (mut relay, address) = (Relay::new(secret), agent.address());
+        assert!(leaves(&mut relay, address, 1));
+        await_answers(relay.uplinks.to(address).unwrap());
+
+        // Each time is set so that no delay of the test's own can change the outcome.
+        relay.uplink_pacer = Pacer::new(UPLINK_WRITES_PER_SECOND, Instant::now() + HOUR);
+        let mut leaves_if_written = |written, tag| {
+            relay.uplinks.to(address).unwrap().written = written;
+            leaves(&mut relay, address, tag)
+        };
+        let gap_ago = Instant::now() - PRESSING_GAP;
+        assert!(!leaves_if_written(gap_ago, 2));
+        assert!(leaves_if_written(gap_ago, 3 | Tag::PRESSING));
+        assert!(!leaves_if_written(gap_ago, 4), "the uplink is pressing no longer");
+        assert!(!leaves_if_written(gap_ago + HOUR, 5 | Tag::PRESSING));
+        assert!(leaves_if_written(gap_ago, 6), "the pressing request is still among those not written");
+        await_answers(relay.uplinks.to(address).unwrap());
+    }
+}
