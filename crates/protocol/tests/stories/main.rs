@@ -5,6 +5,7 @@ mod locks;
 mod node;
 mod salvage;
 mod session;
+mod slow_links;
 mod steward;
 
 use farline_protocol::ids::{Epoch, MemberIndex, NodeId, TableId};
