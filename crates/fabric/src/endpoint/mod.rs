@@ -39,8 +39,8 @@ pub struct Endpoint {
     /// The relay to use. The link may still be to an earlier one, until all that went that way is answered.
     relay_address: Option<SocketAddr>,
     relay_link: Option<Link>,
-    /// When it last failed, and when it last sent anything.
-    relay_failed: Option<Instant>,
+    /// When to try it again after a failure, and when it last sent anything.
+    relay_retry: Option<Instant>,
     relay_heard: Option<Instant>,
     relay_trial: Option<Trial>,
     relay_tardiness: Tardiness,
@@ -74,7 +74,7 @@ impl Endpoint {
             remotes: Vec::new(),
             relay_address: None,
             relay_link: None,
-            relay_failed: None,
+            relay_retry: None,
             relay_heard: None,
             relay_trial: None,
             relay_tardiness: Tardiness::default(),
@@ -93,7 +93,7 @@ impl Endpoint {
     pub fn set_relay(&mut self, relay: Option<SocketAddr>) {
         self.relay_trial = None;
         if self.relay_address != relay {
-            (self.relay_address, self.relay_failed) = (relay, None);
+            (self.relay_address, self.relay_retry) = (relay, None);
         }
     }
 
@@ -187,10 +187,10 @@ impl Endpoint {
             }
         }
         if let (Some(address), None) = (self.relay_address, &self.relay_link)
-            && self.relay_failed.is_none_or(|failed| now >= failed + RELAY_RETRY_AFTER)
+            && self.relay_retry.is_none_or(|retry| now >= retry)
         {
             self.relay_link = Link::open(address, &self.secret, Purpose::Relay).ok();
-            self.relay_failed = self.relay_link.is_none().then_some(now);
+            self.relay_retry = self.relay_link.is_none().then_some(now + RELAY_RETRY_AFTER);
         }
         if self.relay_link.is_some() { Route::Relayed } else { Route::Direct }
     }
@@ -313,7 +313,10 @@ impl Endpoint {
             let fault = Fault::Broken(format!("the relay failed ({fault})"));
             relayed.iter_mut().for_each(|queue| queue.fail(&fault, deliver));
             self.relay_link = self.relay_link.take().and_then(Link::into_successor);
-            self.relay_failed = self.relay_link.is_none().then(Instant::now);
+            self.relay_retry = self
+                .relay_link
+                .is_none()
+                .then(|| Instant::now() + RELAY_RETRY_AFTER * self.relay_tardiness.backoff());
             if self.relay_trial.take().is_some() {
                 self.relay_address = None;
             }
