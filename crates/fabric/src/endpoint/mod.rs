@@ -39,8 +39,8 @@ pub struct Endpoint {
     /// The relay to use. The link may still be to an earlier one, until all that went that way is answered.
     relay_address: Option<SocketAddr>,
     relay_link: Option<Link>,
-    /// When to try it again after a failure, and when it last sent anything.
-    relay_retry: Option<Instant>,
+    /// When it last failed, and when it last sent anything.
+    relay_failed: Option<Instant>,
     relay_heard: Option<Instant>,
     relay_trial: Option<Trial>,
     relay_tardiness: Tardiness,
@@ -74,7 +74,7 @@ impl Endpoint {
             remotes: Vec::new(),
             relay_address: None,
             relay_link: None,
-            relay_retry: None,
+            relay_failed: None,
             relay_heard: None,
             relay_trial: None,
             relay_tardiness: Tardiness::default(),
@@ -89,16 +89,16 @@ impl Endpoint {
     }
 
     /// Sends requests through the agent at `relay`, to share its links. Calls still go direct, and so
-    /// do requests for a few seconds after the relay fails or proves too slow.
+    /// do requests for a few seconds after the relay fails.
     pub fn set_relay(&mut self, relay: Option<SocketAddr>) {
         self.relay_trial = None;
         if self.relay_address != relay {
-            (self.relay_address, self.relay_retry) = (relay, None);
+            (self.relay_address, self.relay_failed) = (relay, None);
         }
     }
 
-    /// Goes on with the relay only if it has just been heard from, and only until it fails or brings no
-    /// answer for a second. Requests then go direct until the next [`set_relay`](Self::set_relay).
+    /// Goes on with the relay only if it has just been heard from, and only until it fails, keeps being late,
+    /// or brings no answer for a second. Requests then go direct until the next [`set_relay`](Self::set_relay).
     /// Returns whether the relay is still in use.
     pub fn keep_relay_on_trial(&mut self) -> bool {
         let is_linked =
@@ -187,10 +187,10 @@ impl Endpoint {
             }
         }
         if let (Some(address), None) = (self.relay_address, &self.relay_link)
-            && self.relay_retry.is_none_or(|retry| now >= retry)
+            && self.relay_failed.is_none_or(|failed| now >= failed + RELAY_RETRY_AFTER)
         {
             self.relay_link = Link::open(address, &self.secret, Purpose::Relay).ok();
-            self.relay_retry = self.relay_link.is_none().then_some(now + RELAY_RETRY_AFTER);
+            self.relay_failed = self.relay_link.is_none().then_some(now);
         }
         if self.relay_link.is_some() { Route::Relayed } else { Route::Direct }
     }
@@ -305,7 +305,7 @@ impl Endpoint {
         let is_wanted = self.relay_trial.is_none() && self.relay_address == Some(link.address());
         let limit = if is_wanted { SILENCE_LIMIT } else { FORMER_RELAY_SILENCE_LIMIT };
         let mut watched = turned.and_then(|()| link.watch(limit, owes_answer, looked));
-        if watched.is_ok() && self.relay_tardiness.look(link, looked) {
+        if watched.is_ok() && self.relay_tardiness.look(link, looked) && !is_wanted {
             watched = Err(broken(link.address(), "it keeps being late"));
         }
         if let Err(fault) = watched {
@@ -313,10 +313,7 @@ impl Endpoint {
             let fault = Fault::Broken(format!("the relay failed ({fault})"));
             relayed.iter_mut().for_each(|queue| queue.fail(&fault, deliver));
             self.relay_link = self.relay_link.take().and_then(Link::into_successor);
-            self.relay_retry = self
-                .relay_link
-                .is_none()
-                .then(|| Instant::now() + RELAY_RETRY_AFTER * self.relay_tardiness.backoff());
+            self.relay_failed = self.relay_link.is_none().then(Instant::now);
             if self.relay_trial.take().is_some() {
                 self.relay_address = None;
             }

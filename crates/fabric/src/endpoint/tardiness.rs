@@ -12,10 +12,8 @@ const PATIENCE: Duration = Duration::from_millis(50);
 const LAG_LIMIT: Duration = Duration::from_secs(1);
 /// One spell is a pause, and not slowness.
 const LAG_OF_ONE_SPELL_MAX: Duration = Duration::from_millis(700);
-/// Each try of a relay that is still slow fails all that is under way, so tries grow rarer up to this factor.
-const BACKOFF_MAX: u32 = 8;
 
-/// It outlasts the link, so that a relay which is tried again and is still slow is soon left again.
+/// It is kept for a wanted relay too, so that one whose node is dropped for being slow is left at once.
 #[derive(Debug, Default)]
 pub struct Tardiness {
     /// From the spells that are over.
@@ -23,8 +21,6 @@ pub struct Tardiness {
     /// When the relay was pinged in the present spell of quiet, and what that spell adds so far.
     spell: Option<(Instant, Duration)>,
     last_look: Option<Instant>,
-    /// How often it has been found too slow since it last had no lag.
-    verdicts: u32,
 }
 
 impl Tardiness {
@@ -36,7 +32,6 @@ impl Tardiness {
             _ if quiet < PATIENCE => {
                 let added = self.spell.take().map_or(Duration::ZERO, |(_, added)| added);
                 self.lag = (self.lag + added).min(LAG_LIMIT).saturating_sub(elapsed.min(WATCH_INTERVAL) / 3);
-                self.verdicts = if self.lag.is_zero() { 0 } else { self.verdicts };
             }
             None => {
                 link.ping();
@@ -44,17 +39,10 @@ impl Tardiness {
             }
             Some((pinged, added)) if looked >= *pinged + PATIENCE => {
                 *added = quiet.min(LAG_OF_ONE_SPELL_MAX);
-                let is_too_slow = self.lag + *added >= LAG_LIMIT;
-                self.verdicts += u32::from(is_too_slow);
-                return is_too_slow;
+                return self.lag + *added >= LAG_LIMIT;
             }
             Some(_) => {}
         }
         false
-    }
-
-    /// How many times longer than usual to do without the relay.
-    pub fn backoff(&self) -> u32 {
-        2u32.saturating_pow(self.verdicts.saturating_sub(1)).min(BACKOFF_MAX)
     }
 }

@@ -1,7 +1,7 @@
 //! A link that stalls is replaced, and a slow relay is left. A link that is only slow, or waits for a slow node, is kept.
 
 use crate::proxy::Proxy;
-use crate::rig::{Client, Node, REGION, assert_fault, listener, secret};
+use crate::rig::{Client, Node, REGION, assert_fault, eventually, listener, secret};
 use farline_fabric::{AgentOptions, Disorder, Endpoint};
 use std::time::{Duration, Instant};
 
@@ -101,14 +101,18 @@ fn a_long_frame_that_is_slow_to_arrive_keeps_its_link() {
 }
 
 #[test]
-fn a_relay_that_runs_only_now_and_then_is_left_and_one_whose_peer_does_is_not() {
+fn a_relay_on_trial_is_left_if_it_keeps_being_late_but_not_if_its_peer_does() {
     const STILL: Duration = Duration::from_millis(400);
-    for is_relay in [true, false] {
+    for (is_on_trial, is_relay) in [(true, true), (true, false), (false, true)] {
         let (relay, node) = (Node::start(Disorder::Mild), Node::start(Disorder::Mild));
         let proxy = Proxy::start(if is_relay { relay.address() } else { node.address() });
         let mut client = Client::new(if is_relay { node.address() } else { proxy.address });
-        client.endpoint.set_relay(Some(if is_relay { proxy.address } else { relay.address() }));
-        client.flush().unwrap();
+        let relay_address = Some(if is_relay { proxy.address } else { relay.address() });
+        eventually("the relay has just been heard from", || {
+            client.endpoint.set_relay(relay_address);
+            client.flush().unwrap();
+            !is_on_trial || client.endpoint.keep_relay_on_trial()
+        });
         let late_trip = |_| {
             let started = Instant::now();
             proxy.start_capturing();
@@ -118,9 +122,10 @@ fn a_relay_that_runs_only_now_and_then_is_left_and_one_whose_peer_does_is_not() 
             client.outcome()
         };
         let failure = (0..6).map(late_trip).find(Result::is_err);
-        assert_eq!(failure.is_some(), is_relay, "{failure:?}");
+        let is_left = is_on_trial && is_relay;
+        assert_eq!(failure.is_some(), is_left, "{failure:?}");
         failure.iter().for_each(|failure| assert_fault(failure, "keeps being late"));
         client.flush().unwrap();
-        assert_eq!(node.agent.counters().links_accepted, 1 + u64::from(is_relay));
+        assert_eq!(node.agent.counters().links_accepted, 1 + u64::from(is_left));
     }
 }
