@@ -175,9 +175,10 @@ impl Steward {
             (self.earlier_drops, self.dropped_at) =
                 (if is_again { self.earlier_drops + 1 } else { 0 }, shared.now);
         }
-        if shared.me.draining && !includes_me(&map) {
-            self.exit_at.get_or_insert(shared.now + FAREWELL);
-        }
+        // An application that is still on its way may bring a drained node back. It must then be drained again.
+        let is_drained = shared.me.draining && !includes_me(&map);
+        self.exit_at = is_drained.then(|| self.exit_at.unwrap_or(shared.now + FAREWELL));
+        self.applicants.retain(|&id, _| map.index_of(id).is_none());
         let (members, short_shards) = (map.members.len(), map.short_shards());
         let (lost, joined) = old.map(|old| (only_in(old, &map), only_in(&map, old))).unwrap_or_default();
         let (member, rebuilding) = (includes_me(&map), map.is_rebuilding());
