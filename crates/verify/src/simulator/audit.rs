@@ -7,8 +7,8 @@ use super::stage::ProcessId;
 use super::world::World;
 use crate::history::{Operation, OperationId, Request};
 use farline_fabric::Region;
-use farline_protocol::ids::TableId;
-use farline_protocol::map::{COPIES, Member, Registered};
+use farline_protocol::ids::{NodeId, ShardId, TableId};
+use farline_protocol::map::{COPIES, Map, Registered};
 use farline_protocol::table::Place;
 use farline_protocol::{layout, slot};
 use std::collections::BTreeSet;
@@ -29,6 +29,11 @@ fn held(region: &Region, place: Place) -> (Option<u64>, Vec<u64>) {
     region.read(place.offset(), &mut lines);
     slot::unpack(&lines, &mut record);
     (slot::stamp(&lines), record)
+}
+
+/// The nodes with a whole replica of a shard.
+fn holders(map: &Map, shard: ShardId) -> BTreeSet<NodeId> {
+    map.whole_replicas(shard).iter().map(|member| map.members[member.index()].id).collect()
 }
 
 impl World {
@@ -74,12 +79,19 @@ impl World {
         Ok(())
     }
 
-    /// A new map leaves out only nodes that have failed or asked to go, unless links have failed too.
+    /// A new map leaves out only nodes that have failed or have been drained, unless links have failed too.
     pub fn audit_drops(&mut self, before: &Registered) -> Result<(), Violation> {
         let (Some(old), Some(new)) = (&before.opened, &self.register.holds.opened) else { return Ok(()) };
-        let is_dropped =
-            |member: &&Member| new.index_of(member.id).is_none() && self.addresses.contains(&member.address);
-        for member in old.members.iter().filter(is_dropped) {
+        // One that was asked to go has been drained only if another replica has become whole in each of its places.
+        let is_missed = |index| {
+            let mut its_shards = old.shard_ids().filter(|&shard| old.whole_replicas(shard).contains(&index));
+            its_shards.any(|shard| holders(new, shard).is_subset(&holders(old, shard)))
+        };
+        let left_out =
+            old.indexes().zip(&old.members).filter(|(_, member)| new.index_of(member.id).is_none());
+        for (_, member) in
+            left_out.filter(|&(index, member)| self.addresses.contains(&member.address) || is_missed(index))
+        {
             // R12: being dropped counts as a failure from now on, whatever the cause.
             let was_healthy = self.watch.hurt.insert(machine_of(member.address));
             if was_healthy && !self.watch.links_failed {
