@@ -321,3 +321,20 @@ fn a_change_of_map_that_only_evens_things_out_waits_for_a_checkpoint() {
     drop(walks);
     assert!(says_it_is_ready());
 }
+
+#[test]
+fn a_drained_node_that_is_taken_back_ends_only_once_it_has_been_let_go_again() {
+    let ends_by = |newcomer: &mut Newcomer, now_ms| {
+        newcomer.node.drive(Time::from_millis(now_ms), &mut newcomer.outbox).expect("the node goes on");
+        std::iter::from_fn(|| newcomer.node.next_effect()).any(|effect| matches!(effect, Effect::Exit))
+    };
+    let (mut newcomer, without) = (Newcomer::start(), map(3, &[1, 2, 3], 3));
+    newcomer.change_map(&map(1, &[1, 2, 3], 3), &map(2, &[1, 2, 3, ME], 3));
+    newcomer.call(&message::encode(&Question::Drain));
+    newcomer.open(&without);
+    newcomer.change_map(&without, &map(4, &[1, 2, 3, ME], 3));
+    assert!(!ends_by(&mut newcomer, 1000));
+    let open = message::encode(&Question::Open(map(5, &[1, 2, 3], 3)));
+    newcomer.node.call(CallId(0), &open);
+    assert!(!ends_by(&mut newcomer, 1000) && ends_by(&mut newcomer, 1300));
+}

@@ -36,6 +36,8 @@ struct Scene<'a> {
     applying_ms: Range<u64>,
     /// When this node gets no core.
     away_ms: Range<u64>,
+    /// The members of later maps, which open at these milliseconds.
+    openings: &'a [(u64, &'a [u16])],
 }
 
 fn ids(numbers: &[u16]) -> Vec<NodeId> {
@@ -61,7 +63,7 @@ fn claims(
     scene: Scene,
     story: impl Fn(u16, u64, &mut Reply),
 ) -> impl Iterator<Item = Claim> {
-    let Scene { rival, applicants, applying_ms, away_ms } = scene;
+    let Scene { rival, applicants, applying_ms, away_ms, openings } = scene;
     let mut registered = Registered { claimed: EPOCH, ..Registered::default() };
     if let Some(rival) = rival {
         (registered.claimed, registered.claimant) = (EPOCH.next(), member(rival).id);
@@ -73,6 +75,12 @@ fn claims(
     (0..END_MS).filter(move |now_ms| !away_ms.contains(now_ms)).filter_map(move |now_ms| {
         for applicant in applicants.iter().filter(|_| applying_ms.contains(&now_ms)).cloned().map(Some) {
             node.call(CallId(0), &message::encode(&Question::Probe { applicant }));
+        }
+        for (_, members) in openings.iter().filter(|(at_ms, _)| *at_ms == now_ms) {
+            registered.claimed = registered.claimed.next();
+            let opened = map(registered.claimed.0, members, members.len() as u8);
+            registered.opened = Some(Map::clone(&opened));
+            node.call(CallId(0), &message::encode(&Question::Open(opened)));
         }
         node.drive(Time::from_millis(now_ms), &mut outbox).expect("the node goes on");
         let mut asked = Vec::new();
@@ -108,6 +116,17 @@ fn if_the_sequencer_does_not_take_the_newcomer_that_updates_wait_for_another_mem
     let claim = first_claim(&[1, ME], &newcomer, |_, _, _| {}).expect("it claims");
     assert!(claim.asked == [4] && (250..1000).contains(&claim.at_ms), "{claim:?}");
     assert!(first_claim(&[1, 2, ME], &newcomer, |_, _, _| {}).is_none());
+}
+
+#[test]
+fn a_node_that_has_joined_and_left_is_taken_back_only_if_it_has_applied_since() {
+    let is_taken_back = |applying_ms| {
+        let applicants = &[Applicant { member: member(4), standing: Standing::ReachesAll, epoch: EPOCH }];
+        let openings = &[(100, &[1, 2, ME, 4][..]), (200, &[ME, 1, 2])];
+        let scene = Scene { applicants, applying_ms, openings, ..Scene::default() };
+        claims(&[1, 2, ME], scene, |_, _, _| {}).any(|claim| claim.asked == [4])
+    };
+    assert!(!is_taken_back(0..100) && is_taken_back(0..250));
 }
 
 #[test]
@@ -230,6 +249,18 @@ fn two_nodes_that_find_different_members_slow_do_not_leave_two_machines_between_
 }
 
 #[test]
+fn a_member_that_only_another_finds_slow_is_kept_for_three_machines_unless_it_admits_it() {
+    for (admits, kept) in [(true, &[ME, 1][..]), (false, &[ME, 1, 3])] {
+        let claim = first_claim(&[ME, 1, 2, 3], &[], |number, _, reply| match number {
+            1 => (reply.condition.suspects, reply.condition.laggards) = (ids(&[2, 3]), ids(&[2, 3])),
+            3 => reply.condition.is_slow = admits,
+            _ => {}
+        });
+        assert_eq!(claim.expect("it claims").asked, kept);
+    }
+}
+
+#[test]
 fn a_member_that_has_recovered_soon_counts_against_one_that_is_still_slow() {
     let claim = first_claim(&[ME, 1, 2, 3], &[], |number, now_ms, reply| {
         if number == 2 || (number == 3 && now_ms < 2500) {
@@ -265,6 +296,16 @@ fn two_machines_do_not_wait_for_a_third_just_because_it_has_two_nodes() {
 }
 
 #[test]
+fn of_two_sides_with_two_machines_each_the_one_with_fewer_nodes_waits() {
+    let claimed_at_ms = |silent: &[u16]| {
+        let fall_silent =
+            |number, _, reply: &mut Reply| reply.after_ms = if silent.contains(&number) { 9000 } else { 0 };
+        first_claim(&[ME, 1, 2, 900, 901], &[], fall_silent).expect("it claims").at_ms
+    };
+    assert!(claimed_at_ms(&[1, 2]) < 2000 && claimed_at_ms(&[2, 900, 901]) > 3000);
+}
+
+#[test]
 fn a_claimant_that_is_late_and_admits_it_is_overtaken_sooner() {
     let overtaken_at_ms = |admits| {
         let mut claims =
@@ -278,6 +319,18 @@ fn a_claimant_that_is_late_and_admits_it_is_overtaken_sooner() {
     };
     // The second late probe comes within 500 ms, and a claim that is heard is otherwise left alone for 1,200.
     assert!(overtaken_at_ms(true) < 600 && overtaken_at_ms(false) >= 1200);
+}
+
+#[test]
+fn a_slow_claimant_is_not_overtaken_sooner_while_updates_wait_for_a_newcomer() {
+    let mut claims = claims(&[ME, 1], Scene { rival: Some(1), ..Scene::default() }, |number, _, reply| {
+        reply.condition.sealed = EPOCH.next();
+        if number == 1 {
+            (reply.after_ms, reply.condition.is_slow) = (280, true);
+        }
+    });
+    let claim = claims.next().expect("it claims");
+    assert!(claim.at_ms >= 1200, "{claim:?}");
 }
 
 #[test]
