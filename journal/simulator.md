@@ -6,7 +6,8 @@
     cargo run --release -p farline-verify -- 828 --show faults    one seed; also `operations` or `frames`
 
 Ordinary seeds have 3 to 10 nodes. The billion from 1,000,000,000 have [large clusters](#large-clusters), the next have
-[slow members](#slow-members) ([several at once](slow-members.md) from 2,100,000,000), and the next aim at [rare races](#racing-seeds). The suite runs fixed and new seeds of all five kinds.
+[slow members](#slow-members) ([several at once](slow-members.md) from 2,100,000,000), the next aim at [rare races](#racing-seeds), and the next [stall links](stalled-links.md) beside slow nodes.
+The suite runs fixed and new seeds of all six kinds.
 
 ## Deciding strict serializability
 
@@ -107,6 +108,7 @@ Wrong answers and lost copies:
 | 11362, 52391 | Healthy nodes were dropped for accusing a node that could not be spared: one that had just woken, or was slow. | Wait for fresh suspicions; never call the last copy too slow. |
 | 4630 | One of two machines was given up for applicants, when a member had just woken from a long silence. | Silence is not lag, and applications from before the end of a trouble do not count. |
 | none kept | A healthy node was dropped for accusing two slow ones at once. | An accusation of lag never counts against the accuser. It has a story. |
+| 13015571 and four more | A node that was drained just after it joined was taken back on its old application, and then ended as a member. | Forget the application, and end only outside the map. |
 
 Stalls over 5 s:
 
@@ -153,6 +155,8 @@ Each was reviewed by somebody who had not made it.
 | R10 is taken out by leaving the old keys in force. | Sound, but half the rule. A story now covers ignoring Seal, Settle and Open of an earlier epoch, and fails without any one of the three. |
 | Three lines of `must-happen.txt` were renamed. | Stricter: one became two, and both are required. |
 | No service is expected when the register opened a map, lost the answer and went down (2423762). | No node can know that map, and the 5 s need the register. Right: it excuses only a time in which the register has told nobody of the map, and is also out of order or reach. |
+| The endpoint pings and scouts, as the real one now does. | **It flattered the code**: scouts could not fail, and made too few trips. Both are mended. It also deals old seeds other faults, so [a count guards the cure](stalled-links.md). |
+| A node that is dropped while it drains counts as a failure (13086969). | AUDIT |
 
 The review also found that waits were looked at every 50 ms and rounded down, so the 4.95 s of an earlier sweep may
 have been 5. They are now rounded up.
@@ -188,10 +192,7 @@ Seeds 0 to 599 gave the same counts and the same longest stall both ways.
 The longest stalls are of these kinds.
 
 - Fewer than three machines are left. They wait 1.5 s longer before they claim, so reads stall for up to 4.3 s.
-- A link between two of only three nodes stalls. One is dropped, and can be taken back only when the link breaks: 3.7 to 4 s.
-- A slow member meets a further fault: [this can still pass 5 s](slow-members.md).
-- A client's link stalls, lets one answer through, and stalls again. It is given up only after 3 s of silence. The simulator
-  dates both stalls from when it ordered them, and so has seen 4.97 s (seed 10565).
+- Slow members meet a further fault: [this has least slack](slow-members.md#a-second-round).
 
 ## Sweeps
 
@@ -271,7 +272,7 @@ The ordinary ones committed 28.0 M updates and made 47.2 M reads, under these fa
 | node slow | 15,453 | register loses answers | 16,073 |
 | node added | 16,567 | node asked to drain | 11,682 |
 
-**On the last code**, c1ff7d4, 151,000 more had no wrong history, and [one stall over 5 s, which is not fixed](slow-members.md#the-tail).
+At c1ff7d4, 151,000 more had no wrong history, and [one stall over 5 s, since fixed](stalled-links.md).
 
 | seeds | from | kind | stalls over 5 s | the longest stall |
 | --: | --- | --- | --: | --: |

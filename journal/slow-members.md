@@ -66,8 +66,35 @@ fabric's tests. It does buy slack: the longest stall in the same 84,000 seeds wa
 
 One story's bound was raised from 2 s to 2.5 when it first failed, before it was committed. A later review found that 2 s had been a wrong guess, and set it to the sum of the waits, 2.32 s.
 
-**One seed still fails: 2100635530**, of the last 36,000. Two members are a little slow, a worker's link stalls for 3 s, and then a planned change of map and
-the drop of one of the two each start its update again. It passes at 35639b1, with the 2.5 s. It is not among the kept seeds, where it would fail the suite.
-What to try next: let a writer whose link has stalled go round it on a new one, without waiting for the old to break.
+One seed still failed, 2100635530: two members were a little slow, a worker's link stalled for 3 s, and two changes of map followed.
+[Replacing stalled links](stalled-links.md) cured it.
 
-Slow members are also kept if the prompt nodes are fewer, or on fewer than three machines.
+## A second round
+
+Larger sweeps then found about one failure in 100,000. Each fix was tried in the very run that had failed, up to its fault.
+
+| seed | what happened | fix | then |
+| --- | --- | --- | --: |
+| 4000036663 | Two machines waited 1.5 s for a dead one to claim first, since it had two nodes. | Sides are weighed by machines, and only then by nodes. | 3.6 s |
+| 11035449 | Two of three members were very slow, and claimed in turn while the third waited. | A slow claimant is overtaken sooner, and by a quick member. | 4.6 s |
+| 2060039901 | One of two members took a second for each step, and three changes of map followed each other. | Reads get 1.5 s between two. | 3.2 s |
+| 4000106470 | **A livelock.** A member was too slow only while a spare was known, and giving a claim up forgot the spare. Thirty claims in 3 s. | Laggards stay suspected when a claim is given up. | 2.6 s |
+| 2101028456 | A read waited for eight others that were on long ways back to other snapshots. | Small rounds of a snapshot have 64 places. | 2.5 s |
+
+Near misses showed two more. A member that had recovered still counted as late for 4 s, and shielded one that was still slow. Forgiving it took
+the runs with a stall over 3 s from 529 to 395 of 48,000. And a second-best side waited a second for a best side of two nodes: 4.8 s became 4.0.
+
+**Five of these first attempts were wrong**, and the sweeps caught only one of them. A review of d5348b9 found the rest.
+
+| first attempt | what it did | now |
+| --- | --- | --- |
+| No planned change at all while one of two members crawls. | With one spare, updates stopped for good: 0 moves a second, against 4,308. Our story asserted the bug. | Only the 1.5 s. 4,205 and 4,323 a second. |
+| Any slow claimant is overtaken sooner. | The overtaker dropped the newcomer that updates waited for, again and again (2101010278). | Not while updates wait. |
+| The same. | With every link at 450 ms or more, all found each other slower, and no map opened in 30 s. | Only an epoch's first claim. |
+| A recovered member stops shielding, and keeps its lag. | Of two that had been slow together, one pause of 400 ms dropped either. | They are forgiven together. |
+| Nobody is dropped on hearsay if only two machines would be left. | A slow node excused itself, at the cost of one more change of map. | Not one that admits it. |
+
+**What is left.** Slow members are kept if the prompt nodes are fewer, or on fewer than three machines, and then reads wait for them too: the witness
+saw 12 s with three of five nodes stopped for up to 1.3 s at a time. Dropping three would lose shards, so we corrected the documents, which had excused only updates.
+In the simulator's harshest seeds about one run in 2,500 still has a stall over 4 s, and the longest was 4.91 s. Expect a rare one over 5.
+These rules have grown one case at a time. A simpler design to try: let the sequencer judge members by how long each holds up its cuts.

@@ -53,8 +53,25 @@ judged as members are: late spells add up, other time wears them off, and one pa
 
 | the witness | before | after |
 | --- | --: | --: |
-| longest wait with one slow node | 8.4 s | 2.2 s |
-| with two | 12.0 s | 3.3 s |
+| longest wait with one slow node | 8.4 s | 2.0 s |
+| with two | 12.0 s | 3.0 s |
+| with two, and a stalled link between healthy nodes | 12.9 s | 1.7 s |
 
-Those before are the worst of five runs, and those after of the three that were repeated. **Neither change has run on 64 machines.** The risk there is a starved machine whose
-workers all go direct, and so send more messages than through their relay.
+Those before are the worst of five runs, and those after of three of the same seeds. The last row is the scout's doing: the stall had got a healthy node
+dropped, so a slow one held a last copy and had to be kept.
+
+At first any slow relay was left. A reviewer then stopped all five nodes for 100 to 300 ms at a time, so that none was dropped. Three runs each:
+
+| | median move | 99th percentile | longest |
+| --- | --: | --: | --: |
+| never left | 1.33 to 1.35 s | 2.8 s | 4.6 to 5.1 s |
+| left, and tried again every 3 s | 0.97 to 1.05 s | 3.9 to 4.2 s | 5.0 to 6.3 s |
+| left, and tried ever more seldom (c5292a4) | 0.93 to 1.01 s | 3.7 to 4.4 s | 5.2 to 6.0 s |
+| **left only once its node has been dropped** | 1.37 to 1.45 s | 2.9 s | 4.5 to 5.2 s |
+
+We guessed that the retries made the tail, and the third row says that they did not. We do not know what does. The last row also changes least for a large cluster.
+
+## The cost
+
+None that shows. Timed alternately on an idle machine, `moves` made 3.43, 3.44, 3.46 and 3.50 M/s at 81272fb, and 3.71, 3.44, 3.69 and 3.55 M/s at 654dd02.
+**None of this has run on 64 machines.** The risk there is a starved machine whose node is dropped: its workers now go direct sooner, and send more messages.
