@@ -108,6 +108,7 @@ Wrong answers and lost copies:
 | 11362, 52391 | Healthy nodes were dropped for accusing a node that could not be spared: one that had just woken, or was slow. | Wait for fresh suspicions; never call the last copy too slow. |
 | 4630 | One of two machines was given up for applicants, when a member had just woken from a long silence. | Silence is not lag, and applications from before the end of a trouble do not count. |
 | none kept | A healthy node was dropped for accusing two slow ones at once. | An accusation of lag never counts against the accuser. It has a story. |
+| 14009558 | A node with the last copies woke from a pause, and dropped a healthy one that still accused it. | After a silence of its own, it too waits for fresh suspicions. |
 | 13015571 and four more | A node that was drained just after it joined was taken back on its old application, and then ended as a member. | Forget the application, and end only outside the map. |
 
 Stalls over 5 s:
@@ -156,7 +157,7 @@ Each was reviewed by somebody who had not made it.
 | Three lines of `must-happen.txt` were renamed. | Stricter: one became two, and both are required. |
 | No service is expected when the register opened a map, lost the answer and went down (2423762). | No node can know that map, and the 5 s need the register. Right: it excuses only a time in which the register has told nobody of the map, and is also out of order or reach. |
 | The endpoint pings and scouts, as the real one now does. | **It flattered the code**: scouts could not fail, and made too few trips. Both are mended. It also deals old seeds other faults, so [a count guards the cure](stalled-links.md). |
-| A node that is dropped while it drains counts as a failure (13086969). | AUDIT |
+| A node that is dropped while it drains counts as a failure (13086969). | Right: a drop and two crashes are three failures by R12, and the old check missed the drop. Stricter too: it found five seeds of a real bug, and catches a planted early drop in 22 of 600 seeds, where the old caught none. A first form failed a proper drain (13085162), and was narrowed. |
 
 The review also found that waits were looked at every 50 ms and rounded down, so the 4.95 s of an earlier sweep may
 have been 5. They are now rounded up.

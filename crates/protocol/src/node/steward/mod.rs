@@ -24,7 +24,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
-use watch::Watch;
+use watch::{SILENCE_LIMIT, Watch};
 
 /// How often the steward thinks, when no answer prompts it.
 const TICK: Duration = Duration::from_millis(25);
@@ -85,7 +85,8 @@ pub struct Steward {
     last_trouble: Option<Time>,
     /// Why no map can follow this one.
     obstacle: Option<String>,
-    /// When that was last so. What the members say of the node that ended it is out of date for a while.
+    /// When that was last so, or this node woke from a silence. What the members say of the node that has
+    /// come back is out of date for a while.
     blocked_at: Option<Time>,
     /// The tables as they were when the map was drawn.
     table_changes: u64,
@@ -256,6 +257,9 @@ impl Steward {
         }
         if now > self.last_tick + LIMPING_GAP && self.watch.is_some() {
             self.limping_until = now + GAP_MEMORY;
+        }
+        if now > self.last_tick + SILENCE_LIMIT && self.watch.is_some() {
+            self.blocked_at = Some(now);
         }
     }
 

@@ -23,7 +23,7 @@ const PROBE_INTERVAL_MIN: Duration = Duration::from_millis(100);
 const PROBE_SPACING: Duration = Duration::from_micros(1600);
 /// A member is suspected when a probe has gone unanswered for so long. A busy machine delays a healthy
 /// node by far less, and the promise is 5 s.
-const SILENCE_LIMIT: Duration = Duration::from_millis(1500);
+pub const SILENCE_LIMIT: Duration = Duration::from_millis(1500);
 /// Or when its links have been refused for so long, which takes a dead process and not a slow one.
 const REFUSAL_LIMIT: Duration = Duration::from_millis(250);
 /// A probe that takes longer adds all its time to a member's lag, and other time wears the lag off. A
