@@ -2,7 +2,7 @@
 
 **The problem.** Work on speed breaks promises quietly, and the people who wrote the code check what they thought of.
 So the promises were listed again, and checked, by someone who had seen only the brief and the public documents. That check is
-[the witness](../crates/witness/README.md), whose page has all 19 promises and how each is tested. A third person ran it on the last code.
+[the witness](../crates/witness/README.md), whose page has all the promises and how each is tested. Others ran it on later code.
 
 ## What it found
 
@@ -42,27 +42,45 @@ found its port still in use, ended with that error, and so was away for the next
 | 2. Held on three machines | Nothing acknowledged was missing from any final audit, and nothing committed with two nodes left. The simulator counts the copies at each acknowledgement. | 35639b1 |
 | 3. Later reads see it | 562,637 acknowledgements were passed between workers on the ten machines, and each was seen. Only the simulator is shown to catch the lack of R7. | 35639b1 |
 | 4. A stopped writer, 2 s | Its update appeared within 0.68 s or never, and nobody waited behind it for over 0.88 s. | 35639b1 |
-| 5. A failover, 5 s | 2.5 s at most in the runs above. On 64 machines at full load with two destroyed, an update waited at most 3.7 s (d1110a4, 647c607). With [several slow members](slow-members.md), one simulator seed passes 5 s. | 35639b1 |
+| 5. A failover, 5 s | 2.5 s at most in the runs above. On 64 machines at full load with two destroyed, an update waited at most 3.7 s (d1110a4, 647c607). It does not hold while [most nodes are slow](#lasting-faults). | 35639b1 |
 | Conditions, refusals, timeouts, transactions, snapshots, errors | The same runs. | 35639b1 |
 | Checkpoint and restore, and replicas that agree | Each run on one machine ends with every node killed, two disks emptied, and a restore. | 35639b1 |
 | After a salvage, a record is right or `Lost` | A reviewer's 48 random runs on real processes, with 123 salvages under load. | 52dde8b |
 | All five, in simulated time | [266,100 new seeds](simulator.md#sweeps) with no violation. | 35639b1 |
 | All five, under random faults | [An hour of `farline chaos`](chaos.md#after-the-work-on-cuts), in two halves, with no violation. | 35639b1 |
 
+## Lasting faults
+
+A second outsider listed the promises again, and added what the witness lacked: nodes that stay slow, single connections that stall, and salvage.
+No answer was wrong, and salvage was clean. Three kinds of wait were too long.
+
+| | before | after |
+| --- | --: | --- |
+| a worker beside a slow node | **12.0 s** | 3.0 s, by [leaving its relay](stalled-links.md#a-slow-relay) |
+| two slow nodes, and a stalled link between two others | **12.9 s** | 1.7 s, by [replacing the link](stalled-links.md) |
+| reads, with three or more of five nodes slow | **13.3 s** | **13.1 s: not fixed.** That is beyond two failures, and the documents now say so. |
+
 ## After the last fix
 
-At c1ff7d4 the witness found no violation, and caught 20 of 20 planted faults in each run. The scan was not repeated.
+Commit 6498e04, checked by someone who had not read its code. No answer was wrong. The one machine was heavily overloaded meanwhile.
 
-| where | updates committed | reads | faults of the cluster, of workers | longest wait |
-| --- | --: | --: | --- | --: |
-| one machine as eight | 4,148,847 | 1,335,577 | 58, 130 | 2.26 s |
-| ten separate machines | 4,306,947 | 3,707,818 | 20, 87 | 2.47 s |
+| where | updates committed | reads | faults of the cluster, of workers | longest wait | planted faults caught |
+| --- | --: | --: | --- | --: | --- |
+| one machine as eight | 2,437,588 | 1,009,079 | 54, 118 | 2.58 s | 25 of 25 |
+| one or two slow nodes, and stalled links | 731,865 | 564,210 | 33, 22 | 3.57 s | 25 of 25 |
+| two runs with a salvage | 364,705 | 108,587 | 13, 29 | 0.92 s | 31 of 31 in each |
+| **ten separate machines** | 4,357,840 | 3,711,401 | 20, 82 | 2.45 s | 25 of 25 |
+| most nodes slow | 70,691 | 51,749 | 4, 3 | **13.1 s** | 24 of 25 |
 
-Eleven minutes of chaos, with 244 faults, had no violation either. The simulator had [one stall](simulator.md#sweeps) in 151,000 seeds.
+The last row has 192 waits over 5 s. The fault that it missed was planted while most nodes were slow, when it does not time a stopped writer.
+Elsewhere a stopped writer's update appeared within 0.76 s, but for 1.73 s in one run with a salvage. On the ten machines, a node that was restarted at once again found its port in use, and ended.
+
+The scan read **20,000,555,008** records of 96 bytes at `harsh`: **100,343,400 tears were caught, and none let through**.
+The same commit had [347,000 new seeds](simulator.md#sweeps) and [an hour of chaos](chaos.md#with-links-that-stall).
 
 ## What it does not show
 
-The witness does not check the bindings, loading and export, draining, salvage, nodes that stay slow, TLS or any speed; our own tests do. It accepts `SnapshotTooOld` at any
+The witness does not check the bindings, loading and export, draining, TLS or any speed; our own tests do. Its load is some 12,000 updates a second. It accepts `SnapshotTooOld` at any
 time, so it shows no snapshot's lifetime. It holds "a read waits for no writer" only to 2 s.
 
 Its author changed its harness twice after runs that failed through the harness's own fault. A reviewer then stopped all nodes for 5.6 s

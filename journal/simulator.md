@@ -283,6 +283,33 @@ At c1ff7d4, 151,000 more had no wrong history, and [one stall over 5 s, since fi
 | 2,400 | 3,200,000,000 | racing | 0 | 3.99 s |
 | 600 | 1,050,000,000 | large | 0 | 3.19 s |
 
+Over a million more, run while [links and slow members](slow-members.md#a-second-round) were worked on, found the failures that are listed there and above.
+**On the last code**, 6498e04, 347,000 new seeds had no violation. Failures had been coming at about one in 100,000, so more are likely to exist.
+
+| seeds | from | kind | runs with a stall over 4 s | the longest stall |
+| --: | --- | --- | --: | --: |
+| 100,000 | 15,000,000 | ordinary | 1 | 4.03 s |
+| 100,000 | 16,000,000 | ordinary | 0 | 3.96 s |
+| 40,000 | 2,061,500,000 | slow members | 0 | 3.78 s |
+| 50,000 | 2,101,500,000 | several at once | 15 | **4.95 s** |
+| 50,000 | 4,000,700,000 | stalled links | 18 | 4.49 s |
+| 6,000 | 3,300,000,000 | racing | 1 | 4.09 s |
+| 1,000 | 1,060,000,000 | large | 0 | 3.49 s |
+
+The first row committed 28.0 M updates and made 47.0 M reads, under these faults:
+
+| fault | times | fault | times |
+| --- | --- | --- | --- |
+| worker paused | 39,844 | machine cut off | 44,073 |
+| worker killed | 20,030 | cut off one way | 16,909 |
+| node crashed | 32,100 | cut off from some | 16,656 |
+| machine crashed | 31,724 | a link lags | 23,827 |
+| node restarted | 68,065 | a link reset | 24,167 |
+| node paused | 16,072 | links flap | 48,043 |
+| node's thread stuck | 15,677 | register down | 16,260 |
+| node slow | 15,640 | register loses answers | 16,090 |
+| node added | 16,738 | node asked to drain | 11,466 |
+
 ## What it does not see
 
 A node's turn is atomic, so the order of the applier's own writes is not tested, nor are the real agent, relay and

@@ -95,6 +95,6 @@ the runs with a stall over 3 s from 529 to 395 of 48,000. And a second-best side
 | Nobody is dropped on hearsay if only two machines would be left. | A slow node excused itself, at the cost of one more change of map. | Not one that admits it. |
 
 **What is left.** Slow members are kept if the prompt nodes are fewer, or on fewer than three machines, and then reads wait for them too: the witness
-saw 12 s with three of five nodes stopped for up to 1.3 s at a time. Dropping three would lose shards, so we corrected the documents, which had excused only updates.
-In the simulator's harshest seeds about one run in 2,500 still has a stall over 4 s, and the longest was 4.91 s. Expect a rare one over 5.
+saw reads wait for all the 13 s that three of five nodes were stopped for up to 1.3 s at a time. We did not trace where that time went. Dropping three would lose shards, so we corrected the documents, which had excused only updates.
+In the simulator's harshest seeds about one run in 3,000 still has a stall over 4 s, and the longest was 4.95 s. Expect a rare one over 5.
 These rules have grown one case at a time. A simpler design to try: let the sequencer judge members by how long each holds up its cuts.
