@@ -115,7 +115,10 @@ impl Steward {
     ) -> bool {
         let anybody_sealed = membership.serving().is_none() || watch.sees_a_change_begun();
         // A node that has just been cut off can still claim, and will get no further.
-        let is_heard = !watch.is_suspect(self.known.claimant);
+        // But two that have lost only each other may share a slow member, and overtake each other for ever.
+        let is_duel = self.known.claimed > watch.map.epoch.next()
+            && watch.is_heard_by_another(self.known.claimant, shared.me.id);
+        let is_heard = !watch.is_suspect(self.known.claimant) || is_duel;
         // Overtaking a claim that waits for a slow member is of no use to one who would keep it too.
         let is_as_good = watch.claiming(self.known.claimant).is_some_and(|awaited| awaited <= kept);
         // Every step of a claim waits for the claimant. But in a large cluster the claim itself may make it late,

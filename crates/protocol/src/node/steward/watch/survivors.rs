@@ -79,6 +79,11 @@ impl Watch {
         self.last_look >= self.slow_until && self.members_that(is_slow).any(|member| member.id == id)
     }
 
+    /// Whether a member that this node hears has no complaint of `id`.
+    pub fn is_heard_by_another(&self, id: NodeId, me: NodeId) -> bool {
+        self.conditions().any(|(_, condition)| condition.member.id != me && !condition.suspects.contains(&id))
+    }
+
     /// Whether the only complaints are of lag.
     pub fn all_hear_all(&self) -> bool {
         !self.members.iter().any(Watched::is_gone) && self.quarrels().all(|quarrel| quarrel.is_over_lag)
