@@ -32,6 +32,10 @@ struct Claim {
 struct Scene<'a> {
     /// A member whose claim the register shows from the start.
     rival: Option<u16>,
+    /// The milliseconds at which other members claim later, and who does.
+    later_claims: &'a [(u64, u16)],
+    /// How many members, at the end of the list, have no whole replica yet.
+    rebuilding: u8,
     applicants: &'a [Applicant],
     applying_ms: Range<u64>,
     /// When this node gets no core.
@@ -63,18 +67,21 @@ fn claims(
     scene: Scene,
     story: impl Fn(u16, u64, &mut Reply),
 ) -> impl Iterator<Item = Claim> {
-    let Scene { rival, applicants, applying_ms, away_ms, openings } = scene;
+    let Scene { rival, later_claims, rebuilding, applicants, applying_ms, away_ms, openings } = scene;
     let mut registered = Registered { claimed: EPOCH, ..Registered::default() };
     if let Some(rival) = rival {
         (registered.claimed, registered.claimant) = (EPOCH.next(), member(rival).id);
     }
-    registered.opened = Some(Map::clone(&map(EPOCH.0, members, members.len() as u8)));
+    registered.opened = Some(Map::clone(&map(EPOCH.0, members, members.len() as u8 - rebuilding)));
     let (mut node, mut outbox) =
         (Node::new(member(ME), Settings::default(), Memory::default()), Outbox::default());
     let mut replies = Vec::new();
     (0..END_MS).filter(move |now_ms| !away_ms.contains(now_ms)).filter_map(move |now_ms| {
         for applicant in applicants.iter().filter(|_| applying_ms.contains(&now_ms)).cloned().map(Some) {
             node.call(CallId(0), &message::encode(&Question::Probe { applicant }));
+        }
+        for &(_, claimant) in later_claims.iter().filter(|(at_ms, _)| *at_ms == now_ms) {
+            (registered.claimed, registered.claimant) = (registered.claimed.next(), member(claimant).id);
         }
         for (_, members) in openings.iter().filter(|(at_ms, _)| *at_ms == now_ms) {
             registered.claimed = registered.claimed.next();
@@ -343,6 +350,48 @@ fn a_node_that_has_just_had_a_gap_lets_the_others_overtake_a_claim_first() {
     // A claim that is heard is left alone for 1,200 ms, and after a gap of over 250 ms for two turns more.
     let (steady, limping) = (overtaken_at_ms(500..700), overtaken_at_ms(500..800));
     assert!((1200..1300).contains(&steady) && (1700..1800).contains(&limping), "{steady}, {limping}");
+}
+
+#[test]
+fn a_node_that_wakes_with_the_last_copy_drops_its_accuser_only_if_that_goes_on_accusing_it() {
+    let claim = |accusing_ms: Range<u64>| {
+        let scene = Scene { rebuilding: 2, away_ms: 100..2000, ..Scene::default() };
+        let accuse = |number, now_ms, reply: &mut Reply| {
+            reply.condition.rebuilt = number == ME;
+            if number == 1 && accusing_ms.contains(&now_ms) {
+                reply.condition.suspects = ids(&[ME]);
+            }
+        };
+        claims(&[ME, 1, 2], scene, accuse).next()
+    };
+    // The trouble began before the pause, so every other wait has run out when it wakes.
+    let (withdrawn, upheld) = (claim(0..2050), claim(0..END_MS).expect("it claims"));
+    assert!(withdrawn.is_none(), "{withdrawn:?}");
+    assert!(upheld.asked == [ME, 2] && (2250..2350).contains(&upheld.at_ms), "{upheld:?}");
+}
+
+#[test]
+fn a_silent_claimant_that_has_overtaken_a_claim_is_left_alone_if_another_member_hears_it() {
+    let left_alone_ms = |later_claims: &[(u64, u16)], suspects: &[u16]| {
+        let scene = Scene { later_claims, ..Scene::default() };
+        let mut claims = claims(&[ME, 1, 2], scene, |number, now_ms, reply| match number {
+            1 => reply.after_ms = 10_000,
+            2 if now_ms >= 1400 => {
+                reply.condition.sealed = Epoch(EPOCH.0 + later_claims.len() as u32);
+                reply.condition.suspects = ids(suspects);
+            }
+            _ => {}
+        });
+        claims.next().expect("it claims").at_ms - 1400
+    };
+    let (first, second) = ([(1400, 1)], [(1300, 2), (1400, 1)]);
+    // It sees the claim within 200 ms, and leaves it alone for 1,200 if it is heard, and otherwise for 400.
+    let duel_ms = left_alone_ms(&second, &[]);
+    assert!((1200..1400).contains(&duel_ms), "{duel_ms}");
+    for (later_claims, suspects) in [(&first[..], &[][..]), (&second, &[1])] {
+        let waited_ms = left_alone_ms(later_claims, suspects);
+        assert!((400..600).contains(&waited_ms), "{later_claims:?}, {suspects:?}: {waited_ms}");
+    }
 }
 
 #[test]
