@@ -65,10 +65,10 @@ impl Watch {
         self.accusers().into_iter().filter(|count| 2 * count > self.members.len()).count()
     }
 
-    /// How many members a claimant is waiting for, if it is prompt itself.
+    /// How many members a claimant is waiting for, if it is prompt itself and still answers.
     pub fn claiming(&self, claimant: NodeId) -> Option<usize> {
         let watched = &self.members[self.map.index_of(claimant)?.index()];
-        watched.condition.as_ref().filter(|_| watched.is_prompt())?.claiming
+        watched.condition.as_ref().filter(|_| watched.is_prompt() && !watched.suspected)?.claiming
     }
 
     /// Whether a member keeps being late and admits it, while this node has no gaps of its own.
