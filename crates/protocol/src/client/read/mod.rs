@@ -37,6 +37,10 @@ const SPARE_BUFFERS_MAX: usize = 16;
 /// long, reads that need no further one are delivered ahead of their round.
 const LONG_TRIP: Duration = Duration::from_millis(6);
 const PAUSE_AFTER_FAULT: Duration = Duration::from_millis(5);
+/// A round that fails leaves its other requests under way. Repeated at full pace for seconds, they would bury
+/// the nodes that are well. So the pause is this share of the time for which rounds have been failing.
+const FAILING_PER_PAUSE: u32 = 16;
+const PAUSE_AFTER_FAULT_MAX: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
 struct Read {
@@ -70,6 +74,8 @@ pub struct Reader {
     /// No later read can be of an earlier state than this.
     closed: CutNumber,
     not_before: Time,
+    /// Since when rounds have kept failing, under this map.
+    failing_since: Time,
     pace: Pace,
     /// Whether a read of a chosen state has come since the session was last driven.
     has_undated: bool,
@@ -151,6 +157,15 @@ impl Reader {
             self.queue_again(&mut round);
         }
         self.keeping.iter_mut().for_each(|keeping| keeping.call = None);
+        self.not_before = Time::ZERO;
+    }
+
+    fn pause_after_fault(&mut self, now: Time) {
+        if now > self.not_before + PAUSE_AFTER_FAULT_MAX {
+            self.failing_since = now;
+        }
+        let pause = (now - self.failing_since) / FAILING_PER_PAUSE;
+        self.not_before = now + pause.clamp(PAUSE_AFTER_FAULT, PAUSE_AFTER_FAULT_MAX);
     }
 
     fn queue_again(&mut self, round: &mut Round) {
@@ -276,7 +291,7 @@ impl Reader {
             }
             Progress::Broken | Progress::UnderWay => {
                 self.queue_again(&mut round);
-                self.not_before = shared.now + PAUSE_AFTER_FAULT;
+                self.pause_after_fault(shared.now);
             }
         }
         self.spare_rounds.push(round);
