@@ -134,6 +134,19 @@ The faults of the last two: add 45, cut 76, drain 45, kill 125, link resets 45, 
 58, restart at a new address 145, restart at once 46, restart at the same address 128, slow node 68, two cut off together 45, two
 kills at once 45, worker killed 116, worker paused 105.
 
+## With links that stall
+
+`chaos` now also stalls single links. On an overloaded machine, **no violation**:
+
+| commit | minutes | seed | operations | faults | longest stall |
+| --- | --: | --- | --: | --: | --: |
+| 6498e04, three small fixes before the last | 60 | 270102763753719 | 28,701,759 | 1,282 | 3.45 s |
+| de6ed58, two before | 25 | 117236528254780 | 11,917,005 | 525 | 3.49 s |
+
+The faults of the first: add 44, cut 60, drain 44, kill 119, link resets 44, link stalls 44, one-way cut 64, partial cut 43, pause 64, power off 73,
+restart at a new address 144, restart at once 43, restart at the same address 134, slow node 64, two cut off together 44, two kills at once 43,
+worker killed 99, worker paused 112. Two runs of earlier commits were ended after 28 and 20 minutes, with no verdict.
+
 ## Bugs found
 
 1. **No new client could connect while etcd was down**, though the nodes were serving. Clients now keep the

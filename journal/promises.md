@@ -20,7 +20,7 @@ members of etcd, which do not outlive two machines.
 
 ## The runs
 
-Commit 35639b1, with the agent at `harsh`, and no violation in any. [A shorter check](#after-the-last-fix) followed the last fix.
+Commit 35639b1, with the agent at `harsh`, and no violation in any. [Another check](#the-latest-check) followed.
 The same runs had also passed at 9ae1bd3.
 
 | where | updates committed | reads | faults of the cluster, of workers | longest wait | planted faults caught |
@@ -60,9 +60,9 @@ No answer was wrong, and salvage was clean. Three kinds of wait were too long.
 | two slow nodes, and a stalled link between two others | **12.9 s** | 1.7 s, by [replacing the link](stalled-links.md) |
 | reads, with three or more of five nodes slow | **13.3 s** | **13.1 s: not fixed.** That is beyond two failures, and the documents now say so. |
 
-## After the last fix
+## The latest check
 
-Commit 6498e04, checked by someone who had not read its code. No answer was wrong. The one machine was heavily overloaded meanwhile.
+Commit 6498e04, three small fixes before the last, checked by someone who had not read its code. No answer was wrong. The one machine was heavily overloaded meanwhile.
 
 | where | updates committed | reads | faults of the cluster, of workers | longest wait | planted faults caught |
 | --- | --: | --: | --- | --: | --- |
@@ -77,6 +77,7 @@ Elsewhere a stopped writer's update appeared within 0.76 s, but for 1.73 s in on
 
 The scan read **20,000,555,008** records of 96 bytes at `harsh`: **100,343,400 tears were caught, and none let through**.
 The same commit had [347,000 new seeds](simulator.md#sweeps) and [an hour of chaos](chaos.md#with-links-that-stall).
+The first two rows were repeated at de6ed58 with new seeds: 2,557,305 updates, no violation, and a longest wait of 3.14 s. **Nothing has been repeated after the last fix.**
 
 ## What it does not show
 

@@ -284,7 +284,7 @@ At c1ff7d4, 151,000 more had no wrong history, and [one stall over 5 s, since fi
 | 600 | 1,050,000,000 | large | 0 | 3.19 s |
 
 Over a million more, run while [links and slow members](slow-members.md#a-second-round) were worked on, found the failures that are listed there and above.
-**On the last code**, 6498e04, 347,000 new seeds had no violation. Failures had been coming at about one in 100,000, so more are likely to exist.
+At 6498e04, these 347,000 new seeds had no violation.
 
 | seeds | from | kind | runs with a stall over 4 s | the longest stall |
 | --: | --- | --- | --: | --: |
@@ -309,6 +309,9 @@ The first row committed 28.0 M updates and made 47.0 M reads, under these faults
 | node's thread stuck | 15,677 | register down | 16,260 |
 | node slow | 15,640 | register loses answers | 16,090 |
 | node added | 16,738 | node asked to drain | 11,466 |
+
+**The next 100,000, from 2,101,600,000, had two stalls over 5 s**, and 100,000 ordinary ones from 17,000,000 had one. [Two are fixed, and one is not](slow-members.md#a-second-round).
+On the last code those ordinary seeds pass (longest stall 3.82 s), as do 50,000 new ones from 2,101,700,000 (4.43 s). Stalls have kept coming at about one in 100,000, so more exist.
 
 ## What it does not see
 

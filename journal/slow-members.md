@@ -80,6 +80,8 @@ Larger sweeps then found about one failure in 100,000. Each fix was tried in the
 | 2060039901 | One of two members took a second for each step, and three changes of map followed each other. | Reads get 1.5 s between two. | 3.2 s |
 | 4000106470 | **A livelock.** A member was too slow only while a spare was known, and giving a claim up forgot the spare. Thirty claims in 3 s. | Laggards stay suspected when a claim is given up. | 2.6 s |
 | 2101028456 | A read waited for eight others that were on long ways back to other snapshots. | Small rounds of a snapshot have 64 places. | 2.5 s |
+| 2101681888 | **A livelock.** Two members had lost each other, and each overtook the other's claim before a slow third had answered it. | From the second claim, one that a third member hears is left alone for longer. | 3.9 s |
+| 17077448 | Rounds that failed on a stuck node began again every 5 ms, and left a healthy one with over a second of requests. The 64 places may have made that worse. | The pause grows to 100 ms. | 3.7 s |
 
 Near misses showed two more. A member that had recovered still counted as late for 4 s, and shielded one that was still slow. Forgiving it took
 the runs with a stall over 3 s from 529 to 395 of 48,000. And a second-best side waited a second for a best side of two nodes: 4.8 s became 4.0.
@@ -96,5 +98,7 @@ the runs with a stall over 3 s from 529 to 395 of 48,000. And a second-best side
 
 **What is left.** Slow members are kept if the prompt nodes are fewer, or on fewer than three machines, and then reads wait for them too: the witness
 saw reads wait for all the 13 s that three of five nodes were stopped for up to 1.3 s at a time. We did not trace where that time went. Dropping three would lose shards, so we corrected the documents, which had excused only updates.
-In the simulator's harshest seeds about one run in 3,000 still has a stall over 4 s, and the longest was 4.95 s. Expect a rare one over 5.
+In the simulator's harshest seeds about one run in 3,000 still has a stall over 4 s, and a rare one passes 5.
+**Seed 2101659347 does at bae7687, and is not fixed.** Four of its seven nodes are slow, so they are kept, and an update waits. It has since been dealt other faults,
+and passes for no good reason. Weighing prompt against slow by machines might cure it. A reviewer also expects the duel to survive a third member that takes 0.7 s a step.
 These rules have grown one case at a time. A simpler design to try: let the sequencer judge members by how long each holds up its cuts.
