@@ -52,7 +52,8 @@ found its port still in use, ended with that error, and so was away for the next
 ## Lasting faults
 
 A second outsider listed the promises again, and added what the witness lacked: nodes that stay slow, single connections that stall, and salvage.
-No answer was wrong, and salvage was clean. Three kinds of wait were too long.
+No answer was wrong. Three salvage runs failed because the new check assumed that something must be lost. Its author removed that assumption, and ran
+those seeds again with more books; nobody else has reviewed the change. The other salvage runs were clean. Three kinds of wait were too long.
 
 | | before | after |
 | --- | --: | --- |

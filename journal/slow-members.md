@@ -84,7 +84,7 @@ Larger sweeps then found about one failure in 100,000. Each fix was tried in the
 | 17077448 | Rounds that failed on a stuck node began again every 5 ms, and left a healthy one with over a second of requests. The 64 places may have made that worse. | The pause grows to 100 ms. | 3.7 s |
 
 Near misses showed two more. A member that had recovered still counted as late for 4 s, and shielded one that was still slow. Forgiving it took
-the runs with a stall over 3 s from 529 to 395 of 48,000. And a second-best side waited a second for a best side of two nodes: 4.8 s became 4.0.
+the runs with a stall over 3 s from 529 to 395 of 48,000, in its first form. And a second-best side waited a second for a best side of two nodes: 4.8 s became 4.0.
 
 **Five of these first attempts were wrong**, and the sweeps caught only one of them. A review of d5348b9 found the rest.
 

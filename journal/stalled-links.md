@@ -27,7 +27,8 @@ A long frame on a slow path would hold the ping up too, so the agent pongs unask
 | the witness, with one connection's packets dropped for good: longest wait | 3.1 s | 1.1 s |
 | `farline chaos --faults stall`: operations in 150 s | 1,012,272 | 1,239,029 |
 
-So it removes the common 3 s stall, and not the rest of the tail, which is [another story](slow-members.md#a-second-round).
+The simulator and `chaos` rows are of the first version, whose simulated scouts were too quick (below).
+It removes the common 3 s stall, and not the rest of the tail, which is [another story](slow-members.md#a-second-round).
 
 **A seed that passes proves nothing here.** Pings draw from the dice that also deal the faults, and a reviewer found that 2100635530 no longer
 meets a stalled link at all. So we ran the three failing seeds unchanged up to their fault, and only then let links be pinged. The stalls went
