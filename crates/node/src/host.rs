@@ -4,6 +4,7 @@ use crate::crew::Threads;
 use crate::keeper::Keeper;
 use crate::machine;
 use crate::metrics::Metrics;
+use crate::predecessor;
 use crate::registrar::Registrar;
 use crate::toucher::Toucher;
 use anyhow::{Context, ensure};
@@ -15,7 +16,7 @@ use farline_protocol::message::{self, Answer, Report};
 use farline_protocol::node::{CallId, Effect, Node, Settings};
 use farline_register::{ClusterName, host_name};
 use std::collections::HashMap;
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::ops::ControlFlow;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -70,8 +71,8 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     }
     let secret = Secret::from_bytes(options.cluster.secret()?).with_tls(options.cluster.uses_tls()?);
     let keeper = Keeper::new(options.cluster.clone(), options.data.as_deref())?;
-    let listener =
-        TcpListener::bind(options.listen).with_context(|| format!("cannot listen on {}", options.listen))?;
+    let listener = predecessor::listen(options.listen)
+        .with_context(|| format!("cannot listen on {}", options.listen))?;
     let address = options.advertise.unwrap_or(listener.local_addr()?);
     ensure!(!address.ip().is_unspecified(), "others cannot reach {address}: say which address to advertise");
     let me = Member {

@@ -7,6 +7,7 @@ mod host;
 mod keeper;
 mod machine;
 mod metrics;
+mod predecessor;
 mod registrar;
 mod toucher;
 

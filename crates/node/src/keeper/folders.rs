@@ -4,6 +4,7 @@
 //! removed only when every node has marked a later one. So a crash at any point leaves one that is good.
 
 use super::format::{CONFIRMED, Manifest};
+use crate::predecessor;
 use anyhow::{Context, Result, ensure};
 use farline_protocol::errand::{Finding, Folder, StateId};
 use std::collections::BTreeSet;
@@ -31,7 +32,8 @@ impl DataDirectory {
         let open = || {
             DirBuilder::new().recursive(true).mode(0o700).create(path)?;
             let handle = File::open(path)?;
-            handle.try_lock().context("another node is using it")?;
+            predecessor::outwait(path.display(), || Ok(handle.try_lock()?))
+                .context("another node is using it")?;
             anyhow::Ok(DataDirectory { path: path.canonicalize()?, handle: Mutex::new(handle) })
         };
         open().with_context(|| format!("cannot use {} as the data directory", path.display()))

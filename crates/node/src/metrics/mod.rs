@@ -6,10 +6,11 @@
 mod exposition;
 mod http;
 
+use crate::predecessor;
 use anyhow::Context;
 use farline_protocol::message::Report;
 use http::Response;
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -29,7 +30,7 @@ pub struct Metrics {
 impl Metrics {
     pub fn start(listen: SocketAddr) -> anyhow::Result<Metrics> {
         let listener =
-            TcpListener::bind(listen).with_context(|| format!("cannot serve metrics on {listen}"))?;
+            predecessor::listen(listen).with_context(|| format!("cannot serve metrics on {listen}"))?;
         listener.set_nonblocking(true)?;
         let (address, published) =
             (listener.local_addr()?, Arc::new(Mutex::new((Instant::now(), Arc::default()))));
