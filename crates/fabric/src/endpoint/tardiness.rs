@@ -46,3 +46,31 @@ impl Tardiness {
         false
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Secret;
+    use crate::handshake::Purpose;
+
+    /// Whether a relay is found too slow in ten spells of 400 ms, with so many looks between them at which it owes nothing.
+    fn is_too_slow(prompt_looks: usize) -> bool {
+        // The link is never turned, so its quiet is only what the made-up looks say.
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut link =
+            Link::open(listener.local_addr().unwrap(), &Secret::generate(), Purpose::Serve).unwrap();
+        let (mut tardiness, mut looked) = (Tardiness::default(), Instant::now() + Duration::from_secs(3600));
+        let spell = [vec![true; 5], vec![false; prompt_looks]].concat();
+        spell.repeat(10).into_iter().any(|owes_answer| {
+            looked += WATCH_INTERVAL;
+            link.watch(Duration::MAX, owes_answer, looked).unwrap();
+            tardiness.look(&mut link, looked)
+        })
+    }
+
+    #[test]
+    fn late_spells_add_up_only_if_they_come_faster_than_their_lag_wears_off() {
+        // 400 ms of lag wear off in 1,200 ms.
+        assert_eq!([1, 8, 12].map(is_too_slow), [true, true, false]);
+    }
+}

@@ -18,6 +18,8 @@ struct State {
     captured: Option<Vec<u8>>,
     /// Whether only the first connection is captured.
     spares_later: bool,
+    /// Whether the next connection is closed at once.
+    refuses_next: bool,
 }
 
 impl State {
@@ -39,6 +41,9 @@ impl Proxy {
         let state = proxy.state.clone();
         std::thread::spawn(move || {
             for near in listener.incoming() {
+                if std::mem::take(&mut state.lock().unwrap().refuses_next) {
+                    continue;
+                }
                 let pipe = [near.unwrap(), TcpStream::connect(agent).unwrap()].map(Arc::new);
                 pipe.iter().for_each(|socket| socket.set_nodelay(true).unwrap());
                 state.lock().unwrap().pipes.push(pipe.clone());
@@ -58,6 +63,10 @@ impl Proxy {
     pub fn stall(&self) {
         self.state.lock().unwrap().spares_later = true;
         self.start_capturing();
+    }
+
+    pub fn refuse_next(&self) {
+        self.state.lock().unwrap().refuses_next = true;
     }
 
     pub fn has_captured(&self) -> bool {

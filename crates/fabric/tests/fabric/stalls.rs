@@ -51,6 +51,16 @@ fn so_is_a_link_to_a_relay() {
 }
 
 #[test]
+fn a_stalled_link_whose_first_scout_fails_is_replaced_by_the_second() {
+    let (_node, proxy, mut client) = behind_a_proxy(false);
+    client.flush().unwrap();
+    proxy.stall();
+    proxy.refuse_next();
+    assert_fault(&client.flush(), STALLED);
+    client.flush().unwrap();
+}
+
+#[test]
 fn a_call_on_a_stalled_link_fails_as_soon_even_under_tls() {
     for uses_tls in [false, true] {
         let (_node, proxy, mut client) = behind_a_proxy(uses_tls);
