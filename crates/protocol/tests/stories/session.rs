@@ -92,6 +92,27 @@ impl Client {
         self.outbox.clear();
     }
 
+    /// Every request fails at once, while calls are answered. Gives how long each failure was followed by no request.
+    fn pauses_between_failures_ms(&mut self, milliseconds: u32) -> Vec<u32> {
+        let (mut failed_ms, mut pauses_ms) = (None, Vec::new());
+        for now_ms in 0..milliseconds {
+            self.now += Time::from_millis(1);
+            self.session.drive(self.now, &mut self.outbox);
+            for (header, body) in self.outbox.frames() {
+                if header.kind == Header::CALL {
+                    let answer = self.answer_call(message::decode(body).expect("it is a question"));
+                    self.session.answer(Tag(header.tag), Ok(&message::encode(&answer)));
+                } else {
+                    self.session.answer(Tag(header.tag), Err(Fault::Broken("reset".into())));
+                    // The session learns of a failure when it is next driven.
+                    pauses_ms.extend(failed_ms.replace(now_ms + 1).map(|failed_ms| now_ms - failed_ms));
+                }
+            }
+            self.outbox.clear();
+        }
+        pauses_ms
+    }
+
     fn answer_call(&self, question: Question) -> Answer {
         let (changes, tables) = if self.dropped { (2, Vec::new()) } else { (1, vec![table()]) };
         let description =
@@ -282,6 +303,26 @@ fn a_read_that_loses_its_link_on_the_way_back_goes_on_from_there() {
         _ => panic!("it has started again from the slot"),
     });
     assert!(matches!(client.session.next_done(), Some(Done::Read(_, Ok(_)))));
+}
+
+#[test]
+fn a_read_that_keeps_failing_is_repeated_ever_more_slowly_until_the_trouble_ends_or_the_map_changes() {
+    for has_new_map in [false, true] {
+        let mut client = Client::connect(map(1, &[1, 2, 3], 3));
+        client.begin_read_at(CLUSTER, 1);
+        let pauses_ms = client.pauses_between_failures_ms(4000);
+        assert!(pauses_ms.is_sorted(), "{pauses_ms:?}");
+        assert_eq!((pauses_ms[0], pauses_ms[pauses_ms.len() - 1]), (5, 100));
+
+        if has_new_map {
+            client.map = map(2, &[2, 3, 4], 2);
+        } else {
+            client.run(300);
+            assert!(matches!(client.session.next_done(), Some(Done::Read(_, Ok(_)))));
+            client.begin_read_at(CLUSTER, 1);
+        }
+        assert!(client.pauses_between_failures_ms(300).contains(&5), "with a new map: {has_new_map}");
+    }
 }
 
 #[test]
