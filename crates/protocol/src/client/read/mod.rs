@@ -41,6 +41,9 @@ const PAUSE_AFTER_FAULT: Duration = Duration::from_millis(5);
 /// the nodes that are well. So the pause is this share of the time for which rounds have been failing.
 const FAILING_PER_PAUSE: u32 = 16;
 const PAUSE_AFTER_FAULT_MAX: Duration = Duration::from_millis(100);
+/// Rounds have stopped failing once none has for this long after a pause. One that succeeds does not show
+/// it, since it may not have needed the node at fault.
+const CALM_AFTER_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
 struct Read {
@@ -73,7 +76,8 @@ pub struct Reader {
     added: Added,
     /// No later read can be of an earlier state than this.
     closed: CutNumber,
-    not_before: Time,
+    /// The end of the last pause after a fault.
+    paused_until: Time,
     /// Since when rounds have kept failing, under this map.
     failing_since: Time,
     pace: Pace,
@@ -157,15 +161,16 @@ impl Reader {
             self.queue_again(&mut round);
         }
         self.keeping.iter_mut().for_each(|keeping| keeping.call = None);
-        self.not_before = Time::ZERO;
+        // The node at fault may have been dropped, so this pause ends, and the next is short again.
+        self.paused_until = Time::ZERO;
     }
 
     fn pause_after_fault(&mut self, now: Time) {
-        if now > self.not_before + PAUSE_AFTER_FAULT_MAX {
+        if now > self.paused_until + CALM_AFTER_PAUSE {
             self.failing_since = now;
         }
         let pause = (now - self.failing_since) / FAILING_PER_PAUSE;
-        self.not_before = now + pause.clamp(PAUSE_AFTER_FAULT, PAUSE_AFTER_FAULT_MAX);
+        self.paused_until = now + pause.clamp(PAUSE_AFTER_FAULT, PAUSE_AFTER_FAULT_MAX);
     }
 
     fn queue_again(&mut self, round: &mut Round) {
@@ -210,7 +215,7 @@ impl Reader {
                 keeping.next_try = shared.now + RETRY_INTERVAL;
             }
         }
-        while !self.waiting.is_empty() && self.may_start_round(shared) && shared.is_due(self.not_before) {
+        while !self.waiting.is_empty() && self.may_start_round(shared) && shared.is_due(self.paused_until) {
             if self.waiting[0].at.is_some_and(|at| at.epoch > view.map().epoch) {
                 // Another client took the snapshot, under a map that this one has yet to learn.
                 shared.doubt = true;
