@@ -17,7 +17,7 @@ use std::path::PathBuf;
 use std::process::{Command, ExitCode};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use clap::Parser;
 use farline::Client;
 
@@ -89,11 +89,9 @@ fn judge(evidence: &Evidence, excerpt: Option<PathBuf>) -> Result<bool> {
         recording.write_excerpt(report.first_failing_book.unwrap_or(0), &directory)?;
     }
     let is_clean = report.violations.is_empty();
-    ensure!(
-        !is_clean || recording.shows_work(),
-        "the workers' files in {} lack reads or attempts, so there is nothing to judge",
-        evidence.recording.display()
-    );
+    if is_clean && let Some(lack) = recording.lack() {
+        bail!("in {} {lack}, so there is nothing to judge", evidence.recording.display());
+    }
     Ok(is_clean)
 }
 
@@ -137,5 +135,28 @@ fn main() -> ExitCode {
             eprintln!("farline-witness: {error:#}");
             ExitCode::from(2)
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::loss::Loss;
+    use crate::recording::{Event, Recorder, Salvage};
+
+    #[test]
+    fn a_salvage_that_lost_nothing_does_not_pass() {
+        let scratch = tempfile::tempdir().unwrap();
+        let shape = Shape { seed: 1, machines: 5, workers_each: 1, books: 1 };
+        let heading = Heading { shape, role: Role::Operator, clock: Clock::start() };
+        let recorder = Recorder::create(scratch.path(), heading).unwrap();
+        let salvage =
+            Salvage { stranded: 0, ordered: 1, stranded_shards: 1, shards: 64, loss: Loss::default() };
+        recorder.note(&Event::Salvaged(salvage));
+        recorder.finish();
+
+        let error =
+            judge(&Evidence { recording: scratch.path().into(), skew_milliseconds: 0 }, None).unwrap_err();
+        assert!(error.to_string().contains("the salvage lost no record"), "{error}");
     }
 }

@@ -312,8 +312,17 @@ impl Recording {
         Ok(Recording { shape, logs, faults })
     }
 
+    /// Why it would prove nothing, even with no violation.
+    pub fn lack(&self) -> Option<&'static str> {
+        // That is no fault, if the rebuild had copied everything. But it tries no promise about lost records.
+        if self.salvage().is_some_and(|salvage| salvage.loss.is_empty()) {
+            return Some("the salvage lost no record");
+        }
+        (!self.shows_work()).then_some("the workers' files lack reads or attempts")
+    }
+
     /// Whether the workers both read and tried to update. The audit reads even if they did nothing.
-    pub fn shows_work(&self) -> bool {
+    fn shows_work(&self) -> bool {
         let workers = self.logs.iter().filter(|log| matches!(log.heading.role, Role::Worker { .. }));
         let events = || workers.clone().flat_map(|log| &log.events);
         events().any(|event| matches!(event, Event::Read(_)))
