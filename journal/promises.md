@@ -53,13 +53,40 @@ found its port still in use, ended with that error, and so was away for the next
 
 A second outsider listed the promises again, and added what the witness lacked: nodes that stay slow, single connections that stall, and salvage.
 No answer was wrong. Three salvage runs failed because the new check assumed that something must be lost. Its author removed that assumption, and ran
-those seeds again with more books; nobody else has reviewed the change. The other salvage runs were clean. Three kinds of wait were too long.
+those seeds again with more books; [a review](#a-salvage-that-loses-nothing) found that weaker. The other salvage runs were clean. Three kinds of wait were too long.
 
 | | before | after |
 | --- | --: | --- |
 | a worker beside a slow node | **12.0 s** | 3.0 s, by [leaving its relay](stalled-links.md#a-slow-relay) |
 | two slow nodes, and a stalled link between two others | **12.9 s** | 1.7 s, by [replacing the link](stalled-links.md) |
 | reads, with three or more of five nodes slow | **13.3 s** | **13.1 s: not fixed.** That is beyond two failures, and the documents now say so. |
+
+## A salvage that loses nothing
+
+The line that was removed (5c36f9e) ended a run with an error if the salvage had lost no record. Someone who had written none of it reviewed that.
+
+**The three failures were no fault of the system.** A shard waits for a salvage until a map calls one of its replicas whole, and a rebuild may have copied
+every record before that. Their logs were not kept, so `at-rest` was run afresh, once for each row:
+
+| seed, books | shards stranded | records lost | updates committed afterwards | violations | exit status now |
+| --- | --: | --: | --: | --: | --: |
+| 31, 64 | 15 | 6,180 | 114,343 | 0 | 0 |
+| 32, 64 | 10 | **0** | 158,044 | 0 | 2 |
+| 33, 64 | 12 | **0** | 110,783 | 0 | 2 |
+| 31, 256 | 13 | 49,434 | 267,141 | 0 | 0 |
+
+Where nothing was lost, every book still agreed with the model, through two more failures and a restore.
+
+**But the check had become weaker.** The line also kept a run from passing without trying a single lost record. Without it the two middle rows would have passed,
+and `plant` tries 25 faults in such a run, not 31. The author's 13 salvage runs whose reports were kept each lost 8,242 records or more, so none of those passed that way.
+
+Such a run now ends with status 2 again. It is first checked to its end, which the old line cut short, so a violation in it is reported too. `check` refuses its recording as well.
+
+## A node restarted at once
+
+The node that found its port in use had met its predecessor. The listener has `SO_REUSEADDR`, but the kernel frees a killed process's memory before it closes its sockets.
+On one machine, the port could be bound 0.7 to 1.4 ms after SIGKILL for three empty nodes, and 19 to 34 ms after for three with 4 GB in huge pages. The lock on the data directory
+goes with the sockets. A node now waits up to 5 s for each (`crates/cli/tests/restart.rs`). That has not been tried on separate machines.
 
 ## The latest check
 
@@ -74,7 +101,7 @@ Commit 6498e04, three small fixes before the last, checked by someone who had no
 | most nodes slow | 70,691 | 51,749 | 4, 3 | **13.1 s** | 24 of 25 |
 
 The last row has 192 waits over 5 s. The fault that it missed was planted while most nodes were slow, when it does not time a stopped writer.
-Elsewhere a stopped writer's update appeared within 0.76 s, but for 1.73 s in one run with a salvage. On the ten machines, a node that was restarted at once again found its port in use, and ended.
+Elsewhere a stopped writer's update appeared within 0.76 s, but for 1.73 s in one run with a salvage. On the ten machines, a node that was restarted at once again found its port in use, and ended. [It now waits](#a-node-restarted-at-once).
 
 The scan read **20,000,555,008** records of 96 bytes at `harsh`: **100,343,400 tears were caught, and none let through**.
 The same commit had [347,000 new seeds](simulator.md#sweeps) and [an hour of chaos](chaos.md#with-links-that-stall).
