@@ -234,6 +234,11 @@ impl Link {
             self.end_vigil();
             return Ok(());
         }
+        self.keep_vigil(looked)
+    }
+
+    /// Fails only if the link has stalled. On its own, this watches a link that is sent nothing but pings.
+    pub fn keep_vigil(&mut self, looked: Instant) -> Result<(), Fault> {
         self.turn_scout();
         let looked = looked.saturating_duration_since(self.opened);
         // Starting from `looked` may ping early, but saves every busy link a look at the clock.

@@ -34,6 +34,11 @@ impl Fanout {
         self.filling.clear();
     }
 
+    /// Further records go in new parts.
+    pub fn close_parts(&mut self) {
+        self.filling.clear();
+    }
+
     pub fn parts(&self) -> &[Part] {
         &self.parts[..self.used]
     }

@@ -89,7 +89,7 @@ impl Endpoint {
     }
 
     /// Sends requests through the agent at `relay`, to share its links. Calls still go direct, and so
-    /// do requests for a few seconds after the relay fails.
+    /// do requests for a few seconds after the relay fails, and while it keeps standing still for long.
     pub fn set_relay(&mut self, relay: Option<SocketAddr>) {
         self.relay_trial = None;
         if self.relay_address != relay {
@@ -174,7 +174,8 @@ impl Endpoint {
         }
     }
 
-    /// The route that requests should take now. If that is the relay, its link exists.
+    /// The route that requests should take now. If that is the relay, its link exists. A halting relay has a link
+    /// only for the pings that show when it has recovered.
     fn choose_route(&mut self, now: Instant) -> Route {
         if self.relay_link.as_ref().is_some_and(|link| Some(link.address()) != self.relay_address) {
             let in_use = |queue: &Queue| queue.route == Some(Route::Relayed) && !queue.is_drained();
@@ -192,7 +193,8 @@ impl Endpoint {
             self.relay_link = Link::open(address, &self.secret, Purpose::Relay).ok();
             self.relay_failed = self.relay_link.is_none().then_some(now);
         }
-        if self.relay_link.is_some() { Route::Relayed } else { Route::Direct }
+        let is_usable = self.relay_link.is_some() && !self.relay_tardiness.is_halting();
+        if is_usable { Route::Relayed } else { Route::Direct }
     }
 
     fn post_request(&mut self, header: Header, body: &[u64], wanted: Route) {
@@ -304,10 +306,15 @@ impl Endpoint {
         }
         let is_wanted = self.relay_trial.is_none() && self.relay_address == Some(link.address());
         let limit = if is_wanted { SILENCE_LIMIT } else { FORMER_RELAY_SILENCE_LIMIT };
-        let mut watched = turned.and_then(|()| link.watch(limit, owes_answer, looked));
-        if watched.is_ok() && self.relay_tardiness.look(link, looked) && !is_wanted {
-            watched = Err(broken(link.address(), "it keeps being late"));
-        }
+        let tardiness = &mut self.relay_tardiness;
+        let is_unused = tardiness.is_halting();
+        let watched = turned.and_then(|()| {
+            if is_unused { link.keep_vigil(looked) } else { link.watch(limit, owes_answer, looked) }?;
+            tardiness.look(link, looked);
+            let is_left =
+                (tardiness.is_halting() && !is_unused) || (tardiness.keeps_being_late() && !is_wanted);
+            if is_left { Err(broken(link.address(), "it keeps being late")) } else { Ok(()) }
+        });
         if let Err(fault) = watched {
             // Whatever the relay's reason, it says nothing about the peers behind it.
             let fault = Fault::Broken(format!("the relay failed ({fault})"));

@@ -1,7 +1,7 @@
 //! Notices a relay that runs only now and then.
 //!
-//! Such a relay is never silent for long enough to fail, but every trip through it waits for its next turn.
-//! Answers may be late for the peers' sake, so the relay is judged by pings, which it answers itself.
+//! Such a relay is never silent for long enough to fail, but every trip through it waits for its next turn, both
+//! ways. Answers may be late for the peers' sake, so the relay is judged by pings, which it answers itself.
 
 use crate::link::{Link, WATCH_INTERVAL};
 use std::time::{Duration, Instant};
@@ -12,26 +12,33 @@ const PATIENCE: Duration = Duration::from_millis(50);
 const LAG_LIMIT: Duration = Duration::from_secs(1);
 /// One spell is a pause, and not slowness.
 const LAG_OF_ONE_SPELL_MAX: Duration = Duration::from_millis(700);
+/// Shorter spells may come of a busy machine, which more links would only make busier.
+const LONG_SPELL: Duration = Duration::from_millis(450);
 
 /// It is kept for a wanted relay too, so that one whose node is dropped for being slow is left at once.
 #[derive(Debug, Default)]
 pub struct Tardiness {
-    /// From the spells that are over.
+    /// From the spells that are over, and from the long ones among them.
     lag: Duration,
+    long_lag: Duration,
     /// When the relay was pinged in the present spell of quiet, and what that spell adds so far.
     spell: Option<(Instant, Duration)>,
     last_look: Option<Instant>,
+    is_halting: bool,
 }
 
 impl Tardiness {
-    /// Returns whether the relay is too slow. `looked` is as for [`Link::watch`], which comes first.
-    pub fn look(&mut self, link: &mut Link, looked: Instant) -> bool {
+    /// `looked` is as for [`Link::watch`], which comes first.
+    pub fn look(&mut self, link: &mut Link, looked: Instant) {
         let elapsed = self.last_look.replace(looked).map_or(Duration::ZERO, |last| looked - last);
         let quiet = link.quiet_for(looked);
         match &mut self.spell {
             _ if quiet < PATIENCE => {
-                let added = self.spell.take().map_or(Duration::ZERO, |(_, added)| added);
-                self.lag = (self.lag + added).min(LAG_LIMIT).saturating_sub(elapsed.min(WATCH_INTERVAL) / 3);
+                let worn = |lag: Duration| lag.min(LAG_LIMIT).saturating_sub(elapsed.min(WATCH_INTERVAL) / 3);
+                (self.lag, self.long_lag) =
+                    (worn(self.lag + self.added()), worn(self.long_lag + self.added_if_long()));
+                self.spell = None;
+                self.is_halting &= !self.long_lag.is_zero();
             }
             None => {
                 link.ping();
@@ -39,11 +46,28 @@ impl Tardiness {
             }
             Some((pinged, added)) if looked >= *pinged + PATIENCE => {
                 *added = quiet.min(LAG_OF_ONE_SPELL_MAX);
-                return self.lag + *added >= LAG_LIMIT;
+                self.is_halting |= self.long_lag + self.added_if_long() >= LAG_LIMIT;
             }
             Some(_) => {}
         }
-        false
+    }
+
+    fn added(&self) -> Duration {
+        self.spell.map_or(Duration::ZERO, |(_, added)| added)
+    }
+
+    fn added_if_long(&self) -> Duration {
+        if self.added() >= LONG_SPELL { self.added() } else { Duration::ZERO }
+    }
+
+    /// Whether it is late now, and has been too often.
+    pub fn keeps_being_late(&self) -> bool {
+        !self.added().is_zero() && self.lag + self.added() >= LAG_LIMIT
+    }
+
+    /// Whether it keeps standing still for long. That holds until its lag has worn off.
+    pub fn is_halting(&self) -> bool {
+        self.is_halting
     }
 }
 
@@ -64,7 +88,8 @@ mod tests {
         spell.repeat(10).into_iter().any(|owes_answer| {
             looked += WATCH_INTERVAL;
             link.watch(Duration::MAX, owes_answer, looked).unwrap();
-            tardiness.look(&mut link, looked)
+            tardiness.look(&mut link, looked);
+            tardiness.keeps_being_late()
         })
     }
 

@@ -69,6 +69,11 @@ impl Proxy {
         self.state.lock().unwrap().refuses_next = true;
     }
 
+    /// Until the result is dropped, nothing reaches the agent on any connection, as though it stood still.
+    pub fn freeze(&self) -> impl Sized {
+        self.state.lock().unwrap()
+    }
+
     pub fn has_captured(&self) -> bool {
         self.state.lock().unwrap().captured.as_ref().is_some_and(|bytes| !bytes.is_empty())
     }

@@ -139,3 +139,38 @@ fn a_relay_on_trial_is_left_if_it_keeps_being_late_but_not_if_its_peer_does() {
         assert_eq!(node.agent.counters().links_accepted, 1 + u64::from(is_left));
     }
 }
+
+#[test]
+fn a_wanted_relay_that_keeps_standing_still_for_long_is_gone_round_until_it_has_recovered() {
+    const STILL: Duration = Duration::from_millis(900);
+    let (relay, node) = (Node::start(Disorder::Mild), Node::start(Disorder::Mild));
+    let proxy = Proxy::start(relay.address());
+    let mut client = node.client();
+    client.endpoint.set_relay(Some(proxy.address));
+    client.flush().unwrap();
+    let late_trip = |_| {
+        let started = Instant::now();
+        let frozen = proxy.freeze();
+        client.post(0).flush(REGION);
+        client.poll_until("time has passed", |_| started.elapsed() > STILL);
+        drop(frozen);
+        client.outcome()
+    };
+    let mut outcomes = (0..6).map(late_trip);
+    assert_eq!(outcomes.next(), Some(Ok(vec![0])), "one pause is not slowness");
+    assert_fault(&outcomes.find(Result::is_err).expect("it is left"), "keeps being late");
+
+    // This outlasts the time for which a relay that has failed is left alone. Any request through it would fail.
+    let started = Instant::now();
+    let frozen = proxy.freeze();
+    while started.elapsed() < Duration::from_secs(4) {
+        client.flush().unwrap();
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    let relayed = relay.agent.counters().relayed_requests;
+    drop(frozen);
+    eventually("the relay is used again", || {
+        client.flush().unwrap();
+        relay.agent.counters().relayed_requests > relayed
+    });
+}

@@ -6,6 +6,7 @@ mod node;
 mod salvage;
 mod session;
 mod slow_links;
+mod slow_members;
 mod steward;
 
 use farline_protocol::ids::{Epoch, MemberIndex, NodeId, TableId};

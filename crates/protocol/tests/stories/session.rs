@@ -22,7 +22,9 @@ pub const FIRST_OF_EPOCH: Incarnation = Incarnation(4);
 pub struct Client {
     pub session: Session,
     outbox: Outbox,
-    now: Time,
+    pub now: Time,
+    /// What has been sent to members that have not run since.
+    unserved: Vec<(Header, Vec<u64>)>,
     /// What the nodes say when they are asked for the map.
     map: Arc<Map>,
     /// The node that each request has gone to.
@@ -44,6 +46,7 @@ impl Client {
             session,
             outbox,
             now: Time::ZERO,
+            unserved: Vec::new(),
             map,
             requested: Vec::new(),
             dropped: false,
@@ -63,22 +66,30 @@ impl Client {
 
     /// `agent` gives the words that answer each verb.
     pub fn run_with(&mut self, milliseconds: u32, mut agent: impl FnMut(Verb) -> Vec<u64>) {
-        for _ in 0..milliseconds {
-            self.now += Time::from_millis(1);
-            self.session.drive(self.now, &mut self.outbox);
-            for (header, body) in self.outbox.frames() {
-                let answer = if header.kind == Header::CALL {
-                    let answer = self.answer_call(message::decode(body).expect("it is a question"));
-                    self.descriptions_sent +=
-                        usize::from(matches!(answer, Answer::Described(_) | Answer::Joined { .. }));
-                    message::encode(&answer)
-                } else {
-                    self.requested.push(self.outbox.address(Peer(header.peer)).port());
-                    verbs::parse(body).flatten().flat_map(&mut agent).collect()
-                };
-                self.session.answer(Tag(header.tag), Ok(&answer));
-            }
-            self.outbox.clear();
+        (0..milliseconds).for_each(|_| self.step(|_| true, |_, verb| agent(verb)));
+    }
+
+    /// One millisecond, in which only some members run.
+    pub fn step(&mut self, is_running: impl Fn(u16) -> bool, mut agent: impl FnMut(u16, Verb) -> Vec<u64>) {
+        self.now += Time::from_millis(1);
+        self.session.drive(self.now, &mut self.outbox);
+        self.unserved.extend(self.outbox.frames().map(|(header, body)| (header, body.to_vec())));
+        self.outbox.clear();
+        for (header, body) in std::mem::take(&mut self.unserved) {
+            let member = self.outbox.address(Peer(header.peer)).port();
+            let answer = if !is_running(member) {
+                self.unserved.push((header, body));
+                continue;
+            } else if header.kind == Header::CALL {
+                let answer = self.answer_call(message::decode(&body).expect("it is a question"));
+                self.descriptions_sent +=
+                    usize::from(matches!(answer, Answer::Described(_) | Answer::Joined { .. }));
+                message::encode(&answer)
+            } else {
+                self.requested.push(member);
+                verbs::parse(&body).flatten().flat_map(|verb| agent(member, verb)).collect()
+            };
+            self.session.answer(Tag(header.tag), Ok(&answer));
         }
     }
 

@@ -1,6 +1,7 @@
 //! Reads. All that are waiting go in one round, which fetches each record once and never waits for a
 //! writer. This file queues the reads, `pace` holds a backlog of them back, and `round` fetches them.
 
+mod added;
 mod pace;
 mod round;
 
@@ -13,9 +14,10 @@ use crate::ledger::Keep;
 use crate::message::{self, Answer, Order, Question};
 use crate::table::Place;
 use crate::tags::{self, Label};
+use added::Added;
 use farline_fabric::{Fault, Outbox};
 use pace::Pace;
-use round::{Added, Progress, Round};
+use round::{Progress, Round};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -36,6 +38,9 @@ const SPARE_BUFFERS_MAX: usize = 16;
 /// A first trip that has taken this long no longer holds the next round back. Where trips take this
 /// long, reads that need no further one are delivered ahead of their round.
 const LONG_TRIP: Duration = Duration::from_millis(6);
+/// Two such trips hold a third back for this long. A member that runs only now and then answers all that it
+/// finds, and a read that was still gathering would have to wait for its next turn.
+const STALLED_TRIP: Duration = Duration::from_millis(100);
 const PAUSE_AFTER_FAULT: Duration = Duration::from_millis(5);
 /// A round that fails leaves its other requests under way. Repeated at full pace for seconds, they would bury
 /// the nodes that are well. So the pause is this share of the time for which rounds have been failing.
@@ -232,15 +237,16 @@ impl Reader {
     }
 
     /// While a short round is on its first trip, new reads of its state gather, so that messages stay large.
-    /// Only where trips are long is that wait worth a second round.
+    /// Only where trips are long is that wait worth a second round, and only where they stall is it worth more.
     fn may_start_round(&self, shared: &mut Shared) -> bool {
-        let mut short = self.rounds.iter().filter(|round| round.is_short_first_trip(self.waiting[0].at));
+        let mut short =
+            self.rounds.iter().rev().filter(|round| round.is_short_first_trip(self.waiting[0].at));
         self.rounds.len() < ALL_ROUNDS_IN_FLIGHT
             && self.rounds.iter().filter(|round| !round.is_light()).count() < ROUNDS_IN_FLIGHT
             && match (short.next(), short.next()) {
                 (None, _) => true,
                 (Some(round), None) => shared.is_due(round.started + LONG_TRIP),
-                (Some(_), Some(_)) => false,
+                (Some(latest), Some(_)) => shared.is_due(latest.started + STALLED_TRIP),
             }
     }
 

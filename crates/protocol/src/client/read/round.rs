@@ -3,11 +3,15 @@
 //! R6: the round's state is the least of the sequencer's `closed` and of `applied` on each node that
 //! it asks. A slot with a later stamp is followed back through its older versions to that state.
 
-use super::{LONG_TRIP, PAUSE_AFTER_FAULT, ROUND_RECORDS, Read, SHORT_READ_RECORDS};
+use super::added::Added;
+use super::{
+    ALL_ROUNDS_IN_FLIGHT, LONG_TRIP, PAUSE_AFTER_FAULT, ROUND_RECORDS, ROUNDS_IN_FLIGHT, Read,
+    SHORT_READ_RECORDS,
+};
 use crate::client::fetched::{Buffer, Entry, Fetched, Snapshot};
 use crate::client::{Done, Shared, View, purpose};
-use crate::fanout::Fanout;
-use crate::ids::{CutNumber, MemberIndex, ShardId, TableId};
+use crate::fanout::{Fanout, Part};
+use crate::ids::{CutNumber, MemberIndex, ShardId};
 use crate::layout::{self, BOARD, HISTORY, board};
 use crate::map::Map;
 use crate::slot::{self, Ring};
@@ -27,8 +31,12 @@ const WAY_BACK_MAX: Duration = Duration::from_millis(2500);
 /// Or sooner, if a read has waited this long in all, as it may have behind a stalled link.
 const WAIT_MAX: Duration = Duration::from_millis(3800);
 const UNTIMED_TRIPS: u32 = 6;
-/// [`Added`] has two to this power cells.
-const ADDED_BITS: u32 = 11;
+/// A member that answers this late may run only now and then, and would be gone again before the slowest has
+/// answered. So what it must surely be asked next, it is asked at once, until the trip has so many parts.
+const LATE_ANSWER: Duration = Duration::from_millis(50);
+const HURRIED_PARTS_MAX: usize = 1024;
+/// All the light rounds together may have as many records as the others.
+const ABANDONED_RECORDS_MAX: usize = ROUND_RECORDS * ROUNDS_IN_FLIGHT / ALL_ROUNDS_IN_FLIGHT;
 
 /// How a round stands.
 #[derive(Debug)]
@@ -41,32 +49,6 @@ pub enum Progress {
     Broken,
 }
 
-/// Remembers the entries of recently added records, so that a hot one is fetched once. It may forget.
-#[derive(Debug)]
-pub struct Added(Box<[Noted; 1 << ADDED_BITS]>);
-
-#[derive(Clone, Copy, Debug)]
-struct Noted {
-    offset: u64,
-    table: TableId,
-    entry: u32,
-}
-
-/// No slot has this offset.
-const NOTHING: Noted = Noted { offset: u64::MAX, table: TableId(0), entry: 0 };
-
-impl Default for Added {
-    fn default() -> Added {
-        Added(Box::new([NOTHING; _]))
-    }
-}
-
-impl Added {
-    pub fn forget(&mut self) {
-        self.0.fill(NOTHING);
-    }
-}
-
 /// A record that may need another trip.
 #[derive(Clone, Copy, Debug)]
 struct Unsettled {
@@ -77,10 +59,17 @@ struct Unsettled {
     seen: Option<(u64, u64)>,
 }
 
-/// What a trip fetches.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-enum Trip {
-    #[default]
+impl Unsettled {
+    /// What it needs, if the round's state is at most `state`.
+    fn need(&self, state: CutNumber) -> Option<Fetch> {
+        let Some((stamp, _)) = self.seen else { return Some(Fetch::Again) };
+        (stamp > state.0 && Rule::R6.holds()).then_some(Fetch::Back)
+    }
+}
+
+/// What a request fetches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fetch {
     First,
     /// Slots that arrived torn.
     Again,
@@ -100,7 +89,6 @@ pub struct Round {
     state: CutNumber,
     /// The state is known to be no earlier than this.
     floor: CutNumber,
-    trip: Trip,
     /// How many trips it has made, and when the last untimed one ended.
     trips: u32,
     timed_from: Time,
@@ -108,8 +96,14 @@ pub struct Round {
     fanout: Fanout,
     /// Each entry whose record an earlier one fetches, and that one.
     repeats: Vec<(u32, u32)>,
-    /// Members that are asked only how far they are.
+    /// Members that are asked only how far they are. The trip's requests are these, and then its parts.
     probes: Vec<MemberIndex>,
+    /// What each request fetches, until it is answered.
+    fetches: Vec<Option<Fetch>>,
+    /// Whether an answer has come since it last advanced.
+    has_news: bool,
+    /// Whether a hurried first trip has found the state, and waits only for what it has added.
+    has_state: bool,
     sequencer: MemberIndex,
     posted: usize,
     unanswered: usize,
@@ -128,25 +122,28 @@ impl Round {
         (self.floor, self.state) = at.map_or((closed, CutNumber(u64::MAX)), |at| (at.cut, at.cut));
         self.buffer.entries.clear();
         self.unsettled.clear();
-        self.trips = 0;
-        self.begin_trip(shared, Trip::First);
+        (self.trips, self.has_state) = (0, false);
+        self.begin_trip(shared);
     }
 
-    fn begin_trip(&mut self, shared: &mut Shared, trip: Trip) {
-        (self.serial, self.trip) = (shared.serials.take(), trip);
+    fn begin_trip(&mut self, shared: &mut Shared) {
+        self.serial = shared.serials.take();
         (self.posted, self.unanswered, self.unanswered_words) = (0, 0, 0);
         self.fanout.clear();
         self.probes.clear();
+        self.fetches.clear();
         self.failed.clear();
     }
 
     pub fn is_short_first_trip(&self, at: Option<Snapshot>) -> bool {
-        self.trip == Trip::First && self.at == at && self.buffer.entries.len() <= ROUND_RECORDS / 2
+        self.trips == 0 && self.at == at && self.buffer.entries.len() <= ROUND_RECORDS / 2
     }
 
-    /// Whether it reads a few records at a given state.
+    /// Whether it reads a few records at a given state, or not many for reads that have all timed out.
     pub fn is_light(&self) -> bool {
-        self.at.is_some() && self.buffer.entries.len() <= SHORT_READ_RECORDS
+        let records = self.buffer.entries.len();
+        (self.at.is_some() && records <= SHORT_READ_RECORDS)
+            || (self.reads.is_empty() && records <= ABANDONED_RECORDS_MAX)
     }
 
     /// Adds a read's records, if there is room for them.
@@ -158,20 +155,16 @@ impl Round {
         }
         self.buffer.entries.extend(read.places.iter().map(|&place| Entry::new(place)));
         let places = read.places.iter().zip(first as u32..);
-        if read.places.len() > added.0.len() {
+        if read.places.len() > Added::CELLS {
             // It would overrun the cells, and pay for each look with few finds.
             places.for_each(|(&place, entry)| {
                 self.fanout.push(map.primary(place.shard), place, place.offset, entry)
             });
         } else {
-            for (&place @ Place { offset, table, .. }, entry) in places {
-                let cell =
-                    &mut added.0[(offset.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> (64 - ADDED_BITS)) as usize];
-                if (cell.offset, cell.table) == (offset, table) {
-                    self.repeats.push((entry, cell.entry));
-                } else {
-                    *cell = Noted { offset, table, entry };
-                    self.fanout.push(map.primary(place.shard), place, offset, entry);
+            for (&place, entry) in places {
+                match added.find_or_note(place, entry) {
+                    Some(first) => self.repeats.push((entry, first)),
+                    None => self.fanout.push(map.primary(place.shard), place, place.offset, entry),
                 }
             }
         }
@@ -221,10 +214,25 @@ impl Round {
                 |&member: &MemberIndex| self.fanout.parts().iter().all(|part| part.member != member);
             self.probes.extend(witnesses.iter().copied().filter(unasked));
         }
+        self.close_requests(Fetch::First);
     }
 
-    fn finds_state(&self) -> bool {
-        self.trip == Trip::First && self.at.is_none()
+    /// Notes what the requests that have just been added fetch.
+    fn close_requests(&mut self, fetch: Fetch) {
+        self.fanout.close_parts();
+        self.fetches.resize(self.probes.len() + self.fanout.parts().len(), Some(fetch));
+    }
+
+    fn part(&self, request: usize) -> Option<&Part> {
+        request.checked_sub(self.probes.len()).map(|index| &self.fanout.parts()[index])
+    }
+
+    fn member(&self, request: usize) -> MemberIndex {
+        self.part(request).map_or_else(|| self.probes[request], |part| part.member)
+    }
+
+    fn finds_state(&self, request: usize) -> bool {
+        self.fetches[request] == Some(Fetch::First) && self.at.is_none()
     }
 
     fn ring(&self, place: Place) -> Ring {
@@ -241,10 +249,13 @@ impl Round {
                 return end;
             }
             self.post(shared, view, outbox);
-            if self.unanswered > 0 {
+            if self.unanswered == 0 {
+                self.plan_next_trip(shared, view.map());
+            } else if std::mem::take(&mut self.has_news) && self.should_hurry(shared.now) {
+                self.hurry(shared, view.map());
+            } else {
                 return Progress::UnderWay;
             }
-            self.plan_next_trip(shared, view.map());
         }
     }
 
@@ -252,11 +263,10 @@ impl Round {
         if !self.failed.is_empty() && shared.is_due(self.next_try) {
             std::mem::take(&mut self.failed).into_iter().for_each(|index| self.request(view, outbox, index));
         }
-        let parts = self.fanout.parts();
-        while self.posted < parts.len() + self.probes.len() && self.unanswered_words < UNANSWERED_WORDS_MAX {
+        while self.posted < self.fetches.len() && self.unanswered_words < UNANSWERED_WORDS_MAX {
             self.request(view, outbox, self.posted);
             self.unanswered_words +=
-                parts.get(self.posted).map_or(0, |part| part.slot_words * part.items.len());
+                self.part(self.posted).map_or(0, |part| part.slot_words * part.items.len());
             self.posted += 1;
             self.unanswered += 1;
         }
@@ -264,20 +274,17 @@ impl Round {
 
     #[inline]
     fn request(&self, view: &View, outbox: &mut Outbox, index: usize) {
-        let parts = self.fanout.parts();
-        let part = parts.get(index);
-        let member = part.map_or_else(|| self.probes[index - parts.len()], |part| part.member);
         let mut request = outbox.request(
-            view.peer(member),
+            view.peer(self.member(index)),
             view.map().reader_key(),
             tags::tag(purpose::ROUND, self.serial, index),
         );
-        if self.finds_state() {
+        if self.finds_state(index) {
             request.read(BOARD, 2, [board::APPLIED]).fence();
         }
-        let Some(part) = part else { return };
+        let Some(part) = self.part(index) else { return };
         let offsets = part.offsets.iter().copied();
-        if self.trip == Trip::Back {
+        if self.fetches[index] == Some(Fetch::Back) {
             // Read afterwards, the horizon shows that nothing was overwritten meanwhile.
             request.read(HISTORY, part.slot_words, offsets).fence();
             request.read(BOARD, 1, [board::horizon(self.ring(part.place))]);
@@ -287,10 +294,11 @@ impl Round {
     }
 
     pub fn answer(&mut self, shared: &mut Shared, index: usize, words: Result<&[u64], Fault>) {
+        let is_back = self.fetches[index] == Some(Fetch::Back);
         let mut words = match words {
             Ok(words) => words,
             // Starting again at every reset, a long way back might never end.
-            Err(Fault::Broken(_)) if self.trip == Trip::Back && !self.reads.is_empty() => {
+            Err(Fault::Broken(_)) if is_back && !self.reads.is_empty() => {
                 self.next_try = shared.now + PAUSE_AFTER_FAULT;
                 return self.failed.push(index);
             }
@@ -300,17 +308,17 @@ impl Round {
             }
         };
         self.unanswered -= 1;
-        let part = self.fanout.parts().get(index);
-        if self.finds_state() {
-            let member =
-                part.map_or_else(|| self.probes[index - self.fanout.parts().len()], |part| part.member);
+        if self.finds_state(index) {
             let (applied, closed) = (words[0], words[1]);
-            self.state = self.state.min(CutNumber(if member == self.sequencer { closed } else { applied }));
+            let reached = if self.member(index) == self.sequencer { closed } else { applied };
+            self.state = self.state.min(CutNumber(reached));
             words = &words[2..];
         }
-        let Some(part) = part else { return };
+        (self.fetches[index], self.has_news) = (None, true);
+        let Some(index) = index.checked_sub(self.probes.len()) else { return };
+        let part = &self.fanout.parts()[index];
         self.unanswered_words -= part.slot_words * part.items.len();
-        if self.trip == Trip::Back && words[words.len() - 1] > self.state.0 {
+        if is_back && words[words.len() - 1] > self.state.0 {
             self.end = Some(Progress::TooOld);
             return;
         }
@@ -321,6 +329,10 @@ impl Round {
             let stamp = slot::stamp(slot);
             slot::unpack(slot, &mut self.buffer.words[start as usize..][..record_words]);
             if stamp.is_none_or(|stamp| stamp > self.floor.0) {
+                if is_back && stamp.is_none() {
+                    // An older version is whole before anything links to it, so this was not one.
+                    self.end = Some(Progress::TooOld);
+                }
                 shared.counters.torn_reads += u64::from(stamp.is_none());
                 // All that a further trip needs of the shard is its primary, which is this part's.
                 let place = Place { offset, ..part.place };
@@ -333,18 +345,52 @@ impl Round {
         }
     }
 
+    /// Only the first trip to the latest state does, so that a long way back is still timed trip by trip.
+    fn should_hurry(&self, now: Time) -> bool {
+        self.trips == 0
+            && self.at.is_none()
+            && now >= self.started + LATE_ANSWER
+            && self.fetches.len() < HURRIED_PARTS_MAX
+            && !self.reads.is_empty()
+    }
+
+    /// Follows records up while the trip is under way. R6: the state can only fall, so a version that is too
+    /// new already stays so, and a horizon that is at most the present bound has not passed the link followed.
+    fn hurry(&mut self, shared: &mut Shared, map: &Map) {
+        self.follow_up(map);
+        if !self.has_state && !self.fetches.contains(&Some(Fetch::First)) {
+            self.has_state = true;
+            self.deliver_settled(shared, Snapshot::new(map, self.state, None));
+        }
+    }
+
+    /// Adds requests for the records that are known to need them.
+    fn follow_up(&mut self, map: &Map) {
+        let (mut unsettled, state) = (std::mem::take(&mut self.unsettled), self.state);
+        for fetch in [Fetch::Again, Fetch::Back] {
+            for Unsettled { place, start, seen } in
+                unsettled.extract_if(.., |record| record.need(state) == Some(fetch))
+            {
+                let offset = seen.map_or(place.offset, |(_, links)| self.ring(place).offset_in(links));
+                self.fanout.push(map.primary(place.shard), place, offset, start);
+            }
+            self.close_requests(fetch);
+        }
+        self.unsettled = unsettled;
+    }
+
     fn plan_next_trip(&mut self, shared: &mut Shared, map: &Map) {
         self.floor = self.state;
-        let state = self.state.0;
-        self.unsettled
-            .retain(|record| record.seen.is_none_or(|(stamp, _)| stamp > state && Rule::R6.holds()));
+        self.unsettled.retain(|record| record.need(self.floor).is_some());
         let snapshot = self.at.unwrap_or(Snapshot::new(map, self.state, None));
-        if self.unsettled.is_empty() {
+        if self.unsettled.is_empty() || self.reads.is_empty() {
             self.end = Some(Progress::Complete(snapshot));
             return;
         }
         self.trips += 1;
         let trips_are_long = shared.now >= self.started + LONG_TRIP * self.trips;
+        self.begin_trip(shared);
+        self.follow_up(map);
         if trips_are_long && self.trips <= UNTIMED_TRIPS && self.reads.len() > 1 {
             self.deliver_settled(shared, snapshot);
         }
@@ -354,22 +400,7 @@ impl Round {
             self.end = Some(Progress::TooOld);
             return;
         }
-        let torn = self.unsettled.iter().any(|record| record.seen.is_none());
-        if torn && self.trip == Trip::Back {
-            // An older version is whole before anything links to it, so this was not one.
-            self.end = Some(Progress::TooOld);
-            return;
-        }
-        self.begin_trip(shared, if torn { Trip::Again } else { Trip::Back });
         shared.counters.extra_trips += 1;
-        let mut unsettled = std::mem::take(&mut self.unsettled);
-        for Unsettled { place, start, seen } in
-            unsettled.extract_if(.., |record| record.seen.is_none() == torn)
-        {
-            let offset = seen.map_or(place.offset, |(_, links)| self.ring(place).offset_in(links));
-            self.fanout.push(map.primary(place.shard), place, offset, start);
-        }
-        self.unsettled = unsettled;
     }
 
     /// A read that needs a round of its own may take long by its size alone.
@@ -378,10 +409,12 @@ impl Round {
             && self.reads.iter().filter_map(|(read, _)| read.asked).any(|asked| now > asked + WAIT_MAX)
     }
 
-    /// Delivers the reads that need no further trip, from a copy of the buffer. Nearly every round has
+    /// Delivers the reads that wait for no request, from a copy of the buffer. Nearly every round has
     /// some hot record, and most of its reads have none.
     fn deliver_settled(&mut self, shared: &mut Shared, snapshot: Snapshot) {
-        let mut unsettled: Vec<u32> = self.unsettled.iter().map(|record| record.start).collect();
+        let unanswered = (0..self.fetches.len()).filter(|&request| self.fetches[request].is_some());
+        let parts = unanswered.filter_map(|request| self.part(request));
+        let mut unsettled: Vec<u32> = parts.flat_map(|part| &part.items).copied().collect();
         unsettled.sort_unstable();
         let is_settled = |(read, first): &mut (Read, usize)| {
             let entries = &self.buffer.entries[*first..][..read.places.len()];
