@@ -97,7 +97,7 @@ the runs with a stall over 3 s from 529 to 395 of 48,000, in its first form. And
 | Nobody is dropped on hearsay if only two machines would be left. | A slow node excused itself, at the cost of one more change of map. | Not one that admits it. |
 
 **What is left.** Slow members are kept if the prompt nodes are fewer, or on fewer than three machines, and then reads wait for them too: the witness
-saw reads wait for all the 13 s that three of five nodes were stopped for up to 1.3 s at a time. We did not trace where that time went. Dropping three would lose shards, so we corrected the documents, which had excused only updates.
+saw reads wait for all the 13 s that three of five nodes were stopped for up to 1.3 s at a time. [Where that time went](slow-reads.md) was traced later. Dropping three would lose shards, so we corrected the documents, which had excused only updates.
 In the simulator's harshest seeds about one run in 3,000 still has a stall over 4 s, and a rare one passes 5.
 **Seed 2101659347 does at bae7687, and is not fixed.** Four of its seven nodes are slow, so they are kept, and an update waits. It has since been dealt other faults,
 and passes for no good reason. Weighing prompt against slow by machines might cure it. A reviewer also expects the duel to survive a third member that takes 0.7 s a step.

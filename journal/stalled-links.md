@@ -71,6 +71,7 @@ At first any slow relay was left. A reviewer then stopped all five nodes for 100
 | **left only once its node has been dropped** | 1.37 to 1.45 s | 2.9 s | 4.5 to 5.2 s |
 
 We guessed that the retries made the tail, and the third row says that they did not. We do not know what does. The last row also changes least for a large cluster.
+A member's relay is [now left too](slow-reads.md), if its spells are longer than any of these.
 
 ## The cost
 
