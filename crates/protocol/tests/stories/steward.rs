@@ -202,6 +202,22 @@ fn a_slow_half_is_dropped_if_it_admits_it_and_the_rest_can_make_three_machines()
 }
 
 #[test]
+fn slow_members_that_share_a_machine_count_as_one_against_the_prompt_ones() {
+    let kept = |slow: [u16; 4]| {
+        let members = [&[ME, 1, 2][..], &slow].concat();
+        let claim = first_claim(&members, &[], |number, _, reply| {
+            if slow.contains(&number) {
+                (reply.after_ms, reply.condition.is_slow) = (280, true);
+            }
+        });
+        claim.map(|claim| claim.asked)
+    };
+    assert_eq!(kept([3, 4, 900, 901]), Some(vec![ME, 1, 2]));
+    // Most machines are slow, as in a cluster that is busy.
+    assert_eq!(kept([3, 4, 5, 6]), None);
+}
+
+#[test]
 fn a_member_that_has_just_become_slow_goes_with_one_that_is_too_slow_only_if_it_admits_it() {
     for (admits, kept) in [(true, &[ME, 1, 4][..]), (false, &[ME, 1, 3, 4])] {
         let claim = first_claim(&[ME, 1, 2, 3, 4], &[], |number, now_ms, reply| {

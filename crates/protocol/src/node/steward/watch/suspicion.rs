@@ -8,7 +8,7 @@ use crate::map::{COPIES, Member};
 use crate::node::steward::{CRAWLING_GAP, GAP_MEMORY, machines};
 use std::time::Duration;
 
-/// If more members than this are late, they have some cause in common, and each is judged alone.
+/// If more machines than this are late, they have some cause in common, and each member is judged alone.
 const DROPPED_TOGETHER_MAX: usize = 3;
 /// One spell of silence adds no more than this, so that a member which comes back is not taken for slow.
 const LAG_OF_ONE_SILENCE_MAX: Duration = Duration::from_secs(1);
@@ -61,9 +61,9 @@ impl Watched {
 #[derive(Clone, Copy, Debug)]
 struct Rest {
     most_are_prompt: bool,
-    /// Whether the prompt members and applicants are on three machines, and no fewer than the late members.
+    /// Whether the prompt members and applicants are on three machines, and on no fewer than the late members.
     prompt_would_do: bool,
-    /// Whether they are on three machines even without those that keep being late, and so might go along.
+    /// Whether few machines are late at all, and three are left without them, so that they might all go.
     steady_would_do: bool,
 }
 
@@ -143,22 +143,21 @@ impl Watch {
         let is_prompt: fn(&Watched) -> bool = |watched| watched.is_prompt() && !watched.is_gone();
         let is_steady: fn(&Watched) -> bool =
             |watched| watched.is_prompt() && !watched.is_gone() && !watched.keeps_being_late();
-        let late = self.members_that(|watched| !watched.is_prompt()).count();
+        let late = || self.members_that(|watched| !watched.is_prompt());
+        let stragglers = self.members_that(|watched| !watched.is_prompt() || watched.keeps_being_late());
         Rest {
-            most_are_prompt: self.members.len() > 2 * late,
+            most_are_prompt: self.members.len() > 2 * late().count(),
             prompt_would_do: now >= self.slow_until
-                && outsiders_and(is_prompt).count() >= late
-                && machines(outsiders_and(is_prompt)) >= COPIES,
-            steady_would_do: machines(outsiders_and(is_steady)) >= COPIES,
+                && machines(outsiders_and(is_prompt)) >= machines(late()).max(COPIES),
+            steady_would_do: machines(stragglers) <= DROPPED_TOGETHER_MAX
+                && machines(outsiders_and(is_steady)) >= COPIES,
         }
     }
 
     /// Each change of map starts the updates again. So when one member is dropped for being slow, a few that
     /// keep being late leave with it.
     fn late_go_along(&self, rest: Rest) -> bool {
-        let stragglers = self.members_that(|watched| !watched.is_prompt() || watched.keeps_being_late());
         rest.steady_would_do
-            && stragglers.count() <= DROPPED_TOGETHER_MAX
             && self.members.iter().any(|watched| rest.cannot_keep(watched) && !watched.is_gone())
     }
 
