@@ -4,6 +4,7 @@
 //! batch. A batch never waits for a lock. An update that misses one is refused if its condition is
 //! already false, and otherwise tries again, and after a few losses goes to the combiner.
 
+use super::hot::{FEW_LOCKS, SLOW_TRIP};
 use super::request::Request;
 use super::{PREFETCH_AHEAD, Pending, Queues};
 use crate::activity::Testimony;
@@ -16,16 +17,11 @@ use crate::update::{Action, Change, Outcome, failed_condition, is_a_race};
 use crate::{Time, layout};
 use farline_fabric::{LINE_WORDS, Outbox, prefetch_all};
 use smallvec::SmallVec;
-use std::time::Duration;
 
 /// By its second try the holder that it met has finished, so a further loss means a hot record.
 const LOSSES_BEFORE_FORWARDING: u8 = 2;
 /// The loser of a race is nearly always refused on its next try, which costs the combiner nothing.
 const RACE_LOSSES_BEFORE_FORWARDING: u8 = 4;
-/// Beside a slow node there is no time for further tries. Large batches make them all the same, since under
-/// a backlog all trips are this slow, and the combiner would be flooded.
-const SLOW_TRIP: Duration = Duration::from_millis(75);
-const FEW_LOCKS: usize = 64;
 /// Repeating a request costs far less than joining again, unless its node is gone.
 const REPEATS_MAX: u8 = 4;
 const NOT_LOCKED: u32 = u32::MAX;
@@ -240,6 +236,9 @@ impl Batch {
         stay: Stay,
         queues: &mut Queues,
     ) {
+        if self.is_short_of_time(shared.now) && self.wanted.iter().any(|wanted| wanted.found != Lock::FREE) {
+            queues.hot.note_slow_miss(shared.now);
+        }
         let mut admitted = std::mem::replace(&mut self.admitted, std::mem::take(&mut self.spare));
         let mut updates = admitted.drain(..);
         while let Some(mut update) = updates.next() {
@@ -324,6 +323,10 @@ impl Batch {
         }
     }
 
+    fn is_short_of_time(&self, now: Time) -> bool {
+        self.wanted.len() <= FEW_LOCKS && now > self.started + SLOW_TRIP
+    }
+
     /// Decides an update if it can, and returns whether it should go to the combiner.
     #[inline]
     fn decide(&mut self, shared: &mut Shared, update: &mut Admitted) -> bool {
@@ -342,9 +345,8 @@ impl Batch {
             || (0..steps.len()).filter(|&step| steps[step].needs_lock()).map(|step| wanted(step).found);
         if locks().any(|lock| lock != Lock::FREE) {
             shared.counters.lock_conflicts += 1;
-            let is_short_of_time = self.wanted.len() <= FEW_LOCKS && shared.now > self.started + SLOW_TRIP;
             let patience = match (is_a_race(steps), locks().any(Lock::involves_combiner)) {
-                _ if is_short_of_time => 0,
+                _ if self.is_short_of_time(shared.now) => 0,
                 (true, _) => RACE_LOSSES_BEFORE_FORWARDING,
                 (false, true) => 0,
                 (false, false) => LOSSES_BEFORE_FORWARDING,

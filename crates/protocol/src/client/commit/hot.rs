@@ -1,4 +1,4 @@
-//! The records that a writer has lately found in the combiner's hands.
+//! The records that a writer has lately found in the combiner's hands, or all, once it has missed a lock on a slow trip.
 //!
 //! Their updates are forwarded without a CAS. It is only a hint: the combiner can run any update.
 
@@ -10,11 +10,18 @@ use std::time::Duration;
 /// All hints are dropped this often, so that a record which has cooled is locked by its writers again.
 const LIFETIME: Duration = Duration::from_millis(100);
 const HINTS_MAX: usize = 4096;
+/// Beside a slow node there is no time for further tries. Large batches make them all the same, since under
+/// a backlog all trips are this slow, and the combiner would be flooded.
+pub const SLOW_TRIP: Duration = Duration::from_millis(75);
+pub const FEW_LOCKS: usize = 64;
+/// Long enough to outlast a change of map, after which every update under way starts again.
+const SLOW_TRIP_MEMORY: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Default)]
 pub struct HotRecords {
     places: HashMap<Place, ()>,
     expiry: Time,
+    all_until: Time,
 }
 
 impl HotRecords {
@@ -22,6 +29,16 @@ impl HotRecords {
         if self.places.len() < HINTS_MAX {
             self.places.insert(place, ());
         }
+    }
+
+    /// A try that fails costs its update a trip, and one that succeeds makes the combiner wait for several.
+    pub fn note_slow_miss(&mut self, now: Time) {
+        self.all_until = now + SLOW_TRIP_MEMORY;
+    }
+
+    /// Whether a batch of so many updates should try no lock at all.
+    pub fn are_all(&self, now: Time, updates: usize) -> bool {
+        now < self.all_until && updates <= FEW_LOCKS
     }
 
     pub fn expire(&mut self, now: Time) {

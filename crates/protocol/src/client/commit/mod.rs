@@ -371,9 +371,15 @@ impl Writer {
             queues.pack(shared, &mut batch.parcel, pending);
         }
         queues.hot.expire(shared.now);
+        let all_are_hot = queues.hot.are_all(shared.now, queues.waiting.len());
         while let Some(pending) = queues.waiting.pop_front_if(|next| room.take(next.steps.len())) {
             queues.waiting.get(PREFETCH_AHEAD).into_iter().for_each(|later| prefetch_all(&later.steps));
-            if queues.hot.are_locked_by(&pending.steps) && !is_a_race(&pending.steps) {
+            let is_for_combiner = if all_are_hot {
+                pending.steps.iter().any(Step::needs_lock)
+            } else {
+                queues.hot.are_locked_by(&pending.steps) && !is_a_race(&pending.steps)
+            };
+            if is_for_combiner {
                 queues.forward(shared, &mut batch.parcel, pending)
             } else {
                 batch.admit(pending)
