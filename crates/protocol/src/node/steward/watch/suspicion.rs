@@ -5,15 +5,11 @@ use super::{LAG_LIMIT, PROMPT, SILENCE_LIMIT, Watch, Watched};
 use crate::Time;
 use crate::ids::NodeId;
 use crate::map::{COPIES, Member};
-use crate::node::steward::{CRAWLING_GAP, GAP_MEMORY, UNPACED_MAX, machines};
+use crate::node::steward::{CRAWLING_GAP, GAP_MEMORY, machines};
 use std::time::Duration;
 
 /// If more machines than this are late, they have some cause in common, and each member is judged alone.
 const DROPPED_TOGETHER_MAX: usize = 3;
-/// The full limit is high so that a pause or two stay under it. A member that has been late this often is not
-/// pausing, and goes at less: the later it is dropped, the longer the updates that must start again have waited.
-const LATE_PROBES_OF_A_HABIT: u32 = 4;
-const HABITUAL_LAG_LIMIT: Duration = Duration::from_millis(800);
 /// One spell of silence adds no more than this, so that a member which comes back is not taken for slow.
 const LAG_OF_ONE_SILENCE_MAX: Duration = Duration::from_secs(1);
 /// A member that has been on time for this long has recovered, though its lag takes 4 s to wear off.
@@ -56,10 +52,6 @@ impl Watched {
         self.late_probes = if lag.is_zero() { 0 } else { self.late_probes };
     }
 
-    fn is_habitually_late(&self) -> bool {
-        self.late_probes >= LATE_PROBES_OF_A_HABIT && self.lag >= HABITUAL_LAG_LIMIT
-    }
-
     fn slows_a_recovery(&self) -> bool {
         !self.lag.is_zero() || self.probe.is_some_and(|(_, waited)| waited > UNHURRIED)
     }
@@ -73,8 +65,6 @@ struct Rest {
     prompt_would_do: bool,
     /// Whether few machines are late at all, and three are left without them, so that they might all go.
     steady_would_do: bool,
-    /// In a large cluster a drop costs everybody a rebuild, so nobody goes early.
-    is_small: bool,
 }
 
 impl Rest {
@@ -83,11 +73,7 @@ impl Rest {
     }
 
     fn cannot_keep(self, watched: &Watched) -> bool {
-        if watched.lag >= LAG_LIMIT {
-            self.most_are_prompt || self.can_replace(watched)
-        } else {
-            self.is_small && self.steady_would_do && self.can_replace(watched) && watched.is_habitually_late()
-        }
+        watched.lag >= LAG_LIMIT && (self.most_are_prompt || self.can_replace(watched))
     }
 }
 
@@ -165,7 +151,6 @@ impl Watch {
                 && machines(outsiders_and(is_prompt)) >= machines(late()).max(COPIES),
             steady_would_do: machines(stragglers) <= DROPPED_TOGETHER_MAX
                 && machines(outsiders_and(is_steady)) >= COPIES,
-            is_small: self.members.len() <= UNPACED_MAX,
         }
     }
 
