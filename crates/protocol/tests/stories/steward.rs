@@ -411,6 +411,22 @@ fn a_silent_claimant_that_has_overtaken_a_claim_is_left_alone_if_another_member_
 }
 
 #[test]
+fn in_a_long_duel_a_claim_is_left_alone_for_as_long_as_its_steps_may_take() {
+    let later_claims = &[(1100, 1), (1200, 2), (1300, 2), (1400, 1)];
+    let mut claims = claims(
+        &[ME, 1, 2],
+        Scene { later_claims, ..Scene::default() },
+        |number, now_ms, reply| match number {
+            1 => reply.after_ms = 10_000,
+            2 if now_ms >= 1400 => reply.condition.sealed = Epoch(EPOCH.0 + 4),
+            _ => {}
+        },
+    );
+    let waited_ms = claims.next().expect("it claims").at_ms - 1400;
+    assert!((3200..3400).contains(&waited_ms), "{waited_ms}");
+}
+
+#[test]
 fn a_member_that_a_better_side_leaves_out_waits_a_turn_for_each_of_that_side_but_four_at_most() {
     for (members, turns) in [(&[ME, 1, 2][..], 2), (&[ME, 1, 2, 3], 3), (&[ME, 1, 2, 3, 4, 5], 4)] {
         // The others never claim, as when they cannot reach the register.

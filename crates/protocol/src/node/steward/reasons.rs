@@ -29,6 +29,8 @@ const GRACE: Duration = Duration::from_millis(1200);
 const SHORT_GRACE: Duration = Duration::from_millis(400);
 /// The same while it is waiting for its members, which takes two steps at most.
 const LONG_GRACE: Duration = STEP_LIMIT.saturating_mul(2);
+/// Each side has then been overtaken in turn, so a claim must need more than the usual grace.
+const CLAIMS_OF_A_LONG_DUEL: u32 = 3;
 /// A change that restores no copy gives way to writers that have just rejoined, but they may never stop coming.
 const PUTTING_OFF_MAX: Duration = Duration::from_secs(3);
 
@@ -119,8 +121,13 @@ impl Steward {
         let is_duel = self.known.claimed > watch.map.epoch.next()
             && watch.is_heard_by_another(self.known.claimant, shared.me.id);
         let is_heard = !watch.is_suspect(self.known.claimant) || is_duel;
+        let is_long_duel = is_duel
+            && watch.is_suspect(self.known.claimant)
+            && self.known.claimed.0 > watch.map.epoch.0 + CLAIMS_OF_A_LONG_DUEL;
         // Overtaking a claim that waits for a slow member is of no use to one who would keep it too.
-        let is_as_good = watch.claiming(self.known.claimant).is_some_and(|awaited| awaited <= kept);
+        // In a duel that cannot be asked, and in a long one it is taken for granted.
+        let is_as_good =
+            is_long_duel || watch.claiming(self.known.claimant).is_some_and(|awaited| awaited <= kept);
         // Every step of a claim waits for the claimant. But in a large cluster the claim itself may make it late,
         // and while updates wait it may be taking the newcomer that they need, which a repair would not.
         // Members with slow links all find each other slower, so only the first claim is treated so.

@@ -33,9 +33,13 @@ impl Watch {
             .filter_map(|(index, watched)| Some((index, watched.condition.as_ref()?)))
     }
 
+    /// The same, but for what was said of an older map.
+    fn current_conditions(&self) -> impl Iterator<Item = (usize, &Condition)> {
+        self.conditions().filter(|(_, condition)| condition.sealed >= self.map.epoch)
+    }
+
     fn quarrels(&self) -> impl Iterator<Item = Quarrel> {
-        let current = self.conditions().filter(|(_, condition)| condition.sealed >= self.map.epoch);
-        current.flat_map(move |(accuser, condition)| {
+        self.current_conditions().flat_map(move |(accuser, condition)| {
             condition.suspects.iter().filter_map(move |suspect| {
                 let accused = self.map.index_of(*suspect)?.index();
                 Some(Quarrel { accuser, accused, is_over_lag: condition.laggards.contains(suspect) })
@@ -81,7 +85,8 @@ impl Watch {
 
     /// Whether a member that this node hears has no complaint of `id`.
     pub fn is_heard_by_another(&self, id: NodeId, me: NodeId) -> bool {
-        self.conditions().any(|(_, condition)| condition.member.id != me && !condition.suspects.contains(&id))
+        let mut others = self.current_conditions().filter(|(_, condition)| condition.member.id != me);
+        others.any(|(_, condition)| !condition.suspects.contains(&id))
     }
 
     /// Whether the only complaints are of lag.
