@@ -38,9 +38,9 @@ const SPARE_BUFFERS_MAX: usize = 16;
 /// A first trip that has taken this long no longer holds the next round back. Where trips take this
 /// long, reads that need no further one are delivered ahead of their round.
 const LONG_TRIP: Duration = Duration::from_millis(6);
-/// Two such trips hold a third back for this long. A member that runs only now and then answers all that it
-/// finds, and a read that was still gathering would have to wait for its next turn.
-const STALLED_TRIP: Duration = Duration::from_millis(100);
+/// A trip this long waits for a member that runs only now and then. Under full load, 64 machines stay below it.
+/// Two long trips hold a third back no longer, or a read that was still gathering would miss that member's turn.
+const STALLED_TRIP: Duration = Duration::from_millis(150);
 const PAUSE_AFTER_FAULT: Duration = Duration::from_millis(5);
 /// A round that fails leaves its other requests under way. Repeated at full pace for seconds, they would bury
 /// the nodes that are well. So the pause is this share of the time for which rounds have been failing.

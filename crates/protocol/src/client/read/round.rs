@@ -6,7 +6,7 @@
 use super::added::Added;
 use super::{
     ALL_ROUNDS_IN_FLIGHT, LONG_TRIP, PAUSE_AFTER_FAULT, ROUND_RECORDS, ROUNDS_IN_FLIGHT, Read,
-    SHORT_READ_RECORDS,
+    SHORT_READ_RECORDS, STALLED_TRIP,
 };
 use crate::client::fetched::{Buffer, Entry, Fetched, Snapshot};
 use crate::client::{Done, Shared, View, purpose};
@@ -31,9 +31,8 @@ const WAY_BACK_MAX: Duration = Duration::from_millis(2500);
 /// Or sooner, if a read has waited this long in all, as it may have behind a stalled link.
 const WAIT_MAX: Duration = Duration::from_millis(3800);
 const UNTIMED_TRIPS: u32 = 6;
-/// A member that answers this late may run only now and then, and would be gone again before the slowest has
-/// answered. So what it must surely be asked next, it is asked at once, until the trip has so many parts.
-const LATE_ANSWER: Duration = Duration::from_millis(50);
+/// A member that answers in a stalled trip may be gone again before the slowest has answered. So what it must
+/// surely be asked next, it is asked at once, until the trip has so many parts.
 const HURRIED_PARTS_MAX: usize = 1024;
 /// All the light rounds together may have as many records as the others.
 const ABANDONED_RECORDS_MAX: usize = ROUND_RECORDS * ROUNDS_IN_FLIGHT / ALL_ROUNDS_IN_FLIGHT;
@@ -349,7 +348,7 @@ impl Round {
     fn should_hurry(&self, now: Time) -> bool {
         self.trips == 0
             && self.at.is_none()
-            && now >= self.started + LATE_ANSWER
+            && now >= self.started + STALLED_TRIP
             && self.fetches.len() < HURRIED_PARTS_MAX
             && !self.reads.is_empty()
     }
