@@ -438,8 +438,8 @@ fn a_writer_that_repeats_a_cas_after_a_reset_knows_its_own_lock() {
     assert_eq!(client.session.counters().evictions, 0);
 }
 
-/// How many locks a writer tries for so many updates, some time after another try, which met `found`.
-fn locks_tried_after(trip_ms: u64, found: Lock, later_ms: u32, updates: usize) -> usize {
+/// How many locks a writer tries for so many updates of so many steps, some time after another try, which met `found`.
+fn locks_tried_after(trip_ms: u64, found: Lock, later_ms: u32, (updates, steps): (usize, usize)) -> usize {
     let mut client = Client::connect(map(1, &[1, 2, 3], 3));
     client.update(1);
     client.run(1);
@@ -449,7 +449,7 @@ fn locks_tried_after(trip_ms: u64, found: Lock, later_ms: u32, updates: usize) -
         Action::CompareAndSwap { .. } => vec![found.0],
         _ => answer_verb(verb),
     });
-    (0..updates).for_each(|_| client.update(1));
+    (0..updates).for_each(|_| client.update(steps));
     let mut tried = 0;
     client.run_with(1, |verb| {
         tried += usize::from(matches!(verb.action, Action::CompareAndSwap { .. }));
@@ -461,12 +461,16 @@ fn locks_tried_after(trip_ms: u64, found: Lock, later_ms: u32, updates: usize) -
 #[test]
 fn a_writer_that_has_missed_a_lock_on_a_slow_trip_leaves_its_small_batches_to_the_combiner_for_a_while() {
     let taken = Lock::combiner(Incarnation::combiner(Epoch(1)));
-    assert_eq!(locks_tried_after(100, taken, 500, 1), 0);
-    for (trip_ms, found, later_ms, updates) in
-        [(10, taken, 500, 1), (100, Lock::FREE, 500, 1), (100, taken, 3500, 1), (100, taken, 500, 100)]
-    {
-        let tried = locks_tried_after(trip_ms, found, later_ms, updates);
-        assert_eq!(tried, 1, "{trip_ms} ms, {found:?}, {later_ms} ms later, {updates} updates");
+    assert_eq!(locks_tried_after(100, taken, 500, (1, 1)), 0);
+    for (trip_ms, found, later_ms, load) in [
+        (10, taken, 500, (1, 1)),
+        (100, Lock::FREE, 500, (1, 1)),
+        (100, taken, 3500, (1, 1)),
+        (100, taken, 500, (100, 1)),
+        (100, taken, 500, (1, 100)),
+    ] {
+        let tried = locks_tried_after(trip_ms, found, later_ms, load);
+        assert_eq!(tried, 1, "{trip_ms} ms, {found:?}, {later_ms} ms later, {load:?}");
     }
 }
 

@@ -203,8 +203,8 @@ fn a_slow_half_is_dropped_if_it_admits_it_and_the_rest_can_make_three_machines()
 
 #[test]
 fn slow_members_that_share_a_machine_count_as_one_against_the_prompt_ones() {
-    let kept = |slow: [u16; 4]| {
-        let members = [&[ME, 1, 2][..], &slow].concat();
+    let kept = |slow: &[u16]| {
+        let members = [&[ME, 1, 2], slow].concat();
         let claim = first_claim(&members, &[], |number, _, reply| {
             if slow.contains(&number) {
                 (reply.after_ms, reply.condition.is_slow) = (280, true);
@@ -212,9 +212,11 @@ fn slow_members_that_share_a_machine_count_as_one_against_the_prompt_ones() {
         });
         claim.map(|claim| claim.asked)
     };
-    assert_eq!(kept([3, 4, 900, 901]), Some(vec![ME, 1, 2]));
-    // Most machines are slow, as in a cluster that is busy.
-    assert_eq!(kept([3, 4, 5, 6]), None);
+    assert_eq!(kept(&[3, 4, 900, 901]), Some(vec![ME, 1, 2]));
+    assert_eq!(kept(&[3, 900, 901, 902, 903]), Some(vec![ME, 1, 2]));
+    // Most machines are slow, or three with most of the nodes, as in a cluster that is busy.
+    assert_eq!(kept(&[3, 4, 5, 6]), None);
+    assert_eq!(kept(&[3, 4, 900, 901, 902]), None);
 }
 
 #[test]
@@ -408,6 +410,19 @@ fn a_silent_claimant_that_has_overtaken_a_claim_is_left_alone_if_another_member_
         let waited_ms = left_alone_ms(later_claims, suspects);
         assert!((400..600).contains(&waited_ms), "{later_claims:?}, {suspects:?}: {waited_ms}");
     }
+}
+
+#[test]
+fn a_member_that_is_still_on_an_older_map_does_not_vouch_for_a_silent_claimant() {
+    let scene = Scene { later_claims: &[(1300, 2), (1400, 1)], ..Scene::default() };
+    let mut claims = claims(&[ME, 1, 2, 3], scene, |number, now_ms, reply| match number {
+        1 => reply.after_ms = 10_000,
+        2 if now_ms >= 1400 => (reply.condition.sealed, reply.condition.suspects) = (Epoch(3), ids(&[1])),
+        3 => reply.condition.sealed = Epoch(0),
+        _ => {}
+    });
+    let waited_ms = claims.next().expect("it claims").at_ms - 1400;
+    assert!((400..600).contains(&waited_ms), "{waited_ms}");
 }
 
 #[test]

@@ -36,7 +36,7 @@ impl HotRecords {
         self.all_until = now + SLOW_TRIP_MEMORY;
     }
 
-    /// Whether a batch of so many updates should try no lock at all.
+    /// Whether a writer with so many updates outside its batches should try no lock for the small ones.
     pub fn are_all(&self, now: Time, updates: usize) -> bool {
         now < self.all_until && updates <= FEW_LOCKS
     }

@@ -23,7 +23,7 @@ use crate::{HashMap, Time};
 use batch::{Batch, Stage};
 use farline_fabric::rules::Rule;
 use farline_fabric::{Fault, Outbox, prefetch_all};
-use hot::HotRecords;
+use hot::{FEW_LOCKS, HotRecords};
 use receipt::Receipts;
 use request::Request;
 use spare::SpareSteps;
@@ -100,6 +100,10 @@ struct Queues {
 }
 
 impl Queues {
+    fn len(&self) -> usize {
+        self.waiting.len() + self.overflow.len() + self.forwarded.len()
+    }
+
     /// For an update that is known not to have happened.
     fn try_again(&mut self, shared: &mut Shared, pending: Pending) {
         if pending.overdue {
@@ -176,17 +180,12 @@ impl Writer {
     }
 
     pub fn is_idle(&self) -> bool {
-        let Queues { waiting, overflow, forwarded, .. } = &self.queues;
-        waiting.is_empty() && self.batches.is_empty() && forwarded.is_empty() && overflow.is_empty()
+        self.queues.len() == 0 && self.batches.is_empty()
     }
 
     /// How many updates have been submitted and not reported.
     pub fn updates(&self) -> usize {
-        let Queues { waiting, overflow, forwarded, .. } = &self.queues;
-        waiting.len()
-            + overflow.len()
-            + forwarded.len()
-            + self.batches.iter().map(Batch::updates).sum::<usize>()
+        self.queues.len() + self.batches.iter().map(Batch::updates).sum::<usize>()
     }
 
     pub fn steps_begun(&mut self) -> impl Iterator<Item = CommitStep> {
@@ -371,10 +370,10 @@ impl Writer {
             queues.pack(shared, &mut batch.parcel, pending);
         }
         queues.hot.expire(shared.now);
-        let all_are_hot = queues.hot.are_all(shared.now, queues.waiting.len());
+        let all_are_hot = queues.hot.are_all(shared.now, queues.len());
         while let Some(pending) = queues.waiting.pop_front_if(|next| room.take(next.steps.len())) {
             queues.waiting.get(PREFETCH_AHEAD).into_iter().for_each(|later| prefetch_all(&later.steps));
-            let is_for_combiner = if all_are_hot {
+            let is_for_combiner = if all_are_hot && pending.steps.len() <= FEW_LOCKS {
                 pending.steps.iter().any(Step::needs_lock)
             } else {
                 queues.hot.are_locked_by(&pending.steps) && !is_a_race(&pending.steps)

@@ -29,7 +29,7 @@ const GRACE: Duration = Duration::from_millis(1200);
 const SHORT_GRACE: Duration = Duration::from_millis(400);
 /// The same while it is waiting for its members, which takes two steps at most.
 const LONG_GRACE: Duration = STEP_LIMIT.saturating_mul(2);
-/// Each side has then been overtaken in turn, so a claim must need more than the usual grace.
+/// After so many claims that opened nothing, one is likely to need more than the usual grace.
 const CLAIMS_OF_A_LONG_DUEL: u32 = 3;
 /// A change that restores no copy gives way to writers that have just rejoined, but they may never stop coming.
 const PUTTING_OFF_MAX: Duration = Duration::from_secs(3);

@@ -8,7 +8,7 @@ use crate::map::{COPIES, Member};
 use crate::node::steward::{CRAWLING_GAP, GAP_MEMORY, machines};
 use std::time::Duration;
 
-/// If more machines than this are late, they have some cause in common, and each member is judged alone.
+/// If more members than this are late, they have some cause in common, and each is judged alone.
 const DROPPED_TOGETHER_MAX: usize = 3;
 /// One spell of silence adds no more than this, so that a member which comes back is not taken for slow.
 const LAG_OF_ONE_SILENCE_MAX: Duration = Duration::from_secs(1);
@@ -61,9 +61,9 @@ impl Watched {
 #[derive(Clone, Copy, Debug)]
 struct Rest {
     most_are_prompt: bool,
-    /// Whether the prompt members and applicants are on three machines, and on no fewer than the late members.
+    /// Whether the prompt members and applicants are on three machines, and outweigh the late members.
     prompt_would_do: bool,
-    /// Whether few machines are late at all, and three are left without them, so that they might all go.
+    /// Whether few members are late at all, and three machines are left without them, so that they might all go.
     steady_would_do: bool,
 }
 
@@ -75,6 +75,13 @@ impl Rest {
     fn cannot_keep(self, watched: &Watched) -> bool {
         watched.lag >= LAG_LIMIT && (self.most_are_prompt || self.can_replace(watched))
     }
+}
+
+/// Two machines may fail, however many nodes they have. Beyond that, machines only settle a near tie: in a busy
+/// cluster with many nodes on each, one prompt node a machine would otherwise drop all the rest.
+fn outweigh(prompt: &[&Member], late: &[&Member]) -> bool {
+    let (ours, theirs) = (machines(prompt.iter().copied()), machines(late.iter().copied()));
+    theirs < COPIES || prompt.len() + usize::from(ours >= theirs) >= late.len()
 }
 
 impl Watch {
@@ -143,13 +150,15 @@ impl Watch {
         let is_prompt: fn(&Watched) -> bool = |watched| watched.is_prompt() && !watched.is_gone();
         let is_steady: fn(&Watched) -> bool =
             |watched| watched.is_prompt() && !watched.is_gone() && !watched.keeps_being_late();
-        let late = || self.members_that(|watched| !watched.is_prompt());
+        let prompt: Vec<_> = outsiders_and(is_prompt).collect();
+        let late: Vec<_> = self.members_that(|watched| !watched.is_prompt()).collect();
         let stragglers = self.members_that(|watched| !watched.is_prompt() || watched.keeps_being_late());
         Rest {
-            most_are_prompt: self.members.len() > 2 * late().count(),
+            most_are_prompt: self.members.len() > 2 * late.len(),
             prompt_would_do: now >= self.slow_until
-                && machines(outsiders_and(is_prompt)) >= machines(late()).max(COPIES),
-            steady_would_do: machines(stragglers) <= DROPPED_TOGETHER_MAX
+                && machines(prompt.iter().copied()) >= COPIES
+                && outweigh(&prompt, &late),
+            steady_would_do: stragglers.count() <= DROPPED_TOGETHER_MAX
                 && machines(outsiders_and(is_steady)) >= COPIES,
         }
     }
