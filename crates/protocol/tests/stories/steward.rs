@@ -158,6 +158,34 @@ fn one_of_two_machines_is_not_given_up_for_applicants_that_miss_the_members_of_a
 }
 
 #[test]
+fn a_new_map_does_not_make_an_applicant_wait_all_over_for_a_member_that_it_cannot_reach() {
+    let (mut node, mut outbox) =
+        (Node::new(member(ME), Settings::default(), Memory::default()), Outbox::default());
+    let applies_at_ms = (0..END_MS).find(|&now_ms| {
+        let opened = Some(Map::clone(&map(if now_ms < 1400 { 1 } else { 2 }, &[1, 2], 2)));
+        let registered = Registered { claimed: Epoch(2), opened, ..Registered::default() };
+        node.drive(Time::from_millis(now_ms), &mut outbox).expect("the node goes on");
+        let mut applies = false;
+        for (header, body) in
+            outbox.frames().filter(|(header, _)| outbox.address(Peer(header.peer)).port() == 1)
+        {
+            let Ok(Question::Probe { applicant }) = message::decode(body) else { continue };
+            applies |= applicant.is_some_and(|applicant| applicant.standing == Standing::ReachesSome);
+            node.answer(Tag(header.tag), Ok(&message::encode(&Answer::Alive(well(1, EPOCH)))));
+        }
+        outbox.clear();
+        while let Some(effect) = node.next_effect() {
+            if let Effect::ReadRegister = effect {
+                node.register_holds(Some(registered.clone()));
+            }
+        }
+        applies
+    });
+    // It sees the map by 1,600 ms. Of the 1,500 of silence, 1,000 carry over, and it probes every 100.
+    assert!(applies_at_ms.is_some_and(|at_ms| (1900..=2250).contains(&at_ms)), "{applies_at_ms:?}");
+}
+
+#[test]
 fn a_node_that_finds_two_others_slow_stays_and_one_that_cannot_reach_them_goes() {
     for (laggards, kept) in [(&[2, 3][..], &[ME, 1, 4][..]), (&[], &[ME, 2, 3, 4])] {
         let claim = first_claim(&[ME, 1, 2, 3, 4], &[], |number, _, reply| {

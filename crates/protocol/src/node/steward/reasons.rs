@@ -60,6 +60,12 @@ fn turns_before(rank: usize) -> Duration {
     TURN * (rank as u32).min(TURNS_MAX)
 }
 
+/// Whether a map that takes no updates may be short of memory, and not only of machines.
+fn lacks_room(map: &Map) -> bool {
+    let machines = machines(&map.members);
+    machines >= COPIES || map.shard_ids().any(|shard| map.replicas(shard).len() < machines)
+}
+
 fn rank_among(members: &[Member], me: NodeId) -> Option<usize> {
     members.iter().position(|member| member.id == me)
 }
@@ -220,7 +226,7 @@ impl Steward {
             Some("a node is draining")
         } else if watch.all_rebuilt() && watch.map.is_rebuilding() {
             Some("replicas have become whole")
-        } else if tables_changed && !watch.map.takes_updates() {
+        } else if tables_changed && !watch.map.takes_updates() && lacks_room(&watch.map) {
             Some("there may be room for more replicas")
         } else {
             None

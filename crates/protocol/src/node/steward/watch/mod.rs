@@ -110,9 +110,11 @@ pub struct Watch {
 
 impl Watch {
     /// Lag and silence carry over from the `old` map, or each change would hide a failing member anew.
+    /// Only a node that has just joined starts afresh, since the trouble that it saw may have been its own.
     pub fn new(shared: &Shared, map: Arc<Map>, old: Option<&Watch>) -> Watch {
         let slow_until = old.map_or(Time::ZERO, |old| old.slow_until);
-        let old = old.filter(|old| old.map.index_of(shared.me.id).is_some());
+        let includes_me = |map: &Map| map.index_of(shared.me.id).is_some();
+        let old = old.filter(|old| includes_me(&old.map) || !includes_me(&map));
         let carried = |id| {
             let Watched { lag, unheard, crawling_until, .. } = old?.members[old?.map.index_of(id)?.index()];
             // The claimant has just heard from it, so it gets another chance.
