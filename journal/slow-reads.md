@@ -55,3 +55,9 @@ We traced the 1,562 tries that timed out in that worst scene. In 1,504 of them, 
 Each `open_table` waits for a cut of its own, after the one that is open. Answering from the client's last description would be quick, but could give a table that has been dropped.
 
 None of this has run on many machines. The risk there is an overloaded client, whose trips take over 100 ms and which now sends more and smaller rounds.
+
+## What a review found
+
+**Following records up at once had no limit in time.** While two primaries answered in turn, some request was always under way, so the first trip
+never ended, and the 2.5 s for a way back never began. In a story with trips of 20 ms and 495 versions to go back, a read took 10.4 s.
+Now the hurry ends after six *laps*, each as long as a trip would have been, and reads that are settled are delivered after each.

@@ -125,7 +125,9 @@ impl Client {
     }
 
     fn answer_call(&self, question: Question) -> Answer {
-        let (changes, tables) = if self.dropped { (2, Vec::new()) } else { (1, vec![table()]) };
+        let mut table = table();
+        Arc::make_mut(&mut table).shape.shard_bits = self.map.shard_bits();
+        let (changes, tables) = if self.dropped { (2, Vec::new()) } else { (1, vec![table]) };
         let description =
             Description { version: (self.map.epoch, changes), map: Arc::clone(&self.map), tables };
         match question {

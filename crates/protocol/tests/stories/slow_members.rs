@@ -7,6 +7,7 @@ use farline_protocol::Time;
 use farline_protocol::client::{Done, Failure, Token};
 use farline_protocol::layout::{BOARD, HISTORY, board};
 use farline_protocol::table::Shape;
+use std::sync::Arc;
 
 const PERIOD_MS: u64 = 1300;
 const TURN_MS: u64 = 10;
@@ -14,9 +15,13 @@ const COLD: u64 = 0;
 const HOT: u64 = 1;
 const TWO_RECORDS: Shape = Shape { record_count: 2, ..SHAPE };
 
-/// Every version holds its own stamp. The hot record has changed in each cut up to 7, and links to the version before.
+/// Every version holds its own stamp, and links to that of the cut before.
+fn version(stamp: u64) -> Vec<u64> {
+    vec![stamp, 0, stamp, 0, 0, 0, 0, stamp - 1]
+}
+
+/// The hot record has changed in each cut up to 7.
 fn answer(state: u64, Verb { region, action, .. }: Verb) -> Vec<u64> {
-    let version = |stamp: u64| vec![stamp, 0, stamp, 0, 0, 0, 0, stamp - 1];
     match action {
         Action::Read { offsets: [board::APPLIED], .. } if region == BOARD => vec![state, state],
         Action::Read { .. } if region == BOARD => vec![0],
@@ -107,4 +112,33 @@ fn a_read_does_not_wait_for_anothers_older_version_that_was_asked_for_too_late_i
     [HOT, COLD].into_iter().for_each(|id| scene.read(id, 30_000));
     assert_eq!(scene.run_until(1200), [], "the second member has yet to vouch for the state");
     assert_eq!([scene.run_until(PERIOD_MS), scene.run_until(2 * PERIOD_MS)], [[Some(2)], [Some(6)]]);
+}
+
+#[test]
+fn a_long_way_back_is_given_up_in_time_though_some_request_is_always_under_way() {
+    const LATEST: u64 = 500;
+    const STALL_MS: u64 = 500;
+    const TRIP_MS: u64 = 20;
+    let mut two_shards = Arc::unwrap_or_clone(map(1, &[1, 2, 3], 3));
+    two_shards.shards.push(two_shards.shards[0].clone());
+    two_shards.shards[1].members.swap(0, 1);
+    let mut client = Client::connect(Arc::new(two_shards));
+    let places = [0, 1].map(|id| Shape { shard_bits: 1, ..TWO_RECORDS }.place(id));
+    client.session.read(Token { serial: 0, tag: 0 }, client.now + Time::from_secs(30), &places, None);
+    let (waited_ms, done) = (0..30_000)
+        .find_map(|now_ms| {
+            // The third member answers at once. The primaries answer many cuts later, and never together.
+            let is_running = |member: u16| {
+                member == 3 || (now_ms >= STALL_MS && now_ms % TRIP_MS == u64::from(member - 1) * TRIP_MS / 2)
+            };
+            client.step(is_running, |_, verb| match verb.action {
+                Action::Read { .. } if ![BOARD, HISTORY].contains(&verb.region) => version(LATEST),
+                _ => answer(if now_ms < STALL_MS { 5 } else { LATEST }, verb),
+            });
+            Some(now_ms).zip(client.session.next_done())
+        })
+        .expect("it ends");
+    let Done::Read(_, Ok(read)) = done else { panic!("it ended as {done:?}") };
+    assert!(waited_ms < 5000, "it took {waited_ms} ms");
+    assert_eq!([read.words(0)[0], read.words(1)[0]], [LATEST; 2]);
 }

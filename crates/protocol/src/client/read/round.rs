@@ -101,8 +101,10 @@ pub struct Round {
     fetches: Vec<Option<Fetch>>,
     /// Whether an answer has come since it last advanced.
     has_news: bool,
-    /// Whether a hurried first trip has found the state, and waits only for what it has added.
-    has_state: bool,
+    /// A hurried trip goes in laps. One is over when the requests before `lap_end`, which it began with, are
+    /// answered. The first finds the state.
+    laps: u32,
+    lap_end: usize,
     sequencer: MemberIndex,
     posted: usize,
     unanswered: usize,
@@ -121,7 +123,7 @@ impl Round {
         (self.floor, self.state) = at.map_or((closed, CutNumber(u64::MAX)), |at| (at.cut, at.cut));
         self.buffer.entries.clear();
         self.unsettled.clear();
-        (self.trips, self.has_state) = (0, false);
+        (self.trips, self.laps) = (0, 0);
         self.begin_trip(shared);
     }
 
@@ -214,6 +216,7 @@ impl Round {
             self.probes.extend(witnesses.iter().copied().filter(unasked));
         }
         self.close_requests(Fetch::First);
+        self.lap_end = self.fetches.len();
     }
 
     /// Notes what the requests that have just been added fetch.
@@ -344,9 +347,11 @@ impl Round {
         }
     }
 
-    /// Only the first trip to the latest state does, so that a long way back is still timed trip by trip.
+    /// Only the first trip to the latest state does, and only for a few laps, so that a long way back is still
+    /// timed trip by trip.
     fn should_hurry(&self, now: Time) -> bool {
         self.trips == 0
+            && self.laps < UNTIMED_TRIPS
             && self.at.is_none()
             && now >= self.started + STALLED_TRIP
             && self.fetches.len() < HURRIED_PARTS_MAX
@@ -357,8 +362,8 @@ impl Round {
     /// new already stays so, and a horizon that is at most the present bound has not passed the link followed.
     fn hurry(&mut self, shared: &mut Shared, map: &Map) {
         self.follow_up(map);
-        if !self.has_state && !self.fetches.contains(&Some(Fetch::First)) {
-            self.has_state = true;
+        if self.fetches[..self.lap_end].iter().all(Option::is_none) {
+            (self.laps, self.lap_end) = (self.laps + 1, self.fetches.len());
             self.deliver_settled(shared, Snapshot::new(map, self.state, None));
         }
     }
