@@ -96,9 +96,45 @@ the runs with a stall over 3 s from 529 to 395 of 48,000, in its first form. And
 | A recovered member stops shielding, and keeps its lag. | Of two that had been slow together, one pause of 400 ms dropped either. | They are forgiven together. |
 | Nobody is dropped on hearsay if only two machines would be left. | A slow node excused itself, at the cost of one more change of map. | Not one that admits it. |
 
-**What is left.** Slow members are kept if the prompt nodes are fewer, or on fewer than three machines, and then reads wait for them too: the witness
-saw reads wait for all the 13 s that three of five nodes were stopped for up to 1.3 s at a time. [Where that time went](slow-reads.md) was traced later. Dropping three would lose shards, so we corrected the documents, which had excused only updates.
-In the simulator's harshest seeds about one run in 3,000 still has a stall over 4 s, and a rare one passes 5.
-**Seed 2101659347 does at bae7687, and is not fixed.** Four of its seven nodes are slow, so they are kept, and an update waits. It has since been dealt other faults,
-and passes for no good reason. Weighing prompt against slow by machines might cure it. A reviewer also expects the duel to survive a third member that takes 0.7 s a step.
+## A third round
+
+Seed 2101659347 was left: four of its seven nodes were slow, so all were kept, though the three prompt ones were on three machines.
+
+Mending one seed at a time had not ended the failures, so this time we counted the updates that waited long, and tried to thin that tail.
+Reads are left out, since a long way back ends by itself after 3.8 s. Counts this small are noisy.
+
+| 16,000 limping seeds | over 3 s | over 3.5 s | over 4 s | nodes left out |
+| --- | --: | --: | --: | --: |
+| before | 49 | 9 | 3 | 26,925 |
+| **slow and prompt members are weighed by machines** | 47 | 8 | 2 | 26,937 |
+| and a mild laggard is kept for 3 s after a change of map | 49 | 9 | 2 | 26,750 |
+| or an update is forwarded once it has been trying for 300 ms | 42 | 9 | 1 | 27,050 |
+| or slow members also go along with a dead one | 33 | 4 | 1 | 27,010 |
+| or *forwarding*: after a slow trip, a writer tries no lock for 3 s | 36 | 4 | 0 | 26,995 |
+| or *haste*: four late probes and 800 ms of lag get a member dropped | 21 | 4 | 0 | 28,117 |
+
+| 27,000 more | over 3 s | over 3.5 s | over 4 s | nodes left out |
+| --- | --: | --: | --: | --: |
+| before | 80 | 14 | 4 | 45,743 |
+| haste | 46 | 6 | 1 | 47,808 |
+| haste and forwarding | 27 | 2 | 0 | 47,995 |
+| haste, and forwarding only after a *miss* on a slow trip | 31 | 7 | 0 | 47,960 |
+| the same, but haste takes seven late probes | 52 | 15 | 0 | 47,511 |
+
+**Haste did best, and was not taken** (6bf4627). Three stories failed with it, and rightly: a member that turns slow a little later no longer leaves with the first,
+so there are two changes of map. It also drops 4% more nodes, and each drop costs a copy. Going along with a dead member would cost copies just when they are short.
+
+We kept the weighing, and forwarding after a miss. Without the miss, every update on a slow network would take the combiner's longer way.
+That gave 275, 40 and 6 in 120,000 new seeds, where the rates before would give about 330, 65 and 19. In the very run that had failed, the stall is now 2.9 s.
+A reviewer measured what forwarding costs with real processes, in single runs: nothing under overload, and 9% for 16 writers with a pause of 120 ms every 2.6 s.
+
+**Weighing by machines alone was a bug** (75afeb5), and no sweep saw it. With three machines of four busy nodes each, one prompt node a machine dropped the other nine,
+and updates stalled for 5.8 s. Machines now only settle a near tie, unless the late nodes are on two at most. The same review found that a huge update could be forwarded untried.
+
+**A near miss hid a real failure.** Seed 19066683 waited 4.8 s, and then only because its partition healed. Two applicants needed 1.5 s to find that they could not
+reach a member, and a needless change of map made them start again. They now keep what they have seen, and that change is not made: 2.45 s in the same run.
+
+Two reviewers expected the duel of claimants to come back if the member between them is very slow. We never saw that, but from the fourth claim the grace now covers both steps.
+
+**What is left.** Slow members are kept if they outweigh the prompt nodes, or those are on fewer than three machines. Then [reads wait for them too](slow-reads.md).
 These rules have grown one case at a time. A simpler design to try: let the sequencer judge members by how long each holds up its cuts.

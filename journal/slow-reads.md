@@ -54,7 +54,8 @@ We traced the 1,562 tries that timed out in that worst scene. In 1,504 of them, 
 **Opening tables.** All five waits of 880003 are of workers that started with the fault, and took 7.9 to 12.2 s to connect and open four tables.
 Each `open_table` waits for a cut of its own, after the one that is open. Answering from the client's last description would be quick, but could give a table that has been dropped.
 
-None of this has run on many machines. The risk there is an overloaded client, whose trips take over 100 ms and which now sends more and smaller rounds.
+The figures above are with limits of 100 and 50 ms. Both are now 150 ms, since at full load on 64 machines one read in a hundred takes 85 to 100 ms.
+None of this has run on so many. The risk there is an overloaded client, whose trips take longer still, and which now sends more and smaller rounds.
 
 ## What a review found
 
