@@ -19,12 +19,12 @@ use std::sync::Arc;
 const CLUSTER: u64 = 7;
 const SHAPE: Shape = Shape { table: TableId(16), record_bytes: 8, shard_bits: 0, record_count: 1 };
 
-/// Those from 900 share a machine.
+/// Those from 900 share a machine, and so does each hundred from 1,000.
 fn member(number: u16) -> Member {
     Member {
         id: NodeId(number.into()),
         address: ([127, 0, 0, 1], number).into(),
-        machine: number.min(900).to_string(),
+        machine: if number < 900 { number } else { number / 100 * 100 }.to_string(),
         pid: 1,
         memory_bytes: 1 << 30,
         draining: false,

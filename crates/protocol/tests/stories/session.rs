@@ -95,10 +95,14 @@ impl Client {
 
     /// Nothing is answered for so long, and then the links break.
     pub fn lose_links_after(&mut self, silence: Time) {
+        self.fail_after(silence, &Fault::Broken("silent".into()));
+    }
+
+    fn fail_after(&mut self, silence: Time, fault: &Fault) {
         self.session.drive(self.now, &mut self.outbox);
         self.now += silence;
         for (header, _) in self.outbox.frames() {
-            self.session.answer(Tag(header.tag), Err(Fault::Broken("silent".into())));
+            self.session.answer(Tag(header.tag), Err(fault.clone()));
         }
         self.outbox.clear();
     }
@@ -316,6 +320,20 @@ fn a_read_that_loses_its_link_on_the_way_back_goes_on_from_there() {
         _ => panic!("it has started again from the slot"),
     });
     assert!(matches!(client.session.next_done(), Some(Done::Read(_, Ok(_)))));
+}
+
+#[test]
+fn a_read_that_needs_an_older_version_does_not_wait_for_the_epoch_that_will_have_none() {
+    for needs_older_version in [true, false] {
+        let mut client = Client::connect(map(1, &[1, 2, 3], 3));
+        client.begin_read_at(CLUSTER, 1);
+        client.run_with(needs_older_version.into(), |_| stamped(101));
+        client.fail_after(Time::ZERO, &Fault::KeyRejected);
+        client.step(|_| false, |_, _| unreachable!("no member runs"));
+        let has_ended =
+            matches!(client.session.next_done(), Some(Done::Read(_, Err(Failure::SnapshotTooOld))));
+        assert_eq!(has_ended, needs_older_version);
+    }
 }
 
 #[test]

@@ -157,32 +157,61 @@ fn one_of_two_machines_is_not_given_up_for_applicants_that_miss_the_members_of_a
     assert!(regroups(EPOCH) && !regroups(Epoch(0)));
 }
 
-#[test]
-fn a_new_map_does_not_make_an_applicant_wait_all_over_for_a_member_that_it_cannot_reach() {
+/// When a node outside the map first tells member 1 of this standing, if the map changes at `change_ms`.
+/// `delay_ms` is how long a member takes over a probe sent at that millisecond.
+fn applies_at_ms(
+    members: &[u16],
+    standing: Standing,
+    change_ms: u64,
+    delay_ms: impl Fn(u16, u64) -> u64,
+) -> Option<u64> {
     let (mut node, mut outbox) =
         (Node::new(member(ME), Settings::default(), Memory::default()), Outbox::default());
-    let applies_at_ms = (0..END_MS).find(|&now_ms| {
-        let opened = Some(Map::clone(&map(if now_ms < 1400 { 1 } else { 2 }, &[1, 2], 2)));
-        let registered = Registered { claimed: Epoch(2), opened, ..Registered::default() };
+    let mut replies = Vec::new();
+    (0..END_MS).find(|&now_ms| {
+        let epoch = if now_ms < change_ms { EPOCH } else { EPOCH.next() };
+        let opened = Some(Map::clone(&map(epoch.0, members, members.len() as u8)));
+        let registered = Registered { claimed: epoch, opened, ..Registered::default() };
         node.drive(Time::from_millis(now_ms), &mut outbox).expect("the node goes on");
         let mut applies = false;
-        for (header, body) in
-            outbox.frames().filter(|(header, _)| outbox.address(Peer(header.peer)).port() == 1)
-        {
+        for (header, body) in outbox.frames() {
+            let number = outbox.address(Peer(header.peer)).port();
             let Ok(Question::Probe { applicant }) = message::decode(body) else { continue };
-            applies |= applicant.is_some_and(|applicant| applicant.standing == Standing::ReachesSome);
-            node.answer(Tag(header.tag), Ok(&message::encode(&Answer::Alive(well(1, EPOCH)))));
+            applies |= number == 1 && applicant.is_some_and(|applicant| applicant.standing == standing);
+            replies.push((now_ms + delay_ms(number, now_ms), Tag(header.tag), well(number, epoch)));
         }
         outbox.clear();
+        for (_, tag, condition) in replies.extract_if(.., |(due_ms, ..)| *due_ms <= now_ms) {
+            node.answer(tag, Ok(&message::encode(&Answer::Alive(condition))));
+        }
         while let Some(effect) = node.next_effect() {
             if let Effect::ReadRegister = effect {
                 node.register_holds(Some(registered.clone()));
             }
         }
-        applies
-    });
+        applies && now_ms >= change_ms
+    })
+}
+
+#[test]
+fn a_new_map_does_not_make_an_applicant_wait_all_over_for_a_member_that_it_cannot_reach() {
+    let at_ms =
+        applies_at_ms(&[1, 2], Standing::ReachesSome, 1400, |number, _| if number == 2 { END_MS } else { 0 });
     // It sees the map by 1,600 ms. Of the 1,500 of silence, 1,000 carry over, and it probes every 100.
-    assert!(applies_at_ms.is_some_and(|at_ms| (1900..=2250).contains(&at_ms)), "{applies_at_ms:?}");
+    assert!(at_ms.is_some_and(|at_ms| (1900..=2250).contains(&at_ms)), "{at_ms:?}");
+}
+
+#[test]
+fn a_new_map_does_not_make_an_applicant_accuse_a_member_that_answers_every_probe() {
+    let delay_ms = |number, _| if number == 2 { 900 } else { 0 };
+    assert_eq!(applies_at_ms(&[1, 2], Standing::ReachesSome, 3400, delay_ms), None);
+}
+
+#[test]
+fn an_applicant_whose_own_link_was_slow_offers_itself_at_once_under_a_new_map() {
+    let delay_ms = |number, now_ms| if now_ms < 3000 || number > 2 { 280 } else { 0 };
+    let at_ms = applies_at_ms(&[1, 2, 3, 4], Standing::Reserve, 3000, delay_ms);
+    assert!(at_ms.is_some_and(|at_ms| at_ms < 3500), "{at_ms:?}");
 }
 
 #[test]
@@ -245,6 +274,17 @@ fn slow_members_that_share_a_machine_count_as_one_against_the_prompt_ones() {
     // Most machines are slow, or three with most of the nodes, as in a cluster that is busy.
     assert_eq!(kept(&[3, 4, 5, 6]), None);
     assert_eq!(kept(&[3, 4, 900, 901, 902]), None);
+}
+
+#[test]
+fn two_machines_that_still_have_a_prompt_node_each_have_not_failed() {
+    let members: Vec<_> = [ME].into_iter().chain(1000..1004).chain(1100..1104).collect();
+    let claim = first_claim(&members, &[], |number, _, reply| {
+        if ![ME, 1000, 1100].contains(&number) {
+            (reply.after_ms, reply.condition.is_slow) = (280, true);
+        }
+    });
+    assert!(claim.is_none(), "{claim:?}");
 }
 
 #[test]

@@ -4,7 +4,7 @@
 //! batch. A batch never waits for a lock. An update that misses one is refused if its condition is
 //! already false, and otherwise tries again, and after a few losses goes to the combiner.
 
-use super::hot::{FEW_LOCKS, SLOW_TRIP};
+use super::hot::{SLOW_TRIP, SMALL_BATCH_MAX};
 use super::request::Request;
 use super::{PREFETCH_AHEAD, Pending, Queues};
 use crate::activity::Testimony;
@@ -324,7 +324,7 @@ impl Batch {
     }
 
     fn is_short_of_time(&self, now: Time) -> bool {
-        self.wanted.len() <= FEW_LOCKS && now > self.started + SLOW_TRIP
+        self.wanted.len() <= SMALL_BATCH_MAX && now > self.started + SLOW_TRIP
     }
 
     /// Decides an update if it can, and returns whether it should go to the combiner.

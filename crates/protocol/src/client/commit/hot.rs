@@ -1,6 +1,5 @@
-//! The records that a writer has lately found in the combiner's hands, or all, once it has missed a lock on a slow trip.
-//!
-//! Their updates are forwarded without a CAS. It is only a hint: the combiner can run any update.
+//! The records whose updates a writer forwards without a CAS: those that it has lately found in the combiner's
+//! hands, or all, once it has missed a lock on a slow trip. It is only a hint: the combiner can run any update.
 
 use crate::table::Place;
 use crate::update::Step;
@@ -13,7 +12,7 @@ const HINTS_MAX: usize = 4096;
 /// Beside a slow node there is no time for further tries. Large batches make them all the same, since under
 /// a backlog all trips are this slow, and the combiner would be flooded.
 pub const SLOW_TRIP: Duration = Duration::from_millis(75);
-pub const FEW_LOCKS: usize = 64;
+pub const SMALL_BATCH_MAX: usize = 64;
 /// Long enough to outlast a change of map, after which every update under way starts again.
 const SLOW_TRIP_MEMORY: Duration = Duration::from_secs(3);
 
@@ -38,7 +37,7 @@ impl HotRecords {
 
     /// Whether a writer with so many updates outside its batches should try no lock for the small ones.
     pub fn are_all(&self, now: Time, updates: usize) -> bool {
-        now < self.all_until && updates <= FEW_LOCKS
+        now < self.all_until && updates <= SMALL_BATCH_MAX
     }
 
     pub fn expire(&mut self, now: Time) {

@@ -23,7 +23,7 @@ use crate::{HashMap, Time};
 use batch::{Batch, Stage};
 use farline_fabric::rules::Rule;
 use farline_fabric::{Fault, Outbox, prefetch_all};
-use hot::{FEW_LOCKS, HotRecords};
+use hot::{HotRecords, SMALL_BATCH_MAX};
 use receipt::Receipts;
 use request::Request;
 use spare::SpareSteps;
@@ -100,7 +100,7 @@ struct Queues {
 }
 
 impl Queues {
-    fn len(&self) -> usize {
+    fn updates(&self) -> usize {
         self.waiting.len() + self.overflow.len() + self.forwarded.len()
     }
 
@@ -180,12 +180,12 @@ impl Writer {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.queues.len() == 0 && self.batches.is_empty()
+        self.queues.updates() == 0 && self.batches.is_empty()
     }
 
     /// How many updates have been submitted and not reported.
     pub fn updates(&self) -> usize {
-        self.queues.len() + self.batches.iter().map(Batch::updates).sum::<usize>()
+        self.queues.updates() + self.batches.iter().map(Batch::updates).sum::<usize>()
     }
 
     pub fn steps_begun(&mut self) -> impl Iterator<Item = CommitStep> {
@@ -370,10 +370,10 @@ impl Writer {
             queues.pack(shared, &mut batch.parcel, pending);
         }
         queues.hot.expire(shared.now);
-        let all_are_hot = queues.hot.are_all(shared.now, queues.len());
+        let all_are_hot = queues.hot.are_all(shared.now, queues.updates());
         while let Some(pending) = queues.waiting.pop_front_if(|next| room.take(next.steps.len())) {
             queues.waiting.get(PREFETCH_AHEAD).into_iter().for_each(|later| prefetch_all(&later.steps));
-            let is_for_combiner = if all_are_hot && pending.steps.len() <= FEW_LOCKS {
+            let is_for_combiner = if all_are_hot && pending.steps.len() <= SMALL_BATCH_MAX {
                 pending.steps.iter().any(Step::needs_lock)
             } else {
                 queues.hot.are_locked_by(&pending.steps) && !is_a_race(&pending.steps)

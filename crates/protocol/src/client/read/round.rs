@@ -31,8 +31,7 @@ const WAY_BACK_MAX: Duration = Duration::from_millis(2500);
 /// Or sooner, if a read has waited this long in all, as it may have behind a stalled link.
 const WAIT_MAX: Duration = Duration::from_millis(3800);
 const UNTIMED_TRIPS: u32 = 6;
-/// A member that answers in a stalled trip may be gone again before the slowest has answered. So what it must
-/// surely be asked next, it is asked at once, until the trip has so many parts.
+/// A hurried trip grows with every answer, up to so many requests.
 const HURRIED_PARTS_MAX: usize = 1024;
 /// All the light rounds together may have as many records as the others.
 const ABANDONED_RECORDS_MAX: usize = ROUND_RECORDS * ROUNDS_IN_FLIGHT / ALL_ROUNDS_IN_FLIGHT;
@@ -304,6 +303,11 @@ impl Round {
                 self.next_try = shared.now + PAUSE_AFTER_FAULT;
                 return self.failed.push(index);
             }
+            // The node has sealed, and the next epoch keeps no older versions. There is no use in waiting for it.
+            Err(Fault::KeyRejected) if is_back && self.at.is_some() => {
+                self.end = Some(Progress::TooOld);
+                return;
+            }
             Err(_) => {
                 self.end = Some(Progress::Broken);
                 return;
@@ -347,8 +351,8 @@ impl Round {
         }
     }
 
-    /// Only the first trip to the latest state does, and only for a few laps, so that a long way back is still
-    /// timed trip by trip.
+    /// A member that answers in a stalled trip may be gone again before the slowest has answered, so it is asked
+    /// on at once. Only in the first trip to the latest state, and for a few laps, so that a long way back is timed.
     fn should_hurry(&self, now: Time) -> bool {
         self.trips == 0
             && self.laps < UNTIMED_TRIPS
@@ -391,7 +395,7 @@ impl Round {
             self.end = Some(Progress::Complete(snapshot));
             return;
         }
-        self.trips += 1;
+        self.trips += std::mem::take(&mut self.laps).max(1);
         let trips_are_long = shared.now >= self.started + LONG_TRIP * self.trips;
         self.begin_trip(shared);
         self.follow_up(map);

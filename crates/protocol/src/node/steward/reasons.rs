@@ -63,7 +63,7 @@ fn turns_before(rank: usize) -> Duration {
 /// Whether a map that takes no updates may be short of memory, and not only of machines.
 fn lacks_room(map: &Map) -> bool {
     let machines = machines(&map.members);
-    machines >= COPIES || map.shard_ids().any(|shard| map.replicas(shard).len() < machines)
+    map.shard_ids().any(|shard| map.replicas(shard).len() < machines)
 }
 
 fn rank_among(members: &[Member], me: NodeId) -> Option<usize> {

@@ -26,6 +26,8 @@ const PROBE_SPACING: Duration = Duration::from_micros(1600);
 pub const SILENCE_LIMIT: Duration = Duration::from_millis(1500);
 /// Or when its links have been refused for so long, which takes a dead process and not a slow one.
 const REFUSAL_LIMIT: Duration = Duration::from_millis(250);
+/// So much of a silence outlasts a change of map.
+const CARRIED_SILENCE_MAX: Duration = Duration::from_secs(1);
 /// A probe that takes longer adds all its time to a member's lag, and other time wears the lag off. A
 /// contended update takes some twenty such trips, and must fit in the promise together with a failover.
 const BRISK: Duration = Duration::from_millis(100);
@@ -118,7 +120,11 @@ impl Watch {
         let carried = |id| {
             let Watched { lag, unheard, crawling_until, .. } = old?.members[old?.map.index_of(id)?.index()];
             // The claimant has just heard from it, so it gets another chance.
-            let (lag, unheard) = (lag.min(LAG_LIMIT - PROMPT), unheard.min(SILENCE_LIMIT * 2 / 3));
+            let (lag, unheard) = (lag.min(LAG_LIMIT - PROMPT), unheard.min(CARRIED_SILENCE_MAX));
+            if !includes_me(&old?.map) {
+                // An applicant's lag may have been its own, and a short silence only a probe on its way.
+                return (unheard == CARRIED_SILENCE_MAX).then(|| Watched { unheard, ..Watched::default() });
+            }
             Some(Watched {
                 lag,
                 unheard,

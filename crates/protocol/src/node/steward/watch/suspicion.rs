@@ -77,11 +77,12 @@ impl Rest {
     }
 }
 
-/// Two machines may fail, however many nodes they have. Beyond that, machines only settle a near tie: in a busy
-/// cluster with many nodes on each, one prompt node a machine would otherwise drop all the rest.
+/// Two whole machines may fail, however many nodes they have. Beyond that, machines only settle a near tie:
+/// in a busy cluster with many nodes on each, one prompt node a machine would otherwise drop all the rest.
 fn outweigh(prompt: &[&Member], late: &[&Member]) -> bool {
     let (ours, theirs) = (machines(prompt.iter().copied()), machines(late.iter().copied()));
-    theirs < COPIES || prompt.len() + usize::from(ours >= theirs) >= late.len()
+    let are_apart = machines(prompt.iter().chain(late).copied()) == ours + theirs;
+    (theirs < COPIES && are_apart) || prompt.len() + usize::from(ours >= theirs) >= late.len()
 }
 
 impl Watch {
