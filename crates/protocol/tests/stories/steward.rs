@@ -157,11 +157,12 @@ fn one_of_two_machines_is_not_given_up_for_applicants_that_miss_the_members_of_a
     assert!(regroups(EPOCH) && !regroups(Epoch(0)));
 }
 
-/// When a node outside the map first tells member 1 of this standing, if the map changes at `change_ms`.
-/// `delay_ms` is how long a member takes over a probe sent at that millisecond.
+/// When a node outside the map first tells member 1 of this standing, at `from_ms` or later, if the map changes
+/// at `change_ms`. `delay_ms` is how long a member takes over a probe sent at that millisecond.
 fn applies_at_ms(
     members: &[u16],
     standing: Standing,
+    from_ms: u64,
     change_ms: u64,
     delay_ms: impl Fn(u16, u64) -> u64,
 ) -> Option<u64> {
@@ -189,14 +190,19 @@ fn applies_at_ms(
                 node.register_holds(Some(registered.clone()));
             }
         }
-        applies && now_ms >= change_ms
+        applies && now_ms >= from_ms
     })
 }
 
 #[test]
 fn a_new_map_does_not_make_an_applicant_wait_all_over_for_a_member_that_it_cannot_reach() {
-    let at_ms =
-        applies_at_ms(&[1, 2], Standing::ReachesSome, 1400, |number, _| if number == 2 { END_MS } else { 0 });
+    let at_ms = applies_at_ms(
+        &[1, 2],
+        Standing::ReachesSome,
+        0,
+        1400,
+        |number, _| if number == 2 { END_MS } else { 0 },
+    );
     // It sees the map by 1,600 ms. Of the 1,500 of silence, 1,000 carry over, and it probes every 100.
     assert!(at_ms.is_some_and(|at_ms| (1900..=2250).contains(&at_ms)), "{at_ms:?}");
 }
@@ -204,13 +210,13 @@ fn a_new_map_does_not_make_an_applicant_wait_all_over_for_a_member_that_it_canno
 #[test]
 fn a_new_map_does_not_make_an_applicant_accuse_a_member_that_answers_every_probe() {
     let delay_ms = |number, _| if number == 2 { 900 } else { 0 };
-    assert_eq!(applies_at_ms(&[1, 2], Standing::ReachesSome, 3400, delay_ms), None);
+    assert_eq!(applies_at_ms(&[1, 2], Standing::ReachesSome, 0, 3400, delay_ms), None);
 }
 
 #[test]
 fn an_applicant_whose_own_link_was_slow_offers_itself_at_once_under_a_new_map() {
     let delay_ms = |number, now_ms| if now_ms < 3000 || number > 2 { 280 } else { 0 };
-    let at_ms = applies_at_ms(&[1, 2, 3, 4], Standing::Reserve, 3000, delay_ms);
+    let at_ms = applies_at_ms(&[1, 2, 3, 4], Standing::Reserve, 3000, 3000, delay_ms);
     assert!(at_ms.is_some_and(|at_ms| at_ms < 3500), "{at_ms:?}");
 }
 
