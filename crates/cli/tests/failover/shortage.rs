@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use farline::{Completion, Error};
+use farline::{Client, Completion, Error, Schema, Table, Type};
 use farline_node::local::{Plan, Site};
 use farline_protocol::ids::ShardId;
+use farline_protocol::map::Map;
 use rustix::process::Pid;
 
 use crate::common::{PATIENCE, cluster_with, complete, connect, fail, map, wait_until};
@@ -29,6 +30,59 @@ fn on_two_machines_reads_go_on_and_updates_wait_for_a_third() {
     numbers.add_one(&mut client).unwrap();
     wait_until_whole(cluster.name(), 3);
     assert_eq!(numbers.read(&mut client).unwrap(), 2);
+}
+
+#[test]
+fn when_memory_is_short_of_three_copies_dropping_a_table_lets_updates_go_on() {
+    let plan = Plan { nodes: 4, memory_bytes: Some(16 << 20), ..Plan::default() };
+    let (_turn, cluster) = (share_processors(), cluster_with(plan));
+    let mut client = connect(&cluster);
+    // Its 18 MiB fit while a node has three shards in four, and not once it needs them all.
+    let (numbers, ballast) = (Numbers::create(&mut client), create_ballast(&mut client, 300_000));
+    let short = lose_a_node(cluster.name());
+    assert!(short.members.len() == 3 && !short.takes_updates(), "{short:?}");
+    assert_updates_wait(&mut client, &numbers);
+
+    client.drop_table(&ballast).unwrap();
+    numbers.add_one(&mut client).unwrap();
+    wait_until_whole(cluster.name(), 3);
+    assert_eq!(numbers.read(&mut client).unwrap(), 2);
+}
+
+#[test]
+fn when_only_machines_are_short_dropping_a_table_does_not_change_the_map() {
+    let (_turn, cluster) = (share_processors(), cluster_with(Plan { nodes: 3, ..Plan::default() }));
+    let mut client = connect(&cluster);
+    let (numbers, ballast) = (Numbers::create(&mut client), create_ballast(&mut client, 1));
+    let short = lose_a_node(cluster.name());
+    client.drop_table(&ballast).unwrap();
+    assert_updates_wait(&mut client, &numbers);
+    assert_eq!(map(cluster.name()).epoch, short.epoch);
+}
+
+fn create_ballast(client: &mut Client, records: u64) -> Table {
+    client.create_table("ballast", &Schema::new().plain("weight", Type::U64), records).unwrap()
+}
+
+/// Returns the last map that the loss brings about, so that any later one has another reason.
+fn lose_a_node(cluster: &str) -> Map {
+    let before = map(cluster);
+    kill(&pids(&before)[..1]);
+    wait_until("the others have copied what they can", || {
+        let after = map(cluster);
+        after.members.len() < before.members.len() && !after.is_rebuilding()
+    });
+    map(cluster)
+}
+
+#[track_caller]
+fn assert_updates_wait(client: &mut Client, numbers: &Numbers) {
+    // A read first, so that the client has the map before its time is cut short.
+    assert_eq!(numbers.read(client).unwrap(), 1);
+    client.set_timeout(Duration::from_secs(2));
+    let error = numbers.add_one(client).unwrap_err();
+    assert!(matches!(&error, Error::TimedOut(reason) if reason.contains("with room")), "{error:?}");
+    client.set_timeout(PATIENCE);
 }
 
 #[test]
