@@ -323,6 +323,24 @@ fn a_read_that_loses_its_link_on_the_way_back_goes_on_from_there() {
 }
 
 #[test]
+fn a_round_gets_through_though_one_of_its_links_is_reset_whenever_it_is_sent_whole() {
+    let mut client = Client::connect(map(1, &[1, 2, 3], 3));
+    client.session.read(TOKEN, Time::MAX, &[SHAPE.place(0)], None);
+    for _ in 0..100 {
+        client.now += Time::from_millis(1);
+        client.session.drive(client.now, &mut client.outbox);
+        let requests = client.outbox.frames().filter(|(header, _)| header.kind != Header::CALL);
+        for (position, (header, body)) in requests.enumerate() {
+            let words: Vec<_> = verbs::parse(body).flatten().flat_map(answer_verb).collect();
+            let answer = if position == 2 { Err(Fault::Broken("reset".into())) } else { Ok(&words[..]) };
+            client.session.answer(Tag(header.tag), answer);
+        }
+        client.outbox.clear();
+    }
+    assert!(matches!(client.session.next_done(), Some(Done::Read(_, Ok(_)))));
+}
+
+#[test]
 fn a_read_that_needs_an_older_version_does_not_wait_for_the_epoch_that_will_have_none() {
     for needs_older_version in [true, false] {
         let mut client = Client::connect(map(1, &[1, 2, 3], 3));

@@ -298,8 +298,7 @@ impl Round {
         let is_back = self.fetches[index] == Some(Fetch::Back);
         let mut words = match words {
             Ok(words) => words,
-            // Starting again at every reset, a long way back might never end.
-            Err(Fault::Broken(_)) if is_back && !self.reads.is_empty() => {
+            Err(Fault::Broken(_)) if self.is_worth_repeating(index, shared.now) => {
                 self.next_try = shared.now + PAUSE_AFTER_FAULT;
                 return self.failed.push(index);
             }
@@ -349,6 +348,13 @@ impl Round {
                 });
             }
         }
+    }
+
+    /// If it started again at every reset, a long way back or a round of many requests might never end. But once
+    /// its other answers are old, a newer state is quicker to read than the way back to theirs.
+    fn is_worth_repeating(&self, request: usize, now: Time) -> bool {
+        let has_fresh_company = self.fetches.len() > 1 && now < self.started + STALLED_TRIP;
+        !self.reads.is_empty() && (self.fetches[request] == Some(Fetch::Back) || has_fresh_company)
     }
 
     /// A member that answers in a stalled trip may be gone again before the slowest has answered, so it is asked
