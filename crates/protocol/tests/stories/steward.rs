@@ -221,6 +221,37 @@ fn an_applicant_whose_own_link_was_slow_offers_itself_at_once_under_a_new_map() 
 }
 
 #[test]
+fn a_node_that_has_missed_the_register_lets_it_settle_before_it_joins_unless_updates_wait() {
+    let ready_at_ms = |members: &[u16], outage_ms: Range<u64>| {
+        let opened = Some(Map::clone(&map(EPOCH.0, members, members.len() as u8)));
+        let registered = Registered { claimed: EPOCH, opened, ..Registered::default() };
+        let (mut node, mut outbox) =
+            (Node::new(member(ME), Settings::default(), Memory::default()), Outbox::default());
+        let ready = (0..END_MS).find(|now_ms| {
+            node.drive(Time::from_millis(*now_ms), &mut outbox).expect("the node goes on");
+            let mut is_ready = false;
+            for (header, body) in outbox.frames() {
+                let Ok(Question::Probe { applicant }) = message::decode(body) else { continue };
+                is_ready |= applicant.is_some_and(|applicant| applicant.standing == Standing::ReachesAll);
+                let condition = well(outbox.address(Peer(header.peer)).port(), EPOCH);
+                node.answer(Tag(header.tag), Ok(&message::encode(&Answer::Alive(condition))));
+            }
+            outbox.clear();
+            while let Some(effect) = node.next_effect() {
+                if let Effect::ReadRegister = effect {
+                    node.register_holds((!outage_ms.contains(now_ms)).then(|| registered.clone()));
+                }
+            }
+            is_ready
+        });
+        ready.expect("it applies")
+    };
+    // It looks at the register every 200 ms, and probes every 100.
+    assert!((5000..5350).contains(&ready_at_ms(&[1, 2, 3], 0..1000)));
+    assert!(ready_at_ms(&[1, 2], 0..1000) < 1350 && ready_at_ms(&[1, 2, 3], 0..0) < 500);
+}
+
+#[test]
 fn a_node_that_finds_two_others_slow_stays_and_one_that_cannot_reach_them_goes() {
     for (laggards, kept) in [(&[2, 3][..], &[ME, 1, 4][..]), (&[], &[ME, 2, 3, 4])] {
         let claim = first_claim(&[ME, 1, 2, 3, 4], &[], |number, _, reply| {

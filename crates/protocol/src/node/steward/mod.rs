@@ -34,6 +34,9 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(200);
 const UNPACED_MAX: usize = 32;
 /// A node applies to be a member once all have answered it promptly for this long.
 const PROBATION: Duration = Duration::from_millis(300);
+/// And, if it can wait, once the register has been answering it for this long. A machine that comes back from a cut
+/// may bring a member of etcd that deposes the leader, and members that have sealed for it would wait out the elections.
+const REGISTER_PROBATION: Duration = Duration::from_secs(4);
 /// A node that is dropped again within this time serves a longer probation.
 const DROP_MEMORY: Duration = Duration::from_secs(30);
 /// A drained node may have opened the map that lets it go, and stays until the news has left.
@@ -72,6 +75,8 @@ pub struct Steward {
     asking: bool,
     next_look: Time,
     next_swap: Time,
+    /// When the register will have served its probation: never, while it keeps failing.
+    register_trusted_at: Time,
     /// The members of the last opened map that this node knows of.
     watch: Option<Watch>,
     applicants: BTreeMap<NodeId, (Applicant, Time)>,
@@ -235,8 +240,12 @@ impl Steward {
             self.applicants.values().map(|(applicant, _)| &applicant.member),
         );
         // One that keeps being dropped stays out for longer each time, unless updates wait for it.
-        let doublings = if watch.map.takes_updates() { self.earlier_drops.min(4) } else { 0 };
-        watch.drive(shared, outbox, PROBATION * (1 << doublings));
+        let probation = if watch.map.takes_updates() {
+            (shared.now >= self.register_trusted_at).then(|| PROBATION * (1 << self.earlier_drops.min(4)))
+        } else {
+            Some(PROBATION)
+        };
+        watch.drive(shared, outbox, probation);
         if watch.map.index_of(shared.me.id).is_none() {
             self.obstacle = watch.survivors().err();
             self.look(shared, LOOK_INTERVAL);
@@ -284,9 +293,10 @@ impl Steward {
     ) -> io::Result<()> {
         let intent = self.intent.take();
         let Some(registered) = registered else {
-            self.next_swap = shared.now + 4 * TICK;
+            (self.next_swap, self.register_trusted_at) = (shared.now + 4 * TICK, Time::MAX);
             return Ok(());
         };
+        self.register_trusted_at = self.register_trusted_at.min(shared.now + REGISTER_PROBATION);
         if registered.claimed != self.known.claimed {
             self.claim_seen_at = shared.now;
         }

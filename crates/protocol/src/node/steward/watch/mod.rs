@@ -168,7 +168,8 @@ impl Watch {
     }
 
     /// Sends the probes that are due. With them, a node that is no member applies to be one.
-    pub fn drive(&mut self, shared: &mut Shared, outbox: &mut Outbox, probation: Duration) {
+    /// With no `probation`, it cannot pass one yet.
+    pub fn drive(&mut self, shared: &mut Shared, outbox: &mut Outbox, probation: Option<Duration>) {
         let is_member = self.map.index_of(shared.me.id).is_some();
         // Slowness on either side keeps a node out, unless updates are waiting for it.
         let is_choosy = is_member || self.map.takes_updates();
@@ -189,10 +190,11 @@ impl Watch {
 
     /// An applicant reaches all once they have been answering it for `probation`, or once they have answered,
     /// if updates are waiting and it is not slow. So the quick ones come first.
-    fn standing(&self, now: Time, is_choosy: bool, probation: Duration) -> Option<Standing> {
+    fn standing(&self, now: Time, is_choosy: bool, probation: Option<Duration>) -> Option<Standing> {
         let is_quick = now >= self.slow_until;
         let is_spared_probation = !is_choosy && is_quick;
-        if self.all_well_since.is_some_and(|since| is_spared_probation || now >= since + probation) {
+        let has_passed = |since| probation.is_some_and(|probation| now >= since + probation);
+        if self.all_well_since.is_some_and(|since| is_spared_probation || has_passed(since)) {
             Some(Standing::ReachesAll)
         } else if is_choosy {
             is_quick.then_some(Standing::Reserve)
