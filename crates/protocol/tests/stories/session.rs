@@ -341,6 +341,15 @@ fn a_round_gets_through_though_one_of_its_links_is_reset_whenever_it_is_sent_who
 }
 
 #[test]
+fn a_member_whose_link_keeps_breaking_is_not_asked_at_full_pace() {
+    let mut client = Client::connect(map(1, &[1, 2, 3], 3));
+    client.session.read(TOKEN, Time::MAX, &[SHAPE.place(0)], None);
+    let requests = client.pauses_between_failures_ms(2000).len();
+    // Each of the three members is asked less than 100 times a second.
+    assert!(requests < 3 * 200, "{requests}");
+}
+
+#[test]
 fn a_read_that_needs_an_older_version_does_not_wait_for_the_epoch_that_will_have_none() {
     for needs_older_version in [true, false] {
         let mut client = Client::connect(map(1, &[1, 2, 3], 3));

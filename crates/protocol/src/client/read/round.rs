@@ -299,7 +299,9 @@ impl Round {
         let mut words = match words {
             Ok(words) => words,
             Err(Fault::Broken(_)) if self.is_worth_repeating(index, shared.now) => {
-                self.next_try = shared.now + PAUSE_AFTER_FAULT;
+                // A node that is down fails every repeat at once, so they thin out as the round ages.
+                let pause = if is_back { Duration::ZERO } else { (shared.now - self.started) / 2 };
+                self.next_try = shared.now + pause.max(PAUSE_AFTER_FAULT);
                 return self.failed.push(index);
             }
             // The node has sealed, and the next epoch keeps no older versions. There is no use in waiting for it.
