@@ -120,6 +120,17 @@ A running client that had lost its nodes made the same call inside its poll; bot
 What remains is etcd's own election, which takes 1 to 2 s by default and runs while the nodes are still being suspected. A split
 vote adds as much again.
 
+## A machine that comes back brings elections
+
+The witness, on ten machines of one core each in network namespaces, saw a healthy cluster stall for **5.2 s** just after a cut had *healed*.
+The machine that came back had a member of etcd 3.4, which had kept raising its term, and now deposed two leaders in turn. Its node applied at the same moment.
+The claim went through, all sealed, and 25 ms later there was no leader to record the map. We had taken that window for too short to matter, but the two events have one cause.
+Three heals in that run left etcd without a leader for 2 to 5 s. In the other two a claim failed harmlessly, before anybody had sealed.
+
+A sealed member cannot go back, since nobody knows whether the map was recorded. So a node that has missed the register now waits until it has been answered for 4 s,
+unless updates need it. The operator's guide and the Slurm script also turn on etcd's `--pre-vote`, which prevents those elections. The tests do not.
+If etcd fails for another reason in the middle of a change, the cluster still waits for it.
+
 ## A node that is left out keeps its clients
 
 Clients went direct as soon as their machine's node left the map. But such a node has usually only stalled, and on 64 machines

@@ -129,10 +129,19 @@ That gave 275, 40 and 6 in 120,000 new seeds, where the rates before would give 
 A reviewer measured what forwarding costs with real processes, in single runs: nothing under overload, and 9% for 16 writers with a pause of 120 ms every 2.6 s.
 
 **Weighing by machines alone was a bug** (75afeb5), and no sweep saw it. With three machines of four busy nodes each, one prompt node a machine dropped the other nine,
-and updates stalled for 5.8 s. Machines now only settle a near tie, unless the late nodes are on two at most. The same review found that a huge update could be forwarded untried.
+and updates stalled for 5.8 s. Machines now only settle a near tie, unless the late nodes have one or two to themselves. The same review found that a huge update could be forwarded untried.
 
 **A near miss hid a real failure.** Seed 19066683 waited 4.8 s, and then only because its partition healed. Two applicants needed 1.5 s to find that they could not
 reach a member, and a needless change of map made them start again. They now keep what they have seen, and that change is not made: 2.45 s in the same run.
+At first they kept lag and short silences too, and a reviewer had one accuse a member that answered every probe. Only a silence of 1 s is kept now. An applicant
+that was itself cut off may still accuse 500 ms after a new map.
+
+| seed | what happened | fix | then, in the same run |
+| --- | --- | --- | --: |
+| 2102478531 | A read was 2.7 s into a way back when a node sealed. It waited 2 s more for a map, which keeps no older versions. | It fails at the seal. | 3.0 s |
+| 3302001212 | A near miss of 4.8 s, which ended only with its fault. While links kept being reset, a round of 22 requests never got through whole. | A fresh round repeats only the broken request. | 0.3 s |
+
+After two such near misses, we made three faults in four last 7 to 12 s, in a scratch build. 77,000 seeds then had no stall over 4.5 s.
 
 Two reviewers expected the duel of claimants to come back if the member between them is very slow. We never saw that, but from the fourth claim the grace now covers both steps.
 
