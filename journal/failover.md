@@ -128,7 +128,7 @@ The claim went through, all sealed, and 25 ms later there was no leader to recor
 Three heals in that run left etcd without a leader for 2 to 5 s. In the other two a claim failed harmlessly, before anybody had sealed.
 
 A sealed member cannot go back, since nobody knows whether the map was recorded. So a node that has missed the register now waits until it has been answered for 4 s,
-unless updates need it. The operator's guide and the Slurm script also turn on etcd's `--pre-vote`, which prevents those elections. The tests do not.
+unless updates need it. A reviewer showed that one which kept missing it would never join, so it waits 10 s at most. The operator's guide and the Slurm script also turn on etcd's `--pre-vote`, which prevents those elections. The tests do not.
 If etcd fails for another reason in the middle of a change, the cluster still waits for it.
 
 ## A node that is left out keeps its clients

@@ -344,9 +344,15 @@ fn a_round_gets_through_though_one_of_its_links_is_reset_whenever_it_is_sent_who
 fn a_member_whose_link_keeps_breaking_is_not_asked_at_full_pace() {
     let mut client = Client::connect(map(1, &[1, 2, 3], 3));
     client.session.read(TOKEN, Time::MAX, &[SHAPE.place(0)], None);
-    let requests = client.pauses_between_failures_ms(2000).len();
-    // Each of the three members is asked less than 100 times a second.
-    assert!(requests < 3 * 200, "{requests}");
+    let mut requests = 0;
+    for _ in 0..2000 {
+        client.now += Time::from_millis(1);
+        client.session.drive(client.now, &mut client.outbox);
+        requests += client.outbox.frames().filter(|(header, _)| header.kind != Header::CALL).count();
+        client.lose_links_after(Time::ZERO);
+    }
+    // Each of the three members is asked again, but less than 100 times a second.
+    assert!((3 * 20..3 * 200).contains(&requests), "{requests}");
 }
 
 #[test]

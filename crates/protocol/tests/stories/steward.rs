@@ -220,35 +220,48 @@ fn an_applicant_whose_own_link_was_slow_offers_itself_at_once_under_a_new_map() 
     assert!(at_ms.is_some_and(|at_ms| at_ms < 3500), "{at_ms:?}");
 }
 
+/// When a node that is none of the `members` first says that it has passed its probation.
+fn ready_at_ms(members: &[u16], fails: impl Fn(u64) -> bool) -> Option<u64> {
+    let opened = Some(Map::clone(&map(EPOCH.0, members, members.len() as u8)));
+    let registered = Registered { claimed: EPOCH, opened, ..Registered::default() };
+    let (mut node, mut outbox) =
+        (Node::new(member(ME), Settings::default(), Memory::default()), Outbox::default());
+    (0..60_000).find(|now_ms| {
+        node.drive(Time::from_millis(*now_ms), &mut outbox).expect("the node goes on");
+        let mut is_ready = false;
+        for (header, body) in outbox.frames() {
+            let Ok(Question::Probe { applicant }) = message::decode(body) else { continue };
+            is_ready |= applicant.is_some_and(|applicant| applicant.standing == Standing::ReachesAll);
+            let condition = well(outbox.address(Peer(header.peer)).port(), EPOCH);
+            node.answer(Tag(header.tag), Ok(&message::encode(&Answer::Alive(condition))));
+        }
+        outbox.clear();
+        while let Some(effect) = node.next_effect() {
+            if let Effect::ReadRegister = effect {
+                node.register_holds((!fails(*now_ms)).then(|| registered.clone()));
+            }
+        }
+        is_ready
+    })
+}
+
 #[test]
 fn a_node_that_has_missed_the_register_lets_it_settle_before_it_joins_unless_updates_wait() {
     let ready_at_ms = |members: &[u16], outage_ms: Range<u64>| {
-        let opened = Some(Map::clone(&map(EPOCH.0, members, members.len() as u8)));
-        let registered = Registered { claimed: EPOCH, opened, ..Registered::default() };
-        let (mut node, mut outbox) =
-            (Node::new(member(ME), Settings::default(), Memory::default()), Outbox::default());
-        let ready = (0..END_MS).find(|now_ms| {
-            node.drive(Time::from_millis(*now_ms), &mut outbox).expect("the node goes on");
-            let mut is_ready = false;
-            for (header, body) in outbox.frames() {
-                let Ok(Question::Probe { applicant }) = message::decode(body) else { continue };
-                is_ready |= applicant.is_some_and(|applicant| applicant.standing == Standing::ReachesAll);
-                let condition = well(outbox.address(Peer(header.peer)).port(), EPOCH);
-                node.answer(Tag(header.tag), Ok(&message::encode(&Answer::Alive(condition))));
-            }
-            outbox.clear();
-            while let Some(effect) = node.next_effect() {
-                if let Effect::ReadRegister = effect {
-                    node.register_holds((!outage_ms.contains(now_ms)).then(|| registered.clone()));
-                }
-            }
-            is_ready
-        });
-        ready.expect("it applies")
+        ready_at_ms(members, |now_ms| outage_ms.contains(&now_ms)).expect("it applies")
     };
     // It looks at the register every 200 ms, and probes every 100.
     assert!((5000..5350).contains(&ready_at_ms(&[1, 2, 3], 0..1000)));
     assert!(ready_at_ms(&[1, 2], 0..1000) < 1350 && ready_at_ms(&[1, 2, 3], 0..0) < 500);
+}
+
+#[test]
+fn a_node_that_keeps_missing_the_register_joins_in_the_end() {
+    let out_of_reach = ready_at_ms(&[1, 2, 3], |now_ms| now_ms >= 100);
+    let now_and_then = ready_at_ms(&[1, 2, 3], |now_ms| now_ms % 3000 / 200 == 1);
+    let are_in_time =
+        [out_of_reach, now_and_then].iter().flatten().filter(|at_ms| **at_ms < 10_500).count() == 2;
+    assert!(are_in_time, "{out_of_reach:?} {now_and_then:?}");
 }
 
 #[test]

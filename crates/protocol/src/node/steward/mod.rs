@@ -37,6 +37,8 @@ const PROBATION: Duration = Duration::from_millis(300);
 /// And, if it can wait, once the register has been answering it for this long. A machine that comes back from a cut
 /// may bring a member of etcd that deposes the leader, and members that have sealed for it would wait out the elections.
 const REGISTER_PROBATION: Duration = Duration::from_secs(4);
+/// It waits no longer than this once it hears every member. It can join without the register, which may never answer it.
+const REGISTER_WAIT_MAX: Duration = Duration::from_secs(10);
 /// A node that is dropped again within this time serves a longer probation.
 const DROP_MEMORY: Duration = Duration::from_secs(30);
 /// A drained node may have opened the map that lets it go, and stays until the news has left.
@@ -77,6 +79,8 @@ pub struct Steward {
     next_swap: Time,
     /// When the register will have served its probation: never, while it keeps failing.
     register_trusted_at: Time,
+    /// Since when this node has been left out, and has been hearing every member.
+    waiting_since: Option<Time>,
     /// The members of the last opened map that this node knows of.
     watch: Option<Watch>,
     applicants: BTreeMap<NodeId, (Applicant, Time)>,
@@ -239,9 +243,13 @@ impl Steward {
             shared.me.id,
             self.applicants.values().map(|(applicant, _)| &applicant.member),
         );
+        let is_waiting = watch.map.index_of(shared.me.id).is_none() && watch.suspects().next().is_none();
+        self.waiting_since = is_waiting.then(|| self.waiting_since.unwrap_or(shared.now));
+        let has_waited = shared.now >= self.register_trusted_at
+            || self.waiting_since.is_some_and(|since| shared.now >= since + REGISTER_WAIT_MAX);
         // One that keeps being dropped stays out for longer each time, unless updates wait for it.
         let probation = if watch.map.takes_updates() {
-            (shared.now >= self.register_trusted_at).then(|| PROBATION * (1 << self.earlier_drops.min(4)))
+            has_waited.then(|| PROBATION * (1 << self.earlier_drops.min(4)))
         } else {
             Some(PROBATION)
         };
