@@ -277,7 +277,7 @@ fn a_node_that_finds_two_others_slow_stays_and_one_that_cannot_reach_them_goes()
 }
 
 #[test]
-fn a_member_that_takes_120_ms_is_drained_unless_it_is_needed_or_being_sent_shards() {
+fn a_member_that_takes_120_ms_is_dropped_unless_it_is_needed_or_being_sent_shards() {
     let is_dropped = |members: &[u16], rebuilt| {
         let slow = |number, _, reply: &mut Reply| {
             if number == 1 {
@@ -288,22 +288,6 @@ fn a_member_that_takes_120_ms_is_drained_unless_it_is_needed_or_being_sent_shard
     };
     assert!(is_dropped(&[ME, 1, 2, 3], true));
     assert!(!is_dropped(&[ME, 1, 2, 3], false) && !is_dropped(&[ME, 1, 2], true));
-}
-
-#[test]
-fn a_member_that_is_only_a_little_slow_keeps_its_copies_until_they_are_held_elsewhere() {
-    let asked = |after_ms, rebuilding| {
-        let slow = |number, _, reply: &mut Reply| {
-            reply.after_ms = if number == 1 { after_ms } else { 0 };
-            reply.condition.rebuilt = rebuilding == 0;
-        };
-        let scene = Scene { rebuilding, ..Scene::default() };
-        claims(&[ME, 1, 2, 3], scene, slow).next().map(|claim| claim.asked)
-    };
-    assert_eq!(asked(200, 0), Some(vec![ME, 1, 2, 3]));
-    // With two whole replicas, even the drain waits for the third.
-    assert_eq!(asked(200, 2), None);
-    assert_eq!(asked(280, 0), Some(vec![ME, 2, 3]));
 }
 
 #[test]

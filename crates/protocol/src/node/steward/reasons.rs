@@ -97,8 +97,6 @@ impl Steward {
         {
             let reason = if members.len() < watch.map.members.len() {
                 "members are unreachable"
-            } else if watch.has_one_to_retire() {
-                "a slow member is to be drained"
             } else {
                 "the last change was left half done"
             };

@@ -54,8 +54,6 @@ struct Watched {
     lag: Duration,
     /// How many probes have been late since it last had no lag.
     late_probes: u32,
-    /// And how many of those have taken so long that it cannot be waited for while its shards are copied.
-    very_late_probes: u32,
     /// For how long no probe has been late.
     on_time: Duration,
     /// Until when it counts as so slow that a change of map with it would take seconds.
@@ -64,14 +62,10 @@ struct Watched {
     condemned_until: Time,
     /// Whether the others are on enough machines to take updates.
     is_surplus: bool,
-    /// Whether the map drains it, but has found nowhere to put its shards.
-    is_stuck: bool,
     /// Whether it lagged before this map gave it any work.
     was_slow: bool,
     condition: Option<Condition>,
     suspected: bool,
-    /// Whether it is too slow to keep, but should leave only once its shards are held elsewhere.
-    is_retiring: bool,
 }
 
 impl Watched {
@@ -124,8 +118,7 @@ impl Watch {
         let includes_me = |map: &Map| map.index_of(shared.me.id).is_some();
         let old = old.filter(|old| includes_me(&old.map) || !includes_me(&map));
         let carried = |id| {
-            let Watched { lag, unheard, crawling_until, very_late_probes, .. } =
-                old?.members[old?.map.index_of(id)?.index()];
+            let Watched { lag, unheard, crawling_until, .. } = old?.members[old?.map.index_of(id)?.index()];
             // The claimant has just heard from it, so it gets another chance.
             let (lag, unheard) = (lag.min(LAG_LIMIT - PROMPT), unheard.min(CARRIED_SILENCE_MAX));
             if !includes_me(&old?.map) {
@@ -136,7 +129,6 @@ impl Watch {
                 lag,
                 unheard,
                 crawling_until,
-                very_late_probes,
                 was_slow: lag >= LAG_LIMIT / 3,
                 ..Watched::default()
             })
@@ -145,11 +137,7 @@ impl Watch {
         let watched = |member: &Member| {
             let others = map.members.iter().filter(|other| other.id != member.id);
             let is_surplus = has_many_machines || machines(others) >= COPIES;
-            Watched {
-                is_surplus,
-                is_stuck: member.draining && !map.is_rebuilding(),
-                ..carried(member.id).unwrap_or_default()
-            }
+            Watched { is_surplus, ..carried(member.id).unwrap_or_default() }
         };
         let members = map.members.iter().map(watched).collect();
         Watch {

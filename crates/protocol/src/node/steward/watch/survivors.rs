@@ -99,14 +99,7 @@ impl Watch {
     }
 
     pub fn is_troubled(&self) -> bool {
-        self.suspects().next().is_some()
-            || self.quarrels().next().is_some()
-            || self.sees_a_change_begun()
-            || self.has_one_to_retire()
-    }
-
-    pub fn has_one_to_retire(&self) -> bool {
-        self.members_that(|watched| watched.is_retiring).any(|member| !member.draining)
+        self.suspects().next().is_some() || self.quarrels().next().is_some() || self.sees_a_change_begun()
     }
 
     pub fn all_rebuilt(&self) -> bool {
@@ -193,15 +186,12 @@ impl Watch {
         quarrelling.max_by_key(|&index| (is_spare(&self.map, kept, index), blame[index]))
     }
 
-    /// A member as it last described itself. One that is retired for slowness drains while its shards are moving.
+    /// A member as it last described itself.
     fn latest(&self, member: MemberIndex) -> Member {
-        let (watched, listed) = (&self.members[member.index()], &self.map.members[member.index()]);
-        let described = watched.condition.as_ref().map_or(listed, |condition| &condition.member);
-        Member {
-            draining: described.draining
-                || (listed.draining && self.map.is_rebuilding())
-                || watched.is_retiring,
-            ..described.clone()
-        }
+        self.members[member.index()]
+            .condition
+            .as_ref()
+            .map_or(&self.map.members[member.index()], |condition| &condition.member)
+            .clone()
     }
 }

@@ -14,8 +14,6 @@ const DROPPED_TOGETHER_MAX: usize = 3;
 const LAG_OF_ONE_SILENCE_MAX: Duration = Duration::from_secs(1);
 /// A member that has been on time for this long has recovered, though its lag takes 4 s to wear off.
 const ON_TIME_TO_RECOVER: Duration = Duration::from_secs(1);
-/// A laggard that has twice taken longer is dropped at once. Others may only be busy, and are drained, which costs no copy.
-const VERY_LATE: Duration = Duration::from_millis(250);
 /// Long enough to make another claim.
 const CONDEMNATION: Duration = Duration::from_millis(500);
 /// With a slow member, updates take up to this long to get over a change of map.
@@ -51,15 +49,7 @@ impl Watched {
             _ => self.lag.saturating_sub(elapsed / 3),
         };
         self.lag = lag.min(LAG_LIMIT + PROMPT);
-        let is_newly_very_late = |(_, waited)| waited > VERY_LATE && waited <= VERY_LATE + elapsed;
-        self.very_late_probes += u32::from(self.probe.is_some_and(is_newly_very_late));
-        if lag.is_zero() {
-            (self.late_probes, self.very_late_probes) = (0, 0);
-        }
-    }
-
-    fn can_be_drained(&self) -> bool {
-        self.is_surplus && !self.is_stuck && self.very_late_probes < 2
+        self.late_probes = if lag.is_zero() { 0 } else { self.late_probes };
     }
 
     fn slows_a_recovery(&self) -> bool {
@@ -78,10 +68,6 @@ struct Rest {
 }
 
 impl Rest {
-    fn cannot_wait_for(self, watched: &Watched) -> bool {
-        self.cannot_keep(watched) && !watched.can_be_drained()
-    }
-
     fn can_replace(self, watched: &Watched) -> bool {
         self.prompt_would_do && watched.admits_slowness()
     }
@@ -121,15 +107,11 @@ impl Watch {
         self.forgive_the_recovered();
         let rest = self.rest(now, applicants);
         let late_go_along = self.late_go_along(rest);
-        // A drain can wait, and would make both the updates and a rebuild start again.
-        let may_retire = now >= self.began + RECOVERY && self.map.short_shards() == 0;
         let mut kept: Vec<_> = self.members.iter().map(|watched| !watched.is_gone()).collect();
         for (index, (watched, member)) in self.members.iter_mut().zip(&self.map.members).enumerate() {
             let goes_along = late_go_along && watched.keeps_being_late() && rest.can_replace(watched);
             // A slow member with the last copy of a shard must stay.
-            watched.is_retiring =
-                may_retire && member.id != me && rest.cannot_keep(watched) && watched.can_be_drained();
-            let is_too_slow = (rest.cannot_wait_for(watched) || goes_along || now < watched.condemned_until)
+            let is_too_slow = (rest.cannot_keep(watched) || goes_along || now < watched.condemned_until)
                 && is_spare(&self.map, &kept, index);
             let suspected = member.id != me && (watched.is_gone() || is_too_slow);
             kept[index] = !suspected;
@@ -186,7 +168,7 @@ impl Watch {
     /// keep being late leave with it.
     fn late_go_along(&self, rest: Rest) -> bool {
         rest.steady_would_do
-            && self.members.iter().any(|watched| rest.cannot_wait_for(watched) && !watched.is_gone())
+            && self.members.iter().any(|watched| rest.cannot_keep(watched) && !watched.is_gone())
     }
 
     /// Whether a member has been slow, so that updates which began again at `restart`, or when this map opened,
