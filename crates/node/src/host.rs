@@ -1,6 +1,7 @@
 //! The node's own thread: it feeds the state machine, and carries out what that asks for.
 
 use crate::crew::Threads;
+use crate::effort::Gauge;
 use crate::keeper::Keeper;
 use crate::machine;
 use crate::metrics::Metrics;
@@ -133,7 +134,11 @@ struct Host {
 impl Host {
     fn serve(mut self) -> anyhow::Result<()> {
         let (origin, mut outbox) = (Instant::now(), Outbox::default());
+        let mut gauge = Gauge::new();
         loop {
+            if let Some(effort) = gauge.next_effort() {
+                self.node.set_effort(effort);
+            }
             self.take_calls();
             while let Some(registered) = self.registrar.next_answer() {
                 self.node.register_holds(registered);

@@ -3,6 +3,7 @@
 pub mod local;
 
 mod crew;
+mod effort;
 mod host;
 mod keeper;
 mod machine;

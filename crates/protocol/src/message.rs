@@ -215,12 +215,30 @@ pub struct Condition {
     pub rebuilt: bool,
     /// Whether it has signs of its own that it is slow.
     pub is_slow: bool,
+    /// How busy its busiest thread has lately been.
+    pub effort: Effort,
     /// The members that it cannot reach in good time.
     pub suspects: Vec<NodeId>,
     /// Those of them that do answer, but too slowly.
     pub laggards: Vec<NodeId>,
     /// How many members its own claim keeps, while that waits for them to seal or settle.
     pub claiming: Option<usize>,
+}
+
+/// How a thread has spent each second. The rest of it went in sleep, or the thread was stopped.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Effort {
+    /// On a core.
+    pub running_microseconds: u32,
+    /// Ready to run, and waiting for one.
+    pub waiting_microseconds: u32,
+}
+
+impl Effort {
+    /// For how long it had work to do.
+    pub fn wanted_microseconds(self) -> u64 {
+        u64::from(self.running_microseconds) + u64::from(self.waiting_microseconds)
+    }
 }
 
 /// How far a node came in the old epoch.

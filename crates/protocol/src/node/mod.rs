@@ -19,7 +19,7 @@ use crate::activity::{Activity, Totals};
 use crate::errand::{Errand, WalkOrder};
 use crate::ids::{CutNumber, ErrandId, MemberIndex};
 use crate::map::{Map, Member, Registered};
-use crate::message::{self, Answer, Edition, Question, Rejection};
+use crate::message::{self, Answer, Edition, Effort, Question, Rejection};
 use crate::tags;
 use busiest::Busiest;
 use farline_fabric::{Fault, Memory, Outbox, Peer, Region, Tag};
@@ -132,6 +132,7 @@ struct Shared {
     held_editions: BTreeMap<CallId, Edition>,
     /// Whether the host is still busy with an [`Effect::Touch`].
     touching: bool,
+    effort: Effort,
     totals: Totals,
     hottest: Busiest,
     most_contended: Busiest,
@@ -195,6 +196,7 @@ impl Node {
                 effects: VecDeque::new(),
                 held_editions: BTreeMap::new(),
                 touching: false,
+                effort: Effort::default(),
                 totals: Totals::default(),
                 hottest: Busiest::default(),
                 most_contended: Busiest::default(),
@@ -219,6 +221,11 @@ impl Node {
     /// Says whether the host is still busy with an [`Effect::Touch`].
     pub fn set_touching(&mut self, touching: bool) {
         self.shared.touching = touching;
+    }
+
+    /// Says how hard the host's busiest thread has lately worked. Until then it counts as idle.
+    pub fn set_effort(&mut self, effort: Effort) {
+        self.shared.effort = effort;
     }
 
     /// The last cut that it has made or been sent.

@@ -11,7 +11,7 @@ mod steward;
 
 use farline_protocol::ids::{Epoch, MemberIndex, NodeId, TableId};
 use farline_protocol::map::{Map, Member, Replicas};
-use farline_protocol::message::Condition;
+use farline_protocol::message::{Condition, Effort};
 use farline_protocol::schema::{Schema, Type};
 use farline_protocol::table::{Shape, TableEntry, TableSpec};
 use std::sync::Arc;
@@ -39,6 +39,7 @@ fn well(number: u16, epoch: Epoch) -> Condition {
         serving: Some(epoch),
         rebuilt: true,
         is_slow: false,
+        effort: Effort::default(),
         suspects: Vec::new(),
         laggards: Vec::new(),
         claiming: None,

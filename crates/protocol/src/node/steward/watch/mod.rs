@@ -1,9 +1,10 @@
-//! Probes every member of a map. `suspicion` judges each by its answers, and `survivors` works out
-//! which of them can all reach each other.
+//! Probes every member of a map. `suspicion` judges each by its answers, `overwork` says which have an
+//! excuse for being late, and `survivors` works out which of them can all reach each other.
 //!
 //! A probe is answered by the node's own thread, through its agent, so it tests the network, the agent
 //! and the applier's thread together. The answer says whom that node suspects.
 
+mod overwork;
 mod survivors;
 mod suspicion;
 
@@ -33,6 +34,8 @@ const CARRIED_SILENCE_MAX: Duration = Duration::from_secs(1);
 const BRISK: Duration = Duration::from_millis(100);
 /// The same for a member that is busy being sent shards, or without which there would be too few machines.
 const PROMPT: Duration = Duration::from_millis(150);
+/// The same for one that is overworked. It may take longer still, and then holds up every cut too much to stay.
+const OVERWORKED: Duration = Duration::from_millis(750);
 /// A member that lags this much is too slow to keep, unless the whole cluster is busy.
 const LAG_LIMIT: Duration = Duration::from_millis(1500);
 /// A member that lags less counts as prompt.
@@ -66,6 +69,8 @@ struct Watched {
     is_surplus: bool,
     /// Whether it lagged before this map gave it any work.
     was_slow: bool,
+    /// Whether it has so much to do that another member would be as late with it.
+    is_overworked: bool,
     condition: Option<Condition>,
     suspected: bool,
 }
@@ -81,7 +86,8 @@ impl Watched {
 
     /// Whether it is answering, as an applicant requires.
     fn is_well(&self, is_choosy: bool) -> bool {
-        self.condition.is_some() && self.unheard < if is_choosy { PROMPT } else { SILENCE_LIMIT }
+        self.condition.is_some()
+            && self.unheard < if is_choosy { self.time_allowed().max(PROMPT) } else { SILENCE_LIMIT }
     }
 
     /// One late probe is a pause, and not slowness.
@@ -95,7 +101,13 @@ impl Watched {
 
     fn time_allowed(&self) -> Duration {
         let is_at_leisure = self.condition.as_ref().is_some_and(|condition| condition.rebuilt);
-        if self.is_surplus && (is_at_leisure || self.was_slow) { BRISK } else { PROMPT }
+        if self.is_overworked {
+            OVERWORKED
+        } else if self.is_surplus && (is_at_leisure || self.was_slow) {
+            BRISK
+        } else {
+            PROMPT
+        }
     }
 }
 

@@ -99,6 +99,7 @@ impl Watch {
     /// Charges the time since the last look to the members that owe an answer.
     pub fn time_probes(&mut self, now: Time) {
         let elapsed = (now - self.last_look).min(OWN_GAP_MAX);
+        self.note_overwork();
         for watched in &mut self.members {
             watched.charge(elapsed);
             self.has_seen_lag |= watched.slows_a_recovery();
