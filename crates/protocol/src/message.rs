@@ -215,6 +215,8 @@ pub struct Condition {
     pub rebuilt: bool,
     /// Whether it has signs of its own that it is slow.
     pub is_slow: bool,
+    /// Whether one of those is that its own thread has lately stood still.
+    pub has_gaps: bool,
     /// How busy its busiest thread has lately been.
     pub effort: Effort,
     /// The members that it cannot reach in good time.

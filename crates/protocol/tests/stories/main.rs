@@ -39,6 +39,7 @@ fn well(number: u16, epoch: Epoch) -> Condition {
         serving: Some(epoch),
         rebuilt: true,
         is_slow: false,
+        has_gaps: false,
         effort: Effort::default(),
         suspects: Vec::new(),
         laggards: Vec::new(),

@@ -1,7 +1,7 @@
 //! Which members are gone or too slow, and whether this node is slow itself.
 
 use super::survivors::is_spare;
-use super::{LAG_LIMIT, PROMPT, SILENCE_LIMIT, Watch, Watched};
+use super::{LAG_LIMIT, OVERWORKED, PROMPT, SILENCE_LIMIT, Watch, Watched};
 use crate::Time;
 use crate::ids::NodeId;
 use crate::map::{COPIES, Member};
@@ -51,6 +51,7 @@ impl Watched {
             _ => self.lag.saturating_sub(elapsed / 3),
         };
         self.lag = lag.min(LAG_LIMIT + PROMPT);
+        self.own_lag = if self.unheard > OVERWORKED { self.lag } else { self.own_lag.min(self.lag) };
         let is_newly_very_late = |(_, waited)| waited > VERY_LATE && waited <= VERY_LATE + elapsed;
         self.very_late_probes += u32::from(self.probe.is_some_and(is_newly_very_late));
         if lag.is_zero() {
@@ -202,10 +203,14 @@ impl Watch {
         now < self.began + TURN_OF_READS && self.members.iter().any(|watched| now < watched.crawling_until)
     }
 
-    /// A node that is short of a core sees gaps in its own time. One with a slow network finds all others late.
+    /// A node that is short of a core, or is being stopped, sees gaps in its own time.
+    pub fn has_gaps(&self) -> bool {
+        self.last_look < self.slow_until
+    }
+
+    /// It has gaps, or else has a slow network, and finds all others late.
     pub fn finds_itself_slow(&self, me: NodeId) -> bool {
         let mut members = self.members.iter().zip(&self.map.members);
-        self.last_look < self.slow_until
-            || members.all(|(watched, member)| member.id == me || !watched.is_prompt())
+        self.has_gaps() || members.all(|(watched, member)| member.id == me || !watched.is_prompt())
     }
 }
