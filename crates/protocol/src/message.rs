@@ -217,7 +217,7 @@ pub struct Condition {
     pub is_slow: bool,
     /// Whether one of those is that its own thread has lately stood still.
     pub has_gaps: bool,
-    /// How busy its busiest thread has lately been.
+    /// How busy it has lately been.
     pub effort: Effort,
     /// The members that it cannot reach in good time.
     pub suspects: Vec<NodeId>,
@@ -227,17 +227,19 @@ pub struct Condition {
     pub claiming: Option<usize>,
 }
 
-/// How a thread has spent each second. The rest of it went in sleep, or the thread was stopped.
+/// How a node's busiest thread, and its machine, have lately spent each second.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Effort {
-    /// On a core.
+    /// For so long the thread ran.
     pub running_microseconds: u32,
-    /// Ready to run, and waiting for one.
+    /// For so long it was ready to, and waited for a core. The rest went in sleep, or it was stopped.
     pub waiting_microseconds: u32,
+    /// For so long the cores that it may use were busy with anything, on average.
+    pub cores_busy_microseconds: u32,
 }
 
 impl Effort {
-    /// For how long it had work to do.
+    /// For how long the thread had work to do.
     pub fn wanted_microseconds(self) -> u64 {
         u64::from(self.running_microseconds) + u64::from(self.waiting_microseconds)
     }

@@ -223,7 +223,7 @@ impl Node {
         self.shared.touching = touching;
     }
 
-    /// Says how hard the host's busiest thread has lately worked. Until then it counts as idle.
+    /// Says how hard the host has lately worked. Until then it counts as idle.
     pub fn set_effort(&mut self, effort: Effort) {
         self.shared.effort = effort;
     }

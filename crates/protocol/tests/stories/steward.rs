@@ -6,7 +6,7 @@ use farline_fabric::{Memory, Outbox, Peer, Tag};
 use farline_protocol::Time;
 use farline_protocol::ids::{Epoch, NodeId};
 use farline_protocol::map::{Map, Registered};
-use farline_protocol::message::{self, Answer, Applicant, Condition, Question, Standing};
+use farline_protocol::message::{self, Answer, Applicant, Condition, Effort, Question, Standing};
 use farline_protocol::node::{CallId, Effect, Node, Settings};
 use std::ops::Range;
 
@@ -302,6 +302,43 @@ fn a_member_that_is_only_a_little_slow_is_not_dropped_while_a_shard_is_short_of_
     };
     assert_eq!(kept(200, 2), None);
     assert_eq!([kept(200, 0), kept(280, 2)], [Some(vec![ME, 2, 3]), Some(vec![ME, 2, 3])]);
+}
+
+/// In hundredths of each second.
+fn effort(running: u32, waiting: u32, cores_busy: u32) -> Effort {
+    Effort {
+        running_microseconds: running * 10_000,
+        waiting_microseconds: waiting * 10_000,
+        cores_busy_microseconds: cores_busy * 10_000,
+    }
+}
+
+/// Whether member 1 is dropped, if it takes so long and says this of itself, while the others say `usual`.
+fn drops_busy_member(after_ms: u64, own: Effort, has_gaps: bool, usual: Effort) -> bool {
+    let busy = |number, _, reply: &mut Reply| {
+        reply.condition.effort = if number == 1 { own } else { usual };
+        if number == 1 {
+            (reply.after_ms, reply.condition.has_gaps, reply.condition.is_slow) = (after_ms, has_gaps, true);
+        }
+    };
+    first_claim(&[1, ME, 2, 3], &[], busy).is_some()
+}
+
+#[test]
+fn a_sequencer_that_works_flat_out_is_kept_unless_its_machine_is_much_more_crowded_than_most() {
+    let (starved, at_ease) = (effort(5, 90, 100), effort(5, 1, 20));
+    assert!(!drops_busy_member(350, effort(60, 30, 50), true, at_ease));
+    assert!(!drops_busy_member(350, starved, true, effort(2, 20, 100)));
+    assert!(drops_busy_member(350, starved, true, at_ease));
+}
+
+#[test]
+fn a_member_on_saturated_cores_is_kept_unless_it_is_being_stopped_or_takes_too_long() {
+    let (saturated, at_ease) = (effort(8, 12, 95), effort(5, 1, 20));
+    assert!(!drops_busy_member(350, saturated, false, at_ease));
+    assert!(drops_busy_member(350, saturated, true, at_ease));
+    assert!(drops_busy_member(450, saturated, false, at_ease));
+    assert!(drops_busy_member(350, effort(8, 12, 70), false, at_ease));
 }
 
 #[test]

@@ -160,7 +160,7 @@ impl Steward {
             serving: membership.serving(),
             rebuilt: membership.is_rebuilt(),
             is_slow: self.watch.as_ref().is_some_and(|watch| watch.finds_itself_slow(shared.me.id)),
-            has_gaps: self.watch.as_ref().is_some_and(Watch::has_gaps),
+            has_gaps: self.watch.as_ref().is_some_and(|watch| watch.has_gaps(shared.now)),
             effort: shared.effort,
             suspects: self.watch.iter().flat_map(Watch::suspects).collect(),
             laggards: self.watch.iter().flat_map(Watch::laggards).collect(),

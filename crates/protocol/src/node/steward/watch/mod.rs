@@ -34,8 +34,8 @@ const CARRIED_SILENCE_MAX: Duration = Duration::from_secs(1);
 const BRISK: Duration = Duration::from_millis(100);
 /// The same for a member that is busy being sent shards, or without which there would be too few machines.
 const PROMPT: Duration = Duration::from_millis(150);
-/// The same for one that is overworked. It may take longer still, and then holds up every cut too much to stay.
-const OVERWORKED: Duration = Duration::from_millis(750);
+/// The same for one that is overworked. That may hide a slow network, so an update must still fit in the promise.
+const OVERWORKED: Duration = Duration::from_millis(400);
 /// A member that lags this much is too slow to keep, unless the whole cluster is busy.
 const LAG_LIMIT: Duration = Duration::from_millis(1500);
 /// A member that lags less counts as prompt.
@@ -55,7 +55,6 @@ struct Watched {
     /// For how long they have been failing.
     refused: Option<Duration>,
     lag: Duration,
-    own_lag: Duration,
     /// How many probes have been late since it last had no lag.
     late_probes: u32,
     /// And how many of those have been very late.
@@ -133,7 +132,7 @@ impl Watch {
         let includes_me = |map: &Map| map.index_of(shared.me.id).is_some();
         let old = old.filter(|old| includes_me(&old.map) || !includes_me(&map));
         let carried = |id| {
-            let Watched { lag, own_lag, unheard, crawling_until, very_late_probes, .. } =
+            let Watched { lag, unheard, crawling_until, very_late_probes, .. } =
                 old?.members[old?.map.index_of(id)?.index()];
             // The claimant has just heard from it, so it gets another chance.
             let (lag, unheard) = (lag.min(LAG_LIMIT - PROMPT), unheard.min(CARRIED_SILENCE_MAX));
@@ -143,7 +142,6 @@ impl Watch {
             }
             Some(Watched {
                 lag,
-                own_lag: own_lag.min(lag),
                 unheard,
                 crawling_until,
                 very_late_probes,
@@ -173,14 +171,9 @@ impl Watch {
         let is_asked =
             |watched: &&mut Watched| watched.probe.is_some_and(|(serial, _)| serial == label.serial);
         let Some(watched) = self.members.get_mut(label.part).filter(is_asked) else { return };
-        let (_, waited) = watched.probe.take().expect("it was asked");
+        watched.probe = None;
         match answer {
             Some(Answer::Alive(condition)) if condition.member.is(&self.map.members[label.part]) => {
-                if condition.has_gaps && !watched.is_overworked {
-                    watched.own_lag = watched.lag;
-                } else if waited < Duration::from_millis(50) {
-                    watched.lag = watched.own_lag;
-                }
                 (watched.condition, watched.unheard, watched.refused) =
                     (Some(condition), Duration::ZERO, None);
             }

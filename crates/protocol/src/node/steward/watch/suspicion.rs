@@ -1,7 +1,7 @@
 //! Which members are gone or too slow, and whether this node is slow itself.
 
 use super::survivors::is_spare;
-use super::{LAG_LIMIT, OVERWORKED, PROMPT, SILENCE_LIMIT, Watch, Watched};
+use super::{LAG_LIMIT, PROMPT, SILENCE_LIMIT, Watch, Watched};
 use crate::Time;
 use crate::ids::NodeId;
 use crate::map::{COPIES, Member};
@@ -24,6 +24,8 @@ const RECOVERY: Duration = Duration::from_secs(3);
 const TURN_OF_READS: Duration = Duration::from_millis(1500);
 /// Members whose probes take this long are kept, but make a recovery slow all the same.
 const UNHURRIED: Duration = Duration::from_millis(70);
+/// A gap so long between two looks shows this node that it is slow.
+const NOTABLE_GAP: Duration = Duration::from_millis(100);
 /// A longer gap between two looks was this node's own doing, and counts against nobody.
 const OWN_GAP_MAX: Duration = Duration::from_millis(150);
 
@@ -51,7 +53,6 @@ impl Watched {
             _ => self.lag.saturating_sub(elapsed / 3),
         };
         self.lag = lag.min(LAG_LIMIT + PROMPT);
-        self.own_lag = if self.unheard > OVERWORKED { self.lag } else { self.own_lag.min(self.lag) };
         let is_newly_very_late = |(_, waited)| waited > VERY_LATE && waited <= VERY_LATE + elapsed;
         self.very_late_probes += u32::from(self.probe.is_some_and(is_newly_very_late));
         if lag.is_zero() {
@@ -109,7 +110,7 @@ impl Watch {
             }
         }
         // A slow node finds its probes answered when it wakes, and knows itself only by its gaps.
-        if elapsed > OWN_GAP_MAX * 2 / 3 {
+        if elapsed > NOTABLE_GAP {
             (self.has_seen_lag, self.slow_until) = (true, now + SILENCE_LIMIT);
         }
     }
@@ -204,13 +205,14 @@ impl Watch {
     }
 
     /// A node that is short of a core, or is being stopped, sees gaps in its own time.
-    pub fn has_gaps(&self) -> bool {
-        self.last_look < self.slow_until
+    pub fn has_gaps(&self, now: Time) -> bool {
+        now < self.slow_until || now > self.last_look + NOTABLE_GAP
     }
 
     /// It has gaps, or else has a slow network, and finds all others late.
     pub fn finds_itself_slow(&self, me: NodeId) -> bool {
         let mut members = self.members.iter().zip(&self.map.members);
-        self.has_gaps() || members.all(|(watched, member)| member.id == me || !watched.is_prompt())
+        self.has_gaps(self.last_look)
+            || members.all(|(watched, member)| member.id == me || !watched.is_prompt())
     }
 }
