@@ -1,8 +1,10 @@
 //! Checks farline's promises from outside. README.md lists them, and says how each is checked.
 
 mod audit;
+mod beacons;
 mod check;
 mod crew;
+mod duels;
 mod local;
 mod loss;
 mod plan;
@@ -61,6 +63,8 @@ enum Task {
     Scan(scan::Scan),
     #[command(hide = true)]
     Worker { orders: String },
+    #[command(hide = true)]
+    Onlooker { orders: String },
 }
 
 #[derive(clap::Args)]
@@ -124,6 +128,7 @@ fn perform(task: Task) -> Result<bool> {
             let (crew, lane, clock) = serde_json::from_str(&orders)?;
             worker::run(crew, lane, clock)?;
         }
+        Task::Onlooker { orders } => serde_json::from_str::<beacons::Onlooker>(&orders)?.run()?,
     }
     Ok(true)
 }

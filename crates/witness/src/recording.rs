@@ -60,6 +60,15 @@ pub enum Role {
     Restored,
     /// Ordered a salvage, and then tried the lost records.
     Operator,
+    /// Lit the beacons, or fought the duels, of one scene.
+    Player {
+        since: i64,
+    },
+    /// Glanced at the beacons in one scene: from a machine, or else from where no link is cut.
+    Onlooker {
+        machine: Option<u16>,
+        since: i64,
+    },
 }
 
 /// The start of a client's file.
@@ -172,6 +181,21 @@ pub enum Event {
     },
     /// A call that named a lost record did not fail.
     LostServed(String),
+    /// All beacons were set to the start of this span, and at its end that was acknowledged.
+    Lit(Span),
+    /// A read of one beacon, with what that held unless the read timed out.
+    Glance {
+        id: u64,
+        span: Span,
+        lit: Option<i64>,
+    },
+    /// Whose updates committed, and what the prize held afterwards.
+    Duel {
+        id: u64,
+        dawdler_won: bool,
+        rival_won: bool,
+        prize: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
@@ -229,6 +253,8 @@ impl Recorder {
             Role::Audit => "audit.events".into(),
             Role::Restored => "restored.events".into(),
             Role::Operator => "operator.events".into(),
+            Role::Player { since } => format!("player-{since}.events"),
+            Role::Onlooker { since, .. } => format!("onlooker-{since}.events"),
         };
         fs::create_dir_all(directory)?;
         let mut file = File::create_new(directory.join(&name)).with_context(|| format!("creating {name}"))?;

@@ -1,12 +1,16 @@
-//! The short form: one run with faults, its recording doctored in every way, one with lasting faults, and a few
-//! seconds of scanning.
+//! The short form: one run with faults, its recording doctored in every way, one with lasting faults, a few
+//! seconds of scanning, and a split with and without R7.
 
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
+use std::sync::Mutex;
 
 use serde_json::Value;
 
 const WITNESS: &str = env!("CARGO_BIN_EXE_farline-witness");
+
+/// Held by a test whose waits are judged, so that no other takes its cores.
+static CORES: Mutex<()> = Mutex::new(());
 
 /// The command belongs to another package, which a test of the whole workspace has built.
 fn farline() -> PathBuf {
@@ -106,6 +110,7 @@ fn scan() {
 /// One test, so that the scan does not take the cores from the run whose waits are judged.
 #[test]
 fn a_short_run_keeps_every_promise_and_planted_faults_are_caught() {
+    let _cores = CORES.lock();
     let scratch = tempfile::tempdir().unwrap().keep();
     let directory = scratch.join("run");
     run_with_faults(&directory);
@@ -117,6 +122,33 @@ fn a_short_run_keeps_every_promise_and_planted_faults_are_caught() {
     run_with_lasting_faults(&scratch.join("lasting"));
     std::fs::remove_dir_all(scratch).unwrap();
     scan();
+}
+
+#[test]
+fn the_far_side_of_a_split_serves_nothing_old_but_does_without_r7() {
+    if !namespaces_work() {
+        return println!("there are no network namespaces here, so nothing can be split");
+    }
+    let (_cores, scratch) = (CORES.lock(), tempfile::tempdir().unwrap().keep());
+    let split = || {
+        let mut command = Command::new(WITNESS);
+        command.args(["local", "--books", "4", "--seconds-between-faults", "60", "--scenes", "split-one"]);
+        command
+    };
+    let report = run_locally(split(), &scratch.join("with"));
+    for name in ["glances_answered", "glances_from_behind_a_cut"] {
+        assert!(number(&report["counts"], name) >= 50, "too few {name}: {report}");
+    }
+
+    if cfg!(feature = "sabotage") {
+        let mut command = split();
+        command.env("FARLINE_WITHOUT", "R7").args(["--seed", "1", "--farline"]).arg(farline());
+        let output = command.arg("--directory").arg(scratch.join("without")).output().unwrap();
+        assert_eq!(output.status.code(), Some(1), "is `farline-cli/sabotage` in this build? {output:?}");
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert!(number(&report["violations"]["stale"], "count") > 0, "nothing was stale: {report}");
+    }
+    std::fs::remove_dir_all(scratch).unwrap();
 }
 
 #[test]

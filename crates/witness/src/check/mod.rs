@@ -1,8 +1,11 @@
 //! The checker. It judges each book by itself, and then the waits of all.
 //!
 //! `replay` finds a book's sequence of states and checks the contents of its reads, `order` holds that sequence
-//! against the clock, `waits` checks the bounds on time, and `salvage` what was given up.
+//! against the clock, `waits` checks the bounds on time, `salvage` what was given up, and
+//! `beacons` and `duels` the records of those names.
 
+mod beacons;
+mod duels;
 mod order;
 mod replay;
 mod report;
@@ -69,6 +72,8 @@ pub fn check(recording: &Recording, skew_ns: i64) -> Report {
     let mut report = report.into_inner().unwrap();
     waits::check_stalls(recording, &mut report);
     salvage::check_loss(recording, &mut report);
+    beacons::check(recording, &mut report);
+    duels::check(recording, &mut report);
     for fault in &recording.faults {
         *report.faults.entry(fault.name.clone()).or_default() += 1;
     }

@@ -1,5 +1,6 @@
 //! A whole run on one machine: cluster, workers, faults, an audit, and at last a power cut and a restore.
 
+mod aimed;
 mod cluster;
 mod lasting;
 mod network;
@@ -162,7 +163,7 @@ impl Local {
         }
         scenes.retain(|scene| cluster.network.can_be_cut() || !scene.cuts_links());
         let random = fastrand::Rng::with_seed(self.shape.seed);
-        let mut stage = Stage { cluster, recording: &self.directory, clock, random };
+        let mut stage = Stage { cluster, shape: self.shape, recording: &self.directory, clock, random };
         let end = Instant::now() + Duration::from_secs(self.seconds);
         for (played, &scene) in scenes.iter().cycle().enumerate() {
             if played >= scenes.len() && Instant::now() > end {

@@ -14,6 +14,7 @@ use rustix::process::Signal;
 use super::cluster::Cluster;
 use super::cluster::Program::{Etcd, Node};
 use super::lasting::Opener;
+use crate::plan::Shape;
 use crate::recording::{Clock, Fault, Harm};
 
 #[derive(clap::ValueEnum, Clone, Copy, Debug, PartialEq, PartialOrd)]
@@ -50,6 +51,14 @@ pub enum Scene {
     SlowSeveral,
     /// More than half of the nodes stay slow, so that updates may wait
     SlowMost,
+    /// The sequencer's machine is cut off, with clients that read one record each
+    SplitOne,
+    /// The same, and a second machine is on its side
+    SplitTwo,
+    /// A node is killed and at once started again, while another falls silent
+    RestartPause,
+    /// Writers finish their commits just as they are evicted, while a node keeps the cuts open
+    Duels,
     /// One connection from a worker to a node stalls for good
     StallWorker,
     /// One connection between two nodes stalls for good
@@ -64,7 +73,8 @@ pub enum Scene {
 
 impl Scene {
     pub fn cuts_links(self) -> bool {
-        matches!(self, Scene::Partition | Scene::OneWay | Scene::Partial) || self >= Scene::StallWorker
+        matches!(self, Scene::Partition | Scene::OneWay | Scene::Partial | Scene::SplitOne | Scene::SplitTwo)
+            || self >= Scene::StallWorker
     }
 
     pub fn is_played_by_default(self) -> bool {
@@ -78,6 +88,7 @@ pub const LONG_MS: u64 = 6500;
 /// What scenes are played on.
 pub struct Stage<'a> {
     pub cluster: &'a mut Cluster,
+    pub shape: Shape,
     pub recording: &'a Path,
     pub clock: Clock,
     pub random: Rng,
@@ -173,6 +184,10 @@ impl Stage<'_> {
                 let slow = self.random.usize(machines.len() / 2 + 1..=machines.len());
                 self.slow("most nodes slow", Harm::MostSlow, &machines[..slow])?;
             }
+            Scene::SplitOne => self.split(&machines, sequencer, 1)?,
+            Scene::SplitTwo => self.split(&machines, sequencer, 2)?,
+            Scene::RestartPause => self.restart_beside_pause(first, second)?,
+            Scene::Duels => self.duel(&machines, sequencer)?,
             Scene::StallWorker => self.stall(Opener::Worker, &machines, "", None)?,
             Scene::StallNodes => self.stall(Opener::Node, &machines, "", None)?,
             Scene::StallSlow => self.stall_beside_slow(&machines, victims.len(), false)?,

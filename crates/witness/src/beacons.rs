@@ -1,0 +1,86 @@
+//! Small reads, which a cut-off node could answer alone. A worker's read names records of every node, so on the
+//! far side of a split it waits, whether or not the system would serve something old.
+//!
+//! One client *lights* all beacons again and again, with the time. An *onlooker* takes *glances* at one beacon each.
+
+use std::io::Read as _;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use farline::{Client, Error, Outcome, Schema, Table, Type, Update};
+use serde::{Deserialize, Serialize};
+
+use crate::recording::{Clock, Event, Heading, Recorder, Span};
+
+const TABLE: &str = "witness-beacons";
+const FIELD: &str = "lit";
+/// Neighbouring ids lie in different shards, so with few machines each leads some of these.
+const BEACONS: u64 = 24;
+/// An onlooker that gets no answer tries anew after so long.
+const PATIENCE: Duration = Duration::from_millis(700);
+const BETWEEN_GLANCES: Duration = Duration::from_millis(20);
+
+pub fn create(client: &mut Client) -> Result<Table> {
+    Ok(client.create_table(TABLE, &Schema::new().plain(FIELD, Type::U64), BEACONS)?)
+}
+
+/// Sets all beacons to the time at which it begins.
+pub fn light(client: &mut Client, table: &Table, clock: Clock, recorder: &Recorder) -> Result<Span> {
+    let (field, from, mut update) = (table.field::<u64>(FIELD)?, clock.now(), Update::new());
+    for id in 0..BEACONS {
+        update.set(id, field, from as u64);
+    }
+    ensure!(client.update(update)? == Outcome::Committed, "an update without conditions was refused");
+    let span = clock.since(from);
+    recorder.note(&Event::Lit(span));
+    Ok(span)
+}
+
+/// A process with a client for each beacon, since the reads of one client share their rounds and wait together.
+#[derive(Deserialize, Serialize)]
+pub struct Onlooker {
+    pub cluster: String,
+    pub recording: PathBuf,
+    pub heading: Heading,
+}
+
+impl Onlooker {
+    /// Prints a line once all its clients are connected, and finishes when its standard input ends.
+    pub fn run(&self) -> Result<()> {
+        let (recorder, is_over) =
+            (&Recorder::create(&self.recording, self.heading)?, &AtomicBool::new(false));
+        let connect = |id| -> Result<_> {
+            let mut client = Client::connect(&self.cluster)?;
+            Ok((id, client.open_table(TABLE)?, client))
+        };
+        let clients = (0..BEACONS).map(connect).collect::<Result<Vec<_>>>()?;
+        let watch = |(id, table, mut client): (u64, Table, Client)| -> Result<()> {
+            let (field, clock) = (table.field::<u64>(FIELD)?, self.heading.clock);
+            client.set_timeout(PATIENCE);
+            while !is_over.load(Relaxed) {
+                let from = clock.now();
+                let (result, span) = (client.read(&table, &[id]), clock.since(from));
+                recorder.note(&match result {
+                    Ok(records) => Event::Glance { id, span, lit: Some(records.get(0, field) as i64) },
+                    Err(Error::TimedOut(_)) => Event::Glance { id, span, lit: None },
+                    Err(error) => Event::Unexpected(error.to_string()),
+                });
+                thread::sleep(BETWEEN_GLANCES);
+            }
+            Ok(())
+        };
+        thread::scope(|scope| {
+            let threads: Vec<_> =
+                clients.into_iter().map(|client| scope.spawn(move || watch(client))).collect();
+            println!();
+            std::io::stdin().read_to_end(&mut Vec::new()).ok();
+            is_over.store(true, Relaxed);
+            threads.into_iter().try_for_each(|thread| thread.join().expect("a thread panicked"))
+        })?;
+        recorder.finish();
+        Ok(())
+    }
+}
