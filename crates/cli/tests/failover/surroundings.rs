@@ -1,19 +1,21 @@
 //! Things go wrong around a healthy cluster, and it takes no node for dead.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
 use farline_fabric::Disorder;
+use farline_node::local::{LocalCluster, Plan};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::common::bench::{Run, number};
-use crate::common::{PATIENCE, Sandbox, cluster, map, succeed};
+use crate::common::{FARLINE, PATIENCE, Sandbox, SetOnDrop, cluster, map, succeed, wait_until};
 use crate::rig::{
     farline, finish_load, kill, pids, share_processors, start_load, take_processors, wait_until_whole,
 };
+use crate::throttle::Throttle;
 
 fn libfaketime() -> PathBuf {
     let folders = fs::read_dir("/usr/lib").unwrap().flatten().map(|entry| entry.path());
@@ -60,13 +62,43 @@ fn jumps_of_the_wall_clock_change_nothing_even_during_a_failover() {
     );
 }
 
+/// Threads and processes inherit this.
+fn keep_to_cores(count: usize) {
+    let (allowed, mut some) = (sched_getaffinity(None).unwrap(), CpuSet::new());
+    (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).take(count).for_each(|core| some.set(core));
+    sched_setaffinity(None, &some).unwrap();
+}
+
+#[test]
+fn a_node_that_answers_late_is_kept_while_its_core_is_saturated_and_dropped_once_it_is_not() {
+    let _turn = take_processors();
+    keep_to_cores(1);
+    let (mut cluster, throttle) =
+        (LocalCluster::without_nodes(Path::new(FARLINE), Plan::default()).unwrap(), Throttle::default());
+    let late = cluster.add_node_at(throttle.site()).unwrap();
+    (1..Plan::default().nodes).for_each(|_| _ = cluster.add_node().unwrap());
+    cluster.wait_until_serving().unwrap();
+
+    let (before, is_over) = (map(cluster.name()), AtomicBool::new(false));
+    thread::scope(|scope| {
+        let _end = SetOnDrop(&is_over);
+        scope.spawn(|| {
+            while !is_over.load(Ordering::Relaxed) {
+                std::hint::spin_loop()
+            }
+        });
+        throttle.set_delay_ms(160);
+        // Three times as long as it would take to be dropped.
+        thread::sleep(Duration::from_secs(6));
+        assert_eq!(map(cluster.name()), before);
+    });
+    wait_until("it is dropped", || !pids(&map(cluster.name())).contains(&late));
+}
+
 #[test]
 fn full_load_on_two_crowded_cores_gets_no_node_dropped() {
     let _turn = take_processors();
-    // Threads and processes inherit this.
-    let (allowed, mut two) = (sched_getaffinity(None).unwrap(), CpuSet::new());
-    (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).take(2).for_each(|core| two.set(core));
-    sched_setaffinity(None, &two).unwrap();
+    keep_to_cores(2);
 
     let cluster = cluster(Disorder::Mild);
     let (before, is_over, began) = (map(cluster.name()), AtomicBool::new(false), std::time::Instant::now());

@@ -1,9 +1,9 @@
-//! A stretch of network in front of a node, which can slow its answers so that a rebuild takes long.
+//! A stretch of network in front of a node, which can slow its answers so that a rebuild takes long, or delay them.
 
 use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::thread;
 use std::time::Duration;
 
@@ -13,11 +13,19 @@ use farline_node::local::Site;
 const BYTES_PER_SECOND: u32 = 2 << 20;
 
 #[derive(Clone, Default)]
-pub struct Throttle(Arc<AtomicBool>);
+pub struct Throttle {
+    is_on: Arc<AtomicBool>,
+    delay_ms: Arc<AtomicU64>,
+}
 
 impl Throttle {
     pub fn set(&self, is_on: bool) {
-        self.0.store(is_on, SeqCst);
+        self.is_on.store(is_on, SeqCst);
+    }
+
+    /// An answer that comes while another is being delayed takes up to twice as long.
+    pub fn set_delay_ms(&self, delay_ms: u64) {
+        self.delay_ms.store(delay_ms, SeqCst);
     }
 
     /// A place for a node that others reach through this throttle.
@@ -48,7 +56,8 @@ impl Throttle {
     fn carry(&self, mut from: &TcpStream, mut to: &TcpStream) -> io::Result<()> {
         let mut buffer = vec![0; 1 << 16];
         while let length @ 1.. = from.read(&mut buffer)? {
-            if self.0.load(SeqCst) {
+            thread::sleep(Duration::from_millis(self.delay_ms.load(SeqCst)));
+            if self.is_on.load(SeqCst) {
                 thread::sleep(Duration::from_secs(length as u64) / BYTES_PER_SECOND);
             }
             to.write_all(&buffer[..length])?;
