@@ -290,20 +290,6 @@ fn a_member_that_takes_120_ms_is_dropped_unless_it_is_needed_or_being_sent_shard
     assert!(!is_dropped(&[ME, 1, 2, 3], false) && !is_dropped(&[ME, 1, 2], true));
 }
 
-#[test]
-fn a_member_that_is_only_a_little_slow_is_not_dropped_while_a_shard_is_short_of_copies() {
-    let kept = |after_ms, rebuilding| {
-        let slow = |number, _, reply: &mut Reply| {
-            reply.after_ms = if number == 1 { after_ms } else { 0 };
-            reply.condition.rebuilt = rebuilding == 0;
-        };
-        let scene = Scene { rebuilding, ..Scene::default() };
-        claims(&[ME, 1, 2, 3], scene, slow).next().map(|claim| claim.asked)
-    };
-    assert_eq!(kept(200, 2), None);
-    assert_eq!([kept(200, 0), kept(280, 2)], [Some(vec![ME, 2, 3]), Some(vec![ME, 2, 3])]);
-}
-
 /// In hundredths of each second.
 fn effort(running: u32, waiting: u32, cores_busy: u32) -> Effort {
     Effort {

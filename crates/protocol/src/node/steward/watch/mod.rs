@@ -57,8 +57,6 @@ struct Watched {
     lag: Duration,
     /// How many probes have been late since it last had no lag.
     late_probes: u32,
-    /// And how many of those have been very late.
-    very_late_probes: u32,
     /// For how long no probe has been late.
     on_time: Duration,
     /// Until when it counts as so slow that a change of map with it would take seconds.
@@ -132,8 +130,7 @@ impl Watch {
         let includes_me = |map: &Map| map.index_of(shared.me.id).is_some();
         let old = old.filter(|old| includes_me(&old.map) || !includes_me(&map));
         let carried = |id| {
-            let Watched { lag, unheard, crawling_until, very_late_probes, .. } =
-                old?.members[old?.map.index_of(id)?.index()];
+            let Watched { lag, unheard, crawling_until, .. } = old?.members[old?.map.index_of(id)?.index()];
             // The claimant has just heard from it, so it gets another chance.
             let (lag, unheard) = (lag.min(LAG_LIMIT - PROMPT), unheard.min(CARRIED_SILENCE_MAX));
             if !includes_me(&old?.map) {
@@ -144,7 +141,6 @@ impl Watch {
                 lag,
                 unheard,
                 crawling_until,
-                very_late_probes,
                 was_slow: lag >= LAG_LIMIT / 3,
                 ..Watched::default()
             })

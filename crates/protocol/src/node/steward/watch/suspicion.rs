@@ -14,8 +14,6 @@ const DROPPED_TOGETHER_MAX: usize = 3;
 const LAG_OF_ONE_SILENCE_MAX: Duration = Duration::from_secs(1);
 /// A member that has been on time for this long has recovered, though its lag takes 4 s to wear off.
 const ON_TIME_TO_RECOVER: Duration = Duration::from_secs(1);
-/// A laggard that has not twice taken so long may only be busy, and is borne with while lost copies are restored.
-const VERY_LATE: Duration = Duration::from_millis(250);
 /// Long enough to make another claim.
 const CONDEMNATION: Duration = Duration::from_millis(500);
 /// With a slow member, updates take up to this long to get over a change of map.
@@ -53,11 +51,7 @@ impl Watched {
             _ => self.lag.saturating_sub(elapsed / 3),
         };
         self.lag = lag.min(LAG_LIMIT + PROMPT);
-        let is_newly_very_late = |(_, waited)| waited > VERY_LATE && waited <= VERY_LATE + elapsed;
-        self.very_late_probes += u32::from(self.probe.is_some_and(is_newly_very_late));
-        if lag.is_zero() {
-            (self.late_probes, self.very_late_probes) = (0, 0);
-        }
+        self.late_probes = if lag.is_zero() { 0 } else { self.late_probes };
     }
 
     fn slows_a_recovery(&self) -> bool {
@@ -73,8 +67,6 @@ struct Rest {
     prompt_would_do: bool,
     /// Whether few members are late at all, and three machines are left without them, so that they might all go.
     steady_would_do: bool,
-    /// Whether short shards are being rebuilt. A drop could then leave some with one copy.
-    is_restoring: bool,
 }
 
 impl Rest {
@@ -83,9 +75,7 @@ impl Rest {
     }
 
     fn cannot_keep(self, watched: &Watched) -> bool {
-        watched.lag >= LAG_LIMIT
-            && (self.most_are_prompt || self.can_replace(watched))
-            && (!self.is_restoring || watched.very_late_probes > 1)
+        watched.lag >= LAG_LIMIT && (self.most_are_prompt || self.can_replace(watched))
     }
 }
 
@@ -168,7 +158,6 @@ impl Watch {
         let late: Vec<_> = self.members_that(|watched| !watched.is_prompt()).collect();
         let stragglers = self.members_that(|watched| !watched.is_prompt() || watched.keeps_being_late());
         Rest {
-            is_restoring: self.map.short_shards() > 0 && self.map.is_rebuilding(),
             most_are_prompt: self.members.len() > 2 * late.len(),
             prompt_would_do: now >= self.slow_until
                 && machines(prompt.iter().copied()) >= COPIES
