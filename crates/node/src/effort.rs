@@ -19,6 +19,7 @@ fn thread_nanoseconds(statistics: &File) -> Option<[u64; 2]> {
 }
 
 /// For how long the `allowed` cores have been busy, and for how long they have been up, from `/proc/stat`.
+/// Work of low priority gives way, and so counts as none.
 fn core_ticks(statistics: impl BufRead, allowed: &CpuSet) -> [u64; 2] {
     let ticks_of = |line: String| {
         let numbers = line.strip_prefix("cpu")?.split(' ').map(|number| number.parse().ok());
@@ -26,8 +27,9 @@ fn core_ticks(statistics: impl BufRead, allowed: &CpuSet) -> [u64; 2] {
         let &[core, user, nice, system, idle, disk, hard, soft, stolen, ..] = &numbers[..] else {
             return None;
         };
-        let busy = user + nice + system + hard + soft + stolen;
-        (core < CpuSet::MAX_CPU as u64 && allowed.is_set(core as usize)).then_some([busy, busy + idle + disk])
+        let busy = user + system + hard + soft + stolen;
+        (core < CpuSet::MAX_CPU as u64 && allowed.is_set(core as usize))
+            .then_some([busy, busy + nice + idle + disk])
     };
     let lines = statistics.lines().map_while(Result::ok).take_while(|line| line.starts_with("cpu"));
     lines.filter_map(ticks_of).fold([0; 2], |sum, ticks| [sum[0] + ticks[0], sum[1] + ticks[1]])
@@ -43,8 +45,8 @@ fn advance(counters: &mut [u64; 2], now: Option<[u64; 2]>) -> [u64; 2] {
     [0, 1].map(|index| counters[index].saturating_sub(before[index]))
 }
 
-fn microseconds_each_second(part: u64, whole: u64) -> u32 {
-    (1e6 * part as f64 / whole.max(1) as f64) as u32
+fn permille(part: u64, whole: u64) -> u16 {
+    (1e3 * part as f64 / whole.max(1) as f64).round() as u16
 }
 
 pub struct Gauge {
@@ -81,9 +83,9 @@ impl Gauge {
             threads.max_by_key(|[running, waiting]| running + waiting).unwrap_or_default();
         let [busy, up] = advance(&mut self.core_ticks, own_core_ticks());
         Some(Effort {
-            running_microseconds: microseconds_each_second(running, span.as_nanos() as u64),
-            waiting_microseconds: microseconds_each_second(waiting, span.as_nanos() as u64),
-            cores_busy_microseconds: microseconds_each_second(busy, up),
+            running_permille: permille(running, span.as_nanos() as u64),
+            waiting_permille: permille(waiting, span.as_nanos() as u64),
+            cores_busy_permille: permille(busy, up),
         })
     }
 }
@@ -100,6 +102,6 @@ mod tests {
                           intr 1 2 3\n";
         let mut allowed = CpuSet::new();
         allowed.set(1);
-        assert_eq!(core_ticks(statistics.as_bytes(), &allowed), [150, 1010]);
+        assert_eq!(core_ticks(statistics.as_bytes(), &allowed), [149, 1010]);
     }
 }

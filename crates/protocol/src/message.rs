@@ -215,7 +215,7 @@ pub struct Condition {
     pub rebuilt: bool,
     /// Whether it has signs of its own that it is slow.
     pub is_slow: bool,
-    /// Whether one of those is that its own thread has lately stood still.
+    /// Whether its own thread has lately stood still, which is one of those signs.
     pub has_gaps: bool,
     /// How busy it has lately been.
     pub effort: Effort,
@@ -227,22 +227,15 @@ pub struct Condition {
     pub claiming: Option<usize>,
 }
 
-/// How a node's busiest thread, and its machine, have lately spent each second.
+/// How a node's busiest thread, and its machine, have lately spent their time, in thousandths.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Effort {
-    /// For so long the thread ran.
-    pub running_microseconds: u32,
-    /// For so long it was ready to, and waited for a core. The rest went in sleep, or it was stopped.
-    pub waiting_microseconds: u32,
-    /// For so long the cores that it may use were busy with anything, on average.
-    pub cores_busy_microseconds: u32,
-}
-
-impl Effort {
-    /// For how long the thread had work to do.
-    pub fn wanted_microseconds(self) -> u64 {
-        u64::from(self.running_microseconds) + u64::from(self.waiting_microseconds)
-    }
+    /// The thread ran.
+    pub running_permille: u16,
+    /// It was ready to, and waited for a core. The rest went in sleep, or it was stopped.
+    pub waiting_permille: u16,
+    /// The cores that it may use were busy, on average, with anything that does not give way to it.
+    pub cores_busy_permille: u16,
 }
 
 /// How far a node came in the old epoch.

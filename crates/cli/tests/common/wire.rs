@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use farline_fabric::{Endpoint, Key, Outbox, Request, Secret, Tag};
-use farline_protocol::message::{self, Answer, Question};
+use farline_protocol::message::{self, Answer, Condition, Question};
 use farline_protocol::table::Shape;
 use farline_register::ClusterName;
 
@@ -23,10 +23,20 @@ impl Wire {
 
     /// Where a table's slots lie, as `node` has it.
     pub fn shape(&mut self, node: SocketAddr, table: &str) -> Shape {
-        let peer = self.outbox.peer(node);
-        self.outbox.call(peer, Tag(0), &message::encode(&Question::Describe(None)));
-        let Ok(Answer::Described(description)) = message::decode(&self.answer()) else { panic!() };
+        let Answer::Described(description) = self.ask(node, &Question::Describe(None)) else { panic!() };
         description.tables.iter().find(|entry| entry.spec.name == table).unwrap().shape
+    }
+
+    /// What `node` tells the members that probe it.
+    pub fn condition(&mut self, node: SocketAddr) -> Condition {
+        let Answer::Alive(condition) = self.ask(node, &Question::Probe { applicant: None }) else { panic!() };
+        condition
+    }
+
+    fn ask(&mut self, node: SocketAddr, question: &Question) -> Answer {
+        let peer = self.outbox.peer(node);
+        self.outbox.call(peer, Tag(0), &message::encode(question));
+        message::decode(&self.answer()).unwrap()
     }
 
     /// Sends one request, and waits for its answer.

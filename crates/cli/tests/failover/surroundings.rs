@@ -8,10 +8,13 @@ use std::time::Duration;
 
 use farline_fabric::Disorder;
 use farline_node::local::{LocalCluster, Plan};
+use farline_protocol::message::Condition;
+use rustix::process::Signal;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::common::bench::{Run, number};
-use crate::common::{FARLINE, PATIENCE, Sandbox, SetOnDrop, cluster, map, succeed, wait_until};
+use crate::common::wire::Wire;
+use crate::common::{FARLINE, Sandbox, SetOnDrop, cluster, map, signal, succeed, wait_until};
 use crate::rig::{
     farline, finish_load, kill, pids, share_processors, start_load, take_processors, wait_until_whole,
 };
@@ -69,8 +72,53 @@ fn keep_to_cores(count: usize) {
     sched_setaffinity(None, &some).unwrap();
 }
 
+/// Keeps the cores busy with so many threads, for as long as `work` takes.
+fn beside_spinners(count: usize, work: impl FnOnce()) {
+    let is_over = AtomicBool::new(false);
+    thread::scope(|scope| {
+        let _end = SetOnDrop(&is_over);
+        for _ in 0..count {
+            scope.spawn(|| {
+                while !is_over.load(Ordering::Relaxed) {
+                    std::hint::spin_loop()
+                }
+            });
+        }
+        work();
+    });
+}
+
 #[test]
-fn a_node_that_answers_late_is_kept_while_its_core_is_saturated_and_dropped_once_it_is_not() {
+fn a_node_tells_the_others_how_hard_it_works_and_when_it_has_been_stopped() {
+    let _turn = take_processors();
+    keep_to_cores(1);
+    let cluster = cluster(Disorder::Mild);
+    let (node, mut wire) =
+        (map(cluster.name()).members.remove(0), Wire::to(&cluster.name().parse().unwrap()));
+    wait_until("it is at ease", || {
+        let Condition { effort, has_gaps, .. } = wire.condition(node.address);
+        (1..500).contains(&effort.cores_busy_permille) && effort.waiting_permille < 100 && !has_gaps
+    });
+    signal(node.pid, Signal::STOP);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            thread::sleep(Duration::from_millis(300));
+            signal(node.pid, Signal::CONT);
+        });
+        thread::sleep(Duration::from_millis(100));
+        assert!(wire.condition(node.address).has_gaps);
+    });
+
+    let load = start_load(farline(&cluster), 3);
+    wait_until("it is at work on a saturated core", || {
+        let effort = wire.condition(node.address).effort;
+        effort.running_permille >= 20 && effort.waiting_permille >= 100 && effort.cores_busy_permille >= 850
+    });
+    finish_load(load);
+}
+
+#[test]
+fn a_saturated_core_is_no_excuse_for_a_node_behind_a_slow_network() {
     let _turn = take_processors();
     keep_to_cores(1);
     let (mut cluster, throttle) =
@@ -78,21 +126,10 @@ fn a_node_that_answers_late_is_kept_while_its_core_is_saturated_and_dropped_once
     let late = cluster.add_node_at(throttle.site()).unwrap();
     (1..Plan::default().nodes).for_each(|_| _ = cluster.add_node().unwrap());
     cluster.wait_until_serving().unwrap();
-
-    let (before, is_over) = (map(cluster.name()), AtomicBool::new(false));
-    thread::scope(|scope| {
-        let _end = SetOnDrop(&is_over);
-        scope.spawn(|| {
-            while !is_over.load(Ordering::Relaxed) {
-                std::hint::spin_loop()
-            }
-        });
+    beside_spinners(1, || {
         throttle.set_delay_ms(160);
-        // Three times as long as it would take to be dropped.
-        thread::sleep(Duration::from_secs(6));
-        assert_eq!(map(cluster.name()), before);
+        wait_until("it is dropped", || !pids(&map(cluster.name())).contains(&late));
     });
-    wait_until("it is dropped", || !pids(&map(cluster.name())).contains(&late));
 }
 
 #[test]
@@ -101,18 +138,10 @@ fn full_load_on_two_crowded_cores_gets_no_node_dropped() {
     keep_to_cores(2);
 
     let cluster = cluster(Disorder::Mild);
-    let (before, is_over, began) = (map(cluster.name()), AtomicBool::new(false), std::time::Instant::now());
-    thread::scope(|scope| {
-        for _ in 0..8 {
-            scope.spawn(|| {
-                while !is_over.load(Ordering::Relaxed) && began.elapsed() < PATIENCE {
-                    std::hint::spin_loop()
-                }
-            });
-        }
+    let before = map(cluster.name());
+    beside_spinners(8, || {
         let run = Run::start(farline(&cluster), "moves --records 300000 --workers 16 --seconds 6");
         assert!(number(&run.finish_clean(), "moves_per_s") > 0.0);
-        is_over.store(true, Ordering::Relaxed);
     });
     assert_eq!(map(cluster.name()), before);
 }

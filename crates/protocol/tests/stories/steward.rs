@@ -166,6 +166,17 @@ fn applies_at_ms(
     change_ms: u64,
     delay_ms: impl Fn(u16, u64) -> u64,
 ) -> Option<u64> {
+    applies_to_busy_members_at_ms(Effort::default(), members, standing, from_ms, change_ms, delay_ms)
+}
+
+fn applies_to_busy_members_at_ms(
+    effort: Effort,
+    members: &[u16],
+    standing: Standing,
+    from_ms: u64,
+    change_ms: u64,
+    delay_ms: impl Fn(u16, u64) -> u64,
+) -> Option<u64> {
     let (mut node, mut outbox) =
         (Node::new(member(ME), Settings::default(), Memory::default()), Outbox::default());
     let mut replies = Vec::new();
@@ -179,7 +190,11 @@ fn applies_at_ms(
             let number = outbox.address(Peer(header.peer)).port();
             let Ok(Question::Probe { applicant }) = message::decode(body) else { continue };
             applies |= number == 1 && applicant.is_some_and(|applicant| applicant.standing == standing);
-            replies.push((now_ms + delay_ms(number, now_ms), Tag(header.tag), well(number, epoch)));
+            replies.push((
+                now_ms + delay_ms(number, now_ms),
+                Tag(header.tag),
+                Condition { effort, ..well(number, epoch) },
+            ));
         }
         outbox.clear();
         for (_, tag, condition) in replies.extract_if(.., |(due_ms, ..)| *due_ms <= now_ms) {
@@ -192,6 +207,14 @@ fn applies_at_ms(
         }
         applies && now_ms >= from_ms
     })
+}
+
+#[test]
+fn a_late_member_keeps_an_applicant_out_unless_it_is_overworked() {
+    let delay_ms = |number, _| if number == 2 { 300 } else { 0 };
+    let applies =
+        |effort| applies_to_busy_members_at_ms(effort, &[1, 2, 3], Standing::ReachesAll, 0, END_MS, delay_ms);
+    assert!(applies(effort(600, 300, 1000)).is_some() && applies(Effort::default()).is_none());
 }
 
 #[test]
@@ -290,13 +313,8 @@ fn a_member_that_takes_120_ms_is_dropped_unless_it_is_needed_or_being_sent_shard
     assert!(!is_dropped(&[ME, 1, 2, 3], false) && !is_dropped(&[ME, 1, 2], true));
 }
 
-/// In hundredths of each second.
-fn effort(running: u32, waiting: u32, cores_busy: u32) -> Effort {
-    Effort {
-        running_microseconds: running * 10_000,
-        waiting_microseconds: waiting * 10_000,
-        cores_busy_microseconds: cores_busy * 10_000,
-    }
+fn effort(running_permille: u16, waiting_permille: u16, cores_busy_permille: u16) -> Effort {
+    Effort { running_permille, waiting_permille, cores_busy_permille }
 }
 
 /// Whether member 1 is dropped, if it takes so long and says this of itself, while the others say `usual`.
@@ -312,19 +330,32 @@ fn drops_busy_member(after_ms: u64, own: Effort, has_gaps: bool, usual: Effort) 
 
 #[test]
 fn a_sequencer_that_works_flat_out_is_kept_unless_its_machine_is_much_more_crowded_than_most() {
-    let (starved, at_ease) = (effort(5, 90, 100), effort(5, 1, 20));
-    assert!(!drops_busy_member(350, effort(60, 30, 50), true, at_ease));
-    assert!(!drops_busy_member(350, starved, true, effort(2, 20, 100)));
+    let (starved, at_ease) = (effort(50, 900, 1000), effort(50, 10, 200));
+    assert!(!drops_busy_member(350, effort(600, 300, 500), true, at_ease));
+    assert!(!drops_busy_member(350, starved, true, effort(20, 200, 1000)));
     assert!(drops_busy_member(350, starved, true, at_ease));
 }
 
 #[test]
-fn a_member_on_saturated_cores_is_kept_unless_it_is_being_stopped_or_takes_too_long() {
-    let (saturated, at_ease) = (effort(8, 12, 95), effort(5, 1, 20));
+fn a_member_on_saturated_cores_is_kept_unless_it_idles_is_being_stopped_or_takes_too_long() {
+    let (saturated, at_ease) = (effort(80, 120, 950), effort(50, 10, 200));
     assert!(!drops_busy_member(350, saturated, false, at_ease));
     assert!(drops_busy_member(350, saturated, true, at_ease));
+    assert!(drops_busy_member(350, effort(3, 15, 1000), false, at_ease));
     assert!(drops_busy_member(450, saturated, false, at_ease));
-    assert!(drops_busy_member(350, effort(8, 12, 70), false, at_ease));
+    assert!(drops_busy_member(350, effort(80, 120, 700), false, at_ease));
+}
+
+#[test]
+fn the_probes_of_a_large_cluster_do_not_count_as_work() {
+    let is_dropped = |members: &[u16]| {
+        let probing = |number, _, reply: &mut Reply| {
+            (reply.after_ms, reply.condition.effort) =
+                (if number == 20 { 280 } else { 0 }, effort(30, 30, 1000));
+        };
+        first_claim(members, &[], probing).is_some()
+    };
+    assert!(is_dropped(&large_cluster()) && !is_dropped(&large_cluster()[..5]));
 }
 
 #[test]

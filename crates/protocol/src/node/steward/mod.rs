@@ -160,7 +160,10 @@ impl Steward {
             serving: membership.serving(),
             rebuilt: membership.is_rebuilt(),
             is_slow: self.watch.as_ref().is_some_and(|watch| watch.finds_itself_slow(shared.me.id)),
-            has_gaps: self.watch.as_ref().is_some_and(|watch| watch.has_gaps(shared.now)),
+            has_gaps: self
+                .watch
+                .as_ref()
+                .is_some_and(|watch| watch.has_gaps() || watch.is_in_a_gap(shared.now)),
             effort: shared.effort,
             suspects: self.watch.iter().flat_map(Watch::suspects).collect(),
             laggards: self.watch.iter().flat_map(Watch::laggards).collect(),

@@ -34,7 +34,7 @@ const CARRIED_SILENCE_MAX: Duration = Duration::from_secs(1);
 const BRISK: Duration = Duration::from_millis(100);
 /// The same for a member that is busy being sent shards, or without which there would be too few machines.
 const PROMPT: Duration = Duration::from_millis(150);
-/// The same for one that is overworked. That may hide a slow network, so an update must still fit in the promise.
+/// The same for one that is overworked. Updates may then take longer than is promised, but no copy is lost.
 const OVERWORKED: Duration = Duration::from_millis(400);
 /// A member that lags this much is too slow to keep, unless the whole cluster is busy.
 const LAG_LIMIT: Duration = Duration::from_millis(1500);

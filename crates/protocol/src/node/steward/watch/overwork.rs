@@ -6,36 +6,54 @@
 use super::Watch;
 use crate::message::{Condition, Effort};
 
-/// A thread that wants a core for so much of each second works flat out. One that keeps being stopped cannot.
-const FLAT_OUT_MICROSECONDS: u64 = 500_000;
-/// On cores that are so busy, messages also queue before any of the node's threads hears of them.
-const SATURATED_MICROSECONDS: u32 = 850_000;
+/// A thread that wants a core for so much of the time works flat out. Its gaps are then its own long turns, or
+/// at worst leave it half of the time to answer in.
+const FLAT_OUT_PERMILLE: u32 = 500;
 /// A machine on which work takes so many times as long as on most is worth replacing.
 const SLOWDOWN_RATIO_MAX: f64 = 4.0;
+/// On cores that are so busy, messages also queue before any of the node's threads hears of them.
+const SATURATED_PERMILLE: u16 = 850;
+/// But such a queue keeps the node at work. Behind a slow network it idles, since all commits wait for it.
+const AT_WORK_PERMILLE: usize = 15;
+/// That is beside its probes, which take about half of this for each member.
+const PROBING_PERMILLE: usize = 1;
+
+fn wanted_permille(effort: Effort) -> u32 {
+    u32::from(effort.running_permille) + u32::from(effort.waiting_permille)
+}
 
 /// How many times as long its work takes as it would on a core of its own.
 fn slowdown(effort: Effort) -> f64 {
-    effort.wanted_microseconds().max(1) as f64 / f64::from(effort.running_microseconds.max(1))
+    f64::from(wanted_permille(effort).max(1)) / f64::from(effort.running_permille.max(1))
 }
 
-fn is_overworked(Condition { effort, has_gaps, .. }: &Condition, usual_slowdown: f64) -> bool {
-    if effort.wanted_microseconds() >= FLAT_OUT_MICROSECONDS {
-        slowdown(*effort) <= SLOWDOWN_RATIO_MAX * usual_slowdown
+fn is_overworked(
+    &Condition { effort, has_gaps, .. }: &Condition,
+    usual_slowdown: f64,
+    members: usize,
+) -> bool {
+    if wanted_permille(effort) >= FLAT_OUT_PERMILLE {
+        slowdown(effort) <= SLOWDOWN_RATIO_MAX * usual_slowdown
     } else {
-        effort.cores_busy_microseconds >= SATURATED_MICROSECONDS && !has_gaps
+        effort.cores_busy_permille >= SATURATED_PERMILLE
+            && usize::from(effort.running_permille) >= AT_WORK_PERMILLE + members * PROBING_PERMILLE
+            && !has_gaps
     }
 }
 
 impl Watch {
     /// Goes by what each member last said of itself.
     pub(super) fn note_overwork(&mut self) {
-        let conditions = self.members.iter().filter_map(|watched| watched.condition.as_ref());
-        let mut slowdowns: Vec<_> = conditions.map(|condition| slowdown(condition.effort)).collect();
+        let heard = self.members.iter().filter(|watched| !watched.is_gone());
+        let mut slowdowns: Vec<_> =
+            heard.filter_map(|watched| Some(slowdown(watched.condition.as_ref()?.effort))).collect();
         slowdowns.sort_by(f64::total_cmp);
         let Some(&usual) = slowdowns.get(slowdowns.len().saturating_sub(1) / 2) else { return };
         for watched in &mut self.members {
-            watched.is_overworked =
-                watched.condition.as_ref().is_some_and(|condition| is_overworked(condition, usual));
+            watched.is_overworked = watched
+                .condition
+                .as_ref()
+                .is_some_and(|condition| is_overworked(condition, usual, self.map.members.len()));
         }
     }
 }

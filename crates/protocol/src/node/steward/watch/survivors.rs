@@ -80,7 +80,7 @@ impl Watch {
         let is_slow = |watched: &Watched| {
             !watched.is_prompt() && watched.keeps_being_late() && watched.admits_slowness()
         };
-        !self.has_gaps(self.last_look) && self.members_that(is_slow).any(|member| member.id == id)
+        !self.has_gaps() && self.members_that(is_slow).any(|member| member.id == id)
     }
 
     /// Whether a member that this node hears has no complaint of `id`.
@@ -119,7 +119,7 @@ impl Watch {
     pub fn choice(&self, me: NodeId) -> (Result<Vec<Member>, String>, usize) {
         match (self.survivors(), self.survivors_around(self.map.index_of(me))) {
             // The accusers of a node that knows itself to be slow are right.
-            (Ok(best), _) if self.has_gaps(self.last_look) => (Ok(best), 0),
+            (Ok(best), _) if self.has_gaps() => (Ok(best), 0),
             (Ok(best), Ok(own)) if (machines(&own), own.len()) > (machines(&best), best.len()) => {
                 (Ok(own), 0)
             }

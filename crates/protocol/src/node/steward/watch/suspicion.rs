@@ -194,14 +194,18 @@ impl Watch {
     }
 
     /// A node that is short of a core, or is being stopped, sees gaps in its own time.
-    pub fn has_gaps(&self, now: Time) -> bool {
-        now < self.slow_until || now > self.last_look + NOTABLE_GAP
+    pub fn has_gaps(&self) -> bool {
+        self.last_look < self.slow_until
+    }
+
+    /// A node that wakes answers probes before it next looks at the time.
+    pub fn is_in_a_gap(&self, now: Time) -> bool {
+        now > self.last_look + NOTABLE_GAP
     }
 
     /// It has gaps, or else has a slow network, and finds all others late.
     pub fn finds_itself_slow(&self, me: NodeId) -> bool {
         let mut members = self.members.iter().zip(&self.map.members);
-        self.has_gaps(self.last_look)
-            || members.all(|(watched, member)| member.id == me || !watched.is_prompt())
+        self.has_gaps() || members.all(|(watched, member)| member.id == me || !watched.is_prompt())
     }
 }
