@@ -314,7 +314,12 @@ fn a_member_that_takes_120_ms_is_dropped_unless_it_is_needed_or_being_sent_shard
 }
 
 fn effort(running_permille: u16, waiting_permille: u16, cores_busy_permille: u16) -> Effort {
-    Effort { running_permille, waiting_permille, cores_busy_permille }
+    Effort {
+        running_permille,
+        earlier_running_permille: running_permille,
+        waiting_permille,
+        cores_busy_permille,
+    }
 }
 
 /// Whether member 1 is dropped, if it takes so long and says this of itself, while the others say `usual`.

@@ -13,7 +13,9 @@ const FLAT_OUT_PERMILLE: u32 = 500;
 const SLOWDOWN_RATIO_MAX: f64 = 4.0;
 /// On cores that are so busy, messages also queue before any of the node's threads hears of them.
 const SATURATED_PERMILLE: u16 = 850;
-/// But such a queue keeps the node at work. Behind a slow network it idles, since all commits wait for it.
+/// If most members' cores are less busy than this, one of them could do better.
+const LOADED_PERMILLE: f64 = 500.0;
+/// A thread that runs for less has no queue worth the name.
 const AT_WORK_PERMILLE: usize = 15;
 /// That is beside its probes, which take about half of this for each member.
 const PROBING_PERMILLE: usize = 1;
@@ -27,33 +29,52 @@ fn slowdown(effort: Effort) -> f64 {
     f64::from(wanted_permille(effort).max(1)) / f64::from(effort.running_permille.max(1))
 }
 
-fn is_overworked(
-    &Condition { effort, has_gaps, .. }: &Condition,
-    usual_slowdown: f64,
-    members: usize,
-) -> bool {
+/// What the median member says.
+#[derive(Clone, Copy, Debug)]
+struct Usual {
+    slowdown: f64,
+    cores_busy_permille: f64,
+}
+
+fn median(efforts: &[Effort], figure: impl Fn(Effort) -> f64) -> Option<f64> {
+    let mut figures: Vec<_> = efforts.iter().copied().map(figure).collect();
+    figures.sort_by(f64::total_cmp);
+    figures.get(figures.len().checked_sub(1)? / 2).copied()
+}
+
+/// A queue forms when the work is at its height. A fault makes the work fall off, since all commits wait for it.
+fn is_at_work(effort: Effort, members: usize) -> bool {
+    usize::from(effort.running_permille) >= AT_WORK_PERMILLE + members * PROBING_PERMILLE
+        && effort.running_permille >= effort.earlier_running_permille / 2
+}
+
+fn is_overworked(&Condition { effort, has_gaps, .. }: &Condition, usual: Usual, members: usize) -> bool {
     if wanted_permille(effort) >= FLAT_OUT_PERMILLE {
-        slowdown(effort) <= SLOWDOWN_RATIO_MAX * usual_slowdown
+        slowdown(effort) <= SLOWDOWN_RATIO_MAX * usual.slowdown
     } else {
         effort.cores_busy_permille >= SATURATED_PERMILLE
-            && usize::from(effort.running_permille) >= AT_WORK_PERMILLE + members * PROBING_PERMILLE
+            && usual.cores_busy_permille >= LOADED_PERMILLE
+            && is_at_work(effort, members)
             && !has_gaps
     }
 }
 
 impl Watch {
+    fn usual(&self) -> Option<Usual> {
+        let heard = self.members.iter().filter(|watched| !watched.is_gone());
+        let efforts: Vec<_> = heard.filter_map(|watched| Some(watched.condition.as_ref()?.effort)).collect();
+        Some(Usual {
+            slowdown: median(&efforts, slowdown)?,
+            cores_busy_permille: median(&efforts, |effort| effort.cores_busy_permille.into())?,
+        })
+    }
+
     /// Goes by what each member last said of itself.
     pub(super) fn note_overwork(&mut self) {
-        let heard = self.members.iter().filter(|watched| !watched.is_gone());
-        let mut slowdowns: Vec<_> =
-            heard.filter_map(|watched| Some(slowdown(watched.condition.as_ref()?.effort))).collect();
-        slowdowns.sort_by(f64::total_cmp);
-        let Some(&usual) = slowdowns.get(slowdowns.len().saturating_sub(1) / 2) else { return };
+        let (Some(usual), members) = (self.usual(), self.members.len()) else { return };
         for watched in &mut self.members {
-            watched.is_overworked = watched
-                .condition
-                .as_ref()
-                .is_some_and(|condition| is_overworked(condition, usual, self.map.members.len()));
+            watched.is_overworked =
+                watched.condition.as_ref().is_some_and(|condition| is_overworked(condition, usual, members));
         }
     }
 }
