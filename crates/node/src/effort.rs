@@ -10,9 +10,6 @@ use std::time::{Duration, Instant};
 /// Several turns of a crowded thread, and yet soon over once the process is being stopped.
 const SPAN: Duration = Duration::from_millis(250);
 
-/// The average forgets at this pace, and so outlasts the time that it takes to drop a slow node.
-const MEMORY: Duration = Duration::from_secs(8);
-
 /// For how long a thread has run, and for how long it has waited for a core.
 fn thread_nanoseconds(statistics: &File) -> Option<[u64; 2]> {
     let mut text = [0; 64];
@@ -55,7 +52,6 @@ fn permille(part: u64, whole: u64) -> u16 {
 pub struct Gauge {
     threads: Vec<(File, [u64; 2])>,
     core_ticks: [u64; 2],
-    average_running_permille: f64,
     read_at: Instant,
 }
 
@@ -71,12 +67,7 @@ impl Gauge {
         if threads.is_empty() {
             tracing::warn!("the kernel does not say how busy this node is, so overload may get it dropped");
         }
-        Gauge {
-            threads,
-            core_ticks: own_core_ticks().unwrap_or_default(),
-            average_running_permille: 0.0,
-            read_at: Instant::now(),
-        }
+        Gauge { threads, core_ticks: own_core_ticks().unwrap_or_default(), read_at: Instant::now() }
     }
 
     /// The effort since the last one given, unless that was too short a time ago.
@@ -91,15 +82,8 @@ impl Gauge {
         let [running, waiting] =
             threads.max_by_key(|[running, waiting]| running + waiting).unwrap_or_default();
         let [busy, up] = advance(&mut self.core_ticks, own_core_ticks());
-        let running_permille = permille(running, span.as_nanos() as u64);
-        // It rises quickly, so that a fault soon after the load has begun is seen too.
-        let is_rising = f64::from(running_permille) > self.average_running_permille;
-        let weight = span.div_duration_f64(if is_rising { MEMORY / 4 } else { MEMORY }).min(1.0);
-        self.average_running_permille +=
-            weight * (f64::from(running_permille) - self.average_running_permille);
         Some(Effort {
-            running_permille,
-            earlier_running_permille: self.average_running_permille as u16,
+            running_permille: permille(running, span.as_nanos() as u64),
             waiting_permille: permille(waiting, span.as_nanos() as u64),
             cores_busy_permille: permille(busy, up),
         })

@@ -232,8 +232,6 @@ pub struct Condition {
 pub struct Effort {
     /// The thread ran.
     pub running_permille: u16,
-    /// The same, on average over the last several seconds.
-    pub earlier_running_permille: u16,
     /// It was ready to, and waited for a core. The rest went in sleep, or it was stopped.
     pub waiting_permille: u16,
     /// The cores that it may use were busy, on average, with anything that does not give way to it.

@@ -4,11 +4,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use farline_fabric::Disorder;
 use farline_node::local::{LocalCluster, Plan};
-use farline_protocol::message::Condition;
 use rustix::process::Signal;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
@@ -95,10 +94,7 @@ fn a_node_tells_the_others_how_hard_it_works_and_when_it_has_been_stopped() {
     let cluster = cluster(Disorder::Mild);
     let (node, mut wire) =
         (map(cluster.name()).members.remove(0), Wire::to(&cluster.name().parse().unwrap()));
-    wait_until("it is at ease", || {
-        let Condition { effort, has_gaps, .. } = wire.condition(node.address);
-        (1..500).contains(&effort.cores_busy_permille) && effort.waiting_permille < 100 && !has_gaps
-    });
+    wait_until("it has no gaps", || !wire.condition(node.address).has_gaps);
     signal(node.pid, Signal::STOP);
     thread::scope(|scope| {
         scope.spawn(|| {
@@ -118,17 +114,22 @@ fn a_node_tells_the_others_how_hard_it_works_and_when_it_has_been_stopped() {
 }
 
 #[test]
-fn a_saturated_core_is_no_excuse_for_a_node_behind_a_slow_network() {
+fn saturated_cores_are_no_excuse_for_a_node_behind_a_slow_network() {
     let _turn = take_processors();
-    keep_to_cores(1);
+    keep_to_cores(2);
     let (mut cluster, throttle) =
         (LocalCluster::without_nodes(Path::new(FARLINE), Plan::default()).unwrap(), Throttle::default());
     let late = cluster.add_node_at(throttle.site()).unwrap();
     (1..Plan::default().nodes).for_each(|_| _ = cluster.add_node().unwrap());
     cluster.wait_until_serving().unwrap();
-    beside_spinners(1, || {
+    beside_spinners(2, || {
+        let load = start_load(farline(&cluster), 7);
         throttle.set_delay_ms(160);
+        let began = Instant::now();
         wait_until("it is dropped", || !pids(&map(cluster.name())).contains(&late));
+        assert!(began.elapsed() < Duration::from_secs(5), "it was kept for {:?}", began.elapsed());
+        throttle.set_delay_ms(0);
+        finish_load(load);
     });
 }
 

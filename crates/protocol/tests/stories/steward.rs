@@ -314,12 +314,7 @@ fn a_member_that_takes_120_ms_is_dropped_unless_it_is_needed_or_being_sent_shard
 }
 
 fn effort(running_permille: u16, waiting_permille: u16, cores_busy_permille: u16) -> Effort {
-    Effort {
-        running_permille,
-        earlier_running_permille: running_permille,
-        waiting_permille,
-        cores_busy_permille,
-    }
+    Effort { running_permille, waiting_permille, cores_busy_permille }
 }
 
 /// Whether member 1 is dropped, if it takes so long and says this of itself, while the others say `usual`.
@@ -342,13 +337,14 @@ fn a_sequencer_that_works_flat_out_is_kept_unless_its_machine_is_much_more_crowd
 }
 
 #[test]
-fn a_member_on_saturated_cores_is_kept_unless_it_idles_is_being_stopped_or_takes_too_long() {
-    let (saturated, at_ease) = (effort(80, 120, 950), effort(50, 10, 200));
-    assert!(!drops_busy_member(350, saturated, false, at_ease));
-    assert!(drops_busy_member(350, saturated, true, at_ease));
-    assert!(drops_busy_member(350, effort(3, 15, 1000), false, at_ease));
-    assert!(drops_busy_member(450, saturated, false, at_ease));
-    assert!(drops_busy_member(350, effort(80, 120, 700), false, at_ease));
+fn a_member_on_saturated_cores_is_kept_only_while_nothing_points_to_a_fault() {
+    let (saturated, loaded) = (effort(80, 120, 950), effort(60, 60, 700));
+    assert!(!drops_busy_member(350, saturated, false, loaded));
+    assert!(drops_busy_member(450, saturated, false, loaded), "it takes too long");
+    assert!(drops_busy_member(350, saturated, true, loaded), "it is being stopped");
+    assert!(drops_busy_member(350, effort(30, 120, 950), false, loaded), "it has little to do");
+    assert!(drops_busy_member(350, effort(80, 120, 700), false, loaded), "its cores have room");
+    assert!(drops_busy_member(350, saturated, false, effort(60, 10, 250)), "the others' cores have room");
 }
 
 #[test]
@@ -356,7 +352,7 @@ fn the_probes_of_a_large_cluster_do_not_count_as_work() {
     let is_dropped = |members: &[u16]| {
         let probing = |number, _, reply: &mut Reply| {
             (reply.after_ms, reply.condition.effort) =
-                (if number == 20 { 280 } else { 0 }, effort(30, 30, 1000));
+                (if number == 20 { 280 } else { 0 }, effort(50, 50, 1000));
         };
         first_claim(members, &[], probing).is_some()
     };

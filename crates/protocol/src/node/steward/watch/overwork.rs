@@ -15,8 +15,8 @@ const SLOWDOWN_RATIO_MAX: f64 = 4.0;
 const SATURATED_PERMILLE: u16 = 850;
 /// If most members' cores are less busy than this, one of them could do better.
 const LOADED_PERMILLE: f64 = 500.0;
-/// A thread that runs for less has no queue worth the name.
-const AT_WORK_PERMILLE: usize = 15;
+/// Such a queue keeps the node at work. Behind a slow network it has little to do, since all commits wait for it.
+const AT_WORK_PERMILLE: usize = 35;
 /// That is beside its probes, which take about half of this for each member.
 const PROBING_PERMILLE: usize = 1;
 
@@ -42,19 +42,13 @@ fn median(efforts: &[Effort], figure: impl Fn(Effort) -> f64) -> Option<f64> {
     figures.get(figures.len().checked_sub(1)? / 2).copied()
 }
 
-/// A queue forms when the work is at its height. A fault makes the work fall off, since all commits wait for it.
-fn is_at_work(effort: Effort, members: usize) -> bool {
-    usize::from(effort.running_permille) >= AT_WORK_PERMILLE + members * PROBING_PERMILLE
-        && effort.running_permille >= effort.earlier_running_permille / 2
-}
-
 fn is_overworked(&Condition { effort, has_gaps, .. }: &Condition, usual: Usual, members: usize) -> bool {
     if wanted_permille(effort) >= FLAT_OUT_PERMILLE {
         slowdown(effort) <= SLOWDOWN_RATIO_MAX * usual.slowdown
     } else {
         effort.cores_busy_permille >= SATURATED_PERMILLE
             && usual.cores_busy_permille >= LOADED_PERMILLE
-            && is_at_work(effort, members)
+            && usize::from(effort.running_permille) >= AT_WORK_PERMILLE + members * PROBING_PERMILLE
             && !has_gaps
     }
 }
