@@ -1,5 +1,7 @@
 //! Whom a member drops or takes, and when. The test answers its probes and plays the register.
 
+mod overwork;
+
 use crate::{map, member, well};
 use farline_fabric::verbs::Header;
 use farline_fabric::{Memory, Outbox, Peer, Tag};
@@ -210,14 +212,6 @@ fn applies_to_busy_members_at_ms(
 }
 
 #[test]
-fn a_late_member_keeps_an_applicant_out_unless_it_is_overworked() {
-    let delay_ms = |number, _| if number == 2 { 300 } else { 0 };
-    let applies =
-        |effort| applies_to_busy_members_at_ms(effort, &[1, 2, 3], Standing::ReachesAll, 0, END_MS, delay_ms);
-    assert!(applies(effort(600, 300, 1000)).is_some() && applies(Effort::default()).is_none());
-}
-
-#[test]
 fn a_new_map_does_not_make_an_applicant_wait_all_over_for_a_member_that_it_cannot_reach() {
     let at_ms = applies_at_ms(
         &[1, 2],
@@ -311,52 +305,6 @@ fn a_member_that_takes_120_ms_is_dropped_unless_it_is_needed_or_being_sent_shard
     };
     assert!(is_dropped(&[ME, 1, 2, 3], true));
     assert!(!is_dropped(&[ME, 1, 2, 3], false) && !is_dropped(&[ME, 1, 2], true));
-}
-
-fn effort(running_permille: u16, waiting_permille: u16, cores_busy_permille: u16) -> Effort {
-    Effort { running_permille, waiting_permille, cores_busy_permille }
-}
-
-/// Whether member 1 is dropped, if it takes so long and says this of itself, while the others say `usual`.
-fn drops_busy_member(after_ms: u64, own: Effort, has_gaps: bool, usual: Effort) -> bool {
-    let busy = |number, _, reply: &mut Reply| {
-        reply.condition.effort = if number == 1 { own } else { usual };
-        if number == 1 {
-            (reply.after_ms, reply.condition.has_gaps, reply.condition.is_slow) = (after_ms, has_gaps, true);
-        }
-    };
-    first_claim(&[1, ME, 2, 3], &[], busy).is_some()
-}
-
-#[test]
-fn a_sequencer_that_works_flat_out_is_kept_unless_its_machine_is_much_more_crowded_than_most() {
-    let (starved, at_ease) = (effort(50, 900, 1000), effort(50, 10, 200));
-    assert!(!drops_busy_member(350, effort(600, 300, 500), true, at_ease));
-    assert!(!drops_busy_member(350, starved, true, effort(20, 200, 1000)));
-    assert!(drops_busy_member(350, starved, true, at_ease));
-}
-
-#[test]
-fn a_member_on_saturated_cores_is_kept_only_while_nothing_points_to_a_fault() {
-    let (saturated, loaded) = (effort(80, 120, 950), effort(60, 60, 700));
-    assert!(!drops_busy_member(350, saturated, false, loaded));
-    assert!(drops_busy_member(450, saturated, false, loaded), "it takes too long");
-    assert!(drops_busy_member(350, saturated, true, loaded), "it is being stopped");
-    assert!(drops_busy_member(350, effort(30, 120, 950), false, loaded), "it has little to do");
-    assert!(drops_busy_member(350, effort(80, 120, 700), false, loaded), "its cores have room");
-    assert!(drops_busy_member(350, saturated, false, effort(60, 10, 250)), "the others' cores have room");
-}
-
-#[test]
-fn the_probes_of_a_large_cluster_do_not_count_as_work() {
-    let is_dropped = |members: &[u16]| {
-        let probing = |number, _, reply: &mut Reply| {
-            (reply.after_ms, reply.condition.effort) =
-                (if number == 20 { 280 } else { 0 }, effort(50, 50, 1000));
-        };
-        first_claim(members, &[], probing).is_some()
-    };
-    assert!(is_dropped(&large_cluster()) && !is_dropped(&large_cluster()[..5]));
 }
 
 #[test]
