@@ -242,7 +242,7 @@ impl Steward {
             self.await_first_map(shared);
             return Ok(());
         };
-        watch.time_probes(shared.now);
+        watch.time_probes(shared.now, shared.me.id);
         watch.judge(
             shared.now,
             shared.me.id,

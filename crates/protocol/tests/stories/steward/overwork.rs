@@ -56,3 +56,18 @@ fn a_late_member_keeps_an_applicant_out_unless_it_is_overworked() {
         |effort| applies_to_busy_members_at_ms(effort, &[1, 2, 3], Standing::ReachesAll, 0, END_MS, delay_ms);
     assert!(applies(effort(600, 300, 1000)).is_some() && applies(Effort::default()).is_none());
 }
+
+#[test]
+fn an_overworked_node_blames_no_other_for_the_time_that_probes_spend_in_its_own_queues() {
+    let drops = |own, has_gaps| {
+        let claim = first_claim(&[ME, 1, 2, 3], &[], |number, _, reply| {
+            reply.condition.effort = if number == ME { own } else { effort(60, 60, 700) };
+            if number == 1 {
+                (reply.after_ms, reply.condition.has_gaps) = (170, has_gaps);
+            }
+        });
+        claim.is_some()
+    };
+    assert!(!drops(effort(80, 120, 950), false));
+    assert!(drops(effort(80, 120, 950), true) && drops(effort(60, 60, 700), false));
+}

@@ -67,8 +67,8 @@ struct Watched {
     is_surplus: bool,
     /// Whether it lagged before this map gave it any work.
     was_slow: bool,
-    /// Whether it has so much to do that another member would be as late with it.
-    is_overworked: bool,
+    /// Whether it is overworked, or this node is.
+    is_excused: bool,
     condition: Option<Condition>,
     suspected: bool,
 }
@@ -99,7 +99,7 @@ impl Watched {
 
     fn time_allowed(&self) -> Duration {
         let is_at_leisure = self.condition.as_ref().is_some_and(|condition| condition.rebuilt);
-        if self.is_overworked {
+        if self.is_excused {
             OVERWORKED
         } else if self.is_surplus && (is_at_leisure || self.was_slow) {
             BRISK

@@ -4,6 +4,7 @@
 //! with a rebuild on top. That is above all the sequencer's lot, and would then be its successor's.
 
 use super::Watch;
+use crate::ids::NodeId;
 use crate::message::{Condition, Effort};
 
 /// A thread that wants a core for so much of the time works flat out. Its gaps are then its own long turns, or
@@ -63,12 +64,18 @@ impl Watch {
         })
     }
 
-    /// Goes by what each member last said of itself.
-    pub(super) fn note_overwork(&mut self) {
+    /// Goes by what each member last said of itself. While this node is overworked, its probes of all the others
+    /// wait in its own queues. It then leaves it to them to find the slow ones, but for those that have gaps.
+    pub(super) fn note_overwork(&mut self, me: NodeId) {
         let (Some(usual), members) = (self.usual(), self.members.len()) else { return };
+        let overworked = |condition: &Condition| is_overworked(condition, usual, members);
+        let own = self.map.index_of(me).and_then(|me| self.members[me.index()].condition.as_ref());
+        let am_overworked = own.is_some_and(overworked);
         for watched in &mut self.members {
-            watched.is_overworked =
-                watched.condition.as_ref().is_some_and(|condition| is_overworked(condition, usual, members));
+            watched.is_excused = watched
+                .condition
+                .as_ref()
+                .is_some_and(|condition| overworked(condition) || (am_overworked && !condition.has_gaps));
         }
     }
 }

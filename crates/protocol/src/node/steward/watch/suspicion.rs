@@ -89,9 +89,9 @@ fn outweigh(prompt: &[&Member], late: &[&Member]) -> bool {
 
 impl Watch {
     /// Charges the time since the last look to the members that owe an answer.
-    pub fn time_probes(&mut self, now: Time) {
+    pub fn time_probes(&mut self, now: Time, me: NodeId) {
         let elapsed = (now - self.last_look).min(OWN_GAP_MAX);
-        self.note_overwork();
+        self.note_overwork(me);
         for watched in &mut self.members {
             watched.charge(elapsed);
             self.has_seen_lag |= watched.slows_a_recovery();
