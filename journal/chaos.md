@@ -147,6 +147,14 @@ The faults of the first: add 44, cut 60, drain 44, kill 119, link resets 44, lin
 restart at a new address 144, restart at once 43, restart at the same address 134, slow node 64, two cut off together 44, two kills at once 43,
 worker killed 99, worker paused 112. Two runs of earlier commits were ended after 28 and 20 minutes, with no verdict.
 
+## Two more hours, later
+
+**No violation** in either.
+
+| commit | minutes | seed | operations | faults | longest stall |
+| --- | --: | --- | --: | --: | --: |
+| 067cd9c | 60 | 157801380212657 | 28,686,812 | 1,252 | 3.54 s |
+
 ## Bugs found
 
 1. **No new client could connect while etcd was down**, though the nodes were serving. Clients now keep the

@@ -43,7 +43,7 @@ memory. This was caught on paper.
 
 A member has 150 ms instead while it is being sent shards or takes a checkpoint, unless it lagged before, and when
 there would be too few machines without it. [The simulator](simulator.md#slow-members) chose the 100 ms. In two long runs
-on 64 busy machines it dropped nobody. One spell of silence adds at most 1 s, so a member that comes back is not then dropped as slow.
+on 64 busy machines it dropped nobody, but on ten overloaded ones [it did](overwork.md). One spell of silence adds at most 1 s, so a member that comes back is not then dropped as slow.
 
 An accusation says whether it is of silence or of lag. A node to which many are silent is probably cut off itself, and
 goes. A node that finds two slow, while most are prompt, is right, and stays.

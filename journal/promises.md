@@ -20,7 +20,7 @@ members of etcd, which do not outlive two machines.
 
 ## The runs
 
-Commit 35639b1, with the agent at `harsh`, and no violation in any. [Another check](#the-latest-check) followed.
+Commit 35639b1, with the agent at `harsh`, and no violation in any. [Later checks](#the-latest-check) followed.
 The same runs had also passed at 9ae1bd3.
 
 | where | updates committed | reads | faults of the cluster, of workers | longest wait | planted faults caught |
@@ -40,7 +40,7 @@ found its port still in use, ended with that error, and so was away for the next
 | 1. One committed state | Every word of 547 M records read on the ten machines equalled a replayed model. | 35639b1 |
 | No torn record | **20,000,743,424** records read under constant writes at `harsh`, each word checked: **71,075,130 tears caught, none let through**. Without R3, an earlier commit let 3,176 through in 2 s. | 35639b1 |
 | 2. Held on three machines | Nothing acknowledged was missing from any final audit, and nothing committed with two nodes left. The simulator counts the copies at each acknowledgement. | 35639b1 |
-| 3. Later reads see it | 562,637 acknowledgements were passed between workers on the ten machines, and each was seen. Only the simulator is shown to catch the lack of R7. | 35639b1 |
+| 3. Later reads see it | 562,637 acknowledgements were passed between workers on the ten machines, and each was seen. | 35639b1 |
 | 4. A stopped writer, 2 s | Its update appeared within 0.68 s or never, and nobody waited behind it for over 0.88 s. | 35639b1 |
 | 5. A failover, 5 s | 2.5 s at most in the runs above. On 64 machines at full load with two destroyed, an update waited at most 3.7 s (d1110a4, 647c607). It does not hold while [most nodes are slow](#lasting-faults). | 35639b1 |
 | Conditions, refusals, timeouts, transactions, snapshots, errors | The same runs. | 35639b1 |
@@ -88,9 +88,9 @@ The node that found its port in use had met its predecessor. The listener has `S
 On one machine, the port could be bound 0.7 to 1.4 ms after SIGKILL for three empty nodes, and 19 to 34 ms after for three with 4 GB in huge pages. The lock on the data directory
 goes with the sockets. A node now waits up to 5 s for each (`crates/cli/tests/restart.rs`). That has not been tried on separate machines.
 
-## The latest check
+## A third check
 
-Commit 6498e04, three small fixes before the last, checked by someone who had not read its code. No answer was wrong. The one machine was heavily overloaded meanwhile.
+Commit 6498e04, checked by someone who had not read its code. No answer was wrong. The one machine was heavily overloaded meanwhile.
 
 | where | updates committed | reads | faults of the cluster, of workers | longest wait | planted faults caught |
 | --- | --: | --: | --- | --: | --- |
@@ -105,12 +105,49 @@ Elsewhere a stopped writer's update appeared within 0.76 s, but for 1.73 s in on
 
 The scan read **20,000,555,008** records of 96 bytes at `harsh`: **100,343,400 tears were caught, and none let through**.
 The same commit had [347,000 new seeds](simulator.md#sweeps) and [an hour of chaos](chaos.md#with-links-that-stall).
-The first two rows were repeated at de6ed58 with new seeds: 2,557,305 updates, no violation, and a longest wait of 3.14 s. **Nothing has been repeated after the last fix.**
+The first two rows were repeated at de6ed58 with new seeds: 2,557,305 updates, no violation, and a longest wait of 3.14 s.
+
+## A check that failed
+
+Commit 067cd9c. On one machine all was as before: 7.3 million updates in four runs, no violation, a longest wait of 2.34 s, and every planted fault caught.
+`slow-most` failed again, at 9.8 s. The scan caught 96,110,097 tears in 20,000,215,040 records, and let none through.
+
+**On ten machines it failed** (seed 32539). They had one core each, where the earlier ones had four, and the load saturated them.
+
+- Eight live nodes were dropped for being late. Two went 0.8 s apart, and two machines were destroyed while 76 shards were still short. That left **13 shards with no whole replica**.
+- Another such drop came 2 s before two machines were cut off, and operations waited **11.8 s**. In all there were 523 `stalled`, 181 `held_up` and 64 `unexpected`.
+- The audit could not read those shards, and the script then gathered only two machines' files. So **no contents were compared**.
+
+The checker judged promises 2 and 5 broken, as the brief words them. [overwork.md](overwork.md) has the cause that we found, and the remedy.
+
+## The latest check
+
+Commit 68b3da7, the last change to the system, checked by someone who had not read its code. **All of it ran on one machine.** No answer was wrong, and no update lost.
+
+| run | updates committed | reads | faults of the cluster, of workers | longest wait | violations | planted faults caught |
+| --- | --: | --: | --- | --: | --- | --- |
+| one machine as eight | 2,705,366 | 2,167,783 | 37, 165 | 2.5 s | none | 25 of 25 |
+| slow nodes, and stalled links | 1,587,927 | 760,594 | 33, 24 | 2.2 s | none | 25 of 25 |
+| a salvage | 562,745 | 98,499 | 5, 13 | 0.9 s | none | 31 of 31 |
+| the aimed scenes | 53,852 | 101,395 | 4, 19 | 1.8 s | none | |
+| most nodes slow, seed 770105 | 90,027 | 60,353 | 4, 3 | **9.8 s** | **16 `stalled`** | |
+| [ten overloaded machines, imitated](overwork.md#making-it-happen), three runs | 360,438 | 1,565,020 | 24, 313 | **19.7 s** | **116 `stalled`, 3,862 `held_up`** | |
+
+In the last row no node was dropped that no fault had struck. Of its 116 waits over 5 s, 114 were of workers that give up after 0.7 s and try again, and the other two took just over 5 s.
+A stopped writer's update appeared within 0.8 s or never, and within 1.3 s under overload. The checker judged promises 1 to 4 kept, and **promise 5's bound broken in the last two rows**.
+The other rows leave out the time for which a worker was paused or cut off, etcd had no quorum, or only two nodes ran.
+
+The scan read **20,002,656,256** records at `harsh`: **52,500,815 tears were caught, and none let through**.
+
+One fix earlier (b497d50), another outsider had much the same results, but saw [four healthy nodes dropped](overwork.md#the-accuser-may-be-the-busy-one), and waits of up to 7 s with the default timeout.
 
 ## What it does not show
 
 The witness does not check the bindings, loading and export, draining, TLS or any speed; our own tests do. Its load is some 12,000 updates a second. It accepts `SnapshotTooOld` at any
 time, so it shows no snapshot's lifetime. It holds "a read waits for no writer" only to 2 s.
+
+It did not notice the lack of R7, R8 or R12 until another outsider added [scenes that aim at them](../crates/witness/README.md#aimed-scenes). A worker's read names records of every node,
+so behind a cut it had simply waited. Each rule's lack is now caught in five runs of five.
 
 Its author changed its harness twice after runs that failed through the harness's own fault. A reviewer then stopped all nodes for 5.6 s
 and killed a worker unannounced, and it reported both.

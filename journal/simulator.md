@@ -310,8 +310,19 @@ The first row committed 28.0 M updates and made 47.0 M reads, under these faults
 | node slow | 15,640 | register loses answers | 16,090 |
 | node added | 16,738 | node asked to drain | 11,466 |
 
-**The next 100,000, from 2,101,600,000, had two stalls over 5 s**, and 100,000 ordinary ones from 17,000,000 had one. [Two are fixed, and one is not](slow-members.md#a-second-round).
-On the last code those ordinary seeds pass (longest stall 3.82 s), as do 50,000 new ones from 2,101,700,000 (4.43 s). Stalls have kept coming at about one in 100,000, so more exist.
+**The next 100,000, from 2,101,600,000, had two stalls over 5 s**, and 100,000 ordinary ones from 17,000,000 had one. [All three are fixed](slow-members.md#a-second-round).
+Later sweeps found [one more](slow-members.md#a-third-round). After its fix, 415,200 new seeds at 1c05615 had no violation, and nor had 316,120 at 067cd9c.
+
+At b497d50, 165,600 more had none either. One has no slack to speak of: in 27081905, one of only two members takes a second for each step.
+
+| seeds | from | kind | the longest stall |
+| --: | --- | --- | --: |
+| 102,000 | 27,000,000 | ordinary | **4.98 s** |
+| 15,000 | 2,062,400,000 | slow members | 3.78 s |
+| 30,000 | 2,106,000,000 | several at once | 4.08 s |
+| 15,000 | 4,001,400,000 | stalled links | 4.07 s |
+| 3,000 | 3,305,000,000 | racing | 3.55 s |
+| 600 | 1,063,000,000 | large | 3.34 s |
 
 ## What it does not see
 
