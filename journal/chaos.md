@@ -147,13 +147,19 @@ The faults of the first: add 44, cut 60, drain 44, kill 119, link resets 44, lin
 restart at a new address 144, restart at once 43, restart at the same address 134, slow node 64, two cut off together 44, two kills at once 43,
 worker killed 99, worker paused 112. Two runs of earlier commits were ended after 28 and 20 minutes, with no verdict.
 
-## Two more hours, later
+## Around the work on overload
 
-**No violation** in either.
+**No violation** in any. The last two ran side by side.
 
 | commit | minutes | seed | operations | faults | longest stall |
 | --- | --: | --- | --: | --: | --: |
 | 067cd9c | 60 | 157801380212657 | 28,686,812 | 1,252 | 3.54 s |
+| b497d50, one fix before the last | 60 | 252755275892320 | 28,924,331 | 1,242 | 3.32 s |
+| 68b3da7 | 30 | 178547101415789 | 14,373,621 | 646 | 3.52 s |
+| 68b3da7 | 30 | 187040398558639 | 14,519,991 | 654 | 3.15 s |
+
+The faults of the last two: add 44, cut 67, drain 44, kill 120, link resets 44, link stalls 44, one-way cut 74, partial cut 43, pause 65, power off 58, restart at a new address 131, restart at once 44, restart at the same address 135, slow node 63, two cut off together 44, two kills at once 44, worker killed 109, worker paused 127.
+Three runs of earlier commits were ended after 17, 12 and 10 minutes, with no verdict.
 
 ## Bugs found
 

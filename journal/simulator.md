@@ -324,6 +324,20 @@ At b497d50, 165,600 more had none either. One has no slack to speak of: in 27081
 | 3,000 | 3,305,000,000 | racing | 3.55 s |
 | 600 | 1,063,000,000 | large | 3.34 s |
 
+At 68b3da7, 100,000 ordinary seeds from 28,000,000 had no violation, and a longest stall of 4.51 s. They committed 27.8 M updates, under these faults:
+
+| fault | times | fault | times |
+| --- | --- | --- | --- |
+| link lags | 24,200 | node crashed | 32,173 |
+| link reset | 24,389 | node paused | 15,961 |
+| links flap | 48,999 | node restarted | 68,511 |
+| machine crashed | 32,104 | node slow | 15,524 |
+| machine cut off | 43,816 | node's thread stuck | 16,621 |
+| machine cut off from some | 16,328 | register down | 15,274 |
+| machine cut off one way | 16,622 | register loses answers | 15,570 |
+| node added | 16,620 | worker killed | 20,175 |
+| node asked to drain | 11,738 | worker paused | 40,294 |
+
 ## What it does not see
 
 A node's turn is atomic, so the order of the applier's own writes is not tested, nor are the real agent, relay and
