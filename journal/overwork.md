@@ -37,10 +37,11 @@ Nodes dropped in each run, of 40 or 50 s. The *slow tunnel* has a core for each 
 | the same, if the node runs for 2% of the time (27a1c4e, nearly) | 2, 0 | 0 | 0 |
 | **or for 4.5%, and most cores are loaded** | | **0, 0** | **0** |
 
-- **We nearly stopped at 12c80d8**, which cured the only setting that we then had. But that setting was far harsher than the real machines, so we built the tunnel.
+- **We nearly stopped at 12c80d8**, which all but cured the only setting that we then had. But that setting was far harsher than the real machines, so we built the tunnel.
   There messages queue before the node hears of them, and its busiest thread wants a core for only 15 to 40% of the time.
 - **A quick probe** should tell a queue from a long wire, since a queue drains. The one before a busy sequencer did not, for seconds.
-- The drops on one core that we looked into came after probes of 750 ms or more, mostly after 1.5 s of silence. That cannot be told from a pause.
+- Going by a node's own thread alone missed members whose agent was the crowded one: they were still dropped over probes of 120 ms.
+  After that, the drops on one core that we looked into came after probes of 750 ms or more, mostly after 1.5 s of silence. That cannot be told from a pause.
 
 Before any of this we tried to **drain** a mild laggard, which keeps its copies until they are replaced (2255935). With real pauses of 120 to 200 ms no shard was ever short,
 but for one of three large runs. Under starvation the node was drained and then dropped all the same, and the extra change of map made a stall of 5.9 s, against 4.3.
