@@ -16,7 +16,7 @@ use std::time::Duration;
 use zerocopy::IntoBytes;
 
 const MAGIC: u64 = u64::from_le_bytes(*b"farline\n");
-const VERSION: u64 = 3;
+const VERSION: u64 = 4;
 /// Set beside the purpose by an endpoint that uses TLS.
 const TLS_FLAG: u64 = 1 << 8;
 

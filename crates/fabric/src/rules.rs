@@ -32,6 +32,8 @@ pub enum Rule {
     R12,
     /// A rebuilding replica gets the image of every record that a cut changes.
     R13,
+    /// A node that is left out comes to rest at the last cut of its epoch before an heir takes its records.
+    R14,
 }
 
 impl Rule {

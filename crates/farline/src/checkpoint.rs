@@ -12,7 +12,7 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::time::SystemTime;
 
-/// A checkpoint that is synced on three machines.
+/// A checkpoint that is confirmed.
 #[derive(Clone, Debug, Serialize)]
 pub struct Checkpoint {
     /// What [`Restore::checkpoint`](crate::Restore::checkpoint) calls it.
@@ -79,12 +79,10 @@ impl Client {
             return Err(Error::Invalid("the cluster has an unfinished restore; run that again first".into()));
         }
         let Walked { state, nodes, saved_bytes, .. } = self.walk(true, &mut observe)?;
-        let on_all = |errand: Errand| nodes.iter().map(move |&address| (address, errand.clone()));
-        self.run_errands("confirming", on_all(Errand::Confirm(state)), &mut observe).map_err(|error| {
-            Error::Partial(format!("{error}; a restore may find checkpoint {state} or the one before"))
-        })?;
+        self.confirm(state, &nodes, &mut observe)?;
         // The checkpoint stands whatever comes of this, and the next one removes what is left.
-        let _ = self.run_errands("tidying", on_all(Errand::Supersede(state)), &mut observe);
+        let tidying = nodes.iter().map(|&address| (address, Errand::Supersede(state)));
+        let _ = self.run_errands("tidying", tidying, &mut observe);
         Ok(Checkpoint { name: state.to_string(), bytes: saved_bytes })
     }
 
@@ -95,29 +93,45 @@ impl Client {
     }
 
     fn walk(&mut self, save: bool, observe: &mut dyn FnMut(Progress)) -> Result<Walked> {
-        let since_1970 = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        let errand = ErrandId(random::draw());
-        let order = WalkOrder { errand, save, unix_milliseconds: since_1970.as_millis() as u64 };
+        let order = walk_order(save);
         let description = match self.ask_sequencer(Order::Walk(order)).map_err(Error::harmless)? {
             Answer::Described(description) => description,
             other => return Err(Error::unexpected(other)),
         };
-        let nodes = || description.map.members.iter().map(|member| member.address);
+        let nodes: Vec<_> = description.map.members.iter().map(|member| member.address).collect();
         let stage = if save { "saving" } else { "comparing" };
-        let walked = self
-            .follow_errands(stage, errand, nodes().map(|address| (address, None)), observe)
+        self.follow_errands(stage, order.errand, nodes.iter().map(|&address| (address, None)), observe)
             .and_then(|findings| compare(&description, findings))
             .and_then(|walked| match walked.verification.differences.first() {
                 Some(first) if save => Err(Error::Failed(format!("the replicas are not the same: {first}"))),
                 _ => Ok(walked),
-            });
-        if walked.is_err() {
-            // A node that misses this finishes in vain, and removes its files at the next checkpoint.
-            let abandon = Question::Errand(errand.next(), Some(Errand::Abandon(errand)));
-            self.ask_each(nodes().map(|address| (address, abandon.clone())));
-        }
-        walked
+            })
+            .inspect_err(|_| self.abandon_walk(order, &nodes))
     }
+
+    /// A node that misses this finishes in vain, and removes its files at the next checkpoint.
+    pub(crate) fn abandon_walk(&mut self, WalkOrder { errand, .. }: WalkOrder, nodes: &[SocketAddr]) {
+        let abandon = Question::Errand(errand.next(), Some(Errand::Abandon(errand)));
+        self.ask_each(nodes.iter().map(|&address| (address, abandon.clone())));
+    }
+
+    /// Marks a checkpoint that all of `nodes` have synced.
+    pub(crate) fn confirm(
+        &mut self,
+        state: StateId,
+        nodes: &[SocketAddr],
+        observe: &mut dyn FnMut(Progress),
+    ) -> Result<()> {
+        let marks = nodes.iter().map(|&address| (address, Errand::Confirm(state)));
+        self.run_errands("confirming", marks, observe).map(drop).map_err(|error| {
+            Error::Partial(format!("{error}; a restore may find checkpoint {state} or the one before"))
+        })
+    }
+}
+
+pub(crate) fn walk_order(save: bool) -> WalkOrder {
+    let since_1970 = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    WalkOrder { errand: ErrandId(random::draw()), save, unix_milliseconds: since_1970.as_millis() as u64 }
 }
 
 fn compare(description: &Description, findings: Vec<Finding>) -> Result<Walked> {

@@ -37,6 +37,7 @@ mod interrupt;
 mod lookup;
 mod random;
 mod records;
+mod rescue;
 mod restore;
 mod route;
 mod salvage;

@@ -26,6 +26,9 @@ pub struct Shortfall {
     /// records to the clients that reach them, if they are only cut off or paused. So a salvage needs
     /// [`Fate::Ended`].
     pub missing_may_serve: bool,
+    /// Nodes that were left out earlier, with copies of those shards. If they are alive and can be reached
+    /// again, the cluster may go on by itself, and lose nothing.
+    pub left_out: Vec<SocketAddr>,
 }
 
 /// A shard with no whole replica within reach.
@@ -73,7 +76,7 @@ impl Survey {
             }
         }
         if opinions.is_empty() {
-            return Err(Error::Failed("no member answers, so only a checkpoint is left to restore".into()));
+            return Err(Error::Failed("no member answers, so only a checkpoint is left to restore; `farline rescue` may be able to make one".into()));
         }
         // A member that some can still reach may be brought back with all that it holds.
         if let Some((address, _)) = opinions.iter().find(|(_, members)| *members != missing) {
@@ -88,11 +91,13 @@ impl Survey {
         let Survey { map, missing, .. } = self;
         let is_left = |member: MemberIndex| !missing.contains(&map.members[member.index()].id);
         let address = |member: MemberIndex| map.members[member.index()].address;
-        let stranded = map.shards_without(is_left).map(|shard| {
+        let orphans: Vec<_> = map.shards_without(is_left).collect();
+        let stranded = orphans.iter().map(|&shard| {
             let partial = map.rebuilding_replicas(shard).iter().copied().filter(|&member| is_left(member));
             StrandedShard { shard: shard.0, partial: partial.map(address).collect() }
         });
         Shortfall {
+            left_out: map.lineage.nodes_left_with(orphans.iter().copied()),
             missing: map.indexes().filter(|&member| !is_left(member)).map(address).collect(),
             shards: stranded.collect(),
             shard_count: map.shards.len(),
@@ -101,7 +106,7 @@ impl Survey {
     }
 }
 
-fn opened_map(client: &Client) -> Result<Map> {
+pub(crate) fn opened_map(client: &Client) -> Result<Map> {
     let (_, registered) = read_register(&mut client.connection.name.register())?;
     registered.opened.ok_or_else(|| Error::Failed("the cluster is being founded anew".into()))
 }

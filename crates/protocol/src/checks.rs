@@ -6,7 +6,7 @@
 use crate::ids::{CutNumber, Epoch, Incarnation, Seat, TableId};
 use crate::layout::{BATCHES_IN_FLIGHT, COMBINER_SEAT, FIRST_TABLE, MEMBERS_MAX, SEATS};
 use crate::ledger::{Cut, Event, Ledger};
-use crate::map::{Map, Registered, Replicas};
+use crate::map::{Holder, Map, Registered, Replicas};
 use crate::message::Description;
 use crate::table::{Shape, TableEntry};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
@@ -56,6 +56,9 @@ impl Map {
                 && members.iter().enumerate().all(is_new)
                 && leaving.is_none_or(|member| members.contains(&member))
         };
+        let is_sound_holder = |Holder { shards, .. }: &Holder| {
+            shards.is_sorted() && shards.last().is_none_or(|(shard, _)| shard.index() < self.shards.len())
+        };
         self.epoch <= EPOCH_MAX
             && self.members.len() <= MEMBERS_MAX
             && self.members.iter().map(|member| member.id).collect::<BTreeSet<_>>().len()
@@ -65,6 +68,12 @@ impl Map {
             && self.shards.iter().all(has_sound_members)
             && self.losses.is_sorted()
             && self.losses.iter().all(|loss| loss.from.shard.index() < self.shards.len())
+            && self
+                .lineage
+                .heirs
+                .iter()
+                .chain(self.lineage.relics().map(|(_, holder)| holder))
+                .all(is_sound_holder)
     }
 }
 

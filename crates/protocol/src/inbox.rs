@@ -14,6 +14,7 @@ use crate::ids::{BatchNumber, Incarnation, MemberIndex, Seat, ShardId, TableId};
 use crate::index::Index;
 use crate::layout::{self, BATCH_BYTES, BOARD, INBOXES};
 use crate::map::Map;
+use crate::slot;
 use crate::table::Place;
 use crate::update::{Action, Change, STEPS_MAX, Span, Step};
 use farline_fabric::{LINE_BYTES, Region, Request};
@@ -158,7 +159,7 @@ impl Posts {
         });
         for touched in &changes.records {
             // Only the primary has the lock word.
-            let replicas = map.whole_replicas(touched.place.shard);
+            let replicas = map.posted_replicas(touched.place.shard);
             let concerned =
                 if touched.first_edit != NO_EDIT { replicas } else { &replicas[..touched.free_lock.into()] };
             if !concerned.is_empty() {
@@ -281,8 +282,15 @@ pub fn entries(bytes: &[u8], mut range: std::ops::Range<usize>) -> impl Iterator
 }
 
 /// Carries out the edits in `bytes[range]` on a copy of a slot, up to the first that is malformed.
+/// `replacing` is told of each word beforehand: where in the slot it is, and its value.
 #[inline]
-pub fn apply_edits(bytes: &[u8], mut range: std::ops::Range<usize>, record_words: usize, slot: &mut [u64]) {
+pub fn apply_edits(
+    bytes: &[u8],
+    mut range: std::ops::Range<usize>,
+    record_words: usize,
+    slot: &mut [u64],
+    mut replacing: impl FnMut(usize, u64),
+) {
     while let Some(&[low, high, kind]) = bytes.get(range.clone()).and_then(<[u8]>::first_chunk) {
         let (start, operand_bytes) = (range.start + EDIT_BYTES, usize::from(kind & 15));
         range.start = start + operand_bytes;
@@ -293,6 +301,8 @@ pub fn apply_edits(bytes: &[u8], mut range: std::ops::Range<usize>, record_words
         }
         // An entry's own heading comes before, so the word that ends with the operand is in bounds.
         let Some(&word) = bytes[..range.start].last_chunk() else { return };
+        let position = slot::position(span.word());
+        replacing(position, slot[position]);
         change.apply(span, (i64::from_le_bytes(word) >> (64 - 8 * operand_bytes)) as u64, slot);
     }
 }

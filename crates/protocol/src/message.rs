@@ -3,10 +3,11 @@
 use crate::activity::Activity;
 use crate::client::Snapshot;
 use crate::errand::{Errand, Progress, StateId, WalkOrder};
-use crate::ids::{CutNumber, Epoch, ErrandId, Incarnation, NodeId, Seat, TableId};
+use crate::ids::{CutNumber, Epoch, ErrandId, Incarnation, NodeId, Seat, ShardId, TableId};
 use crate::ledger::{Account, Cut, Keep, Ledger};
 use crate::map::{Map, Member, Streamed};
-use crate::table::{TableEntry, TableSpec};
+use crate::node::Deferred;
+use crate::table::{Shape, TableEntry, TableSpec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
@@ -74,6 +75,26 @@ pub enum Question {
         epoch: Epoch,
         /// The cluster, since one that is founded anew counts its epochs from the start.
         cluster: u64,
+    },
+    /// From an heir: a part of what the node held when it was left out.
+    Excerpt {
+        /// Whom the heir means, since another process may have its address by now.
+        node: NodeId,
+        /// The epoch that left it out.
+        parting: Epoch,
+        /// The part.
+        passage: Passage,
+    },
+    /// From an operator: save the whole replicas that the node held when it was left out.
+    Rescue {
+        /// Whom the operator means.
+        node: NodeId,
+        /// The epoch that left it out.
+        parting: Epoch,
+        /// What the checkpoint is called.
+        state: StateId,
+        /// The errand that this becomes.
+        order: WalkOrder,
     },
 }
 
@@ -151,6 +172,8 @@ pub enum Answer {
     Errand(Progress),
     /// The members that the node waits for, in the map's order.
     Missing(Vec<NodeId>),
+    /// A part of a relic.
+    Excerpt(Excerpt),
 }
 
 impl Answer {
@@ -213,6 +236,8 @@ pub struct Condition {
     pub serving: Option<Epoch>,
     /// Whether it has the whole of every shard that this epoch's map gives it.
     pub rebuilt: bool,
+    /// The shards that it was rebuilding, and has completed from relics.
+    pub inherited: Vec<ShardId>,
     /// Whether it has signs of its own that it is slow.
     pub is_slow: bool,
     /// Whether its own thread has lately stood still, which is one of those signs.
@@ -247,8 +272,42 @@ pub struct Sealed {
     pub closed: Option<CutNumber>,
     /// See [`Condition::rebuilt`].
     pub rebuilt: bool,
+    /// See [`Condition::inherited`].
+    pub inherited: Vec<ShardId>,
     /// How far its stream came, if every image that it took is installed.
     pub streamed: Option<Streamed>,
+}
+
+/// Consecutive slots of one shard of one table.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Passage {
+    /// The table. Its id alone may have been given to another, by a cut that was undone.
+    pub shape: Shape,
+    /// The shard.
+    pub shard: ShardId,
+    /// Where the first is in the table's region.
+    pub offset: u64,
+    /// How many there are.
+    pub slots: u32,
+}
+
+impl Passage {
+    /// The most that is asked for at a time.
+    pub const BYTES_MAX: u64 = 256 << 10;
+
+    /// The size of its slots.
+    pub fn bytes(self) -> u64 {
+        u64::from(self.slots) * self.shape.slot_bytes()
+    }
+}
+
+/// What a relic has of a [`Passage`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Excerpt {
+    /// The slots, or none if the table was created later.
+    pub slots: Vec<u64>,
+    /// The offsets of those that the last cut changed, each with the edits that it may yet lack.
+    pub unconfirmed: Vec<(u64, Deferred)>,
 }
 
 /// Why an order was turned down.

@@ -47,10 +47,16 @@ pub struct Shape {
 }
 
 impl Shape {
+    /// The size of a record, in words.
+    #[inline]
+    pub(crate) fn record_words(self) -> usize {
+        usize::from(self.record_bytes).div_ceil(8)
+    }
+
     /// The size of a slot.
     #[inline]
     pub fn slot_bytes(self) -> u64 {
-        8 * slot::words(usize::from(self.record_bytes).div_ceil(8)) as u64
+        8 * slot::words(self.record_words()) as u64
     }
 
     /// The memory that one replica of one shard takes. It saturates, for absurd sizes.

@@ -2,8 +2,8 @@
 //! feature, also that every rule is needed.
 
 use farline_verify::simulator::{
-    Detail, LARGE_SEEDS, LIMPING_SEEDS, RACING_SEEDS, Report, SLUGGISH_SEEDS, STALLING_SEEDS, Summary, run,
-    sweep,
+    DROPPING_SEEDS, Detail, LARGE_SEEDS, LIMPING_SEEDS, RACING_SEEDS, Report, SLUGGISH_SEEDS, STALLING_SEEDS,
+    Summary, run, sweep,
 };
 use std::ops::Range;
 use std::sync::{Mutex, PoisonError};
@@ -105,6 +105,17 @@ fn faults_aimed_at_rare_races_break_no_promise() {
 }
 
 #[test]
+fn two_crashes_lose_nothing_even_just_after_live_nodes_were_dropped() {
+    let summary = require_range_passes(DROPPING_SEEDS, 20);
+    let rare = [
+        "fault: a crash follows a drop",
+        "logged: inherited a shard from nodes that were left out",
+        "logged: undoing a cut that the others never had",
+    ];
+    require_all_happened(&summary, rare);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let reports: Vec<_> = (0..20).map(quietly).collect();
     let again = std::thread::spawn(|| (0..20).rev().map(quietly).collect::<Vec<_>>()).join().unwrap();
@@ -114,7 +125,7 @@ fn a_seed_replays_exactly() {
 
 #[cfg(feature = "sabotage")]
 mod without {
-    use super::{RACING_SEEDS, cores, quietly, sweep};
+    use super::{DROPPING_SEEDS, RACING_SEEDS, cores, quietly, sweep};
     use farline_fabric::rules::Rule;
 
     const SEEDS_MAX: usize = 20_000;
@@ -124,6 +135,10 @@ mod without {
 
     fn some_seed_fails(rule: Rule) {
         let seeds = (0..).zip(RACING_SEEDS).flat_map(|(ordinary, racing)| [ordinary, racing]);
+        some_of_these_fails(rule, seeds);
+    }
+
+    fn some_of_these_fails(rule: Rule, seeds: impl Iterator<Item = u64> + Send) {
         let summary = sweep(seeds.take(SEEDS_MAX), cores().min(8), 1, |seed| {
             let mut report = rule.without(|| quietly(seed));
             report.violation.take_if(|violation| !HARM.iter().any(|harm| violation.contains(harm)));
@@ -156,5 +171,10 @@ mod without {
         r11_settled_to_the_highest_cut: R11,
         r12_restarted_means_empty: R12,
         r13_images_to_rebuilding_replicas: R13,
+    }
+
+    #[test]
+    fn r14_relics_rest_at_the_settled_cut() {
+        some_of_these_fails(Rule::R14, DROPPING_SEEDS);
     }
 }

@@ -6,10 +6,12 @@ mod common;
 mod etcd;
 #[path = "../../../register/tests/etcd_server/mod.rs"]
 mod etcd_server;
+mod inheritance;
 mod kills;
 mod rig;
 mod salvage;
 mod shortage;
 mod surroundings;
+mod tally;
 mod throttle;
 mod waking;

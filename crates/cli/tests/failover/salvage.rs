@@ -6,8 +6,7 @@ use std::process::Command;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use farline::{Client, CommitStep, Comparison, Completion, Error, Fate, Field, Options, Outcome};
-use farline::{Schema, Table, Type, Update};
+use farline::{Client, CommitStep, Comparison, Error, Fate, Options, Update};
 use farline_node::local::{LocalCluster, Plan};
 use farline_protocol::ids::{MemberIndex, ShardId};
 use farline_protocol::layout;
@@ -15,91 +14,16 @@ use farline_protocol::map::{Map, Member};
 use rustix::process::Signal;
 
 use crate::common::wire::Wire;
-use crate::common::{FARLINE, PATIENCE, assert_serves, cluster_with, complete, connect, fail, json};
+use crate::common::{FARLINE, PATIENCE, assert_serves, cluster_with, connect, fail, json};
 use crate::common::{map, signal, stop, succeed, wait_until};
 use crate::rig::{farline, kill, pids, share_processors, wait_until_whole};
+use crate::tally::{LARGE, Tally};
 use crate::throttle::Throttle;
 
-/// So that each of 64 shards takes four READs of a stream, and a second under the throttle.
-const LARGE: u64 = 1 << 20;
+/// Of a table of [`LARGE`] records.
 const SHARD_BYTES: u64 = 2 << 20;
 
-/// A table of 96-byte records, and what each should hold. None is ever zero.
-struct Tally {
-    table: Table,
-    label: Field<u64>,
-    total: Field<u64>,
-    totals: Vec<u64>,
-}
-
 impl Tally {
-    fn create(client: &mut Client, records: u64) -> Tally {
-        let schema = Schema::new().plain("label", Type::U64).plain("rest", Type::Bytes(80));
-        let table = client.create_table("tally", &schema.counter("total", Type::U64), records).unwrap();
-        let bytes: Vec<_> = (0..records).map(|id| (!id).to_le_bytes().repeat(12)).collect();
-        client.load(&table, 0, &bytes.concat()).unwrap();
-        let (label, total) = (table.field("label").unwrap(), table.field("total").unwrap());
-        Tally { table, label, total, totals: (0..records).map(|id| !id).collect() }
-    }
-
-    /// The two records that the update with this number takes one from.
-    fn pair(&self, number: u64) -> [u64; 2] {
-        [
-            number % self.table.record_count(),
-            fastrand::Rng::with_seed(number).u64(..self.table.record_count()),
-        ]
-    }
-
-    fn submit(&self, client: &mut Client, number: u64) {
-        let mut update = Update::new();
-        self.pair(number).iter().for_each(|&id| _ = update.add(id, self.total, 1u64.wrapping_neg()));
-        client.submit_update(number, update).unwrap();
-    }
-
-    /// Waits for so many updates, and returns how many of them failed for a lost record.
-    fn settle(&mut self, client: &mut Client, count: usize) -> usize {
-        let mut failures = 0;
-        for completion in complete(client, count) {
-            match completion {
-                Completion::Update { tag, result: Ok(Outcome::Committed) } => {
-                    self.pair(tag).iter().for_each(|&id| self.totals[id as usize] -= 1)
-                }
-                Completion::Update { tag, result: Err(Error::Lost { id, .. }) }
-                    if self.pair(tag).contains(&id) =>
-                {
-                    failures += 1
-                }
-                other => panic!("{other:?}"),
-            }
-        }
-        failures
-    }
-
-    /// Reads every record, and returns the ids of those that are lost.
-    #[track_caller]
-    fn check(&self, client: &mut Client) -> BTreeSet<u64> {
-        let lost: Vec<_> = client.lost_ids(&self.table).unwrap().collect();
-        for ids in lost.chunks(1 << 14) {
-            ids.iter().for_each(|&id| client.submit_read(id, [self.table.record(id)]).unwrap());
-            for completion in complete(client, ids.len()) {
-                let Completion::Read { tag, result: Err(Error::Lost { table, id }) } = completion else {
-                    panic!("{completion:?}")
-                };
-                assert_eq!((table.as_str(), id), ("tally", tag));
-            }
-        }
-        let kept: Vec<_> =
-            (0..self.table.record_count()).filter(|id| lost.binary_search(id).is_err()).collect();
-        for ids in kept.chunks(1 << 14) {
-            let records = client.read(&self.table, ids).unwrap();
-            for (index, &id) in ids.iter().enumerate() {
-                let found = (records.get(index, self.label), records.get(index, self.total));
-                assert_eq!(found, (!id, self.totals[id as usize]), "record {id}");
-            }
-        }
-        lost.into_iter().collect()
-    }
-
     /// An export is refused, unless it is of the surviving records, which then come with their ids.
     fn check_export(&self, cluster: &LocalCluster, lost: &BTreeSet<u64>) {
         let folder = tempfile::tempdir().unwrap();

@@ -5,10 +5,12 @@
 
 use super::Restore;
 use crate::errands::Progress;
+use crate::rescue::current_relics;
 use crate::{Client, Error, Options, Result, random};
-use farline_protocol::map::{COPIES, Map, Registered};
+use farline_protocol::map::{COPIES, Holder, Map, Registered};
 use farline_protocol::message::{Answer, Question};
 use farline_register::{ClusterName, Register, Version};
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
@@ -17,6 +19,8 @@ use std::time::{Duration, Instant};
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
 const FOUNDING_TIMEOUT: Duration = Duration::from_secs(30);
 const KNOCK_TIMEOUT: Duration = Duration::from_secs(2);
+const RESCUE_FIRST: &str =
+    "; run `farline rescue` first, since nodes that were left out may have every update";
 
 fn failed(error: impl std::fmt::Display) -> Error {
     Error::Failed(format!("cannot use the register: {error}"))
@@ -53,9 +57,10 @@ pub fn serving_cluster(
                 Ok(_) => return Client::connect(cluster),
                 Err(Error::TimedOut(_)) if restore.force => {}
                 Err(Error::TimedOut(reason)) => {
+                    let advice = if current_relics(map).is_empty() { "" } else { RESCUE_FIRST };
                     return Err(Error::Invalid(format!(
                         "the cluster is not serving, but could still recover; only a forced restore \
-                         gives it up ({reason})"
+                         gives it up ({reason}){advice}"
                     )));
                 }
                 Err(other) => return Err(other),
@@ -74,26 +79,32 @@ pub fn serving_cluster(
     Client::connect(cluster)
 }
 
-/// Whether every whole replica of some shard is known to have ended. Silence proves nothing: the node may
-/// be paused, or cut off.
+/// Whether every whole replica of some shard is known to have ended, and every node that was left out with
+/// one. Silence proves nothing: the node may be paused, or cut off.
 fn has_lost_a_shard(client: &mut Client, map: &Map) -> Result<bool> {
-    let probes = map.members.iter().map(|member| (member.address, Question::Probe { applicant: None }));
-    let answers = client.ask_each(probes);
-    let ended = std::thread::scope(|scope| {
-        let verdicts = map.members.iter().zip(answers).map(|(member, answer)| {
+    let relics = || map.lineage.relics().map(|(_, holder)| holder);
+    let members = map.members.iter().map(|member| (member.id, member.address));
+    let nodes: BTreeMap<_, _> = members.chain(relics().map(|holder| (holder.node, holder.address))).collect();
+    let answers =
+        client.ask_each(nodes.values().map(|&address| (address, Question::Probe { applicant: None })));
+    let has_ended = std::thread::scope(|scope| {
+        let verdicts = nodes.iter().zip(answers).map(|((&node, &address), answer)| {
             scope.spawn(move || match answer {
-                Ok(Answer::Alive(condition)) => Ok(condition.member.id != member.id),
+                Ok(Answer::Alive(condition)) => Ok((node, condition.member.id != node)),
                 Err(denied @ Error::Connect { .. }) => Err(denied),
-                _ => Ok(nothing_listens_at(member.address)),
+                _ => Ok((node, nothing_listens_at(address))),
             })
         });
         let verdicts: Vec<_> = verdicts.collect();
         verdicts
             .into_iter()
             .map(|verdict| verdict.join().expect("it only connects"))
-            .collect::<Result<Vec<_>>>()
+            .collect::<Result<BTreeMap<_, _>>>()
     })?;
-    Ok(map.shards_without(|member| !ended[member.index()]).next().is_some())
+    let in_relics: BTreeSet<_> =
+        relics().filter(|holder| !has_ended[&holder.node]).flat_map(Holder::whole_shards).collect();
+    let mut orphans = map.shards_without(|member| !has_ended[&map.members[member.index()].id]);
+    Ok(orphans.any(|shard| !in_relics.contains(&shard)))
 }
 
 fn nothing_listens_at(address: SocketAddr) -> bool {

@@ -74,8 +74,8 @@ pub struct Streamed {
 impl Streamed {
     /// What the member lacks of `shard` after the cut `last`, unless there is no telling.
     fn lacks(&self, shard: ShardId, last: &Cut, last_has_closed: bool) -> Option<Loss> {
-        // R13: every cut but the last has closed, so its images have come. A rebuilding replica is posted
-        // no batches, so without the last one's images it cannot tell which of its records are stale.
+        // R13: every cut but the last has closed, so its images have come. Without the last one's, some of
+        // its records may be stale.
         let has_all_images = last_has_closed || last.number == self.began || last.advances.is_empty();
         // A slot that was passed over for a cut that died with the sequencer has come in no image either.
         let gap = self.passed_over.filter(|(cut, _)| *cut > last.number).map(|(_, slot)| slot);
@@ -148,7 +148,7 @@ impl Map {
         self.losses.retain(|loss| ledger.tables.values().any(|entry| loss.first_in(entry.shape).is_some()));
     }
 
-    /// This map, with an heir for each shard that has no whole replica left. The heir counts as whole, and
+    /// This map, with a stand-in for each shard that has no whole replica left. That counts as whole, and
     /// whatever it may lack is lost.
     pub(crate) fn salvaged(&self, remains: &Remains) -> Map {
         let left: BTreeMap<MemberIndex, Option<Streamed>> = remains

@@ -1,8 +1,10 @@
 //! The map: who the members are, and which of them hold each shard.
 
+mod lineage;
 mod loss;
 mod placement;
 
+pub use lineage::{Holder, Lineage, Parting};
 pub(crate) use loss::Remains;
 pub use loss::{Loss, Position, Streamed};
 pub(crate) use placement::Succession;
@@ -66,6 +68,9 @@ pub struct Map {
     /// The records that an operator has given up, in rising order.
     #[serde(default)]
     pub losses: Vec<Loss>,
+    /// Who has what of the shards that are short of whole replicas.
+    #[serde(default)]
+    pub lineage: Lineage,
 }
 
 impl Map {
@@ -102,6 +107,13 @@ impl Map {
     pub fn rebuilding_replicas(&self, shard: ShardId) -> &[MemberIndex] {
         let replicas = &self.shards[shard.index()];
         &replicas.members[replicas.whole.into()..]
+    }
+
+    /// The members to which a shard's changes are posted: all but one to which it is merely moving.
+    #[inline]
+    pub fn posted_replicas(&self, shard: ShardId) -> &[MemberIndex] {
+        let replicas = &self.shards[shard.index()];
+        if replicas.leaving.is_some() { self.whole_replicas(shard) } else { &replicas.members }
     }
 
     /// Whether any replica is rebuilding.

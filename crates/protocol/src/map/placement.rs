@@ -1,6 +1,6 @@
 //! Draws maps: three copies of each shard on three machines, spread evenly, and moved as little as may be.
 
-use super::{COPIES, Map, Member, Replicas};
+use super::{COPIES, Lineage, Map, Member, Replicas};
 use crate::ids::{Epoch, MemberIndex, NodeId};
 
 /// The most that one map sends a member merely to even things out. The rest follows in later maps, so
@@ -24,11 +24,12 @@ impl Map {
         // Enough shards that a lost node's share spreads evenly over the others.
         let shard_count = (16 * members.len()).next_power_of_two().clamp(64, 4096);
         let shards = vec![Replicas::default(); shard_count];
-        let empty = Map { cluster, epoch, members: Vec::new(), shards, losses: Vec::new() };
+        let (losses, lineage) = Default::default();
+        let empty = Map { cluster, epoch, members: Vec::new(), shards, losses, lineage };
         empty.next(Succession { epoch, members, rebuilt: Vec::new(), shard_bytes: 0 })
     }
 
-    /// The map that follows this one.
+    /// The map that follows this one, as yet with no lineage.
     pub(crate) fn next(&self, succession: Succession) -> Map {
         let Succession { epoch, members, rebuilt, shard_bytes } = succession;
         let position =
@@ -37,7 +38,8 @@ impl Map {
         let is_rebuilt = |old: MemberIndex| rebuilt.contains(&self.members[old.index()].id);
         let shards =
             self.shards.iter().map(|replicas| carry_over(replicas, &positions, is_rebuilt)).collect();
-        let mut map = Map { cluster: self.cluster, epoch, members, shards, losses: self.losses.clone() };
+        let (losses, lineage) = (self.losses.clone(), Lineage::default());
+        let mut map = Map { cluster: self.cluster, epoch, members, shards, losses, lineage };
 
         let mut loads = Loads::new(&map, shard_bytes);
         map.shards.iter_mut().for_each(|replicas| loads.fill(&map.members, replicas));

@@ -4,11 +4,13 @@
 //! client hears from it.
 
 use super::applier::Applier;
-use super::rebuild::{Backlog, Rebuild};
+use super::inheritance::Inheritance;
+use super::rebuild::{self, Backlog, Rebuild};
+use super::relics::Relics;
 use super::sequencer::Sequencer;
 use super::{CallId, Role, Settings, Shared, purpose};
 use crate::activity::Activity;
-use crate::ids::{CutNumber, Epoch, NodeId};
+use crate::ids::{CutNumber, Epoch, NodeId, ShardId};
 use crate::ledger::{Cut, Ledger};
 use crate::map::{Map, Streamed};
 use crate::message::{Answer, Description, Order, Sealed, Version};
@@ -43,6 +45,9 @@ pub struct Membership {
     streamed: Option<Streamed>,
     backlog: Backlog,
     closed: Option<CutNumber>,
+    /// What it has taken from relics under that map.
+    pub inheritance: Inheritance,
+    pub relics: Relics,
 }
 
 fn not_now(reason: &str) -> Answer {
@@ -62,6 +67,8 @@ impl Membership {
             streamed: None,
             backlog: Backlog::new(),
             closed: None,
+            inheritance: Inheritance::default(),
+            relics: Relics::default(),
         }
     }
 
@@ -86,6 +93,13 @@ impl Membership {
         self.serving.as_ref().is_some_and(|serving| serving.rebuild.is_complete()) && !holds_back
     }
 
+    /// Says which shards of the map of `epoch` have no whole replica within reach.
+    pub fn set_orphans(&mut self, epoch: Epoch, orphans: Vec<ShardId>) {
+        if self.role.as_ref().is_some_and(|role| role.map.epoch == epoch) {
+            self.inheritance.orphans = orphans;
+        }
+    }
+
     pub fn sequencer(&mut self) -> Option<&mut Sequencer> {
         self.serving.as_mut()?.sequencer.as_mut()
     }
@@ -100,10 +114,7 @@ impl Membership {
             takes_updates: role.takes_updates,
             short_shards: role.map.short_shards() as u64,
             writers: serving.sequencer.as_ref().map(Sequencer::writer_count),
-            table_bytes: applier
-                .ledger
-                .shard_bytes()
-                .saturating_mul(role.map.shards_of(role.me).count() as u64),
+            table_bytes: applier.ledger.shard_bytes().saturating_mul(role.shard_count),
             rebuild_left_bytes: serving.rebuild.left_bytes(),
             ..Activity::default()
         }
@@ -146,7 +157,11 @@ impl Membership {
     }
 
     pub fn answer(&mut self, shared: &Shared, label: Label, words: Option<&[u64]>) {
-        let (Some(serving), Some(applier)) = (&mut self.serving, &self.applier) else { return };
+        let Some(applier) = &mut self.applier else { return };
+        if label.purpose == purpose::INHERIT {
+            return self.inheritance.answer(shared, applier, label, words);
+        }
+        let Some(serving) = &mut self.serving else { return };
         match (label.purpose, &mut serving.sequencer) {
             (purpose::IMAGES | purpose::STREAM, _) => serving.rebuild.answer(shared, applier, label, words),
             (purpose::CUT | purpose::POST | purpose::LOCK, Some(sequencer)) => {
@@ -157,12 +172,12 @@ impl Membership {
     }
 
     pub fn drive(&mut self, shared: &mut Shared, outbox: &mut Outbox) -> io::Result<()> {
-        let (Some(serving), Some(role), Some(applier)) = (&mut self.serving, &self.role, &mut self.applier)
-        else {
-            return Ok(());
-        };
+        let (Some(role), Some(applier)) = (&self.role, &mut self.applier) else { return Ok(()) };
+        self.inheritance.drive(shared, role, &applier.ledger, outbox);
+        let Some(serving) = &mut self.serving else { return Ok(()) };
         if applier.step(shared, role)? {
             serving.rebuild.cut_applied(shared, role, applier);
+            self.relics.make_room(shared, role, &applier.ledger);
         }
         serving.rebuild.drive(shared, role, applier, outbox);
         applier.discard_some(shared);
@@ -222,7 +237,7 @@ impl Membership {
         if base.index_of(node).is_none() {
             // A copy of the call that was held up on a broken link must not undo Settle.
             if is_first {
-                self.wipe(shared)?;
+                self.retire(shared, &base)?;
             }
         } else if !self.can_adopt(&base) {
             return Ok(not_now("that map does not suit the node's tables"));
@@ -235,6 +250,7 @@ impl Membership {
             last,
             closed: self.closed,
             rebuilt: self.rebuilt,
+            inherited: self.inheritance.inherited.clone(),
             streamed: self.streamed,
         }))
     }
@@ -278,8 +294,10 @@ impl Membership {
         }
         self.stop(shared)?;
         self.sealed = map.epoch;
-        if map.index_of(shared.me.id).is_none() || !self.can_adopt(&map) {
-            // It keeps its bytes until it is taken back, in case they are the last.
+        if map.index_of(shared.me.id).is_none() {
+            return self.retire(shared, &map);
+        }
+        if !self.can_adopt(&map) {
             return Ok(());
         }
         self.adopt(shared, outbox, map)?;
@@ -313,17 +331,49 @@ impl Membership {
         };
         let me = map.index_of(shared.me.id).expect("a node adopts only a map that includes it");
         let role = Role::new(map, me, outbox);
+        if let Some(old) = self.role.as_ref().filter(|_| !self.inheritance.inherited.is_empty()) {
+            // A shard that is whole from now on takes no more images.
+            self.backlog.drain(..).for_each(|images| rebuild::install(old, applier, &images));
+        }
         applier.begin(shared, self.role.as_ref(), &role);
-        (self.role, self.rebuilt, self.streamed, self.closed) = (Some(role), false, None, None);
+        self.relics.review(shared, &role.map);
+        self.relics.make_room(shared, &role, &applier.ledger);
+        self.change_role(Some(role));
         Ok(())
     }
 
-    /// R12: a node that an opened map left out comes back empty, whatever it holds.
+    fn change_role(&mut self, role: Option<Role>) {
+        (self.role, self.rebuilt, self.streamed, self.closed) = (role, false, None, None);
+        self.inheritance = Inheritance::default();
+    }
+
+    /// R12: a node that an opened map leaves out comes back empty. R14: what it held is set aside for heirs.
+    /// It must have stopped.
+    fn retire(&mut self, shared: &mut Shared, map: &Map) -> io::Result<()> {
+        if let Some((parting, holder)) = self.relics.part(shared.me.id, map)
+            && let Some(mut applier) = self.applier.take()
+        {
+            if let Some(role) = &self.role {
+                self.backlog.drain(..).for_each(|images| rebuild::install(role, &mut applier, &images));
+            }
+            self.relics.keep(applier.into_relic(shared, self.role.as_ref(), parting, holder)?);
+        }
+        self.relics.review(shared, map);
+        self.empty(shared);
+        Ok(())
+    }
+
+    /// Gives up all that it has of a cluster that is gone.
     pub fn wipe(&mut self, shared: &mut Shared) -> io::Result<()> {
         self.stop(shared)?;
-        self.applier.take().into_iter().for_each(|applier| applier.release(shared));
-        (self.role, self.rebuilt, self.streamed, self.closed) = (None, false, None, None);
-        self.backlog.clear();
+        self.relics.clear(shared);
+        self.empty(shared);
         Ok(())
+    }
+
+    fn empty(&mut self, shared: &mut Shared) {
+        self.applier.take().into_iter().for_each(|applier| applier.release(shared));
+        self.change_role(None);
+        self.backlog.clear();
     }
 }

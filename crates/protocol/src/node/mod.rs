@@ -1,23 +1,26 @@
 //! A node's side of the protocol.
 //!
 //! Its agent serves readers and writers without it. The node's own work is to apply cuts (`applier`),
-//! to restore lost copies (`rebuild`), and to keep the map true (`steward`, `membership`). One node
-//! also makes the cuts (`sequencer`) and runs the updates on hot records (`combiner`).
+//! to restore lost copies (`rebuild`, and at a pinch `inheritance` from `relics`), and to keep the map
+//! true (`steward`, `membership`). One node also makes the cuts (`sequencer`) and runs
+//! the updates on hot records (`combiner`).
 
 mod applier;
 mod busiest;
 mod combiner;
+mod inheritance;
 mod membership;
 mod rebuild;
+mod relics;
 mod sequencer;
 mod steward;
 
-pub use applier::{Visited, Walk};
+pub use applier::{Deferred, Visited, Walk};
 
 use crate::Time;
 use crate::activity::{Activity, Totals};
 use crate::errand::{Errand, WalkOrder};
-use crate::ids::{CutNumber, ErrandId, MemberIndex};
+use crate::ids::{CutNumber, ErrandId, MemberIndex, ShardId};
 use crate::map::{Map, Member, Registered};
 use crate::message::{self, Answer, Edition, Effort, Question, Rejection};
 use crate::tags;
@@ -43,6 +46,7 @@ mod purpose {
     pub const STREAM: u8 = 5;
     pub const PROBE: u8 = 6;
     pub const CLAIM: u8 = 7;
+    pub const INHERIT: u8 = 8;
 }
 
 /// The host's name for a call that waits for its answer.
@@ -162,12 +166,20 @@ struct Role {
     /// What the map says, worked out once.
     takes_updates: bool,
     is_rebuilding: bool,
+    shard_count: u64,
 }
 
 impl Role {
     fn new(map: Arc<Map>, me: MemberIndex, outbox: &mut Outbox) -> Role {
         let peers = map.members.iter().map(|member| outbox.peer(member.address)).collect();
-        Role { takes_updates: map.takes_updates(), is_rebuilding: map.is_rebuilding(), map, me, peers }
+        let (takes_updates, is_rebuilding) = (map.takes_updates(), map.is_rebuilding());
+        Role { takes_updates, is_rebuilding, shard_count: map.shards_of(me).count() as u64, map, me, peers }
+    }
+
+    /// Whether this node is rebuilding `shard`.
+    #[inline]
+    fn is_being_sent(&self, shard: ShardId) -> bool {
+        self.is_rebuilding && self.map.rebuilding_replicas(shard).contains(&self.me)
     }
 
     fn peer(&self, member: MemberIndex) -> Peer {
@@ -322,10 +334,20 @@ impl Node {
             }
             Question::Seal { node, epoch, base } => membership.seal(shared, outbox, node, epoch, base)?,
             Question::Settle { epoch, last, ledger } => membership.settle(shared, epoch, last, ledger)?,
-            Question::Salvage { node, .. } if node != shared.me.id => {
+            Question::Salvage { node, .. }
+            | Question::Excerpt { node, .. }
+            | Question::Rescue { node, .. }
+                if node != shared.me.id =>
+            {
                 Answer::NotNow("the node has restarted".into())
             }
-            Question::Salvage { epoch, given_up, .. } => self.steward.salvage(shared, epoch, given_up),
+            Question::Salvage { epoch, given_up, .. } => {
+                self.steward.salvage(shared, membership, epoch, given_up)
+            }
+            Question::Excerpt { parting, passage, .. } => membership.relics.excerpt(parting, passage),
+            Question::Rescue { parting, state, order, .. } => {
+                membership.relics.save(shared, parting, state, order)
+            }
             Question::Open(map) => {
                 self.steward.opened(shared, membership, outbox, map)?;
                 Answer::Done

@@ -5,10 +5,10 @@
 //! acknowledged update is on three machines even now. The replica keeps whichever has the higher stamp.
 //!
 //! ```text
-//! images   marker, epoch, cut, and then for each:  table (32) | shard (32),  offset,  words of slot,  slot
+//! images   marker, epoch, cut, and then the images as in `applier/images.rs`
 //! ```
 
-use super::applier::{Applier, Changed};
+use super::applier::Applier;
 use super::{CallId, RETRY_INTERVAL, Role, Settings, Shared, purpose};
 use crate::ids::{CutNumber, Epoch, MemberIndex, ShardId, TableId};
 use crate::map::{Position, Streamed};
@@ -36,6 +36,11 @@ pub fn is_images(words: &[u64]) -> bool {
 
 /// Images that have been acknowledged, and are not installed yet.
 pub type Backlog = VecDeque<Vec<u64>>;
+
+/// Installs one message of the backlog.
+pub fn install(role: &Role, applier: &mut Applier, words: &[u64]) {
+    applier.install_images(role, &words[HEADING_WORDS..]);
+}
 
 /// Images on their way to one member.
 #[derive(Debug)]
@@ -85,8 +90,7 @@ pub struct Rebuild {
 
 impl Rebuild {
     pub fn new(role: &Role, applier: &Applier, settings: &Settings, backlog: Backlog) -> Rebuild {
-        let shards =
-            role.map.shard_ids().filter(|&shard| role.map.rebuilding_replicas(shard).contains(&role.me));
+        let shards = role.map.shard_ids().filter(|&shard| role.is_being_sent(shard));
         let tables = applier.ledger.tables.values().map(|entry| entry.shape);
         let parts = |shard| {
             tables.clone().map(move |shape| Unfetched {
@@ -164,7 +168,7 @@ impl Rebuild {
         is_current
     }
 
-    pub fn answer(&mut self, shared: &Shared, applier: &Applier, label: Label, words: Option<&[u64]>) {
+    pub fn answer(&mut self, shared: &Shared, applier: &mut Applier, label: Label, words: Option<&[u64]>) {
         if let Some(index) = self.owed.iter().position(|owed| owed.serial == label.serial) {
             match words.map(message::decode) {
                 Some(Ok(Answer::Done)) => drop(self.owed.swap_remove(index)),
@@ -237,24 +241,7 @@ impl Rebuild {
     fn install_backlog(&mut self, role: &Role, applier: &mut Applier, keep_words: usize) {
         while let Some(words) = self.backlog.pop_front_if(|_| self.backlog_words > keep_words) {
             self.backlog_words -= words.len();
-            let mut rest = &words[HEADING_WORDS..];
-            while let [place, offset, words, after @ ..] = rest
-                && let Some((slot, after)) = after.split_at_checked(*words as usize)
-            {
-                let record = Changed {
-                    table: TableId((place >> 32) as u32),
-                    shard: ShardId(*place as u16),
-                    offset: *offset,
-                };
-                if applier.has(record) && role.map.rebuilding_replicas(record.shard).contains(&role.me) {
-                    applier.install(record.table, record.offset, slot);
-                    // Then its writer has yet to be told, and by that time this node may lead the shard.
-                    if !role.takes_updates {
-                        applier.add_unconfirmed(record);
-                    }
-                }
-                rest = after;
-            }
+            install(role, applier, &words);
         }
     }
 

@@ -10,7 +10,7 @@ mod slow_members;
 mod steward;
 
 use farline_protocol::ids::{Epoch, MemberIndex, NodeId, TableId};
-use farline_protocol::map::{Map, Member, Replicas};
+use farline_protocol::map::{Lineage, Map, Member, Replicas};
 use farline_protocol::message::{Condition, Effort};
 use farline_protocol::schema::{Schema, Type};
 use farline_protocol::table::{Shape, TableEntry, TableSpec};
@@ -38,6 +38,7 @@ fn well(number: u16, epoch: Epoch) -> Condition {
         sealed: epoch,
         serving: Some(epoch),
         rebuilt: true,
+        inherited: Vec::new(),
         is_slow: false,
         has_gaps: false,
         effort: Effort::default(),
@@ -52,7 +53,14 @@ fn map(epoch: u32, members: &[u16], whole: u8) -> Arc<Map> {
     let shard =
         Replicas { members: (0..members.len() as u16).map(MemberIndex).collect(), whole, leaving: None };
     let members = members.iter().map(|&number| member(number)).collect();
-    Arc::new(Map { cluster: CLUSTER, epoch: Epoch(epoch), members, shards: vec![shard], losses: Vec::new() })
+    Arc::new(Map {
+        cluster: CLUSTER,
+        epoch: Epoch(epoch),
+        members,
+        shards: vec![shard],
+        losses: Vec::new(),
+        lineage: Lineage::default(),
+    })
 }
 
 /// A table of one record with one number.

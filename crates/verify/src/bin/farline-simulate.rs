@@ -9,7 +9,8 @@ use std::process::ExitCode;
 #[derive(Parser)]
 struct Arguments {
     /// The first seed. From 1000000000 the clusters are large, from 2000000000 their nodes are sluggish,
-    /// from 2100000000 several at once, and from 3000000000 the faults aim at rare races.
+    /// from 2100000000 several at once, from 3000000000 the faults aim at rare races, from 4000000000
+    /// links stall, and from 5000000000 crashes follow drops.
     seed: u64,
     /// How many seeds to run.
     #[arg(long, default_value_t = 1)]

@@ -92,7 +92,7 @@ impl World {
         for (_, member) in
             left_out.filter(|&(index, member)| self.addresses.contains(&member.address) || is_missed(index))
         {
-            // R12: being dropped counts as a failure from now on, whatever the cause.
+            // Its copies are missed from now on, whatever the cause.
             let was_healthy = self.watch.hurt.insert(machine_of(member.address));
             if was_healthy && !self.watch.links_failed {
                 return Err(format!(

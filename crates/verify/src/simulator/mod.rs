@@ -30,7 +30,7 @@ mod workload;
 mod world;
 
 pub use diary::{Counts, Detail};
-pub use plan::{LARGE_SEEDS, LIMPING_SEEDS, RACING_SEEDS, SLUGGISH_SEEDS, STALLING_SEEDS};
+pub use plan::{DROPPING_SEEDS, LARGE_SEEDS, LIMPING_SEEDS, RACING_SEEDS, SLUGGISH_SEEDS, STALLING_SEEDS};
 pub use sweep::{Summary, sweep};
 
 use std::hash::BuildHasher;

@@ -6,13 +6,14 @@
 use super::network::paths::REGISTER;
 use super::stage::{Health, ProcessId};
 use super::world::World;
-use farline_protocol::map::COPIES;
+use farline_protocol::ids::{Epoch, MemberIndex, NodeId, ShardId};
+use farline_protocol::map::{COPIES, Holder, Map};
 use std::collections::BTreeSet;
 
 #[derive(Debug, Default)]
 pub struct Outlook {
-    /// The healthy nodes that are in a connected group with a whole replica of every shard, and that
-    /// the cluster may rightly choose.
+    /// The healthy nodes that are in a connected group with a whole replica of every shard, or the
+    /// makings of one, and that the cluster may rightly choose.
     pub can_read: Vec<ProcessId>,
     /// Whether such a group has three machines.
     pub can_update: bool,
@@ -36,6 +37,20 @@ fn connected_groups(nodes: Group, neighbours: &[Group]) -> Vec<Group> {
     [nodes & !(1 << apart), nodes & neighbours[apart]].map(|rest| connected_groups(rest, neighbours)).concat()
 }
 
+/// R14: a shard whose whole replicas have crashed takes one node of each of these groups. They are its heirs, and
+/// for each epoch that may have changed it, the nodes that have those changes.
+fn heirs_and_relics(map: &Map, shard: ShardId, of_node: impl Fn(NodeId) -> Group) -> Vec<Group> {
+    let heirs = || map.lineage.heirs.iter().map(|heir| (heir, map.epoch));
+    let relics = || map.lineage.relics().map(|(parting, holder)| (holder, parting.updated));
+    let those_with = |epoch: Epoch| {
+        let has_it = |&(holder, until): &(&Holder, Epoch)| {
+            holder.since(shard).is_some_and(|since| since < epoch && epoch <= until)
+        };
+        heirs().chain(relics()).filter(has_it).fold(0, |group, (holder, _)| group | of_node(holder.node))
+    };
+    (1..=map.epoch.0).map(|epoch| those_with(Epoch(epoch))).collect()
+}
+
 impl World {
     pub fn outlook(&mut self) -> &Outlook {
         let outlook = self.watch.outlook.take().unwrap_or_else(|| self.survey());
@@ -54,9 +69,15 @@ impl World {
         let of_member: Vec<Group> =
             map.members.iter().map(|member| those(&|id| self.process_of(member) == Some(id))).collect();
         let members: Group = of_member.iter().sum();
-        let holders_of_shards: BTreeSet<Group> = map
+        let of_node = |node| those(&|id| self.process_of_node(node) == Some(id));
+        let holders_of_shards: BTreeSet<Vec<Group>> = map
             .shard_ids()
-            .map(|shard| map.whole_replicas(shard).iter().map(|member| of_member[member.index()]).sum())
+            .map(|shard| match map.whole_replicas(shard) {
+                whole if whole.iter().all(|&member| self.is_dead(map, member)) => {
+                    heirs_and_relics(map, shard, of_node)
+                }
+                whole => vec![whole.iter().map(|member| of_member[member.index()]).sum()],
+            })
             .collect();
         let neighbours: Vec<Group> =
             healthy.iter().map(|&near| those(&|far| self.are_linked(near, far))).collect();
@@ -67,7 +88,7 @@ impl World {
         // A group is *able* if it has every shard. Machines beyond three make no difference.
         let machines_if_able = |group: Group| {
             let machines: BTreeSet<_> = positions(group).map(|position| machine(healthy[position])).collect();
-            let is_able = holders_of_shards.iter().all(|holders| holders & group != 0);
+            let is_able = holders_of_shards.iter().flatten().all(|holders| holders & group != 0);
             is_able.then_some(machines.len().min(COPIES))
         };
         // For each number of machines, the nodes that are in an able group with so many.
@@ -111,6 +132,17 @@ impl World {
             .filter(|&id| matches!(self.stage[id].health, Health::Slow(_)))
             .filter(|&id| healthy.clone().all(|other| self.are_linked(id, other)))
             .collect()
+    }
+
+    /// Whole or not. After two crashes that can be false only of a map that takes no updates.
+    pub fn has_a_live_replica_of_every_shard(&self) -> bool {
+        self.register.holds.opened.as_ref().is_some_and(|map| {
+            map.shard_ids().all(|shard| map.replicas(shard).iter().any(|&member| !self.is_dead(map, member)))
+        })
+    }
+
+    fn is_dead(&self, map: &Map, member: MemberIndex) -> bool {
+        self.process_of(&map.members[member.index()]).is_none_or(|id| self.stage[id].health == Health::Dead)
     }
 
     fn are_linked(&self, near: ProcessId, far: ProcessId) -> bool {

@@ -18,6 +18,8 @@ pub const LIMPING_SEEDS: Range<u64> = 2_100_000_000..3_000_000_000;
 pub const RACING_SEEDS: Range<u64> = 3_000_000_000..4_000_000_000;
 /// The seeds in which most faults either slow some nodes or stall one link, so that the two often meet.
 pub const STALLING_SEEDS: Range<u64> = 4_000_000_000..5_000_000_000;
+/// The seeds in which most faults get live nodes dropped, and then crash two others.
+pub const DROPPING_SEEDS: Range<u64> = 5_000_000_000..6_000_000_000;
 
 /// How the fabric and the machines behave when there is no fault.
 #[derive(Clone, Debug)]
@@ -74,6 +76,10 @@ impl Plan {
         } else if STALLING_SEEDS.contains(&seed) {
             plan.strikes
                 .extend([Strike::HamperSeveral, Strike::LagLink, Strike::LagLink].repeat(plan.strikes.len()));
+        } else if DROPPING_SEEDS.contains(&seed) {
+            plan.strikes.extend(vec![Strike::DropAndCrashTwo; 3 * plan.strikes.len()]);
+            // Updates must be under way in each of the short epochs.
+            plan.spree *= 3;
         }
         plan
     }

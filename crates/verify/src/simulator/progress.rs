@@ -35,6 +35,8 @@ pub struct Watch {
     pub faults_in_force: usize,
     /// The machines that have been struck since the cluster was last settled.
     pub hurt: BTreeSet<Machine>,
+    /// Those of them on which a node has crashed.
+    pub crashed: BTreeSet<Machine>,
     /// Whether links have failed since then, which may get a healthy node dropped.
     pub links_failed: bool,
     pub longest_stall: Duration,
@@ -123,6 +125,7 @@ impl World {
         } else if self.watch.was_calm(now..now) && (self.watch.links_failed || !self.watch.hurt.is_empty()) {
             self.watch.links_failed = false;
             self.watch.hurt.clear();
+            self.watch.crashed.clear();
             self.watch.reconsider();
         }
     }

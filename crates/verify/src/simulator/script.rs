@@ -98,6 +98,12 @@ impl World {
             if self.watch.hurt.len() < COPIES {
                 return Err(format!("a shard is lost, though only {:?} failed", self.watch.hurt));
             }
+            if self.watch.crashed.len() < COPIES {
+                if self.has_a_live_replica_of_every_shard() {
+                    return Err(format!("a shard is lost, though only {:?} crashed", self.watch.crashed));
+                }
+                self.stage.diary.count("end: both machines of a map of two crashed");
+            }
             return self.run_for(SETTLED_WITHIN);
         }
         self.stage.diary.count("end: healed and audited");

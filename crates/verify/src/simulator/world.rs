@@ -118,7 +118,11 @@ impl World {
     }
 
     pub fn process_of(&self, member: &Member) -> Option<ProcessId> {
-        self.lives.iter().find(|&&(id, _)| id == member.id).map(|&(_, process)| process)
+        self.process_of_node(member.id)
+    }
+
+    pub fn process_of_node(&self, node: NodeId) -> Option<ProcessId> {
+        self.lives.iter().find(|&&(id, _)| id == node).map(|&(_, process)| process)
     }
 
     /// This and `run_until` stop at the first violation.

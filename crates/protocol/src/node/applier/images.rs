@@ -1,9 +1,14 @@
 //! Whole slots, copied out for a rebuilding replica and installed on one.
+//!
+//! ```text
+//! image   table (32) | shard (32),  offset,  words of slot,  slot
+//! ```
 
 use super::{Applier, Store, find_store};
-use crate::ids::{ShardId, TableId};
-use crate::slot::{self, LOCK_WORD, Lock};
-use farline_fabric::LINE_WORDS;
+use crate::ids::{CutNumber, ShardId, TableId};
+use crate::node::Role;
+use crate::slot::{self, LOCK_WORD, Lock, STAMP_WORD};
+use farline_fabric::{LINE_WORDS, Region};
 
 /// A record that a cut changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -13,24 +18,36 @@ pub struct Changed {
     pub offset: u64,
 }
 
+/// Versions that lost to one of the last cut, in case that is undone (R14).
+#[derive(Debug, Default)]
+pub struct Superseded {
+    places: Vec<(TableId, u64)>,
+    slots: Vec<u64>,
+}
+
+impl Superseded {
+    pub fn clear(&mut self) {
+        self.places.clear();
+        self.slots.clear();
+    }
+}
+
+fn write_unlocked(region: &Region, offset: u64, slot: &[u64]) {
+    let (&first, rest) = slot.split_first_chunk::<LINE_WORDS>().expect("a slot has a line");
+    region.change_line(offset, |line| {
+        *line = first;
+        line[LOCK_WORD] = Lock::FREE.0;
+    });
+    region.write(offset + 8 * LINE_WORDS as u64, rest);
+}
+
 impl Applier {
     fn store(&self, table: TableId) -> Option<&Store> {
         find_store(&self.stores, table).map(|index| &self.stores[index])
     }
 
-    /// The records that the last cut changed here, and those of earlier epochs' last cuts if nobody
-    /// can have been told of them yet.
-    pub fn changed(&self) -> impl Iterator<Item = Changed> {
-        self.lanes.iter().flat_map(|lane| lane.plan.changed()).chain(self.unconfirmed.iter().copied())
-    }
-
-    /// Counts a record among those, though it came as an image.
-    pub fn add_unconfirmed(&mut self, record: Changed) {
-        self.unconfirmed.insert(record);
-    }
-
     /// Whether this names a place in a table.
-    pub fn has(&self, record: Changed) -> bool {
+    pub(super) fn has(&self, record: Changed) -> bool {
         self.store(record.table).is_some_and(|store| store.shape.contains(record.shard, record.offset))
     }
 
@@ -47,26 +64,67 @@ impl Applier {
         region.read(record.offset, &mut words[start..]);
     }
 
+    /// Installs those of the images that belong to shards which this node is rebuilding.
+    pub fn install_images(&mut self, role: &Role, mut images: &[u64]) {
+        while let [place, offset, words, after @ ..] = images
+            && let Some((slot, after)) = after.split_at_checked(*words as usize)
+        {
+            let record = Changed {
+                table: TableId((place >> 32) as u32),
+                shard: ShardId(*place as u16),
+                offset: *offset,
+            };
+            if self.has(record) && role.is_being_sent(record.shard) {
+                self.install(record.table, record.offset, slot);
+                // Then its writer has yet to be told, and by that time this node may lead the shard.
+                if !role.takes_updates {
+                    self.add_unconfirmed(record);
+                }
+            }
+            images = after;
+        }
+    }
+
     /// Installs consecutive slots, each unless it is torn, older than what is here, or stamped above the
     /// last cut that this node has applied. Returns the offset of the first that was torn or too new.
-    pub fn install(&self, table: TableId, offset: u64, slots: &[u64]) -> Option<u64> {
-        let Store { shape, region, .. } = self.store(table)?;
-        let (slot_bytes, mut passed_over) = (shape.slot_bytes(), None);
+    pub fn install(&mut self, table: TableId, offset: u64, slots: &[u64]) -> Option<u64> {
+        let Store { shape, region, .. } = &self.stores[find_store(&self.stores, table)?];
+        let (slot_bytes, last, mut passed_over) = (shape.slot_bytes(), self.ledger.cut.0, None);
         let offsets = (offset..=region.bytes() - slot_bytes).step_by(slot_bytes as usize);
         for (slot, offset) in slots.chunks_exact(slot_bytes as usize / 8).zip(offsets) {
-            let Some(stamp) = slot::stamp(slot).filter(|&stamp| stamp <= self.ledger.cut.0) else {
+            let Some(stamp) = slot::stamp(slot).filter(|&stamp| stamp <= last) else {
                 passed_over.get_or_insert(offset);
                 continue;
             };
-            if stamp > 0 && stamp > region.load(offset) {
-                let (&first, rest) = slot.split_first_chunk::<LINE_WORDS>().expect("a slot has a line");
-                region.change_line(offset, |line| {
-                    *line = first;
-                    line[LOCK_WORD] = Lock::FREE.0;
-                });
-                region.write(offset + 8 * LINE_WORDS as u64, rest);
+            if stamp == 0 {
+                continue;
+            }
+            let held = region.load(offset);
+            if (stamp == last) != (held == last) {
+                self.superseded.places.push((table, offset));
+                if held == last {
+                    self.superseded.slots.extend(slot);
+                } else {
+                    self.superseded.slots.extend(region.settled(offset, slot.len()));
+                }
+            }
+            if stamp > held {
+                write_unlocked(region, offset, slot);
             }
         }
         passed_over
+    }
+
+    /// Replaces every image that is stamped above `last` by the newest that it superseded.
+    pub(super) fn undo_images(&self, last: CutNumber) {
+        let mut slots = &self.superseded.slots[..];
+        for &(table, offset) in &self.superseded.places {
+            let Store { shape, region, .. } = self.store(table).expect("no cut has been applied since");
+            let slot = slots.split_off(..shape.slot_bytes() as usize / 8).expect("each place has a slot");
+            let held = region.load(offset);
+            if held > last.0 || held < slot[STAMP_WORD] {
+                write_unlocked(region, offset, slot);
+            }
+        }
     }
 }

@@ -1,9 +1,9 @@
 //! One share of the applier's work. Each record belongs to one lane, so lanes can run side by side.
 
-use super::Store;
 use super::history::History;
 use super::plan::{Plan, Planned};
 use super::walk::Handover;
+use super::{Store, find_store};
 use crate::ids::{CutNumber, Incarnation};
 use crate::inbox::{self, Posted};
 use crate::node::Role;
@@ -26,6 +26,16 @@ pub struct Job<'a> {
     pub step_records: usize,
 }
 
+/// A word of a slot, as it was before the cut.
+#[derive(Debug)]
+struct Replaced {
+    /// The record's index in the plan.
+    record: u32,
+    /// Where in the slot it is. The first line's stamp stands for them all.
+    position: u32,
+    value: u64,
+}
+
 /// Aligned so that two lanes never share a cache line.
 #[derive(Debug)]
 #[repr(align(128))]
@@ -35,11 +45,13 @@ pub struct Lane {
     /// How many of the plan's records are done, or `None` if the cut has not been planned yet.
     pub done: Option<usize>,
     slot: Vec<u64>,
+    /// R14: in the order in which they were replaced.
+    replaced: Vec<Replaced>,
 }
 
 impl Lane {
     pub fn new(plan: Plan, history: History) -> Lane {
-        Lane { plan, history, done: None, slot: Vec::new() }
+        Lane { plan, history, done: None, slot: Vec::new(), replaced: Vec::new() }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -50,6 +62,7 @@ impl Lane {
     pub fn step(&mut self, job: &Job) {
         let done = self.done.unwrap_or_else(|| {
             self.plan.make(job);
+            self.replaced.clear();
             0
         });
         let end = self.plan.records().len().min(done + job.step_records);
@@ -64,6 +77,10 @@ impl Lane {
     #[inline]
     fn apply(&mut self, job: &Job, index: usize) {
         let (record, map) = (&self.plan.records()[index], &job.role.map);
+        if job.role.is_being_sent(record.shard) {
+            // R13: it may lack the version that the edits are meant for. They stay in the plan.
+            return;
+        }
         let Store { shape, region, kept } = &job.stores[usize::from(record.store)];
         let is_primary = map.primary(record.shard) == job.role.me;
         let next_lock = |word: u64| match Lock(word) {
@@ -74,7 +91,7 @@ impl Lane {
         if !record.has_edits() {
             return region.change_line(record.offset, |line| line[LOCK_WORD] = next_lock(line[LOCK_WORD]));
         }
-        let record_words = usize::from(shape.record_bytes).div_ceil(8);
+        let record_words = shape.record_words();
         self.slot.resize(slot::words(record_words), 0);
         let slot = &mut self.slot[..];
         region.read_settled(record.offset, slot);
@@ -85,12 +102,38 @@ impl Lane {
             let is_kept = kept.is_some_and(|kept| slot[STAMP_WORD] <= kept.0);
             self.history.save(slot, is_kept, job.cut);
         }
-        self.plan
-            .edits(record)
-            .for_each(|edits| inbox::apply_edits(self.plan.bytes(), edits, record_words, slot));
+        let mut replacing = |position: usize, value| {
+            self.replaced.push(Replaced { record: index as u32, position: position as u32, value })
+        };
+        replacing(STAMP_WORD, slot[STAMP_WORD]);
+        for edits in self.plan.edits(record) {
+            inbox::apply_edits(self.plan.bytes(), edits, record_words, slot, &mut replacing);
+        }
         slot::set_stamp(slot, job.cut.0);
         // The line with the lock word goes last, so that the next holder finds the whole record.
         region.write_around(record.offset, slot.as_chunks().0, LOCK_WORD, next_lock);
+    }
+
+    /// Puts back all that it replaced in the last cut, and forgets that cut. Nobody may be reading.
+    pub fn undo(&mut self, stores: &[Store]) {
+        for Replaced { record, position, value } in self.replaced.drain(..).rev() {
+            let record = &self.plan.records()[record as usize];
+            let store =
+                find_store(stores, self.plan.table(record)).expect("a dropped table outlasts its cut");
+            let Store { shape, region, .. } = &stores[store];
+            if position as usize == STAMP_WORD {
+                let lines = (0..shape.slot_bytes()).step_by(LINE_BYTES as usize);
+                lines.for_each(|line| region.store(record.offset + line, value));
+            } else {
+                region.store(record.offset + 8 * u64::from(position), value);
+            }
+        }
+        self.forget_cut();
+    }
+
+    pub fn forget_cut(&mut self) {
+        self.plan.clear();
+        self.replaced.clear();
     }
 }
 

@@ -2,15 +2,20 @@
 //!
 //! It applies each cut in the order (writer, batch, position), the same on every node, so replicas
 //! stay identical. `plan` gathers the cut's entries by record, so that each slot is written once (R3),
-//! `lane` writes them, and `history` keeps the versions that it replaces.
+//! `lane` writes them, and `history` keeps the versions that it replaces. `images`, `unconfirmed` and `relic`
+//! serve the replicas that are not whole.
 
 mod history;
 mod images;
 mod lane;
 mod plan;
+mod relic;
+mod unconfirmed;
 mod walk;
 
 pub use images::Changed;
+pub use relic::Relic;
+pub use unconfirmed::Deferred;
 pub use walk::{Visited, Walk};
 
 use super::{Crew, Effect, Role, Settings, Shared};
@@ -21,9 +26,10 @@ use crate::ledger::{Advance, Cut, Event, Ledger};
 use crate::table::Shape;
 use farline_fabric::{Memory, Region};
 use history::History;
+use images::Superseded;
 use lane::{Job, Lane};
 use plan::Plan;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -53,8 +59,11 @@ impl Store {
         shared.effects.push_back(Effect::Touch(Arc::clone(&self.region), self.shape.shard_range(shard)));
     }
 
-    fn release(self, shared: &mut Shared, memory: &Memory) {
+    fn withdraw(&self, memory: &Memory) {
         memory.unregister(layout::table_region(self.shape.table));
+    }
+
+    fn release(self, shared: &mut Shared) {
         shared.effects.push_back(Effect::Release(self.region));
     }
 }
@@ -77,9 +86,11 @@ pub struct Applier {
     applying: Option<Cut>,
     batches: Vec<(Incarnation, Posted)>,
     step_records: usize,
-    /// What the last cuts of earlier epochs changed. Writers learn of those when the first cut of an
-    /// epoch that takes updates has closed, so their images go out with that cut's.
-    unconfirmed: BTreeSet<Changed>,
+    /// What the last cuts of earlier epochs changed, until the first cut of an epoch that takes updates has closed.
+    unconfirmed: BTreeMap<Changed, Deferred>,
+    /// R14: with what the lanes have replaced, these are what it takes to undo the last cut.
+    superseded: Superseded,
+    dropped: Vec<Store>,
     /// Memory of shards that this node no longer holds, which it has yet to give back.
     unheld: Vec<(TableId, ShardId, Range<u64>)>,
     /// The last cut before this epoch.
@@ -116,7 +127,9 @@ impl Applier {
             applying: None,
             batches: Vec::new(),
             step_records: settings.apply_step_records,
-            unconfirmed: BTreeSet::new(),
+            unconfirmed: BTreeMap::new(),
+            superseded: Superseded::default(),
+            dropped: Vec::new(),
             unheld: Vec::new(),
             sealed: true,
             handover: None,
@@ -145,12 +158,11 @@ impl Applier {
         self.ledger.seats.keys().for_each(|&seat| self.inboxes.discard(layout::inbox_range(seat)));
         self.ledger.begin(role.map.epoch);
         (self.epoch_began, self.sealed) = (self.ledger.cut, false);
-        for Lane { plan, history, .. } in &mut self.lanes {
-            self.unconfirmed.extend(plan.changed());
-            plan.clear();
-            // A shard that this node did not lead before has no older versions here.
-            history.forget_up_to(self.ledger.cut);
-        }
+        self.make_last_cut_final(shared);
+        old.into_iter().for_each(|old| self.note_unconfirmed(old));
+        self.apply_deferred(|shard| role.map.whole_replicas(shard).contains(&role.me));
+        // A shard that this node did not lead before has no older versions here.
+        self.lanes.iter_mut().for_each(|lane| lane.history.forget_up_to(self.ledger.cut));
         self.stores.iter_mut().for_each(|store| store.kept = None);
         self.board.store(board::APPLIED, self.ledger.cut.0);
     }
@@ -170,7 +182,14 @@ impl Applier {
 
     /// Gives all the tables' memory back.
     pub fn release(self, shared: &mut Shared) {
-        self.stores.into_iter().for_each(|store| store.release(shared, &self.memory));
+        self.stores.iter().for_each(|store| store.withdraw(&self.memory));
+        self.stores.into_iter().chain(self.dropped).for_each(|store| store.release(shared));
+    }
+
+    /// It has closed or been settled, and will never be undone.
+    fn make_last_cut_final(&mut self, shared: &mut Shared) {
+        self.superseded.clear();
+        self.dropped.drain(..).for_each(|store| store.release(shared));
     }
 
     /// Applies the whole of the cut that this node holds, and then `last` if that comes next.
@@ -251,6 +270,7 @@ impl Applier {
             shared.totals.slots_applied += plan.records().len() as u64;
             shared.hottest.note(shared.now, plan.sample(role));
         }
+        self.make_last_cut_final(shared);
         cut.advances.iter().for_each(|&advance| self.ledger.advance(advance));
         cut.events.iter().try_for_each(|event| self.apply_event(shared, role, cut.number, event))?;
         self.ledger.cut = cut.number;
@@ -298,7 +318,7 @@ impl Applier {
             }
             Event::Drop(table) => {
                 let dropped = self.stores.extract_if(.., |store| store.shape.table == table);
-                dropped.for_each(|store| store.release(shared, &self.memory));
+                self.dropped.extend(dropped.inspect(|store| store.withdraw(&self.memory)));
             }
             Event::Keep(keep) => self
                 .stores

@@ -65,20 +65,22 @@ impl Plan {
         &self.records
     }
 
-    pub fn changed(&self) -> impl Iterator<Item = Changed> {
-        let changed = |record: &Planned| Changed {
-            table: self.tables[usize::from(record.store)],
-            shard: record.shard,
-            offset: record.offset,
-        };
-        self.records.iter().filter(|record| record.has_edits()).map(changed)
+    pub fn table(&self, record: &Planned) -> TableId {
+        self.tables[usize::from(record.store)]
+    }
+
+    pub fn changed(&self) -> impl Iterator<Item = (Changed, &Planned)> {
+        let edited = self.records.iter().filter(|record| record.has_edits());
+        edited.map(|record| {
+            (Changed { table: self.table(record), shard: record.shard, offset: record.offset }, record)
+        })
     }
 
     /// A sample of the changes to the records that this node leads.
     pub fn sample(&self, role: &Role) -> impl Iterator<Item = (TableId, u64)> {
         let records = self.sampled.iter().map(|&index| &self.records[index as usize]);
         let led = records.filter(|record| role.map.primary(record.shard) == role.me);
-        led.map(|record| (self.tables[usize::from(record.store)], record.offset))
+        led.map(|record| (self.table(record), record.offset))
     }
 
     pub fn bytes(&self) -> &[u8] {

@@ -154,7 +154,7 @@ pub struct Walk {
 }
 
 impl Walk {
-    fn new(
+    pub(super) fn new(
         state: StateId,
         tables: Vec<(Arc<TableEntry>, Arc<Region>)>,
         shards: Vec<ShardId>,

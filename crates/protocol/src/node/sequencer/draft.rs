@@ -64,7 +64,10 @@ impl Sequencer {
                 Err(answer) => shared.answer(call, &answer),
             }
         }
-        let has_work = !(cut.advances.is_empty() && cut.events.is_empty() && owed.is_empty());
+        // R14: the members give a dropped table's memory back only in the cut after.
+        let drops = cut.events.iter().any(|event| matches!(event, Event::Drop(_)));
+        let has_work = std::mem::replace(&mut self.has_just_dropped, drops)
+            || !(cut.advances.is_empty() && cut.events.is_empty() && owed.is_empty());
         (has_work
             || ((!self.writers.is_empty() || role.is_rebuilding)
                 && shared.is_due(self.last_closed_at + IDLE_CUT_INTERVAL)))

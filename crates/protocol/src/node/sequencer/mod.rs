@@ -84,6 +84,8 @@ pub struct Sequencer {
     running: Duration,
     last_closed_at: Time,
     paused: bool,
+    /// Whether the last cut dropped a table.
+    has_just_dropped: bool,
     first_of_epoch: Incarnation,
 }
 
@@ -113,6 +115,7 @@ impl Sequencer {
             running: Duration::ZERO,
             last_closed_at: shared.now,
             paused: false,
+            has_just_dropped: false,
             first_of_epoch: applier.ledger.next_incarnation,
         })
     }

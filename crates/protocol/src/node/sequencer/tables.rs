@@ -88,6 +88,7 @@ mod tests {
             members: Vec::new(),
             shards: vec![Replicas::default()],
             losses: Vec::new(),
+            lineage: Default::default(),
         };
         let long_name = |field: u32| format!("{field:0NAME_BYTES_MAX$}");
         let schema = (0..4096).fold(Schema::new(), |schema, field| schema.plain(long_name(field), Type::U8));

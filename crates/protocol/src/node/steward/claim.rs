@@ -6,7 +6,7 @@
 use super::watch::Watch;
 use super::{announce, machines, salvage};
 use crate::Time;
-use crate::ids::{Epoch, NodeId};
+use crate::ids::{Epoch, MemberIndex, NodeId};
 use crate::ledger::Cut;
 use crate::map::{COPIES, Map, Member, Remains, Succession};
 use crate::message::{self, Answer, Question, Sealed};
@@ -14,6 +14,7 @@ use crate::node::membership::Membership;
 use crate::node::{RETRY_INTERVAL, Shared, purpose};
 use crate::tags::{self, Label};
 use farline_fabric::Outbox;
+use farline_fabric::rules::Rule;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -148,7 +149,7 @@ impl Claim {
                     Step::Sealing
                 }
                 Step::Sealing => {
-                    if !self.ask_to_settle(shared, membership)? {
+                    if !self.has_every_shard() || !self.ask_to_settle(shared, membership)? {
                         return Ok(Progress::Failed);
                     }
                     Step::Settling
@@ -195,6 +196,21 @@ impl Claim {
         if are_enough { STRAGGLER_LIMIT } else { ENLISTING_LIMIT }
     }
 
+    /// The old map, with the heirs that have inherited counted as whole (R14).
+    fn inherited(&self) -> Map {
+        let reports = self.members.iter().zip(&self.reports);
+        self.base.with_inherited(
+            reports.filter_map(|(member, report)| Some((member.id, &report.as_ref()?.inherited[..]))),
+        )
+    }
+
+    /// R9: the claim was made on what the heirs said in probes, which may have been of an older map.
+    fn has_every_shard(&self) -> bool {
+        let is_kept =
+            |old: MemberIndex| self.members.iter().any(|kept| kept.is(&self.base.members[old.index()]));
+        self.salvages || !Rule::R9.holds() || self.inherited().shards_without(is_kept).next().is_none()
+    }
+
     /// R11: the highest cut reported is the last of the old epoch.
     fn last_cut(&self) -> Cut {
         self.reports
@@ -229,12 +245,13 @@ impl Claim {
         let has_all_images = self.reports.iter().flatten().any(|report| report.closed == Some(last.number));
         let is_rebuilt =
             |report: &Option<Sealed>| has_all_images && report.as_ref().is_some_and(|report| report.rebuilt);
+        let inherited = self.inherited();
         let salvaged = membership.ledger().filter(|_| self.salvages).map(|ledger| {
             let streams = self.reports.iter().map(|report| report.as_ref()?.streamed);
             let members = self.members.iter().zip(streams).collect();
-            self.base.salvaged(&Remains { members, last, last_has_closed: has_all_images, ledger })
+            inherited.salvaged(&Remains { members, last, last_has_closed: has_all_images, ledger })
         });
-        let mut map = salvaged.as_ref().unwrap_or(&self.base).next(Succession {
+        let mut map = salvaged.as_ref().unwrap_or(&inherited).next(Succession {
             epoch: self.epoch,
             members: self.members.clone(),
             rebuilt: self
@@ -246,6 +263,7 @@ impl Claim {
                 .collect(),
             shard_bytes: membership.ledger().map_or(0, |ledger| ledger.shard_bytes()),
         });
+        map.lineage = self.base.lineage_of(&map, &self.members, last);
         membership.ledger().into_iter().for_each(|ledger| map.forget_idle_losses(ledger));
         map
     }
@@ -257,7 +275,7 @@ impl Claim {
             sequencer.set_paused(false);
         }
         if opened.epoch == self.epoch {
-            announce(outbox, opened, &self.members);
+            announce(outbox, opened, self.members.iter().map(|member| member.address));
         }
     }
 }

@@ -63,7 +63,7 @@ impl Steward {
     /// The register holds a map.
     pub(super) fn end_founding(&mut self, outbox: &mut Outbox, opened: &Arc<Map>) {
         if std::mem::take(&mut self.is_enrolling) && self.crowd() > 0 {
-            announce(outbox, opened, &opened.members);
+            announce(outbox, opened, opened.members.iter().map(|member| member.address));
         }
     }
 }

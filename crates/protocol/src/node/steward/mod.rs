@@ -22,6 +22,7 @@ use claim::{Claim, Progress};
 use farline_fabric::Outbox;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 use watch::{SILENCE_LIMIT, Watch};
@@ -117,11 +118,11 @@ fn machines<'a>(members: impl IntoIterator<Item = &'a Member>) -> usize {
     members.into_iter().map(|member| &member.machine).collect::<BTreeSet<_>>().len()
 }
 
-/// Tells `members` that the register records `map` as opened. Nobody waits for their answers.
-fn announce<'a>(outbox: &mut Outbox, map: &Arc<Map>, members: impl IntoIterator<Item = &'a Member>) {
+/// Tells `nodes` that the register records `map` as opened. Nobody waits for their answers.
+pub fn announce(outbox: &mut Outbox, map: &Arc<Map>, nodes: impl IntoIterator<Item = SocketAddr>) {
     let message = message::encode(&Question::Open(Arc::clone(map)));
-    for member in members {
-        let peer = outbox.peer(member.address);
+    for address in nodes {
+        let peer = outbox.peer(address);
         outbox.call(peer, tags::tag(purpose::CLAIM, 0, 0), &message);
     }
 }
@@ -159,6 +160,7 @@ impl Steward {
             sealed: membership.sealed,
             serving: membership.serving(),
             rebuilt: membership.is_rebuilt(),
+            inherited: membership.inheritance.inherited.clone(),
             is_slow: self.watch.as_ref().is_some_and(|watch| watch.finds_itself_slow(shared.me.id)),
             has_gaps: self
                 .watch
@@ -191,7 +193,9 @@ impl Steward {
                 (if is_again { self.earlier_drops + 1 } else { 0 }, shared.now);
         }
         // An application that is still on its way may bring a drained node back. It must then be drained again.
-        let is_drained = shared.me.draining && !includes_me(&map);
+        // One that was dropped before it had handed its shards over stays while heirs may need them.
+        let is_drained =
+            shared.me.draining && !includes_me(&map) && map.lineage.relics_of(shared.me.id).next().is_none();
         self.exit_at = is_drained.then(|| self.exit_at.unwrap_or(shared.now + FAREWELL));
         self.applicants.retain(|&id, _| map.index_of(id).is_none());
         let (members, short_shards) = (map.members.len(), map.short_shards());
@@ -248,6 +252,7 @@ impl Steward {
             shared.me.id,
             self.applicants.values().map(|(applicant, _)| &applicant.member),
         );
+        membership.set_orphans(watch.map.epoch, watch.orphans());
         let is_waiting = watch.map.index_of(shared.me.id).is_none() && watch.suspects().next().is_none();
         self.waiting_since = is_waiting.then(|| self.waiting_since.unwrap_or(shared.now));
         let has_waited = shared.now >= self.register_trusted_at
@@ -385,7 +390,7 @@ impl Steward {
 }
 
 /// The addresses of the members that `map` has and `other` has not.
-fn only_in(map: &Map, other: &Map) -> Vec<std::net::SocketAddr> {
+fn only_in(map: &Map, other: &Map) -> Vec<SocketAddr> {
     map.members
         .iter()
         .filter(|member| other.index_of(member.id).is_none())

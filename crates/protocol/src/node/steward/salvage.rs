@@ -9,6 +9,7 @@ use crate::ids::{Epoch, NodeId};
 use crate::map::Member;
 use crate::message::{Answer, Rejection};
 use crate::node::Shared;
+use crate::node::membership::Membership;
 
 fn refuse(reason: &str) -> Answer {
     Answer::Rejected(Rejection::Invalid(reason.into()))
@@ -22,15 +23,26 @@ pub fn has_one_returned(watch: &Watch, kept: &[Member]) -> bool {
 
 impl Steward {
     /// Says which members this one waits for, and claims an epoch without them if they are `given_up`.
-    pub fn salvage(&mut self, shared: &mut Shared, epoch: Epoch, given_up: Option<Vec<NodeId>>) -> Answer {
+    pub fn salvage(
+        &mut self,
+        shared: &mut Shared,
+        membership: &Membership,
+        epoch: Epoch,
+        given_up: Option<Vec<NodeId>>,
+    ) -> Answer {
         let Some(watch) = self.watch.as_ref().filter(|watch| watch.map.epoch == epoch) else {
             return refuse("the map is changing");
         };
-        let (map, missing) = (&watch.map, watch.suspects().collect::<Vec<_>>());
+        let (map, missing) = (&watch.copies, watch.suspects().collect::<Vec<_>>());
         let is_left = |member: &Member| !missing.contains(&member.id);
         let is_stranded = map.shards_without(|member| is_left(&map.members[member.index()])).next().is_some();
         if !is_stranded || map.index_of(shared.me.id).is_none() {
             return refuse("it can reach a whole replica of every shard");
+        }
+        if membership.inheritance.is_advancing(shared.now) {
+            return refuse(
+                "it is fetching shards from nodes that were left out, so less may be lost, or nothing",
+            );
         }
         if given_up.as_ref() == Some(&missing) && self.intent.is_none() {
             let members = map.members.iter().filter(|member| is_left(member)).cloned().collect();

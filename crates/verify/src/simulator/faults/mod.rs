@@ -1,7 +1,8 @@
 //! The kinds of fault, and what they all have in common.
 //!
-//! `workers`, `nodes` and `links` strike at random, and `races` at chosen moments. `healing` ends them.
+//! `workers`, `nodes` and `links` strike at random, and `races` and `drops` at chosen moments. `healing` ends them.
 
+mod drops;
 mod healing;
 mod links;
 mod nodes;
@@ -71,6 +72,8 @@ pub enum Strike {
     CrashInMidCut,
     /// The sequencer's machine is cut off for long enough that the others go on without it.
     IsolateSequencer,
+    /// Up to three live nodes are dropped in turn, and then the whole replicas of a short shard crash.
+    DropAndCrashTwo,
 }
 
 /// The menus that a plan draws from. A kind that is listed twice comes twice as often. Any change to a
@@ -153,6 +156,7 @@ impl World {
             Strike::StrandPost => self.strand_post()?,
             Strike::CrashInMidCut => self.crash_in_mid_cut()?,
             Strike::IsolateSequencer => self.isolate_sequencer(),
+            Strike::DropAndCrashTwo => self.drop_and_crash_two()?,
         }
         Ok(())
     }

@@ -39,6 +39,7 @@ impl World {
             Extent::Machine => ("fault: machine crashed", Farewell::Silence),
         };
         self.hurt(what, machine, format_args!("{node:?} on {machine:?}"));
+        self.watch.crashed.insert(machine);
         let processes = self.hosts.keys().chain(self.workers.keys()).copied();
         let doomed: Vec<_> = processes
             .filter(|&id| id == node || (extent == Extent::Machine && self.stage[id].machine == machine))
@@ -64,7 +65,7 @@ impl World {
         self.afflict(what, node, health, until);
     }
 
-    fn afflict(&mut self, what: &'static str, node: ProcessId, health: Health, until: Time) {
+    pub(super) fn afflict(&mut self, what: &'static str, node: ProcessId, health: Health, until: Time) {
         self.hurt(what, self.stage[node].machine, format_args!("{node:?} {health:?}"));
         self.stage[node].health = health;
         if health == Health::Paused {

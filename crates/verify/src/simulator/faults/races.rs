@@ -10,7 +10,6 @@ use crate::simulator::stage::{Health, ProcessId};
 use crate::simulator::world::World;
 use farline_protocol::Time;
 use farline_protocol::client::CommitStep;
-use farline_protocol::ids::CutNumber;
 use std::time::Duration;
 
 /// How long a fault waits for its moment.
@@ -49,19 +48,18 @@ impl World {
     /// For R11: the members then seal with different last cuts.
     pub(super) fn crash_in_mid_cut(&mut self) -> Result<(), Violation> {
         let Some(sequencer) = self.sequencer_to_strike() else { return Ok(()) };
-        let before = self.latest_cut(sequencer);
-        if self.run_until(AMBUSH_MAX, |world| world.latest_cut(sequencer) != before)?
-            && self.sequencer_to_strike() == Some(sequencer)
-        {
+        if self.await_a_cut(sequencer)? && self.sequencer_to_strike() == Some(sequencer) {
             self.stage.diary.count("fault: the sequencer dies in mid-cut");
             self.crash(sequencer, Extent::Node);
         }
         Ok(())
     }
 
-    /// The number of the last cut that a node has made or been sent.
-    fn latest_cut(&self, node: ProcessId) -> Option<CutNumber> {
-        self.hosts.get(&node)?.node.latest_cut()
+    /// Runs until a node has made or been sent another cut, and returns whether that came soon.
+    pub(super) fn await_a_cut(&mut self, node: ProcessId) -> Result<bool, Violation> {
+        let latest_cut = |world: &World| world.hosts.get(&node)?.node.latest_cut();
+        let before = latest_cut(self);
+        self.run_until(AMBUSH_MAX, |world| latest_cut(world) != before)
     }
 
     /// For R7: the workers beside it could go on reading a state that the others have left behind.

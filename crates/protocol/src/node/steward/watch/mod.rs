@@ -10,7 +10,7 @@ mod suspicion;
 
 use super::{announce, machines};
 use crate::Time;
-use crate::ids::NodeId;
+use crate::ids::{NodeId, ShardId};
 use crate::map::{COPIES, Map, Member};
 use crate::message::{self, Answer, Applicant, Condition, Question, Standing};
 use crate::node::{Shared, purpose};
@@ -112,6 +112,8 @@ impl Watched {
 #[derive(Debug)]
 pub struct Watch {
     pub map: Arc<Map>,
+    /// The same, with each heir counted as whole for what it says that it has inherited.
+    pub copies: Arc<Map>,
     members: Vec<Watched>,
     began: Time,
     has_seen_lag: bool,
@@ -153,6 +155,7 @@ impl Watch {
         };
         let members = map.members.iter().map(watched).collect();
         Watch {
+            copies: Arc::clone(&map),
             map,
             members,
             began: shared.now,
@@ -170,8 +173,15 @@ impl Watch {
         watched.probe = None;
         match answer {
             Some(Answer::Alive(condition)) if condition.member.is(&self.map.members[label.part]) => {
+                let known = watched.condition.as_ref().map_or(&[][..], |known| &known.inherited);
+                let has_inherited = condition.inherited != known;
                 (watched.condition, watched.unheard, watched.refused) =
                     (Some(condition), Duration::ZERO, None);
+                if has_inherited {
+                    let conditions = self.members.iter().flat_map(|watched| &watched.condition);
+                    let heirs = conditions.map(|condition| (condition.member.id, &condition.inherited[..]));
+                    self.copies = Arc::new(self.map.with_inherited(heirs));
+                }
             }
             _ => {
                 (watched.refused, watched.next_probe) = (watched.refused.or(Some(Duration::ZERO)), Time::ZERO)
@@ -224,7 +234,7 @@ impl Watch {
         outbox.call(peer, tags::tag(purpose::PROBE, serial, index), &message::encode(&question));
         let awaits_news = |condition: &Condition| condition.sealed == epoch && condition.serving.is_none();
         if shared.now > self.began + NEWS_LIMIT && watched.condition.as_ref().is_some_and(awaits_news) {
-            announce(outbox, &self.map, [member]);
+            announce(outbox, &self.map, [member.address]);
         }
         (watched.probe, watched.next_probe) = (Some((serial, Duration::ZERO)), shared.now + interval);
     }
@@ -240,6 +250,13 @@ impl Watch {
 
     pub fn is_suspect(&self, id: NodeId) -> bool {
         self.suspects().any(|suspect| suspect == id)
+    }
+
+    /// The shards whose whole replicas are all suspects.
+    pub fn orphans(&self) -> Vec<ShardId> {
+        let may_be_any = self.suspects().next().is_some();
+        let orphans = || self.map.shards_without(|member| !self.members[member.index()].suspected).collect();
+        may_be_any.then(orphans).unwrap_or_default()
     }
 
     /// The suspects that do answer.

@@ -1,7 +1,7 @@
 //! From what the members say of each other, which of them the next map should keep.
 
 use super::{Watch, Watched};
-use crate::ids::{MemberIndex, NodeId};
+use crate::ids::{MemberIndex, NodeId, ShardId};
 use crate::map::{COPIES, Map, Member};
 use crate::message::Condition;
 use crate::node::steward::machines;
@@ -143,18 +143,23 @@ impl Watch {
         }
         // A node speaks of lag only while enough others are prompt to it, so it is not itself to blame.
         for Quarrel { accuser, accused, .. } in over_lag {
-            let goes =
-                kept[accuser] && is_spare(&self.map, &kept, accused) && !self.is_one_too_many(&kept, accused);
+            let goes = kept[accuser]
+                && is_spare(&self.copies, &kept, accused)
+                && !self.is_one_too_many(&kept, accused);
             kept[accused] &= !goes;
         }
         let is_kept = |member: &MemberIndex| kept[member.index()];
         let stranded: Vec<_> =
-            self.map.shards_without(|member| is_kept(&member)).map(|shard| shard.0).collect();
+            self.copies.shards_without(|member| is_kept(&member)).map(|shard| shard.0).collect();
         if !stranded.is_empty() && Rule::R9.holds() {
             let missing = self.map.indexes().filter(|member| !is_kept(member));
             let missing: Vec<_> = missing.map(|member| self.map.members[member.index()].address).collect();
+            let or_former = match self.map.lineage.nodes_left_with(stranded.iter().copied().map(ShardId)) {
+                former if former.is_empty() => String::new(),
+                former => format!(", or for the older copies on {former:?}"),
+            };
             return Err(format!(
-                "no whole replica of shards {stranded:?} can be reached, so the cluster waits for one of the nodes {missing:?}"
+                "no whole replica of shards {stranded:?} can be reached, so the cluster waits for one of the nodes {missing:?}{or_former}"
             ));
         }
         Ok(self.map.indexes().filter(is_kept).map(|member| self.latest(member)).collect())
@@ -183,7 +188,7 @@ impl Watch {
             blame[quarrel.accused] += 3;
         }
         let quarrelling = (0..kept.len()).filter(|&index| blame[index] > 0);
-        quarrelling.max_by_key(|&index| (is_spare(&self.map, kept, index), blame[index]))
+        quarrelling.max_by_key(|&index| (is_spare(&self.copies, kept, index), blame[index]))
     }
 
     /// A member as it last described itself.

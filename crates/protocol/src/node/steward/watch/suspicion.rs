@@ -115,7 +115,7 @@ impl Watch {
             let goes_along = late_go_along && watched.keeps_being_late() && rest.can_replace(watched);
             // A slow member with the last copy of a shard must stay.
             let is_too_slow = (rest.cannot_keep(watched) || goes_along || now < watched.condemned_until)
-                && is_spare(&self.map, &kept, index);
+                && is_spare(&self.copies, &kept, index);
             let suspected = member.id != me && (watched.is_gone() || is_too_slow);
             kept[index] = !suspected;
             if suspected && !watched.suspected {

@@ -1,0 +1,165 @@
+//! Makes a rebuilding replica whole from relics, once no whole replica of its shard can be reached (R14).
+//!
+//! The heir has every change since it began. It asks the nodes that were left out for the earlier ones, oldest
+//! stretch first, and keeps the higher stamp as ever. The map cannot say which of those nodes are alive, so all
+//! that could help are asked side by side. The next map then counts the heir as whole.
+
+use super::applier::Applier;
+use super::steward::announce;
+use super::{Role, Shared, purpose};
+use crate::Time;
+use crate::ids::{Epoch, NodeId, ShardId, TableId};
+use crate::ledger::Ledger;
+use crate::map::{Holder, Parting};
+use crate::message::{self, Answer, Passage, Question};
+use crate::tags::{self, Label};
+use farline_fabric::Outbox;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// How many shards are fetched from one relic at a time. With small ones, round trips are all that it costs.
+const FETCHES_MAX: usize = 16;
+/// The pause before a node that did not answer well is asked again.
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// It counts as getting on for this long after a relic has answered.
+const PROGRESS_LASTS: Duration = Duration::from_secs(3);
+
+/// The fetching of one shard from one relic.
+#[derive(Debug, Default)]
+struct Fetch {
+    /// The first slot that has yet to come. If that table is gone, the next table's first.
+    next: (TableId, u64),
+    /// The call that is under way.
+    asked: Option<(u32, Passage)>,
+}
+
+/// A relic that is being asked.
+#[derive(Debug, Default)]
+struct Source {
+    fetches: BTreeMap<ShardId, Fetch>,
+    next_try: Time,
+    /// Whether its node has yet to hear that it was left out.
+    needs_news: bool,
+}
+
+/// It lasts for one map, and goes on while the node is sealed.
+#[derive(Debug, Default)]
+pub struct Inheritance {
+    /// The shards that have no whole replica within reach.
+    pub orphans: Vec<ShardId>,
+    /// For some of them, the epoch up to which all changes have been merged.
+    merged: BTreeMap<ShardId, Epoch>,
+    /// Those that this node now has all of, but for its own deferred edits.
+    pub inherited: Vec<ShardId>,
+    /// By parting and node.
+    sources: BTreeMap<(Epoch, NodeId), Source>,
+    advancing_until: Time,
+}
+
+impl Inheritance {
+    pub fn is_advancing(&self, now: Time) -> bool {
+        now < self.advancing_until
+    }
+
+    pub fn answer(&mut self, shared: &Shared, applier: &mut Applier, label: Label, words: Option<&[u64]>) {
+        for Source { fetches, next_try, needs_news } in self.sources.values_mut() {
+            let Some(fetch) = fetches.get_mut(&ShardId(label.part as u16)) else { continue };
+            let Some((_, passage)) = fetch.asked.take_if(|(serial, _)| *serial == label.serial) else {
+                continue;
+            };
+            let Passage { shape, shard, offset, .. } = passage;
+            let (end, next_table) = (offset + passage.bytes(), (shape.table.next(), 0));
+            match words.map(message::decode) {
+                Some(Ok(Answer::Excerpt(excerpt))) if excerpt.slots.is_empty() => fetch.next = next_table,
+                Some(Ok(Answer::Excerpt(excerpt))) if 8 * excerpt.slots.len() as u64 == passage.bytes() => {
+                    applier.inherit(passage, excerpt);
+                    fetch.next =
+                        if end == shape.shard_range(shard).end { next_table } else { (shape.table, end) };
+                    self.advancing_until = shared.now + PROGRESS_LASTS;
+                }
+                other => {
+                    *needs_news = matches!(other, Some(Ok(Answer::NoNews)));
+                    *next_try = shared.now + RETRY_INTERVAL;
+                }
+            }
+        }
+    }
+
+    pub fn drive(&mut self, shared: &mut Shared, role: &Role, ledger: &Ledger, outbox: &mut Outbox) {
+        if self.orphans.is_empty() {
+            return;
+        }
+        let Some(heir) = role.map.lineage.heir(shared.me.id) else { return };
+        // The oldest comes first, so that a stretch which ends in one pass can be built on in the same.
+        for (parting, holder) in role.map.lineage.relics() {
+            let source = self.sources.entry((parting.epoch, holder.node)).or_default();
+            // A relic helps if it continues what has been merged, and the heir's own stretch does not.
+            let helps = |shard: ShardId| {
+                let merged = self.merged.get(&shard).copied().unwrap_or_default();
+                heir.since(shard).is_some_and(|since| merged < since)
+                    && holder.since(shard).is_some_and(|since| (since..parting.updated).contains(&merged))
+            };
+            source.fetches.retain(|&shard, _| helps(shard));
+            for &shard in self.orphans.iter().filter(|&&shard| helps(shard)) {
+                if source.fetches.len() < FETCHES_MAX {
+                    source.fetches.entry(shard).or_default();
+                }
+            }
+            for (shard, _) in
+                source.fetches.extract_if(.., |&shard, fetch| fetch.passage(shard, ledger).is_none())
+            {
+                self.merged.insert(shard, parting.updated);
+                shared.wake = shared.now;
+            }
+            source.ask(shared, role, ledger, outbox, (parting, holder));
+        }
+        for &shard in &self.orphans {
+            let merged = self.merged.get(&shard).copied().unwrap_or_default();
+            if heir.since(shard).is_some_and(|since| since <= merged) && !self.inherited.contains(&shard) {
+                tracing::warn!(%shard, "inherited a shard from nodes that were left out");
+                self.inherited.push(shard);
+            }
+        }
+    }
+}
+
+impl Source {
+    fn ask(
+        &mut self,
+        shared: &mut Shared,
+        role: &Role,
+        ledger: &Ledger,
+        outbox: &mut Outbox,
+        (parting, holder): (&Parting, &Holder),
+    ) {
+        if !shared.is_due(self.next_try) {
+            return;
+        }
+        if std::mem::take(&mut self.needs_news) {
+            announce(outbox, &role.map, [holder.address]);
+        }
+        for (&shard, fetch) in self.fetches.iter_mut().filter(|(_, fetch)| fetch.asked.is_none()) {
+            let Some(passage) = fetch.passage(shard, ledger) else { continue };
+            let (serial, peer) = (shared.serials.take(), outbox.peer(holder.address));
+            let question = Question::Excerpt { node: holder.node, parting: parting.epoch, passage };
+            outbox.call(
+                peer,
+                tags::tag(purpose::INHERIT, serial, shard.index()),
+                &message::encode(&question),
+            );
+            fetch.asked = Some((serial, passage));
+        }
+    }
+}
+
+impl Fetch {
+    /// What to ask for next, or `None` once all the tables have come.
+    fn passage(&self, shard: ShardId, ledger: &Ledger) -> Option<Passage> {
+        let (table, offset) = self.next;
+        let shape = ledger.tables.range(table..).next()?.1.shape;
+        let range = shape.shard_range(shard);
+        let offset = if shape.table == table { offset.max(range.start) } else { range.start };
+        let slots = (range.end - offset).min(Passage::BYTES_MAX) / shape.slot_bytes();
+        Some(Passage { shape, shard, offset, slots: slots as u32 })
+    }
+}
