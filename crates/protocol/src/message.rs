@@ -236,8 +236,8 @@ pub struct Condition {
     pub serving: Option<Epoch>,
     /// Whether it has the whole of every shard that this epoch's map gives it.
     pub rebuilt: bool,
-    /// The shards that it was rebuilding, and has completed from relics.
-    pub inherited: Vec<ShardId>,
+    /// The short shards that it is rebuilding and has all of, from its stream or from relics.
+    pub completed: Vec<ShardId>,
     /// Whether it has signs of its own that it is slow.
     pub is_slow: bool,
     /// Whether its own thread has lately stood still, which is one of those signs.
@@ -272,8 +272,8 @@ pub struct Sealed {
     pub closed: Option<CutNumber>,
     /// See [`Condition::rebuilt`].
     pub rebuilt: bool,
-    /// See [`Condition::inherited`].
-    pub inherited: Vec<ShardId>,
+    /// See [`Condition::completed`].
+    pub completed: Vec<ShardId>,
     /// How far its stream came, if every image that it took is installed.
     pub streamed: Option<Streamed>,
 }

@@ -151,8 +151,8 @@ impl Map {
         Lineage { updated, heirs: heirs.collect(), partings }
     }
 
-    /// This map, with each heir counted as whole for the shards that it has inherited.
-    pub(crate) fn with_inherited<'a>(&self, heirs: impl Iterator<Item = (NodeId, &'a [ShardId])>) -> Map {
+    /// This map, with each heir counted as whole for the shards that it has completed.
+    pub(crate) fn with_completed<'a>(&self, heirs: impl Iterator<Item = (NodeId, &'a [ShardId])>) -> Map {
         let mut map = self.clone();
         for (heir, shards) in heirs.filter_map(|(node, shards)| Some((self.index_of(node)?, shards))) {
             for shard in shards {

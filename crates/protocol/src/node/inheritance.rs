@@ -14,7 +14,7 @@ use crate::map::{Holder, Parting};
 use crate::message::{self, Answer, Passage, Question};
 use crate::tags::{self, Label};
 use farline_fabric::Outbox;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// How many shards are fetched from one relic at a time. With small ones, round trips are all that it costs.
@@ -49,8 +49,6 @@ pub struct Inheritance {
     pub orphans: Vec<ShardId>,
     /// For some of them, the epoch up to which all changes have been merged.
     merged: BTreeMap<ShardId, Epoch>,
-    /// Those that this node now has all of, but for its own deferred edits.
-    pub inherited: Vec<ShardId>,
     /// By parting and node.
     sources: BTreeMap<(Epoch, NodeId), Source>,
     advancing_until: Time,
@@ -85,7 +83,16 @@ impl Inheritance {
         }
     }
 
-    pub fn drive(&mut self, shared: &mut Shared, role: &Role, ledger: &Ledger, outbox: &mut Outbox) {
+    /// Adds to `completed` the shards that this node then has all of, but for its own deferred edits.
+    pub fn drive(
+        &mut self,
+        shared: &mut Shared,
+        role: &Role,
+        ledger: &Ledger,
+        outbox: &mut Outbox,
+        completed: &mut BTreeSet<ShardId>,
+    ) {
+        self.orphans.retain(|shard| !completed.contains(shard));
         if self.orphans.is_empty() {
             return;
         }
@@ -115,9 +122,8 @@ impl Inheritance {
         }
         for &shard in &self.orphans {
             let merged = self.merged.get(&shard).copied().unwrap_or_default();
-            if heir.since(shard).is_some_and(|since| since <= merged) && !self.inherited.contains(&shard) {
+            if heir.since(shard).is_some_and(|since| since <= merged) && completed.insert(shard) {
                 tracing::warn!(%shard, "inherited a shard from nodes that were left out");
-                self.inherited.push(shard);
             }
         }
     }

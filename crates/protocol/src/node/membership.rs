@@ -17,6 +17,7 @@ use crate::message::{Answer, Description, Order, Sealed, Version};
 use crate::tags::Label;
 use farline_fabric::rules::Rule;
 use farline_fabric::{Memory, Outbox};
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -47,6 +48,8 @@ pub struct Membership {
     closed: Option<CutNumber>,
     /// What it has taken from relics under that map.
     pub inheritance: Inheritance,
+    /// See [`Condition::completed`](crate::message::Condition::completed).
+    pub completed: BTreeSet<ShardId>,
     pub relics: Relics,
 }
 
@@ -68,6 +71,7 @@ impl Membership {
             backlog: Backlog::new(),
             closed: None,
             inheritance: Inheritance::default(),
+            completed: BTreeSet::new(),
             relics: Relics::default(),
         }
     }
@@ -173,13 +177,14 @@ impl Membership {
 
     pub fn drive(&mut self, shared: &mut Shared, outbox: &mut Outbox) -> io::Result<()> {
         let (Some(role), Some(applier)) = (&self.role, &mut self.applier) else { return Ok(()) };
-        self.inheritance.drive(shared, role, &applier.ledger, outbox);
+        self.inheritance.drive(shared, role, &applier.ledger, outbox, &mut self.completed);
         let Some(serving) = &mut self.serving else { return Ok(()) };
         if applier.step(shared, role)? {
             serving.rebuild.cut_applied(shared, role, applier);
             self.relics.make_room(shared, role, &applier.ledger);
         }
         serving.rebuild.drive(shared, role, applier, outbox);
+        self.completed.extend(serving.rebuild.take_completed(applier.ledger.cut));
         applier.discard_some(shared);
         // R13: a cut counts as applied only once the rebuilding replicas have its images.
         if serving.rebuild.owes_nothing() {
@@ -250,7 +255,7 @@ impl Membership {
             last,
             closed: self.closed,
             rebuilt: self.rebuilt,
-            inherited: self.inheritance.inherited.clone(),
+            completed: self.completed.iter().copied().collect(),
             streamed: self.streamed,
         }))
     }
@@ -331,7 +336,7 @@ impl Membership {
         };
         let me = map.index_of(shared.me.id).expect("a node adopts only a map that includes it");
         let role = Role::new(map, me, outbox);
-        if let Some(old) = self.role.as_ref().filter(|_| !self.inheritance.inherited.is_empty()) {
+        if let Some(old) = self.role.as_ref().filter(|_| !self.completed.is_empty()) {
             // A shard that is whole from now on takes no more images.
             self.backlog.drain(..).for_each(|images| rebuild::install(old, applier, &images));
         }
@@ -344,7 +349,7 @@ impl Membership {
 
     fn change_role(&mut self, role: Option<Role>) {
         (self.role, self.rebuilt, self.streamed, self.closed) = (role, false, None, None);
-        self.inheritance = Inheritance::default();
+        (self.inheritance, self.completed) = Default::default();
     }
 
     /// R12: a node that an opened map leaves out comes back empty. R14: what it held is set aside for heirs.

@@ -82,6 +82,8 @@ pub struct Rebuild {
     /// all come once this node has applied this cut.
     complete_from: CutNumber,
     complete: bool,
+    /// The short shards, in the stream's order. Each that has been fetched has its own such cut.
+    short: VecDeque<(ShardId, Option<CutNumber>)>,
     /// See [`Streamed`].
     began: CutNumber,
     new_tables: TableId,
@@ -91,6 +93,7 @@ pub struct Rebuild {
 impl Rebuild {
     pub fn new(role: &Role, applier: &Applier, settings: &Settings, backlog: Backlog) -> Rebuild {
         let shards = role.map.shard_ids().filter(|&shard| role.is_being_sent(shard));
+        let short = role.map.lineage.heir(role.map.members[role.me.index()].id);
         let tables = applier.ledger.tables.values().map(|entry| entry.shape);
         let parts = |shard| {
             tables.clone().map(move |shape| Unfetched {
@@ -111,6 +114,7 @@ impl Rebuild {
             next_fetch: Time::ZERO,
             complete_from: applier.ledger.cut.next().next(),
             complete: false,
+            short: short.iter().flat_map(|heir| &heir.shards).map(|&(shard, _)| (shard, None)).collect(),
             began: applier.ledger.cut,
             new_tables: applier.ledger.next_table,
             passed_over: None,
@@ -120,6 +124,18 @@ impl Rebuild {
     /// Whether this node has the whole stream, and the images of every cut that has closed.
     pub fn is_complete(&self) -> bool {
         self.complete
+    }
+
+    /// The short shards that are complete by the cut `applied`, each once. With its deferred edits, the node
+    /// can stand in for their whole replicas at any time, whatever becomes of the rest of its stream (R14).
+    pub fn take_completed(&mut self, applied: CutNumber) -> impl Iterator<Item = ShardId> {
+        let fetching = self.unfetched.front().map(|part| part.shard);
+        let fetched =
+            self.short.iter_mut().take_while(|(shard, _)| fetching.is_none_or(|next| *shard < next));
+        fetched.for_each(|(_, complete_from)| _ = complete_from.get_or_insert(self.complete_from));
+        let is_complete =
+            move |(_, from): &mut (_, Option<CutNumber>)| from.is_some_and(|from| from <= applied);
+        std::iter::from_fn(move || self.short.pop_front_if(is_complete)).map(|(shard, _)| shard)
     }
 
     /// How far it has come, in case the whole replicas are lost before it is complete.

@@ -1,6 +1,7 @@
 //! Races that a random schedule would seldom find, each told step by step to one state machine.
 
 mod founding;
+mod inheritance;
 mod locks;
 mod node;
 mod salvage;
@@ -38,7 +39,7 @@ fn well(number: u16, epoch: Epoch) -> Condition {
         sealed: epoch,
         serving: Some(epoch),
         rebuilt: true,
-        inherited: Vec::new(),
+        completed: Vec::new(),
         is_slow: false,
         has_gaps: false,
         effort: Effort::default(),

@@ -196,11 +196,11 @@ impl Claim {
         if are_enough { STRAGGLER_LIMIT } else { ENLISTING_LIMIT }
     }
 
-    /// The old map, with the heirs that have inherited counted as whole (R14).
-    fn inherited(&self) -> Map {
+    /// The old map, with each heir counted as whole for the shards that it has completed (R14).
+    fn completed(&self) -> Map {
         let reports = self.members.iter().zip(&self.reports);
-        self.base.with_inherited(
-            reports.filter_map(|(member, report)| Some((member.id, &report.as_ref()?.inherited[..]))),
+        self.base.with_completed(
+            reports.filter_map(|(member, report)| Some((member.id, &report.as_ref()?.completed[..]))),
         )
     }
 
@@ -208,7 +208,7 @@ impl Claim {
     fn has_every_shard(&self) -> bool {
         let is_kept =
             |old: MemberIndex| self.members.iter().any(|kept| kept.is(&self.base.members[old.index()]));
-        self.salvages || !Rule::R9.holds() || self.inherited().shards_without(is_kept).next().is_none()
+        self.salvages || !Rule::R9.holds() || self.completed().shards_without(is_kept).next().is_none()
     }
 
     /// R11: the highest cut reported is the last of the old epoch.
@@ -245,13 +245,13 @@ impl Claim {
         let has_all_images = self.reports.iter().flatten().any(|report| report.closed == Some(last.number));
         let is_rebuilt =
             |report: &Option<Sealed>| has_all_images && report.as_ref().is_some_and(|report| report.rebuilt);
-        let inherited = self.inherited();
+        let completed = self.completed();
         let salvaged = membership.ledger().filter(|_| self.salvages).map(|ledger| {
             let streams = self.reports.iter().map(|report| report.as_ref()?.streamed);
             let members = self.members.iter().zip(streams).collect();
-            inherited.salvaged(&Remains { members, last, last_has_closed: has_all_images, ledger })
+            completed.salvaged(&Remains { members, last, last_has_closed: has_all_images, ledger })
         });
-        let mut map = salvaged.as_ref().unwrap_or(&inherited).next(Succession {
+        let mut map = salvaged.as_ref().unwrap_or(&completed).next(Succession {
             epoch: self.epoch,
             members: self.members.clone(),
             rebuilt: self

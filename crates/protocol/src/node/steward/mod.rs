@@ -160,7 +160,7 @@ impl Steward {
             sealed: membership.sealed,
             serving: membership.serving(),
             rebuilt: membership.is_rebuilt(),
-            inherited: membership.inheritance.inherited.clone(),
+            completed: membership.completed.iter().copied().collect(),
             is_slow: self.watch.as_ref().is_some_and(|watch| watch.finds_itself_slow(shared.me.id)),
             has_gaps: self
                 .watch

@@ -112,7 +112,7 @@ impl Watched {
 #[derive(Debug)]
 pub struct Watch {
     pub map: Arc<Map>,
-    /// The same, with each heir counted as whole for what it says that it has inherited.
+    /// The same, with each heir counted as whole for what it says that it has completed.
     pub copies: Arc<Map>,
     members: Vec<Watched>,
     began: Time,
@@ -173,14 +173,14 @@ impl Watch {
         watched.probe = None;
         match answer {
             Some(Answer::Alive(condition)) if condition.member.is(&self.map.members[label.part]) => {
-                let known = watched.condition.as_ref().map_or(&[][..], |known| &known.inherited);
-                let has_inherited = condition.inherited != known;
+                let known = watched.condition.as_ref().map_or(&[][..], |known| &known.completed);
+                let has_completed = condition.completed != known;
                 (watched.condition, watched.unheard, watched.refused) =
                     (Some(condition), Duration::ZERO, None);
-                if has_inherited {
+                if has_completed {
                     let conditions = self.members.iter().flat_map(|watched| &watched.condition);
-                    let heirs = conditions.map(|condition| (condition.member.id, &condition.inherited[..]));
-                    self.copies = Arc::new(self.map.with_inherited(heirs));
+                    let heirs = conditions.map(|condition| (condition.member.id, &condition.completed[..]));
+                    self.copies = Arc::new(self.map.with_completed(heirs));
                 }
             }
             _ => {
