@@ -62,7 +62,7 @@ enum Command {
     Restore(restore::Arguments),
     /// Go on after a shard's last whole replica is gone for good, with the records that are left
     Salvage(salvage::Arguments),
-    /// Save a checkpoint from the nodes that were left out, after the last two machines have failed
+    /// Save a checkpoint from members and dropped nodes, when the last two replicas of a shard have failed
     Rescue(arguments::Reporting),
     /// Compare all replicas at one committed state
     Verify(arguments::Reporting),

@@ -1,4 +1,4 @@
-//! `farline rescue`: saves what the nodes that were left out hold, when the last two machines have gone.
+//! `farline rescue`: saves every update as a checkpoint, when a cluster that took no updates has lost a shard.
 
 use anstream::println;
 use anyhow::{Context, Result};
@@ -13,7 +13,7 @@ pub fn run(arguments: Reporting) -> Result<()> {
     let checkpoint = Client::rescue(&cluster, progress::observer()).context("no checkpoint is confirmed")?;
     arguments.print(&checkpoint, |Checkpoint { name, bytes }| {
         println!(
-            "checkpoint {name} has every acknowledged update, perhaps on only one disk: {}",
+            "checkpoint {name} has every acknowledged update, with each shard on one disk: {}",
             ByteSize(*bytes)
         );
         println!(

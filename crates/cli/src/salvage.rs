@@ -78,8 +78,11 @@ fn print_shortfall(Shortfall { missing, shards, shard_count, missing_may_serve, 
     }
     if !left_out.is_empty() {
         println!(
-            "Nothing may be lost if you bring back, without restarting, the nodes left out earlier: {}",
+            "Less may be lost, or nothing, with the copies on the nodes left out earlier: {}",
             list(left_out)
+        );
+        println!(
+            "Bring them back without restarting them. If the cluster still waits, try `farline rescue`."
         );
     }
     println!("Nothing has been changed. If none of those nodes can be brought back, run");

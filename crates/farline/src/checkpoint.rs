@@ -2,7 +2,7 @@
 
 use crate::errands::{self, Progress};
 use crate::restore::is_unfinished;
-use crate::{Client, Error, Result, random, salvage};
+use crate::{Client, Error, Result, Table, random, salvage};
 use farline_protocol::errand::{Errand, Finding, StateId, WalkOrder};
 use farline_protocol::ids::{ErrandId, ShardId, TableId};
 use farline_protocol::message::{Answer, Description, Order, Question};
@@ -70,14 +70,7 @@ impl Client {
     /// before. It fails if the map changes, a disk is full or too slow, or replicas differ; the
     /// checkpoint before is then as good as it was. It has no deadline while the nodes answer.
     pub fn checkpoint(&mut self, mut observe: impl FnMut(Progress)) -> Result<Checkpoint> {
-        let tables = self.tables()?;
-        // Either would pass for the newest checkpoint at the next restore.
-        if tables.is_empty() {
-            return Err(Error::Invalid("the cluster has no tables to save".into()));
-        }
-        if tables.iter().any(is_unfinished) {
-            return Err(Error::Invalid("the cluster has an unfinished restore; run that again first".into()));
-        }
+        refuse_unfit_tables(self.tables()?.iter().map(Table::name))?;
         let Walked { state, nodes, saved_bytes, .. } = self.walk(true, &mut observe)?;
         self.confirm(state, &nodes, &mut observe)?;
         // The checkpoint stands whatever comes of this, and the next one removes what is left.
@@ -126,6 +119,17 @@ impl Client {
         self.run_errands("confirming", marks, observe).map(drop).map_err(|error| {
             Error::Partial(format!("{error}; a restore may find checkpoint {state} or the one before"))
         })
+    }
+}
+
+/// A checkpoint of these would pass for the newest at the next restore.
+pub(crate) fn refuse_unfit_tables<'a>(mut names: impl ExactSizeIterator<Item = &'a str>) -> Result<()> {
+    if names.len() == 0 {
+        Err(Error::Invalid("the cluster has no tables to save".into()))
+    } else if names.any(is_unfinished) {
+        Err(Error::Invalid("the cluster has an unfinished restore; run that again first".into()))
+    } else {
+        Ok(())
     }
 }
 

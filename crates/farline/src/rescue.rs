@@ -1,87 +1,196 @@
-//! Saving what the nodes that were left out still hold, when no member is left to inherit it.
+//! Saving every acknowledged update as a checkpoint, when some shard has neither a whole replica nor an heir left.
 //!
-//! That takes a map of two machines, and the loss of both. Such a map takes no updates, so the relics of the
-//! nodes that were left out last have all that was ever acknowledged.
+//! Two crashes can do that only to a map that takes no updates, for lack of machines or of room. Each shard is
+//! then saved by a member that has it, or else by a node that was left out. If that one was still rebuilding,
+//! it is first sent the older relics.
 
-use crate::checkpoint::walk_order;
+use crate::checkpoint::{refuse_unfit_tables, walk_order};
 use crate::errands::{self, Progress};
 use crate::salvage::opened_map;
 use crate::{Checkpoint, Client, Error, Options, Result};
 use farline_protocol::errand::{Finding, StateId};
-use farline_protocol::map::{Holder, Map, Parting};
-use farline_protocol::message::{Answer, Question};
-use std::collections::BTreeSet;
+use farline_protocol::ids::{NodeId, ShardId};
+use farline_protocol::map::{Holder, Map, Parting, WHOLE};
+use farline_protocol::message::{Answer, Passage, Question};
+use farline_protocol::rescue::{Holding, Inventory, Saving, Step};
+use farline_protocol::table::TableEntry;
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
-/// The relics after which nothing has been updated, and that have a whole replica of some shard.
-pub(crate) fn current_relics(map: &Map) -> Vec<(&Parting, &Holder)> {
-    let is_current = |parting: &Parting| !map.takes_updates() && parting.updated == map.lineage.updated;
-    let relics = map.lineage.relics().filter(|(parting, _)| is_current(parting));
-    relics.filter(|(_, holder)| holder.whole_shards().next().is_some()).collect()
+/// A member's tables, or a relic.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Source {
+    node: NodeId,
+    address: SocketAddr,
+    holding: Holding,
+}
+
+impl Source {
+    fn of((parting, holder): (&Parting, &Holder)) -> Source {
+        Source { node: holder.node, address: holder.address, holding: Holding::Relic(parting.epoch) }
+    }
+
+    fn question(self, step: Step) -> (SocketAddr, Question) {
+        (self.address, Question::Rescue { node: self.node, holding: self.holding, step })
+    }
+}
+
+/// Sources that together have every change of a shard.
+struct Chain {
+    shard: ShardId,
+    /// The oldest comes first.
+    older: Vec<Source>,
+    saver: Source,
+}
+
+/// The sources that the map names.
+struct Survey {
+    map: Map,
+    /// Relics come first, oldest first, and then members. So the last has the newest tables.
+    found: Vec<(Source, Inventory)>,
+    silent: Vec<SocketAddr>,
+}
+
+impl Survey {
+    fn take(client: &mut Client, map: Map) -> Result<Survey> {
+        let holding = Holding::Member(map.epoch);
+        let members =
+            map.members.iter().map(|member| Source { node: member.id, address: member.address, holding });
+        let sources: Vec<_> = map.lineage.relics().map(Source::of).chain(members).collect();
+        let answers = client.ask_each(sources.iter().map(|source| source.question(Step::Survey)));
+        let (mut found, mut silent) = (Vec::new(), Vec::new());
+        for (source, answer) in sources.into_iter().zip(answers) {
+            match answer {
+                Ok(Answer::Inventory(inventory)) => found.push((source, inventory)),
+                Err(denied @ Error::Connect { .. }) => return Err(denied),
+                _ => silent.push(source.address),
+            }
+        }
+        Ok(Survey { map, found, silent })
+    }
+
+    fn chain(&self, shard: ShardId) -> Option<Chain> {
+        if let Some(&(saver, _)) = self.found.iter().find(|(_, inventory)| inventory.shards.contains(&shard))
+        {
+            return Some(Chain { shard, older: Vec::new(), saver });
+        }
+        let (lineage, mut older, mut covered) = (&self.map.lineage, Vec::new(), WHOLE);
+        while covered < lineage.updated {
+            let relics =
+                lineage.relics().filter(|(parting, holder)| parting.continues(holder, shard, covered));
+            let answering =
+                relics.filter(|&relic| self.found.iter().any(|(found, _)| *found == Source::of(relic)));
+            let furthest = answering.max_by_key(|(parting, _)| parting.until)?;
+            older.push(Source::of(furthest));
+            covered = furthest.0.until;
+        }
+        // A node writes one folder, so from its newest tables alone.
+        let node = older.last()?.node;
+        let &(saver, _) = self.found.iter().rfind(|(source, _)| source.node == node)?;
+        older.pop_if(|last| *last == saver);
+        Some(Chain { shard, older, saver })
+    }
+
+    fn chains(&self) -> Result<Vec<Chain>> {
+        let chains: Vec<_> = self.map.shard_ids().map(|shard| self.chain(shard)).collect();
+        let lacking: Vec<_> = (0..chains.len()).filter(|&shard| chains[shard].is_none()).collect();
+        chains.into_iter().collect::<Option<_>>().ok_or_else(|| {
+            Error::Failed(format!(
+                "the nodes that answer do not have every update of shards {lacking:?}; these others may: {:?}",
+                self.silent
+            ))
+        })
+    }
 }
 
 impl Client {
-    /// Writes a checkpoint from the memory of nodes that have been left out of the map, for
-    /// [`restore`](Self::restore) to bring back. It has every update that was acknowledged, or else it fails.
+    /// Writes a checkpoint from whatever members and dropped nodes still hold, for [`restore`](Self::restore)
+    /// to bring back. It has every update that was acknowledged, or else it fails.
     ///
-    /// This is for a cluster that was down to two machines, and has lost both. It changes nothing in the
-    /// cluster, and removes no checkpoint. Each shard may be on only one disk, and the tables are those that
-    /// existed when the nodes were left out.
+    /// This is for a cluster that was taking no updates, and has then lost all the replicas of some shard. It
+    /// removes no checkpoint, and leaves the cluster as able to recover as it was. Each shard goes to only one
+    /// disk. If no member is left, the tables are those that existed at the last drop.
     pub fn rescue(cluster: &str, mut observe: impl FnMut(Progress)) -> Result<Checkpoint> {
         let mut client = Client::open(cluster, Options::default())?;
         let map = opened_map(&client)?;
-        let relics = current_relics(&map);
-        let Some(&(last, _)) = relics.last() else {
+        if map.takes_updates() {
             return Err(Error::Invalid(
-                "no node that was left out has a copy that is up to date, so there is nothing to rescue"
-                    .into(),
+                "every shard has three replicas in the map, so there is nothing to rescue".into(),
             ));
-        };
-        if !map.losses.is_empty() {
-            return Err(Error::Invalid("a checkpoint cannot hold a table that has lost records".into()));
         }
-        let (order, cluster) = (walk_order(true), map.cluster);
-        let state =
-            StateId { unix_milliseconds: order.unix_milliseconds, cluster, epoch: last.epoch, cut: last.cut };
-        let question = |&(parting, holder): &(&Parting, &Holder)| {
-            (holder.address, Question::Rescue { node: holder.node, parting: parting.epoch, state, order })
+        let survey = Survey::take(&mut client, map)?;
+        let (chains, Survey { map, found, .. }) = (survey.chains()?, &survey);
+        let tables = found.last().map_or(Vec::new(), |(_, inventory)| inventory.tables.clone());
+        refuse_unfit_tables(tables.iter().map(|entry| entry.spec.name.as_str()))?;
+        if let Some(entry) = tables.iter().find(|entry| map.lost_count(entry.shape) > 0) {
+            return Err(Error::Invalid(format!("table {:?} has lost records", entry.spec.name)));
+        }
+        client.merge_chains(&chains, &tables, &mut observe)?;
+
+        let (order, cut) =
+            (walk_order(true), found.iter().map(|(_, inventory)| inventory.cut).max().unwrap_or_default());
+        let state = StateId {
+            unix_milliseconds: order.unix_milliseconds,
+            cluster: map.cluster,
+            epoch: map.epoch,
+            cut,
         };
-        let answers = client.ask_each(relics.iter().map(question));
-        let (saving, silent): (Vec<_>, Vec<_>) =
-            relics.iter().zip(answers).partition(|(_, answer)| matches!(answer, Ok(Answer::Done)));
-        let nodes: Vec<_> = saving.iter().map(|((_, holder), _)| holder.address).collect();
-        let saved: BTreeSet<_> = saving.iter().flat_map(|((_, holder), _)| holder.whole_shards()).collect();
-        let lacking: Vec<_> =
-            map.shard_ids().filter(|shard| !saved.contains(shard)).map(|shard| shard.0).collect();
-        let walked = if lacking.is_empty() {
-            let walks = nodes.iter().map(|&address| (address, None));
-            client.follow_errands("saving", order.errand, walks, &mut observe).and_then(saved_bytes)
-        } else {
-            let silent: Vec<SocketAddr> = silent.iter().map(|((_, holder), _)| holder.address).collect();
-            Err(Error::Failed(format!(
-                "no node that answers has a whole and up-to-date copy of shards {lacking:?}; these others may: {silent:?}"
-            )))
+        let mut shares = BTreeMap::<Source, Vec<ShardId>>::new();
+        chains.iter().for_each(|chain| shares.entry(chain.saver).or_default().push(chain.shard));
+        let nodes: Vec<_> = shares.keys().map(|source| source.address).collect();
+        let save = |(source, shards): (Source, _)| {
+            source.question(Step::Save(Box::new(Saving { state, order, tables: tables.clone(), shards })))
         };
-        let bytes = walked.inspect_err(|_| client.abandon_walk(order, &nodes))?;
+        // One that has not started says so when it is asked how it is going.
+        client.ask_each(shares.into_iter().map(save));
+        let walks = nodes.iter().map(|&address| (address, None));
+        let findings = client
+            .follow_errands("saving", order.errand, walks, &mut observe)
+            .inspect_err(|_| client.abandon_walk(order, &nodes))?;
+        let saved_bytes = |finding| match finding {
+            Finding::Walked { saved_bytes, .. } => Ok(saved_bytes),
+            other => Err(errands::unexpected(other)),
+        };
+        let bytes = findings.into_iter().map(saved_bytes).sum::<Result<_>>()?;
         client.confirm(state, &nodes, &mut observe)?;
         Ok(Checkpoint { name: state.to_string(), bytes })
     }
-}
 
-/// The nodes must have saved the same tables, and the same records where they share a shard.
-fn saved_bytes(findings: Vec<Finding>) -> Result<u64> {
-    let (mut table_sets, mut sums, mut bytes) = (BTreeSet::new(), BTreeSet::new(), 0);
-    for finding in findings {
-        let Finding::Walked { digests, saved_bytes, .. } = finding else {
-            return Err(errands::unexpected(finding));
-        };
-        table_sets.insert(digests.iter().map(|digest| digest.table).collect::<BTreeSet<_>>());
-        sums.extend(digests.iter().map(|digest| (digest.table, digest.shard, digest.sum)));
-        bytes += saved_bytes;
+    /// Sends each saver what it lacks.
+    fn merge_chains(
+        &mut self,
+        chains: &[Chain],
+        tables: &[Arc<TableEntry>],
+        observe: &mut dyn FnMut(Progress),
+    ) -> Result<()> {
+        let shard_bytes: u64 = tables.iter().map(|entry| entry.shape.shard_bytes()).sum();
+        let total_bytes = shard_bytes * chains.iter().map(|chain| chain.older.len() as u64).sum::<u64>();
+        let mut done_bytes = 0;
+        for Chain { shard, older, saver } in chains {
+            let passages = || tables.iter().flat_map(|entry| Passage::all(entry.shape, *shard));
+            for (source, passage) in
+                older.iter().flat_map(|source| passages().map(move |passage| (source, passage)))
+            {
+                let Holding::Relic(parting) = source.holding else { unreachable!("a member lacks nothing") };
+                match self
+                    .ask_one((source.address, Question::Excerpt { node: source.node, parting, passage }))?
+                {
+                    Answer::Excerpt(excerpt) => {
+                        match self.ask_one(saver.question(Step::Merge(passage, excerpt)))? {
+                            Answer::Done => done_bytes += passage.bytes(),
+                            other => return Err(Error::unexpected(other)),
+                        }
+                    }
+                    other => return Err(Error::unexpected(other)),
+                }
+                observe(Progress { stage: "merging", done_bytes, total_bytes });
+            }
+        }
+        Ok(())
     }
-    let parts: BTreeSet<_> = sums.iter().map(|&(table, shard, _)| (table, shard)).collect();
-    if table_sets.len() > 1 || parts.len() < sums.len() {
-        return Err(Error::Failed("the nodes that were left out do not agree on the tables".into()));
+
+    fn ask_one(&mut self, question: (SocketAddr, Question)) -> Result<Answer> {
+        self.ask_each([question]).remove(0).map_err(Error::harmless)
     }
-    Ok(bytes)
 }

@@ -7,6 +7,7 @@ use crate::ids::{CutNumber, Epoch, ErrandId, Incarnation, NodeId, Seat, ShardId,
 use crate::ledger::{Account, Cut, Keep, Ledger};
 use crate::map::{Map, Member, Streamed};
 use crate::node::Deferred;
+use crate::rescue::{Holding, Inventory, Step};
 use crate::table::{Shape, TableEntry, TableSpec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -85,16 +86,14 @@ pub enum Question {
         /// The part.
         passage: Passage,
     },
-    /// From an operator: save the whole replicas that the node held when it was left out.
+    /// From an operator: one step towards a checkpoint of what is left.
     Rescue {
         /// Whom the operator means.
         node: NodeId,
-        /// The epoch that left it out.
-        parting: Epoch,
-        /// What the checkpoint is called.
-        state: StateId,
-        /// The errand that this becomes.
-        order: WalkOrder,
+        /// Which of its tables.
+        holding: Holding,
+        /// What to do.
+        step: Step,
     },
 }
 
@@ -174,6 +173,8 @@ pub enum Answer {
     Missing(Vec<NodeId>),
     /// A part of a relic.
     Excerpt(Excerpt),
+    /// What a rescue can find on the node.
+    Inventory(Inventory),
 }
 
 impl Answer {
@@ -294,6 +295,21 @@ pub struct Passage {
 impl Passage {
     /// The most that is asked for at a time.
     pub const BYTES_MAX: u64 = 256 << 10;
+
+    /// The longest that begins at `offset`, which is that of a slot of `shard`.
+    pub fn at(shape: Shape, shard: ShardId, offset: u64) -> Passage {
+        let slots = (shape.shard_range(shard).end - offset).min(Passage::BYTES_MAX) / shape.slot_bytes();
+        Passage { shape, shard, offset, slots: slots as u32 }
+    }
+
+    /// All of one shard of one table.
+    pub fn all(shape: Shape, shard: ShardId) -> impl Iterator<Item = Passage> {
+        let step_bytes = Passage::BYTES_MAX / shape.slot_bytes() * shape.slot_bytes();
+        shape
+            .shard_range(shard)
+            .step_by(step_bytes as usize)
+            .map(move |offset| Passage::at(shape, shard, offset))
+    }
 
     /// The size of its slots.
     pub fn bytes(self) -> u64 {

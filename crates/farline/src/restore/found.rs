@@ -5,7 +5,6 @@
 
 use super::Restore;
 use crate::errands::Progress;
-use crate::rescue::current_relics;
 use crate::{Client, Error, Options, Result, random};
 use farline_protocol::map::{COPIES, Holder, Map, Registered};
 use farline_protocol::message::{Answer, Question};
@@ -57,7 +56,7 @@ pub fn serving_cluster(
                 Ok(_) => return Client::connect(cluster),
                 Err(Error::TimedOut(_)) if restore.force => {}
                 Err(Error::TimedOut(reason)) => {
-                    let advice = if current_relics(map).is_empty() { "" } else { RESCUE_FIRST };
+                    let advice = if map.takes_updates() { "" } else { RESCUE_FIRST };
                     return Err(Error::Invalid(format!(
                         "the cluster is not serving, but could still recover; only a forced restore \
                          gives it up ({reason}){advice}"

@@ -10,7 +10,7 @@ mod sources;
 pub(crate) use found::read_register;
 
 use crate::errands::Progress;
-use crate::{Client, Error, Result, Table, random};
+use crate::{Client, Error, Result, random};
 use farline_protocol::errand::Errand;
 use farline_protocol::message::Order;
 use serde::Serialize;
@@ -45,8 +45,8 @@ pub struct Restored {
     pub damage: Vec<String>,
 }
 
-pub(crate) fn is_unfinished(table: &Table) -> bool {
-    table.name().starts_with(UNFINISHED)
+pub(crate) fn is_unfinished(table_name: &str) -> bool {
+    table_name.starts_with(UNFINISHED)
 }
 
 impl Client {
@@ -71,7 +71,7 @@ fn carry_out(
     let wanted = restore.checkpoint.as_deref().map(str::parse).transpose().map_err(Error::Invalid)?;
     let mut client = found::serving_cluster(cluster, restore, has_changed, observe)?;
     let old_tables = client.tables()?;
-    if let Some(table) = old_tables.iter().find(|table| !restore.force && !is_unfinished(table)) {
+    if let Some(table) = old_tables.iter().find(|table| !restore.force && !is_unfinished(table.name())) {
         return Err(Error::Invalid(format!(
             "the cluster is serving, and has table {:?}; only a forced restore drops its tables",
             table.name()

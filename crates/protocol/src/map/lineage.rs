@@ -17,6 +17,9 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
+/// Where the stretch of a whole replica begins: before the first epoch.
+pub const WHOLE: Epoch = Epoch(0);
+
 /// Bounds the map, however often members are left out before a rebuild can finish. The oldest is forgotten.
 const PARTINGS_MAX: usize = 16;
 
@@ -31,14 +34,14 @@ pub struct Lineage {
     pub partings: Vec<Parting>,
 }
 
-/// A node with some of the changes of some shards.
+/// An heir or a relic: a node with a stretch of the changes of some shards.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holder {
     /// Who it is.
     pub node: NodeId,
     /// Where its agent listens.
     pub address: SocketAddr,
-    /// It has the changes of the epochs after these, by rising shard. Epoch 0 stands for a whole replica.
+    /// It has the changes of the epochs after these, by rising shard.
     pub shards: Vec<(ShardId, Epoch)>,
 }
 
@@ -48,7 +51,7 @@ pub struct Parting {
     /// That map's epoch.
     pub epoch: Epoch,
     /// The last epoch whose changes they have.
-    pub updated: Epoch,
+    pub until: Epoch,
     /// The cut that ended their epoch. Each of them may be one short of it, or one beyond.
     pub cut: CutNumber,
     /// The last batch of each writer that has any in that cut.
@@ -65,15 +68,20 @@ impl Holder {
 
     /// The shards of which it was a whole replica.
     pub fn whole_shards(&self) -> impl Iterator<Item = ShardId> {
-        self.shards.iter().filter(|(_, since)| *since == Epoch(0)).map(|&(shard, _)| shard)
+        self.shards.iter().filter(|(_, since)| *since == WHOLE).map(|&(shard, _)| shard)
     }
 
-    fn of(member: &Member, shards: impl Iterator<Item = (ShardId, Epoch)>) -> Holder {
-        Holder { node: member.id, address: member.address, shards: shards.collect() }
+    fn of(member: &Member, shards: Vec<(ShardId, Epoch)>) -> Holder {
+        Holder { node: member.id, address: member.address, shards }
     }
 }
 
 impl Parting {
+    /// Whether one of its holders takes `shard` further, with no gap, for one who has all up to `merged`.
+    pub fn continues(&self, holder: &Holder, shard: ShardId, merged: Epoch) -> bool {
+        holder.since(shard).is_some_and(|since| (since..self.until).contains(&merged))
+    }
+
     /// As much of that cut as bears on the records.
     pub(crate) fn last_cut(&self) -> Cut {
         let advance = |&(seat, batch)| Advance { seat, batch, verdicts_taken: 0 };
@@ -110,45 +118,57 @@ impl Map {
     /// `kept` had no part in settling it.
     pub(crate) fn lineage_of(&self, next: &Map, kept: &[Member], last: &Cut) -> Lineage {
         let updated = if self.takes_updates() { self.epoch } else { self.lineage.updated };
-        let is_short = |shard| next.whole_replicas(shard).len() < COPIES;
-        let since = |member: &Member, shard| self.lineage.heir(member.id)?.since(shard);
+        let parting = Parting {
+            epoch: next.epoch,
+            until: updated,
+            cut: last.number,
+            batches: last.advances.iter().map(|advance| (advance.seat, advance.batch)).collect(),
+            holders: self.left_out(kept, updated),
+        };
+        let mut partings: Vec<_> = self.lineage.partings.iter().cloned().chain([parting]).collect();
+        partings.retain_mut(|parting| next.still_needs(parting));
+        partings.drain(..partings.len().saturating_sub(PARTINGS_MAX));
+        Lineage { updated, heirs: self.heirs_in(next, updated), partings }
+    }
 
-        let mut rebuilding = BTreeMap::<MemberIndex, Vec<ShardId>>::new();
-        for shard in next.shard_ids().filter(|&shard| is_short(shard)) {
+    /// One that was an heir before goes on with its stretch. A new one has what comes after `updated`.
+    fn heirs_in(&self, next: &Map, updated: Epoch) -> Vec<Holder> {
+        let mut heirs = BTreeMap::<MemberIndex, Vec<_>>::new();
+        for shard in next.shard_ids().filter(|&shard| next.is_short(shard)) {
             for &member in next.rebuilding_replicas(shard) {
-                rebuilding.entry(member).or_default().push(shard);
+                let since =
+                    self.lineage.heir(next.members[member.index()].id).and_then(|heir| heir.since(shard));
+                heirs.entry(member).or_default().push((shard, since.unwrap_or(updated)));
             }
         }
-        let heirs = rebuilding.into_iter().map(|(index, shards)| {
-            let member = &next.members[index.index()];
-            let with_start = |shard| (shard, since(member, shard).unwrap_or(updated));
-            Holder::of(member, shards.into_iter().map(with_start))
-        });
+        heirs.into_iter().map(|(member, shards)| Holder::of(&next.members[member.index()], shards)).collect()
+    }
 
-        let left_out =
-            self.indexes().zip(&self.members).filter(|(_, old)| kept.iter().all(|kept| kept.id != old.id));
-        let holders = left_out.map(|(index, member)| {
+    /// The members that are not `kept`, with the shards of which they have any changes.
+    fn left_out(&self, kept: &[Member], updated: Epoch) -> Vec<Holder> {
+        let holder = |(index, member): (MemberIndex, &Member)| {
             let held = self.shards_of(index).filter_map(|shard| {
                 let is_whole = self.whole_replicas(shard).contains(&index);
-                Some((shard, if is_whole { Epoch(0) } else { since(member, shard)? }))
+                Some((shard, if is_whole { WHOLE } else { self.lineage.heir(member.id)?.since(shard)? }))
             });
-            Holder::of(member, held.filter(|&(_, since)| since < updated))
-        });
-        let batches = last.advances.iter().map(|advance| (advance.seat, advance.batch)).collect();
-        let parting =
-            Parting { epoch: next.epoch, updated, cut: last.number, batches, holders: holders.collect() };
-
-        let mut partings: Vec<_> = self.lineage.partings.iter().cloned().chain([parting]).collect();
-        let has_restarted = |holder: &Holder| {
-            next.members.iter().any(|member| member.address == holder.address && member.id != holder.node)
+            Holder::of(member, held.filter(|&(_, since)| since < updated).collect())
         };
-        for Parting { holders, .. } in &mut partings {
-            holders.iter_mut().for_each(|holder| holder.shards.retain(|&(shard, _)| is_short(shard)));
-            holders.retain(|holder| !holder.shards.is_empty() && !has_restarted(holder));
-        }
-        partings.retain(|parting| !parting.holders.is_empty());
-        partings.drain(..partings.len().saturating_sub(PARTINGS_MAX));
-        Lineage { updated, heirs: heirs.collect(), partings }
+        let members = self.indexes().zip(&self.members);
+        members.filter(|(_, old)| kept.iter().all(|kept| kept.id != old.id)).map(holder).collect()
+    }
+
+    /// Strikes out the shards that are whole again and the nodes that have restarted, and says if anything is left.
+    fn still_needs(&self, Parting { holders, .. }: &mut Parting) -> bool {
+        holders.retain_mut(|Holder { node, address, shards }| {
+            shards.retain(|&(shard, _)| self.is_short(shard));
+            !shards.is_empty()
+                && self.members.iter().all(|member| member.address != *address || member.id == *node)
+        });
+        !holders.is_empty()
+    }
+
+    fn is_short(&self, shard: ShardId) -> bool {
+        self.whole_replicas(shard).len() < COPIES
     }
 
     /// This map, with each heir counted as whole for the shards that it has completed.

@@ -4,7 +4,7 @@ mod lineage;
 mod loss;
 mod placement;
 
-pub use lineage::{Holder, Lineage, Parting};
+pub use lineage::{Holder, Lineage, Parting, WHOLE};
 pub(crate) use loss::Remains;
 pub use loss::{Loss, Position, Streamed};
 pub(crate) use placement::Succession;

@@ -10,7 +10,7 @@ use super::{Role, Shared, purpose};
 use crate::Time;
 use crate::ids::{Epoch, NodeId, ShardId, TableId};
 use crate::ledger::Ledger;
-use crate::map::{Holder, Parting};
+use crate::map::{Holder, Parting, WHOLE};
 use crate::message::{self, Answer, Passage, Question};
 use crate::tags::{self, Label};
 use farline_fabric::Outbox;
@@ -92,44 +92,53 @@ impl Inheritance {
         outbox: &mut Outbox,
         completed: &mut BTreeSet<ShardId>,
     ) {
-        self.orphans.retain(|shard| !completed.contains(shard));
         if self.orphans.is_empty() {
             return;
         }
         let Some(heir) = role.map.lineage.heir(shared.me.id) else { return };
+        self.orphans.retain(|&shard| heir.since(shard).is_some() && !completed.contains(&shard));
         // The oldest comes first, so that a stretch which ends in one pass can be built on in the same.
         for (parting, holder) in role.map.lineage.relics() {
             let source = self.sources.entry((parting.epoch, holder.node)).or_default();
-            // A relic helps if it continues what has been merged, and the heir's own stretch does not.
-            let helps = |shard: ShardId| {
-                let merged = self.merged.get(&shard).copied().unwrap_or_default();
-                heir.since(shard).is_some_and(|since| merged < since)
-                    && holder.since(shard).is_some_and(|since| (since..parting.updated).contains(&merged))
-            };
-            source.fetches.retain(|&shard, _| helps(shard));
-            for &shard in self.orphans.iter().filter(|&&shard| helps(shard)) {
-                if source.fetches.len() < FETCHES_MAX {
-                    source.fetches.entry(shard).or_default();
-                }
-            }
+            source.choose_shards(&self.orphans, |shard| {
+                !is_merged(&self.merged, heir, shard)
+                    && parting.continues(holder, shard, merged_of(&self.merged, shard))
+            });
             for (shard, _) in
                 source.fetches.extract_if(.., |&shard, fetch| fetch.passage(shard, ledger).is_none())
             {
-                self.merged.insert(shard, parting.updated);
+                self.merged.insert(shard, parting.until);
                 shared.wake = shared.now;
             }
             source.ask(shared, role, ledger, outbox, (parting, holder));
         }
-        for &shard in &self.orphans {
-            let merged = self.merged.get(&shard).copied().unwrap_or_default();
-            if heir.since(shard).is_some_and(|since| since <= merged) && completed.insert(shard) {
-                tracing::warn!(%shard, "inherited a shard from nodes that were left out");
-            }
+        for shard in self.orphans.extract_if(.., |&mut shard| is_merged(&self.merged, heir, shard)) {
+            tracing::warn!(%shard, "inherited a shard from nodes that were left out");
+            completed.insert(shard);
         }
     }
 }
 
+fn merged_of(merged: &BTreeMap<ShardId, Epoch>, shard: ShardId) -> Epoch {
+    merged.get(&shard).copied().unwrap_or(WHOLE)
+}
+
+/// Whether what has been merged reaches the heir's own stretch.
+fn is_merged(merged: &BTreeMap<ShardId, Epoch>, heir: &Holder, shard: ShardId) -> bool {
+    heir.since(shard).is_some_and(|since| since <= merged_of(merged, shard))
+}
+
 impl Source {
+    /// Goes on with the shards for which the relic still `helps`, and begins further ones while there is room.
+    fn choose_shards(&mut self, orphans: &[ShardId], helps: impl Fn(ShardId) -> bool) {
+        self.fetches.retain(|&shard, _| helps(shard));
+        for &shard in orphans.iter().filter(|&&shard| helps(shard)) {
+            if self.fetches.len() < FETCHES_MAX {
+                self.fetches.entry(shard).or_default();
+            }
+        }
+    }
+
     fn ask(
         &mut self,
         shared: &mut Shared,
@@ -163,9 +172,7 @@ impl Fetch {
     fn passage(&self, shard: ShardId, ledger: &Ledger) -> Option<Passage> {
         let (table, offset) = self.next;
         let shape = ledger.tables.range(table..).next()?.1.shape;
-        let range = shape.shard_range(shard);
-        let offset = if shape.table == table { offset.max(range.start) } else { range.start };
-        let slots = (range.end - offset).min(Passage::BYTES_MAX) / shape.slot_bytes();
-        Some(Passage { shape, shard, offset, slots: slots as u32 })
+        let start = shape.shard_range(shard).start;
+        Some(Passage::at(shape, shard, if shape.table == table { offset.max(start) } else { start }))
     }
 }

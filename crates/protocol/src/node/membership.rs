@@ -3,7 +3,7 @@
 //! Between Seal and Open it admits no key, so nothing of an earlier epoch touches its memory and no
 //! client hears from it.
 
-use super::applier::Applier;
+use super::applier::{Applier, Relic};
 use super::inheritance::Inheritance;
 use super::rebuild::{self, Backlog, Rebuild};
 use super::relics::Relics;
@@ -14,6 +14,7 @@ use crate::ids::{CutNumber, Epoch, NodeId, ShardId};
 use crate::ledger::{Cut, Ledger};
 use crate::map::{Map, Streamed};
 use crate::message::{Answer, Description, Order, Sealed, Version};
+use crate::rescue::Step;
 use crate::tags::Label;
 use farline_fabric::rules::Rule;
 use farline_fabric::{Memory, Outbox};
@@ -200,6 +201,19 @@ impl Membership {
         Ok(())
     }
 
+    /// Takes a step of an operator's rescue, as a member of the map of `epoch`.
+    pub fn rescue(&mut self, shared: &mut Shared, epoch: Epoch, step: Step) -> Answer {
+        self.install_backlog();
+        let role = self.role.as_ref().filter(|role| role.map.epoch == epoch && !role.takes_updates);
+        let (Some(role), Some(applier)) = (role, &mut self.applier) else {
+            return not_now("the node is not at rest in that epoch");
+        };
+        let has_all = |shard: &ShardId| {
+            role.map.whole_replicas(*shard).contains(&role.me) || self.completed.contains(shard)
+        };
+        applier.rescue(shared, role.map.shard_ids().filter(has_all).collect(), step)
+    }
+
     /// R10: revokes every key, stops the sequencer and the streams, and applies the last cut it holds.
     fn stop(&mut self, shared: &mut Shared) -> io::Result<()> {
         if Rule::R10.holds() {
@@ -324,6 +338,10 @@ impl Membership {
     }
 
     fn adopt(&mut self, shared: &mut Shared, outbox: &mut Outbox, map: Arc<Map>) -> io::Result<()> {
+        if !self.completed.is_empty() {
+            // A shard that is whole from now on takes no more images.
+            self.install_backlog();
+        }
         let applier = match &mut self.applier {
             Some(applier) => applier,
             // Only a founder is in a map without having settled for it.
@@ -336,15 +354,17 @@ impl Membership {
         };
         let me = map.index_of(shared.me.id).expect("a node adopts only a map that includes it");
         let role = Role::new(map, me, outbox);
-        if let Some(old) = self.role.as_ref().filter(|_| !self.completed.is_empty()) {
-            // A shard that is whole from now on takes no more images.
-            self.backlog.drain(..).for_each(|images| rebuild::install(old, applier, &images));
-        }
         applier.begin(shared, self.role.as_ref(), &role);
         self.relics.review(shared, &role.map);
         self.relics.make_room(shared, &role, &applier.ledger);
         self.change_role(Some(role));
         Ok(())
+    }
+
+    fn install_backlog(&mut self) {
+        let (Some(role), Some(applier)) = (&self.role, &mut self.applier) else { return };
+        self.backlog.drain(..).for_each(|images| rebuild::install(role, applier, &images));
+        self.serving.iter_mut().for_each(|serving| serving.rebuild.install_backlog(role, applier, 0));
     }
 
     fn change_role(&mut self, role: Option<Role>) {
@@ -355,13 +375,13 @@ impl Membership {
     /// R12: a node that an opened map leaves out comes back empty. R14: what it held is set aside for heirs.
     /// It must have stopped.
     fn retire(&mut self, shared: &mut Shared, map: &Map) -> io::Result<()> {
-        if let Some((parting, holder)) = self.relics.part(shared.me.id, map)
-            && let Some(mut applier) = self.applier.take()
-        {
-            if let Some(role) = &self.role {
-                self.backlog.drain(..).for_each(|images| rebuild::install(role, &mut applier, &images));
-            }
-            self.relics.keep(applier.into_relic(shared, self.role.as_ref(), parting, holder)?);
+        if let Some(parting) = self.relics.part(shared.me.id, map) {
+            self.install_backlog();
+            let relic = match self.applier.take() {
+                Some(applier) => applier.into_relic(shared, self.role.as_ref(), parting)?,
+                None => Some(Relic::empty(parting)),
+            };
+            relic.into_iter().for_each(|relic| self.relics.keep(relic));
         }
         self.relics.review(shared, map);
         self.empty(shared);

@@ -23,6 +23,7 @@ use crate::errand::{Errand, WalkOrder};
 use crate::ids::{CutNumber, ErrandId, MemberIndex, ShardId};
 use crate::map::{Map, Member, Registered};
 use crate::message::{self, Answer, Edition, Effort, Question, Rejection};
+use crate::rescue::Holding;
 use crate::tags;
 use busiest::Busiest;
 use farline_fabric::{Fault, Memory, Outbox, Peer, Region, Tag};
@@ -344,9 +345,14 @@ impl Node {
             Question::Salvage { epoch, given_up, .. } => {
                 self.steward.salvage(shared, membership, epoch, given_up)
             }
-            Question::Excerpt { parting, passage, .. } => membership.relics.excerpt(parting, passage),
-            Question::Rescue { parting, state, order, .. } => {
-                membership.relics.save(shared, parting, state, order)
+            Question::Excerpt { parting, passage, .. } => {
+                membership.relics.ask(parting, |relic| relic.excerpt(passage).map(Answer::Excerpt))
+            }
+            Question::Rescue { holding: Holding::Relic(parting), step, .. } => {
+                membership.relics.ask(parting, |relic| Some(relic.rescue(shared, step)))
+            }
+            Question::Rescue { holding: Holding::Member(epoch), step, .. } => {
+                membership.rescue(shared, epoch, step)
             }
             Question::Open(map) => {
                 self.steward.opened(shared, membership, outbox, map)?;

@@ -254,7 +254,7 @@ impl Rebuild {
         }
     }
 
-    fn install_backlog(&mut self, role: &Role, applier: &mut Applier, keep_words: usize) {
+    pub fn install_backlog(&mut self, role: &Role, applier: &mut Applier, keep_words: usize) {
         while let Some(words) = self.backlog.pop_front_if(|_| self.backlog_words > keep_words) {
             self.backlog_words -= words.len();
             install(role, applier, &words);

@@ -1,12 +1,11 @@
 //! The relics that this node keeps for heirs, from being left out until no map lists them (R14).
 
 use super::applier::Relic;
-use super::{Effect, Role, Shared};
-use crate::errand::{StateId, WalkOrder};
+use super::{Role, Shared};
 use crate::ids::{Epoch, NodeId};
 use crate::ledger::Ledger;
-use crate::map::{Holder, Map, Parting};
-use crate::message::{Answer, Passage};
+use crate::map::{Map, Parting};
+use crate::message::Answer;
 
 #[derive(Debug, Default)]
 pub struct Relics {
@@ -19,10 +18,10 @@ pub struct Relics {
 impl Relics {
     /// Notes a map that leaves this node out. Returns the parting to which its present tables belong, if they
     /// may be needed. A node comes by new tables only after it has seen such a map, so there is at most one.
-    pub fn part<'a>(&mut self, me: NodeId, map: &'a Map) -> Option<(&'a Parting, &'a Holder)> {
+    pub fn part<'a>(&mut self, me: NodeId, map: &'a Map) -> Option<&'a Parting> {
         let known = self.left_out;
         self.left_out = known.max(map.epoch);
-        map.lineage.relics_of(me).find(|(parting, _)| parting.epoch > known)
+        map.lineage.relics_of(me).map(|(parting, _)| parting).find(|parting| parting.epoch > known)
     }
 
     pub fn keep(&mut self, relic: Relic) {
@@ -55,27 +54,13 @@ impl Relics {
         self.left_out = Epoch(0);
     }
 
-    /// `NoNews` says that the node has yet to hear of that parting.
-    fn find(&self, parting: Epoch) -> Result<&Relic, Box<Answer>> {
-        let lacking = || if parting > self.left_out { Answer::NoNews } else { not_held() };
-        self.kept.iter().find(|relic| relic.parting == parting).ok_or_else(|| lacking().into())
+    /// Has a relic answer. `NoNews` says that the node has yet to hear of that parting.
+    pub fn ask(&mut self, parting: Epoch, answer: impl FnOnce(&mut Relic) -> Option<Answer>) -> Answer {
+        match self.kept.iter_mut().find(|relic| relic.parting == parting) {
+            None if parting > self.left_out => Answer::NoNews,
+            relic => {
+                relic.and_then(answer).unwrap_or_else(|| Answer::NotNow("the node does not have that".into()))
+            }
+        }
     }
-
-    pub fn excerpt(&self, parting: Epoch, passage: Passage) -> Answer {
-        let excerpt = |relic: &Relic| relic.excerpt(passage).map_or_else(not_held, Answer::Excerpt);
-        self.find(parting).map_or_else(|lacking| *lacking, excerpt)
-    }
-
-    /// Has the host write a relic to disk.
-    pub fn save(&self, shared: &mut Shared, parting: Epoch, state: StateId, order: WalkOrder) -> Answer {
-        let start = |relic: &Relic| {
-            shared.effects.push_back(Effect::Walk(order, Ok(Box::new(relic.walk(state)))));
-            Answer::Done
-        };
-        self.find(parting).map_or_else(|lacking| *lacking, start)
-    }
-}
-
-fn not_held() -> Answer {
-    Answer::NotNow("the node does not have that".into())
 }

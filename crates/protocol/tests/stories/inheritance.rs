@@ -32,8 +32,8 @@ fn holder(number: u16, since: u32) -> Holder {
 }
 
 fn parting(epoch: u32, cut: u64, holder: Holder) -> Parting {
-    let (epoch, updated) = (Epoch(epoch), Epoch(epoch - 1));
-    Parting { epoch, updated, cut: CutNumber(cut), batches: Vec::new(), holders: vec![holder] }
+    let (epoch, until) = (Epoch(epoch), Epoch(epoch - 1));
+    Parting { epoch, until, cut: CutNumber(cut), batches: Vec::new(), holders: vec![holder] }
 }
 
 /// A map whose last member is an heir since the epoch before.

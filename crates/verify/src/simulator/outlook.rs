@@ -41,7 +41,7 @@ fn connected_groups(nodes: Group, neighbours: &[Group]) -> Vec<Group> {
 /// for each epoch that may have changed it, the nodes that have those changes.
 fn heirs_and_relics(map: &Map, shard: ShardId, of_node: impl Fn(NodeId) -> Group) -> Vec<Group> {
     let heirs = || map.lineage.heirs.iter().map(|heir| (heir, map.epoch));
-    let relics = || map.lineage.relics().map(|(parting, holder)| (holder, parting.updated));
+    let relics = || map.lineage.relics().map(|(parting, holder)| (holder, parting.until));
     let those_with = |epoch: Epoch| {
         let has_it = |&(holder, until): &(&Holder, Epoch)| {
             holder.since(shard).is_some_and(|since| since < epoch && epoch <= until)
@@ -134,11 +134,20 @@ impl World {
             .collect()
     }
 
-    /// Whole or not. After two crashes that can be false only of a map that takes no updates.
-    pub fn has_a_live_replica_of_every_shard(&self) -> bool {
-        self.register.holds.opened.as_ref().is_some_and(|map| {
-            map.shard_ids().all(|shard| map.replicas(shard).iter().any(|&member| !self.is_dead(map, member)))
-        })
+    /// Whether the map takes no updates and has no live replica of some shard, whole or not, while the nodes
+    /// that are alive have every change of every shard between them.
+    pub fn needs_a_rescue_that_can_succeed(&self) -> bool {
+        let Some(map) = self.register.holds.opened.as_ref().filter(|map| !map.takes_updates()) else {
+            return false;
+        };
+        let are_dead = |members: &[MemberIndex]| members.iter().all(|&member| self.is_dead(map, member));
+        let alive =
+            |node| Group::from(self.process_of_node(node).is_some_and(|id| self.hosts.contains_key(&id)));
+        let is_held = |shard| {
+            !are_dead(map.whole_replicas(shard))
+                || !heirs_and_relics(map, shard, alive)[..map.lineage.updated.index()].contains(&0)
+        };
+        map.shard_ids().any(|shard| are_dead(map.replicas(shard))) && map.shard_ids().all(is_held)
     }
 
     fn is_dead(&self, map: &Map, member: MemberIndex) -> bool {

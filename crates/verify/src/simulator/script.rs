@@ -99,10 +99,12 @@ impl World {
                 return Err(format!("a shard is lost, though only {:?} failed", self.watch.hurt));
             }
             if self.watch.crashed.len() < COPIES {
-                if self.has_a_live_replica_of_every_shard() {
+                if !self.needs_a_rescue_that_can_succeed() {
                     return Err(format!("a shard is lost, though only {:?} crashed", self.watch.crashed));
                 }
-                self.stage.diary.count("end: both machines of a map of two crashed");
+                self.stage
+                    .diary
+                    .count("end: the last two replicas of a shard crashed, and a rescue would save it");
             }
             return self.run_for(SETTLED_WITHIN);
         }

@@ -32,7 +32,7 @@ impl Superseded {
     }
 }
 
-fn write_unlocked(region: &Region, offset: u64, slot: &[u64]) {
+pub(super) fn write_unlocked(region: &Region, offset: u64, slot: &[u64]) {
     let (&first, rest) = slot.split_first_chunk::<LINE_WORDS>().expect("a slot has a line");
     region.change_line(offset, |line| {
         *line = first;
@@ -101,11 +101,11 @@ impl Applier {
             }
             let held = region.load(offset);
             if (stamp == last) != (held == last) {
-                self.superseded.places.push((table, offset));
+                self.undoing.superseded.places.push((table, offset));
                 if held == last {
-                    self.superseded.slots.extend(slot);
+                    self.undoing.superseded.slots.extend(slot);
                 } else {
-                    self.superseded.slots.extend(region.settled(offset, slot.len()));
+                    self.undoing.superseded.slots.extend(region.settled(offset, slot.len()));
                 }
             }
             if stamp > held {
@@ -117,8 +117,8 @@ impl Applier {
 
     /// Replaces every image that is stamped above `last` by the newest that it superseded.
     pub(super) fn undo_images(&self, last: CutNumber) {
-        let mut slots = &self.superseded.slots[..];
-        for &(table, offset) in &self.superseded.places {
+        let mut slots = &self.undoing.superseded.slots[..];
+        for &(table, offset) in &self.undoing.superseded.places {
             let Store { shape, region, .. } = self.store(table).expect("no cut has been applied since");
             let slot = slots.split_off(..shape.slot_bytes() as usize / 8).expect("each place has a slot");
             let held = region.load(offset);

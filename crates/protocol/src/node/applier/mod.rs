@@ -2,7 +2,7 @@
 //!
 //! It applies each cut in the order (writer, batch, position), the same on every node, so replicas
 //! stay identical. `plan` gathers the cut's entries by record, so that each slot is written once (R3),
-//! `lane` writes them, and `history` keeps the versions that it replaces. `images`, `unconfirmed` and `relic`
+//! `lane` writes them, and `history` keeps the versions that it replaces. `images`, `unconfirmed`, `relic` and `rescue`
 //! serve the replicas that are not whole.
 
 mod history;
@@ -10,6 +10,7 @@ mod images;
 mod lane;
 mod plan;
 mod relic;
+mod rescue;
 mod unconfirmed;
 mod walk;
 
@@ -26,9 +27,9 @@ use crate::ledger::{Advance, Cut, Event, Ledger};
 use crate::table::Shape;
 use farline_fabric::{Memory, Region};
 use history::History;
-use images::Superseded;
 use lane::{Job, Lane};
 use plan::Plan;
+use relic::Undoing;
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
@@ -88,9 +89,7 @@ pub struct Applier {
     step_records: usize,
     /// What the last cuts of earlier epochs changed, until the first cut of an epoch that takes updates has closed.
     unconfirmed: BTreeMap<Changed, Deferred>,
-    /// R14: with what the lanes have replaced, these are what it takes to undo the last cut.
-    superseded: Superseded,
-    dropped: Vec<Store>,
+    undoing: Undoing,
     /// Memory of shards that this node no longer holds, which it has yet to give back.
     unheld: Vec<(TableId, ShardId, Range<u64>)>,
     /// The last cut before this epoch.
@@ -128,8 +127,7 @@ impl Applier {
             batches: Vec::new(),
             step_records: settings.apply_step_records,
             unconfirmed: BTreeMap::new(),
-            superseded: Superseded::default(),
-            dropped: Vec::new(),
+            undoing: Undoing::default(),
             unheld: Vec::new(),
             sealed: true,
             handover: None,
@@ -138,6 +136,7 @@ impl Applier {
 
     /// Takes up this node's place in a map that has opened, after `old`.
     pub fn begin(&mut self, shared: &mut Shared, old: Option<&Role>, role: &Role) {
+        self.end_walk("the map has changed");
         let holds = |role: &Role, shard| role.map.replicas(shard).contains(&role.me);
         for shard in role.map.shard_ids() {
             match (old.is_some_and(|old| holds(old, shard)), holds(role, shard)) {
@@ -160,7 +159,8 @@ impl Applier {
         (self.epoch_began, self.sealed) = (self.ledger.cut, false);
         self.make_last_cut_final(shared);
         old.into_iter().for_each(|old| self.note_unconfirmed(old));
-        self.apply_deferred(|shard| role.map.whole_replicas(shard).contains(&role.me));
+        let is_whole = |shard| role.map.whole_replicas(shard).contains(&role.me);
+        unconfirmed::apply_deferred(&mut self.unconfirmed, &self.stores, is_whole);
         // A shard that this node did not lead before has no older versions here.
         self.lanes.iter_mut().for_each(|lane| lane.history.forget_up_to(self.ledger.cut));
         self.stores.iter_mut().for_each(|store| store.kept = None);
@@ -183,13 +183,14 @@ impl Applier {
     /// Gives all the tables' memory back.
     pub fn release(self, shared: &mut Shared) {
         self.stores.iter().for_each(|store| store.withdraw(&self.memory));
-        self.stores.into_iter().chain(self.dropped).for_each(|store| store.release(shared));
+        self.stores.into_iter().chain(self.undoing.dropped).for_each(|store| store.release(shared));
     }
 
     /// It has closed or been settled, and will never be undone.
     fn make_last_cut_final(&mut self, shared: &mut Shared) {
-        self.superseded.clear();
-        self.dropped.drain(..).for_each(|store| store.release(shared));
+        self.undoing.superseded.clear();
+        self.undoing.tables = None;
+        self.undoing.dropped.drain(..).for_each(|store| store.release(shared));
     }
 
     /// Applies the whole of the cut that this node holds, and then `last` if that comes next.
@@ -299,6 +300,9 @@ impl Applier {
         cut: CutNumber,
         event: &Event,
     ) -> io::Result<()> {
+        if matches!(event, Event::Create(_) | Event::Drop(_) | Event::Restored(..)) {
+            self.undoing.tables.get_or_insert_with(|| self.ledger.tables.clone());
+        }
         match *event {
             Event::Join(seat, writer) if !self.sealed => {
                 // The seat's last holder left its receipt.
@@ -318,7 +322,7 @@ impl Applier {
             }
             Event::Drop(table) => {
                 let dropped = self.stores.extract_if(.., |store| store.shape.table == table);
-                self.dropped.extend(dropped.inspect(|store| store.withdraw(&self.memory)));
+                self.undoing.dropped.extend(dropped.inspect(|store| store.withdraw(&self.memory)));
             }
             Event::Keep(keep) => self
                 .stores

@@ -9,16 +9,18 @@ use crate::inbox;
 use crate::node::Role;
 use crate::slot::{self, STAMP_WORD};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// One cut's edits of a record, which a replica could not apply since it may have lacked the version before.
 /// There are none if it could.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Deferred {
     pub(super) cut: CutNumber,
-    /// As in an inbox, behind a word of padding.
+    /// As in an inbox, behind [`PADDING`].
     edits: Vec<u8>,
 }
 
+/// In the place of an entry's heading, since [`inbox::apply_edits`] reads the whole word that an operand ends.
 const PADDING: [u8; 8] = [0; 8];
 
 impl Deferred {
@@ -65,13 +67,17 @@ impl Applier {
             lane.forget_cut();
         }
     }
+}
 
-    /// Applies the deferred edits of the shards that have become whole.
-    pub(super) fn apply_deferred(&mut self, is_whole: impl Fn(ShardId) -> bool) {
-        for (&record, deferred) in &mut self.unconfirmed {
-            if !deferred.edits.is_empty() && is_whole(record.shard) {
-                std::mem::take(deferred).apply(&self.stores, record);
-            }
+/// Applies the deferred edits of the shards that have become whole.
+pub fn apply_deferred(
+    unconfirmed: &mut BTreeMap<Changed, Deferred>,
+    stores: &[Store],
+    is_whole: impl Fn(ShardId) -> bool,
+) {
+    for (&record, deferred) in unconfirmed {
+        if !deferred.edits.is_empty() && is_whole(record.shard) {
+            std::mem::take(deferred).apply(stores, record);
         }
     }
 }

@@ -16,7 +16,7 @@ use std::hash::BuildHasher;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 /// The most old versions that wait for the walk. It holds as much again while it works through them.
-const HANDED_BYTES_MAX: usize = 96 << 20;
+pub(super) const HANDED_BYTES_MAX: usize = 96 << 20;
 /// How much is scanned between two looks at what has been handed over.
 const STEP_BYTES: u64 = 256 << 10;
 
@@ -144,7 +144,7 @@ pub struct Walk {
     regions: Vec<Arc<Region>>,
     /// For each table, where the lost records of a shard begin. Replicas need not agree on those slots.
     lost: Vec<BTreeMap<ShardId, u64>>,
-    handover: Arc<Handover>,
+    pub(super) handover: Arc<Handover>,
     /// Which of the digests the scan is at, and how far into that shard.
     position: (usize, u64),
     scanned_bytes: u64,

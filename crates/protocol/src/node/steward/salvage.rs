@@ -33,7 +33,7 @@ impl Steward {
         let Some(watch) = self.watch.as_ref().filter(|watch| watch.map.epoch == epoch) else {
             return refuse("the map is changing");
         };
-        let (map, missing) = (&watch.copies, watch.suspects().collect::<Vec<_>>());
+        let (map, missing) = (&watch.effective_map, watch.suspects().collect::<Vec<_>>());
         let is_left = |member: &Member| !missing.contains(&member.id);
         let is_stranded = map.shards_without(|member| is_left(&map.members[member.index()])).next().is_some();
         if !is_stranded || map.index_of(shared.me.id).is_none() {

@@ -49,6 +49,8 @@ const APPLICANT_GAP_MAX: Duration = Duration::from_millis(75);
 struct Watched {
     /// The probe that is under way, and for how long it has been.
     probe: Option<(u32, Duration)>,
+    /// Whether that has been counted as late. The time that it is allowed may change meanwhile.
+    is_late: bool,
     next_probe: Time,
     /// For how long its probes have failed or gone unanswered.
     unheard: Duration,
@@ -113,7 +115,7 @@ impl Watched {
 pub struct Watch {
     pub map: Arc<Map>,
     /// The same, with each heir counted as whole for what it says that it has completed.
-    pub copies: Arc<Map>,
+    pub effective_map: Arc<Map>,
     members: Vec<Watched>,
     began: Time,
     has_seen_lag: bool,
@@ -155,7 +157,7 @@ impl Watch {
         };
         let members = map.members.iter().map(watched).collect();
         Watch {
-            copies: Arc::clone(&map),
+            effective_map: Arc::clone(&map),
             map,
             members,
             began: shared.now,
@@ -170,7 +172,7 @@ impl Watch {
         let is_asked =
             |watched: &&mut Watched| watched.probe.is_some_and(|(serial, _)| serial == label.serial);
         let Some(watched) = self.members.get_mut(label.part).filter(is_asked) else { return };
-        watched.probe = None;
+        (watched.probe, watched.is_late) = (None, false);
         match answer {
             Some(Answer::Alive(condition)) if condition.member.is(&self.map.members[label.part]) => {
                 let known = watched.condition.as_ref().map_or(&[][..], |known| &known.completed);
@@ -180,7 +182,7 @@ impl Watch {
                 if has_completed {
                     let conditions = self.members.iter().flat_map(|watched| &watched.condition);
                     let heirs = conditions.map(|condition| (condition.member.id, &condition.completed[..]));
-                    self.copies = Arc::new(self.map.with_completed(heirs));
+                    self.effective_map = Arc::new(self.map.with_completed(heirs));
                 }
             }
             _ => {

@@ -144,13 +144,13 @@ impl Watch {
         // A node speaks of lag only while enough others are prompt to it, so it is not itself to blame.
         for Quarrel { accuser, accused, .. } in over_lag {
             let goes = kept[accuser]
-                && is_spare(&self.copies, &kept, accused)
+                && is_spare(&self.effective_map, &kept, accused)
                 && !self.is_one_too_many(&kept, accused);
             kept[accused] &= !goes;
         }
         let is_kept = |member: &MemberIndex| kept[member.index()];
         let stranded: Vec<_> =
-            self.copies.shards_without(|member| is_kept(&member)).map(|shard| shard.0).collect();
+            self.effective_map.shards_without(|member| is_kept(&member)).map(|shard| shard.0).collect();
         if !stranded.is_empty() && Rule::R9.holds() {
             let missing = self.map.indexes().filter(|member| !is_kept(member));
             let missing: Vec<_> = missing.map(|member| self.map.members[member.index()].address).collect();
@@ -188,7 +188,7 @@ impl Watch {
             blame[quarrel.accused] += 3;
         }
         let quarrelling = (0..kept.len()).filter(|&index| blame[index] > 0);
-        quarrelling.max_by_key(|&index| (is_spare(&self.copies, kept, index), blame[index]))
+        quarrelling.max_by_key(|&index| (is_spare(&self.effective_map, kept, index), blame[index]))
     }
 
     /// A member as it last described itself.

@@ -42,10 +42,10 @@ impl Watched {
             if self.unheard > self.time_allowed() { Duration::ZERO } else { self.on_time + elapsed };
         let lag = match self.probe {
             Some(_) if self.unheard > LAG_OF_ONE_SILENCE_MAX => self.lag,
-            Some((_, waited)) if waited > self.time_allowed() + elapsed => self.lag + elapsed,
+            Some(_) if self.is_late => self.lag + elapsed,
             // The probe has just become late, so all its time so far counts.
             Some((_, waited)) if waited > self.time_allowed() => {
-                self.late_probes += 1;
+                (self.is_late, self.late_probes) = (true, self.late_probes + 1);
                 self.lag + waited
             }
             _ => self.lag.saturating_sub(elapsed / 3),
@@ -115,7 +115,7 @@ impl Watch {
             let goes_along = late_go_along && watched.keeps_being_late() && rest.can_replace(watched);
             // A slow member with the last copy of a shard must stay.
             let is_too_slow = (rest.cannot_keep(watched) || goes_along || now < watched.condemned_until)
-                && is_spare(&self.copies, &kept, index);
+                && is_spare(&self.effective_map, &kept, index);
             let suspected = member.id != me && (watched.is_gone() || is_too_slow);
             kept[index] = !suspected;
             if suspected && !watched.suspected {

@@ -1,0 +1,101 @@
+//! The steps of a [rescue](crate::rescue), on a member's tables or on a relic.
+
+use super::images::write_unlocked;
+use super::unconfirmed::apply_deferred;
+use super::walk::HANDED_BYTES_MAX;
+use super::{Applier, Changed, Relic, Store, Walk, find_store};
+use crate::ids::ShardId;
+use crate::message::{Answer, Excerpt, Passage};
+use crate::node::{Effect, Shared};
+use crate::rescue::{Inventory, Saving, Step};
+use crate::slot;
+use crate::table::TableEntry;
+use farline_fabric::{LINE_BYTES, Region};
+use std::sync::Arc;
+
+fn walk<'a>(saving: &Saving, stores: impl Iterator<Item = &'a Store> + Clone) -> Result<Box<Walk>, String> {
+    let Saving { state, tables, shards, .. } = saving;
+    let has_shards =
+        |entry: &Arc<TableEntry>| shards.iter().all(|shard| shard.index() >> entry.shape.shard_bits == 0);
+    let are_in_order =
+        shards.is_sorted_by(|a, b| a < b) && tables.is_sorted_by(|a, b| a.shape.table < b.shape.table);
+    if !(are_in_order && tables.iter().all(has_shards)) {
+        return Err("those tables and shards make no sense".into());
+    }
+    let with_region = |entry: &Arc<TableEntry>| {
+        let region = match stores.clone().find(|store| store.shape == entry.shape) {
+            Some(store) => Arc::clone(&store.region),
+            None => Arc::new(Region::sparse(entry.shape.region_bytes()).map_err(|error| error.to_string())?),
+        };
+        Ok((Arc::clone(entry), region))
+    };
+    let tables = tables.iter().map(with_region).collect::<Result<_, String>>()?;
+    Ok(Box::new(Walk::new(*state, tables, shards.clone(), HANDED_BYTES_MAX / 8)))
+}
+
+impl Applier {
+    /// It has all of the `shards`, but for its deferred edits. Its map must take no updates.
+    pub fn rescue(&mut self, shared: &mut Shared, shards: Vec<ShardId>, step: Step) -> Answer {
+        match step {
+            Step::Survey => {
+                let tables = self.ledger.tables.values().cloned().collect();
+                return Answer::Inventory(Inventory { cut: self.ledger.cut, tables, shards });
+            }
+            Step::Merge(passage, excerpt) => {
+                self.unheld.retain(|(_, unheld, _)| *unheld != passage.shard);
+                self.inherit(passage, excerpt);
+            }
+            Step::Save(_) if self.is_walking() => return Answer::NotNow("a walk is under way".into()),
+            Step::Save(saving) => {
+                apply_deferred(&mut self.unconfirmed, &self.stores, |shard| saving.shards.contains(&shard));
+                let mut walk = walk(&saving, self.stores.iter().chain(&self.undoing.dropped));
+                if let Ok(walk) = &mut walk {
+                    // So that it fails if the cluster goes on after all.
+                    self.handover = Some(Arc::clone(&walk.handover));
+                    walk.restored_from = self.ledger.restored_from;
+                }
+                shared.effects.push_back(Effect::Walk(saving.order, walk));
+            }
+        }
+        Answer::Done
+    }
+}
+
+impl Relic {
+    pub fn rescue(&mut self, shared: &mut Shared, step: Step) -> Answer {
+        match step {
+            Step::Survey => {
+                let tables = self.tables.values().cloned().collect();
+                return Answer::Inventory(Inventory { cut: self.cut, tables, shards: Vec::new() });
+            }
+            Step::Merge(passage, excerpt) => self.merge(passage, excerpt),
+            Step::Save(saving) => {
+                apply_deferred(&mut self.unconfirmed, &self.stores, |shard| saving.shards.contains(&shard));
+                let mut walk = walk(&saving, self.stores.iter());
+                walk.iter_mut().for_each(|walk| walk.restored_from = self.restored_from);
+                shared.effects.push_back(Effect::Walk(saving.order, walk));
+            }
+        }
+        Answer::Done
+    }
+
+    /// As [`Applier::inherit`], where no cut is open.
+    fn merge(
+        &mut self,
+        Passage { shape, shard, offset, .. }: Passage,
+        Excerpt { slots, unconfirmed }: Excerpt,
+    ) {
+        let store = find_store(&self.stores, shape.table).map(|index| &self.stores[index]);
+        let Some(Store { region, .. }) = store.filter(|store| store.shape == shape) else { return };
+        let is_slot = |offset: u64| shape.contains(shard, offset) && offset.is_multiple_of(LINE_BYTES);
+        let offsets = (offset..region.bytes()).step_by(shape.slot_bytes() as usize);
+        for (slot, offset) in slots.chunks_exact(shape.slot_bytes() as usize / 8).zip(offsets) {
+            if is_slot(offset) && slot::stamp(slot).is_some_and(|stamp| stamp > region.load(offset)) {
+                write_unlocked(region, offset, slot);
+            }
+        }
+        for (offset, deferred) in unconfirmed.into_iter().filter(|&(offset, _)| is_slot(offset)) {
+            deferred.apply(&self.stores, Changed { table: shape.table, shard, offset });
+        }
+    }
+}
