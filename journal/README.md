@@ -15,6 +15,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [failover.md](failover.md): the choices in failover that the model leaves open, or that were changed.
 - [slow-members.md](slow-members.md): telling a slow half from a busy whole.
 - [overwork.md](overwork.md): why load got healthy nodes dropped, and telling a busy node from a faulty one.
+- [inheritance.md](inheritance.md): making a whole replica from a dropped node and its replacement, so that a drop is no failure.
 - [slow-reads.md](slow-reads.md): why reads waited 13 s while most nodes were slow, and what still does.
 - [stalled-links.md](stalled-links.md): telling a stalled link from a stalled node, and leaving a slow relay.
 - [salvage.md](salvage.md): going on without a shard's last whole replica, and what a partial one has right.

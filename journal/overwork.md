@@ -105,5 +105,4 @@ unless they have gaps. Any one accuser is enough, so the others still find a slo
 - A network card that is saturated while the cores are idle gives no excuse.
 - The simulator has no cores, so its nodes are never overworked. The rule has stories. On real processes, the suite tests what nodes report and that a slow network is not excused,
   but not that an overworked node is kept: only the runs above show that.
-- A node that is dropped still holds its shards as they were, and the replicas that replace it get every later change. Together they could outlive two more crashes.
-  That needs batches posted to rebuilding replicas, and a way to undo a cut that only the dropped node had applied. It would make every drop harmless, and is the next thing to build.
+- These thresholds only make a needless drop rarer. Since then, [a dropped node's copies still count](inheritance.md), so one costs time and no data.

@@ -38,7 +38,7 @@ A part is kept if the job was only reading, between phases, or waiting for a thi
 
 | option | why not |
 |---|---|
-| Writers post to rebuilding replicas too, which then know what the last cut touched. | The best of the three. It changes every commit during a rebuild, and what every simulator seed does, for a part of a few shards. |
+| Writers post to rebuilding replicas too, which then know what the last cut touched. | The best of the three. It changes every commit during a rebuild, and what every simulator seed does, for a part of a few shards. It was [built later](inheritance.md), and saves the shards that had been streamed to their end. A part of one is still judged as here. |
 | Undo the last cut everywhere. | Only primaries keep older versions. And if the sequencer is dead, nobody knows whether that cut was acknowledged. |
 | Serve the values from before the last cut. | Its updates would have happened on some shards and not on others, with no error to say so. |
 

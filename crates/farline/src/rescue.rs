@@ -9,7 +9,7 @@ use crate::errands::{self, Progress};
 use crate::salvage::opened_map;
 use crate::{Checkpoint, Client, Error, Options, Result};
 use farline_protocol::errand::{Finding, StateId};
-use farline_protocol::ids::{NodeId, ShardId};
+use farline_protocol::ids::{Epoch, NodeId, ShardId};
 use farline_protocol::map::{Holder, Map, Parting, WHOLE};
 use farline_protocol::message::{Answer, Passage, Question};
 use farline_protocol::rescue::{Holding, Inventory, Saving, Step};
@@ -24,15 +24,22 @@ struct Source {
     node: NodeId,
     address: SocketAddr,
     holding: Holding,
+    /// That of the last map.
+    epoch: Epoch,
 }
 
 impl Source {
-    fn of((parting, holder): (&Parting, &Holder)) -> Source {
-        Source { node: holder.node, address: holder.address, holding: Holding::Relic(parting.epoch) }
+    fn of(map: &Map, (parting, holder): (&Parting, &Holder)) -> Source {
+        Source {
+            node: holder.node,
+            address: holder.address,
+            holding: Holding::Relic(parting.epoch),
+            epoch: map.epoch,
+        }
     }
 
     fn question(self, step: Step) -> (SocketAddr, Question) {
-        (self.address, Question::Rescue { node: self.node, holding: self.holding, step })
+        (self.address, Question::Rescue { node: self.node, epoch: self.epoch, holding: self.holding, step })
     }
 }
 
@@ -54,10 +61,15 @@ struct Survey {
 
 impl Survey {
     fn take(client: &mut Client, map: Map) -> Result<Survey> {
-        let holding = Holding::Member(map.epoch);
-        let members =
-            map.members.iter().map(|member| Source { node: member.id, address: member.address, holding });
-        let sources: Vec<_> = map.lineage.relics().map(Source::of).chain(members).collect();
+        let (holding, epoch) = (Holding::Member, map.epoch);
+        let members = map.members.iter().map(|member| Source {
+            node: member.id,
+            address: member.address,
+            holding,
+            epoch,
+        });
+        let sources: Vec<_> =
+            map.lineage.relics().map(|relic| Source::of(&map, relic)).chain(members).collect();
         let answers = client.ask_each(sources.iter().map(|source| source.question(Step::Survey)));
         let (mut found, mut silent) = (Vec::new(), Vec::new());
         for (source, answer) in sources.into_iter().zip(answers) {
@@ -71,18 +83,18 @@ impl Survey {
     }
 
     fn chain(&self, shard: ShardId) -> Option<Chain> {
-        if let Some(&(saver, _)) = self.found.iter().find(|(_, inventory)| inventory.shards.contains(&shard))
-        {
+        let has_it = self.found.iter().filter(|(_, inventory)| inventory.shards.contains(&shard));
+        let keepers: Vec<_> = has_it.map(|&(source, _)| source).collect();
+        if let Some(&saver) = keepers.iter().find(|source| source.holding == Holding::Member) {
             return Some(Chain { shard, older: Vec::new(), saver });
         }
         let (lineage, mut older, mut covered) = (&self.map.lineage, Vec::new(), WHOLE);
         while covered < lineage.updated {
             let relics =
                 lineage.relics().filter(|(parting, holder)| parting.continues(holder, shard, covered));
-            let answering =
-                relics.filter(|&relic| self.found.iter().any(|(found, _)| *found == Source::of(relic)));
+            let answering = relics.filter(|&relic| keepers.contains(&Source::of(&self.map, relic)));
             let furthest = answering.max_by_key(|(parting, _)| parting.until)?;
-            older.push(Source::of(furthest));
+            older.push(Source::of(&self.map, furthest));
             covered = furthest.0.until;
         }
         // A node writes one folder, so from its newest tables alone.
@@ -147,6 +159,12 @@ impl Client {
         let walks = nodes.iter().map(|&address| (address, None));
         let findings = client
             .follow_errands("saving", order.errand, walks, &mut observe)
+            .and_then(|findings| {
+                let went_on = || {
+                    Error::Failed("the cluster has gone on meanwhile, so take a checkpoint as usual".into())
+                };
+                (opened_map(&client)?.epoch == map.epoch).then_some(findings).ok_or_else(went_on)
+            })
             .inspect_err(|_| client.abandon_walk(order, &nodes))?;
         let saved_bytes = |finding| match finding {
             Finding::Walked { saved_bytes, .. } => Ok(saved_bytes),
@@ -173,9 +191,10 @@ impl Client {
                 older.iter().flat_map(|source| passages().map(move |passage| (source, passage)))
             {
                 let Holding::Relic(parting) = source.holding else { unreachable!("a member lacks nothing") };
-                match self
-                    .ask_one((source.address, Question::Excerpt { node: source.node, parting, passage }))?
-                {
+                match self.ask_one((
+                    source.address,
+                    Question::Excerpt { node: source.node, epoch: source.epoch, parting, passage },
+                ))? {
                     Answer::Excerpt(excerpt) => {
                         match self.ask_one(saver.question(Step::Merge(passage, excerpt)))? {
                             Answer::Done => done_bytes += passage.bytes(),

@@ -81,6 +81,8 @@ pub enum Question {
     Excerpt {
         /// Whom the heir means, since another process may have its address by now.
         node: NodeId,
+        /// The heir's map. A node that has yet to hear of it may hold a cut that is to be undone, and says `NoNews`.
+        epoch: Epoch,
         /// The epoch that left it out.
         parting: Epoch,
         /// The part.
@@ -90,6 +92,8 @@ pub enum Question {
     Rescue {
         /// Whom the operator means.
         node: NodeId,
+        /// The last map that was opened.
+        epoch: Epoch,
         /// Which of its tables.
         holding: Holding,
         /// What to do.

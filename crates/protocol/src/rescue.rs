@@ -13,8 +13,8 @@ use std::sync::Arc;
 /// Which of a node's sets of tables is meant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Holding {
-    /// Those that it has as a member of the map of this epoch.
-    Member(Epoch),
+    /// Those that it has as a member.
+    Member,
     /// Those that it has kept since this epoch left it out.
     Relic(Epoch),
 }
@@ -37,7 +37,7 @@ pub struct Inventory {
     pub cut: CutNumber,
     /// By rising id. Holdings may differ, by a change that nobody had been told of or that came after a drop.
     pub tables: Vec<Arc<TableEntry>>,
-    /// The shards that a member has all of, in rising order.
+    /// In rising order: the shards that a member has all of, or that a relic still keeps.
     pub shards: Vec<ShardId>,
 }
 

@@ -6,9 +6,10 @@ use std::path::Path;
 use farline::Client;
 use farline_node::local::{LocalCluster, Plan};
 use farline_protocol::ids::ShardId;
-use farline_protocol::map::Map;
+use farline_protocol::map::{Map, Member};
 use rustix::process::Signal;
 
+use crate::common::wire::Wire;
 use crate::common::{FARLINE, PATIENCE, cluster_with, connect, fail, map, signal, stop, succeed, wait_until};
 use crate::rig::{farline, kill, pids, share_processors, wait_until_whole};
 use crate::tally::{LARGE, Tally};
@@ -22,25 +23,26 @@ struct Dropped {
     throttle: Throttle,
     client: Client,
     tally: Tally,
-    sleeper: u32,
+    sleeper: Member,
     rounds: u64,
 }
 
 impl Dropped {
-    fn from(nodes: usize) -> Dropped {
-        let (plan, throttle) = (Plan { nodes, ..Plan::default() }, Throttle::default());
+    fn from(nodes: usize, memory_bytes: Option<u64>) -> Dropped {
+        let (plan, throttle) = (Plan { nodes, memory_bytes, ..Plan::default() }, Throttle::default());
         let mut cluster = LocalCluster::without_nodes(Path::new(FARLINE), plan).unwrap();
         (0..nodes).for_each(|_| _ = cluster.add_node_at(throttle.site()).unwrap());
         cluster.wait_until_serving().unwrap();
         let mut client = connect(&cluster);
         client.set_timeout(PATIENCE);
         let tally = Tally::create(&mut client, LARGE);
-        let sleeper = pids(&map(cluster.name()))[0];
+        let first = map(cluster.name());
+        let (sleeper, pid) = (first.members[first.sequencer().index()].clone(), pids(&first)[0]);
         let mut scene = Dropped { cluster, throttle, client, tally, sleeper, rounds: 0 };
         scene.throttle.set(true);
         scene.submit();
-        stop(sleeper);
-        wait_until("it has been dropped", || !pids(&scene.map()).contains(&sleeper));
+        stop(pid);
+        wait_until("it has been dropped", || !pids(&scene.map()).contains(&pid));
         scene
     }
 
@@ -82,54 +84,121 @@ impl Dropped {
 
 #[test]
 fn the_cluster_waits_for_a_dropped_node_and_then_goes_on_from_its_copies() {
-    let (_turn, mut scene) = (share_processors(), Dropped::from(5));
+    let (_turn, mut scene) = (share_processors(), Dropped::from(5, None));
     scene.settle();
-    let address = scene.map().lineage.partings[0].holders[0].address;
     scene.kill_the_other_two();
     wait_until("the others miss them", || Client::shortfall(scene.cluster.name()).is_ok());
     let preview = succeed(farline(&scene.cluster).arg("salvage"));
-    assert!(preview.contains(&format!("left out earlier: {address}")), "{preview}");
+    assert!(preview.contains(&format!("left out earlier: {}", scene.sleeper.address)), "{preview}");
     fail(farline(&scene.cluster).arg("restore"), "could still recover");
     fail(farline(&scene.cluster).arg("rescue"), "nothing to rescue");
 
-    signal(scene.sleeper, Signal::CONT);
+    signal(scene.sleeper.pid, Signal::CONT);
     scene.check_with(3);
 }
 
 #[test]
 fn a_node_that_has_been_taken_back_inherits_from_itself() {
-    let (_turn, mut scene) = (share_processors(), Dropped::from(3));
-    signal(scene.sleeper, Signal::CONT);
+    // The table takes 128 MiB, so there is no room for a second copy.
+    let (_turn, mut scene) = (share_processors(), Dropped::from(3, Some(140 << 20)));
+    signal(scene.sleeper.pid, Signal::CONT);
     scene.settle();
     scene.kill_the_other_two();
     (0..2).for_each(|_| _ = scene.cluster.add_node().unwrap());
     scene.check_with(3);
 }
 
-#[test]
-fn when_the_last_two_members_die_a_rescue_saves_every_acknowledged_update() {
-    let (_turn, mut cluster) = (share_processors(), cluster_with(Plan { nodes: 3, ..Plan::default() }));
-    let mut client = connect(&cluster);
-    let mut tally = Tally::create(&mut client, 10_000);
-    client.checkpoint(|_| {}).unwrap();
-    (0..UPDATES).for_each(|number| tally.submit(&mut client, number));
-    assert_eq!(tally.settle(&mut client, UPDATES as usize), 0);
-    fail(farline(&cluster).arg("rescue"), "nothing to rescue");
-
-    let pids = pids(&map(cluster.name()));
-    stop(pids[0]);
+/// Has one of three members dropped, by pausing it. Then it kills the others, and starts nodes in their place.
+fn lose_the_last_two(cluster: &mut LocalCluster, sleeper: u32) {
+    stop(sleeper);
     wait_until("it has been dropped", || map(cluster.name()).members.len() == 2);
-    kill(&pids[1..]);
-    fail(farline(&cluster).arg("rescue"), "these others may");
-    signal(pids[0], Signal::CONT);
+    kill(&pids(&map(cluster.name())));
     (0..2).for_each(|_| _ = cluster.add_node().unwrap());
-    // That would go back to the first checkpoint, and empty the one node that has more.
-    fail(farline(&cluster).arg("restore"), "farline rescue");
+}
 
-    succeed(farline(&cluster).arg("rescue"));
-    succeed(farline(&cluster).args(["restore", "--force"]));
-    let mut client = connect(&cluster);
+fn wake(cluster: &LocalCluster, sleeper: &Member) {
+    signal(sleeper.pid, Signal::CONT);
+    let (mut wire, epoch) = (Wire::to(&cluster.name().parse().unwrap()), map(cluster.name()).epoch);
+    wait_until("it has heard of the map", || wire.condition(sleeper.address).sealed == epoch);
+}
+
+#[track_caller]
+fn rescue_and_restore(cluster: &LocalCluster, tally: Tally) {
+    succeed(farline(cluster).arg("rescue"));
+    succeed(farline(cluster).args(["restore", "--force"]));
+    let mut client = connect(cluster);
     let table = client.open_table("tally").unwrap();
     let (label, total) = (table.field("label").unwrap(), table.field("total").unwrap());
     assert_eq!(Tally { table, label, total, ..tally }.check(&mut client), BTreeSet::new());
+}
+
+fn updated_tally(cluster: &LocalCluster, records: u64) -> Tally {
+    let mut client = connect(cluster);
+    let mut tally = Tally::create(&mut client, records);
+    client.checkpoint(|_| {}).unwrap();
+    (0..UPDATES).for_each(|number| tally.submit(&mut client, number));
+    assert_eq!(tally.settle(&mut client, UPDATES as usize), 0);
+    tally
+}
+
+#[test]
+fn when_the_last_two_members_die_a_rescue_saves_every_acknowledged_update() {
+    let (_turn, mut cluster) = (share_processors(), cluster_with(Plan { nodes: 3, ..Plan::default() }));
+    let tally = updated_tally(&cluster, 10_000);
+    fail(farline(&cluster).arg("rescue"), "nothing to rescue");
+    let sleeper = map(cluster.name()).members[0].clone();
+    lose_the_last_two(&mut cluster, sleeper.pid);
+    fail(farline(&cluster).arg("rescue"), "these others may");
+    wake(&cluster, &sleeper);
+    // That would go back to the first checkpoint, and empty the one node that has more.
+    fail(farline(&cluster).arg("restore"), "farline rescue");
+    rescue_and_restore(&cluster, tally);
+}
+
+#[test]
+fn a_rescue_merges_the_copies_of_a_dropped_node_and_of_its_unfinished_replacement() {
+    let (_turn, mut scene) = (share_processors(), Dropped::from(4, None));
+    scene.settle();
+    scene.submit();
+    scene.settle();
+    let map = scene.map();
+    let heir = map.members[map.rebuilding_replicas(ShardId(0))[0].index()].clone();
+    lose_the_last_two(&mut scene.cluster, heir.pid);
+    scene.throttle.set(false);
+    wake(&scene.cluster, &heir);
+    fail(farline(&scene.cluster).arg("rescue"), "these others may");
+    wake(&scene.cluster, &scene.sleeper);
+    rescue_and_restore(&scene.cluster, scene.tally);
+}
+
+#[test]
+fn a_rescue_saves_a_shard_that_had_no_room_for_an_heir() {
+    let plan = Plan { memory_bytes: Some(16 << 20), ..Plan::default() };
+    let (_turn, mut cluster) = (share_processors(), cluster_with(plan));
+    // 128 shards of 192 KiB: a node has 77, and room for 85.
+    let tally = updated_tally(&cluster, 128 * 1536);
+    let sleeper = map(cluster.name()).members[4].clone();
+    stop(sleeper.pid);
+    wait_until("the others have copied what they can", || {
+        let map = map(cluster.name());
+        map.members.len() == 4 && !map.is_rebuilding()
+    });
+    let map = map(cluster.name());
+    let shard = map.shard_ids().find(|&shard| map.replicas(shard).len() == 2).unwrap();
+    kill(&map.replicas(shard).iter().map(|member| map.members[member.index()].pid).collect::<Vec<_>>());
+    (0..2).for_each(|_| _ = cluster.add_node().unwrap());
+    wake(&cluster, &sleeper);
+    rescue_and_restore(&cluster, tally);
+}
+
+#[test]
+fn a_rescue_in_the_midst_of_a_restore_does_not_hide_the_good_checkpoint() {
+    let (_turn, mut cluster) = (share_processors(), cluster_with(Plan { nodes: 3, ..Plan::default() }));
+    let (tally, mut client) = (updated_tally(&cluster, 1000), connect(&cluster));
+    client.drop_table(&tally.table).unwrap();
+    client.create_table("unfinished-restore-1-0", tally.table.schema(), 1000).unwrap();
+    let sleeper = map(cluster.name()).members[0].clone();
+    lose_the_last_two(&mut cluster, sleeper.pid);
+    wake(&cluster, &sleeper);
+    fail(farline(&cluster).arg("rescue"), "unfinished restore");
 }

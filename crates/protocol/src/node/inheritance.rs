@@ -38,7 +38,7 @@ struct Fetch {
 struct Source {
     fetches: BTreeMap<ShardId, Fetch>,
     next_try: Time,
-    /// Whether its node has yet to hear that it was left out.
+    /// Whether its node has yet to hear of this map.
     needs_news: bool,
 }
 
@@ -70,7 +70,10 @@ impl Inheritance {
             match words.map(message::decode) {
                 Some(Ok(Answer::Excerpt(excerpt))) if excerpt.slots.is_empty() => fetch.next = next_table,
                 Some(Ok(Answer::Excerpt(excerpt))) if 8 * excerpt.slots.len() as u64 == passage.bytes() => {
-                    applier.inherit(passage, excerpt);
+                    if !applier.inherit(passage, excerpt) {
+                        *next_try = shared.now + RETRY_INTERVAL;
+                        continue;
+                    }
                     fetch.next =
                         if end == shape.shard_range(shard).end { next_table } else { (shape.table, end) };
                     self.advancing_until = shared.now + PROGRESS_LASTS;
@@ -156,7 +159,12 @@ impl Source {
         for (&shard, fetch) in self.fetches.iter_mut().filter(|(_, fetch)| fetch.asked.is_none()) {
             let Some(passage) = fetch.passage(shard, ledger) else { continue };
             let (serial, peer) = (shared.serials.take(), outbox.peer(holder.address));
-            let question = Question::Excerpt { node: holder.node, parting: parting.epoch, passage };
+            let question = Question::Excerpt {
+                node: holder.node,
+                epoch: role.map.epoch,
+                parting: parting.epoch,
+                passage,
+            };
             outbox.call(
                 peer,
                 tags::tag(purpose::INHERIT, serial, shard.index()),

@@ -23,7 +23,6 @@ use crate::errand::{Errand, WalkOrder};
 use crate::ids::{CutNumber, ErrandId, MemberIndex, ShardId};
 use crate::map::{Map, Member, Registered};
 use crate::message::{self, Answer, Edition, Effort, Question, Rejection};
-use crate::rescue::Holding;
 use crate::tags;
 use busiest::Busiest;
 use farline_fabric::{Fault, Memory, Outbox, Peer, Region, Tag};
@@ -345,15 +344,13 @@ impl Node {
             Question::Salvage { epoch, given_up, .. } => {
                 self.steward.salvage(shared, membership, epoch, given_up)
             }
-            Question::Excerpt { parting, passage, .. } => {
-                membership.relics.ask(parting, |relic| relic.excerpt(passage).map(Answer::Excerpt))
+            Question::Excerpt { epoch, .. } | Question::Rescue { epoch, .. }
+                if !membership.has_heard_of(epoch) =>
+            {
+                Answer::NoNews
             }
-            Question::Rescue { holding: Holding::Relic(parting), step, .. } => {
-                membership.relics.ask(parting, |relic| Some(relic.rescue(shared, step)))
-            }
-            Question::Rescue { holding: Holding::Member(epoch), step, .. } => {
-                membership.rescue(shared, epoch, step)
-            }
+            Question::Excerpt { parting, passage, .. } => membership.excerpt(parting, passage),
+            Question::Rescue { epoch, holding, step, .. } => membership.rescue(shared, epoch, holding, step),
             Question::Open(map) => {
                 self.steward.opened(shared, membership, outbox, map)?;
                 Answer::Done

@@ -10,6 +10,7 @@ use farline_protocol::ledger::{Cut, Event, Ledger};
 use farline_protocol::map::{Holder, Lineage, Map, Member, Parting, Registered};
 use farline_protocol::message::{self, Answer, Condition, Excerpt, Passage, Question, Sealed};
 use farline_protocol::node::{CallId, Deferred, Effect, Node, Settings};
+use farline_protocol::rescue::{Holding, Step};
 use std::sync::Arc;
 
 const ME: u16 = 9;
@@ -60,10 +61,9 @@ struct Heir {
 }
 
 impl Heir {
-    fn join(memory_bytes: u64) -> Heir {
-        let (memory, new) =
-            (Memory::default(), map_with(2, &[PRIMARY, 2, ME], vec![parting(2, BEGAN, holder(DROPPED, 0))]));
-        let mut heir = Heir {
+    fn start(memory_bytes: u64) -> Heir {
+        let memory = Memory::default();
+        Heir {
             node: Node::new(Member { memory_bytes, ..member(ME) }, Settings::default(), memory.clone()),
             memory,
             outbox: Outbox::default(),
@@ -74,10 +74,13 @@ impl Heir {
             released_regions: 0,
             calls: Vec::new(),
             streamed: None,
-        };
-        let first = map(1, &[PRIMARY, 2, DROPPED], 3);
+        }
+    }
+
+    fn join(memory_bytes: u64) -> Heir {
+        let (mut heir, first) = (Heir::start(memory_bytes), map(1, &[PRIMARY, 2, DROPPED], 3));
         heir.open(&first);
-        heir.be_taken(&first, &new);
+        heir.be_taken(&first, &map_with(2, &[PRIMARY, 2, ME], vec![parting(2, BEGAN, holder(DROPPED, 0))]));
         heir
     }
 
@@ -125,7 +128,8 @@ impl Heir {
     }
 
     fn excerpt(&mut self, passage: Passage) -> Option<Vec<u64>> {
-        match self.ask(Question::Excerpt { node: member(ME).id, parting: Epoch(3), passage }) {
+        match self.ask(Question::Excerpt { node: member(ME).id, epoch: Epoch(3), parting: Epoch(3), passage })
+        {
             Some(Answer::Excerpt(excerpt)) => Some(excerpt.slots),
             _ => None,
         }
@@ -212,6 +216,9 @@ fn a_table_outlasts_the_cut_that_drops_it_in_case_that_is_undone() {
     let mut heir = with_table_dropped();
     heir.be_left_out(6);
     assert_eq!((heir.excerpt(RECORD), heir.released_regions), (Some(slot(6, 60)), 0));
+    let (node, holding) = (member(ME).id, Holding::Relic(Epoch(3)));
+    let found = heir.ask(Question::Rescue { node, epoch: Epoch(3), holding, step: Step::Survey });
+    assert!(matches!(found, Some(Answer::Inventory(inventory)) if inventory.tables == [table()]));
 
     let mut heir = with_table_dropped();
     heir.apply_cut(Vec::new());
@@ -219,15 +226,45 @@ fn a_table_outlasts_the_cut_that_drops_it_in_case_that_is_undone() {
 }
 
 #[test]
-fn a_relic_is_kept_while_a_map_lists_it_and_there_is_room() {
-    for (memory_bytes, is_kept) in [(128, true), (127, false)] {
+fn a_relic_is_kept_while_a_map_lists_it_and_costs_room_only_if_the_node_has_other_shards() {
+    for (memory_bytes, is_replica, is_kept) in [(64, true, true), (64, false, true), (63, false, false)] {
         let mut heir = Heir::join(memory_bytes);
+        heir.take_image(BEGAN, 50);
         let without = heir.be_left_out(BEGAN);
-        heir.be_taken(&without, &map_with(4, &[PRIMARY, 2, ME], without.lineage.partings.clone()));
-        assert_eq!((heir.excerpt(RECORD).is_some(), heir.released_regions), (is_kept, usize::from(!is_kept)));
-        heir.open(&map(5, &[PRIMARY, 2, ME], 3));
-        assert_eq!((heir.excerpt(RECORD), heir.released_regions), (None, 1));
+        let mut back = Map::clone(&map_with(4, &[PRIMARY, 2, ME], without.lineage.partings.clone()));
+        back.shards[0].members.truncate(2 + usize::from(is_replica));
+        heir.be_taken(&without, &Arc::new(back.clone()));
+        assert_eq!((heir.excerpt(RECORD), heir.value() == 50), (is_kept.then(|| slot(BEGAN, 50)), is_kept));
+
+        heir.open(&Arc::new(Map { epoch: Epoch(5), lineage: Lineage::default(), ..back }));
+        assert_eq!((heir.excerpt(RECORD), heir.value() == 50), (None, is_replica));
     }
+}
+
+#[test]
+fn a_node_that_has_been_taken_back_shows_other_heirs_no_version_that_may_yet_be_undone() {
+    let mut heir = Heir::join(1 << 30);
+    heir.take_image(BEGAN, 50);
+    let without = heir.be_left_out(BEGAN);
+    heir.be_taken(&without, &map_with(4, &[PRIMARY, 2, ME], without.lineage.partings.clone()));
+    heir.take_image(BEGAN - 1, 40);
+    assert_eq!(heir.excerpt(RECORD), Some(slot(BEGAN, 50)));
+    heir.apply_cut(Vec::new());
+    heir.take_image(6, 60);
+    assert_eq!(heir.excerpt(RECORD), Some(slot(BEGAN, 50)));
+    heir.apply_cut(Vec::new());
+    assert_eq!(heir.excerpt(RECORD), Some(slot(6, 60)));
+
+    let of_a_later_map =
+        Question::Excerpt { node: member(ME).id, epoch: Epoch(5), parting: Epoch(3), passage: RECORD };
+    assert_eq!(heir.ask(of_a_later_map), Some(Answer::NoNews));
+}
+
+#[test]
+fn a_founder_that_never_heard_of_the_first_map_has_an_empty_relic() {
+    let mut founder = Heir::start(1 << 30);
+    founder.be_left_out(1);
+    assert_eq!(founder.excerpt(RECORD), Some(Vec::new()));
 }
 
 #[test]

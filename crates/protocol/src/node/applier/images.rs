@@ -6,6 +6,7 @@
 
 use super::{Applier, Store, find_store};
 use crate::ids::{CutNumber, ShardId, TableId};
+use crate::message::Passage;
 use crate::node::Role;
 use crate::slot::{self, LOCK_WORD, Lock, STAMP_WORD};
 use farline_fabric::{LINE_WORDS, Region};
@@ -115,15 +116,37 @@ impl Applier {
         passed_over
     }
 
+    /// Each version that lost to an image of the last cut, with its table and offset.
+    fn superseded(&self) -> impl Iterator<Item = (&Store, u64, &[u64])> {
+        let Superseded { places, slots } = &self.undoing.superseded;
+        let mut slots = &slots[..];
+        places.iter().map(move |&(table, offset)| {
+            let store = self.store(table).expect("no cut has been applied since");
+            let slot =
+                slots.split_off(..store.shape.slot_bytes() as usize / 8).expect("each place has a slot");
+            (store, offset, slot)
+        })
+    }
+
     /// Replaces every image that is stamped above `last` by the newest that it superseded.
     pub(super) fn undo_images(&self, last: CutNumber) {
-        let mut slots = &self.undoing.superseded.slots[..];
-        for &(table, offset) in &self.undoing.superseded.places {
-            let Store { shape, region, .. } = self.store(table).expect("no cut has been applied since");
-            let slot = slots.split_off(..shape.slot_bytes() as usize / 8).expect("each place has a slot");
-            let held = region.load(offset);
-            if held > last.0 || held < slot[STAMP_WORD] {
+        for (Store { region, .. }, offset, slot) in self.superseded() {
+            if !(slot[STAMP_WORD]..=last.0).contains(&region.load(offset)) {
                 write_unlocked(region, offset, slot);
+            }
+        }
+    }
+
+    /// The same in a copy of some slots, for the last cut of this epoch. Another heir may not have that cut yet.
+    pub(super) fn hide_open_images(&self, passage: Passage, words: &mut [u64]) {
+        let is_open = self.ledger.cut > self.epoch_began;
+        for (store, offset, slot) in self.superseded().filter(|_| is_open) {
+            let start = offset.checked_sub(passage.offset).filter(|_| store.shape == passage.shape);
+            let copy = start.and_then(|start| words.get_mut(start as usize / 8..)?.get_mut(..slot.len()));
+            if let Some(copy) =
+                copy.filter(|copy| !(slot[STAMP_WORD]..self.ledger.cut.0).contains(&copy[STAMP_WORD]))
+            {
+                copy.copy_from_slice(slot);
             }
         }
     }

@@ -50,8 +50,12 @@ pub struct Store {
 }
 
 impl Store {
-    fn new(memory: &Memory, shape: Shape) -> io::Result<Store> {
-        let region = Arc::new(Region::new(shape.region_bytes())?);
+    /// It takes up the memory of the `relic`, if that has the table.
+    fn new(memory: &Memory, shape: Shape, relic: Option<&Relic>) -> io::Result<Store> {
+        let region = match relic.and_then(|relic| relic.store(shape)) {
+            Some(store) => Arc::clone(&store.region),
+            None => Arc::new(Region::new(shape.region_bytes())?),
+        };
         memory.register(layout::table_region(shape.table), Arc::clone(&region));
         Ok(Store { shape, region, kept: None })
     }
@@ -101,8 +105,14 @@ pub struct Applier {
 }
 
 impl Applier {
-    /// An applier that has the tables of `ledger`, and no record yet.
-    pub fn new(memory: &Memory, settings: &Settings, ledger: Ledger, last_cut: Cut) -> io::Result<Applier> {
+    /// An applier that has the tables of `ledger`, and no records but the older versions in its `relic`.
+    pub fn new(
+        memory: &Memory,
+        settings: &Settings,
+        ledger: Ledger,
+        last_cut: Cut,
+        relic: Option<&Relic>,
+    ) -> io::Result<Applier> {
         let board = Arc::new(Region::new(board::BYTES)?);
         let inboxes = Arc::new(Region::sparse(INBOXES_BYTES)?);
         memory.register_with_doorbell(BOARD, Arc::clone(&board));
@@ -114,7 +124,7 @@ impl Applier {
             stores: ledger
                 .tables
                 .values()
-                .map(|entry| Store::new(memory, entry.shape))
+                .map(|entry| Store::new(memory, entry.shape, relic))
                 .collect::<io::Result<_>>()?,
             epoch_began: ledger.cut,
             ledger,
@@ -145,11 +155,7 @@ impl Applier {
                     self.unheld.retain(|(_, unheld, _)| *unheld != shard);
                     self.stores.iter().for_each(|store| store.touch(shared, shard));
                 }
-                (true, false) => self.unheld.extend(
-                    self.stores
-                        .iter()
-                        .map(|store| (store.shape.table, shard, store.shape.shard_range(shard))),
-                ),
+                (true, false) => self.give_back(shard),
                 _ => {}
             }
         }
@@ -165,6 +171,18 @@ impl Applier {
         self.lanes.iter_mut().for_each(|lane| lane.history.forget_up_to(self.ledger.cut));
         self.stores.iter_mut().for_each(|store| store.kept = None);
         self.board.store(board::APPLIED, self.ledger.cut.0);
+    }
+
+    /// Marks a shard's memory for [`discard_some`](Self::discard_some).
+    pub fn give_back(&mut self, shard: ShardId) {
+        self.unheld.extend(
+            self.stores.iter().map(|store| (store.shape.table, shard, store.shape.shard_range(shard))),
+        );
+    }
+
+    /// The shards that have been marked so, and still take memory.
+    pub fn unheld_shards(&self) -> impl Iterator<Item = ShardId> {
+        self.unheld.iter().map(|&(_, shard, _)| shard)
     }
 
     /// Gives back some more of the shards that have moved away. All at once would take so long that the
@@ -316,7 +334,7 @@ impl Applier {
             }
             Event::Create(ref entry) => {
                 self.make_room_beside_walk(shared, role, entry.shape);
-                let store = Store::new(&self.memory, entry.shape)?;
+                let store = Store::new(&self.memory, entry.shape, None)?;
                 role.map.shards_of(role.me).for_each(|shard| store.touch(shared, shard));
                 self.stores.push(store);
             }

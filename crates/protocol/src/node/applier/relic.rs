@@ -7,24 +7,26 @@ use super::images::Superseded;
 use super::unconfirmed::Deferred;
 use super::{Applier, Changed, Store};
 use crate::errand::StateId;
-use crate::ids::{CutNumber, Epoch, TableId};
-use crate::map::Parting;
+use crate::ids::{CutNumber, Epoch, ShardId, TableId};
+use crate::ledger::Ledger;
+use crate::map::{Holder, Parting};
 use crate::message::{Excerpt, Passage};
 use crate::node::{Role, Shared};
-use crate::table::TableEntry;
+use crate::slot;
+use crate::table::{Shape, TableEntry};
 use farline_fabric::LINE_BYTES;
 use farline_fabric::rules::Rule;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
-/// A node's tables as they were after the last cut of an epoch. Only a rescue changes them, by adding older versions.
+/// A node's tables after the last cut of an epoch. Any record may since have been replaced by a later version.
 #[derive(Debug, Default)]
 pub struct Relic {
     /// The epoch that left the node out.
     pub parting: Epoch,
-    /// The memory that it takes.
-    pub bytes: u64,
+    /// Those that it still keeps.
+    pub shards: BTreeSet<ShardId>,
     pub(super) cut: CutNumber,
     /// By rising table id.
     pub(super) stores: Vec<Store>,
@@ -45,18 +47,23 @@ pub struct Undoing {
 type Tables = BTreeMap<TableId, Arc<TableEntry>>;
 
 impl Relic {
-    /// That of a founder which never heard of the first map. No cut can have closed without it.
-    pub fn empty(parting: &Parting) -> Relic {
-        let mut relic = Relic::default();
-        (relic.parting, relic.cut) = (parting.epoch, parting.cut);
-        relic
+    /// One with no tables.
+    pub fn new(parting: &Parting, holder: &Holder) -> Relic {
+        let shards = holder.shards.iter().map(|&(shard, _)| shard).collect();
+        Relic { parting: parting.epoch, shards, cut: parting.cut, ..Relic::default() }
     }
 
-    /// `None` if that is no part of a shard.
-    pub fn excerpt(&self, passage: Passage) -> Option<Excerpt> {
+    /// The memory of a table, if it has that very one.
+    pub(super) fn store(&self, shape: Shape) -> Option<&Store> {
+        self.stores.iter().find(|store| store.shape == shape)
+    }
+
+    /// `None` if that is no part of a shard that it keeps. `member` has the node's present tables.
+    pub fn excerpt(&self, passage: Passage, member: Option<&Applier>) -> Option<Excerpt> {
         let Passage { shape, shard, offset, .. } = passage;
+        self.shards.get(&shard)?;
         // A table that was created later has none of its changes here.
-        let Some(store) = self.stores.iter().find(|store| store.shape == shape) else {
+        let Some(store) = self.store(shape) else {
             return Some(Excerpt::default());
         };
         let bytes = passage.bytes();
@@ -68,10 +75,23 @@ impl Relic {
         }
         let mut words = vec![0; bytes as usize / 8];
         store.region.read_settled(offset, &mut words);
+        // Only memory that was being given back is torn, and what it held had not changed in this relic's stretch.
+        let slots = words.chunks_exact_mut(shape.slot_bytes() as usize / 8);
+        slots.filter(|slot| slot::stamp(slot).is_none()).for_each(|slot| slot.fill(0));
+        member.into_iter().for_each(|member| member.hide_open_images(passage, &mut words));
         let at = |offset| Changed { table: shape.table, shard, offset };
         let unconfirmed = self.unconfirmed.range(at(offset)..at(offset + bytes));
         let unconfirmed = unconfirmed.map(|(record, deferred)| (record.offset, deferred.clone())).collect();
         Some(Excerpt { slots: words, unconfirmed })
+    }
+
+    /// Lets go of the tables that have been dropped for good.
+    pub fn follow_drops(&mut self, shared: &mut Shared, member: &Applier) {
+        let exists = |shape: Shape| {
+            member.stores.iter().chain(&member.undoing.dropped).any(|store| store.shape == shape)
+        };
+        self.tables.retain(|_, entry| exists(entry.shape));
+        self.stores.extract_if(.., |store| !exists(store.shape)).for_each(|store| store.release(shared));
     }
 
     pub fn release(self, shared: &mut Shared) {
@@ -86,7 +106,7 @@ impl Applier {
         mut self,
         shared: &mut Shared,
         role: Option<&Role>,
-        parting: &Parting,
+        (parting, holder): (&Parting, &Holder),
     ) -> io::Result<Option<Relic>> {
         self.end_walk("the node has been left out");
         // With no role it never heard that its map had opened, so no cut closed and no writer joined.
@@ -104,17 +124,8 @@ impl Applier {
         }
         self.stores.iter().for_each(|store| store.withdraw(&self.memory));
         self.bring_dropped_tables_back();
-        let held_bytes = self.stores.iter().map(|store| store.shape.shard_bytes()).sum::<u64>()
-            * role.map_or(0, |role| role.shard_count);
-        Ok(Some(Relic {
-            parting: parting.epoch,
-            bytes: held_bytes + self.unheld.iter().map(|(.., range)| range.end - range.start).sum::<u64>(),
-            cut: parting.cut,
-            stores: self.stores,
-            tables: self.ledger.tables,
-            restored_from: self.ledger.restored_from,
-            unconfirmed: self.unconfirmed,
-        }))
+        let Applier { stores, unconfirmed, ledger: Ledger { tables, restored_from, .. }, .. } = self;
+        Ok(Some(Relic { stores, tables, restored_from, unconfirmed, ..Relic::new(parting, holder) }))
     }
 
     /// Puts the tables and their records back as they were after the cut `last`.
@@ -135,9 +146,12 @@ impl Applier {
 
     /// Merges a part of a relic into a shard that this node is rebuilding. It must already have all that
     /// changed before the relic's own stretch, since the relic's deferred edits build on that.
-    pub fn inherit(&mut self, passage: Passage, Excerpt { slots, unconfirmed }: Excerpt) {
+    /// Returns `false` if a slot is too new, so that it must be asked for again.
+    pub fn inherit(&mut self, passage: Passage, Excerpt { slots, unconfirmed }: Excerpt) -> bool {
         let (table, shard) = (passage.shape.table, passage.shard);
-        self.install(table, passage.offset, &slots);
+        if self.install(table, passage.offset, &slots).is_some() {
+            return false;
+        }
         for (offset, deferred) in unconfirmed {
             let record = Changed { table, shard, offset };
             if self.has(record) && offset.is_multiple_of(LINE_BYTES) && deferred.cut <= self.ledger.cut {
@@ -145,5 +159,6 @@ impl Applier {
                 self.add_unconfirmed(record);
             }
         }
+        true
     }
 }

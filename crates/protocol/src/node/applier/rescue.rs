@@ -3,7 +3,7 @@
 use super::images::write_unlocked;
 use super::unconfirmed::apply_deferred;
 use super::walk::HANDED_BYTES_MAX;
-use super::{Applier, Changed, Relic, Store, Walk, find_store};
+use super::{Applier, Changed, Relic, Store, Walk};
 use crate::ids::ShardId;
 use crate::message::{Answer, Excerpt, Passage};
 use crate::node::{Effect, Shared};
@@ -43,7 +43,9 @@ impl Applier {
             }
             Step::Merge(passage, excerpt) => {
                 self.unheld.retain(|(_, unheld, _)| *unheld != passage.shard);
-                self.inherit(passage, excerpt);
+                if !self.inherit(passage, excerpt) {
+                    return Answer::NotNow("those records are newer than the node's last cut".into());
+                }
             }
             Step::Save(_) if self.is_walking() => return Answer::NotNow("a walk is under way".into()),
             Step::Save(saving) => {
@@ -66,7 +68,11 @@ impl Relic {
         match step {
             Step::Survey => {
                 let tables = self.tables.values().cloned().collect();
-                return Answer::Inventory(Inventory { cut: self.cut, tables, shards: Vec::new() });
+                return Answer::Inventory(Inventory {
+                    cut: self.cut,
+                    tables,
+                    shards: self.shards.iter().copied().collect(),
+                });
             }
             Step::Merge(passage, excerpt) => self.merge(passage, excerpt),
             Step::Save(saving) => {
@@ -85,8 +91,7 @@ impl Relic {
         Passage { shape, shard, offset, .. }: Passage,
         Excerpt { slots, unconfirmed }: Excerpt,
     ) {
-        let store = find_store(&self.stores, shape.table).map(|index| &self.stores[index]);
-        let Some(Store { region, .. }) = store.filter(|store| store.shape == shape) else { return };
+        let Some(Store { region, .. }) = self.store(shape) else { return };
         let is_slot = |offset: u64| shape.contains(shard, offset) && offset.is_multiple_of(LINE_BYTES);
         let offsets = (offset..region.bytes()).step_by(shape.slot_bytes() as usize);
         for (slot, offset) in slots.chunks_exact(shape.slot_bytes() as usize / 8).zip(offsets) {

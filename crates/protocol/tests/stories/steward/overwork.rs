@@ -71,3 +71,27 @@ fn an_overworked_node_blames_no_other_for_the_time_that_probes_spend_in_its_own_
     assert!(!drops(effort(80, 120, 950), false));
     assert!(drops(effort(80, 120, 950), true) && drops(effort(60, 60, 700), false));
 }
+
+/// Member 1 is too slow. Member 2 pauses once, for 450 ms, and must not go along.
+#[test]
+fn one_pause_counts_once_even_if_the_excuse_comes_midway() {
+    let kept = |busy_ms: std::ops::Range<u64>| {
+        let has_paused = std::cell::Cell::new(false);
+        let claim = first_claim(&[ME, 1, 2, 3, 4, 5], &[], |number, now_ms, reply| {
+            let is_busy = number == ME && busy_ms.contains(&now_ms);
+            reply.condition.effort = if is_busy { effort(80, 120, 950) } else { effort(60, 60, 700) };
+            if number == 1 {
+                (reply.after_ms, reply.condition.has_gaps, reply.condition.is_slow) = (200, true, true);
+            }
+            if number == 2 {
+                reply.condition.is_slow = now_ms >= 800;
+                if now_ms >= 800 && !has_paused.replace(true) {
+                    reply.after_ms = 450;
+                }
+            }
+        });
+        claim.expect("it drops the slow one").asked
+    };
+    let never = kept(0..0);
+    assert!(never.contains(&2) && kept(0..END_MS) == never && kept(1000..END_MS) == never);
+}

@@ -3,9 +3,11 @@
 //! Between Seal and Open it admits no key, so nothing of an earlier epoch touches its memory and no
 //! client hears from it.
 
-use super::applier::{Applier, Relic};
+mod former;
+
+use super::applier::Applier;
 use super::inheritance::Inheritance;
-use super::rebuild::{self, Backlog, Rebuild};
+use super::rebuild::{Backlog, Rebuild};
 use super::relics::Relics;
 use super::sequencer::Sequencer;
 use super::{CallId, Role, Settings, Shared, purpose};
@@ -14,7 +16,6 @@ use crate::ids::{CutNumber, Epoch, NodeId, ShardId};
 use crate::ledger::{Cut, Ledger};
 use crate::map::{Map, Streamed};
 use crate::message::{Answer, Description, Order, Sealed, Version};
-use crate::rescue::Step;
 use crate::tags::Label;
 use farline_fabric::rules::Rule;
 use farline_fabric::{Memory, Outbox};
@@ -51,7 +52,7 @@ pub struct Membership {
     pub inheritance: Inheritance,
     /// See [`Condition::completed`](crate::message::Condition::completed).
     pub completed: BTreeSet<ShardId>,
-    pub relics: Relics,
+    relics: Relics,
 }
 
 fn not_now(reason: &str) -> Answer {
@@ -182,7 +183,7 @@ impl Membership {
         let Some(serving) = &mut self.serving else { return Ok(()) };
         if applier.step(shared, role)? {
             serving.rebuild.cut_applied(shared, role, applier);
-            self.relics.make_room(shared, role, &applier.ledger);
+            self.relics.make_room(shared, role, applier);
         }
         serving.rebuild.drive(shared, role, applier, outbox);
         self.completed.extend(serving.rebuild.take_completed(applier.ledger.cut));
@@ -199,19 +200,6 @@ impl Membership {
             sequencer.drive(shared, role, applier, outbox);
         }
         Ok(())
-    }
-
-    /// Takes a step of an operator's rescue, as a member of the map of `epoch`.
-    pub fn rescue(&mut self, shared: &mut Shared, epoch: Epoch, step: Step) -> Answer {
-        self.install_backlog();
-        let role = self.role.as_ref().filter(|role| role.map.epoch == epoch && !role.takes_updates);
-        let (Some(role), Some(applier)) = (role, &mut self.applier) else {
-            return not_now("the node is not at rest in that epoch");
-        };
-        let has_all = |shard: &ShardId| {
-            role.map.whole_replicas(*shard).contains(&role.me) || self.completed.contains(shard)
-        };
-        applier.rescue(shared, role.map.shard_ids().filter(has_all).collect(), step)
     }
 
     /// R10: revokes every key, stops the sequencer and the streams, and applies the last cut it holds.
@@ -294,7 +282,8 @@ impl Membership {
                 }
             }
             (None, _, Some(ledger)) => {
-                self.applier = Some(Applier::new(&self.memory, &self.settings, ledger, last)?)
+                self.applier =
+                    Some(Applier::new(&self.memory, &self.settings, ledger, last, self.relics.newest())?)
             }
             (None, _, None) => return Ok(not_now("the node has no ledger")),
             (Some(_), ..) => {}
@@ -350,42 +339,21 @@ impl Membership {
                 &self.settings,
                 Ledger::new(map.cluster),
                 Cut::default(),
+                None,
             )?),
         };
         let me = map.index_of(shared.me.id).expect("a node adopts only a map that includes it");
         let role = Role::new(map, me, outbox);
         applier.begin(shared, self.role.as_ref(), &role);
         self.relics.review(shared, &role.map);
-        self.relics.make_room(shared, &role, &applier.ledger);
+        self.relics.make_room(shared, &role, applier);
         self.change_role(Some(role));
         Ok(())
-    }
-
-    fn install_backlog(&mut self) {
-        let (Some(role), Some(applier)) = (&self.role, &mut self.applier) else { return };
-        self.backlog.drain(..).for_each(|images| rebuild::install(role, applier, &images));
-        self.serving.iter_mut().for_each(|serving| serving.rebuild.install_backlog(role, applier, 0));
     }
 
     fn change_role(&mut self, role: Option<Role>) {
         (self.role, self.rebuilt, self.streamed, self.closed) = (role, false, None, None);
         (self.inheritance, self.completed) = Default::default();
-    }
-
-    /// R12: a node that an opened map leaves out comes back empty. R14: what it held is set aside for heirs.
-    /// It must have stopped.
-    fn retire(&mut self, shared: &mut Shared, map: &Map) -> io::Result<()> {
-        if let Some(parting) = self.relics.part(shared.me.id, map) {
-            self.install_backlog();
-            let relic = match self.applier.take() {
-                Some(applier) => applier.into_relic(shared, self.role.as_ref(), parting)?,
-                None => Some(Relic::empty(parting)),
-            };
-            relic.into_iter().for_each(|relic| self.relics.keep(relic));
-        }
-        self.relics.review(shared, map);
-        self.empty(shared);
-        Ok(())
     }
 
     /// Gives up all that it has of a cluster that is gone.
