@@ -22,13 +22,18 @@ pub fn run(cluster: &str, directory: &Path, heading: Heading, checkpoint: Option
         recorder.note(&Event::Read(tables.summarise(book, WHOLE_BOOK, span, &records)));
     }
     if checkpoint.is_none() {
-        // This fails if a node is still joining, which changes the map.
-        let verification =
-            (0..3).fold(client.verify(|_| {}), |last, _| last.or_else(|_| client.verify(|_| {})))?;
-        for difference in verification.differences {
-            recorder.note(&Event::Unexpected(format!("replicas differ: {difference}")));
-        }
+        verify(&mut client, &recorder)?;
     }
     recorder.finish();
+    Ok(())
+}
+
+pub fn verify(client: &mut Client, recorder: &Recorder) -> Result<()> {
+    // This fails if a node is still joining, which changes the map.
+    let verification =
+        (0..3).fold(client.verify(|_| {}), |last, _| last.or_else(|_| client.verify(|_| {})))?;
+    for difference in verification.differences {
+        recorder.note(&Event::Unexpected(format!("replicas differ: {difference}")));
+    }
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! Checks farline's promises from outside. README.md lists them, and says how each is checked.
 
+mod annals;
 mod audit;
 mod beacons;
 mod check;

@@ -60,7 +60,7 @@ pub enum Role {
     Restored,
     /// Ordered a salvage, and then tried the lost records.
     Operator,
-    /// Lit the beacons, or fought the duels, of one scene.
+    /// Lit the beacons, or fought the duels, of one scene; or kept the annals.
     Player {
         since: i64,
     },
@@ -195,6 +195,14 @@ pub enum Event {
         dawdler_won: bool,
         rival_won: bool,
         prize: u64,
+    },
+    /// An entry in the annals was acknowledged.
+    Entry,
+    /// All records of the annals or of a leaf were read, and these did not hold the acknowledged entries.
+    Review {
+        table: String,
+        records: usize,
+        wrong: Vec<u64>,
     },
 }
 

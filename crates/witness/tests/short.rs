@@ -1,5 +1,5 @@
 //! The short form: one run with faults, its recording doctored in every way, one with lasting faults, a few
-//! seconds of scanning, and a split with and without R7.
+//! seconds of scanning, a split with and without R7, and two crashes just after two drops.
 
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
@@ -147,6 +147,25 @@ fn the_far_side_of_a_split_serves_nothing_old_but_does_without_r7() {
         assert_eq!(output.status.code(), Some(1), "is `farline-cli/sabotage` in this build? {output:?}");
         let report: Value = serde_json::from_slice(&output.stdout).unwrap();
         assert!(number(&report["violations"]["stale"], "count") > 0, "nothing was stale: {report}");
+    }
+    std::fs::remove_dir_all(scratch).unwrap();
+}
+
+#[test]
+fn two_crashes_just_after_two_live_nodes_were_dropped_lose_nothing() {
+    let (_cores, scratch) = (CORES.lock(), tempfile::tempdir().unwrap().keep());
+    let mut command = Command::new(WITNESS);
+    command.args(["local", "--books", "4", "--seconds-between-faults", "60", "--scenes", "inherit-chain"]);
+    command.args(["--annals-records", "500000", "--gap-milliseconds", "32"]);
+    if !namespaces_work() {
+        println!("there are no network namespaces here, so no node is cut off");
+        command.arg("--loopback");
+    }
+    let report = run_locally(command, &scratch.join("run"));
+    assert_eq!(number(&report["faults"], "InheritChain: a shard had no whole replica"), 1, "{report}");
+    for (name, least) in [("updates_committed", 50), ("entries_committed", 1), ("records_reviewed", 500_000)]
+    {
+        assert!(number(&report["counts"], name) >= least, "too few {name}: {report}");
     }
     std::fs::remove_dir_all(scratch).unwrap();
 }

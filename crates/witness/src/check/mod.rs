@@ -2,8 +2,9 @@
 //!
 //! `replay` finds a book's sequence of states and checks the contents of its reads, `order` holds that sequence
 //! against the clock, `waits` checks the bounds on time, `salvage` what was given up, and
-//! `beacons` and `duels` the records of those names.
+//! `annals`, `beacons` and `duels` the records of those names.
 
+mod annals;
 mod beacons;
 mod duels;
 mod order;
@@ -72,6 +73,7 @@ pub fn check(recording: &Recording, skew_ns: i64) -> Report {
     let mut report = report.into_inner().unwrap();
     waits::check_stalls(recording, &mut report);
     salvage::check_loss(recording, &mut report);
+    annals::check(recording, &mut report);
     beacons::check(recording, &mut report);
     duels::check(recording, &mut report);
     for fault in &recording.faults {

@@ -30,7 +30,9 @@ pub struct Cluster {
     pub network: Network,
     directory: PathBuf,
     farline: PathBuf,
-    disorder: String,
+    /// What every node is told beside its place.
+    node_options: Vec<String>,
+    has_pre_vote: bool,
     running: Vec<(Program, usize, Child)>,
 }
 
@@ -39,11 +41,13 @@ impl Cluster {
         network: Network,
         directory: PathBuf,
         farline: PathBuf,
-        disorder: String,
+        node_options: Vec<String>,
+        has_pre_vote: bool,
     ) -> Result<Cluster> {
         let members: Vec<String> = network.hosts.iter().map(|host| format!("{host}:{ETCD_PORT}")).collect();
         let name = format!("etcd://{}/witness", members.join(","));
-        let mut cluster = Cluster { name, network, directory, farline, disorder, running: vec![] };
+        let mut cluster =
+            Cluster { name, network, directory, farline, node_options, has_pre_vote, running: vec![] };
         cluster.start_all(Program::Etcd)?;
         cluster.await_etcd()?;
         cluster.farline(&["secret"])?;
@@ -99,8 +103,8 @@ impl Cluster {
         let mut command = self.network.command(machine, &self.farline);
         command.args(["node", "--cluster", &self.name, "--nodes", &self.machines().to_string()]);
         command.args(["--listen", &self.address(machine)]);
-        command.args(["--machine", &machine_name(machine), "--disorder", &self.disorder]);
-        command.args(["--memory", "1GiB", "--history", "128MiB", "--agent-threads", "1"]);
+        command.args(["--machine", &machine_name(machine)]).args(&self.node_options);
+        command.args(["--history", "128MiB", "--agent-threads", "1"]);
         command.arg("--data").arg(self.disk(machine));
         command
     }
@@ -114,6 +118,7 @@ impl Cluster {
         command.args(["--listen-client-urls", &for_clients, "--advertise-client-urls", &for_clients]);
         command.args(["--listen-peer-urls", &for_peers, "--initial-advertise-peer-urls", &for_peers]);
         command.args(["--initial-cluster", &(0..self.machines()).map(member).collect::<Vec<_>>().join(",")]);
+        command.args(self.has_pre_vote.then_some("--pre-vote"));
         command.arg("--data-dir").arg(self.directory.join(format!("etcd-{machine}")));
         command
     }
@@ -132,7 +137,7 @@ impl Cluster {
         Ok(())
     }
 
-    fn status(&self) -> farline::Result<Status> {
+    pub fn status(&self) -> farline::Result<Status> {
         let options = Options { timeout: Duration::from_secs(2), ..Options::default() };
         Client::connect_with(&self.name, options)?.status()
     }

@@ -1,11 +1,15 @@
 //! A whole run on one machine: cluster, workers, faults, an audit, and at last a power cut and a restore.
 
+mod absence;
 mod aimed;
 mod cluster;
+mod inherit;
 mod lasting;
 mod network;
+mod rescue;
 mod salvage;
 mod scenes;
+mod three;
 
 use std::fs;
 use std::os::unix::process::CommandExt;
@@ -19,6 +23,7 @@ use clap::ValueEnum;
 use farline::Client;
 use rustix::process::Signal;
 
+use crate::annals::Annals;
 use crate::audit;
 use crate::crew::Crew;
 use crate::plan::Shape;
@@ -26,6 +31,7 @@ use crate::recording::{Clock, Heading, Role, Span};
 use crate::tables::Tables;
 use cluster::{Cluster, Program};
 use network::Network;
+use rescue::Decline;
 use salvage::Disaster;
 use scenes::{Scene, Stage};
 
@@ -48,6 +54,15 @@ pub struct Local {
     /// After the scenes, lose three machines in this way, and salvage
     #[arg(long)]
     salvage: Option<Disaster>,
+    /// After the scenes, drop all but two nodes in this way, kill those, and rescue
+    #[arg(long, conflicts_with = "salvage")]
+    rescue: Option<Decline>,
+    /// The size of the table that makes a rebuild last, in the `inherit` scenes and before a rescue
+    #[arg(long, default_value_t = 1_000_000)]
+    annals_records: u64,
+    /// In the `inherit` scenes, the longest time from a drop to the next fault; each try that misses halves it
+    #[arg(long, default_value_t = 2048)]
+    gap_milliseconds: u64,
     /// The workers of so many machines have connections of their own to all nodes
     #[arg(long, default_value_t = 0)]
     direct_machines: u16,
@@ -57,6 +72,9 @@ pub struct Local {
     /// As for `farline node`
     #[arg(long, default_value = "harsh")]
     disorder: String,
+    /// As for `farline node`
+    #[arg(long, default_value = "1GiB")]
+    memory: String,
     /// Use no namespaces, and so cut no links
     #[arg(long)]
     loopback: bool,
@@ -90,7 +108,10 @@ fn checkpoint(cluster: &mut Cluster, clock: Clock) -> Result<Span> {
 
 impl Local {
     pub fn run(&self) -> Result<()> {
-        ensure!(self.shape.machines >= 5, "two machines can fail only among five or more");
+        let needs_no_spare = |scene: &Scene| matches!(scene, Scene::Calm | Scene::InheritBack);
+        let is_frugal = !self.scenes.is_empty() && self.scenes.iter().all(needs_no_spare);
+        let least = if is_frugal && self.salvage.is_none() { 3 } else { 5 };
+        ensure!(self.shape.machines >= least, "these scenes need {least} machines or more");
         let directory = std::path::absolute(&self.directory)?;
         move_home(&directory)?;
         let network = if self.loopback {
@@ -100,11 +121,19 @@ impl Local {
             Network::routed(self.shape.machines.into())?
         };
         fs::create_dir(&directory).context("making the run's directory")?;
-        let mut cluster = Cluster::start(network, directory, self.farline.clone(), self.disorder.clone())?;
+        let node_options = ["--disorder", &self.disorder, "--memory", &self.memory].map(String::from).into();
+        // These scenes need a new map just as a machine comes back, which without it upsets etcd for seconds.
+        let has_pre_vote = self.scenes.iter().any(|scene| scene.inherits());
+        let mut cluster =
+            Cluster::start(network, directory, self.farline.clone(), node_options, has_pre_vote)?;
         Tables::create(&mut Client::connect(&cluster.name)?, &self.shape)?;
 
         let clock = Clock::start();
-        let last_checkpoint = self.work(&mut cluster, clock);
+        let mut annals = None;
+        let last_checkpoint = self.work(&mut cluster, clock, &mut annals).and_then(|taken| match taken {
+            Some(checkpoint) => Ok(checkpoint),
+            None => self.rescue(&mut cluster, clock, &mut annals),
+        });
         let heading = |role| Heading { shape: self.shape, role, clock };
         // Even a run that went wrong is audited, so that its recording can be checked.
         let audited = audit::run(&cluster.name, &self.directory, heading(Role::Audit), None);
@@ -123,8 +152,17 @@ impl Local {
         audit::run(&cluster.name, &self.directory, heading(Role::Restored), Some(last_checkpoint))
     }
 
+    /// Gives the time of the checkpoint that is taken after the rescue.
+    fn rescue(&self, cluster: &mut Cluster, clock: Clock, annals: &mut Option<Annals>) -> Result<Span> {
+        let was_needed = rescue::rescue(cluster, self.shape.seed.is_multiple_of(2))?;
+        annals.as_mut().context("there are no annals")?.review(was_needed)?;
+        ensure!(was_needed, "a dropped node was taken back in time, so no rescue was tried");
+        checkpoint(cluster, clock)
+    }
+
     /// Runs the workers through all scenes, and then through a checkpoint, whose time it gives, and any salvage.
-    fn work(&self, cluster: &mut Cluster, clock: Clock) -> Result<Span> {
+    /// Before a rescue no checkpoint is taken.
+    fn work(&self, cluster: &mut Cluster, clock: Clock, annals: &mut Option<Annals>) -> Result<Option<Span>> {
         let (program, is_over) = (&std::env::current_exe()?, &AtomicBool::new(false));
         let port = fastrand::u16(13_000..30_000);
         std::thread::scope(|scope| {
@@ -149,21 +187,30 @@ impl Local {
                 };
                 crews.push(scope.spawn(move || crew.run(clock, command, || is_over.load(Relaxed))));
             }
-            let played = self.play(cluster, clock);
+            let played = self.play(cluster, clock, annals);
             is_over.store(true, Relaxed);
             crews.into_iter().try_for_each(|crew| crew.join().expect("a crew panicked"))?;
             played
         })
     }
 
-    fn play(&self, cluster: &mut Cluster, clock: Clock) -> Result<Span> {
+    fn play(&self, cluster: &mut Cluster, clock: Clock, annals: &mut Option<Annals>) -> Result<Option<Span>> {
         let mut scenes = self.scenes.clone();
         if scenes.is_empty() {
             scenes.extend(Scene::value_variants().iter().filter(|scene| scene.is_played_by_default()));
         }
         scenes.retain(|scene| cluster.network.can_be_cut() || !scene.cuts_links());
         let random = fastrand::Rng::with_seed(self.shape.seed);
-        let mut stage = Stage { cluster, shape: self.shape, recording: &self.directory, clock, random };
+        let mut stage = Stage {
+            cluster,
+            shape: self.shape,
+            recording: &self.directory,
+            clock,
+            random,
+            annals,
+            annals_records: self.annals_records,
+            gap_max_ms: self.gap_milliseconds,
+        };
         let end = Instant::now() + Duration::from_secs(self.seconds);
         for (played, &scene) in scenes.iter().cycle().enumerate() {
             if played >= scenes.len() && Instant::now() > end {
@@ -171,9 +218,10 @@ impl Local {
             }
             stage.play(scene)?;
         }
-        match self.salvage {
-            Some(disaster) => stage.salvage(self.shape, disaster),
-            None => checkpoint(cluster, clock),
+        match (self.salvage, self.rescue) {
+            (Some(disaster), _) => stage.salvage(self.shape, disaster).map(Some),
+            (_, Some(decline)) => stage.lose_all_members(decline).map(|()| None),
+            _ => checkpoint(cluster, clock).map(Some),
         }
     }
 }

@@ -18,7 +18,7 @@ pub struct Network {
     /// A process in each machine's namespaces; none if all machines share the loopback device.
     holders: Vec<Child>,
     pub hosts: Vec<String>,
-    /// Those of the latest cut.
+    /// Those of the cuts in force.
     rules: Vec<String>,
 }
 
@@ -123,8 +123,10 @@ impl Network {
         let rule = |&(from, to): &(usize, usize)| {
             format!("from {} to {} blackhole", self.hosts[from], self.hosts[to])
         };
-        self.rules = pairs.iter().map(rule).collect();
-        self.change_rules("add")
+        let rules: Vec<String> = pairs.iter().map(rule).filter(|rule| !self.rules.contains(rule)).collect();
+        change_rules("add", &rules)?;
+        self.rules.extend(rules);
+        Ok(())
     }
 
     /// The connections that `machine` has open to `far_port`, on any machine.
@@ -168,13 +170,13 @@ impl Network {
     }
 
     pub fn heal(&mut self) -> Result<()> {
-        self.change_rules("delete")
+        change_rules("delete", &std::mem::take(&mut self.rules))
     }
+}
 
-    fn change_rules(&self, verb: &str) -> Result<()> {
-        let lines: String = self.rules.iter().map(|rule| format!("rule {verb} {rule}\n")).collect();
-        run_script(Command::new("sh"), &format!("printf '{lines}' | ip -batch -"))
-    }
+fn change_rules(verb: &str, rules: &[String]) -> Result<()> {
+    let lines: String = rules.iter().map(|rule| format!("rule {verb} {rule}\n")).collect();
+    run_script(Command::new("sh"), &format!("printf '{lines}' | ip -batch -"))
 }
 
 pub fn launch(launcher: &[String], program: impl AsRef<OsStr>) -> Command {

@@ -1,4 +1,4 @@
-//! The faults of the cluster in a run on one machine. Each scene starts from a healthy cluster, fails no
+//! The faults of the cluster in a run on one machine. Each scene starts from a healthy cluster, kills no
 //! more than two nodes before their shards are rebuilt, and mends what it broke.
 
 use std::fs;
@@ -14,8 +14,9 @@ use rustix::process::Signal;
 use super::cluster::Cluster;
 use super::cluster::Program::{Etcd, Node};
 use super::lasting::Opener;
+use crate::annals::Annals;
 use crate::plan::Shape;
-use crate::recording::{Clock, Fault, Harm};
+use crate::recording::{Clock, Fault, Harm, Span};
 
 #[derive(clap::ValueEnum, Clone, Copy, Debug, PartialEq, PartialOrd)]
 pub enum Scene {
@@ -59,6 +60,22 @@ pub enum Scene {
     RestartPause,
     /// Writers finish their commits just as they are evicted, while a node keeps the cuts open
     Duels,
+    /// A live node is dropped, two others are killed in the rebuild, and it comes back seconds later
+    InheritOne,
+    /// The same at once, to a sequencer that can only receive, and so makes a cut that nobody else gets
+    InheritMuted,
+    /// As `inherit-one`, with two nodes dropped in turn, or three of six or more
+    InheritChain,
+    /// One node is killed before the drops and one after
+    InheritBetween,
+    /// The dropped nodes are back just before or after the two are killed
+    InheritEarly,
+    /// Living nodes pause while the dropped nodes' shards are being fetched
+    InheritShaken,
+    /// One of three nodes is dropped, new ones join, and the other two are killed as those rebuild
+    InheritNewcomers,
+    /// One of three nodes is dropped and taken back, and the other two are killed as it rebuilds
+    InheritBack,
     /// One connection from a worker to a node stalls for good
     StallWorker,
     /// One connection between two nodes stalls for good
@@ -74,7 +91,12 @@ pub enum Scene {
 impl Scene {
     pub fn cuts_links(self) -> bool {
         matches!(self, Scene::Partition | Scene::OneWay | Scene::Partial | Scene::SplitOne | Scene::SplitTwo)
+            || self == Scene::InheritMuted
             || self >= Scene::StallWorker
+    }
+
+    pub fn inherits(self) -> bool {
+        (Scene::InheritOne..=Scene::InheritBack).contains(&self)
     }
 
     pub fn is_played_by_default(self) -> bool {
@@ -92,6 +114,10 @@ pub struct Stage<'a> {
     pub recording: &'a Path,
     pub clock: Clock,
     pub random: Rng,
+    /// Made by the first scene that needs them.
+    pub annals: &'a mut Option<Annals>,
+    pub annals_records: u64,
+    pub gap_max_ms: u64,
 }
 
 pub fn rest(milliseconds: u64) {
@@ -188,6 +214,14 @@ impl Stage<'_> {
             Scene::SplitTwo => self.split(&machines, sequencer, 2)?,
             Scene::RestartPause => self.restart_beside_pause(first, second)?,
             Scene::Duels => self.duel(&machines, sequencer)?,
+            Scene::InheritOne
+            | Scene::InheritMuted
+            | Scene::InheritChain
+            | Scene::InheritBetween
+            | Scene::InheritEarly
+            | Scene::InheritShaken
+            | Scene::InheritNewcomers
+            | Scene::InheritBack => self.inherit(scene)?,
             Scene::StallWorker => self.stall(Opener::Worker, &machines, "", None)?,
             Scene::StallNodes => self.stall(Opener::Node, &machines, "", None)?,
             Scene::StallSlow => self.stall_beside_slow(&machines, victims.len(), false)?,
@@ -211,9 +245,12 @@ impl Stage<'_> {
     }
 
     pub(super) fn note(&self, name: &str, harm: Harm, cut_off: &[usize], from: i64) -> Result<()> {
+        self.note_span(name, harm, cut_off, self.clock.since(from))
+    }
+
+    pub(super) fn note_span(&self, name: &str, harm: Harm, cut_off: &[usize], span: Span) -> Result<()> {
         let cut_off = cut_off.iter().map(|&machine| machine as u16).collect();
-        Fault { name: name.into(), harm, span: self.clock.since(from), cut_off }
-            .append_to(self.recording, "cluster")
+        Fault { name: name.into(), harm, span, cut_off }.append_to(self.recording, "cluster")
     }
 
     fn cut(&mut self, name: &str, pairs: &[(usize, usize)], cut_off: &[usize]) -> Result<()> {

@@ -73,6 +73,12 @@ pub fn run(crew: Crew, lane: u16, clock: Clock) -> Result<()> {
             Err(Error::TimedOut(_) | Error::Connect { .. }) if !ENDING.load(Relaxed) => {
                 thread::sleep(Duration::from_millis(100));
             }
+            // The run ended while the cluster was down. That counts as a wait like any other.
+            Err(Error::TimedOut(_) | Error::Connect { .. }) => {
+                recorder.note(&Event::Stall { span: clock.since(began), waiter: Waiter::Read });
+                recorder.finish();
+                return Ok(());
+            }
             Err(error) => return Err(error.into()),
         }
     };

@@ -1,0 +1,232 @@
+//! The scenes for R14: live nodes are dropped, and two others are killed before their shards have been rebuilt.
+//!
+//! A try counts only if some shard is shown to have had no whole replica on a living member.
+
+use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use farline::Client;
+use rustix::process::Signal;
+
+use super::absence::{Absences, Watcher, Way, is_member};
+use super::cluster::Program::Node;
+use super::scenes::{LONG_MS, Scene, Stage, rest};
+use crate::annals::Annals;
+use crate::recording::{Harm, Heading, Recorder, Role, Span};
+
+/// The rebuild may end too soon, or the nodes may have no shard in common.
+const TRIES_MAX: u32 = 8;
+/// A node that holds a shard's last whole replica is never dropped.
+pub const DROP_SECONDS_MAX: u64 = 8;
+/// What a node logs when it has made a whole replica from a dropped node's copy.
+const INHERITED: &str = "inherited a shard";
+
+/// How a try shows that it reached its case.
+pub struct Proof {
+    /// The shards that the cluster said it was waiting for. If the dropped nodes answer at once, it says nothing.
+    pub stranded: usize,
+    /// How many inheritances had been logged by the last kills, if only those can have caused more.
+    pub logged_before: Option<usize>,
+}
+
+impl Stage<'_> {
+    /// Has the scribe write while `meanwhile` runs.
+    pub(super) fn with_scribe<T>(&mut self, meanwhile: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let mut annals = match self.annals.take() {
+            Some(annals) => annals,
+            None => {
+                let role = Role::Player { since: self.clock.now() };
+                let heading = Heading { shape: self.shape, role, clock: self.clock };
+                let recorder = Recorder::create(self.recording, heading)?;
+                Annals::create(&self.cluster.name, self.annals_records, recorder)?
+            }
+        };
+        let (turns_leaves, is_over) = (self.random.u8(..3) > 0, AtomicBool::new(false));
+        let done = std::thread::scope(|scope| {
+            let scribe = scope.spawn(|| annals.write(turns_leaves, &is_over));
+            rest(self.random.u64(500..1500));
+            let done = meanwhile(self);
+            is_over.store(true, Relaxed);
+            let written = scribe.join().expect("the scribe panicked");
+            done.and_then(|value| written.context("making entries").map(|()| value))
+        });
+        *self.annals = Some(annals);
+        done
+    }
+
+    pub(super) fn inherit(&mut self, scene: Scene) -> Result<()> {
+        for misses in 0..TRIES_MAX {
+            let (mut machines, sequencer) = self.draw_machines()?;
+            let mut gap_max_ms = (self.gap_max_ms >> misses).max(1);
+            if scene == Scene::InheritMuted {
+                machines.sort_by_key(|&machine| machine != sequencer);
+                // Later updates would cover what that cut changed.
+                gap_max_ms = 1;
+            }
+            eprintln!("  try {misses}: machines {machines:?}, sequencer {sequencer}");
+            let from = self.clock.now();
+            let proof = self.with_scribe(|stage| {
+                let proof = match scene {
+                    Scene::InheritBack => stage.take_back_and_kill(&machines, gap_max_ms)?,
+                    Scene::InheritNewcomers => stage.replace_and_kill(&machines, gap_max_ms)?,
+                    _ => stage.drop_and_kill(scene, &machines, gap_max_ms)?,
+                };
+                stage.cluster.start_all(Node)?;
+                stage.cluster.await_health()?;
+                Ok(proof)
+            })?;
+            self.annals.as_mut().context("there are no annals")?.review(false)?;
+            let logged = self.inheritances_logged()?;
+            let inherited = proof.logged_before.map_or(0, |before| logged - before);
+            eprintln!("  {} shards were seen stranded, and {inherited} were inherited", proof.stranded);
+            if proof.stranded + inherited > 0 {
+                return self.mark(&format!("{scene:?}: a shard had no whole replica"), from);
+            }
+            self.mark(&format!("{scene:?}: a try missed its case"), from)?;
+        }
+        bail!("in {TRIES_MAX} tries of {scene:?}, every shard kept a whole replica")
+    }
+
+    /// Has the report count something. It bears a time at which nothing was wrong, so it excuses no wait.
+    fn mark(&self, name: &str, at: i64) -> Result<()> {
+        self.note_span(name, Harm::Cluster, &[], Span { from: at, to: at })
+    }
+
+    pub(super) fn inheritances_logged(&self) -> Result<usize> {
+        let count = |machine| {
+            let log = fs::read_to_string(self.recording.join(format!("node-{machine}.log")))?;
+            Ok(log.matches(INHERITED).count())
+        };
+        (0..self.cluster.machines()).map(count).sum()
+    }
+
+    /// From no time up to `most_ms`. Half the time each doubling is as likely, which favours the shortest.
+    pub(super) fn rest_up_to(&mut self, most_ms: u64) {
+        let short_ms = (most_ms as f64).powf(self.random.f64()) as u64 - 1;
+        let gap_ms = if self.random.bool() { short_ms } else { self.random.u64(..most_ms) };
+        eprintln!("  {gap_ms} ms pass");
+        rest(gap_ms);
+    }
+
+    pub(super) fn kill(&mut self, machines: &[usize]) -> Result<()> {
+        self.cluster.signal(Node, machines, Signal::KILL)?;
+        eprintln!("  {} nodes {machines:?} are killed", self.clock.now());
+        self.note("nodes killed after a drop", Harm::Cluster, &[], self.clock.now())
+    }
+
+    /// Kills the two together, or in turn.
+    pub(super) fn kill_two(&mut self, pair: &[usize], gap_max_ms: u64) -> Result<()> {
+        if self.random.bool() {
+            return self.kill(pair);
+        }
+        self.kill(&pair[..1])?;
+        self.rest_up_to(gap_max_ms.min(700));
+        self.kill(&pair[1..])
+    }
+
+    fn drop_and_kill(&mut self, scene: Scene, machines: &[usize], gap_max_ms: u64) -> Result<Proof> {
+        let room = machines.len() - 3;
+        let drops = match scene {
+            Scene::InheritOne | Scene::InheritMuted => 1,
+            Scene::InheritChain => room.min(3),
+            _ => self.random.usize(1..=room.min(3)),
+        };
+        let (dropped, others) = machines.split_at(drops);
+        let (mut watcher, mut absences) = (Watcher::new(&self.cluster.name)?, Absences::default());
+        let (mut doomed, mut third_fault) = (others[..2].to_vec(), None);
+        let (mut faults, mut are_all_dropped) = (0, true);
+        if scene == Scene::InheritBetween {
+            let first = doomed.remove(0);
+            self.kill(&[first])?;
+            watcher.await_status(DROP_SECONDS_MAX, |status| !is_member(status, first));
+            self.rest_up_to(gap_max_ms);
+            faults += 1;
+        }
+        for &machine in dropped {
+            let way = match scene {
+                Scene::InheritMuted => Way::Muted,
+                _ => self.draw_way(&absences, machines.len() - faults > 3),
+            };
+            faults += 1;
+            if faults == 3 {
+                third_fault = Some(self.clock.now());
+            }
+            self.send_away(&mut absences, machine, way)?;
+            let status = watcher.await_status(DROP_SECONDS_MAX, |status| !is_member(status, machine));
+            eprintln!("  {} it is {}", self.clock.now(), if status.is_some() { "dropped" } else { "kept" });
+            are_all_dropped &= status.is_some();
+            self.rest_up_to(gap_max_ms);
+        }
+        // Until three nodes are out, every shard has a whole replica, and the bounds on waits hold.
+        let from = third_fault.unwrap_or(self.clock.now());
+        if scene == Scene::InheritEarly && self.random.bool() {
+            self.bring_back(&mut absences)?;
+        }
+        let is_telling = are_all_dropped && scene != Scene::InheritShaken;
+        let mut proof =
+            Proof { stranded: 0, logged_before: is_telling.then_some(self.inheritances_logged()?) };
+        if doomed.len() == 2 {
+            self.kill_two(&doomed, gap_max_ms)?
+        } else {
+            self.kill(&doomed)?
+        }
+
+        if scene == Scene::InheritEarly {
+            self.rest_up_to(500);
+        } else {
+            let all_killed = self.clock.now();
+            proof.stranded = self.count_stranded(&others[..2]);
+            rest(self.random.u64(..3000));
+            if machines.len() - 2 - drops + absences.count(Way::Slow) < 3 {
+                self.note("fewer than three nodes within reach", Harm::TooFew, &[], all_killed)?;
+            }
+        }
+        let are_replaced_first = self.random.bool();
+        if are_replaced_first {
+            eprintln!("  new nodes are started first");
+            self.cluster.start_all(Node)?;
+            self.rest_up_to(1500);
+        }
+        self.bring_back(&mut absences)?;
+        self.note("dropped nodes away, and two killed", Harm::Stranded, &[], from)?;
+        if scene == Scene::InheritShaken {
+            return self.shake(machines, &others[..2]).map(|()| proof);
+        }
+        // The three that are left must go on without help.
+        let wait_ms = if are_replaced_first { 0 } else { LONG_MS };
+        self.hold("dropped nodes back", Harm::Cluster, &[], wait_ms)?;
+        Ok(proof)
+    }
+
+    /// Waits for the cluster to say which shards it lacks, while it misses no member but the killed ones.
+    pub(super) fn count_stranded(&self, killed: &[usize]) -> usize {
+        let killed: Vec<String> = killed.iter().map(|&machine| self.cluster.address(machine)).collect();
+        let end = Instant::now() + Duration::from_secs(3);
+        while Instant::now() < end {
+            rest(250);
+            let Ok(shortfall) = Client::shortfall(&self.cluster.name) else { continue };
+            if shortfall.missing.iter().all(|node| killed.contains(&node.to_string())) {
+                return shortfall.shards.len();
+            }
+        }
+        0
+    }
+
+    /// Pauses living nodes, one after another, while the shards are being fetched.
+    fn shake(&mut self, machines: &[usize], killed: &[usize]) -> Result<()> {
+        let living: Vec<usize> =
+            machines.iter().copied().filter(|machine| !killed.contains(machine)).collect();
+        let (from, mut absences) = (self.clock.now(), Absences::default());
+        for _ in 0..3 {
+            self.rest_up_to(1000);
+            let machine = living[self.random.usize(..living.len())];
+            self.send_away(&mut absences, machine, Way::Paused)?;
+            rest(self.random.u64(1000..3500));
+            self.bring_back(&mut absences)?;
+        }
+        self.note("nodes paused while shards are fetched", Harm::Stranded, &[], from)?;
+        self.hold("dropped nodes back", Harm::Cluster, &[], LONG_MS)
+    }
+}
