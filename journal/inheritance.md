@@ -65,7 +65,7 @@ Its first version took only whole relics. A review showed that it would refuse i
 
 Each of twelve steps was taken out in turn.
 
-| without | 1,500 seeds | `stories/inheritance.rs` |
+| without | 1,500 seeds | `stories/inheritance` |
 | --- | --- | --- |
 | undoing edits; the heir's own deferred edits; the test for a gap between stretches | wrong answers within 200 | |
 | making up a missed cut; a relic's deferred edits | wrong answers within 1,100 | |

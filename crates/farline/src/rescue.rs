@@ -70,6 +70,9 @@ impl Survey {
         });
         let sources: Vec<_> =
             map.lineage.relics().map(|relic| Source::of(&map, relic)).chain(members).collect();
+        // A node that has only just woken, or cannot reach the register, has yet to hear of the map.
+        let news = Question::Open(Arc::new(map.clone()));
+        client.ask_each(sources.iter().map(|source| (source.address, news.clone())));
         let answers = client.ask_each(sources.iter().map(|source| source.question(Step::Survey)));
         let (mut found, mut silent) = (Vec::new(), Vec::new());
         for (source, answer) in sources.into_iter().zip(answers) {
@@ -133,7 +136,9 @@ impl Client {
         }
         let survey = Survey::take(&mut client, map)?;
         let (chains, Survey { map, found, .. }) = (survey.chains()?, &survey);
-        let tables = found.last().map_or(Vec::new(), |(_, inventory)| inventory.tables.clone());
+        let mut tables = found.last().map_or(Vec::new(), |(_, inventory)| inventory.tables.clone());
+        // A drop that only some have applied was never acknowledged or refused, so it may be taken to have happened.
+        tables.retain(|entry| found.iter().all(|(_, inventory)| !inventory.has_dropped(entry.shape.table)));
         refuse_unfit_tables(tables.iter().map(|entry| entry.spec.name.as_str()))?;
         if let Some(entry) = tables.iter().find(|entry| map.lost_count(entry.shape) > 0) {
             return Err(Error::Invalid(format!("table {:?} has lost records", entry.spec.name)));

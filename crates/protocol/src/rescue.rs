@@ -4,7 +4,7 @@
 //! took updates, all show one state, without any cut to fix it.
 
 use crate::errand::{StateId, WalkOrder};
-use crate::ids::{CutNumber, Epoch, ShardId};
+use crate::ids::{CutNumber, Epoch, ShardId, TableId};
 use crate::message::{Excerpt, Passage};
 use crate::table::TableEntry;
 use serde::{Deserialize, Serialize};
@@ -37,8 +37,17 @@ pub struct Inventory {
     pub cut: CutNumber,
     /// By rising id. Holdings may differ, by a change that nobody had been told of or that came after a drop.
     pub tables: Vec<Arc<TableEntry>>,
+    /// A table with a lower id that is not among those has been dropped.
+    pub next_table: TableId,
     /// In rising order: the shards that a member has all of, or that a relic still keeps.
     pub shards: Vec<ShardId>,
+}
+
+impl Inventory {
+    /// Whether the holding has let this table go, so that it could not save it.
+    pub fn has_dropped(&self, table: TableId) -> bool {
+        table < self.next_table && self.tables.iter().all(|entry| entry.shape.table != table)
+    }
 }
 
 /// One holding's part of a checkpoint.
@@ -48,7 +57,7 @@ pub struct Saving {
     pub state: StateId,
     /// The errand that this becomes.
     pub order: WalkOrder,
-    /// The checkpoint's tables, by rising id. One that the holding lacks has never been updated.
+    /// The checkpoint's tables, by rising id. The holding must have dropped none. One that it has yet to hear of has never been updated.
     pub tables: Vec<Arc<TableEntry>>,
     /// In rising order. It must have been sent all that it lacked of them.
     pub shards: Vec<ShardId>,

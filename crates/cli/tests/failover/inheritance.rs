@@ -9,7 +9,6 @@ use farline_protocol::ids::ShardId;
 use farline_protocol::map::{Map, Member};
 use rustix::process::Signal;
 
-use crate::common::wire::Wire;
 use crate::common::{FARLINE, PATIENCE, cluster_with, connect, fail, map, signal, stop, succeed, wait_until};
 use crate::rig::{farline, kill, pids, share_processors, wait_until_whole};
 use crate::tally::{LARGE, Tally};
@@ -116,12 +115,6 @@ fn lose_the_last_two(cluster: &mut LocalCluster, sleeper: u32) {
     (0..2).for_each(|_| _ = cluster.add_node().unwrap());
 }
 
-fn wake(cluster: &LocalCluster, sleeper: &Member) {
-    signal(sleeper.pid, Signal::CONT);
-    let (mut wire, epoch) = (Wire::to(&cluster.name().parse().unwrap()), map(cluster.name()).epoch);
-    wait_until("it has heard of the map", || wire.condition(sleeper.address).sealed == epoch);
-}
-
 #[track_caller]
 fn rescue_and_restore(cluster: &LocalCluster, tally: Tally) {
     succeed(farline(cluster).arg("rescue"));
@@ -149,7 +142,7 @@ fn when_the_last_two_members_die_a_rescue_saves_every_acknowledged_update() {
     let sleeper = map(cluster.name()).members[0].clone();
     lose_the_last_two(&mut cluster, sleeper.pid);
     fail(farline(&cluster).arg("rescue"), "these others may");
-    wake(&cluster, &sleeper);
+    signal(sleeper.pid, Signal::CONT);
     // That would go back to the first checkpoint, and empty the one node that has more.
     fail(farline(&cluster).arg("restore"), "farline rescue");
     rescue_and_restore(&cluster, tally);
@@ -165,9 +158,9 @@ fn a_rescue_merges_the_copies_of_a_dropped_node_and_of_its_unfinished_replacemen
     let heir = map.members[map.rebuilding_replicas(ShardId(0))[0].index()].clone();
     lose_the_last_two(&mut scene.cluster, heir.pid);
     scene.throttle.set(false);
-    wake(&scene.cluster, &heir);
+    signal(heir.pid, Signal::CONT);
     fail(farline(&scene.cluster).arg("rescue"), "these others may");
-    wake(&scene.cluster, &scene.sleeper);
+    signal(scene.sleeper.pid, Signal::CONT);
     rescue_and_restore(&scene.cluster, scene.tally);
 }
 
@@ -187,7 +180,7 @@ fn a_rescue_saves_a_shard_that_had_no_room_for_an_heir() {
     let shard = map.shard_ids().find(|&shard| map.replicas(shard).len() == 2).unwrap();
     kill(&map.replicas(shard).iter().map(|member| map.members[member.index()].pid).collect::<Vec<_>>());
     (0..2).for_each(|_| _ = cluster.add_node().unwrap());
-    wake(&cluster, &sleeper);
+    signal(sleeper.pid, Signal::CONT);
     rescue_and_restore(&cluster, tally);
 }
 
@@ -199,6 +192,6 @@ fn a_rescue_in_the_midst_of_a_restore_does_not_hide_the_good_checkpoint() {
     client.create_table("unfinished-restore-1-0", tally.table.schema(), 1000).unwrap();
     let sleeper = map(cluster.name()).members[0].clone();
     lose_the_last_two(&mut cluster, sleeper.pid);
-    wake(&cluster, &sleeper);
+    signal(sleeper.pid, Signal::CONT);
     fail(farline(&cluster).arg("rescue"), "unfinished restore");
 }

@@ -345,7 +345,7 @@ impl Node {
                 self.steward.salvage(shared, membership, epoch, given_up)
             }
             Question::Excerpt { epoch, .. } | Question::Rescue { epoch, .. }
-                if !membership.has_heard_of(epoch) =>
+                if membership.latest_map() < epoch =>
             {
                 Answer::NoNews
             }

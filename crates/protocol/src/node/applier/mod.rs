@@ -319,7 +319,7 @@ impl Applier {
         event: &Event,
     ) -> io::Result<()> {
         if matches!(event, Event::Create(_) | Event::Drop(_) | Event::Restored(..)) {
-            self.undoing.tables.get_or_insert_with(|| self.ledger.tables.clone());
+            self.undoing.tables.get_or_insert_with(|| (self.ledger.tables.clone(), self.ledger.next_table));
         }
         match *event {
             Event::Join(seat, writer) if !self.sealed => {

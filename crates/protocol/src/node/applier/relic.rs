@@ -31,6 +31,7 @@ pub struct Relic {
     /// By rising table id.
     pub(super) stores: Vec<Store>,
     pub(super) tables: Tables,
+    pub(super) next_table: TableId,
     pub(super) restored_from: Option<StateId>,
     pub(super) unconfirmed: BTreeMap<Changed, Deferred>,
 }
@@ -40,8 +41,8 @@ pub struct Relic {
 pub struct Undoing {
     pub superseded: Superseded,
     pub dropped: Vec<Store>,
-    /// Those before it, if it changed them.
-    pub tables: Option<Tables>,
+    /// The ledger's `tables` and `next_table` before it, if it changed them.
+    pub tables: Option<(Tables, TableId)>,
 }
 
 type Tables = BTreeMap<TableId, Arc<TableEntry>>;
@@ -112,6 +113,7 @@ impl Applier {
         // With no role it never heard that its map had opened, so no cut closed and no writer joined.
         if let Some(role) = role.filter(|_| Rule::R14.holds()) {
             if self.ledger.cut > parting.cut {
+                tracing::info!(cut = %self.ledger.cut, "undoing a cut that the others never had");
                 self.undo_last_cut(parting.cut);
             } else if self.ledger.cut < parting.cut && !parting.batches.is_empty() {
                 self.catch_up(shared, role, Some(parting.last_cut()))?;
@@ -124,16 +126,32 @@ impl Applier {
         }
         self.stores.iter().for_each(|store| store.withdraw(&self.memory));
         self.bring_dropped_tables_back();
-        let Applier { stores, unconfirmed, ledger: Ledger { tables, restored_from, .. }, .. } = self;
-        Ok(Some(Relic { stores, tables, restored_from, unconfirmed, ..Relic::new(parting, holder) }))
+        let Applier { stores, unconfirmed, ledger: Ledger { tables, next_table, restored_from, .. }, .. } =
+            self;
+        Ok(Some(Relic {
+            stores,
+            tables,
+            next_table,
+            restored_from,
+            unconfirmed,
+            ..Relic::new(parting, holder)
+        }))
+    }
+
+    /// For a node that is left out with nothing that heirs need. An older relic may share its memory, and pass
+    /// that on to its next tables. Nobody says whether its last cut stands, and an older version does no harm.
+    pub fn abandon(mut self, shared: &mut Shared) {
+        if self.ledger.cut > self.epoch_began && Rule::R14.holds() {
+            self.undo_last_cut(CutNumber(self.ledger.cut.0 - 1));
+        }
+        self.release(shared);
     }
 
     /// Puts the tables and their records back as they were after the cut `last`.
     fn undo_last_cut(&mut self, last: CutNumber) {
-        tracing::info!(cut = %self.ledger.cut, "undoing a cut that the others never had");
         self.bring_dropped_tables_back();
-        if let Some(tables) = self.undoing.tables.take() {
-            self.ledger.tables = tables;
+        if let Some(before) = self.undoing.tables.take() {
+            (self.ledger.tables, self.ledger.next_table) = before;
         }
         self.lanes.iter_mut().for_each(|lane| lane.undo(&self.stores));
         self.undo_images(last);

@@ -5,16 +5,22 @@ use super::unconfirmed::apply_deferred;
 use super::walk::HANDED_BYTES_MAX;
 use super::{Applier, Changed, Relic, Store, Walk};
 use crate::ids::ShardId;
+use crate::ledger::Ledger;
 use crate::message::{Answer, Excerpt, Passage};
 use crate::node::{Effect, Shared};
 use crate::rescue::{Inventory, Saving, Step};
 use crate::slot;
 use crate::table::TableEntry;
-use farline_fabric::{LINE_BYTES, Region};
+use farline_fabric::{LINE_BYTES, LINE_WORDS, Region};
 use std::sync::Arc;
 
-fn walk<'a>(saving: &Saving, stores: impl Iterator<Item = &'a Store> + Clone) -> Result<Box<Walk>, String> {
+const TOO_NEW: &str = "those records are newer than the node's last cut";
+
+fn walk(saving: &Saving, stores: &[Store], inventory: &Inventory) -> Result<Box<Walk>, String> {
     let Saving { state, tables, shards, .. } = saving;
+    if tables.iter().any(|entry| inventory.has_dropped(entry.shape.table)) {
+        return Err("a table has been dropped meanwhile".into());
+    }
     let has_shards =
         |entry: &Arc<TableEntry>| shards.iter().all(|shard| shard.index() >> entry.shape.shard_bits == 0);
     let are_in_order =
@@ -23,7 +29,7 @@ fn walk<'a>(saving: &Saving, stores: impl Iterator<Item = &'a Store> + Clone) ->
         return Err("those tables and shards make no sense".into());
     }
     let with_region = |entry: &Arc<TableEntry>| {
-        let region = match stores.clone().find(|store| store.shape == entry.shape) {
+        let region = match stores.iter().find(|store| store.shape == entry.shape) {
             Some(store) => Arc::clone(&store.region),
             None => Arc::new(Region::sparse(entry.shape.region_bytes()).map_err(|error| error.to_string())?),
         };
@@ -36,21 +42,20 @@ fn walk<'a>(saving: &Saving, stores: impl Iterator<Item = &'a Store> + Clone) ->
 impl Applier {
     /// It has all of the `shards`, but for its deferred edits. Its map must take no updates.
     pub fn rescue(&mut self, shared: &mut Shared, shards: Vec<ShardId>, step: Step) -> Answer {
+        let Ledger { cut, ref tables, next_table, .. } = self.ledger;
+        let inventory = Inventory { cut, tables: tables.values().cloned().collect(), next_table, shards };
         match step {
-            Step::Survey => {
-                let tables = self.ledger.tables.values().cloned().collect();
-                return Answer::Inventory(Inventory { cut: self.ledger.cut, tables, shards });
-            }
+            Step::Survey => return Answer::Inventory(inventory),
             Step::Merge(passage, excerpt) => {
                 self.unheld.retain(|(_, unheld, _)| *unheld != passage.shard);
                 if !self.inherit(passage, excerpt) {
-                    return Answer::NotNow("those records are newer than the node's last cut".into());
+                    return Answer::NotNow(TOO_NEW.into());
                 }
             }
             Step::Save(_) if self.is_walking() => return Answer::NotNow("a walk is under way".into()),
             Step::Save(saving) => {
                 apply_deferred(&mut self.unconfirmed, &self.stores, |shard| saving.shards.contains(&shard));
-                let mut walk = walk(&saving, self.stores.iter().chain(&self.undoing.dropped));
+                let mut walk = walk(&saving, &self.stores, &inventory);
                 if let Ok(walk) = &mut walk {
                     // So that it fails if the cluster goes on after all.
                     self.handover = Some(Arc::clone(&walk.handover));
@@ -65,19 +70,19 @@ impl Applier {
 
 impl Relic {
     pub fn rescue(&mut self, shared: &mut Shared, step: Step) -> Answer {
+        let (tables, shards) =
+            (self.tables.values().cloned().collect(), self.shards.iter().copied().collect());
+        let inventory = Inventory { cut: self.cut, tables, next_table: self.next_table, shards };
         match step {
-            Step::Survey => {
-                let tables = self.tables.values().cloned().collect();
-                return Answer::Inventory(Inventory {
-                    cut: self.cut,
-                    tables,
-                    shards: self.shards.iter().copied().collect(),
-                });
+            Step::Survey => return Answer::Inventory(inventory),
+            Step::Merge(passage, excerpt) => {
+                if !self.merge(passage, excerpt) {
+                    return Answer::NotNow(TOO_NEW.into());
+                }
             }
-            Step::Merge(passage, excerpt) => self.merge(passage, excerpt),
             Step::Save(saving) => {
                 apply_deferred(&mut self.unconfirmed, &self.stores, |shard| saving.shards.contains(&shard));
-                let mut walk = walk(&saving, self.stores.iter());
+                let mut walk = walk(&saving, &self.stores, &inventory);
                 walk.iter_mut().for_each(|walk| walk.restored_from = self.restored_from);
                 shared.effects.push_back(Effect::Walk(saving.order, walk));
             }
@@ -90,8 +95,15 @@ impl Relic {
         &mut self,
         Passage { shape, shard, offset, .. }: Passage,
         Excerpt { slots, unconfirmed }: Excerpt,
-    ) {
-        let Some(Store { region, .. }) = self.store(shape) else { return };
+    ) -> bool {
+        let Some(Store { region, .. }) = self.store(shape) else { return true };
+        let stamps = slots.iter().copied().step_by(LINE_WORDS);
+        if stamps
+            .chain(unconfirmed.iter().map(|(_, deferred)| deferred.cut.0))
+            .any(|stamp| stamp > self.cut.0)
+        {
+            return false;
+        }
         let is_slot = |offset: u64| shape.contains(shard, offset) && offset.is_multiple_of(LINE_BYTES);
         let offsets = (offset..region.bytes()).step_by(shape.slot_bytes() as usize);
         for (slot, offset) in slots.chunks_exact(shape.slot_bytes() as usize / 8).zip(offsets) {
@@ -102,5 +114,6 @@ impl Relic {
         for (offset, deferred) in unconfirmed.into_iter().filter(|&(offset, _)| is_slot(offset)) {
             deferred.apply(&self.stores, Changed { table: shape.table, shard, offset });
         }
+        true
     }
 }

@@ -23,6 +23,7 @@ impl Membership {
             };
             relic.into_iter().for_each(|relic| self.relics.keep(relic));
         }
+        self.applier.take().into_iter().for_each(|applier| applier.abandon(shared));
         self.relics.review(shared, map);
         if self.relics.newest().is_none() {
             self.relics.forget_memory();
@@ -38,9 +39,9 @@ impl Membership {
         self.serving.iter_mut().for_each(|serving| serving.rebuild.install_backlog(role, applier, 0));
     }
 
-    /// Whether it has acted on the map of `epoch`, or on a later one.
-    pub fn has_heard_of(&self, epoch: Epoch) -> bool {
-        self.role.as_ref().map_or(self.relics.left_out, |role| role.map.epoch) >= epoch
+    /// The epoch of the last map that it has acted on.
+    pub fn latest_map(&self) -> Epoch {
+        self.role.as_ref().map_or(self.relics.left_out, |role| role.map.epoch)
     }
 
     pub fn excerpt(&mut self, parting: Epoch, passage: Passage) -> Answer {
@@ -51,7 +52,7 @@ impl Membership {
 
     /// Takes a step of an operator's rescue under the map of `epoch`.
     pub fn rescue(&mut self, shared: &mut Shared, epoch: Epoch, holding: Holding, step: Step) -> Answer {
-        if self.role.as_ref().is_some_and(|role| role.map.epoch != epoch || role.takes_updates) {
+        if self.latest_map() != epoch || self.role.as_ref().is_some_and(|role| role.takes_updates) {
             return not_now("the node is not at rest in that epoch");
         }
         self.install_backlog();

@@ -16,7 +16,7 @@ use super::{Effect, Shared, purpose};
 use crate::Time;
 use crate::ids::{Epoch, NodeId};
 use crate::map::{Map, Member, Registered};
-use crate::message::{self, Answer, Applicant, Condition, Question};
+use crate::message::{self, Answer, Applicant, Condition, Question, Standing};
 use crate::tags::{self, Label};
 use claim::{Claim, Progress};
 use farline_fabric::Outbox;
@@ -246,6 +246,11 @@ impl Steward {
             self.await_first_map(shared);
             return Ok(());
         };
+        // One that is maps behind may be slow, and have applied when anybody would do. It must apply afresh.
+        let outdated = self.applicants.extract_if(.., |_, (applicant, _)| {
+            applicant.standing == Standing::ReachesAll && applicant.epoch < watch.map.lineage.updated
+        });
+        outdated.for_each(|(_, (applicant, _))| announce(outbox, &watch.map, [applicant.member.address]));
         watch.time_probes(shared.now, shared.me.id);
         watch.judge(
             shared.now,

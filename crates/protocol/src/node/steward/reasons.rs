@@ -204,10 +204,8 @@ impl Steward {
         let is_new = |applicant: &&Member| {
             members.iter().all(|member| member.id != applicant.id && member.address != applicant.address)
         };
-        // One that is maps behind may be so because it is slow, and have applied when anybody would do.
-        let ready = self.applicants.values().filter(|(applicant, _)| {
-            applicant.standing == Standing::ReachesAll && applicant.epoch >= watch.map.lineage.updated
-        });
+        let ready =
+            self.applicants.values().filter(|(applicant, _)| applicant.standing == Standing::ReachesAll);
         let new = ready.map(|(applicant, _)| &applicant.member).filter(is_new);
         new.take(MEMBERS_MAX - members.len()).cloned().collect()
     }

@@ -1,5 +1,9 @@
 //! A node as a relic and as an heir, where the simulator seldom goes. The test plays all other nodes, and the register.
 
+mod heirs;
+mod relics;
+mod rescue;
+
 use crate::{CLUSTER, SHAPE, map, member, table, well};
 use farline_fabric::verbs::Header;
 use farline_fabric::{Fault, Memory, Outbox, Peer, Tag};
@@ -8,7 +12,9 @@ use farline_protocol::ids::{CutNumber, Epoch, ShardId};
 use farline_protocol::layout;
 use farline_protocol::ledger::{Cut, Event, Ledger};
 use farline_protocol::map::{Holder, Lineage, Map, Member, Parting, Registered};
-use farline_protocol::message::{self, Answer, Condition, Excerpt, Passage, Question, Sealed};
+use farline_protocol::message::{
+    self, Answer, Applicant, Condition, Excerpt, Passage, Question, Sealed, Standing,
+};
 use farline_protocol::node::{CallId, Deferred, Effect, Node, Settings};
 use farline_protocol::rescue::{Holding, Step};
 use std::sync::Arc;
@@ -187,155 +193,5 @@ impl Heir {
 
     fn value(&self) -> u64 {
         self.memory.registry().region(layout::table_region(SHAPE.table)).expect("it has the table").load(16)
-    }
-}
-
-#[test]
-fn a_relic_has_the_newest_image_up_to_the_settled_cut_in_whatever_order_they_came() {
-    for (order, is_waiting_for_memory) in [([6, 7], false), ([7, 6], false), ([6, 7], true)] {
-        for (settled, expected) in [(6, slot(6, 60)), (7, slot(7, 70))] {
-            let mut heir = Heir::join(1 << 30);
-            heir.node.set_touching(is_waiting_for_memory);
-            (0..2).for_each(|_| heir.apply_cut(Vec::new()));
-            order.into_iter().for_each(|stamp| heir.take_image(stamp, 10 * stamp));
-            heir.be_left_out(settled);
-            assert_eq!(heir.excerpt(RECORD), Some(expected), "of {order:?}");
-        }
-    }
-}
-
-#[test]
-fn a_table_outlasts_the_cut_that_drops_it_in_case_that_is_undone() {
-    let with_table_dropped = || {
-        let mut heir = Heir::join(1 << 30);
-        heir.apply_cut(Vec::new());
-        heir.take_image(6, 60);
-        heir.apply_cut(vec![Event::Drop(SHAPE.table)]);
-        heir
-    };
-    let mut heir = with_table_dropped();
-    heir.be_left_out(6);
-    assert_eq!((heir.excerpt(RECORD), heir.released_regions), (Some(slot(6, 60)), 0));
-    let (node, holding) = (member(ME).id, Holding::Relic(Epoch(3)));
-    let found = heir.ask(Question::Rescue { node, epoch: Epoch(3), holding, step: Step::Survey });
-    assert!(matches!(found, Some(Answer::Inventory(inventory)) if inventory.tables == [table()]));
-
-    let mut heir = with_table_dropped();
-    heir.apply_cut(Vec::new());
-    assert_eq!(heir.released_regions, 1);
-}
-
-#[test]
-fn a_relic_is_kept_while_a_map_lists_it_and_costs_room_only_if_the_node_has_other_shards() {
-    for (memory_bytes, is_replica, is_kept) in [(64, true, true), (64, false, true), (63, false, false)] {
-        let mut heir = Heir::join(memory_bytes);
-        heir.take_image(BEGAN, 50);
-        let without = heir.be_left_out(BEGAN);
-        let mut back = Map::clone(&map_with(4, &[PRIMARY, 2, ME], without.lineage.partings.clone()));
-        back.shards[0].members.truncate(2 + usize::from(is_replica));
-        heir.be_taken(&without, &Arc::new(back.clone()));
-        assert_eq!((heir.excerpt(RECORD), heir.value() == 50), (is_kept.then(|| slot(BEGAN, 50)), is_kept));
-
-        heir.open(&Arc::new(Map { epoch: Epoch(5), lineage: Lineage::default(), ..back }));
-        assert_eq!((heir.excerpt(RECORD), heir.value() == 50), (None, is_replica));
-    }
-}
-
-#[test]
-fn a_node_that_has_been_taken_back_shows_other_heirs_no_version_that_may_yet_be_undone() {
-    let mut heir = Heir::join(1 << 30);
-    heir.take_image(BEGAN, 50);
-    let without = heir.be_left_out(BEGAN);
-    heir.be_taken(&without, &map_with(4, &[PRIMARY, 2, ME], without.lineage.partings.clone()));
-    heir.take_image(BEGAN - 1, 40);
-    assert_eq!(heir.excerpt(RECORD), Some(slot(BEGAN, 50)));
-    heir.apply_cut(Vec::new());
-    heir.take_image(6, 60);
-    assert_eq!(heir.excerpt(RECORD), Some(slot(BEGAN, 50)));
-    heir.apply_cut(Vec::new());
-    assert_eq!(heir.excerpt(RECORD), Some(slot(6, 60)));
-
-    let of_a_later_map =
-        Question::Excerpt { node: member(ME).id, epoch: Epoch(5), parting: Epoch(3), passage: RECORD };
-    assert_eq!(heir.ask(of_a_later_map), Some(Answer::NoNews));
-}
-
-#[test]
-fn a_founder_that_never_heard_of_the_first_map_has_an_empty_relic() {
-    let mut founder = Heir::start(1 << 30);
-    founder.be_left_out(1);
-    assert_eq!(founder.excerpt(RECORD), Some(Vec::new()));
-}
-
-#[test]
-fn a_relic_refuses_what_is_no_part_of_a_shard() {
-    let mut heir = Heir::join(1 << 30);
-    heir.be_left_out(BEGAN);
-    assert!(heir.excerpt(RECORD).is_some());
-    for passage in [
-        Passage { slots: 2, ..RECORD },
-        Passage { slots: u32::MAX, ..RECORD },
-        Passage { offset: 8, ..RECORD },
-        Passage { offset: u64::MAX, ..RECORD },
-        Passage { shard: ShardId(u16::MAX), ..RECORD },
-    ] {
-        assert_eq!(heir.excerpt(passage), None, "{passage:?}");
-    }
-}
-
-#[test]
-fn an_heir_that_becomes_whole_has_installed_the_images_that_waited_for_memory() {
-    let mut heir = Heir::join(1 << 30);
-    heir.node.set_touching(true);
-    heir.apply_cut(Vec::new());
-    heir.take_image(6, 60);
-    heir.inherit();
-    assert_eq!(heir.value(), 60);
-}
-
-#[test]
-fn an_heir_passes_on_a_cut_that_only_the_relic_had_before_its_writer_is_told() {
-    let mut heir = Heir::join(1 << 30);
-    heir.inherit();
-    let (alone, epoch) = (heir.opened(), heir.registered.claimed.0 + 1);
-    heir.ask(Question::Seal { node: member(ME).id, epoch: Epoch(epoch), base: alone });
-    heir.open(&map(epoch, &[ME, 4, 5], 1));
-    heir.run(200, |_, _| None);
-    assert!(heir.calls.iter().any(|call| call[0] == u64::MAX && call.ends_with(&slot(BEGAN, 50))));
-}
-
-#[test]
-fn no_map_opens_on_the_word_of_an_heir_that_takes_it_back_when_it_seals() {
-    for is_true in [false, true] {
-        let mut heir = Heir::join(1 << 30);
-        heir.open(&map(3, &[PRIMARY, ME, 4], 1));
-        heir.run(5000, |number, question| {
-            let completed = vec![ShardId(0)];
-            let last = Some(Cut { number: CutNumber(BEGAN), ..Cut::default() });
-            (number == 4).then(|| match question {
-                Question::Probe { .. } => {
-                    Answer::Alive(Condition { completed, rebuilt: false, ..well(4, Epoch(3)) })
-                }
-                Question::Seal { .. } => {
-                    let completed = if is_true { completed } else { Vec::new() };
-                    Answer::Sealed(Sealed { last, closed: None, rebuilt: false, completed, streamed: None })
-                }
-                _ => Answer::Done,
-            })
-        });
-        assert!(heir.registered.claimed > Epoch(3));
-        assert_eq!(heir.opened().epoch > Epoch(3), is_true);
-    }
-}
-
-#[test]
-fn a_shard_that_has_been_streamed_needs_no_relic_once_the_cut_that_was_open_then_has_closed() {
-    for (later_cuts, goes_on) in [(1, false), (2, true)] {
-        let mut heir = Heir::join(1 << 30);
-        heir.streamed = Some(slot(BEGAN, 50));
-        heir.run(20, |_, _| None);
-        (0..later_cuts).for_each(|_| heir.apply_cut(Vec::new()));
-        heir.run(5000, |_, _| None);
-        assert_eq!((heir.opened().members == [member(ME)], heir.value()), (goes_on, 50));
     }
 }
