@@ -236,14 +236,14 @@ impl Region {
     }
 
     /// Backs a range with real memory now, so that its first use does not wait for the kernel.
+    ///
+    /// It faults the pages in one by one. `MADV_POPULATE_WRITE` would hold the whole process's memory map
+    /// meanwhile, and stop every thread whose heap has to grow.
     pub fn touch(&self, range: Range<u64>) {
-        let start = range.start / PAGE_BYTES * PAGE_BYTES;
-        let end = range.end.min(self.bytes);
-        if start < end
-            && self.map.advise_range(Advice::PopulateWrite, start as usize, (end - start) as usize).is_err()
-        {
-            // Kernels before 5.14 lack that advice.
-            (start..end).step_by(PAGE_BYTES as usize).for_each(|page| self.change_line(page, |_| {}));
+        let pages = range.start / PAGE_BYTES * PAGE_BYTES..range.end.min(self.bytes);
+        for page in pages.step_by(PAGE_BYTES as usize) {
+            // A write that changes nothing, so it needs no stripe, which others would wait for.
+            let _ = self.line(page)[0].compare_exchange(0, 0, Relaxed, Relaxed);
         }
     }
 

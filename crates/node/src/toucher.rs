@@ -8,7 +8,7 @@ use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, Mutex, Weak};
 
 const THREADS_MAX: usize = 4;
-/// The kernel holds the process's memory map while it fills a range, so ranges are kept short.
+/// Short enough that the threads share even one shard.
 const STEP_BYTES: u64 = 4 << 20;
 
 enum Chore {
