@@ -33,6 +33,11 @@ would touch nearly all of a new shard at once, on the thread that answers probes
 12 GB, which would then be dropped as dead. Images are acknowledged from a backlog while other threads touch the
 memory. This was caught on paper.
 
+Those threads first used `MADV_POPULATE_WRITE`, 4 MiB at a time, and we thought that short enough. An independent check then created a table of 10 million records under load, and saw
+waits of 8.8 s with no fault at all. That call holds the process's memory map, and every growth of a heap waits for it. In two samples of three, the agent's thread stood in `mprotect`, `mmap` or `mremap`.
+Ordinary page faults do not hold the map, since Linux 6.4. With them no node suspected another in three runs, against 12 to 19 times in each of three before. Loading takes about a tenth longer.
+No test in the suite guards this, since it shows only where the first touch is slow.
+
 ## Who is dropped
 
 | signal | limit | why |

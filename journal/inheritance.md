@@ -33,7 +33,7 @@ That is no corner: the 2,000 seeds undo 3,337 such cuts.
 | The sequencer waits for another member before it applies. | A trip in every commit, and it does not help if that member is dropped too. |
 | The survivors send images of all that is posted and in no cut, and the heir ignores the relic there. | Nothing in a commit. But they may crash before they have sent them. |
 | Every replica saves whole old slots, as a primary does. | An addition of 18 bytes to a record of 4 KiB would save 5 KiB. |
-| **Every applier notes the words that its last cut replaced.** | 16 bytes for each edit and each record, in a buffer that is used again. About 1% on `moves`, [below](#what-it-costs). |
+| **Every applier notes the words that its last cut replaced.** | 16 bytes for each edit and each record, in a buffer that is used again. At most 1% on `moves`, [below](#what-it-costs). |
 
 **The heir may lack the last cut's images**, since the primary died before sending them. Undoing that cut everywhere is no way out, because nobody may know whether it was acknowledged.
 So writers now post to heirs too, which keep the edits and apply them once they have the version before. A stamp tells whether that is still needed.
@@ -51,6 +51,10 @@ dropped and taken back three times, with tables of 275 MiB in 1 GiB, and killed 
 
 Now the new tables *are* the relic's memory. An older version does a replica no harm, and a newer one does an heir none, unless its cut is still open. That one is hidden, by the notes that serve for undoing.
 
+**That opened a hole, which 4,000 seeds did not show.** A node undid its last cut only if the map listed what it had held. But it may miss the map that drops it, and hear of a later one that needs only an
+*older* relic. The lost cut then stayed in the shared memory, and outranked the true version when the node was next sent that shard. A reviewer found it by reading, and showed it in a story.
+The simulator reaches the first step once in 240 seeds, and never got to the last. A node that is not told now undoes its last cut anyway.
+
 ## When there is no heir
 
 With only two machines, or no room, a short shard gets no heir. If both its replicas crash, there may be no member left to claim an epoch. We weighed letting a dropped node do it, and did not:
@@ -60,6 +64,7 @@ With only two machines, or no room, a short shard gets no heir. If both its repl
 
 But such a map takes no updates, so nothing is changing. `farline rescue` writes that state as a checkpoint, which is safe whoever is alive, and `restore` does the rest.
 Its first version took only whole relics. A review showed that it would refuse in 195 of the 798 runs that needed it, and whenever a member held some of the shards. It now merges as an heir does.
+A second review found that a table which only some had dropped could be saved in part, or as zeros. Such a table is now left out.
 
 ## What the tests catch
 
@@ -73,11 +78,21 @@ Each of twelve steps was taken out in turn.
 | keeping a dropped table for one more cut | not tried | fails |
 
 The new seeds also found two stalls of over 5 s. An heir fetched 128 shards one round trip at a time, and now fetches 16 side by side (5000001850). And a slow node was taken as the third machine, ahead of two prompt ones,
-on an application that was two maps old (5000011302).
+on an application that was two maps old (5000011302). Our first cure ignored such applications, which shut out for good a node that cannot reach etcd. It is now sent the map.
 
 ## What it costs
 
-COSTS
+`farline bench moves` on an idle machine, timed alternately against the commit before (b1729cc):
+
+| | before | after | ratio of medians |
+| --- | --- | --- | --- |
+| million moves a second, six runs (ca8dd4d) | 3.70 to 3.81 | 3.67 to 3.90 | 0.99 |
+| the same, five runs (6e0ebfc) | 3.43 to 3.62 | 3.37 to 3.75 | 1.01 |
+| longest stall when two of five are killed, 2 million records | 0.60 to 0.65 s | 0.59 to 0.71 s | |
+| until three copies are back | 0.99 to 1.27 s | 1.03 to 1.25 s | |
+
+With 60 million records under load, twelve shards of 60 MB were inherited in under a second, and the longest stall was 2.8 s. That is one run, over loopback. The customer's shards of 250 MB have not been tried.
+At 64 nodes and 512 writers, a drop adds 8 KB to a map of 56.
 
 ## What is left
 

@@ -55,7 +55,7 @@ Eight changes by hand, 2,400 seeds each, before node faults were added: it caugh
 after a post, a horizon off by one, joining while verdicts were owed, not abandoning an evicted writer's updates, and
 2.1 s of patience with a writer. It missed no fence before the horizon, which needs a ring to lap within one request.
 It also missed refusing on a torn slot, which matters only to a condition on two lines of one record. Each of those two
-now has a story in `crates/protocol/tests/stories/session.rs`, which fails with the change made.
+now has a story in `crates/protocol/tests/stories/session`, which fails with the change made.
 
 R7 first failed 1 seed in 2,400, because a cut-off client's reads queued behind others that could not finish. Workers
 that read only from their own machine made it 14 in 1,800. R10 was first taken out by not stopping at Seal, which

@@ -28,7 +28,7 @@ pub enum Rule {
     R10,
     /// Every member applies up to the highest cut reported.
     R11,
-    /// A restarted or dropped node is a new, empty member.
+    /// A restarted or dropped node is a new member, with no shard.
     R12,
     /// A rebuilding replica gets the image of every record that a cut changes.
     R13,

@@ -14,7 +14,7 @@ use farline_protocol::{layout, slot};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-/// A table's region on one node. It is kept after the node has died, or has been dropped and emptied.
+/// A table's region on one node. It is kept after the node has died, or has been dropped and let it go.
 #[derive(Debug)]
 pub struct Store {
     node: ProcessId,

@@ -1,0 +1,51 @@
+//! A client finds the cluster, and gives it orders.
+
+use super::*;
+
+#[test]
+fn a_client_that_connects_lists_tables_and_joins_is_sent_each_description_once() {
+    let mut client = Client::connect(map(1, &[1, 2, 3], 3));
+    assert_eq!([client.count_tables(), client.count_tables()], [1, 1]);
+    client.update(1);
+    client.run(50);
+    assert_eq!((client.session.counters().forwarded, client.descriptions_sent), (1, 1));
+
+    client.dropped = true;
+    assert_eq!([client.count_tables(), client.count_tables()], [0, 0]);
+    assert_eq!(client.descriptions_sent, 2);
+}
+
+#[test]
+fn a_client_that_connects_to_slow_nodes_asks_eight_at_most_and_each_once_until_their_links_break() {
+    for (nodes, calls) in [(3, 3), (100, 8)] {
+        let (mut session, mut outbox) = (Session::new(0), Outbox::default());
+        session.introduce((1..=nodes).map(|number| member(number).address).collect());
+        session.ask(TOKEN, Time::MAX, None, &Question::Order(Order::Describe));
+        for start in [0, 3000] {
+            for milliseconds in start..start + 3000 {
+                session.drive(Time::from_millis(milliseconds), &mut outbox);
+            }
+            assert_eq!(outbox.frames().count(), calls, "of {nodes} nodes");
+            for (header, _) in outbox.frames() {
+                session.answer(Tag(header.tag), Err(Fault::Broken("silent".into())));
+            }
+            outbox.clear();
+        }
+    }
+}
+
+#[test]
+fn an_order_on_its_way_is_not_called_off_because_a_stranger_has_a_members_address() {
+    let mut client = Client::connect(map(1, &[1, 2, 3], 3));
+    let deadline = Time::from_secs(2);
+    client.session.ask(TOKEN, deadline, None, &Question::Order(Order::Drop(SHAPE.table)));
+    client.session.drive(client.now, &mut client.outbox);
+    client.outbox.clear();
+
+    // The sequencer is slow, so the client asks around for a newer map.
+    client.session.drive(Time::from_secs(1), &mut client.outbox);
+    let (header, _) = client.outbox.frames().next().expect("it asks");
+    client.session.answer(Tag(header.tag), Err(Fault::Denied("the secret is wrong".into())));
+    client.session.drive(deadline, &mut client.outbox);
+    assert!(matches!(client.session.next_done(), Some(Done::Asked(_, Err(Failure::Unknown(_))))));
+}

@@ -1,0 +1,198 @@
+//! A client, with the test in the place of the nodes.
+
+mod calls;
+mod reads;
+mod updates;
+
+use crate::{CLUSTER, SHAPE, map, member, table};
+use farline_fabric::verbs::{self, Action, Header, Verb};
+use farline_fabric::{Fault, Outbox, Peer, Tag};
+use farline_protocol::Time;
+use farline_protocol::client::{CommitStep, Done, Failure, Session, Snapshot, Token};
+use farline_protocol::ids::{CutNumber, Epoch, Incarnation, Seat};
+use farline_protocol::layout::{BOARD, FORWARDED_MAX, FORWARDED_STEPS_MAX, HISTORY, board};
+use farline_protocol::map::Map;
+use farline_protocol::message::{self, Answer, Description, Order, Question};
+use farline_protocol::slot::{self, Lock, Ring};
+use farline_protocol::table::Shape;
+use farline_protocol::update::{self, Change, Comparison, Outcome, Span, Step};
+use std::sync::Arc;
+
+pub const TOKEN: Token = Token { serial: 1, tag: 0 };
+pub const SEAT: Seat = Seat(1);
+/// The first writer of the epoch, which is not the client.
+pub const FIRST_OF_EPOCH: Incarnation = Incarnation(4);
+
+pub struct Client {
+    pub session: Session,
+    outbox: Outbox,
+    pub now: Time,
+    /// What has been sent to members that have not run since.
+    unserved: Vec<(Header, Vec<u64>)>,
+    /// What the nodes say when they are asked for the map.
+    map: Arc<Map>,
+    /// The node that each request has gone to.
+    requested: Vec<u16>,
+    /// Whether the table has been dropped.
+    dropped: bool,
+    /// How many answers have carried a description.
+    descriptions_sent: usize,
+}
+
+impl Client {
+    pub fn connect(map: Arc<Map>) -> Client {
+        Client::connect_with(Session::new(0), map)
+    }
+
+    fn connect_with(session: Session, map: Arc<Map>) -> Client {
+        let outbox = Outbox::default();
+        let mut client = Client {
+            session,
+            outbox,
+            now: Time::ZERO,
+            unserved: Vec::new(),
+            map,
+            requested: Vec::new(),
+            dropped: false,
+            descriptions_sent: 0,
+        };
+        client.session.introduce(vec![member(1).address]);
+        client.session.ask(TOKEN, Time::MAX, None, &Question::Order(Order::Describe));
+        client.run(10);
+        assert!(matches!(client.session.next_done(), Some(Done::Asked(_, Ok(_)))));
+        client
+    }
+
+    /// Every request succeeds. The combiner has every lock, and a writer's first batch closes.
+    fn run(&mut self, milliseconds: u32) {
+        self.run_with(milliseconds, answer_verb);
+    }
+
+    /// `agent` gives the words that answer each verb.
+    pub fn run_with(&mut self, milliseconds: u32, mut agent: impl FnMut(Verb) -> Vec<u64>) {
+        (0..milliseconds).for_each(|_| self.step(|_| true, |_, verb| agent(verb)));
+    }
+
+    /// One millisecond, in which only some members run.
+    pub fn step(&mut self, is_running: impl Fn(u16) -> bool, mut agent: impl FnMut(u16, Verb) -> Vec<u64>) {
+        self.now += Time::from_millis(1);
+        self.session.drive(self.now, &mut self.outbox);
+        self.unserved.extend(self.outbox.frames().map(|(header, body)| (header, body.to_vec())));
+        self.outbox.clear();
+        for (header, body) in std::mem::take(&mut self.unserved) {
+            let member = self.outbox.address(Peer(header.peer)).port();
+            let answer = if !is_running(member) {
+                self.unserved.push((header, body));
+                continue;
+            } else if header.kind == Header::CALL {
+                let answer = self.answer_call(message::decode(&body).expect("it is a question"));
+                self.descriptions_sent +=
+                    usize::from(matches!(answer, Answer::Described(_) | Answer::Joined { .. }));
+                message::encode(&answer)
+            } else {
+                self.requested.push(member);
+                verbs::parse(&body).flatten().flat_map(|verb| agent(member, verb)).collect()
+            };
+            self.session.answer(Tag(header.tag), Ok(&answer));
+        }
+    }
+
+    /// Nothing is answered for so long, and then the links break.
+    pub fn lose_links_after(&mut self, silence: Time) {
+        self.fail_after(silence, &Fault::Broken("silent".into()));
+    }
+
+    fn fail_after(&mut self, silence: Time, fault: &Fault) {
+        self.session.drive(self.now, &mut self.outbox);
+        self.now += silence;
+        for (header, _) in self.outbox.frames() {
+            self.session.answer(Tag(header.tag), Err(fault.clone()));
+        }
+        self.outbox.clear();
+    }
+
+    /// Every request fails at once, while calls are answered. Gives how long each failure was followed by no request.
+    fn pauses_between_failures_ms(&mut self, milliseconds: u32) -> Vec<u32> {
+        let (mut failed_ms, mut pauses_ms) = (None, Vec::new());
+        for now_ms in 0..milliseconds {
+            self.now += Time::from_millis(1);
+            self.session.drive(self.now, &mut self.outbox);
+            for (header, body) in self.outbox.frames() {
+                if header.kind == Header::CALL {
+                    let answer = self.answer_call(message::decode(body).expect("it is a question"));
+                    self.session.answer(Tag(header.tag), Ok(&message::encode(&answer)));
+                } else {
+                    self.session.answer(Tag(header.tag), Err(Fault::Broken("reset".into())));
+                    // The session learns of a failure when it is next driven.
+                    pauses_ms.extend(failed_ms.replace(now_ms + 1).map(|failed_ms| now_ms - failed_ms));
+                }
+            }
+            self.outbox.clear();
+        }
+        pauses_ms
+    }
+
+    fn answer_call(&self, question: Question) -> Answer {
+        let mut table = table();
+        Arc::make_mut(&mut table).shape.shard_bits = self.map.shard_bits();
+        let (changes, tables) = if self.dropped { (2, Vec::new()) } else { (1, vec![table]) };
+        let description =
+            Description { version: (self.map.epoch, changes), map: Arc::clone(&self.map), tables };
+        match question {
+            Question::OrderHolding(order, held) => {
+                let answer = self.answer_call(Question::Order(order));
+                answer.abridged(held).unwrap_or(answer)
+            }
+            Question::Order(Order::Join { .. }) => Answer::Joined {
+                description,
+                seat: SEAT,
+                incarnation: Incarnation(5),
+                first_of_epoch: FIRST_OF_EPOCH,
+                account: None,
+            },
+            _ => Answer::Described(description),
+        }
+    }
+
+    fn count_tables(&mut self) -> usize {
+        self.session.ask(TOKEN, Time::MAX, None, &Question::Order(Order::Describe));
+        self.run(10);
+        let Some(Done::Asked(_, Ok(answer))) = self.session.next_done() else { panic!("it is answered") };
+        let Answer::Described(description) = *answer else { panic!("it is answered with {answer:?}") };
+        description.tables.len()
+    }
+
+    /// Submits an update that needs the record's lock.
+    fn update(&mut self, steps: usize) {
+        let action = update::Action::Plain(Change::Set);
+        let step = Step { place: SHAPE.place(0), operand: 1, span: Span::new(0, 8), action };
+        self.session.update(TOKEN, Time::MAX, &vec![step; steps]);
+    }
+
+    fn read_at(&mut self, cluster: u64, epoch: u32) -> Option<Done> {
+        self.begin_read_at(cluster, epoch);
+        self.run(100);
+        self.session.next_done()
+    }
+
+    /// Submits a read of the state of cut 100.
+    fn begin_read_at(&mut self, cluster: u64, epoch: u32) {
+        let snapshot = Snapshot { cluster, epoch: Epoch(epoch), cut: CutNumber(100), kept: None };
+        self.session.read(TOKEN, Time::MAX, &[SHAPE.place(0)], Some(snapshot));
+    }
+}
+
+/// A line of zeros with a stamp.
+fn stamped(stamp: u64) -> Vec<u64> {
+    vec![stamp, 0, 0, 0, 0, 0, 0, 0]
+}
+
+fn answer_verb(Verb { action, .. }: Verb) -> Vec<u64> {
+    match action {
+        Action::CompareAndSwap { offsets, .. } => {
+            vec![Lock::combiner(Incarnation::combiner(Epoch(1))).0; offsets.len()]
+        }
+        Action::Read { offsets, .. } if offsets == [board::receipt(SEAT)] => vec![1, 0],
+        _ => vec![0; action.answer_words()],
+    }
+}
