@@ -139,6 +139,7 @@ Stalls over 5 s:
 | 2000004547 | Two machines waited 500 ms for each of two newcomers that could not be called. | 100 ms, once enough have answered. |
 | 2000002905, 2000010573 | Beside a slow member, links flapped, and every reset made a waiting writer join again. | It repeats the request to the sequencer. |
 | none kept | A read waited 3 s behind a stalled link, and then began its 2.5 s on the way back to a snapshot. | It gives up after 3.8 s in all. It has a story. |
+| 29042737 | With no fault in force, a way back took 2.1 s, where 2 s are allowed. The 2.5 s had always permitted that. | It is too old after 1.25 s. In 3,000 seeds, 77,379 reads then were, against 77,344. |
 
 Design B without node faults passed its first 30,000 seeds.
 

@@ -26,8 +26,8 @@ use std::time::Duration;
 /// Keeps a long read from filling the agents' queues ahead of everybody else.
 const UNANSWERED_WORDS_MAX: usize = 1 << 19;
 /// Every version on the way back costs a trip. After the first few, which may be large, a state that
-/// takes this much longer to reach counts as too old, so that no read is held up for long.
-const WAY_BACK_MAX: Duration = Duration::from_millis(2500);
+/// takes this much longer to reach counts as too old, so that in a calm cluster no read takes 2 s.
+const WAY_BACK_MAX: Duration = Duration::from_millis(1250);
 /// Or sooner, if a read has waited this long in all, as it may have behind a stalled link.
 const WAIT_MAX: Duration = Duration::from_millis(3800);
 const UNTIMED_TRIPS: u32 = 6;
