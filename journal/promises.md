@@ -120,9 +120,9 @@ Commit 067cd9c. On one machine all was as before: 7.3 million updates in four ru
 
 The checker judged promises 2 and 5 broken, as the brief words them. [overwork.md](overwork.md) has the cause that we found, and the remedy.
 
-## The latest check
+## After the remedy
 
-Commit 68b3da7, the last change to the system, checked by someone who had not read its code. **All of it ran on one machine.** No answer was wrong, and no update lost.
+Commit 68b3da7, checked by someone who had not read its code. **All of it ran on one machine.** No answer was wrong, and no update lost.
 
 | run | updates committed | reads | faults of the cluster, of workers | longest wait | violations | planted faults caught |
 | --- | --: | --: | --- | --: | --- | --- |
@@ -140,6 +140,31 @@ The other rows leave out the time for which a worker was paused or cut off, etcd
 The scan read **20,002,656,256** records at `harsh`: **52,500,815 tears were caught, and none let through**.
 
 One fix earlier (b497d50), another outsider had much the same results, but saw [four healthy nodes dropped](overwork.md#the-accuser-may-be-the-busy-one), and waits of up to 7 s with the default timeout.
+
+## The latest check
+
+An outsider added scenes that drop live nodes and then kill two others, against the first form of [inheriting](inheritance.md) (4b78d8b). No answer was wrong, but they found three faults:
+relics given up for lack of memory, a rescue that was refused, and [waits of 8.8 s while a large table was created](failover.md#images-wait-for-their-memory). Those were fixed, and another outsider
+repeated the failed runs unchanged, with new ones (6e0ebfc). **All of it ran on one machine.** No answer was wrong, and no update lost.
+
+| runs | updates committed | longest wait | violations |
+| --- | --: | --: | --- |
+| the four that had failed | 1,905,000 | 2.7 s | none |
+| eight machines: the usual faults, drops before kills, and both | 2,943,000 | 2.9 s | none |
+| two more with drops before kills | 382,000 | 2.5 s | none |
+| six rescues | 248,000 | 1.8 s | none |
+| slow nodes and stalled links, the aimed scenes, and a salvage | 1,413,000 | 2.3 s | none |
+| three with drops before kills, and etcd without `--pre-vote` | 1,125,000 | **5.24 s** | **218 `stalled`**, in one. Another never reached its case. |
+| most nodes slow, seed 770105 | 77,000 | **9.1 s** | **20 `stalled`** |
+| ten overloaded machines, imitated, seed 32539 | 111,000 | **23.6 s** | **48 `stalled`, 2,077 `held_up`** |
+
+The longest waits of the last two rows are of workers that give up after 0.7 s. With the default timeout they were 2.8 s for reads, and 5.2 s for updates.
+All planted faults were caught, in four recordings. The scan read **20,000,305,152** records: **98,555,475 tears were caught, and none let through**.
+
+**One test was changed after it failed.** The witness had always run etcd without `--pre-vote`, against our own instructions, and two runs of the new scenes waited 5.8 and 6.9 s while etcd had no leader.
+Its author added the flag for those scenes, and changed no limit. The second outsider accepted that, but noted that the flag is thereby a condition of promise 5. The README now says so.
+
+LAST
 
 ## What it does not show
 
