@@ -80,6 +80,9 @@ Each of twelve steps was taken out in turn.
 The new seeds also found two stalls of over 5 s. An heir fetched 128 shards one round trip at a time, and now fetches 16 side by side (5000001850). And a slow node was taken as the third machine, ahead of two prompt ones,
 on an application that was two maps old (5000011302). Our first cure ignored such applications, which shut out for good a node that cannot reach etcd. It is now sent the map.
 
+A third seed (5003010776) took over 20 s to take its nodes back. Each had been dropped so often that it had to answer well for 4.8 s first, and every node that joined started that again for the rest.
+The time now carries over a change of map.
+
 ## What it costs
 
 `farline bench moves` on an idle machine, timed alternately against the commit before (b1729cc):

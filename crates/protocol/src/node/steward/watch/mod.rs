@@ -8,7 +8,7 @@ mod overwork;
 mod survivors;
 mod suspicion;
 
-use super::{announce, machines};
+use super::{PROBATION, announce, machines};
 use crate::Time;
 use crate::ids::{NodeId, ShardId};
 use crate::map::{COPIES, Map, Member};
@@ -124,6 +124,9 @@ pub struct Watch {
     last_look: Time,
     /// Since when every member has been answering promptly.
     all_well_since: Option<Time>,
+    /// For how long they had been, up to this map. Otherwise each node that joins would start the long probations
+    /// of all the others again.
+    well_before: Duration,
 }
 
 impl Watch {
@@ -149,6 +152,9 @@ impl Watch {
                 ..Watched::default()
             })
         };
+        let well_before = old.filter(|old| !includes_me(&old.map)).map_or(Duration::ZERO, |old| {
+            old.well_before + old.all_well_since.map_or(Duration::ZERO, |since| old.last_look - since)
+        });
         let has_many_machines = machines(&map.members) > COPIES;
         let watched = |member: &Member| {
             let others = map.members.iter().filter(|other| other.id != member.id);
@@ -165,6 +171,7 @@ impl Watch {
             slow_until,
             last_look: shared.now,
             all_well_since: None,
+            well_before,
         }
     }
 
@@ -200,6 +207,10 @@ impl Watch {
         let was_away = is_choosy && shared.now > self.last_look + APPLICANT_GAP_MAX;
         self.last_look = shared.now;
         let all_are_well = !was_away && self.members.iter().all(|watched| watched.is_well(is_choosy));
+        if !all_are_well && (self.all_well_since.is_some() || shared.now > self.began + PROBATION) {
+            self.well_before = Duration::ZERO;
+        }
+        let probation = probation.map(|whole| whole.saturating_sub(self.well_before).max(PROBATION));
         self.all_well_since = all_are_well.then(|| self.all_well_since.unwrap_or(shared.now));
         let standing = if is_member { None } else { self.standing(shared.now, is_choosy, probation) };
         for index in 0..self.members.len() {
