@@ -123,3 +123,32 @@ fn a_node_that_keeps_missing_the_register_joins_in_the_end() {
         [out_of_reach, now_and_then].iter().flatten().filter(|at_ms| **at_ms < 10_500).count() == 2;
     assert!(are_in_time, "{out_of_reach:?} {now_and_then:?}");
 }
+
+/// When a node that has been dropped five times is next ready to join, if others join every `change_ms`.
+fn ready_after_five_drops_at_ms(change_ms: u64) -> Option<u64> {
+    let (mut node, mut outbox) =
+        (Node::new(member(ME), Settings::default(), Memory::default()), Outbox::default());
+    (0..20_000).find(|&now_ms| {
+        let epoch = if now_ms < 10 { 1 + now_ms } else { 10 + now_ms / change_ms } as u32;
+        let members: &[u16] = if epoch < 10 && epoch % 2 == 1 { &[1, 2, 3, ME] } else { &[1, 2, 3] };
+        node.call(CallId(0), &message::encode(&Question::Open(map(epoch, members, 3))));
+        node.drive(Time::from_millis(now_ms), &mut outbox).expect("the node goes on");
+        let mut is_ready = false;
+        for (header, body) in outbox.frames() {
+            let Ok(Question::Probe { applicant }) = message::decode(body) else { continue };
+            is_ready |= applicant.is_some_and(|applicant| applicant.standing == Standing::ReachesAll);
+            let condition = well(outbox.address(Peer(header.peer)).port(), Epoch(epoch));
+            node.answer(Tag(header.tag), Ok(&message::encode(&Answer::Alive(condition))));
+        }
+        outbox.clear();
+        is_ready
+    })
+}
+
+#[test]
+fn a_long_probation_does_not_start_again_whenever_another_node_joins() {
+    for change_ms in [u64::MAX, 1000] {
+        let ready_at_ms = ready_after_five_drops_at_ms(change_ms);
+        assert!(ready_at_ms.is_some_and(|at_ms| (4800..5600).contains(&at_ms)), "{ready_at_ms:?}");
+    }
+}
