@@ -164,7 +164,12 @@ All planted faults were caught, in four recordings. The scan read **20,000,305,1
 **One test was changed after it failed.** The witness had always run etcd without `--pre-vote`, against our own instructions, and two runs of the new scenes waited 5.8 and 6.9 s while etcd had no leader.
 Its author added the flag for those scenes, and changed no limit. The second outsider accepted that, but noted that the flag is thereby a condition of promise 5. The README now says so.
 
-LAST
+Two small fixes followed, both for simulator seeds, and the check was repeated in short after each. Neither repeat included the runs that fail on time.
+
+| commit | runs | updates committed | longest wait | violations | records scanned, tears caught, let through |
+| --- | --: | --: | --: | --- | --- |
+| a1235c8 | 5 | 2,894,212 | 2.5 s | none | 15.8 billion, 57 million, none |
+| 447d928, the last change to the system | 5 | 1,642,817 | 3.3 s | none | 5.3 billion, 19 million, none |
 
 ## What it does not show
 
