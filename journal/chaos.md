@@ -161,6 +161,12 @@ worker killed 99, worker paused 112. Two runs of earlier commits were ended afte
 The faults of the last two: add 44, cut 67, drain 44, kill 120, link resets 44, link stalls 44, one-way cut 74, partial cut 43, pause 65, power off 58, restart at a new address 131, restart at once 44, restart at the same address 135, slow node 63, two cut off together 44, two kills at once 44, worker killed 109, worker paused 127.
 Three runs of earlier commits were ended after 17, 12 and 10 minutes, with no verdict.
 
+## With inheriting
+
+An hour at 6e0ebfc, two small fixes before the last, with seed 10501: 28,568,853 operations, 1,289 faults, a longest stall of 3.70 s, and **no violation**.
+The faults: add 42, cut 62, drain 42, kill 137, link resets 42, link stalls 42, one-way cut 55, partial cut 43, pause 62, power off 61, restart at a new address 141, restart at once 42,
+restart at the same address 143, slow node 65, two cut off together 43, two kills at once 43, worker killed 114, worker paused 110.
+
 ## Bugs found
 
 1. **No new client could connect while etcd was down**, though the nodes were serving. Clients now keep the

@@ -339,6 +339,22 @@ At 68b3da7, 100,000 ordinary seeds from 28,000,000 had no violation, and a longe
 | node added | 16,620 | worker killed | 20,175 |
 | node asked to drain | 11,738 | worker paused | 40,294 |
 
+With [inheriting](inheritance.md), at 447d928, 100,300 seeds had no violation, and a longest stall of 4.10 s. 77,000 were ordinary, from 30,000,000, and 12,000 had crashes follow drops.
+The two sweeps before it each found one seed, 29042737 and 5003010776, and both are cured. 5003013894 still stalls for 4.90 s: the only whole replica falls silent, and the one member that is left first gives a larger side its turn.
+The 100,300 committed 37.7 M updates and undid 26,510 cuts. 3,703 ended in need of a rescue, and 1,489 lost a shard to three or more crashes. Their faults:
+
+| fault | times | fault | times |
+| --- | --- | --- | --- |
+| link lags | 26,652 | node crashed | 41,003 |
+| link reset | 20,475 | node paused | 27,433 |
+| links flap | 41,440 | node restarted | 86,362 |
+| machine crashed | 40,281 | node slow | 44,396 |
+| machine cut off | 65,691 | node's thread stuck | 13,737 |
+| machine cut off from some | 14,109 | register down | 13,325 |
+| machine cut off one way | 14,117 | register loses answers | 13,566 |
+| node added | 14,121 | worker killed | 17,947 |
+| node asked to drain | 10,004 | worker paused | 34,606 |
+
 ## What it does not see
 
 A node's turn is atomic, so the order of the applier's own writes is not tested, nor are the real agent, relay and
