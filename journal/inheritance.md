@@ -8,7 +8,7 @@ To see it at will, the simulator got seeds (from 5000000000) that have one to th
 **Of the first 2,000, 1,319 lost a shard** after only two crashes.
 
 **What was chosen.** The dropped node keeps its tables, as a *relic*. Its replacement, the *heir*, has every change since. If the whole replicas go, the heir merges the two by stamp.
-[The design](../docs/design.md#inheriting) has the steps. None of those seeds now loses an update, but three in ten need an operator's [rescue](#when-there-is-no-heir).
+[The design](../docs/design.md#inheriting) has the steps. Of 12,000 such seeds, none now loses a shard to two crashes, but three in ten need an operator's [rescue](#when-there-is-no-heir).
 
 ## Designs that we weighed
 
@@ -81,7 +81,7 @@ The new seeds also found two stalls of over 5 s. An heir fetched 128 shards one 
 on an application that was two maps old (5000011302). Our first cure ignored such applications, which shut out for good a node that cannot reach etcd. It is now sent the map.
 
 A third seed (5003010776) took over 20 s to take its nodes back. Each had been dropped so often that it had to answer well for 4.8 s first, and every node that joined started that again for the rest.
-The time now carries over a change of map.
+The time now carries over a change of map. That deals the seed other faults, so its passing shows little; a story fails without the cure.
 
 ## What it costs
 

@@ -145,7 +145,7 @@ One fix earlier (b497d50), another outsider had much the same results, but saw [
 
 An outsider added scenes that drop live nodes and then kill two others, against the first form of [inheriting](inheritance.md) (4b78d8b). No answer was wrong, but they found three faults:
 relics given up for lack of memory, a rescue that was refused, and [waits of 8.8 s while a large table was created](failover.md#images-wait-for-their-memory). Those were fixed, and another outsider
-repeated the failed runs unchanged, with new ones (6e0ebfc). **All of it ran on one machine.** No answer was wrong, and no update lost.
+repeated the failed runs with the same command lines, and added new ones (6e0ebfc). One of them thereby got `--pre-vote`, which it had lacked; without that, it never reached its case. **All of it ran on one machine.** No answer was wrong, and no update lost.
 
 | runs | updates committed | longest wait | violations |
 | --- | --: | --: | --- |
