@@ -155,7 +155,7 @@ impl Machines {
     /// The map that was last opened.
     pub fn map(&mut self) -> Result<Map> {
         let (_, bytes) = self.register.read()?.context("the register is empty")?;
-        let map = serde_json::from_slice::<Registered>(&bytes)?.opened.context("no map has opened")?;
+        let map = Registered::from_stored(&bytes)?.opened.context("no map has opened")?;
         for member in &map.members {
             let machine = self.machines.iter_mut().find(|machine| machine.pid == Some(member.pid));
             machine.into_iter().for_each(|machine| machine.address = Some(member.address));

@@ -1,7 +1,7 @@
 //! How the two ends of a link prove to each other that they know the cluster's secret.
 //!
 //! ```text
-//! endpoint   magic, version, purpose, nonce
+//! endpoint   magic, version, purpose and protocol, nonce
 //! agent      a CHALLENGE frame: nonce, proof       or a CLOSING frame that says what is wrong
 //! endpoint   proof, and its first frames right behind it
 //! ```
@@ -9,6 +9,9 @@
 //! A proof is a keyed hash of who gives it and all that went before. The secret never travels, but
 //! what follows the handshake is neither encrypted nor signed, unless both ends use TLS. That starts
 //! behind the endpoint's proof, so a stranger never costs an agent a signature.
+//!
+//! The first two words, and the CLOSING frame that answers them, must stay as they are in every version. They
+//! are how any two builds learn that they differ.
 
 use crate::Fault;
 use std::fmt;
@@ -16,9 +19,12 @@ use std::time::Duration;
 use zerocopy::IntoBytes;
 
 const MAGIC: u64 = u64::from_le_bytes(*b"farline\n");
-const VERSION: u64 = 4;
+/// The version of the handshake, the frames and the verbs.
+pub const VERSION: u64 = 5;
 /// Set beside the purpose by an endpoint that uses TLS.
 const TLS_FLAG: u64 = 1 << 8;
+/// The upper half of the purpose's word is the version of the protocol.
+const PROTOCOL_SHIFT: u32 = 32;
 
 pub const HELLO_WORDS: usize = 7;
 pub const PROOF_WORDS: usize = 4;
@@ -33,6 +39,7 @@ type Nonce = [u64; 4];
 pub struct Secret {
     bytes: [u8; 32],
     pub(crate) uses_tls: bool,
+    protocol: u32,
 }
 
 impl Secret {
@@ -43,13 +50,20 @@ impl Secret {
 
     /// The secret that [`to_bytes`](Self::to_bytes) gave.
     pub fn from_bytes(bytes: [u8; 32]) -> Secret {
-        Secret { bytes, uses_tls: false }
+        Secret { bytes, uses_tls: false, protocol: 0 }
     }
 
     /// Says whether the links made with this secret use TLS. Both ends of a link must agree.
     #[must_use]
     pub fn with_tls(self, uses_tls: bool) -> Secret {
         Secret { uses_tls, ..self }
+    }
+
+    /// Gives the version of the protocol that is spoken over the links made with this secret. The fabric only
+    /// sees to it that both ends agree.
+    #[must_use]
+    pub fn with_protocol(self, protocol: u32) -> Secret {
+        Secret { protocol, ..self }
     }
 
     /// The secret, for storing where only its owner can read it.
@@ -93,12 +107,13 @@ impl Hello {
     pub fn new(purpose: Purpose, secret: &Secret) -> Hello {
         let mut words = random_words();
         let flags = if secret.uses_tls { TLS_FLAG } else { 0 };
-        words[..3].copy_from_slice(&[MAGIC, VERSION, purpose as u64 | flags]);
+        let protocol = u64::from(secret.protocol) << PROTOCOL_SHIFT;
+        words[..3].copy_from_slice(&[MAGIC, VERSION, purpose as u64 | flags | protocol]);
         Hello(words)
     }
 
     /// Refuses a stranger as early as can be, since it may never send a whole hello.
-    pub fn check_start(&self, arrived_bytes: usize) -> Result<(), Fault> {
+    pub fn check_start(&self, arrived_bytes: usize, secret: &Secret) -> Result<(), Fault> {
         match self.0[..arrived_bytes / 8] {
             [magic, ..] if magic != MAGIC => {
                 Err(Fault::Denied("the first 8 bytes are not those of farline's handshake".into()))
@@ -106,6 +121,13 @@ impl Hello {
             [_, version, ..] if version != VERSION => Err(Fault::Denied(format!(
                 "wrong version: the endpoint speaks {version}, and the agent {VERSION}"
             ))),
+            [_, _, third, ..] if third >> PROTOCOL_SHIFT != secret.protocol.into() => {
+                Err(Fault::Denied(format!(
+                    "wrong version: the endpoint speaks protocol {}, and the agent protocol {}",
+                    third >> PROTOCOL_SHIFT,
+                    secret.protocol
+                )))
+            }
             _ => Ok(()),
         }
     }
@@ -123,7 +145,7 @@ impl Hello {
     }
 
     pub fn purpose(&self) -> Purpose {
-        if self.0[2] & !TLS_FLAG == Purpose::Relay as u64 { Purpose::Relay } else { Purpose::Serve }
+        if self.0[2] as u8 == Purpose::Relay as u8 { Purpose::Relay } else { Purpose::Serve }
     }
 
     /// The agent's challenge, and the proof that it must get back.

@@ -18,6 +18,7 @@
 
 mod agent;
 mod connection;
+mod denials;
 mod disorder;
 mod endpoint;
 mod frame;
@@ -34,9 +35,10 @@ pub mod vigil;
 mod waker;
 
 pub use agent::{Agent, AgentCounters, AgentOptions, Call};
+pub use denials::Denials;
 pub use disorder::Disorder;
 pub use endpoint::Endpoint;
-pub use handshake::Secret;
+pub use handshake::{Secret, VERSION};
 pub use link::{SILENCE_LIMIT, WATCH_INTERVAL, set_source_address};
 pub use memory::{Key, Memory, RegionId, Registry};
 pub use region::{LINE_BYTES, LINE_WORDS, Line, Region, prefetch_all};

@@ -9,6 +9,7 @@ use farline_fabric::{Endpoint, Outbox, Secret};
 use farline_protocol::Time;
 use farline_protocol::client::Session;
 use farline_protocol::ids::Epoch;
+use farline_protocol::version::PROTOCOL;
 use farline_register::{ClusterName, host_name};
 use std::time::Duration;
 
@@ -72,6 +73,7 @@ impl Connection {
         };
         let name: ClusterName = cluster.parse().map_err(|error| fail(&error))?;
         let secret = Secret::from_bytes(name.secret().map_err(|error| fail(&error))?)
+            .with_protocol(PROTOCOL)
             .with_tls(name.uses_tls().map_err(|error| fail(&error))?);
         let (clock, lookup) = (Clock::start(), Lookup::start(&name).map_err(|error| fail(&error))?);
         let (remembered, mut interrupt) =

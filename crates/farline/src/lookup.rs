@@ -12,7 +12,7 @@ pub(crate) enum Found {
     Members(Vec<SocketAddr>),
     /// None has, and so many nodes wait for the first.
     Founders(usize),
-    /// It holds something else than a map, as this explains.
+    /// It holds something else than a map of this version, as this explains.
     Garbage(String),
     /// It could not be read, for this reason.
     Unreadable(String),
@@ -47,7 +47,7 @@ impl Lookup {
 }
 
 fn find(name: &ClusterName, register: &mut Register) -> Found {
-    match register.read().map(|held| held.map(|(_, bytes)| serde_json::from_slice::<Registered>(&bytes))) {
+    match register.read().map(|held| held.map(|(_, bytes)| Registered::from_stored(&bytes))) {
         Ok(Some(Ok(registered))) if registered.opened.is_some() => {
             name.remember_addresses(&registered.addresses());
             Found::Members(registered.addresses())

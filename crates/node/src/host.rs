@@ -9,12 +9,13 @@ use crate::predecessor;
 use crate::registrar::Registrar;
 use crate::toucher::Toucher;
 use anyhow::{Context, ensure};
-use farline_fabric::{Agent, AgentOptions, Call, Disorder, Endpoint, Memory, Outbox, Secret, Waker};
+use farline_fabric::{Agent, AgentOptions, Call, Denials, Disorder, Endpoint, Memory, Outbox, Secret, Waker};
 use farline_protocol::ids::NodeId;
 use farline_protocol::layout::MEMBERS_MAX;
 use farline_protocol::map::Member;
 use farline_protocol::message::{self, Answer, Report};
 use farline_protocol::node::{CallId, Effect, Node, Settings};
+use farline_protocol::version::PROTOCOL;
 use farline_register::{ClusterName, host_name};
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -70,7 +71,9 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         );
         settings = settings.with_history(bytes);
     }
-    let secret = Secret::from_bytes(options.cluster.secret()?).with_tls(options.cluster.uses_tls()?);
+    let secret = Secret::from_bytes(options.cluster.secret()?)
+        .with_protocol(PROTOCOL)
+        .with_tls(options.cluster.uses_tls()?);
     let keeper = Keeper::new(options.cluster.clone(), options.data.as_deref())?;
     let listener = predecessor::listen(options.listen)
         .with_context(|| format!("cannot listen on {}", options.listen))?;
@@ -134,13 +137,13 @@ struct Host {
 impl Host {
     fn serve(mut self) -> anyhow::Result<()> {
         let (origin, mut outbox) = (Instant::now(), Outbox::default());
-        let mut gauge = Gauge::new();
+        let (mut gauge, mut denials) = (Gauge::new(), Denials::default());
         loop {
             if let Some(effort) = gauge.next_effort() {
                 self.node.set_effort(effort);
             }
             self.take_calls();
-            while let Some(registered) = self.registrar.next_answer() {
+            while let Some(registered) = self.registrar.next_answer()? {
                 self.node.register_holds(registered);
             }
             self.node.set_touching(self.toucher.untouched_bytes() > 0);
@@ -156,7 +159,12 @@ impl Host {
                 self.metrics.as_mut().expect("it is due").publish(now, report);
             }
             let wait = wake.saturating_sub(now).min(Duration::from_secs(1));
-            self.endpoint.poll(&mut outbox, wait, |tag, result| self.node.answer(tag, result));
+            self.endpoint.poll(&mut outbox, wait, |tag, result| {
+                if let Err(fault) = &result {
+                    denials.log("a link to another node", fault);
+                }
+                self.node.answer(tag, result);
+            });
         }
     }
 

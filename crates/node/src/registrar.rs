@@ -2,6 +2,7 @@
 
 use farline_fabric::Waker;
 use farline_protocol::map::Registered;
+use farline_protocol::version::Unusable;
 use farline_register::{Register, Version};
 use std::sync::mpsc::{Receiver, Sender, channel};
 
@@ -9,21 +10,32 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 pub struct Registrar {
     /// A value to swap in, if any, before reading.
     requests: Sender<Option<Box<Registered>>>,
-    answers: Receiver<Option<Registered>>,
+    answers: Receiver<anyhow::Result<Option<Registered>>>,
 }
 
 impl Registrar {
     pub fn start(mut register: Register, waker: Waker) -> std::io::Result<Registrar> {
         let ((requests, asked), (answer, answers)) = (channel::<Option<Box<Registered>>>(), channel());
         std::thread::Builder::new().name("registrar".into()).spawn(move || {
-            let (mut version, mut was_reachable) = (None, true);
+            let (mut version, mut has_found_a_value, mut logged) = (None, false, None);
             for value in asked {
                 let result = exchange(&mut register, &mut version, value.as_deref());
-                if let (Err(error), true) = (&result, was_reachable) {
-                    tracing::warn!("cannot use the register: {error:#}");
-                }
-                was_reachable = result.is_ok();
-                let _node_may_be_gone = answer.send(result.ok());
+                has_found_a_value |= version.is_some();
+                let _node_may_be_gone = answer.send(match result {
+                    Ok(registered) => {
+                        logged = None;
+                        Ok(Some(registered))
+                    }
+                    // A node that has been in a cluster may hold records, and stays.
+                    Err(error) if is_of_other_versions(&error) && !has_found_a_value => Err(error),
+                    Err(error) => {
+                        let kind = is_of_other_versions(&error);
+                        if logged.replace(kind) != Some(kind) {
+                            tracing::warn!("cannot use the register: {error:#}");
+                        }
+                        Ok(None)
+                    }
+                });
                 waker.wake();
             }
         })?;
@@ -38,10 +50,15 @@ impl Registrar {
         self.requests.send(Some(value)).expect("the registrar runs as long as the node");
     }
 
-    /// An answer is what the register holds, or `None` if it could not be used.
-    pub fn next_answer(&self) -> Option<Option<Registered>> {
-        self.answers.try_recv().ok()
+    /// An answer is what the register holds, or `None` if it could not be used. An error means that this
+    /// node can never join.
+    pub fn next_answer(&self) -> anyhow::Result<Option<Option<Registered>>> {
+        self.answers.try_recv().ok().transpose()
     }
+}
+
+fn is_of_other_versions(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Unusable::OtherVersions(_)))
 }
 
 /// Returns what the register holds afterwards. `version` is that of the value last returned.
@@ -52,7 +69,7 @@ fn exchange(
 ) -> anyhow::Result<Registered> {
     let mut doubt = None;
     if let Some(value) = value {
-        match register.swap(*version, &serde_json::to_vec(value)?) {
+        match register.swap(*version, &value.to_stored()) {
             Ok(Some(new)) => {
                 *version = Some(new);
                 return Ok(value.clone());
@@ -66,7 +83,7 @@ fn exchange(
     if let Some(error) = doubt.filter(|_| found.as_ref().map(|(version, _)| *version) == *version) {
         return Err(error.into());
     }
-    let registered = found.as_ref().map(|(_, bytes)| serde_json::from_slice(bytes)).transpose()?;
+    let registered = found.as_ref().map(|(_, bytes)| Registered::from_stored(bytes)).transpose()?;
     *version = found.map(|(version, _)| version);
     Ok(registered.unwrap_or_default())
 }

@@ -21,6 +21,11 @@ const COUNT_MAX: u64 = 1 << 62;
 /// A key has 24 bits for it.
 const EPOCH_MAX: Epoch = Epoch((1 << 24) - 1);
 
+#[cfg(test)]
+thread_local! {
+    pub static ARE_SKIPPED: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
+}
+
 /// Each type derives its encoding under `#[serde(remote = "Self")]`, which this wraps.
 macro_rules! checked_when_decoded {
     ($($kind:ident),*) => {$(
@@ -32,6 +37,10 @@ macro_rules! checked_when_decoded {
 
         impl<'de> Deserialize<'de> for $kind {
             fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<$kind, D::Error> {
+                #[cfg(test)]
+                if ARE_SKIPPED.get() {
+                    return $kind::deserialize(deserializer);
+                }
                 let malformed = || de::Error::custom(concat!("the ", stringify!($kind), " contradicts itself"));
                 Some($kind::deserialize(deserializer)?).filter($kind::is_sound).ok_or_else(malformed)
             }
@@ -106,7 +115,7 @@ impl Ledger {
             && !self.next_incarnation.is_combiner()
             && self.tables.iter().all(|(&table, entry)| table == entry.shape.table && table < self.next_table)
             && self.seats.iter().all(|(seat, (writer, _))| seat.index() < SEATS && is_issued(*writer))
-            && self.departed_weight == self.departed.values().map(|account| account.weight()).sum()
+            && self.departed_weight == self.departed.values().map(|account| account.weight()).sum::<usize>()
     }
 
     /// Whether its tables are cut into the shards of `map`.

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::path::PathBuf;
 use std::str::FromStr;
+use twox_hash::XxHash3_64;
+use zerocopy::IntoBytes;
 
 /// Names one committed state, and the checkpoint that holds it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -136,6 +138,14 @@ pub struct Digest {
     pub sum: u64,
 }
 
+impl Digest {
+    /// What one record adds to the sum. `words` are its id, its stamp and the record. Different builds compare
+    /// their sums, so the hash is one with a specified output: XXH3, of 64 bits.
+    pub(crate) fn term(words: &[u64]) -> u64 {
+        XxHash3_64::oneshot(words.as_bytes())
+    }
+}
+
 /// What one node saved of one checkpoint.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Folder {
@@ -146,7 +156,16 @@ pub struct Folder {
     /// Whether it has the mark that every node had synced its folder.
     pub confirmed: bool,
     /// What it holds, or why that is not known.
+    #[serde(with = "ContentsOrReason")]
     pub contents: Result<Contents, String>,
+}
+
+/// Encodes as a `Result` does. The version's fingerprint tells types apart by name, and [`Progress`] has another.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Result<Contents, String>")]
+enum ContentsOrReason {
+    Ok(Contents),
+    Err(String),
 }
 
 /// What a folder holds.
@@ -158,4 +177,22 @@ pub struct Contents {
     pub shard_count: u16,
     /// Those that are here, in rising order.
     pub shards: Vec<ShardId>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The values come from xxHash's own library, in C.
+    #[test]
+    fn a_digest_is_made_of_known_values() {
+        for (words, term) in [
+            (3, 0x7c68b4906e7ea780),
+            (14, 0x2a13ca5c177e04d9),
+            (22, 0x7d27a942d00dce00),
+            (514, 0x401fc4522241a741),
+        ] {
+            assert_eq!(Digest::term(&Vec::from_iter(1..=words)), term, "{words} words");
+        }
+    }
 }

@@ -19,6 +19,7 @@ pub mod schema;
 pub mod slot;
 pub mod table;
 pub mod update;
+pub mod version;
 
 mod checks;
 mod fanout;

@@ -48,7 +48,7 @@ pub fn connect(cluster: &LocalCluster) -> Client {
 /// The map that was last opened, straight from the register.
 pub fn map(cluster: &str) -> Map {
     let (_, bytes) = cluster.parse::<ClusterName>().unwrap().register().read().unwrap().unwrap();
-    serde_json::from_slice::<Registered>(&bytes).unwrap().opened.unwrap()
+    Registered::from_stored(&bytes).unwrap().opened.unwrap()
 }
 
 /// Options for a client that stands still in a commit, with its locks taken. It says so on the receiver,

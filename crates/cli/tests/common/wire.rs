@@ -6,6 +6,7 @@ use std::time::Duration;
 use farline_fabric::{Endpoint, Key, Outbox, Request, Secret, Tag};
 use farline_protocol::message::{self, Answer, Condition, Question};
 use farline_protocol::table::Shape;
+use farline_protocol::version::PROTOCOL;
 use farline_register::ClusterName;
 
 use super::wait_until;
@@ -17,7 +18,7 @@ pub struct Wire {
 
 impl Wire {
     pub fn to(cluster: &ClusterName) -> Wire {
-        let endpoint = Endpoint::new(Secret::from_bytes(cluster.secret().unwrap()));
+        let endpoint = Endpoint::new(Secret::from_bytes(cluster.secret().unwrap()).with_protocol(PROTOCOL));
         Wire { endpoint, outbox: Outbox::default() }
     }
 

@@ -5,13 +5,13 @@ use crate::connection::{Connection, read_some, unless_blocked};
 use crate::handshake::{HANDSHAKE_LIMIT, Hello, Proof, Purpose, check_proof};
 use crate::tls::Tls;
 use crate::waker::{lock, wait_for};
-use crate::{Fault, Secret, frame};
+use crate::{Denials, Fault, Secret, frame};
 use rustix::event::{PollFd, PollFlags};
 use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
 use std::collections::VecDeque;
 use std::io;
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use zerocopy::IntoBytes;
@@ -35,11 +35,13 @@ pub struct Acceptor {
     advertised: SocketAddr,
     strangers: VecDeque<Stranger>,
     strangers_max: usize,
+    denials: Denials,
 }
 
 /// A connection that has proved nothing yet.
 struct Stranger {
     connection: Connection,
+    machine: IpAddr,
     accepted: Instant,
     hello: Hello,
     /// Known once the hello is whole.
@@ -56,7 +58,8 @@ impl Acceptor {
         let advertised = shared.options.advertised.unwrap_or(listener.local_addr()?);
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let strangers_max = STRANGERS_MAX.min(descriptors / DESCRIPTORS_PER_STRANGER) as usize;
-        Ok(Acceptor { listener, shared, advertised, strangers: VecDeque::new(), strangers_max })
+        let (strangers, denials) = Default::default();
+        Ok(Acceptor { listener, shared, advertised, strangers, strangers_max, denials })
     }
 
     pub fn run(mut self) {
@@ -81,8 +84,8 @@ impl Acceptor {
 
     fn accept(&mut self) -> io::Result<()> {
         for _ in 0..ACCEPTS_PER_TURN_MAX {
-            let Some((stream, _)) = unless_blocked(|| self.listener.accept())? else { break };
-            let newcomer = Stranger::new(stream)?;
+            let Some((stream, address)) = unless_blocked(|| self.listener.accept())? else { break };
+            let newcomer = Stranger::new(stream, address.ip())?;
             if self.strangers.len() == self.strangers_max
                 && let Some(oldest) = self.strangers.pop_front()
             {
@@ -117,20 +120,22 @@ impl Acceptor {
         }
     }
 
-    fn deny(&self, mut stranger: Stranger, fault: &Fault) {
+    fn deny(&mut self, mut stranger: Stranger, fault: &Fault) {
         lock(&self.shared.counters).links_denied += 1;
+        self.denials.log(format_args!("a link from {}", stranger.machine), fault);
         stranger.connection.send_closing(fault);
     }
 }
 
 impl Stranger {
-    fn new(stream: TcpStream) -> io::Result<Stranger> {
+    fn new(stream: TcpStream, machine: IpAddr) -> io::Result<Stranger> {
         stream.set_nonblocking(true)?;
         stream.set_nodelay(true)?;
         sockopt::set_socket_keepalive(&stream, true)?;
         sockopt::set_tcp_keepidle(&stream, KEEPALIVE_AFTER)?;
         Ok(Stranger {
             connection: Connection::new(stream),
+            machine,
             accepted: Instant::now(),
             hello: Hello::default(),
             expected_proof: None,
@@ -153,7 +158,7 @@ impl Stranger {
         if let Some(expected) = &self.expected_proof {
             return if is_whole { check_proof(&self.proof, expected).map(|()| true) } else { Ok(false) };
         }
-        self.hello.check_start(self.arrived_bytes)?;
+        self.hello.check_start(self.arrived_bytes, secret)?;
         if is_whole {
             self.hello.check_tls(secret)?;
             let (challenge, expected) = self.hello.challenge(secret);

@@ -14,7 +14,7 @@ pub const REGION: RegionId = RegionId(7);
 pub const REGION_BYTES: u64 = 1 << 20;
 pub const KEY: Key = Key(11);
 /// Of the handshake.
-pub const VERSION: u64 = 4;
+pub use farline_fabric::VERSION;
 /// How long a test waits for what must happen. Only a failing test waits it out.
 pub const PATIENCE: Duration = Duration::from_secs(60);
 

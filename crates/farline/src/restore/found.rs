@@ -27,12 +27,12 @@ fn failed(error: impl std::fmt::Display) -> Error {
 
 pub fn read_register(register: &mut Register) -> Result<(Option<Version>, Registered)> {
     let Some((version, bytes)) = register.read().map_err(failed)? else { return Ok(Default::default()) };
-    Ok((Some(version), serde_json::from_slice(&bytes).map_err(failed)?))
+    Ok((Some(version), Registered::from_stored(&bytes).map_err(failed)?))
 }
 
 /// Returns whether the register was still at `version`.
 fn swap(register: &mut Register, version: Option<Version>, registered: &Registered) -> Result<bool> {
-    Ok(register.swap(version, &serde_json::to_vec(registered).map_err(failed)?).map_err(failed)?.is_some())
+    Ok(register.swap(version, &registered.to_stored()).map_err(failed)?.is_some())
 }
 
 /// A client of the cluster as it is, if that serves, or else of a new one. It sets `has_changed` before

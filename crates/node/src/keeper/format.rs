@@ -9,7 +9,7 @@
 //!
 //! The manifest has each block's size and hash, so damage to a block costs that shard and no other.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use farline_protocol::errand::{Contents, StateId};
 use farline_protocol::ids::ShardId;
 use serde::{Deserialize, Serialize};
@@ -24,7 +24,10 @@ pub const CONFIRMED: &str = "confirmed";
 pub const ID_BYTES: usize = 8;
 pub const BLOCK_BYTES_MAX: usize = 1 << 20;
 
-const HEADING: &[u8] = b"farline checkpoint 1\n";
+/// The version of these files. It is not the protocol's, since a checkpoint is how records get to a new build.
+const FORMAT: u32 = 1;
+/// In every format, a manifest's first line is this and the format's number.
+const HEADING: &str = "farline checkpoint ";
 /// Enough for terabytes of records.
 const MANIFEST_BYTES_MAX: u64 = 256 << 20;
 
@@ -46,8 +49,17 @@ pub struct Manifest {
     pub blocks: Vec<Block>,
 }
 
+fn first_line() -> String {
+    format!("{HEADING}{FORMAT}\n")
+}
+
+fn format_of(manifest: &[u8]) -> Option<u32> {
+    let line = manifest.split(|&byte| byte == b'\n').next()?;
+    str::from_utf8(line).ok()?.strip_prefix(HEADING)?.parse().ok()
+}
+
 fn seal(body: &[u8]) -> Vec<u8> {
-    let mut bytes = [HEADING, body].concat();
+    let mut bytes = [first_line().as_bytes(), body].concat();
     bytes.extend(blake3::hash(&bytes).as_bytes());
     bytes
 }
@@ -60,8 +72,7 @@ impl Manifest {
     fn decode(bytes: &[u8]) -> Result<Manifest> {
         let (sealed, hash) = bytes.split_last_chunk::<{ blake3::OUT_LEN }>().context("it is too short")?;
         ensure!(blake3::hash(sealed) == *hash, "it does not match its checksum");
-        let body =
-            sealed.strip_prefix(HEADING).context("it is in a format that this version does not know")?;
+        let body = sealed.strip_prefix(first_line().as_bytes()).context("it is not a manifest")?;
         let manifest: Manifest = postcard::from_bytes(body)?;
         let Contents { tables, shard_count, shards } = &manifest.contents;
         tables.iter().try_for_each(|table| table.schema.check()).map_err(anyhow::Error::msg)?;
@@ -83,6 +94,12 @@ impl Manifest {
         File::open(&path)
             .and_then(|file| file.take(MANIFEST_BYTES_MAX).read_to_end(&mut bytes))
             .with_context(|| format!("cannot read {}", path.display()))?;
+        if let Some(format) = format_of(&bytes).filter(|&format| format != FORMAT) {
+            bail!(
+                "{} says that it is in format {format}, and this build reads format {FORMAT}",
+                path.display()
+            );
+        }
         Manifest::decode(&bytes).with_context(|| format!("{} is damaged", path.display()))
     }
 
@@ -144,6 +161,27 @@ mod tests {
             damaged[bit / 8] ^= 1 << (bit % 8);
             assert!(Manifest::decode(&damaged).is_err() && Manifest::decode(&bytes[..bit / 8]).is_err());
         }
+    }
+
+    /// The fingerprint of each format, from 1 on. Lines are only ever added.
+    const FINGERPRINTS: &[&str] = &["2f126b71592f687f"];
+
+    #[test]
+    fn the_files_have_not_changed_without_a_new_format() {
+        let mut tracer = serde_reflection::Tracer::new(Default::default());
+        tracer.trace_simple_type::<Type>().unwrap();
+        tracer.trace_simple_type::<Manifest>().unwrap();
+        let shapes = tracer.registry().expect("each enum in a manifest needs a line above");
+        let block = Vec::from_iter(0..22);
+        let layout = (RECORDS, MANIFEST, CONFIRMED, Vec::from_iter(records(&block, 3)));
+        let fingerprint = &blake3::hash(&serde_json::to_vec(&(shapes, layout)).unwrap()).to_hex()[..16];
+        assert!(
+            FINGERPRINTS.last() == Some(&fingerprint) && FINGERPRINTS.len() == FORMAT as usize,
+            "A checkpoint's files are not as in the last format. In crates/node/src/keeper/format.rs, set FORMAT \
+             to {} and add {fingerprint:?} at the end of FINGERPRINTS. Checkpoints are how users upgrade, so keep \
+             a way to read the last format.",
+            FINGERPRINTS.len() + 1
+        );
     }
 
     proptest! {

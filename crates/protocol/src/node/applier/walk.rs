@@ -12,7 +12,6 @@ use crate::slot::{self, STAMP_WORD};
 use crate::table::{Shape, TableEntry};
 use farline_fabric::Region;
 use std::collections::BTreeMap;
-use std::hash::BuildHasher;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 /// The most old versions that wait for the walk. It holds as much again while it works through them.
@@ -150,7 +149,8 @@ pub struct Walk {
     scanned_bytes: u64,
     scanned: Vec<u64>,
     handed: Vec<u64>,
-    record: Vec<u64>,
+    /// The id, the stamp and the words of the record that is being visited.
+    entry: Vec<u64>,
 }
 
 impl Walk {
@@ -181,7 +181,7 @@ impl Walk {
             scanned_bytes: 0,
             scanned: Vec::new(),
             handed: Vec::with_capacity(words_max),
-            record: Vec::new(),
+            entry: Vec::new(),
         }
     }
 
@@ -250,14 +250,14 @@ impl Walk {
         let Some(shard) = self.shards.binary_search(&shard).ok().filter(|_| id < shape.record_count) else {
             return;
         };
-        self.record.resize(usize::from(shape.record_bytes).div_ceil(8), 0);
-        slot::unpack(slot, &mut self.record);
+        self.entry.resize(2 + shape.record_words(), 0);
+        self.entry[..2].copy_from_slice(&[id, stamp]);
+        slot::unpack(slot, &mut self.entry[2..]);
         // A sum, since replicas meet the records in different orders. Locks and links are left out,
         // since only the primary has them.
-        let hash = foldhash::quality::FixedState::default().hash_one((id, stamp, &self.record));
         let digest = &mut self.digests[table * self.shards.len() + shard];
-        digest.sum = digest.sum.wrapping_add(hash);
-        visit(Visited { table, shard, id, record: &self.record });
+        digest.sum = digest.sum.wrapping_add(Digest::term(&self.entry));
+        visit(Visited { table, shard, id, record: &self.entry[2..] });
     }
 }
 
