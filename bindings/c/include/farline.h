@@ -57,6 +57,8 @@ typedef struct FarlineOptions {
   double timeout_seconds;
   // How requests reach the nodes.
   FarlineRoute route;
+  // Whether an update is sent again after a long pause, however late, where it would end with FARLINE_PAUSED.
+  bool resend_after_pause;
   // Optional, for tracing and fault tests: called as each step of a commit is about to be sent.
   void (*on_commit_step)(void *context, FarlineCommitStep step);
   // Optional: asked about 20 times a second while the client waits. While it says yes, every operation
@@ -242,6 +244,9 @@ typedef uint32_t FarlineComparison;
 
 // The record went with its shard's last whole replica, and an operator has given it up. The message names it.
 #define FARLINE_LOST 14
+
+// The client was stopped, or not polled, for over 1.1 s while it had the update, which did not happen.
+#define FARLINE_PAUSED 15
 
 // No operation is over.
 #define FARLINE_COMPLETION_NONE 0

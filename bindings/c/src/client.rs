@@ -37,6 +37,8 @@ pub struct FarlineOptions {
     pub timeout_seconds: f64,
     /// How requests reach the nodes.
     pub route: FarlineRoute,
+    /// Whether an update is sent again after a long pause, however late, where it would end with FARLINE_PAUSED.
+    pub resend_after_pause: bool,
     /// Optional, for tracing and fault tests: called as each step of a commit is about to be sent.
     pub on_commit_step: Option<extern "C" fn(context: *mut c_void, step: FarlineCommitStep)>,
     /// Optional: asked about 20 times a second while the client waits. While it says yes, every operation
@@ -85,6 +87,7 @@ pub extern "C" fn farline_default_options() -> FarlineOptions {
     FarlineOptions {
         timeout_seconds: Options::default().timeout.as_secs_f64(),
         route: FARLINE_ROUTE_AUTO,
+        resend_after_pause: false,
         on_commit_step: None,
         is_interrupted: None,
         context: std::ptr::null_mut(),
@@ -126,6 +129,7 @@ pub unsafe extern "C" fn farline_connect_with(
         let options = Options {
             timeout: duration("timeout_seconds", wanted.timeout_seconds)?,
             route: chosen("route", &[Route::Auto, Route::Direct, Route::Shared], wanted.route)?,
+            resend_after_pause: wanted.resend_after_pause,
             on_commit_step: wanted
                 .on_commit_step
                 .map(|call| Box::new(move |step: farline::CommitStep| call(context(), step as u32)) as _),

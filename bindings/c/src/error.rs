@@ -40,6 +40,8 @@ pub const FARLINE_BUG: FarlineError = 12;
 pub const FARLINE_PARTIAL: FarlineError = 13;
 /// The record went with its shard's last whole replica, and an operator has given it up. The message names it.
 pub const FARLINE_LOST: FarlineError = 14;
+/// The client was stopped, or not polled, for over 1.1 s while it had the update, which did not happen.
+pub const FARLINE_PAUSED: FarlineError = 15;
 
 thread_local! {
     static LAST_MESSAGE: RefCell<CString> = RefCell::default();
@@ -94,6 +96,7 @@ pub(crate) fn report(error: &Error) -> FarlineError {
         Error::Partial(_) => FARLINE_PARTIAL,
         Error::SnapshotTooOld => FARLINE_SNAPSHOT_TOO_OLD,
         Error::Lost { .. } => FARLINE_LOST,
+        Error::Paused => FARLINE_PAUSED,
         Error::Io(_) => FARLINE_STOPPED,
         _ => FARLINE_FAILED,
     }

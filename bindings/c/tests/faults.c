@@ -113,6 +113,28 @@ static void a_load_that_stops_midway_says_so(Bank *bank) {
     farline_table_free(table), farline_client_free(client);
 }
 
+static void dawdle_once(void *has_dawdled, FarlineCommitStep step) {
+    if (step != FARLINE_STEP_POST || *(bool *)has_dawdled) return;
+    *(bool *)has_dawdled = true;
+    sleep(2);
+}
+
+static void a_long_pause_ends_an_update_unless_it_is_to_be_sent_again(Bank *bank) {
+    for (int resends = 0; resends <= 1; resends++) {
+        bool has_dawdled = false;
+        Account record = {0};
+        FarlineOptions options = farline_default_options();
+        options.on_commit_step = dawdle_once, options.context = &has_dawdled, options.resend_after_pause = resends;
+        FarlineClient *client;
+        FarlineTable *table;
+        OK(farline_connect_with(getenv("FARLINE_CLUSTER"), &options, &client));
+        OK(farline_create_table(client, "paused", bank_schema, 4, 1, &table));
+        EXPECT(farline_load(client, table, 0, &record, sizeof record) == (resends ? FARLINE_OK : FARLINE_PAUSED));
+        OK(farline_drop_table(bank->client, table));
+        farline_table_free(table), farline_client_free(client);
+    }
+}
+
 static void note_progress(void *stages, const char *stage, uint64_t done_bytes, uint64_t total_bytes) {
     (void)done_bytes, (void)total_bytes;
     *(int *)stages += strlen(stage) > 0;
@@ -140,6 +162,7 @@ void test_faults(Bank *bank) {
     transfers_survive_the_sequencer(bank, update);
     an_unknown_outcome_is_learned_later(bank, update);
     a_load_that_stops_midway_says_so(bank);
+    a_long_pause_ends_an_update_unless_it_is_to_be_sent_again(bank);
     a_checkpoint_is_restored(bank);
     farline_update_free(update);
 }

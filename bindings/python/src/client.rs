@@ -61,11 +61,17 @@ fn steps<'a>(given: &'a [Given<'_>]) -> PyResult<Vec<Step<'a>>> {
 #[pymethods]
 impl Client {
     #[new]
-    fn new(python: Python<'_>, cluster: &str, timeout_seconds: f64) -> PyResult<Client> {
+    fn new(
+        python: Python<'_>,
+        cluster: &str,
+        timeout_seconds: f64,
+        resend_after_pause: bool,
+    ) -> PyResult<Client> {
         let interruption = Interruption::default();
         let asked = interruption.clone();
         let options = Options {
             timeout: duration(timeout_seconds)?,
+            resend_after_pause,
             is_interrupted: Some(Box::new(move || asked.has_come())),
             ..Options::default()
         };

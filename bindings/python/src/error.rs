@@ -12,6 +12,7 @@ import_exception!(farline.errors, InvalidError);
 import_exception!(farline.errors, LostError);
 import_exception!(farline.errors, NoSuchTableError);
 import_exception!(farline.errors, PartialError);
+import_exception!(farline.errors, PausedError);
 import_exception!(farline.errors, SnapshotTooOldError);
 import_exception!(farline.errors, TableExistsError);
 import_exception!(farline.errors, TimedOutError);
@@ -41,6 +42,7 @@ pub fn exception_like(error: &Error) -> PyErr {
         Error::Connect { .. } => ConnectError::new_err(message),
         Error::TimedOut(_) => TimedOutError::new_err(message),
         Error::Unknown { update, .. } => UnknownError::new_err((message, update.map(UpdateId))),
+        Error::Paused => PausedError::new_err(message),
         Error::Partial(_) => PartialError::new_err(message),
         Error::SnapshotTooOld => SnapshotTooOldError::new_err(message),
         Error::Lost { .. } => LostError::new_err(message),

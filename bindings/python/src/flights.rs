@@ -157,6 +157,7 @@ impl Flights {
     pub fn submit_array(&mut self, array: &UpdateArray, steps: &[Step<'_>]) -> Result<()> {
         let count = array.0.lock().codes.len();
         let (first_tag, mut row) = (self.take_tags(count), 0);
+        let handover = self.client.hand_over();
         while row < count {
             self.wait_until(|flights| flights.client.in_flight() < WINDOW);
             if array.0.lock().failure.is_some() {
@@ -167,7 +168,7 @@ impl Flights {
             let submitted = (start..end).try_for_each(|_| {
                 let mut update = Update::new();
                 steps.iter().for_each(|step| step.add_row_to(&mut update, row));
-                self.client.submit_update(first_tag + row as u64, update).map(|()| row += 1)
+                self.client.submit_part(handover, first_tag + row as u64, update).map(|()| row += 1)
             });
             if row == 0 {
                 return submitted;

@@ -6,6 +6,7 @@ import pickle
 import signal
 import subprocess
 import threading
+import time
 from contextlib import contextmanager
 
 import numpy as np
@@ -161,3 +162,17 @@ def test_a_checkpoint_is_restored(cluster, client, graph):
         farline.restore(cluster)
     assert farline.restore(cluster, force=True)["checkpoint"] == checkpoint["name"]
     assert np.array_equal(client.export(client.open_table(graph.name)), before)
+
+
+@pytest.mark.parametrize("resends", [False, True])
+def test_updates_that_are_left_alone_for_too_long_happen_only_if_that_was_asked_for(cluster, graph, resends):
+    with farline.Client(cluster, resend_after_pause=resends) as sleeper:
+        pending = sleeper.submit_update_each(farline.Update().set([0], graph.field("label"), 7))
+        time.sleep(2)
+        if resends:
+            assert pending.result()["committed"].all()
+        else:
+            with pytest.raises(farline.IncompleteError) as raised:
+                pending.result()
+            assert isinstance(raised.value.__cause__, farline.PausedError)
+        assert sleeper.read(graph, 0)["label"] == (7 if resends else 0)

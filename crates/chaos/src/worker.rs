@@ -91,7 +91,11 @@ pub fn run() -> Result<()> {
     parent.send(&Vec::new())?;
     loop {
         while let Some(Order::Send(jobs)) = parent.try_receive()? {
-            jobs.into_iter().try_for_each(|(serial, job)| worker.submit(serial, job))?;
+            jobs.into_iter().try_for_each(|(serial, job)| {
+                // Nothing is sent before the next poll. An earlier time would count an update as handed over
+                // before a pause that began in between.
+                worker.submit(serial, job).map(|()| _ = worker.started.insert(serial, now()))
+            })?;
         }
         worker.client.poll(POLL);
         let endings = worker.take_endings();
@@ -112,7 +116,6 @@ struct Worker {
 impl Worker {
     fn submit(&mut self, serial: u64, Job { first_id, impatience, task }: Job) -> Result<()> {
         self.client.set_timeout(impatience.unwrap_or(PATIENCE));
-        self.started.insert(serial, now());
         let (conditions, additions) = match task {
             Task::Update { conditions, additions } => (conditions, additions),
             Task::Read(records) => {
@@ -163,7 +166,7 @@ impl Worker {
             };
             match result {
                 Ok(answer) => end(serial, false, answer),
-                Err(Error::TimedOut(_)) => end(serial, false, Answer::Nothing),
+                Err(Error::TimedOut(_) | Error::Paused) => end(serial, false, Answer::Nothing),
                 Err(Error::Unknown { update: Some(update), .. }) => self.unknown.push((serial, update)),
                 Err(error) => end(serial, false, Answer::Failed(error.to_string())),
             }

@@ -15,7 +15,8 @@ impl Client {
     /// Overwrites consecutive records from `first_id` on with `bytes`, which holds them whole.
     ///
     /// Each record changes as one step, but the load as a whole does not. If it stops after a part of
-    /// it may have happened, the error is [`Error::Partial`], and loading again does no harm.
+    /// it may have happened, the error is [`Error::Partial`], and loading again does no harm. A long pause
+    /// stops it, as it does one update: see [`Error::Paused`].
     pub fn load(&mut self, table: &Table, first_id: u64, bytes: &[u8]) -> Result<()> {
         let (name, record_bytes) = (table.name(), table.record_bytes());
         let count = (bytes.len() / record_bytes) as u64;
@@ -62,7 +63,7 @@ impl Client {
     ) -> Result<()> {
         self.check_not_lost(table, records.clone().map(|(id, _)| id))?;
         let step_records = LOAD_STEP_BYTES / table.record_bytes().max(64);
-        let mut records = records.peekable();
+        let (handover, mut records) = (self.hand_over(), records.peekable());
         let (mut in_flight, mut loaded, mut failure) = (VecDeque::new(), false, None);
         loop {
             while failure.is_none() && in_flight.len() < LOADS_IN_FLIGHT && records.peek().is_some() {
@@ -71,7 +72,7 @@ impl Client {
                     .by_ref()
                     .take(step_records)
                     .for_each(|(id, record)| _ = update.set_record(table, id, record));
-                match self.start_update(token, &update) {
+                match self.start_update(token, Some(handover), &update) {
                     Ok(()) => in_flight.push_back(token),
                     Err(error) => failure = Some(error),
                 }

@@ -2,7 +2,8 @@
 
 use crate::connection::Connection;
 use crate::{
-    CLUSTER_VARIABLE, Error, Options, Outcome, RecordId, Records, Result, Snapshot, Table, Update, UpdateId,
+    CLUSTER_VARIABLE, Error, Handover, Options, Outcome, RecordId, Records, Result, Snapshot, Table, Update,
+    UpdateId,
 };
 use farline_protocol::Time;
 use farline_protocol::client::{Done, Failure, READ_WORDS_MAX, Token};
@@ -10,6 +11,7 @@ use farline_protocol::ids::TableId;
 use farline_protocol::table::Place;
 use farline_protocol::update::STEPS_MAX;
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 /// The most operations that may be submitted and not yet taken as completions.
@@ -21,7 +23,8 @@ const AWAITED: u64 = 1 << 63;
 ///
 /// It has no thread of its own: operations move only while one of its methods runs. A client that
 /// stays away for 800 ms with updates in flight is evicted, so that it holds nobody up. When it is next
-/// polled, it learns which of them happened, and submits the others afresh.
+/// polled, it learns which of them happened. It sends the others again if it was away for at most 1.1 s,
+/// and otherwise they end with [`Error::Paused`].
 pub struct Client {
     pub(crate) connection: Connection,
     /// Every table that this client has heard of, dropped ones too, so that errors can name them.
@@ -150,7 +153,7 @@ impl Client {
     /// Carries out an update as one step, and waits for its outcome.
     pub fn update(&mut self, update: Update) -> Result<Outcome> {
         let token = self.awaited_token();
-        self.start_update(token, &update)?;
+        self.start_update(token, None, &update)?;
         self.await_update(token)
     }
 
@@ -177,7 +180,15 @@ impl Client {
     #[inline]
     pub fn submit_update(&mut self, tag: u64, update: Update) -> Result<()> {
         let token = self.token(tag)?;
-        self.start_update(token, &update).map(|()| self.in_flight += 1)
+        self.start_update(token, None, &update).map(|()| self.in_flight += 1)
+    }
+
+    /// As [`submit_update`](Self::submit_update). It ends with [`Error::Paused`], at once or in its completion,
+    /// if the client has been paused for too long at any time since `handover`.
+    #[inline]
+    pub fn submit_part(&mut self, handover: Handover, tag: u64, update: Update) -> Result<()> {
+        let token = self.token(tag)?;
+        self.start_update(token, Some(handover), &update).map(|()| self.in_flight += 1)
     }
 
     /// Sends all that is queued, and receives. It returns once a completion is waiting, or after `wait`.
@@ -260,14 +271,23 @@ impl Client {
         if places.iter().map(|place| place.record_words()).sum::<usize>() > READ_WORDS_MAX {
             return Err(Error::Invalid(format!("one read returns at most {} GiB", READ_WORDS_MAX >> 27)));
         }
-        let deadline = self.deadline(token);
+        let deadline = self.lifetime(token).end;
         self.connection.session.read(token, deadline, &places, at.map(|at| at.0));
         self.places = places;
         Ok(())
     }
 
+    /// The update belongs to an earlier `handover`, or else is handed over now.
     #[inline]
-    pub(crate) fn start_update(&mut self, token: Token, update: &Update) -> Result<()> {
+    pub(crate) fn start_update(
+        &mut self,
+        token: Token,
+        handover: Option<Handover>,
+        update: &Update,
+    ) -> Result<()> {
+        let lifetime = self.lifetime(token);
+        let now = self.connection.attendance.note(lifetime.start);
+        let handover = handover.unwrap_or(now);
         if let Some(mistake) = &update.mistake {
             let field = self.live_table(mistake.table)?.describe_field(mistake.field_offset);
             return Err(Error::Invalid(format!("{field} {}", mistake.complaint)));
@@ -278,19 +298,22 @@ impl Client {
             )));
         }
         self.check_places(update.steps.iter().map(|step| step.place))?;
-        let deadline = self.deadline(token);
-        self.connection.session.update(token, deadline, &update.steps);
+        // This comes last, since the checks may have waited for the cluster. The session sees any later pause.
+        if self.connection.attendance.has_paused_since(handover)
+            && !self.connection.options.resend_after_pause
+        {
+            return Err(Error::Paused);
+        }
+        self.connection.session.update(token, lifetime, &update.steps);
         Ok(())
     }
 
-    /// Submitted operations come by the million, and an exact clock would be a cost to each.
+    /// From now to the deadline. Submitted operations come by the million, and an exact clock would be a cost to each.
     #[inline]
-    fn deadline(&self, token: Token) -> Time {
-        if token.serial & AWAITED == 0 {
-            self.connection.rough_deadline()
-        } else {
-            self.connection.deadline()
-        }
+    fn lifetime(&self, token: Token) -> Range<Time> {
+        let now =
+            if token.serial & AWAITED == 0 { self.connection.roughly_now() } else { self.connection.now() };
+        now..now.saturating_add(self.connection.options.timeout)
     }
 
     #[inline]
@@ -363,6 +386,7 @@ impl Client {
                 reason: or_silence(trouble),
                 update: update.map(|token| UpdateId(token.serial)),
             },
+            Failure::Paused => Error::Paused,
             Failure::SnapshotTooOld => Error::SnapshotTooOld,
             Failure::NoSuchTable(table) => self.no_such_table(table),
             Failure::Lost(table, id) => Error::Lost { table: self.name_of(table), id },

@@ -1,6 +1,7 @@
 //! Runs a session on real sockets and a real clock.
 
 use crate::clock::Clock;
+use crate::handover::Attendance;
 use crate::interrupt::{INTERRUPT_INTERVAL, Interrupt};
 use crate::lookup::{Found, Lookup};
 use crate::route::Route;
@@ -27,6 +28,9 @@ pub struct Options {
     pub timeout: Duration,
     /// How requests reach the nodes.
     pub route: Route,
+    /// Whether an update is sent again after a long pause, where it would end with [`Error::Paused`]. It still
+    /// happens at most once, but may do so any time before its deadline. The default is `false`.
+    pub resend_after_pause: bool,
     /// For tracing and fault tests: called as each step of a commit is about to be sent.
     pub on_commit_step: Option<Box<dyn FnMut(CommitStep) + Send>>,
     /// Asked about 20 times a second while the client waits, on the caller's thread. While it says yes,
@@ -39,6 +43,7 @@ impl Default for Options {
         Options {
             timeout: Duration::from_secs(30),
             route: Route::default(),
+            resend_after_pause: false,
             on_commit_step: None,
             is_interrupted: None,
         }
@@ -50,6 +55,7 @@ pub(crate) struct Connection {
     pub endpoint: Endpoint,
     pub options: Options,
     pub name: ClusterName,
+    pub attendance: Attendance,
     /// Why the nodes were looked for where they had last been seen, if they were.
     pub register_failure: Option<String>,
     /// A question to the register that has yet to be answered.
@@ -101,7 +107,9 @@ impl Connection {
                 asked = clock.now();
             }
         };
-        let mut session = Session::new(random::draw()).on_machine(host_name());
+        let mut session = Session::new(random::draw())
+            .on_machine(host_name())
+            .resending_after_pause(options.resend_after_pause);
         session.introduce(addresses);
         let (endpoint, outbox) = (Endpoint::new(secret), Outbox::default());
         Ok(Connection {
@@ -109,6 +117,7 @@ impl Connection {
             endpoint,
             options,
             name,
+            attendance: Attendance::default(),
             register_failure,
             lookup,
             interrupt,
@@ -128,10 +137,10 @@ impl Connection {
         self.now().saturating_add(self.options.timeout)
     }
 
-    /// The same to within a few milliseconds, at a fraction of the cost.
+    /// The time to within a few milliseconds, at a fraction of the cost.
     #[inline]
-    pub fn rough_deadline(&self) -> Time {
-        self.clock.roughly_now().saturating_add(self.options.timeout)
+    pub fn roughly_now(&self) -> Time {
+        self.clock.roughly_now()
     }
 
     pub fn is_interrupted(&mut self) -> bool {
@@ -192,6 +201,7 @@ impl Connection {
     }
 
     fn drive(&mut self, now: Time) -> Time {
+        self.attendance.note(now);
         self.find_nodes_again();
         let wake = self.session.drive(now, &mut self.outbox);
         if let Some(map) = self.session.description().map(|description| &description.map)

@@ -60,6 +60,11 @@ pub enum Error {
         /// For an update: what to ask [`Client::outcome`](crate::Client::outcome) about later.
         update: Option<UpdateId>,
     },
+    /// This client was stopped, or not polled, for over 1.1 s while it had the update, which did not happen.
+    /// To send it now would let it take effect long after the pause began, so that is left to the caller.
+    /// See [`Options::resend_after_pause`](crate::Options::resend_after_pause).
+    #[error("the update did not happen, because this client was paused or not polled for over 1.1 s")]
+    Paused,
     /// A load, a checkpoint or a restore stopped after it had changed something, or may have. These take
     /// many steps, and running one again does no harm.
     #[error("stopped part of the way, and can be run again: {0}")]
@@ -98,6 +103,7 @@ impl Error {
             Error::TimedOut(reason) | Error::Unknown { reason, .. } => {
                 Error::Partial(format!("timed out: {reason}"))
             }
+            Error::Paused => Error::Partial("this client was paused for too long".into()),
             other => Error::Partial(other.to_string()),
         }
     }

@@ -1,8 +1,8 @@
 //! A closure that reads, decides, and is run again until what it read still holds.
 
 use crate::{
-    Client, Comparison, Error, Field, FieldType, Number, Outcome, RecordId, Records, Result, Snapshot,
-    Untyped, Update, random,
+    Client, Comparison, Error, Field, FieldType, Handover, Number, Outcome, RecordId, Records, Result,
+    Snapshot, Untyped, Update, random,
 };
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -26,8 +26,12 @@ pub struct Transaction<'a> {
 impl Client {
     /// Runs `body`, and commits its changes on condition that every field it read is still the same.
     /// Otherwise it runs `body` again, until the deadline. An error from `body` changes nothing.
+    ///
+    /// After a long pause in a read, in a commit or between two runs, it commits nothing more, and ends with
+    /// [`Error::Paused`]. The time that `body` spends in its own code is no pause, however long it is.
     pub fn transact<T>(&mut self, mut body: impl FnMut(&mut Transaction) -> Result<T>) -> Result<T> {
         let (started, mut outlived_snapshot) = (Instant::now(), false);
+        let handover = self.hand_over();
         for losses in 0.. {
             let snapshot = if outlived_snapshot { Some(self.snapshot()?) } else { None };
             let mut transaction = Transaction {
@@ -40,17 +44,25 @@ impl Client {
             };
             let result = body(&mut transaction);
             let Transaction { update, changes, .. } = transaction;
+            self.excuse_absence();
             if matches!(result, Err(Error::SnapshotTooOld)) {
                 outlived_snapshot = true;
-            } else if result.is_err() || !changes || self.update(update)? == Outcome::Committed {
+            } else if result.is_err() || !changes || self.commit(handover, &update)? == Outcome::Committed {
                 return result;
             }
             if started.elapsed() >= self.connection.options.timeout {
                 break;
             }
             std::thread::sleep(Duration::from_micros(random::draw() % (50 << losses.min(8))));
+            self.connection.attendance.note(self.connection.now());
         }
         Err(Error::TimedOut("other updates kept changing what the transaction read".into()))
+    }
+
+    fn commit(&mut self, handover: Handover, update: &Update) -> Result<Outcome> {
+        let token = self.awaited_token();
+        self.start_update(token, Some(handover), update)?;
+        self.await_update(token)
     }
 }
 
@@ -91,6 +103,7 @@ impl Transaction<'_> {
     pub fn fetch(&mut self, records: impl IntoIterator<Item = RecordId>) -> Result<()> {
         let ids: Vec<_> = records.into_iter().filter(|record| !self.fetched.contains_key(record)).collect();
         if !ids.is_empty() {
+            self.client.excuse_absence();
             let token = self.client.awaited_token();
             self.client.start_read(token, self.snapshot, ids.iter().copied())?;
             let records = self.client.await_read(token)?;

@@ -14,6 +14,7 @@ pub mod map;
 pub mod message;
 pub mod node;
 pub mod parcel;
+pub mod pauses;
 pub mod rescue;
 pub mod schema;
 pub mod slot;

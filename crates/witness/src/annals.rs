@@ -151,7 +151,7 @@ impl Annals {
         }
         let outcome = match client.update(update) {
             Err(Error::Unknown { update: Some(id), .. }) => persist(is_over, || client.outcome(id))?,
-            Err(Error::TimedOut(_)) => Some(None),
+            Err(Error::TimedOut(_) | Error::Paused) => Some(None),
             answer => Some(Some(answer?)),
         };
         match outcome {

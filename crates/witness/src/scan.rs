@@ -225,6 +225,9 @@ impl Scan {
             }
             client.poll(Duration::from_millis(10));
             while let Some(Completion::Update { result, .. }) = client.next_completion() {
+                if matches!(result, Err(farline::Error::Paused)) {
+                    continue;
+                }
                 ensure!(result? == Outcome::Committed, "an update without conditions was refused");
                 tally.written.fetch_add(RECORDS_PER_UPDATE as u64, Relaxed);
             }

@@ -25,6 +25,7 @@ from .errors import (
     LostError,
     NoSuchTableError,
     PartialError,
+    PausedError,
     SnapshotTooOldError,
     TableExistsError,
     TimedOutError,
@@ -35,7 +36,8 @@ from .errors import (
 __all__ = [
     "OUTCOME", "BusyError", "Checkpoint", "Client", "Comparison", "ConnectError", "Counters", "Difference",
     "Error", "FailedError", "Field", "ForkedError", "IncompleteError", "InvalidError", "LocalCluster",
-    "LostError", "NoSuchTableError", "NodeStatus", "Outcome", "PartialError", "PendingRead", "PendingUpdates",
-    "Restored", "Snapshot", "SnapshotTooOldError", "Status", "Table", "TableExistsError", "TimedOutError",
-    "TooLargeError", "Transaction", "UnknownError", "Update", "UpdateId", "Verification", "restore",
+    "LostError", "NoSuchTableError", "NodeStatus", "Outcome", "PartialError", "PausedError", "PendingRead",
+    "PendingUpdates", "Restored", "Snapshot", "SnapshotTooOldError", "Status", "Table", "TableExistsError",
+    "TimedOutError", "TooLargeError", "Transaction", "UnknownError", "Update", "UpdateId", "Verification",
+    "restore",
 ]  # fmt: skip

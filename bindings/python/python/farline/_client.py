@@ -32,10 +32,19 @@ class Client(Reader):
     Every call gives up the GIL while it waits. Threads that share a client take turns, so give each its
     own. A forked process must make its own. Ctrl-C ends all that is in flight as its deadline would, and
     the KeyboardInterrupt's `__cause__` says whether a change may have happened.
+
+    An update that has not happened after a pause of over 1.1 s ends with PausedError. With
+    `resend_after_pause` it is sent again instead, however late, and still happens at most once.
     """
 
-    def __init__(self, cluster: str | os.PathLike[str] | None = None, *, timeout_seconds: float = 30) -> None:
-        self._client = _native.Client(cluster_name(cluster), timeout_seconds)
+    def __init__(
+        self,
+        cluster: str | os.PathLike[str] | None = None,
+        *,
+        timeout_seconds: float = 30,
+        resend_after_pause: bool = False,
+    ) -> None:
+        self._client = _native.Client(cluster_name(cluster), timeout_seconds, resend_after_pause)
 
     def close(self) -> None:
         """Closes the connections. Each update that is still in flight happens whole or not at all."""
@@ -107,7 +116,8 @@ class Client(Reader):
         """As `update_each`, but returns as soon as the last row is queued.
 
         Rows move only while the client waits for something, or is polled. A client that stays away for
-        0.8 s with updates in flight is evicted, so that it holds nobody up, and later carries on by itself.
+        0.8 s with updates in flight is evicted, so that it holds nobody up. After over 1.1 s the rows
+        that have not happened never will, and the cause of the IncompleteError is a PausedError.
         """
         pending = PendingUpdates(self._client, update._rows())
         pending._run(update._steps, wait=False)

@@ -41,6 +41,13 @@ class TimedOutError(Error, TimeoutError):
     """The deadline passed, and the operation did not happen."""
 
 
+class PausedError(Error):
+    """The client was stopped, or not polled, for over 1.1 s while it had the update, which did not happen.
+
+    Whether to send it again is the caller's choice. See `resend_after_pause` of `Client`.
+    """
+
+
 class SnapshotTooOldError(Error):
     """So much has changed since the snapshot that some of its records are no longer kept."""
 

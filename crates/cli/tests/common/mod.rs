@@ -60,7 +60,9 @@ pub fn pausing_with_locks() -> (Options, Receiver<()>, Sender<()>) {
             let _ = woken.recv();
         }
     };
-    (Options { on_commit_step: Some(Box::new(pause)), ..Options::default() }, has_locked, wake)
+    let options =
+        Options { on_commit_step: Some(Box::new(pause)), resend_after_pause: true, ..Options::default() };
+    (options, has_locked, wake)
 }
 
 /// Makes a table, updates it and reads it back.

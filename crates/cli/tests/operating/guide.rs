@@ -82,7 +82,7 @@ fn the_examples_of_the_guide_run() -> farline::Result<()> {
     update.require(9, weight, GreaterOrEqual, 1).add(9, weight, -1).add(9, total, -1);
     let outcome = match client.update(update) {
         Ok(outcome) => Some(outcome),
-        Err(Error::TimedOut(_)) => None, // it did not happen, and never will
+        Err(Error::TimedOut(_) | Error::Paused) => None, // it did not happen, and never will
         Err(Error::Unknown { update: Some(id), .. }) => client.outcome(id)?,
         Err(other) => return Err(other),
     };

@@ -88,15 +88,14 @@ fn unsettled(history: &History, stop: &Stop) -> Option<&'static str> {
     }
     let update = history.operations.iter().find(|operation| operation.lane == stop.lane).unwrap();
     let Request::Update { records, .. } = &update.request else { unreachable!("a victim only updates") };
-    let (mut out_when_due, mut in_while_stopped) = (false, false);
+    let (mut out_when_due, mut in_at_last) = (false, false);
     for read in history.operations.iter().filter(|operation| matches!(operation.request, Request::Read)) {
         for row in read.rows().iter().filter(|row| records.contains(&row.record)) {
             out_when_due |= row.tallies[stop.lane] == 0 && late(read.start_us);
-            // A writer that wakes may try afresh, and `order` then holds it to its conditions.
-            in_while_stopped |= row.tallies[stop.lane] != 0 && read.end_us < stop.during_us.end;
+            in_at_last |= row.tallies[stop.lane] != 0;
         }
     }
-    (out_when_due && in_while_stopped).then_some("the update appeared late")
+    (out_when_due && in_at_last).then_some("the update appeared late")
 }
 
 pub fn count(history: &History, counts: impl Fn(&Operation) -> bool) -> usize {

@@ -151,7 +151,7 @@ impl Recorder {
     fn answer_update(&mut self, operation: &mut Operation, result: farline::Result<Outcome>) {
         let outcome = match result {
             Ok(outcome) => Some(outcome),
-            Err(Error::TimedOut(_)) => None,
+            Err(Error::TimedOut(_) | Error::Paused) => None,
             Err(Error::Unknown { update: Some(update), .. }) => {
                 self.client.set_timeout(PATIENCE);
                 let outcome = self.client.outcome(update).unwrap();

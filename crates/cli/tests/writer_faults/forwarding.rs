@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::common::bank::{Bank, Transfer};
 use crate::common::{cluster, connect, signal, this_test, wait_until_stopped};
-use crate::writer::{self, Moment, Trap, Writer};
+use crate::writer::{self, Moment, Trap, Writer, unless_paused};
 use crate::{Fate, LONG_PAUSE, SETTLING_LIMIT, SHORT_PAUSE};
 
 const ACCOUNTS: u64 = 4;
@@ -34,12 +34,16 @@ struct Orders {
     stop_at: Option<(usize, Moment)>,
     /// It ends once it has stopped, if it is to, and has forwarded so many.
     forwarded_min: u64,
+    resends: bool,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Report {
     /// For each of its transfers, whether it was told that it committed.
     committed: Vec<bool>,
+    /// How many it had submitted when it stopped, and how many ended with `Error::Paused`.
+    submitted_before_stop: usize,
+    lapsed: usize,
     stopped_while_forwarding: bool,
     evictions: u64,
 }
@@ -48,10 +52,11 @@ struct Report {
 fn serve(orders: &Orders) -> Report {
     let trap = Arc::new(Trap::default());
     trap.set_armed(false);
-    let mut client = trap.connect(&orders.cluster, orders.stop_at);
+    let mut client = trap.connect(&orders.cluster, orders.stop_at, orders.resends);
     let bank = Bank::in_table(client.open_table("accounts").unwrap());
     let runs = client.open_table("runs").unwrap().field::<u8>("runs").unwrap();
     let (mut outcomes, mut stopped_while_forwarding) = (Vec::new(), false);
+    let mut submitted_before_stop = 0;
     while client.counters().forwarded < orders.forwarded_min || trap.has_sprung() != orders.stop_at.is_some()
     {
         assert!(outcomes.len() < SHARE as usize, "too few transfers are forwarded");
@@ -62,6 +67,7 @@ fn serve(orders: &Orders) -> Report {
             update.add(number, runs, 1);
             client.submit_update(outcomes.len() as u64, update).unwrap();
             outcomes.push(None);
+            submitted_before_stop += usize::from(!trap.has_sprung());
             // Until it is about to stop, its own batches compete too, so it needs no rival to be forwarded.
             if !trap.is_armed() {
                 client.poll(Duration::from_micros(100));
@@ -71,7 +77,11 @@ fn serve(orders: &Orders) -> Report {
             client.poll(Duration::ZERO);
             trap.spring_if_due();
             while let Some(Completion::Update { tag, result }) = client.next_completion() {
-                assert_eq!(outcomes[tag as usize].replace(result.unwrap()), None, "it was answered twice");
+                assert_eq!(
+                    outcomes[tag as usize].replace(unless_paused(result)),
+                    None,
+                    "it was answered twice"
+                );
             }
             thread::sleep(Duration::from_micros(200));
         }
@@ -79,8 +89,16 @@ fn serve(orders: &Orders) -> Report {
         stopped_while_forwarding |= all_forwarded && trap.has_sprung() && !had_sprung;
         trap.set_armed(all_forwarded && !trap.has_sprung());
     }
-    let committed = outcomes.into_iter().map(|outcome| outcome == Some(Outcome::Committed)).collect();
-    Report { committed, stopped_while_forwarding, evictions: client.counters().evictions }
+    let lapsed = outcomes.iter().filter(|&&outcome| outcome == Some(None)).count();
+    let committed =
+        outcomes.into_iter().map(|outcome| outcome.flatten() == Some(Outcome::Committed)).collect();
+    Report {
+        committed,
+        submitted_before_stop,
+        lapsed,
+        stopped_while_forwarding,
+        evictions: client.counters().evictions,
+    }
 }
 
 struct Scene {
@@ -101,7 +119,13 @@ impl Scene {
     }
 
     fn orders(&self, writer: u64, stop_at: Option<(usize, Moment)>, forwarded_min: u64) -> Orders {
-        Orders { cluster: self.cluster.name().into(), first: writer * SHARE, stop_at, forwarded_min }
+        Orders {
+            cluster: self.cluster.name().into(),
+            first: writer * SHARE,
+            stop_at,
+            forwarded_min,
+            resends: false,
+        }
     }
 
     /// Which of a writer's transfers have happened.
@@ -137,24 +161,33 @@ impl Scene {
     }
 
     fn run_case(&self, test: &str, fate: Fate, number: u64, stop_at: (usize, Moment)) -> Option<Report> {
-        let writer = Writer::start(test, &self.orders(number, Some(stop_at), 10 * ROUND));
+        let resends = fate == Fate::WakesLateAndResends;
+        let writer =
+            Writer::start(test, &Orders { resends, ..self.orders(number, Some(stop_at), 10 * ROUND) });
         let (stopped, mut client) = (Instant::now(), connect(&self.cluster));
         wait_until_stopped(writer.pid());
         let sleep_until = |pause: Duration| thread::sleep(pause.saturating_sub(stopped.elapsed()));
         if fate == Fate::Killed {
             signal(writer.pid(), Signal::KILL);
         }
+        let mut settled = Vec::new();
         if fate == Fate::WakesSoon {
             sleep_until(SHORT_PAUSE);
         } else {
             sleep_until(SETTLING_LIMIT);
-            let settled = self.happened(&mut client, number);
+            settled = self.happened(&mut client, number);
             sleep_until(LONG_PAUSE);
             assert!(self.happened(&mut client, number) == settled, "it changed after it was settled");
         }
         (fate != Fate::Killed).then(|| {
             signal(writer.pid(), Signal::CONT);
-            let report = writer.report();
+            let report: Report = writer.report();
+            if fate == Fate::WakesLate {
+                let before = ..report.submitted_before_stop;
+                assert!(report.committed[before] == settled[before], "a transfer happened on waking");
+            } else {
+                assert_eq!(report.lapsed, 0);
+            }
             self.assert_told_the_truth(number, &report);
             report
         })
@@ -177,6 +210,7 @@ fn many_processes_on_a_few_accounts_conserve_their_total() {
     });
     for (number, report) in (0..).zip(&reports) {
         assert!(report.committed.contains(&true) && report.committed.contains(&false));
+        assert_eq!(report.lapsed, 0);
         scene.assert_told_the_truth(number, report);
     }
     scene.audit();
@@ -204,8 +238,13 @@ fn forwarded_updates_happen_once_if_their_writer_pauses() {
 }
 
 #[test]
-fn forwarded_updates_happen_once_if_their_writer_is_evicted() {
+fn forwarded_updates_happen_within_2_s_or_never_if_their_writer_pauses_for_3_s() {
     run_every_step(Fate::WakesLate);
+}
+
+#[test]
+fn forwarded_updates_happen_once_if_their_writer_is_evicted_and_sends_them_again() {
+    run_every_step(Fate::WakesLateAndResends);
 }
 
 #[test]

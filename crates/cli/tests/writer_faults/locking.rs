@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::common::wire::Wire;
 use crate::common::{PATIENCE, cluster, connect, map, signal, this_test, wait_until_stopped};
-use crate::writer::{self, Moment, Trap, Writer};
+use crate::writer::{self, Moment, Trap, Writer, unless_paused};
 use crate::{Fate, LONG_PAUSE, SETTLING_LIMIT, SHORT_PAUSE};
 
 const RECORD_COUNT: u64 = 256;
@@ -34,13 +34,15 @@ struct Orders {
     /// An index into [`CommitStep::ALL`].
     step: usize,
     moment: Moment,
+    resends: bool,
 }
 
 /// What the writer knows in the end.
 #[derive(Debug, Serialize, Deserialize)]
 struct Report {
-    guarded: Outcome,
-    unguarded: Outcome,
+    /// Each is `None` if it ended with `Error::Paused`.
+    guarded: Option<Outcome>,
+    unguarded: Option<Outcome>,
     late_writes_rejected: u64,
 }
 
@@ -56,7 +58,7 @@ fn raise(table: &Table, field: &str, ids: &[u64]) -> Update {
 /// What the writer's process does.
 fn serve(orders: &Orders) -> Report {
     let (trap, chosen) = (Arc::new(Trap::default()), CommitStep::ALL[orders.step]);
-    let mut client = trap.connect(&orders.cluster, Some((orders.step, orders.moment)));
+    let mut client = trap.connect(&orders.cluster, Some((orders.step, orders.moment)), orders.resends);
     let table = client.open_table(&orders.table).unwrap();
 
     let mut guarded = raise(&table, "guarded", &orders.ids);
@@ -70,7 +72,7 @@ fn serve(orders: &Orders) -> Report {
         client.poll(Duration::ZERO);
         trap.spring_if_due();
         while let Some(Completion::Update { tag, result }) = client.next_completion() {
-            assert_eq!(outcomes[tag as usize].replace(result.unwrap()), None, "it was answered twice");
+            assert_eq!(outcomes[tag as usize].replace(unless_paused(result)), None, "it was answered twice");
         }
         thread::sleep(Duration::from_micros(200));
     }
@@ -163,7 +165,10 @@ fn run_case(test: &str, cluster: &LocalCluster, fate: Fate, step: usize, moment:
     let shape = wire.shape(map.members[map.sequencer().index()].address, table.name());
     // This also opens the links, before the clock runs.
     assert_eq!(locks_held(&mut wire, &map, shape, &ids), 0);
-    let orders = Orders { cluster: cluster.name().into(), table: table.name().into(), ids, step, moment };
+    let resends = fate == Fate::WakesLateAndResends;
+    let wakes_late = resends || fate == Fate::WakesLate;
+    let orders =
+        Orders { cluster: cluster.name().into(), table: table.name().into(), ids, step, moment, resends };
     let readers_table = reader.open_table(table.name()).unwrap();
 
     let writer = Writer::start(test, &orders);
@@ -180,7 +185,7 @@ fn run_case(test: &str, cluster: &LocalCluster, fate: Fate, step: usize, moment:
                 signal(pid, Signal::CONT);
             }
             Fate::Killed => signal(pid, Signal::KILL),
-            Fate::WakesLate | Fate::NeverWakes => {}
+            Fate::WakesLate | Fate::WakesLateAndResends | Fate::NeverWakes => {}
         });
         // It reads all the time that the writer's fate is being settled.
         scope.spawn(|| {
@@ -203,18 +208,23 @@ fn run_case(test: &str, cluster: &LocalCluster, fate: Fate, step: usize, moment:
         sleep_until(LONG_PAUSE);
         assert_eq!(whole_state(&mut rival, &table, &ids), settled, "it changed after it was settled");
     }
-    if fate == Fate::WakesLate {
+    if wakes_late {
         signal(pid, Signal::CONT);
     }
-    if matches!(fate, Fate::WakesSoon | Fate::WakesLate) {
+    if wakes_late || fate == Fate::WakesSoon {
         let report: Report = writer.report();
+        let carries_on = fate != Fate::WakesLate;
+        let unguarded = if carries_on { 1 } else { settled.unguarded };
         // A late write of the whole record would have wiped out the rival's change.
-        assert_eq!(whole_state(&mut rival, &table, &ids), State { unguarded: 1, afterwards: 1, ..settled });
-        let truth =
-            if seen.guarded_happened { Outcome::Committed } else { Outcome::Refused { condition: 0 } };
-        assert_eq!((report.guarded, report.unguarded), (truth, Outcome::Committed));
+        assert_eq!(whole_state(&mut rival, &table, &ids), State { unguarded, afterwards: 1, ..settled });
+        let refusal = carries_on.then_some(Outcome::Refused { condition: 0 });
+        let truth = if seen.guarded_happened { Some(Outcome::Committed) } else { refusal };
+        assert_eq!(
+            (report.guarded, report.unguarded),
+            (truth, (unguarded == 1).then_some(Outcome::Committed))
+        );
         let had_writes_to_send = moment == Moment::BeforeSending && step + 1 < CommitStep::ALL.len();
-        if fate == Fate::WakesLate && had_writes_to_send {
+        if wakes_late && had_writes_to_send {
             assert!(report.late_writes_rejected > 0, "no late write was rejected");
         }
     }
@@ -248,8 +258,13 @@ fn a_writer_paused_for_300_ms_finishes_exactly_once() {
 }
 
 #[test]
-fn a_writer_paused_for_3_s_is_fenced_off_and_carries_on() {
+fn a_writer_paused_for_3_s_is_fenced_off_and_told_what_did_not_happen() {
     run_every_step(Fate::WakesLate);
+}
+
+#[test]
+fn a_writer_paused_for_3_s_is_fenced_off_and_carries_on_if_asked_to() {
+    run_every_step(Fate::WakesLateAndResends);
 }
 
 #[test]
@@ -276,6 +291,7 @@ fn every_node_serves_while_every_worker_is_stopped() {
             ids: [0, 1, 2].map(|index| 3 * number + index),
             step: 1,
             moment: Moment::BeforeSending,
+            resends: false,
         };
         let worker = Writer::start(&this_test(), &orders);
         wait_until_stopped(worker.pid());

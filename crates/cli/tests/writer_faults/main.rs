@@ -1,11 +1,13 @@
 //! Real writer processes are stopped or killed at each step of a commit.
 //!
 //! `writer` is such a process. In `locking` it takes its own locks, and in `forwarding` it goes through the combiner.
+//! `waking` is about what it may still do after a long pause.
 
 #[path = "../common/mod.rs"]
 mod common;
 mod forwarding;
 mod locking;
+mod waking;
 mod writer;
 
 use std::time::Duration;
@@ -20,6 +22,8 @@ const LONG_PAUSE: Duration = Duration::from_secs(3);
 enum Fate {
     WakesSoon,
     WakesLate,
+    /// The same, with `Options::resend_after_pause`.
+    WakesLateAndResends,
     NeverWakes,
     Killed,
 }

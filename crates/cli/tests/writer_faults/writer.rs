@@ -6,7 +6,7 @@ use std::process::{Child, ChildStdout, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-use farline::{Client, CommitStep, Options};
+use farline::{Client, CommitStep, Error, Options, Outcome};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use signal_hook::{consts::SIGSTOP, low_level};
@@ -82,6 +82,18 @@ pub fn serve_if_ordered<O: DeserializeOwned, R: Serialize>(serve: fn(&O) -> R) {
     std::process::exit(0);
 }
 
+/// An update's outcome, or `None` if it did not happen because of a pause. No other error is expected.
+pub fn unless_paused(result: farline::Result<Outcome>) -> Option<Outcome> {
+    (!matches!(result, Err(Error::Paused))).then(|| result.unwrap())
+}
+
+/// Stops this process now.
+pub fn stop() {
+    println!("{MARK}stopping");
+    // This signals the calling thread, which so cannot run ahead of the stop.
+    low_level::raise(SIGSTOP).unwrap();
+}
+
 /// Stops this process once, at a step of a commit.
 #[derive(Default)]
 pub struct Trap {
@@ -92,7 +104,12 @@ pub struct Trap {
 
 impl Trap {
     /// A client that springs the trap at an index into [`CommitStep::ALL`].
-    pub fn connect(self: &Arc<Trap>, cluster: &str, stop_at: Option<(usize, Moment)>) -> Client {
+    pub fn connect(
+        self: &Arc<Trap>,
+        cluster: &str,
+        stop_at: Option<(usize, Moment)>,
+        resend_after_pause: bool,
+    ) -> Client {
         let trap = Arc::clone(self);
         let observer = move |step| {
             let Some((chosen, moment)) = stop_at else { return };
@@ -103,7 +120,8 @@ impl Trap {
                 trap.spring_if_due();
             }
         };
-        let options = Options { on_commit_step: Some(Box::new(observer)), ..Options::default() };
+        let options =
+            Options { on_commit_step: Some(Box::new(observer)), resend_after_pause, ..Options::default() };
         Client::connect_with(cluster, options).unwrap()
     }
 
@@ -121,9 +139,7 @@ impl Trap {
 
     pub fn spring_if_due(&self) {
         if self.step_begun.load(SeqCst) && !self.sprung.swap(true, SeqCst) {
-            println!("{MARK}stopping");
-            // This signals the calling thread, which so cannot run ahead of the stop.
-            low_level::raise(SIGSTOP).unwrap();
+            stop();
         }
     }
 }

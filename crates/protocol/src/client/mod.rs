@@ -15,15 +15,18 @@ use crate::Time;
 use crate::ids::{MemberIndex, TableId};
 use crate::map::Map;
 use crate::message::{Answer, Description, FOUNDED_ANEW, Question};
+use crate::pauses::PAUSE_MAX;
 use crate::table::Place;
 use crate::tags;
 use crate::update::{Outcome, Step};
 use farline_fabric::{Fault, Outbox, Peer, Tag};
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
-/// How often deadlines are looked at.
+/// How often deadlines are looked at. A session with work asks to be driven this often, so it can tell a pause
+/// from its own sleep.
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(20);
 
 /// When an operation takes longer than this, the map may have changed.
@@ -60,6 +63,8 @@ pub enum Failure {
     TimedOut(String),
     /// The deadline passed in the middle of a commit. It holds the last trouble seen.
     Unknown(String),
+    /// The session was not driven for over [`PAUSE_MAX`] while it had this update, which has not happened and never will.
+    Paused,
     /// The table has been dropped.
     NoSuchTable(TableId),
     /// An operator has given up the record with this id.
@@ -178,6 +183,7 @@ pub struct Session {
     reader: read::Reader,
     writer: commit::Writer,
     next_expiry: Time,
+    resends_after_pause: bool,
 }
 
 impl Session {
@@ -202,6 +208,7 @@ impl Session {
             reader: read::Reader::default(),
             writer: commit::Writer::default(),
             next_expiry: Time::ZERO,
+            resends_after_pause: false,
         }
     }
 
@@ -209,6 +216,12 @@ impl Session {
     #[must_use]
     pub fn on_machine(self, machine: String) -> Session {
         Session { machine: Some(machine), ..self }
+    }
+
+    /// With `true`, no update ends as [`Failure::Paused`]. It is sent again instead, however late.
+    #[must_use]
+    pub fn resending_after_pause(self, resends_after_pause: bool) -> Session {
+        Session { resends_after_pause, ..self }
     }
 
     /// Tells the session where nodes may be found.
@@ -239,10 +252,11 @@ impl Session {
     }
 
     /// Carries out an update as one step. Its places must be in range, and in known tables.
-    pub fn update(&mut self, token: Token, deadline: Time, steps: &[Step]) {
+    /// `time` runs from when the caller handed it over to its deadline.
+    pub fn update(&mut self, token: Token, time: Range<Time>, steps: &[Step]) {
         match self.refusal(steps.iter().map(|step| step.place)) {
             Some(failure) => self.shared.done.push_back(Done::Update(token, Err(failure))),
-            None => self.writer.submit(token, deadline, steps),
+            None => self.writer.submit(token, time, steps),
         }
     }
 
@@ -302,7 +316,9 @@ impl Session {
     }
 
     /// Does all that can be done at `now`, and returns when to be driven again at the latest.
+    /// The clock must have been read after the last [`answer`](Self::answer): see [`crate::pauses`].
     pub fn drive(&mut self, now: Time, outbox: &mut Outbox) -> Time {
+        let was_away = now.saturating_sub(self.shared.now) > PAUSE_MAX;
         (self.shared.now, self.shared.wake) = (now, Time::MAX);
         if let Some(description) = self.control.take_learnt() {
             self.adopt(description, outbox);
@@ -313,6 +329,9 @@ impl Session {
             self.expire(now);
         }
         let shared = &mut self.shared;
+        if was_away && !self.resends_after_pause {
+            self.writer.lapse(shared, now - PAUSE_MAX);
+        }
         if let Some(view) = &self.view {
             self.reader.drive(shared, view, outbox, self.writer.updates());
             self.writer.drive(shared, view, outbox);

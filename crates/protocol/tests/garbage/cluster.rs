@@ -127,7 +127,7 @@ impl Cluster {
             ];
             // The client library checks these, against what it has been told.
             if places.iter().all(|place| place.record_words() == 12) {
-                session.update(token, deadline, &steps);
+                session.update(token, self.now..deadline, &steps);
                 session.read(token, deadline, &places, None);
             }
         }

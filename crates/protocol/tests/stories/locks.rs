@@ -26,7 +26,7 @@ impl Story {
         let mut story = Story { client: Client::connect(map(1, &[1, 2, 3], 3)), word, ready: 0 };
         let action = update::Action::Test(Comparison::Equal, Collation::Unsigned);
         let step = Step { place: SHAPE.place(0), operand: required, span: Span::new(0, 8), action };
-        story.client.session.update(TOKEN, Time::MAX, &[step]);
+        story.client.session.update(TOKEN, story.client.now..Time::MAX, &[step]);
         story.run(2);
         assert_ne!(story.word, Lock::FREE);
         story

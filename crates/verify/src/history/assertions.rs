@@ -1,6 +1,6 @@
 //! Turns replies into assertions: for each operation that took effect, what was true at its instant.
 
-use super::{Cell, Condition, History, Operation, OperationId, Reply, Request, SETTLED_WITHIN};
+use super::{Cell, Condition, History, Operation, OperationId, Reply, Request};
 use farline_protocol::Time;
 use foldhash::HashMap;
 
@@ -75,7 +75,7 @@ pub fn gather(history: &History) -> Result<Vec<Assertion>, String> {
                     _ => first_seen.map(|_| Time::MAX),
                 };
                 ended.map(|ended| {
-                    let ended = ended.min(settled_by(history, operation, first_seen));
+                    let ended = ended.min(settled_by(history, operation));
                     let mut assertion = Assertion { additions: additions.clone(), ..blank("update", ended) };
                     for &condition in conditions {
                         match condition {
@@ -97,14 +97,11 @@ fn numbered(history: &History) -> impl Iterator<Item = (OperationId, &Operation)
     (0..).map(OperationId).zip(&history.operations)
 }
 
-/// When an update must have taken effect, if it showed while its writer was stopped.
-fn settled_by(history: &History, update: &Operation, first_seen: Option<Time>) -> Time {
-    let stops = history.stops.iter().filter(|(client, during)| {
-        *client == update.client
-            && update.started < during.end
-            && first_seen.is_some_and(|seen| seen < during.end)
-    });
-    stops.map(|(_, during)| during.start + SETTLED_WITHIN).min().unwrap_or(Time::MAX)
+/// When an update must have taken effect, if it did at all, because its writer was stopped.
+fn settled_by(history: &History, update: &Operation) -> Time {
+    let stops =
+        history.stops.iter().filter(|&&(client, woke, _)| client == update.client && update.started < woke);
+    stops.map(|&(.., due)| due).min().unwrap_or(Time::MAX)
 }
 
 /// Traces every bit that was read to the update that added it.

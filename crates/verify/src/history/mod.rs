@@ -83,7 +83,8 @@ pub struct Operation {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct History {
     operations: Vec<Operation>,
-    stops: Vec<(usize, Range<Time>)>,
+    /// Who was stopped, until when, and by when its updates had to be settled.
+    stops: Vec<(usize, Time, Time)>,
     latest: Time,
 }
 
@@ -102,10 +103,17 @@ impl History {
         assert!(earlier.is_none(), "operation {} ended twice", id.0);
     }
 
-    /// Records that a client was stopped. An update of its own that shows before it wakes must show
-    /// within [`SETTLED_WITHIN`].
+    /// Records that a client was stopped. If that lasts for [`SETTLED_WITHIN`], the updates that it has sent
+    /// take effect within that time or never, even if it wakes.
     pub fn stop(&mut self, client: usize, during: Range<Time>) {
-        self.stops.push((client, during));
+        if during.end >= during.start + SETTLED_WITHIN {
+            self.settle(client, during.end, during.start + SETTLED_WITHIN);
+        }
+    }
+
+    /// Records that the updates which a client sent before it `woke` take effect by `due`, or never.
+    pub fn settle(&mut self, client: usize, woke: Time, due: Time) {
+        self.stops.push((client, woke, due));
     }
 
     /// Keeps the order of things that happen at one instant.

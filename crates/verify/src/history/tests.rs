@@ -164,6 +164,18 @@ fn a_snapshot_that_moves() {
 }
 
 #[test]
+fn a_paused_writers_update_that_appears_when_it_wakes() {
+    catches("began after", |story, faulty| {
+        story.send(&[], &[(X, 1)]);
+        let wakes = story.now + 2 * SETTLED_WITHIN;
+        story.history.stop(0, story.now..wakes);
+        story.now = wakes;
+        story.read(&[(X, 0)]);
+        story.read(&[(X, u64::from(faulty))]);
+    });
+}
+
+#[test]
 fn a_stopped_writers_update_that_appears_late() {
     catches("began after", |story, faulty| {
         story.send(&[], &[(X, 1)]);

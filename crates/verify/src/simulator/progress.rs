@@ -9,7 +9,7 @@ use super::stage::{Event, Machine, ProcessId, Stage};
 use super::worker::Open;
 use super::workload::Job;
 use super::world::World;
-use crate::history::SETTLED_WITHIN;
+use crate::history::{History, SETTLED_WITHIN};
 use farline_protocol::Time;
 use foldhash::HashMap;
 use std::collections::BTreeSet;
@@ -46,6 +46,8 @@ pub struct Watch {
     pub struck: Time,
     /// The moments at which more was wrong than stopped workers.
     troubled: Vec<Time>,
+    /// Those of them at which a fault struck, or no cluster could have taken updates.
+    setbacks: Vec<Time>,
     excused: HashMap<ProcessId, Excused>,
     /// Each time that a worker was paused or dead.
     stops: Vec<(ProcessId, Range<Time>)>,
@@ -61,6 +63,7 @@ impl Watch {
     pub fn disturb(&mut self, now: Time) {
         self.struck = now;
         self.troubled.push(now);
+        self.setbacks.push(now);
         self.reconsider();
     }
 
@@ -96,12 +99,26 @@ impl Watch {
         Ok(())
     }
 
-    /// The stops of workers to which the promise of 2 s applies. During others, that of 5 s does.
-    pub fn calm_stops(&self) -> impl Iterator<Item = (ProcessId, Range<Time>)> {
-        self.stops
-            .iter()
-            .filter(|(_, during)| self.was_calm(during.start..during.start + SETTLED_WITHIN))
-            .cloned()
+    /// Tells the history by when each stopped worker's updates had to take effect, if they ever did.
+    pub fn enter_stops(&self, history: &mut History) {
+        for (worker, during) in &self.stops {
+            let due = during.start + SETTLED_WITHIN;
+            let is_near = |(_, other): &&(_, Range<Time>)| other.start < due && other.end > during.start;
+            // After a shorter stop it may carry on, and can then be held up afresh by any other.
+            let (is_long, is_alone) = (during.end >= due, self.stops.iter().filter(is_near).count() == 1);
+            if self.was_calm(during.start..due) && (is_long || is_alone) {
+                history.settle(worker.0, during.end, due);
+            } else if is_long {
+                history.settle(worker.0, during.end, self.end_of_failovers(during.start));
+            }
+        }
+    }
+
+    /// The end of the first 5 s after `start` in which the cluster had no setback.
+    fn end_of_failovers(&self, start: Time) -> Time {
+        let extend =
+            |end: Time, &setback: &Time| if setback <= end { end.max(setback + STALL_MAX) } else { end };
+        self.setbacks.iter().fold(start + STALL_MAX, extend)
     }
 }
 
@@ -135,6 +152,7 @@ impl World {
         let next_patrol = self.stage.now + PATROL_INTERVAL;
         let Outlook { can_read, can_update, .. } = self.outlook();
         let (can_read, can_update) = (can_read.clone(), *can_update);
+        self.watch.setbacks.extend((!can_update).then_some(self.stage.now));
         let slow = self.slow_members_fit_to_keep(&can_read);
         for &id in self.workers.keys().filter(|&&id| self.stage[id].thread_runs()) {
             let excused = self.watch.excused.entry(id).or_default();

@@ -24,7 +24,7 @@ impl World {
         }
         self.recover()?;
         // Only now is it known which of the stops had no other fault near them.
-        self.watch.calm_stops().for_each(|(worker, during)| self.history.stop(worker.0, during));
+        self.watch.enter_stops(&mut self.history);
         Ok(())
     }
 

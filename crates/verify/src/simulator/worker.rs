@@ -24,6 +24,8 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 const TRICKLE_INTERVAL: Duration = millis(400);
 /// It does so even while earlier ones are stuck, up to this many.
 const OPEN_MAX: usize = 40;
+/// A pause of this length must cost the caller nothing but time.
+const HARMLESS_PAUSE: Duration = Duration::from_secs(1);
 /// For a question whose answer nobody waits for. The serials of operations start at 1.
 const UNRECORDED: Token = Token { serial: 0, tag: 0 };
 /// The table that [`Job::Churn`] creates and drops.
@@ -70,6 +72,9 @@ pub struct Worker {
     /// One operation in so many gets a short deadline.
     impatient_one_in: u32,
     last_serial: u64,
+    last_turn: Time,
+    /// When it last woke from a pause that was not harmless.
+    woke_late: Time,
 }
 
 impl Worker {
@@ -90,6 +95,8 @@ impl Worker {
             window: stage.dice.spread(1, 24) as usize,
             impatient_one_in: stage.dice.pick(&[0, 0, 3, 20]),
             last_serial: 0,
+            last_turn: stage.now,
+            woke_late: Time::ZERO,
         }
     }
 
@@ -114,6 +121,10 @@ impl Worker {
         workload: &mut Workload,
         history: &mut History,
     ) -> Result<(), Violation> {
+        let last_turn = std::mem::replace(&mut self.last_turn, stage.now);
+        if stage[self.id].woke > last_turn && stage.now > last_turn + HARMLESS_PAUSE {
+            self.woke_late = stage.now;
+        }
         while let Some(input) = stage[self.id].inputs.pop_front() {
             match input {
                 Input::Answer(tag, result) => {
@@ -173,7 +184,8 @@ impl Worker {
                 Some(at.map_or(Request::Read, |(first, _)| Request::ReadAt(first)))
             }
             Job::Update(conditions, additions) => {
-                self.session.update(token, deadline, &workload.tables.steps(conditions, additions));
+                let steps = workload.tables.steps(conditions, additions);
+                self.session.update(token, stage.clock(self.id)..deadline, &steps);
                 Some(Request::Update { conditions: conditions.clone(), additions: additions.clone() })
             }
             &Job::Keep(keep) => {
@@ -236,6 +248,9 @@ impl Worker {
             (_, Done::Update(_, Ok(outcome))) if open.deadline.is_some() => decided(outcome),
             (_, Done::Update(_, Err(Failure::TimedOut(_)))) if is_overdue => {
                 ("update: timed out", Reply::Nothing)
+            }
+            (_, Done::Update(_, Err(Failure::Paused))) if open.sent < self.woke_late => {
+                ("update: lapsed in a pause", Reply::Nothing)
             }
             (_, Done::Update(_, Err(Failure::Unknown(_)))) if is_overdue => {
                 self.open.insert(token.serial, Open { deadline: None, ..open });

@@ -160,8 +160,8 @@ impl Worker {
         }
     }
 
-    /// Records any error but a timeout, which is the only one that a fault may cause. If records are lost, it
-    /// learns which, and leaves them out from then on.
+    /// Records any error but a timeout or a pause, which are all that a fault may cause. If records are lost,
+    /// it learns which, and leaves them out from then on.
     fn note_error(&mut self, error: &Error) {
         if let Some(event) = self.tables.loss_in(error, self.clock.now()) {
             self.recorder.note(&event);
@@ -170,7 +170,7 @@ impl Worker {
             {
                 self.note_error(&error);
             }
-        } else if !matches!(error, Error::TimedOut(_)) {
+        } else if !matches!(error, Error::TimedOut(_) | Error::Paused) {
             self.recorder.note(&Event::Unexpected(error.to_string()));
         }
     }

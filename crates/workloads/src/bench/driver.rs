@@ -76,7 +76,7 @@ pub struct Driver<'run> {
 impl<'run> Driver<'run> {
     pub fn connect(assignment: &Assignment, dataset: &'run Dataset) -> Result<Self> {
         let settings = &assignment.settings;
-        let mut client = Client::connect(&assignment.cluster)?;
+        let mut client = crate::connect(&assignment.cluster)?;
         let (records, receipts) = tables::open(&mut client, &assignment.run, settings)?;
         let ledger = Ledger::new(File::options().write(true).open(&assignment.ledger)?, receipts.per_worker);
         let continued = Arc::new(AtomicBool::new(false));

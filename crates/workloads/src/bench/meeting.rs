@@ -95,7 +95,7 @@ impl<'run> Meeting<'run> {
         if part.settings.parts == 1 {
             return Ok(Self { part, seat: None, step: 0, parts: vec![0] });
         }
-        let mut client = Client::connect(part.cluster)?;
+        let mut client = crate::connect(part.cluster)?;
         let record_count = header(part.settings.parts);
         let table =
             client.create_table(&tables::name(run, tables::MEETING), &Room::schema(), record_count)?;
@@ -104,7 +104,7 @@ impl<'run> Meeting<'run> {
 
     /// Waits for a part 0 with the same seed, and joins it. Also returns the run's name.
     pub fn join(part: &'run Part) -> Result<(Self, String)> {
-        let mut client = Client::connect(part.cluster)?;
+        let mut client = crate::connect(part.cluster)?;
         let (prefix, suffix) = (tables::prefix(part.settings.seed), tables::name("", tables::MEETING));
         let started = Instant::now();
         while started.elapsed() < PATIENCE {
@@ -124,7 +124,7 @@ impl<'run> Meeting<'run> {
 
     fn sit(part: &'run Part, client: Client, room: Room) -> Result<Self> {
         let (beating, stopped) = mpsc::channel();
-        let (mut beater, header, beats) = (Client::connect(part.cluster)?, header(part.number), room.beats);
+        let (mut beater, header, beats) = (crate::connect(part.cluster)?, header(part.number), room.beats);
         thread::spawn(move || {
             while stopped.try_recv() == Err(TryRecvError::Empty) {
                 let mut update = Update::new();

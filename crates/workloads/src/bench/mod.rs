@@ -26,7 +26,6 @@ mod zipf;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use farline::Client;
 
 pub use ledger::updates_in_doubt;
 pub use report::Report;
@@ -57,7 +56,7 @@ pub fn run(cluster: &str, settings: &Settings, number: usize, launcher: &Launche
         ensure!(theirs == settings, "part {other} was given {theirs:?}, but this one {settings:?}");
     }
 
-    let mut client = Client::connect(cluster)?;
+    let mut client = crate::connect(cluster)?;
     let (records, receipts) = tables::open(&mut client, &run, settings)?;
     let loading = Instant::now();
     let mut books = audit::load(&part, &records, &meeting.parts)?;
@@ -65,7 +64,7 @@ pub fn run(cluster: &str, settings: &Settings, number: usize, launcher: &Launche
 
     let node = client.status()?.nodes.first().context("the cluster has no nodes")?.address;
     let (crew, addresses) = Crew::prepare(&part, launcher, &run, node)?;
-    let metering_client = (number == 0).then(|| Client::connect(cluster)).transpose()?;
+    let metering_client = (number == 0).then(|| crate::connect(cluster)).transpose()?;
     let addresses = meeting.exchange(addresses)?.concat();
     ensure!(meeting.parts.len() == settings.parts, "a part was lost before the run began");
 

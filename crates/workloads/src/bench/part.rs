@@ -61,7 +61,7 @@ impl<'run> Part<'run> {
         let bound = |index: usize| (index as u64 * share).min(self.dataset.record_count);
         let first = parts.partition_point(|&part| part < self.number) * threads;
         let work =
-            |index| work(&mut self.retry(|| Client::connect(self.cluster))?, bound(index)..bound(index + 1));
+            |index| work(&mut self.retry(|| crate::connect(self.cluster))?, bound(index)..bound(index + 1));
         std::thread::scope(|scope| {
             let threads: Vec<_> =
                 (first..first + threads).map(|index| scope.spawn(move || work(index))).collect();

@@ -34,7 +34,7 @@ pub fn run(options: &Options, launcher: &Launcher, interrupted: &AtomicBool) -> 
     ensure!(run.bytes().all(is_plain), "the run's name {run:?} may hold only letters, digits and `_`");
 
     let prefix = format!("louvain-{run}-");
-    let mut client = Client::connect(&options.cluster)?;
+    let mut client = crate::connect(&options.cluster)?;
     let in_use = client.tables()?.iter().any(|table| table.name().starts_with(&prefix));
     ensure!(*part != 0 || !in_use, "the cluster already holds tables of a run named {run}");
 
@@ -128,7 +128,7 @@ impl Part<'_> {
     /// Part 0 creates the tables in which the parts meet, and the others wait for them.
     fn open(&self, name: &str, check: Check) -> Result<Client> {
         let Options { cluster, part, parts, .. } = self.options;
-        let mut client = Client::connect(cluster)?;
+        let mut client = crate::connect(cluster)?;
         if *part == 0 {
             Pulse::create(&mut client, self.prefix, *parts)?;
             Group::create(&mut client, name, *parts, if *parts > 1 { PARTS_WINDOW_BYTES } else { 0 })?;

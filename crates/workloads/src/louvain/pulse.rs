@@ -23,7 +23,7 @@ impl Pulse {
     }
 
     pub fn start(cluster: &str, prefix: &str, part: usize) -> Result<Self> {
-        let mut client = Client::connect(cluster)?;
+        let mut client = crate::connect(cluster)?;
         let table = client.open_table(&table_name(prefix))?;
         let failure = Arc::new(OnceLock::new());
         let owner = Arc::downgrade(&failure);

@@ -4,7 +4,6 @@
 use std::time::Instant;
 
 use anyhow::{Result, bail};
-use farline::Client;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
@@ -69,7 +68,7 @@ pub fn run_worker() -> Result<()> {
 
 fn detect(order: Order, parent: &mut Parent<Order, Report>) -> Result<Summary> {
     // A worker waits for as long as it takes: its parent ends it if any other has died.
-    let client = Client::connect(&order.cluster)?;
+    let client = crate::connect(&order.cluster)?;
     let mut group = Group::join(client, &group_name(&order.prefix), order.rank, &|| Ok(()))?;
     let edges = match order.edges {
         Edges::Listed(edges) => edges,

@@ -109,6 +109,10 @@ impl Batch {
         self.admitted.len()
     }
 
+    pub fn pending(&mut self) -> impl Iterator<Item = &mut Pending> {
+        self.admitted.iter_mut().map(|update| &mut update.pending)
+    }
+
     pub fn is_answered(&self) -> bool {
         self.unanswered == 0
     }

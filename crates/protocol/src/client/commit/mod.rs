@@ -28,6 +28,7 @@ use receipt::Receipts;
 use request::Request;
 use spare::SpareSteps;
 use std::collections::VecDeque;
+use std::ops::Range;
 
 /// No batch starts while the updates under way outnumber the waiting ones by more than this.
 const UNDER_WAY_PER_WAITING_MAX: usize = 4;
@@ -55,12 +56,15 @@ impl CommitStep {
 #[derive(Debug)]
 struct Pending {
     token: Token,
+    handed_over: Time,
     deadline: Time,
     steps: Vec<Step>,
     /// How often it has found a lock taken.
     losses: u8,
     /// The caller has been told that the outcome is unknown, so it must never be tried again.
     overdue: bool,
+    /// Its writer was paused for too long. What has happened stands, but it must never be tried again.
+    lapsed: bool,
 }
 
 impl Pending {
@@ -75,6 +79,12 @@ impl Pending {
 
     fn fail(&self, shared: &mut Shared, failure: fn(String) -> Failure) {
         shared.done.push_back(Done::Update(self.token, Err(failure(shared.trouble.clone()))));
+    }
+
+    /// Marks it if it was handed over before `moment`, and returns whether it has lapsed.
+    fn lapse_if_before(&mut self, moment: Time) -> bool {
+        self.lapsed |= self.handed_over < moment;
+        self.lapsed
     }
 
     /// For an update that others may already be carrying out.
@@ -108,6 +118,8 @@ impl Queues {
     fn try_again(&mut self, shared: &mut Shared, pending: Pending) {
         if pending.overdue {
             shared.done.push_back(Done::Late(pending.token, None))
+        } else if pending.lapsed {
+            shared.done.push_back(Done::Update(pending.token, Err(Failure::Paused)))
         } else {
             self.waiting.push_front(pending)
         }
@@ -174,9 +186,16 @@ pub struct Writer {
 
 impl Writer {
     #[inline]
-    pub fn submit(&mut self, token: Token, deadline: Time, steps: &[Step]) {
-        let steps = self.queues.spare_steps.copy(steps);
-        self.queues.waiting.push_back(Pending { token, deadline, steps, losses: 0, overdue: false });
+    pub fn submit(&mut self, token: Token, time: Range<Time>, steps: &[Step]) {
+        self.queues.waiting.push_back(Pending {
+            token,
+            handed_over: time.start,
+            deadline: time.end,
+            steps: self.queues.spare_steps.copy(steps),
+            losses: 0,
+            overdue: false,
+            lapsed: false,
+        });
     }
 
     pub fn is_idle(&self) -> bool {
@@ -210,6 +229,25 @@ impl Writer {
             .values_mut()
             .filter(|pending| pending.deadline <= passed)
             .for_each(|pending| pending.give_up(shared));
+    }
+
+    /// After a long pause, sends nothing more for the updates that were handed over before `moment`.
+    pub fn lapse(&mut self, shared: &mut Shared, moment: Time) {
+        self.queues.retain_unsent(|pending| {
+            let has_lapsed = pending.handed_over < moment;
+            if has_lapsed {
+                pending.fail(shared, |_| Failure::Paused);
+            }
+            !has_lapsed
+        });
+        let mut is_under_way = false;
+        let batched = self.batches.iter_mut().flat_map(Batch::pending);
+        for pending in batched.chain(self.queues.forwarded.values_mut()) {
+            is_under_way |= pending.lapse_if_before(moment);
+        }
+        // If cuts stood still meanwhile, it still has its seat. Joining again evicts it either way, and tells
+        // it which of them happened.
+        self.stay = self.stay.filter(|_| !is_under_way);
     }
 
     /// A new epoch has evicted every writer that did not join in it.
@@ -262,8 +300,8 @@ impl Writer {
         Some(description)
     }
 
-    /// Reports what the last incarnation did, and queues the rest afresh, so that each update happens
-    /// exactly once. `account` is `None` if the cluster has forgotten.
+    /// Reports what the last incarnation did, and queues the rest afresh unless they have lapsed, so that no
+    /// update happens twice. `account` is `None` if the cluster has forgotten.
     fn settle(&mut self, shared: &mut Shared, account: Option<Account>) {
         let was_under_way = !self.batches.is_empty() || !self.queues.forwarded.is_empty();
         shared.counters.evictions += u64::from(was_under_way);

@@ -8,14 +8,12 @@ use crate::layout::{BATCHES_IN_FLIGHT, COMBINER_SEAT, SEATS, board};
 use crate::ledger::{Advance, Cut, Event, Keep};
 use crate::message::{Answer, FOUNDED_ANEW, Order, TOO_FEW_MACHINES};
 use crate::node::{Role, Shared};
+use crate::pauses::PATIENCE;
 use crate::update::Outcome;
 use farline_fabric::rules::Rule;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// A writer that is silent for so long, or keeps the combiner waiting for so long, is evicted. That is
-/// always safe. The limit leaves a pause of 300 ms alone, and half of the promised 2 s as slack.
-const PATIENCE: Duration = Duration::from_millis(800);
 /// While there are writers to time or replicas to rebuild, an idle cluster still makes a cut this often.
 const IDLE_CUT_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds the size of a cut, in which one order to create a table may take a MiB.

@@ -166,7 +166,7 @@ impl Client {
     fn update(&mut self, steps: usize) {
         let action = update::Action::Plain(Change::Set);
         let step = Step { place: SHAPE.place(0), operand: 1, span: Span::new(0, 8), action };
-        self.session.update(TOKEN, Time::MAX, &vec![step; steps]);
+        self.session.update(TOKEN, self.now..Time::MAX, &vec![step; steps]);
     }
 
     fn read_at(&mut self, cluster: u64, epoch: u32) -> Option<Done> {

@@ -144,7 +144,7 @@ fn outcome_without_the_lock(stamps: [u64; 2]) -> Option<Outcome> {
     let step = |offset, action| Step { place, operand: 0, span: Span::new(offset, 8), action };
     let unequal = update::Action::Test(Comparison::Unequal, update::Collation::Bytes);
     let steps = [step(40, update::Action::TestPrefix), step(48, unequal)];
-    client.session.update(TOKEN, Time::MAX, &steps);
+    client.session.update(TOKEN, client.now..Time::MAX, &steps);
     client.run_with(50, |verb| match verb.action {
         Action::Read { words, .. } if words == slot::words(12) => {
             stamps.into_iter().flat_map(stamped).collect()
@@ -162,4 +162,41 @@ fn an_update_is_refused_on_one_version_of_a_record_but_not_on_halves_of_two() {
     assert_eq!(outcome_without_the_lock([5, 5]), Some(Outcome::Refused { condition: 0 }));
     // The field went from (0, 1) to (1, 0), so the condition held all along. The combiner must decide.
     assert_eq!(outcome_without_the_lock([5, 6]), None);
+}
+
+/// How an update ends whose writer runs for a millisecond at a time, between pauses of this length.
+fn ending_with_pauses(pause_ms: u64) -> Result<Outcome, Failure> {
+    let mut client = Client::connect(map(1, &[1, 2, 3], 3));
+    // A writer with nothing in hand is not paused.
+    client.now += Time::from_secs(10);
+    client.update(1);
+    for _ in 0..50 {
+        client.now += Time::from_millis(pause_ms);
+        client.run_with(1, |verb| match verb.action {
+            Action::CompareAndSwap { .. } => vec![Lock::FREE.0],
+            _ => answer_verb(verb),
+        });
+        if let Some(Done::Update(_, ending)) = client.session.next_done() {
+            return ending;
+        }
+    }
+    panic!("it never ends")
+}
+
+#[test]
+fn short_pauses_do_not_add_up_to_a_long_one() {
+    assert_eq!(ending_with_pauses(1000), Ok(Outcome::Committed));
+    assert_eq!(ending_with_pauses(1200), Err(Failure::Paused));
+}
+
+#[test]
+fn a_writer_that_still_has_its_seat_after_a_long_pause_posts_nothing_from_before() {
+    let mut client = Client::connect(map(1, &[1, 2, 3], 3));
+    client.update(1);
+    client.run(2);
+    assert_eq!(Vec::from_iter(client.session.steps_begun()), [CommitStep::Lock]);
+    client.now += Time::from_secs(3);
+    client.run(50);
+    assert!(matches!(client.session.next_done(), Some(Done::Update(_, Err(Failure::Paused)))));
+    assert_eq!(client.session.steps_begun().count(), 0);
 }

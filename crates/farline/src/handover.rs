@@ -1,0 +1,47 @@
+//! Work that is handed over once and sent as many updates, such as a load. A long pause ends all of it: the
+//! session ends the updates that it has, and the count kept here stops the others from being sent.
+
+use crate::Client;
+use farline_protocol::Time;
+use farline_protocol::pauses::PAUSE_MAX;
+
+/// The moment at which some work was taken on. See [`Client::hand_over`].
+#[derive(Clone, Copy, Debug)]
+pub struct Handover {
+    long_pauses: u64,
+}
+
+/// When a client last ran, and how often it has been away for too long.
+#[derive(Debug, Default)]
+pub(crate) struct Attendance {
+    last_seen: Time,
+    long_pauses: u64,
+}
+
+impl Attendance {
+    /// Notes that the client runs, and returns this moment.
+    #[inline]
+    pub fn note(&mut self, now: Time) -> Handover {
+        self.long_pauses += u64::from(now.saturating_sub(self.last_seen) > PAUSE_MAX);
+        self.last_seen = now;
+        Handover { long_pauses: self.long_pauses }
+    }
+
+    #[inline]
+    pub fn has_paused_since(&self, handover: Handover) -> bool {
+        self.long_pauses > handover.long_pauses
+    }
+}
+
+impl Client {
+    /// For code that takes on many updates at once, and submits them by and by, with
+    /// [`submit_part`](Self::submit_part). They all count as handed over now.
+    pub fn hand_over(&mut self) -> Handover {
+        self.connection.attendance.note(self.connection.now())
+    }
+
+    /// The time since the client last ran was spent in a transaction's closure, and is no pause.
+    pub(crate) fn excuse_absence(&mut self) {
+        self.connection.attendance.last_seen = self.connection.now();
+    }
+}
