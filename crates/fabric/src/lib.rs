@@ -42,5 +42,5 @@ pub use handshake::{Secret, VERSION};
 pub use link::{SILENCE_LIMIT, WATCH_INTERVAL, set_source_address};
 pub use memory::{Key, Memory, RegionId, Registry};
 pub use region::{LINE_BYTES, LINE_WORDS, Line, Region, prefetch_all};
-pub use verbs::{Fault, Outbox, Peer, Request, Tag};
+pub use verbs::{BODY_WORDS_MAX, Fault, Outbox, Peer, Request, Tag};
 pub use waker::Waker;

@@ -107,7 +107,7 @@ impl Description {
 impl Ledger {
     fn is_sound(&self) -> bool {
         let is_issued = |writer: Incarnation| writer < self.next_incarnation || writer.is_combiner();
-        let accounts = self.seats.values().map(|(_, account)| account).chain(self.departed.values());
+        let accounts = self.seats.values().map(|(_, account)| account);
         let mut counts = accounts.flat_map(|account| [account.last_batch.0, account.verdicts_taken]);
         self.cut < CutNumber(COUNT_MAX)
             && self.table_changes < COUNT_MAX
@@ -115,7 +115,6 @@ impl Ledger {
             && !self.next_incarnation.is_combiner()
             && self.tables.iter().all(|(&table, entry)| table == entry.shape.table && table < self.next_table)
             && self.seats.iter().all(|(seat, (writer, _))| seat.index() < SEATS && is_issued(*writer))
-            && self.departed_weight == self.departed.values().map(|account| account.weight()).sum::<usize>()
     }
 
     /// Whether its tables are cut into the shards of `map`.

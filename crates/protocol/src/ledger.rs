@@ -1,5 +1,6 @@
 //! Cuts, and the ledger: the tables and writers that every node knows of after applying them.
 
+use crate::departed::Departed;
 use crate::errand::{StateId, WalkOrder};
 use crate::ids::{BatchNumber, CutNumber, Epoch, Incarnation, Seat, TableId};
 use crate::layout::{COMBINER_SEAT, FIRST_TABLE};
@@ -8,9 +9,6 @@ use crate::table::TableEntry;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-
-/// Bounds what the ledger remembers of evicted writers that never came back to ask.
-const DEPARTED_WEIGHT_MAX: usize = 1 << 19;
 
 /// Which tables a snapshot's older versions are kept for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,12 +88,6 @@ pub struct Account {
     pub verdicts: VecDeque<Verdict>,
 }
 
-impl Account {
-    pub(crate) fn weight(&self) -> usize {
-        4 + self.verdicts.len()
-    }
-}
-
 /// What the cuts so far add up to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
@@ -113,8 +105,7 @@ pub struct Ledger {
     /// The number of the next writer to join.
     pub next_incarnation: Incarnation,
     /// Evicted writers, which may wake and ask.
-    pub departed: BTreeMap<Incarnation, Account>,
-    pub(crate) departed_weight: usize,
+    pub departed: Departed,
     /// The checkpoint that the cluster was last restored from.
     pub restored_from: Option<StateId>,
 }
@@ -130,19 +121,23 @@ impl Ledger {
             next_table: TableId(FIRST_TABLE.0 + (cluster >> 34) as u32),
             seats: BTreeMap::new(),
             next_incarnation: Incarnation(1),
-            departed: BTreeMap::new(),
-            departed_weight: 0,
+            departed: Departed::default(),
             restored_from: None,
         }
     }
 
     /// An epoch begins with every writer evicted, and a new combiner.
     pub fn begin(&mut self, epoch: Epoch) {
+        self.evict_all();
+        self.seats.insert(COMBINER_SEAT, (Incarnation::combiner(epoch), Account::default()));
+    }
+
+    /// Empties every seat. That packs the accounts, so that the ledger fits in a message.
+    pub fn evict_all(&mut self) {
         self.seats.remove(&COMBINER_SEAT);
         while let Some((&seat, _)) = self.seats.first_key_value() {
             self.record(&Event::Evict(seat));
         }
-        self.seats.insert(COMBINER_SEAT, (Incarnation::combiner(epoch), Account::default()));
     }
 
     /// The memory that one replica of one shard takes, over all tables.
@@ -176,24 +171,15 @@ impl Ledger {
             Event::Decided(seat, writer, verdicts) => {
                 if let Some((_, account)) = self.seats.get_mut(seat).filter(|(seated, _)| seated == writer) {
                     account.verdicts.extend(verdicts);
-                } else if let Some(account) = self.departed.get_mut(writer) {
-                    account.verdicts.extend(verdicts);
-                    self.departed_weight += verdicts.len();
+                } else {
+                    self.departed.extend(*writer, verdicts);
                 }
             }
             Event::Evict(seat) => {
                 let (writer, account) = self.seats.remove(seat).expect("only a seated writer is evicted");
-                self.departed_weight += account.weight();
                 self.departed.insert(writer, account);
-                while self.departed_weight > DEPARTED_WEIGHT_MAX
-                    && let Some((_, oldest)) = self.departed.pop_first()
-                {
-                    self.departed_weight -= oldest.weight();
-                }
             }
-            Event::Forget(writer) => {
-                self.departed_weight -= self.departed.remove(writer).map_or(0, |known| known.weight())
-            }
+            Event::Forget(writer) => self.departed.forget(*writer),
             Event::Create(entry) => {
                 self.next_table = entry.shape.table.next();
                 self.tables.insert(entry.shape.table, Arc::clone(entry));

@@ -6,6 +6,7 @@
 
 pub mod activity;
 pub mod client;
+pub mod departed;
 pub mod errand;
 pub mod ids;
 pub mod layout;

@@ -27,6 +27,7 @@ use twox_hash::XxHash3_64;
 #[rustfmt::skip]
 const FINGERPRINTS: &[&str] = &[
     "f6a1eb920700c4aa",
+    "2f7d1ae99eb3f934",
 ];
 
 #[test]

@@ -1,5 +1,6 @@
 //! Races that a random schedule would seldom find, each told step by step to one state machine.
 
+mod accounts;
 mod founding;
 mod inheritance;
 mod locks;

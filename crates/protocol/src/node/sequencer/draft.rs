@@ -84,7 +84,7 @@ impl Sequencer {
 
     /// Includes every batch that is ready, and returns the writers that have been silent for too long.
     fn take_ready_lines(&mut self, totals: &mut Totals, cut: &mut Cut) -> Vec<Seat> {
-        let (mut silent, mut advances) = (Vec::new(), Vec::new());
+        let (mut silent, mut advances, mut learnt) = (Vec::new(), Vec::new(), Vec::new());
         for (&seat, watched) in &mut self.writers {
             let line @ [incarnation, ready, verdicts_taken, pulse, ..] =
                 self.board.read_line(board::ready(seat));
@@ -93,6 +93,8 @@ impl Sequencer {
                 continue;
             }
             (watched.pulse, watched.heard) = (pulse, self.running);
+            // It knows its new incarnation only from the answer that brought the account of the last.
+            learnt.extend(watched.previous.take());
             let (writer, account) =
                 (Stay { seat, incarnation: watched.incarnation }, &self.ledger.seats[&seat].1);
             let batch = BatchNumber(
@@ -111,6 +113,7 @@ impl Sequencer {
             }
         }
         advances.into_iter().for_each(|advance| self.advance(cut, advance));
+        learnt.into_iter().for_each(|writer| self.record(cut, Event::Forget(writer)));
         silent
     }
 
@@ -209,6 +212,7 @@ impl Sequencer {
             seat,
             Watched {
                 incarnation,
+                previous,
                 pulse: 0,
                 heard: self.running,
                 verdicts_issued: 0,

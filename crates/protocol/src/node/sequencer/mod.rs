@@ -55,6 +55,8 @@ struct OpenCut {
 #[derive(Debug)]
 struct Watched {
     incarnation: Incarnation,
+    /// The incarnation before, until the writer shows that it has been told what became of that.
+    previous: Option<Incarnation>,
     pulse: u64,
     /// When the pulse last changed, by `Sequencer::running`.
     heard: Duration,
@@ -201,7 +203,7 @@ impl Sequencer {
                 Owed::Description => Answer::Described(description()),
                 Owed::Snapshot(keep) => Answer::Kept(Snapshot::new(&role.map, cut.number, Some(keep))),
                 Owed::Seat { stay: Stay { seat, incarnation }, previous } => {
-                    let account = previous.and_then(|previous| self.ledger.departed.get(&previous).cloned());
+                    let account = previous.and_then(|previous| self.ledger.departed.account(previous));
                     Answer::Joined {
                         description: description(),
                         seat,

@@ -230,7 +230,13 @@ impl Claim {
         }
         let encode =
             |ledger| Arc::from(message::encode(&Question::Settle { epoch, last: last.clone(), ledger }));
-        let (plain, with_ledger) = (encode(None), encode(membership.ledger().cloned()));
+        let has_newcomer =
+            self.reports.iter().any(|report| report.as_ref().is_none_or(|it| it.last.is_none()));
+        let mut ledger = membership.ledger().filter(|_| has_newcomer).cloned();
+        if let Some(ledger) = &mut ledger {
+            ledger.evict_all();
+        }
+        let (plain, with_ledger) = (encode(None), encode(ledger));
         for (member, report) in self.reports.iter().enumerate() {
             let is_newcomer = report.as_ref().is_none_or(|report| report.last.is_none());
             let message = Arc::clone(if is_newcomer { &with_ledger } else { &plain });
