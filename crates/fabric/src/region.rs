@@ -20,7 +20,9 @@ pub const LINE_WORDS: usize = 8;
 /// The content of one line.
 pub type Line = [u64; LINE_WORDS];
 
-const PAGE_BYTES: u64 = 4096;
+/// Up to this size of page, a huge page is 2 MiB. With the next sizes it is 32 or 512 MiB: a node would pay
+/// for the shards between its own, and wait long for each first touch.
+const HUGE_PAGES_UP_TO_PAGE_BYTES: u64 = 4096;
 /// Smaller regions would only waste a huge page.
 const HUGE_PAGES_FROM_BYTES: u64 = 8 << 20;
 const STRIPE_COUNT: usize = 1 << 16;
@@ -43,7 +45,12 @@ pub struct Region {
 impl Region {
     /// Reserves address space. Memory is spent only on the parts that are written or touched.
     pub fn new(bytes: u64) -> io::Result<Region> {
-        Region::reserve(bytes, if bytes >= HUGE_PAGES_FROM_BYTES { Advice::HugePage } else { Advice::Normal })
+        let pages = match bytes {
+            _ if page_bytes() > HUGE_PAGES_UP_TO_PAGE_BYTES => Advice::NoHugePage,
+            HUGE_PAGES_FROM_BYTES.. => Advice::HugePage,
+            _ => Advice::Normal,
+        };
+        Region::reserve(bytes, pages)
     }
 
     /// As [`new`](Self::new), for a region of which only small, scattered parts will be used.
@@ -240,8 +247,9 @@ impl Region {
     /// It faults the pages in one by one. `MADV_POPULATE_WRITE` would hold the whole process's memory map
     /// meanwhile, and stop every thread whose heap has to grow.
     pub fn touch(&self, range: Range<u64>) {
-        let pages = range.start / PAGE_BYTES * PAGE_BYTES..range.end.min(self.bytes);
-        for page in pages.step_by(PAGE_BYTES as usize) {
+        let page_bytes = page_bytes();
+        let pages = range.start / page_bytes * page_bytes..range.end.min(self.bytes);
+        for page in pages.step_by(page_bytes as usize) {
             // A write that changes nothing, so it needs no stripe, which others would wait for.
             let _ = self.line(page)[0].compare_exchange(0, 0, Relaxed, Relaxed);
         }
@@ -250,8 +258,10 @@ impl Region {
     /// Zeroes a range of whole lines and gives its pages back. Nobody may be relying on its content.
     pub fn discard(&self, range: Range<u64>) {
         assert!(range.start <= range.end && range.end <= self.bytes);
-        let start = range.start.next_multiple_of(PAGE_BYTES).min(range.end);
-        let end = (range.end / PAGE_BYTES * PAGE_BYTES).max(start);
+        // Advice is rounded out to whole pages, so it may cover only those that lie wholly in the range.
+        let page_bytes = page_bytes();
+        let start = range.start.next_multiple_of(page_bytes).min(range.end);
+        let end = (range.end / page_bytes * page_bytes).max(start);
         // SAFETY: the range is inside this private anonymous mapping, where the advice acts as a
         // store of zeros. The words are atomics, so no reference assumes that they stay the same.
         let give_back = || unsafe {
@@ -267,6 +277,12 @@ impl Region {
             self.write_words(offset, &[0; LINE_WORDS]);
         }
     }
+}
+
+/// The size of this kernel's pages. It comes from the C library, as does the size by which `memmap2` rounds.
+fn page_bytes() -> u64 {
+    // SAFETY: the call takes no pointer and changes nothing.
+    unsafe { libc::sysconf(libc::_SC_PAGESIZE) }.try_into().expect("every kernel has a page size")
 }
 
 #[inline]
@@ -348,8 +364,9 @@ mod tests {
 
     #[test]
     fn discarding_zeroes_its_range_and_nothing_else() {
-        for range in [128..256, 128..128, 4032..4160, 64..12_224, 4096..8192] {
-            let region = Region::new(4 * PAGE_BYTES).unwrap();
+        let page = page_bytes();
+        for range in [128..256, 128..128, page - 64..page + 64, 64..3 * page - 64, page..2 * page] {
+            let region = Region::new(4 * page).unwrap();
             let lines = || (0..region.bytes()).step_by(LINE_BYTES as usize);
             lines().for_each(|offset| region.store(offset, 1));
             region.discard(range.clone());
