@@ -3,7 +3,7 @@
 //! A name is `bench-SEED-MACHINE-PID-PURPOSE`. The machine and process are part 0's, so runs never
 //! collide, and a later run on that machine can tell for certain that a table's owner has gone.
 
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::os::unix::ffi::OsStrExt;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -120,11 +120,12 @@ impl Drop for Owner {
 
 /// A name for the space in which this process's id means something.
 fn this_machine() -> Result<String> {
-    let mut hasher = DefaultHasher::new();
-    rustix::system::uname().nodename().hash(&mut hasher);
-    std::fs::read("/proc/sys/kernel/random/boot_id").context("cannot read the boot id")?.hash(&mut hasher);
-    std::fs::read_link("/proc/self/ns/pid").context("cannot read the process namespace")?.hash(&mut hasher);
-    Ok(format!("{:012x}", hasher.finish() >> 16))
+    let boot = std::fs::read("/proc/sys/kernel/random/boot_id").context("cannot read the boot id")?;
+    let namespace = std::fs::read_link("/proc/self/ns/pid").context("cannot read the process namespace")?;
+    let names =
+        [rustix::system::uname().nodename().to_bytes(), &boot, namespace.as_os_str().as_bytes()].concat();
+    // It goes into tables' names, where another build must know it again.
+    Ok(format!("{:012x}", twox_hash::XxHash3_64::oneshot(&names) >> 16))
 }
 
 fn is_abandoned(table: &str, this_machine: &str) -> bool {

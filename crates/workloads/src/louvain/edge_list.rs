@@ -4,7 +4,6 @@
 //! Edges have no direction, and a repeated edge adds its weight.
 
 use std::fs::File;
-use std::hash::BuildHasher;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 
@@ -13,6 +12,7 @@ use flate2::bufread::MultiGzDecoder;
 use foldhash::HashMap;
 use indicatif::ProgressBar;
 use smallvec::SmallVec;
+use twox_hash::XxHash3_64;
 
 use super::group::{Check, Group};
 use super::share::Edge;
@@ -90,8 +90,7 @@ impl EdgeList {
         let (mut asked, mut askers) = (vec![Vec::new(); parts.size], vec![Vec::new(); parts.size]);
         let mut global = vec![0; self.numbers.len()];
         for (name, local) in self.numbers {
-            let hash = foldhash::quality::FixedState::default().hash_one(name.as_slice());
-            let home = (hash % parts.size as u64) as usize;
+            let home = home(&name, parts.size);
             asked[home].push(name);
             askers[home].push(local);
         }
@@ -154,6 +153,11 @@ fn quote(text: &[u8]) -> String {
     format!("{:?}", String::from_utf8_lossy(text[..text.len().min(60)].trim_ascii()))
 }
 
+/// The part that numbers a vertex. Parts may be different builds, so the hash is one with a specified output.
+fn home(name: &[u8], parts: usize) -> usize {
+    (XxHash3_64::oneshot(name) % parts as u64) as usize
+}
+
 #[cfg(test)]
 mod tests {
     use std::io::Write;
@@ -186,5 +190,11 @@ mod tests {
             let error = parse(format!("# fine\nx y\n{line}\n").as_bytes()).unwrap_err();
             assert_eq!(error.to_string(), "graph.txt, line 3");
         }
+    }
+
+    /// The values come from xxHash's own library, in C.
+    #[test]
+    fn a_name_has_the_same_home_in_every_build() {
+        assert_eq!(["7", "a-vertex-with-a-long-name"].map(|name| home(name.as_bytes(), 1000)), [674, 547]);
     }
 }
