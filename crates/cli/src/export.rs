@@ -2,9 +2,8 @@
 //!
 //! The file gets its name only when it is whole and synced, so a failure leaves an older one as it was.
 
-use std::fs::{File, Permissions};
+use std::fs::File;
 use std::io;
-use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -96,16 +95,19 @@ fn with_id(schema: &Schema) -> Schema {
     schema.fields().map(|(field, _)| field.clone()).fold(Schema::new().plain(name, Type::U64), Schema::with)
 }
 
-/// Has `write` fill a draft, which then takes the place of `path`.
+/// Has `write` fill a draft, which then takes the place of `path`. It gets the mode of the file that was
+/// there, and otherwise only its owner can read it.
 fn replace(path: &Path, write: impl FnOnce(File) -> Result<u64>) -> Result<u64> {
-    ensure!(path.symlink_metadata().ok().is_none_or(|found| found.is_file()), "it is not an ordinary file");
+    let older = path.symlink_metadata().ok();
+    ensure!(older.as_ref().is_none_or(|found| found.is_file()), "it is not an ordinary file");
     let path = std::path::absolute(path)?;
     let folder = path.parent().context("it is not a file's name")?;
-    let draft = tempfile::Builder::new()
-        .prefix(".farline-export-")
-        .permissions(Permissions::from_mode(0o666))
-        .tempfile_in(folder)?;
+    let draft = tempfile::Builder::new().prefix(".farline-export-").tempfile_in(folder)?;
     let rows = write(draft.as_file().try_clone()?)?;
+    if let Some(older) = older {
+        // Some file systems have no modes.
+        let _ = draft.as_file().set_permissions(older.permissions());
+    }
     draft.as_file().sync_all()?;
     draft.persist(&path)?;
     // The file is there by now, and some file systems cannot sync a folder.

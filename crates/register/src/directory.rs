@@ -9,6 +9,7 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use crate::{Error, Version};
@@ -84,7 +85,10 @@ impl Directory {
     /// The first value arrives with the whole folder, whose rename fails if there is one already.
     fn create(&self, value: &[u8]) -> io::Result<Option<Version>> {
         let first = Entry::new(Version(1))?;
-        let mut draft = tempfile::Builder::new().prefix("register.").tempdir_in(&self.cluster)?;
+        let mut draft = tempfile::Builder::new()
+            .prefix("register.")
+            .permissions(fs::Permissions::from_mode(0o700))
+            .tempdir_in(&self.cluster)?;
         fs::write(first.path(draft.path(), VALUE), value)?;
         fs::write(first.path(draft.path(), HEAD), [])?;
         match fs::rename(draft.path(), &self.folder) {

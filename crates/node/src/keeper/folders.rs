@@ -8,9 +8,9 @@ use crate::predecessor;
 use anyhow::{Context, Result, ensure};
 use farline_protocol::errand::{Finding, Folder, StateId};
 use std::collections::BTreeSet;
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
@@ -20,6 +20,14 @@ pub struct DataDirectory {
     path: PathBuf,
     /// Locked against other nodes. The mutex keeps a folder from being removed while it is marked.
     handle: Mutex<File>,
+}
+
+/// For writing a file that only its owner can read. The data directory may be open to others, and a
+/// file may be copied out of its folder.
+pub fn private() -> OpenOptions {
+    let mut options = File::options();
+    options.write(true).mode(0o600);
+    options
 }
 
 /// Makes the names in a folder last.
@@ -51,7 +59,9 @@ impl DataDirectory {
     pub fn begin(&self, state: StateId) -> Result<PathBuf> {
         self.remove(|_, folder| !is_confirmed(folder))?;
         let folder = self.folder(state);
-        fs::create_dir(&folder)
+        DirBuilder::new()
+            .mode(0o700)
+            .create(&folder)
             .and_then(|()| sync(&self.path))
             .with_context(|| format!("cannot make {}", folder.display()))?;
         // The data directory may be new itself. What is above it need not be ours to open.
@@ -66,7 +76,9 @@ impl DataDirectory {
     pub fn confirm(&self, state: StateId) -> Result<()> {
         let (_lock, folder) = (self.lock(), self.folder(state));
         Manifest::read(&folder)?;
-        File::create(folder.join(CONFIRMED))
+        private()
+            .create(true)
+            .open(folder.join(CONFIRMED))
             .and_then(|mark| mark.sync_all())
             .and_then(|()| sync(&folder))
             .with_context(|| format!("cannot mark {}", folder.display()))

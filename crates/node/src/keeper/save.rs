@@ -77,7 +77,8 @@ fn fill(walk: &mut Walk, folder: &Path, tracker: &Tracker) -> Result<u64> {
     let record_bytes: Vec<usize> = walk.tables.iter().map(|entry| entry.shape.record_bytes.into()).collect();
     let manifest =
         Manifest { state: walk.state, restored_from: walk.restored_from, contents, blocks: Vec::new() };
-    let file = File::create_new(folder.join(RECORDS))?;
+    let create = |name| folders::private().create_new(true).open(folder.join(name));
+    let file = create(RECORDS)?;
     let mut writer = Writer { file, manifest, written_bytes: 0, synced_bytes: 0 };
 
     let (shard_count, mut filling) = (walk.shards.len(), vec![Vec::new(); walk.digests.len()]);
@@ -108,7 +109,7 @@ fn fill(walk: &mut Walk, folder: &Path, tracker: &Tracker) -> Result<u64> {
     }
     writer.sync()?;
 
-    let (bytes, mut file) = (writer.manifest.encode(), File::create_new(folder.join(MANIFEST))?);
+    let (bytes, mut file) = (writer.manifest.encode(), create(MANIFEST)?);
     file.write_all(&bytes)?;
     file.sync_all()?;
     folders::sync(folder)?;

@@ -76,8 +76,9 @@ impl ClusterDirectory {
             fs::write(self.path.join(MARK), if made { MADE_DIRECTORY } else { FOUND_DIRECTORY })?;
         }
         ClusterName::Directory(self.path.clone()).create_secret()?;
-        fs::create_dir(self.path.join(LOGS))?;
-        fs::create_dir(self.path.join(PROCESSES))?;
+        // A directory that was there before may be open to others.
+        DirBuilder::new().mode(0o700).create(self.path.join(LOGS))?;
+        DirBuilder::new().mode(0o700).create(self.path.join(PROCESSES))?;
         Ok(lock)
     }
 

@@ -1,0 +1,58 @@
+//! Other users of a machine cannot read what a cluster puts on its disk.
+
+mod common;
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use common::{Sandbox, succeed};
+use farline::{Client, Schema, Type};
+use rustix::fs::Mode;
+
+fn mode(path: &Path) -> u32 {
+    path.metadata().unwrap().permissions().mode() & 0o777
+}
+
+fn all_under(folder: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).into_iter().flatten().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| [all_under(&path), vec![path]].concat()).collect()
+}
+
+/// The cluster's directory was there before, and open to all.
+fn cluster() -> Sandbox {
+    rustix::process::umask(Mode::from_raw_mode(0o022));
+    let sandbox = Sandbox::new();
+    fs::create_dir(sandbox.path("lab")).unwrap();
+    succeed(&mut sandbox.farline("up --nodes 3 --cluster lab"));
+    let mut client = Client::connect(sandbox.path("lab").to_str().unwrap()).unwrap();
+    let table = client.create_table("private", &Schema::new().plain("value", Type::U64), 100).unwrap();
+    client.load(&table, 0, &[7; 800]).unwrap();
+    sandbox
+}
+
+#[test]
+fn checkpoints_the_secret_the_register_and_the_logs_are_for_their_owner_alone() {
+    let sandbox = cluster();
+    succeed(&mut sandbox.farline("checkpoint --cluster lab"));
+    let lab = sandbox.path("lab");
+    // A data directory that was there before protects nothing, so each part of a checkpoint must protect itself.
+    let mut paths = all_under(&lab.join("data"));
+    assert!(paths.iter().any(|path| path.ends_with("records")));
+    paths.extend(["data", "secret", "register", "logs"].map(|name| lab.join(name)));
+    let open = paths.iter().filter(|path| mode(path) & 0o077 != 0);
+    let open = open.map(|path| format!("{:o} {}", mode(path), path.file_name().unwrap().display()));
+    assert_eq!(Vec::from_iter(open), [""; 0]);
+}
+
+#[test]
+fn an_export_is_private_unless_it_replaces_a_file_that_was_not() {
+    let sandbox = cluster();
+    let export = || {
+        succeed(&mut sandbox.farline("export private out.csv --cluster lab"));
+        format!("{:o}", mode(&sandbox.path("out.csv")))
+    };
+    assert_eq!(export(), "600");
+    fs::set_permissions(sandbox.path("out.csv"), Permissions::from_mode(0o640)).unwrap();
+    assert_eq!(export(), "640");
+}
