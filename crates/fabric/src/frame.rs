@@ -32,6 +32,7 @@ const KEY_REJECTED: u64 = 1;
 const INVALID: u64 = 2;
 const DENIED: u64 = 3;
 const BROKEN: u64 = 4;
+const BUSY: u64 = 5;
 
 /// One life of the queue from an endpoint to an agent. Its successor has a higher generation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,6 +63,7 @@ pub fn encode_fault(fault: &Fault) -> (u64, Vec<u64>) {
         Fault::Invalid(why) => (INVALID, encode_text(why)),
         Fault::Denied(why) => (DENIED, encode_text(why)),
         Fault::Broken(why) => (BROKEN, encode_text(why)),
+        Fault::Busy(why) => (BUSY, encode_text(why)),
     }
 }
 
@@ -70,6 +72,7 @@ pub fn decode_fault(header: Header, body: &[u64]) -> Fault {
         KEY_REJECTED => Fault::KeyRejected,
         INVALID => Fault::Invalid(decode_text(body)),
         DENIED => Fault::Denied(decode_text(body)),
+        BUSY => Fault::Busy(decode_text(body)),
         _ => Fault::Broken(decode_text(body)),
     }
 }

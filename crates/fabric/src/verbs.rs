@@ -57,6 +57,9 @@ pub enum Fault {
     /// The link broke or fell silent. Any first part of what was not flushed may have landed.
     #[error("link broken: {0}")]
     Broken(String),
+    /// The call found its queue full. The node never saw it, so nothing has happened.
+    #[error("too busy, so nothing was done: {0}")]
+    Busy(String),
 }
 
 /// Starts every frame.
@@ -71,7 +74,7 @@ pub struct Header {
     pub peer: u16,
     /// See [`Tag`].
     pub tag: u64,
-    /// The [`Key`] of a request.
+    /// The [`Key`] of a request. In a call, [`Header::PRIORITY`] or zero.
     pub key: u64,
 }
 
@@ -80,6 +83,8 @@ impl Header {
     pub const REQUEST: u16 = 1;
     /// The body is a message for the process around the agent, which the agent does not look at.
     pub const CALL: u16 = 2;
+    /// Marks an [`Outbox::priority_call`].
+    pub const PRIORITY: u64 = 1;
 
     /// The header at the start of `words`, if there are enough of them.
     pub fn parse(words: &[u64]) -> Option<Header> {
@@ -144,6 +149,12 @@ impl Outbox {
     /// membership, tables and rebuilding goes this way, never a read or an update.
     pub fn call(&mut self, peer: Peer, tag: Tag, message: &[u64]) {
         self.start(Header::CALL, peer, Key(0), tag).frames.extend_from_slice(message);
+    }
+
+    /// A call that the cluster may need in order to recover. It has a queue of its own at the agent, so
+    /// that no number of ordinary calls can have it turned away, or keep it waiting.
+    pub fn priority_call(&mut self, peer: Peer, tag: Tag, message: &[u64]) {
+        self.start(Header::CALL, peer, Key(Header::PRIORITY), tag).frames.extend_from_slice(message);
     }
 
     fn start(&mut self, kind: u16, peer: Peer, key: Key, tag: Tag) -> Request<'_> {

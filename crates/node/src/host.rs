@@ -24,8 +24,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-/// Beyond this many unanswered calls, further ones are turned away.
-const CALLS_MAX: usize = 1 << 14;
+/// Clients may call faster than the node answers, so it takes only so many calls before it sees to its other work.
+const CALLS_PER_TURN: usize = 256;
 
 /// Every lane of the applier scans all of a cut's entries, so more than this gains nothing.
 const LANES_MAX: usize = 4;
@@ -142,7 +142,7 @@ impl Host {
             if let Some(effort) = gauge.next_effort() {
                 self.node.set_effort(effort);
             }
-            self.take_calls();
+            let has_more_calls = self.take_calls();
             while let Some(registered) = self.registrar.next_answer()? {
                 self.node.register_holds(registered);
             }
@@ -158,7 +158,8 @@ impl Host {
                 let report = self.report();
                 self.metrics.as_mut().expect("it is due").publish(now, report);
             }
-            let wait = wake.saturating_sub(now).min(Duration::from_secs(1));
+            let longest = if has_more_calls { Duration::ZERO } else { Duration::from_secs(1) };
+            let wait = wake.saturating_sub(now).min(longest);
             self.endpoint.poll(&mut outbox, wait, |tag, result| {
                 if let Err(fault) = &result {
                     denials.log("a link to another node", fault);
@@ -168,14 +169,19 @@ impl Host {
         }
     }
 
-    fn take_calls(&mut self) {
-        while let Some(call) = self.agent.next_call() {
-            if self.calls.len() < CALLS_MAX {
-                self.last_call += 1;
-                self.node.call(CallId(self.last_call), call.message());
-                self.calls.insert(CallId(self.last_call), call);
-            }
+    /// Returns whether more may be waiting. It turns none away: only the node knows which calls have to
+    /// wait for their answers, and it limits those.
+    fn take_calls(&mut self) -> bool {
+        if self.agent.take_hang_up() {
+            self.node.drop_abandoned(|call| self.calls[&call].is_abandoned());
         }
+        for _ in 0..CALLS_PER_TURN {
+            let Some(call) = self.agent.next_call() else { return false };
+            self.last_call += 1;
+            self.node.call(CallId(self.last_call), call.message());
+            self.calls.insert(CallId(self.last_call), call);
+        }
+        true
     }
 
     fn carry_out(&mut self, effect: Effect) -> ControlFlow<()> {

@@ -101,6 +101,13 @@ pub enum Question {
     },
 }
 
+impl Question {
+    /// Whether an operator asks it in order to mend the cluster, which no crowd of clients may hinder.
+    pub(crate) fn is_for_recovery(&self) -> bool {
+        matches!(self, Question::Drain | Question::Salvage { .. } | Question::Rescue { .. })
+    }
+}
+
 /// What the sequencer can be asked. Asking twice does no harm.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Order {
@@ -179,6 +186,8 @@ pub enum Answer {
     Excerpt(Excerpt),
     /// What a rescue can find on the node.
     Inventory(Inventory),
+    /// Too many orders are waiting, so this one was not taken and nothing has happened. Ask again.
+    Busy(String),
 }
 
 impl Answer {

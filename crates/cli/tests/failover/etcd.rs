@@ -5,10 +5,11 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use farline::{Client, Options};
-use farline_register::SECRET_FILE_VARIABLE;
+use farline_register::{ClusterName, SECRET_FILE_VARIABLE};
 
 use crate::common::bench::number;
 use crate::common::{Sandbox, json, map, run_again, stop, succeed, this_test, wait_until};
+use crate::crowd::Crowd;
 use crate::etcd_server::{EtcdServer, cluster_in, put_leader_first};
 use crate::rig::{Numbers, finish_load, kill, pids, share_processors, start_load, wait_until_whole};
 
@@ -120,4 +121,25 @@ fn a_healthy_cluster_serves_while_etcd_is_wholly_down() {
     let load = start_load(lab.farline(), 7);
     drop(etcd);
     assert!(number(&finish_load(load), "reads_per_s") > 0.0);
+}
+
+#[test]
+fn a_crowd_of_clients_does_not_keep_a_cluster_from_recovering_when_two_nodes_crash_while_etcd_is_away() {
+    if let Ok(orders) = env::var(CLIENT_VARIABLE) {
+        let (cluster, map): (String, _) = serde_json::from_str(&orders).unwrap();
+        return Crowd::new(cluster.parse::<ClusterName>().unwrap().secret().unwrap(), &map).press();
+    }
+    let (_turn, etcd) = (share_processors(), EtcdServer::start_group(1));
+    let lab = Lab::start(&etcd);
+    succeed(lab.farline().args(["table", "create", "first", "--records", "1", "a:u64"]));
+    let map = map(&lab.name);
+    etcd[0].silence();
+    kill(&pids(&map)[1..3]);
+    let mut crowd = run_again(&this_test());
+    crowd.env(CLIENT_VARIABLE, serde_json::to_string(&(&lab.name, map)).unwrap());
+    crowd.env(SECRET_FILE_VARIABLE, lab.sandbox.path(".config/farline/lab.secret"));
+    assert!(succeed(&mut crowd).contains("1 passed"));
+    etcd[0].wake();
+    wait_until_whole(&lab.name, 3);
+    succeed(lab.farline().args(["table", "create", "second", "--records", "1", "a:u64"]));
 }

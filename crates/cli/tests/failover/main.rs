@@ -3,6 +3,7 @@
 mod chaos;
 #[path = "../common/mod.rs"]
 mod common;
+mod crowd;
 mod etcd;
 #[path = "../../../register/tests/etcd_server/mod.rs"]
 mod etcd_server;

@@ -37,7 +37,7 @@ impl AgentCounters {
             Fault::KeyRejected => self.keys_rejected += 1,
             Fault::Invalid(_) => self.invalid += 1,
             Fault::Denied(_) => self.links_denied += 1,
-            Fault::Broken(_) => {}
+            Fault::Broken(_) | Fault::Busy(_) => {}
         }
     }
 }

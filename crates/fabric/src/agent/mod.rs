@@ -21,9 +21,9 @@ use crate::relay::Relay;
 use crate::waker::{Mailbox, lock};
 use crate::{Disorder, Memory, Secret, Waker};
 use acceptor::Acceptor;
+use call::Calls;
 use pass::Lineages;
 use server::{Server, ServerHandle};
-use std::collections::VecDeque;
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::{Arc, Mutex};
@@ -57,7 +57,7 @@ struct Shared {
     memory: Memory,
     node_waker: Waker,
     lineages: Lineages,
-    calls: Mutex<VecDeque<Call>>,
+    calls: Mutex<Calls>,
     servers: Vec<Arc<ServerHandle>>,
     relay_mailbox: Mailbox<Connection>,
     /// Those of the acceptor and the relay. Each serving thread has its own.
@@ -66,7 +66,7 @@ struct Shared {
 }
 
 impl Agent {
-    /// Starts serving. `waker` is woken when a call arrives, and after a WRITE or CAS has landed in
+    /// Starts serving. `waker` is woken when a call arrives or is abandoned, and after a WRITE or CAS has landed in
     /// a region with a doorbell.
     pub fn start(
         listener: TcpListener,
@@ -111,9 +111,14 @@ impl Agent {
         self.address
     }
 
-    /// The oldest call that the node has not yet taken.
+    /// The oldest call that the node has not yet taken, of those with priority if there are any.
     pub fn next_call(&self) -> Option<Call> {
-        lock(&self.shared.calls).pop_front()
+        lock(&self.shared.calls).pop()
+    }
+
+    /// Whether any call has been [abandoned](Call::is_abandoned) since this was last asked.
+    pub fn take_hang_up(&self) -> bool {
+        std::mem::take(&mut lock(&self.shared.calls).has_hang_up)
     }
 
     /// What the agent has done since it started.

@@ -24,8 +24,6 @@ const EVENTS_PER_WAIT: usize = 256;
 /// With this much unsent, a link is neither served nor read until its endpoint takes some. It also
 /// ends a link's turn, while the answers are still in the processor's cache.
 const UNSENT_BYTES_MAX: usize = 512 << 10;
-/// Calls that the node has not yet taken.
-const CALLS_MAX: usize = 4096;
 
 /// What other threads send to a serving thread.
 #[derive(Debug)]
@@ -66,6 +64,8 @@ struct ServedLink {
     /// The queue that the next request belongs to. A relay's uplink carries many.
     origin: Origin,
     held: Held,
+    /// Each of its unanswered calls has a weak reference to this.
+    caller: Arc<()>,
     /// While there is one, the link counts as having a backlog, so that it keeps getting turns.
     parked: Option<Parked>,
     /// Events come only on a change, so it is up to us to remember that there is more to read.
@@ -163,13 +163,14 @@ impl Server {
             Token(token),
             interest,
         );
-        let (origin, held) = Default::default();
+        let (origin, held, caller) = Default::default();
         self.links.insert(
             token,
             ServedLink {
                 connection,
                 origin,
                 held,
+                caller,
                 parked: None,
                 readable: false,
                 ending: false,
@@ -181,9 +182,12 @@ impl Server {
         }
     }
 
-    /// The link's held-back WRITEs go with it.
+    /// The link's held-back WRITEs go with it, and so do its calls.
     fn close(&mut self, token: usize) {
-        self.links.remove(&token);
+        if self.links.remove(&token).is_some_and(|link| Arc::weak_count(&link.caller) > 0) {
+            lock(&self.worker.shared.calls).hang_up();
+            self.worker.shared.node_waker.wake();
+        }
         self.worker.handle.link_count.fetch_sub(1, Relaxed);
     }
 
@@ -259,9 +263,13 @@ impl Worker {
                     link.parked = self.executor.serve(claim, header, body, &mut link.held, outbound);
                 }
                 Header::CALL => {
+                    let has_priority = header.key == Header::PRIORITY;
                     let header = frame::header(frame::CALL_ANSWER, header.peer, header.tag);
-                    if let Err(fault) = self.pass_on_call(token, header, body) {
-                        outbound.push_fault(header, &fault);
+                    let call =
+                        || Call::new(body, self.handle.clone(), token, Arc::downgrade(&link.caller), header);
+                    match lock(&self.shared.calls).push(has_priority, call) {
+                        Ok(()) => self.executor.lines.doorbell_due = true,
+                        Err(fault) => outbound.push_fault(header, &fault),
                     }
                 }
                 frame::QUEUE => link.origin = self.shared.lineages.origin(QueueName::from_header(header)),
@@ -269,16 +277,6 @@ impl Worker {
                 _ => return Err(frame::unexpected(header)),
             }
         }
-        Ok(())
-    }
-
-    fn pass_on_call(&mut self, token: usize, header: Header, message: &[u64]) -> Result<(), Fault> {
-        let mut calls = lock(&self.shared.calls);
-        if calls.len() >= CALLS_MAX {
-            return Err(Fault::Broken(format!("the node has {CALLS_MAX} calls waiting already")));
-        }
-        calls.push_back(Call::new(message, self.handle.clone(), token, header));
-        self.executor.lines.doorbell_due = true;
         Ok(())
     }
 

@@ -159,3 +159,23 @@ fn both_ends_count_the_same_bytes() {
     eventually("the agent has counted", || node.agent.counters().wire_bytes == served_bytes);
     assert_eq!(client.endpoint.wire_bytes(), served_bytes + (24 + 64) + 32);
 }
+
+#[test]
+fn a_call_with_priority_passes_a_full_queue_and_the_calls_of_a_closed_link_leave_it() {
+    let node = Node::start(Disorder::Mild);
+    let (mut crowd, mut member) = (node.client(), node.client());
+    (0..=4096).for_each(|tag| crowd.call(tag, &[0]));
+    assert!(matches!(crowd.outcome(), Err(farline_fabric::Fault::Busy(_))));
+    let peer = member.outbox.peer(node.address());
+    member.outbox.priority_call(peer, Tag(0), &[1]);
+    member.call(1, &[2]);
+    assert_fault(&member.outcome(), "nothing was done");
+    let [first, second] = std::array::from_fn(|_| node.agent.next_call().unwrap());
+    assert_eq!([first.message(), second.message()], [[1], [0]]);
+    assert!(!second.is_abandoned());
+
+    drop(crowd);
+    eventually("the agent notices", || node.agent.take_hang_up());
+    assert!(second.is_abandoned() && !first.is_abandoned());
+    assert!(node.agent.next_call().is_none());
+}

@@ -27,7 +27,14 @@ struct Asking {
     /// The call that is under way.
     serial: Option<u32>,
     next_try: Time,
-    sent: bool,
+    /// Its calls, less those that a full queue turned away. With none, nothing can have happened.
+    calls_in_doubt: u64,
+}
+
+impl Asking {
+    fn is_sent(&self) -> bool {
+        self.calls_in_doubt > 0
+    }
 }
 
 #[derive(Debug, Default)]
@@ -44,8 +51,21 @@ pub struct Control {
 
 /// The answer in a call's result. If there is none, the trouble is noted, and the view is in doubt.
 pub fn parse(shared: &mut Shared, result: Result<&[u64], Fault>) -> Option<Answer> {
-    match result.map_err(|fault| fault.to_string()).and_then(message::decode) {
-        Ok(Answer::NotNow(reason)) | Err(reason) => {
+    heed(shared, decode(result))
+}
+
+/// It is all one to a client which of a node's queues was full.
+fn decode(result: Result<&[u64], Fault>) -> Result<Answer, String> {
+    match result {
+        Ok(words) => message::decode(words),
+        Err(Fault::Busy(reason)) => Ok(Answer::Busy(reason)),
+        Err(fault) => Err(fault.to_string()),
+    }
+}
+
+fn heed(shared: &mut Shared, answer: Result<Answer, String>) -> Option<Answer> {
+    match answer {
+        Ok(Answer::NotNow(reason) | Answer::Busy(reason)) | Err(reason) => {
             (shared.trouble, shared.doubt) = (reason, true);
             None
         }
@@ -78,7 +98,7 @@ impl Control {
             held: None,
             serial: None,
             next_try: Time::ZERO,
-            sent: false,
+            calls_in_doubt: 0,
         });
     }
 
@@ -100,13 +120,15 @@ impl Control {
         if let Err(Fault::Denied(reason)) = &result {
             let denied = |asking: Asking| Done::Asked(asking.token, Err(Failure::Denied(reason.clone())));
             // One that has been sent may yet be carried out, whoever it was that would not talk.
-            shared.done.extend(self.asking.extract_if(.., |asking| !asking.sent).map(denied));
+            shared.done.extend(self.asking.extract_if(.., |asking| !asking.is_sent()).map(denied));
         }
         let doubted = shared.doubt;
         self.first_describes.retain(|&(serial, _)| serial != label.serial);
         let index = self.asking.iter().position(|asking| asking.serial == Some(label.serial));
         let held = index.and_then(|index| self.asking[index].held.take());
-        let answer = parse(shared, result).map(|answer| match held {
+        let answer = decode(result);
+        let is_turned_away = matches!(answer, Ok(Answer::Busy(_)));
+        let answer = heed(shared, answer).map(|answer| match held {
             Some(held) => answer.in_full(held),
             None => answer,
         });
@@ -119,7 +141,8 @@ impl Control {
             self.learn(description.clone());
         }
         let Some(index) = index else { return };
-        if answer.is_none() && self.asking[index].node.is_none() {
+        self.asking[index].calls_in_doubt -= u64::from(is_turned_away);
+        if is_turned_away || (answer.is_none() && self.asking[index].node.is_none()) {
             self.asking[index].serial = None;
         } else {
             let token = self.asking.remove(index).token;
@@ -138,9 +161,9 @@ impl Control {
     pub fn expire(&mut self, shared: &mut Shared) {
         let stalled =
             |asking: &Asking| asking.node.is_none() && shared.now > asking.next_try + STALL_BEFORE_DOUBT;
-        shared.doubt |= self.asking.iter().any(|asking| asking.sent && stalled(asking));
+        shared.doubt |= self.asking.iter().any(|asking| asking.is_sent() && stalled(asking));
         for asking in self.asking.extract_if(.., |asking| asking.deadline <= shared.passed) {
-            let failure = if asking.sent { Failure::Unknown } else { Failure::TimedOut };
+            let failure = if asking.is_sent() { Failure::Unknown } else { Failure::TimedOut };
             shared.done.push_back(Done::Asked(asking.token, Err(failure(shared.trouble.clone()))));
         }
     }
@@ -166,9 +189,11 @@ impl Control {
                     }
                     (question, _) => message::encode(question),
                 };
-                outbox.call(peer, tags::tag(purpose::ASK, serial, 0), &message);
-                (asking.serial, asking.next_try, asking.sent) =
-                    (Some(serial), shared.now + RETRY_INTERVAL, true);
+                let call =
+                    if asking.question.is_for_recovery() { Outbox::priority_call } else { Outbox::call };
+                call(outbox, peer, tags::tag(purpose::ASK, serial, 0), &message);
+                (asking.serial, asking.next_try) = (Some(serial), shared.now + RETRY_INTERVAL);
+                asking.calls_in_doubt += 1;
             }
         }
         if shared.doubt && shared.is_due(self.next_describe) {

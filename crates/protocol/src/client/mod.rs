@@ -266,7 +266,7 @@ impl Session {
         self.view.as_ref().filter(|view| view.has_losses)?.unusable(places)
     }
 
-    /// Asks one node once, or with no address the sequencer, until it answers.
+    /// Asks one node until it takes the call, or with no address the sequencer, until it answers.
     pub fn ask(&mut self, token: Token, deadline: Time, node: Option<SocketAddr>, question: &Question) {
         self.control.submit(token, deadline, node, question);
     }

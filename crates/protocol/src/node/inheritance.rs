@@ -165,7 +165,7 @@ impl Source {
                 parting: parting.epoch,
                 passage,
             };
-            outbox.call(
+            outbox.priority_call(
                 peer,
                 tags::tag(purpose::INHERIT, serial, shard.index()),
                 &message::encode(&question),

@@ -272,6 +272,13 @@ impl Node {
         }
     }
 
+    /// Ends the waiting orders whose callers have gone. Each is still answered, so that the host lets go of it.
+    pub fn drop_abandoned(&mut self, is_abandoned: impl Fn(CallId) -> bool) {
+        if let Some(sequencer) = self.membership.sequencer() {
+            sequencer.drop_abandoned(&mut self.shared, is_abandoned);
+        }
+    }
+
     /// Takes the fabric's answer to a request or call. [`drive`](Self::drive) must follow.
     pub fn answer(&mut self, tag: Tag, result: Result<&[u64], Fault>) {
         let label = tags::label(tag);

@@ -210,7 +210,11 @@ impl Rebuild {
     pub fn drive(&mut self, shared: &mut Shared, role: &Role, applier: &mut Applier, outbox: &mut Outbox) {
         for owed in &mut self.owed {
             if owed.send_at.take_if(|&mut moment| shared.is_due(moment)).is_some() {
-                outbox.call(role.peer(owed.member), tags::tag(purpose::IMAGES, owed.serial, 0), &owed.words);
+                outbox.priority_call(
+                    role.peer(owed.member),
+                    tags::tag(purpose::IMAGES, owed.serial, 0),
+                    &owed.words,
+                );
             }
         }
         // It takes nothing stamped above the last cut it holds, so that at Seal it reports every cut

@@ -28,6 +28,7 @@ use twox_hash::XxHash3_64;
 const FINGERPRINTS: &[&str] = &[
     "f6a1eb920700c4aa",
     "2f7d1ae99eb3f934",
+    "ffd93bf406b647af",
 ];
 
 #[test]

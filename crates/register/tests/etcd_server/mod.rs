@@ -67,6 +67,11 @@ impl EtcdServer {
         waitpid(Some(pid), WaitOptions::UNTRACED).unwrap();
     }
 
+    /// Undoes [`silence`](Self::silence).
+    pub fn wake(&self) {
+        kill_process(Pid::from_child(&self.child), Signal::CONT).unwrap();
+    }
+
     fn is_leader(&self) -> bool {
         let (mut stream, mut metrics) = (TcpStream::connect(&self.endpoint).unwrap(), String::new());
         stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();

@@ -5,6 +5,7 @@ use super::network::Network;
 use super::network::paths::machine_of;
 use super::register;
 use super::stage::{Input, ProcessId, Stage};
+use farline_fabric::verbs::Header;
 use farline_fabric::{Memory, Outbox};
 use farline_protocol::Time;
 use farline_protocol::ids::NodeId;
@@ -83,6 +84,13 @@ impl Host {
                     return Err(format!("no simulated client asks for anything that leads to {other:?}"));
                 }
             }
+        }
+        if self
+            .outbox
+            .frames()
+            .any(|(header, _)| header.kind == Header::CALL && header.key != Header::PRIORITY)
+        {
+            return Err(format!("{:?} made a call that clients could crowd out", self.id));
         }
         network.send(stage, self.id, &mut self.outbox);
         stage.set_alarm(self.id, wake.min(now + Duration::from_secs(1)));

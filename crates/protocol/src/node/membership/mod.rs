@@ -136,8 +136,7 @@ impl Membership {
 
     pub fn order(&mut self, call: CallId, order: Order) -> Option<Answer> {
         let Some(sequencer) = self.sequencer() else { return Some(not_now("the node is not the sequencer")) };
-        sequencer.order(call, order);
-        None
+        sequencer.order(call, order)
     }
 
     /// `None` means that the answer comes when the cut has been applied.

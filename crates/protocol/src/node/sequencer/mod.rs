@@ -30,6 +30,10 @@ use std::time::Duration;
 /// would have everybody evicted.
 const TICK_MAX: Duration = Duration::from_millis(150);
 
+/// The most orders that wait for a cut. After a change of map every writer joins at once, and there is room for
+/// as many others.
+const ORDERS_MAX: usize = 2 * layout::SEATS;
+
 /// What to tell a caller when the cut closes.
 #[derive(Debug)]
 enum Owed {
@@ -122,8 +126,23 @@ impl Sequencer {
         })
     }
 
-    pub fn order(&mut self, call: CallId, order: Order) {
+    /// `None` means that the answer comes later.
+    pub fn order(&mut self, call: CallId, order: Order) -> Option<Answer> {
+        if self.orders.len() >= ORDERS_MAX {
+            return Some(Answer::Busy(format!("the sequencer has {ORDERS_MAX} orders waiting already")));
+        }
         self.orders.push_back((call, order));
+        None
+    }
+
+    pub fn drop_abandoned(&mut self, shared: &mut Shared, is_abandoned: impl Fn(CallId) -> bool) {
+        self.orders.retain(|&(call, _)| {
+            let is_dropped = is_abandoned(call);
+            if is_dropped {
+                shared.answer(call, &Answer::NotNow("the caller has gone".into()));
+            }
+            !is_dropped
+        });
     }
 
     pub fn writer_count(&self) -> u64 {
@@ -176,7 +195,11 @@ impl Sequencer {
         }
         if let Some(OpenCut { serial, message, unsent, .. }) = &mut self.open {
             for (member, _) in unsent.extract_if(.., |&mut (_, moment)| shared.is_due(moment)) {
-                outbox.call(role.peer(member), tags::tag(purpose::CUT, *serial, member.index()), message);
+                outbox.priority_call(
+                    role.peer(member),
+                    tags::tag(purpose::CUT, *serial, member.index()),
+                    message,
+                );
             }
         }
         self.evictions.log_if_due(shared.now);

@@ -182,7 +182,7 @@ impl Claim {
                     *asking.serial.insert(shared.serials.take()),
                     outbox.peer(self.members[asking.member].address),
                 );
-                outbox.call(peer, tags::tag(purpose::CLAIM, serial, 0), &asking.message);
+                outbox.priority_call(peer, tags::tag(purpose::CLAIM, serial, 0), &asking.message);
                 asking.next_try = shared.now + 2 * RETRY_INTERVAL;
             }
         }

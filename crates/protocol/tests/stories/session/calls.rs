@@ -49,3 +49,27 @@ fn an_order_on_its_way_is_not_called_off_because_a_stranger_has_a_members_addres
     client.session.drive(deadline, &mut client.outbox);
     assert!(matches!(client.session.next_done(), Some(Done::Asked(_, Err(Failure::Unknown(_))))));
 }
+
+#[test]
+fn an_order_that_only_met_full_queues_is_known_not_to_have_happened() {
+    let busy = message::encode(&Answer::Busy("full".into()));
+    for is_one_lost in [false, true] {
+        let mut client = Client::connect(map(1, &[1, 2, 3], 3));
+        let deadline = client.now + Time::from_secs(1);
+        client.session.ask(TOKEN, deadline, None, &Question::Order(Order::Drop(SHAPE.table)));
+        let lost = is_one_lost.then(|| Err(Fault::Broken("silent".into())));
+        for result in lost.into_iter().chain([Err(Fault::Busy("full".into())), Ok(&busy[..])]) {
+            client.now += Time::from_millis(100);
+            client.session.drive(client.now, &mut client.outbox);
+            assert!(!client.outbox.is_empty(), "it tries again");
+            for (header, _) in client.outbox.frames() {
+                client.session.answer(Tag(header.tag), result.clone());
+            }
+            client.outbox.clear();
+        }
+        client.session.drive(deadline, &mut client.outbox);
+        let Some(Done::Asked(_, Err(failure))) = client.session.next_done() else { panic!("it is over") };
+        let expected = if is_one_lost { Failure::Unknown } else { Failure::TimedOut };
+        assert_eq!(failure, expected("full".into()));
+    }
+}

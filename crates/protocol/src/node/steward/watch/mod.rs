@@ -244,7 +244,7 @@ impl Watch {
         let (serial, peer) = (shared.serials.take(), outbox.peer(member.address));
         let applicant = standing.map(|standing| Applicant { member: shared.me.clone(), standing, epoch });
         let question = Question::Probe { applicant };
-        outbox.call(peer, tags::tag(purpose::PROBE, serial, index), &message::encode(&question));
+        outbox.priority_call(peer, tags::tag(purpose::PROBE, serial, index), &message::encode(&question));
         let awaits_news = |condition: &Condition| condition.sealed == epoch && condition.serving.is_none();
         if shared.now > self.began + NEWS_LIMIT && watched.condition.as_ref().is_some_and(awaits_news) {
             announce(outbox, &self.map, [member.address]);

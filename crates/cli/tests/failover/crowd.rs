@@ -1,0 +1,106 @@
+//! Clients pile orders on a sequencer that cannot close a cut, and the cluster recovers all the same.
+
+use std::net::SocketAddr;
+use std::thread;
+use std::time::Duration;
+
+use farline::Client;
+use farline_fabric::{Disorder, Endpoint, Outbox, Secret, Tag};
+use farline_protocol::map::Map;
+use farline_protocol::message::{self, Answer, Order, Question};
+use farline_protocol::version::PROTOCOL;
+use farline_register::ClusterName;
+use rustix::process::Signal;
+
+use crate::common::{cluster, connect, map, signal, stop, wait_until};
+use crate::rig::{Numbers, kill, pids, share_processors, wait_until_whole};
+
+/// More than all the queues of a node hold together.
+const ORDERS: usize = 24_000;
+const ORDERS_PER_BURST: usize = 1000;
+const ORDER: Tag = Tag(0);
+const QUESTION: Tag = Tag(1);
+
+/// Stands for many workers that keep trying, on one link to the sequencer.
+pub struct Crowd {
+    endpoint: Endpoint,
+    outbox: Outbox,
+    sequencer: SocketAddr,
+    /// Orders that have had no answer of any kind.
+    waiting: usize,
+}
+
+impl Crowd {
+    pub fn new(secret: [u8; 32], map: &Map) -> Crowd {
+        let sequencer = map.members[map.sequencer().index()].address;
+        let endpoint = Endpoint::new(Secret::from_bytes(secret).with_protocol(PROTOCOL));
+        Crowd { endpoint, outbox: Outbox::default(), sequencer, waiting: 0 }
+    }
+
+    /// Fills the sequencer's queue, and checks that it still answers what needs no cut.
+    pub fn press(&mut self) {
+        for _ in 0..ORDERS / ORDERS_PER_BURST {
+            self.order(ORDERS_PER_BURST);
+        }
+        assert!((1..ORDERS).contains(&self.waiting), "{} orders wait", self.waiting);
+        assert!(matches!(self.ask(&Question::Describe(None)), Answer::Described(_) | Answer::Blocked(_)));
+    }
+
+    /// Returns when the sequencer has seen them all.
+    fn order(&mut self, count: usize) {
+        let (peer, order) = (self.outbox.peer(self.sequencer), Question::Order(Order::Describe));
+        (0..count).for_each(|_| self.outbox.call(peer, ORDER, &message::encode(&order)));
+        self.waiting += count;
+        assert!(matches!(self.ask(&Question::Report), Answer::Reported(_)));
+    }
+
+    fn ask(&mut self, question: &Question) -> Answer {
+        let (peer, mut answer) = (self.outbox.peer(self.sequencer), None);
+        self.outbox.call(peer, QUESTION, &message::encode(question));
+        wait_until("the sequencer answers", || {
+            self.endpoint.poll(&mut self.outbox, Duration::from_millis(10), |tag, result| match tag {
+                ORDER => self.waiting -= 1,
+                _ => answer = Some(message::decode(result.expect("the sequencer takes a question")).unwrap()),
+            });
+            answer.is_some()
+        });
+        answer.unwrap()
+    }
+}
+
+#[test]
+fn a_crowd_of_clients_does_not_keep_a_cluster_from_recovering_when_a_rack_comes_back_without_two_nodes() {
+    let (_turn, cluster) = (share_processors(), cluster(Disorder::Mild));
+    let mut client = connect(&cluster);
+    let numbers = Numbers::create(&mut client);
+    let (map, secret) = (map(cluster.name()), cluster.name().parse::<ClusterName>());
+    let (nodes, secret) = (pids(&map), secret.unwrap().secret().unwrap());
+    nodes[1..4].iter().copied().for_each(stop);
+
+    let mut first = Crowd::new(secret, &map);
+    first.press();
+    drop(first);
+    let mut second = Crowd::new(secret, &map);
+    wait_until("the orders of those who have gone make room", || {
+        second.order(ORDERS_PER_BURST);
+        second.waiting >= 2 * ORDERS_PER_BURST
+    });
+    second.press();
+    let name = cluster.name();
+    thread::scope(|scope| {
+        let is_right = || Client::shortfall(name).is_ok_and(|shortfall| shortfall.missing.len() == 3);
+        let salvage =
+            scope.spawn(move || wait_until("salvage misses only the nodes that are away", is_right));
+        while !salvage.is_finished() {
+            second.order(1);
+            thread::sleep(Duration::from_millis(10));
+        }
+    });
+
+    second.press();
+    kill(&nodes[1..3]);
+    signal(nodes[3], Signal::CONT);
+    wait_until_whole(cluster.name(), 3);
+    numbers.add_one(&mut client).unwrap();
+    assert_eq!(numbers.read(&mut client).unwrap(), 2);
+}
