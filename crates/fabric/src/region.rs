@@ -27,8 +27,8 @@ const HUGE_PAGES_UP_TO_PAGE_BYTES: u64 = 4096;
 const HUGE_PAGES_FROM_BYTES: u64 = 8 << 20;
 const STRIPE_COUNT: usize = 1 << 16;
 
-/// Odd while a line of the stripe is being changed.
-static STRIPES: [AtomicU32; STRIPE_COUNT] = [const { AtomicU32::new(0) }; STRIPE_COUNT];
+/// Odd while a line of the stripe is being changed. Each starts just before its wrap, so that every run has some.
+static STRIPES: [AtomicU32; STRIPE_COUNT] = [const { AtomicU32::new(u32::MAX - 3) }; STRIPE_COUNT];
 
 type SharedLine = [AtomicU64; LINE_WORDS];
 

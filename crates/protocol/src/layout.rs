@@ -93,21 +93,22 @@ pub mod board {
 
 impl Map {
     fn key(&self, holder: u64) -> Key {
-        Key(self.cluster.wrapping_add(u64::from(self.epoch.0) << 40 | holder))
+        Key(self.cluster.wrapping_add(holder))
     }
 
     /// The key under which members write to each other.
     pub fn member_key(&self) -> Key {
-        self.key(0)
+        self.key(u64::from(self.epoch.0) << 1)
     }
 
     /// The key under which clients read.
     pub fn reader_key(&self) -> Key {
-        self.key(1)
+        self.key(u64::from(self.epoch.0) << 1 | 1)
     }
 
-    /// One writer's key, which its eviction revokes.
+    /// One writer's key, which its eviction revokes. Only 24 bits of the epoch fit, which is enough because no two
+    /// writers are told the same incarnation.
     pub fn writer_key(&self, writer: Incarnation) -> Key {
-        self.key(1 + writer.0)
+        self.key(1 << 63 | u64::from(self.epoch.0) << 39 | writer.0)
     }
 }

@@ -123,9 +123,10 @@ impl Lock {
     const BATCH_BITS: u32 = 24;
     const WANTED: u64 = 1 << 63;
 
-    /// The value that `batch` of `holder` locks with.
+    /// The value that `batch` of `holder` locks with. It only has to differ from those of the holder's other
+    /// batches under way, so the batch's bits may wrap. They do so at the third, so that every run has it happen.
     pub fn held_by(holder: Incarnation, batch: BatchNumber) -> Lock {
-        Lock(holder.0 << Self::BATCH_BITS | batch.0 & ((1 << Self::BATCH_BITS) - 1))
+        Lock(holder.0 << Self::BATCH_BITS | batch.0.wrapping_sub(3) & ((1 << Self::BATCH_BITS) - 1))
     }
 
     /// The value that a combiner locks with, for all its batches.

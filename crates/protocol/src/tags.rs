@@ -10,7 +10,7 @@ pub const PART_BITS: u32 = 24;
 pub struct Label {
     /// Which part of the state machine, and which of its steps.
     pub purpose: u8,
-    /// Which round, batch or call. An answer to one that has been given up matches nothing.
+    /// Which round, batch or call of that purpose: it means nothing without it. An answer to one that has been given up matches nothing.
     pub serial: u32,
     /// Which of its requests.
     pub part: usize,
@@ -38,13 +38,31 @@ pub fn label(Tag(tag): Tag) -> Label {
     }
 }
 
-/// Hands out serials.
-#[derive(Debug, Default)]
-pub struct Serials(u32);
+/// Where a 32-bit counter starts if it may wrap. It then does so in every run, and not only after weeks.
+pub const JUST_BEFORE_WRAP: u32 = u32::MAX - 3;
+
+const PURPOSES: usize = 16;
+
+/// Hands out serials. Each purpose counts for itself, so that a busy one cannot come round to a serial that
+/// another keeps for long. All start alike, so whoever matches a serial without its purpose goes wrong at once.
+#[derive(Debug)]
+pub struct Serials([u32; PURPOSES]);
+
+impl Default for Serials {
+    fn default() -> Serials {
+        Serials([JUST_BEFORE_WRAP; PURPOSES])
+    }
+}
 
 impl Serials {
-    pub fn take(&mut self) -> u32 {
-        self.0 = self.0.wrapping_add(1);
-        self.0
+    #[inline]
+    pub fn take(&mut self, purpose: u8) -> u32 {
+        let last = &mut self.0[usize::from(purpose)];
+        *last = last.wrapping_add(1);
+        *last
+    }
+
+    pub fn skip(&mut self, count: u32) {
+        self.0 = self.0.map(|last| last.wrapping_add(count));
     }
 }

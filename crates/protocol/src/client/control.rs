@@ -123,8 +123,12 @@ impl Control {
             shared.done.extend(self.asking.extract_if(.., |asking| !asking.is_sent()).map(denied));
         }
         let doubted = shared.doubt;
-        self.first_describes.retain(|&(serial, _)| serial != label.serial);
-        let index = self.asking.iter().position(|asking| asking.serial == Some(label.serial));
+        let index = if label.purpose == purpose::ASK {
+            self.asking.iter().position(|asking| asking.serial == Some(label.serial))
+        } else {
+            self.first_describes.retain(|&(serial, _)| serial != label.serial);
+            None
+        };
         let held = index.and_then(|index| self.asking[index].held.take());
         let answer = decode(result);
         let is_turned_away = matches!(answer, Ok(Answer::Busy(_)));
@@ -181,7 +185,7 @@ impl Control {
                 continue;
             };
             if shared.is_due(asking.next_try) {
-                let serial = shared.serials.take();
+                let serial = shared.serials.take(purpose::ASK);
                 let message = match (&asking.question, view) {
                     (Question::Order(order), Some(view)) => {
                         let held = asking.held.insert(view.description.clone());
@@ -209,7 +213,7 @@ impl Control {
         if let Some(&address) = shared.random.choice(&self.addresses)
             && (view.is_some() || self.has_room_for_first_describe(address))
         {
-            let (peer, serial) = (outbox.peer(address), shared.serials.take());
+            let (peer, serial) = (outbox.peer(address), shared.serials.take(purpose::DESCRIBE));
             self.first_describes.extend(view.is_none().then_some((serial, address)));
             outbox.call(
                 peer,

@@ -45,6 +45,8 @@ mod purpose {
     pub const JOIN: u8 = 5;
     pub const BATCH: u8 = 6;
     pub const RECEIPT: u8 = 7;
+    /// Not in any tag, but counted in the same way.
+    pub const TICKET: u8 = 8;
 }
 
 /// The caller's name for an operation, which comes back when it is done.
@@ -222,6 +224,12 @@ impl Session {
     #[must_use]
     pub fn resending_after_pause(self, resends_after_pause: bool) -> Session {
         Session { resends_after_pause, ..self }
+    }
+
+    /// For tests of a long life: goes on as though so many serials had been used meanwhile.
+    #[doc(hidden)]
+    pub fn skip_serials(&mut self, count: u32) {
+        self.shared.serials.skip(count);
     }
 
     /// Tells the session where nodes may be found.

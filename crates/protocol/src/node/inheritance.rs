@@ -158,7 +158,7 @@ impl Source {
         }
         for (&shard, fetch) in self.fetches.iter_mut().filter(|(_, fetch)| fetch.asked.is_none()) {
             let Some(passage) = fetch.passage(shard, ledger) else { continue };
-            let (serial, peer) = (shared.serials.take(), outbox.peer(holder.address));
+            let (serial, peer) = (shared.serials.take(purpose::INHERIT), outbox.peer(holder.address));
             let question = Question::Excerpt {
                 node: holder.node,
                 epoch: role.map.epoch,

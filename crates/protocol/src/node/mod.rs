@@ -47,6 +47,7 @@ mod purpose {
     pub const PROBE: u8 = 6;
     pub const CLAIM: u8 = 7;
     pub const INHERIT: u8 = 8;
+    pub const ANNOUNCE: u8 = 9;
 }
 
 /// The host's name for a call that waits for its answer.
@@ -283,6 +284,7 @@ impl Node {
     pub fn answer(&mut self, tag: Tag, result: Result<&[u64], Fault>) {
         let label = tags::label(tag);
         match label.purpose {
+            purpose::ANNOUNCE => {}
             purpose::PROBE | purpose::CLAIM => {
                 self.steward.answer(label, result.ok().and_then(|words| message::decode(words).ok()))
             }

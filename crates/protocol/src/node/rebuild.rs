@@ -160,7 +160,12 @@ impl Rebuild {
         let heading = [MARKER, self.epoch.0.into(), applier.ledger.cut.0];
         let mut filling = BTreeMap::<MemberIndex, Vec<u64>>::new();
         let mut owe = |member, words| {
-            self.owed.push(Owed { member, words, serial: shared.serials.take(), send_at: Some(shared.now) })
+            self.owed.push(Owed {
+                member,
+                words,
+                serial: shared.serials.take(purpose::IMAGES),
+                send_at: Some(shared.now),
+            })
         };
         for record in applier.changed().filter(|record| role.map.primary(record.shard) == role.me) {
             for &member in role.map.rebuilding_replicas(record.shard) {
@@ -185,7 +190,8 @@ impl Rebuild {
     }
 
     pub fn answer(&mut self, shared: &Shared, applier: &mut Applier, label: Label, words: Option<&[u64]>) {
-        if let Some(index) = self.owed.iter().position(|owed| owed.serial == label.serial) {
+        if label.purpose == purpose::IMAGES {
+            let Some(index) = self.owed.iter().position(|owed| owed.serial == label.serial) else { return };
             match words.map(message::decode) {
                 Some(Ok(Answer::Done)) => drop(self.owed.swap_remove(index)),
                 _ => self.owed[index].send_at = Some(shared.now + RETRY_INTERVAL),
@@ -249,7 +255,8 @@ impl Rebuild {
             let slot_bytes = tables[table].shape.slot_bytes();
             let bytes =
                 (self.chunk_records.min(CHUNK_BYTES / slot_bytes) * slot_bytes).min(range.end - range.start);
-            let tag = tags::tag(purpose::STREAM, *self.fetching.insert(shared.serials.take()), 0);
+            let tag =
+                tags::tag(purpose::STREAM, *self.fetching.insert(shared.serials.take(purpose::STREAM)), 0);
             outbox.request(role.peer(role.map.primary(*shard)), role.map.member_key(), tag).read(
                 layout::table_region(*table),
                 bytes as usize / 8,

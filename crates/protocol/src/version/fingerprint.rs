@@ -29,6 +29,7 @@ const FINGERPRINTS: &[&str] = &[
     "f6a1eb920700c4aa",
     "2f7d1ae99eb3f934",
     "ffd93bf406b647af",
+    "f938a64d5d4e5ae3",
 ];
 
 #[test]

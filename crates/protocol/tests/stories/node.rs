@@ -338,3 +338,19 @@ fn a_drained_node_that_is_taken_back_ends_only_once_it_has_been_let_go_again() {
     newcomer.node.call(CallId(0), &open);
     assert!(!ends_by(&mut newcomer, 1000) && ends_by(&mut newcomer, 1300));
 }
+
+#[test]
+fn a_node_serves_past_the_epoch_at_which_its_bits_in_a_key_wrap_and_admits_no_key_from_a_lap_ago() {
+    const LAP: u32 = 1 << 24;
+    let mut newcomer = Newcomer::start();
+    let mut old = map(LAP - 2, &[1, 2, 3], 3);
+    for epoch in LAP - 1..LAP + 2 {
+        let new = map(epoch, &[1, 2, ME], 2);
+        newcomer.change_map(&old, &new);
+        assert_eq!(newcomer.serves(&new), Some(LAST), "in epoch {epoch}");
+        old = new;
+    }
+    let lap_ago = map(1, &[1, 2, ME], 2);
+    assert_eq!(newcomer.serves(&lap_ago), None);
+    assert!(!newcomer.memory.registry().admits(lap_ago.member_key()));
+}

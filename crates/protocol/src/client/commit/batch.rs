@@ -93,7 +93,7 @@ pub struct Batch {
 impl Batch {
     pub fn begin(&mut self, shared: &mut Shared, number: BatchNumber) {
         (self.number, self.serial, self.started, self.stage) =
-            (number, shared.serials.take(), shared.now, Stage::Locking);
+            (number, shared.serials.take(crate::client::purpose::BATCH), shared.now, Stage::Locking);
         self.repeats = 0;
         self.to_repeat.clear();
         self.changes.clear();

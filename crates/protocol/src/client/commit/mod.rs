@@ -104,7 +104,6 @@ struct Queues {
     /// With the combiner.
     forwarded: HashMap<Ticket, Pending>,
     forwarded_steps: usize,
-    last_ticket: Ticket,
     hot: HotRecords,
     spare_steps: SpareSteps,
 }
@@ -147,10 +146,10 @@ impl Queues {
     #[inline]
     fn pack(&mut self, shared: &mut Shared, parcel: &mut Vec<u64>, pending: Pending) {
         shared.counters.forwarded += 1;
-        self.last_ticket = Ticket(self.last_ticket.0.wrapping_add(1));
-        parcel::push(parcel, self.last_ticket, &pending.steps);
+        let ticket = Ticket(shared.serials.take(purpose::TICKET));
+        parcel::push(parcel, ticket, &pending.steps);
         self.forwarded_steps += pending.steps.len();
-        self.forwarded.insert(self.last_ticket, pending);
+        self.forwarded.insert(ticket, pending);
     }
 
     fn take_verdict(&mut self, shared: &mut Shared, verdict: Verdict) {
@@ -259,22 +258,22 @@ impl Writer {
 
     pub fn answer(&mut self, shared: &mut Shared, label: Label, result: Result<&[u64], Fault>) {
         shared.counters.late_writes_rejected += u64::from(result == Err(Fault::KeyRejected));
-        let batch = self.batches.iter_mut().find(|batch| batch.serial == label.serial);
+        let is_for = |purpose, serial| (label.purpose, label.serial) == (purpose, serial);
+        let batch = self.batches.iter_mut().find(|batch| is_for(purpose::BATCH, batch.serial));
+        let is_for_receipts = is_for(purpose::RECEIPT, self.receipts.serial);
         match (result, batch) {
             (Ok(words), Some(batch)) => batch.answer(Request::of(label.part), words),
-            (Ok(words), None) if self.receipts.serial == label.serial => {
+            (Ok(words), None) if is_for_receipts => {
                 self.receipts.answer(shared, label.part, words, &mut self.queues)
             }
             (Err(Fault::Broken(_)), Some(batch)) => {
                 let survives = batch.survives_broken(Request::of(label.part));
                 self.stay = self.stay.filter(|_| survives);
             }
-            (Err(Fault::Broken(_)), None) if self.receipts.serial == label.serial => {
-                self.receipts.ask_again(shared, label.part)
-            }
+            (Err(Fault::Broken(_)), None) if is_for_receipts => self.receipts.ask_again(shared, label.part),
             // Whatever else went wrong, being evicted settles it: nothing that this writer posted can land
             // afterwards, and it is told which batches happened.
-            (Err(_), batch) if batch.is_some() || self.receipts.serial == label.serial => self.stay = None,
+            (Err(_), batch) if batch.is_some() || is_for_receipts => self.stay = None,
             _ => {}
         }
     }
@@ -430,7 +429,7 @@ impl Writer {
     fn join(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox) {
         if !self.is_idle() && self.joining.is_none() && shared.is_due(self.next_join) {
             let [previous, forget] = self.incarnations;
-            let serial = shared.serials.take();
+            let serial = shared.serials.take(purpose::JOIN);
             self.joining = Some((serial, view.description.clone()));
             let order = Order::Join { cluster: view.map().cluster, previous, forget };
             outbox.call(

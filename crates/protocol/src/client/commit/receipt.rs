@@ -70,7 +70,7 @@ pub struct Receipts {
 impl Receipts {
     pub fn new(shared: &mut Shared) -> Receipts {
         Receipts {
-            serial: shared.serials.take(),
+            serial: shared.serials.take(purpose::RECEIPT),
             next_pulse: shared.now + PULSE_INTERVAL,
             ..Receipts::default()
         }

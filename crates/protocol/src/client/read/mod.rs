@@ -214,7 +214,7 @@ impl Reader {
         }
         for keeping in self.keeping.iter_mut().filter(|keeping| keeping.call.is_none()) {
             if shared.is_due(keeping.next_try) {
-                let serial = *keeping.call.insert(shared.serials.take());
+                let serial = *keeping.call.insert(shared.serials.take(purpose::KEEP));
                 let question = message::encode(&Question::Order(Order::Keep(keeping.read.keep())));
                 outbox.call(view.sequencer(), tags::tag(purpose::KEEP, serial, 0), &question);
                 keeping.next_try = shared.now + RETRY_INTERVAL;

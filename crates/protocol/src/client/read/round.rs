@@ -127,7 +127,7 @@ impl Round {
     }
 
     fn begin_trip(&mut self, shared: &mut Shared) {
-        self.serial = shared.serials.take();
+        self.serial = shared.serials.take(purpose::ROUND);
         (self.posted, self.unanswered, self.unanswered_words) = (0, 0, 0);
         self.fanout.clear();
         self.probes.clear();

@@ -58,7 +58,11 @@ pub struct Plan {
 
 impl Plan {
     pub fn new(lane: usize, lanes: usize) -> Plan {
-        Plan { lane: (lane as u64, lanes as u64), ..Plan::default() }
+        Plan {
+            lane: (lane as u64, lanes as u64),
+            earlier_runs: crate::tags::JUST_BEFORE_WRAP,
+            ..Plan::default()
+        }
     }
 
     pub fn records(&self) -> &[Planned] {

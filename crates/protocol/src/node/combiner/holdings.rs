@@ -290,7 +290,7 @@ impl Holdings {
             self.failed = false;
             self.next_look = shared.now + LOOK_INTERVAL;
         }
-        let serial = *self.serial.insert(shared.serials.take());
+        let serial = *self.serial.insert(shared.serials.take(purpose::LOCK));
         self.unanswered = self.fanout.parts().len();
         for (position, part) in self.fanout.parts().iter().enumerate() {
             let region = layout::table_region(part.place.table);

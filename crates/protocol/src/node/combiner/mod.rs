@@ -179,7 +179,7 @@ impl Combiner {
         let unsent = posts.members().map(|member| (member, shared.now)).collect();
         self.posting.push_back(Posting {
             number,
-            serial: shared.serials.take(),
+            serial: shared.serials.take(purpose::POST),
             posts,
             unsent,
             unanswered: 0,

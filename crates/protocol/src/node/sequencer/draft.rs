@@ -205,6 +205,10 @@ impl Sequencer {
         let seat =
             free.ok_or_else(|| Answer::NotNow(format!("the cluster has {} writers already", SEATS - 1)))?;
         let incarnation = self.ledger.next_incarnation;
+        if incarnation.next().is_combiner() {
+            let reason = "the cluster has used up its incarnations, so restore a checkpoint into a new one";
+            return Err(Answer::NotNow(reason.into()).into());
+        }
         self.last_rejoin = previous.map(|_| shared.now).or(self.last_rejoin);
         forget.into_iter().for_each(|known| self.record(cut, Event::Forget(known)));
         self.record(cut, Event::Join(seat, incarnation));

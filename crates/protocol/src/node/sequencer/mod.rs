@@ -277,7 +277,7 @@ impl Sequencer {
         let others = role.map.indexes().filter(|&member| member != role.me);
         let unsent: Vec<_> = others.map(|member| (member, shared.now)).collect();
         OpenCut {
-            serial: shared.serials.take(),
+            serial: shared.serials.take(purpose::CUT),
             made: shared.now,
             message,
             cut,

@@ -25,6 +25,11 @@ pub fn admit(map: &Map, ledger: &Ledger, spec: TableSpec) -> Result<Option<Table
             "table {name:?}: the cluster has {TABLES_MAX} tables already"
         )));
     }
+    if ledger.next_table == TableId(u32::MAX) {
+        return Err(Rejection::TooLarge(format!(
+            "table {name:?}: the cluster has used up its table ids, so restore a checkpoint into a new one"
+        )));
+    }
     if message::encode(&(&ledger.tables, &spec)).len() > SPECS_WORDS_MAX {
         return Err(Rejection::TooLarge(format!(
             "table {name:?}: the schemas of all tables together may take {} MiB",
@@ -80,16 +85,31 @@ mod tests {
     use crate::schema::{NAME_BYTES_MAX, Schema, Type};
     use farline_fabric::verbs::BODY_WORDS_MAX;
 
-    #[test]
-    fn tables_are_refused_before_the_ledger_outgrows_a_frame() {
-        let map = Map {
+    fn map() -> Map {
+        Map {
             cluster: 7,
             epoch: Epoch(1),
             members: Vec::new(),
             shards: vec![Replicas::default()],
             losses: Vec::new(),
             lineage: Default::default(),
-        };
+        }
+    }
+
+    #[test]
+    fn tables_are_refused_before_their_ids_wrap() {
+        let (map, mut ledger) = (map(), Ledger::new(7));
+        ledger.next_table = TableId(u32::MAX - 1);
+        let schema = Schema::new().plain("value", Type::U8);
+        let spec =
+            |name: &str| TableSpec { name: name.into(), schema: schema.clone(), record_count: 1, nonce: 0 };
+        ledger.record(&Event::Create(admit(&map, &ledger, spec("last")).unwrap().unwrap().into()));
+        assert!(matches!(admit(&map, &ledger, spec("more")), Err(Rejection::TooLarge(_))));
+    }
+
+    #[test]
+    fn tables_are_refused_before_the_ledger_outgrows_a_frame() {
+        let map = map();
         let long_name = |field: u32| format!("{field:0NAME_BYTES_MAX$}");
         let schema = (0..4096).fold(Schema::new(), |schema, field| schema.plain(long_name(field), Type::U8));
         let mut ledger = Ledger::new(map.cluster);

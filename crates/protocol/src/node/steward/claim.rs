@@ -179,7 +179,7 @@ impl Claim {
         for asking in self.asking.iter_mut().filter(|asking| asking.serial.is_none()) {
             if shared.is_due(asking.next_try) {
                 let (serial, peer) = (
-                    *asking.serial.insert(shared.serials.take()),
+                    *asking.serial.insert(shared.serials.take(purpose::CLAIM)),
                     outbox.peer(self.members[asking.member].address),
                 );
                 outbox.priority_call(peer, tags::tag(purpose::CLAIM, serial, 0), &asking.message);

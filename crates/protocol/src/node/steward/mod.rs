@@ -123,7 +123,7 @@ pub fn announce(outbox: &mut Outbox, map: &Arc<Map>, nodes: impl IntoIterator<It
     let message = message::encode(&Question::Open(Arc::clone(map)));
     for address in nodes {
         let peer = outbox.peer(address);
-        outbox.priority_call(peer, tags::tag(purpose::CLAIM, 0, 0), &message);
+        outbox.priority_call(peer, tags::tag(purpose::ANNOUNCE, 0, 0), &message);
     }
 }
 

@@ -48,6 +48,16 @@ fn a_writer_that_loses_its_link_while_it_waits_for_the_sequencer_keeps_its_seat(
     assert_eq!(client.session.counters().evictions, 0);
 }
 
+#[test]
+fn a_writer_goes_on_committing_when_its_serials_have_come_round_to_that_of_its_receipts() {
+    let mut client = Client::connect(map(1, &[1, 2, 3], 3));
+    time_commit(&mut client, 1, 1);
+    // Just short of a whole lap, so that the next batches pass every serial that has been used.
+    client.session.skip_serials(u32::MAX - 16);
+    (0..32).for_each(|_| _ = time_commit(&mut client, 1, 1));
+    assert_eq!(client.session.counters().evictions, 0);
+}
+
 /// How many milliseconds a commit takes, if its receipt can be had so long after its ready line, and
 /// whether the writer looks at the sequencer meanwhile.
 fn time_commit(client: &mut Client, at_sequencer: u32, at_neighbour: u32) -> (u32, bool) {

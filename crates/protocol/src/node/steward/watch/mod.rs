@@ -241,7 +241,7 @@ impl Watch {
     fn probe(&mut self, shared: &mut Shared, outbox: &mut Outbox, index: usize, standing: Option<Standing>) {
         let interval = PROBE_INTERVAL_MIN.max(PROBE_SPACING * self.members.len() as u32);
         let (watched, member, epoch) = (&mut self.members[index], &self.map.members[index], self.map.epoch);
-        let (serial, peer) = (shared.serials.take(), outbox.peer(member.address));
+        let (serial, peer) = (shared.serials.take(purpose::PROBE), outbox.peer(member.address));
         let applicant = standing.map(|standing| Applicant { member: shared.me.clone(), standing, epoch });
         let question = Question::Probe { applicant };
         outbox.priority_call(peer, tags::tag(purpose::PROBE, serial, index), &message::encode(&question));
