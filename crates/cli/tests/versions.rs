@@ -4,12 +4,14 @@ mod common;
 
 use std::fs;
 use std::io::{Read, Write};
-use std::net::{Shutdown, TcpStream};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::Stdio;
+use std::thread;
 
 use common::{Sandbox, fail, succeed, wait_until};
 use farline::{Client, Schema, Type};
 use farline_fabric::VERSION as FABRIC;
+use farline_fabric::{Agent, AgentOptions, Disorder, Memory, Secret, Waker};
 use farline_protocol::version::PROTOCOL;
 use farline_register::ClusterName;
 use serde_json::Value;
@@ -84,6 +86,69 @@ fn a_register_of_another_version_is_refused_and_left_alone() {
         "{output:?}"
     );
     assert_eq!(name.parse::<ClusterName>().unwrap().register().read().unwrap().unwrap().1, written);
+}
+
+/// Starts a cluster whose map says that every member is at `address`.
+fn cluster_that_points_to(address: std::net::SocketAddr) -> (Sandbox, String) {
+    let (sandbox, name) = cluster();
+    // Or they would put the map right.
+    common::map(&name).members.iter().for_each(|member| common::stop(member.pid));
+    rewrite_register(&name, |value| {
+        let members = value["registered"]["opened"]["members"].as_array_mut().unwrap();
+        members.iter_mut().for_each(|member| member["address"] = address.to_string().into());
+    });
+    (sandbox, name)
+}
+
+#[test]
+fn a_client_and_a_node_that_call_another_protocol_say_which_versions_met() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (sandbox, name) = cluster_that_points_to(listener.local_addr().unwrap());
+    let secret =
+        Secret::from_bytes(name.parse::<ClusterName>().unwrap().secret().unwrap()).with_protocol(999);
+    let options = AgentOptions { secret, advertised: None, threads: 1, disorder: Disorder::Mild };
+    let _agent = Agent::start(listener, options, Memory::default(), Waker::new().unwrap()).unwrap();
+
+    let both = format!("the endpoint speaks protocol {PROTOCOL}, and the agent protocol 999");
+    let error = Client::connect(&name).err().unwrap();
+    assert!(matches!(&error, farline::Error::Connect { reason, .. } if reason.contains(&both)), "{error}");
+
+    let log = sandbox.path("log");
+    let mut node =
+        sandbox.farline("node --cluster lab").stderr(fs::File::create(&log).unwrap()).spawn().unwrap();
+    wait_until("the node logs both versions", || fs::read_to_string(&log).unwrap().contains(&both));
+    node.kill().and_then(|()| node.wait()).unwrap();
+}
+
+/// A refusal of a version, byte for byte as every build so far has sent it and has expected it.
+fn refusal(text: &str) -> Vec<u8> {
+    let words = text.len().div_ceil(8);
+    let mut bytes = [9 << 32 | words as u64, 0, 3].map(u64::to_le_bytes).concat();
+    bytes.extend(text.bytes());
+    bytes.resize(8 * (3 + words), 0);
+    bytes
+}
+
+/// No new version excuses a change here, since the two ends do not share one.
+#[test]
+fn the_refusal_of_a_version_is_the_same_in_every_version() {
+    let (_sandbox, name) = cluster();
+    let expected = refusal(&format!("wrong version: the endpoint speaks 4, and the agent {FABRIC}"));
+    assert_eq!(greet(&name, 4, 0).as_bytes(), expected);
+
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (_sandbox, name) = cluster_that_points_to(listener.local_addr().unwrap());
+    let older_agent = thread::spawn(move || {
+        let (mut stream, _) = listener.accept().unwrap();
+        let mut start = [0; 16];
+        stream.read_exact(&mut start).unwrap();
+        assert_eq!(start[..], [*b"farline\n", FABRIC.to_le_bytes()].concat());
+        stream.write_all(&refusal("wrong version: says an older agent")).unwrap();
+        (listener, stream)
+    });
+    let error = Client::connect(&name).err().unwrap().to_string();
+    assert!(error.contains("wrong version: says an older agent"), "{error}");
+    older_agent.join().unwrap();
 }
 
 #[test]

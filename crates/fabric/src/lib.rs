@@ -21,6 +21,8 @@ mod connection;
 mod denials;
 mod disorder;
 mod endpoint;
+#[cfg(test)]
+mod fingerprint;
 mod frame;
 mod handshake;
 mod link;

@@ -1,5 +1,6 @@
 //! What a node has done and how it stands, for operators. Nothing in the protocol depends on it.
 
+use crate::ids::{BatchNumber, Incarnation};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -139,9 +140,16 @@ pub(crate) struct Testimony {
 }
 
 impl Testimony {
-    pub fn after(self, [first, second, third, fourth]: [u64; 4]) -> [u64; 8] {
+    /// The whole of a writer's ready line.
+    pub fn ready_line(
+        self,
+        writer: Incarnation,
+        ready: BatchNumber,
+        verdicts_taken: u64,
+        pulse: u64,
+    ) -> [u64; 8] {
         let Testimony { committed, refused, lock_conflicts, commit_microseconds } = self;
-        [first, second, third, fourth, committed, refused, lock_conflicts, commit_microseconds]
+        [writer.0, ready.0, verdicts_taken, pulse, committed, refused, lock_conflicts, commit_microseconds]
     }
 
     pub fn from_line([.., committed, refused, lock_conflicts, commit_microseconds]: [u64; 8]) -> Testimony {

@@ -60,7 +60,7 @@ pub fn verdict_offset(seat: Seat, number: u64) -> u64 {
 
 /// Offsets in [`BOARD`].
 pub mod board {
-    use super::{LINE_BYTES, SEATS, Seat};
+    use super::{BatchNumber, LINE_BYTES, SEATS, Seat};
     use crate::slot::Ring;
 
     /// The last cut that this node has applied.
@@ -88,6 +88,11 @@ pub mod board {
     /// the verdicts issued to it.
     pub fn receipt(seat: Seat) -> u64 {
         RECEIPTS + LINE_BYTES * u64::from(seat.0)
+    }
+
+    /// What the sequencer writes at [`receipt`].
+    pub fn receipt_words(closed: BatchNumber, verdicts_issued: u64) -> [u64; 2] {
+        [closed.0, verdicts_issued]
     }
 }
 

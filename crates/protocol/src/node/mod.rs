@@ -16,6 +16,8 @@ mod sequencer;
 mod steward;
 
 pub use applier::{Deferred, Visited, Walk};
+#[cfg(test)]
+pub(crate) use {applier::Changed, rebuild::images_heading};
 
 use crate::Time;
 use crate::activity::{Activity, Totals};

@@ -30,6 +30,10 @@ const CHUNK_BYTES: u64 = 512 << 10;
 /// hold the node up for seconds. Beyond this much they are installed anyway.
 const BACKLOG_WORDS_MAX: usize = 32 << 20;
 
+pub fn images_heading(epoch: Epoch, cut: CutNumber) -> [u64; HEADING_WORDS] {
+    [MARKER, epoch.0.into(), cut.0]
+}
+
 pub fn is_images(words: &[u64]) -> bool {
     words.len() >= HEADING_WORDS && words[0] == MARKER
 }
@@ -157,7 +161,7 @@ impl Rebuild {
         if !role.is_rebuilding || !Rule::R13.holds() {
             return;
         }
-        let heading = [MARKER, self.epoch.0.into(), applier.ledger.cut.0];
+        let heading = images_heading(self.epoch, applier.ledger.cut);
         let mut filling = BTreeMap::<MemberIndex, Vec<u64>>::new();
         let mut owe = |member, words| {
             self.owed.push(Owed {

@@ -6,12 +6,15 @@
 use super::PROTOCOL;
 use crate::activity::Testimony;
 use crate::errand::{Digest, Errand, Finding, Folder, Progress};
-use crate::ids::{BatchNumber, Epoch, Incarnation, MemberIndex, NodeId, Seat, TableId, Ticket};
+use crate::ids::{
+    BatchNumber, CutNumber, Epoch, Incarnation, MemberIndex, NodeId, Seat, ShardId, TableId, Ticket,
+};
 use crate::inbox::{Changes, Posts};
 use crate::layout::{self, board};
 use crate::ledger::{Event, Keep};
 use crate::map::{Map, Member, Registered, Replicas};
 use crate::message::{self, Answer, Order, Question, Rejection, Standing};
+use crate::node::{Changed, images_heading};
 use crate::parcel::{self, Verdict};
 use crate::slot::{self, Lock, Ring};
 use crate::table::Shape;
@@ -30,6 +33,7 @@ const FINGERPRINTS: &[&str] = &[
     "2f7d1ae99eb3f934",
     "ffd93bf406b647af",
     "f938a64d5d4e5ae3",
+    "8893b3fbb25e5c15",
 ];
 
 #[test]
@@ -158,7 +162,10 @@ fn layouts() -> Vec<String> {
         slots.concat(),
         words(outbox.frames().next().unwrap().1),
         words(&outcomes.map(|outcome| Verdict { ticket: Ticket(8), outcome }.to_word())),
-        words(&testimony.after([1, 2, 3, 4])),
+        words(&testimony.ready_line(writer, batch, 3, 4)),
+        words(&board::receipt_words(batch, 3)),
+        words(&images_heading(map.epoch, CutNumber(9))),
+        words(&Changed { table: shape.table, shard: ShardId(3), offset: 640 }.image_heading(8)),
         words(&[Digest::term(&[1, 2, 3])]),
         words(&message::encode(&(300u32, "text", Some(1.5)))),
     ]

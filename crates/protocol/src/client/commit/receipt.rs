@@ -181,7 +181,7 @@ impl Receipts {
         let tag = if self.ready > self.told_ready { tags::pressing(tag) } else { tag };
         (self.told_ready, self.told_verdicts_taken) = (self.ready, self.verdicts_taken);
         (self.next_pulse, self.pulse) = (now + PULSE_INTERVAL, self.pulse + 1);
-        let line = self.testimony.after([stay.incarnation.0, self.ready.0, self.verdicts_taken, self.pulse]);
+        let line = self.testimony.ready_line(stay.incarnation, self.ready, self.verdicts_taken, self.pulse);
         outbox.request(sequencer, key, tag).write(BOARD, board::ready(stay.seat), &line).flush(BOARD);
     }
 

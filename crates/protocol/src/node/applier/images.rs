@@ -19,6 +19,12 @@ pub struct Changed {
     pub offset: u64,
 }
 
+impl Changed {
+    pub fn image_heading(self, slot_words: u64) -> [u64; 3] {
+        [u64::from(self.table.0) << 32 | u64::from(self.shard.0), self.offset, slot_words]
+    }
+}
+
 /// Versions that lost to one of the last cut, in case that is undone (R14).
 #[derive(Debug, Default)]
 pub struct Superseded {
@@ -55,11 +61,7 @@ impl Applier {
     pub fn append_image(&self, record: Changed, words: &mut Vec<u64>) {
         let Some(Store { shape, region, .. }) = self.store(record.table) else { return };
         let slot_words = shape.slot_bytes() / 8;
-        words.extend([
-            u64::from(record.table.0) << 32 | u64::from(record.shard.0),
-            record.offset,
-            slot_words,
-        ]);
+        words.extend(record.image_heading(slot_words));
         let start = words.len();
         words.resize(start + slot_words as usize, 0);
         region.read(record.offset, &mut words[start..]);

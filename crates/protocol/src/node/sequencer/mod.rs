@@ -265,7 +265,7 @@ impl Sequencer {
         for (seat, watched) in seats.into_iter().filter_map(|seat| Some((seat, self.writers.get(&seat)?))) {
             self.board.write_words(
                 board::receipt(seat),
-                &[self.ledger.seats[&seat].1.last_batch.0, watched.verdicts_issued],
+                &board::receipt_words(self.ledger.seats[&seat].1.last_batch, watched.verdicts_issued),
             );
         }
     }
