@@ -66,8 +66,26 @@ windows). The table above was measured before this change.
 A long operation starts at a random line and goes in a random direction. That is every order of up to three
 lines; beyond that, only the late lines are scattered freely.
 
-Up to one request in 64 has WRITEs held back. Without a flush they then take a millisecond or two to land, so
-a WRITE that somebody is waiting for should carry one.
+## Holds that last
+
+Up to one request in 64 has WRITEs held back. At first a flush landed them at once. An outside review found that this made the
+hold empty: every WRITE of the protocol carries its flush, so of 11,000 holds none outlived its request. They lasted 3 µs where
+0.5 ms (`mild`) or 7 ms (`harsh`) was drawn. Our test had only tried a WRITE with no flush behind it.
+
+Now a flush waits until the hold has run out. The odds and the times are as they were. Three ways to wait were weighed:
+
+- *Sleeping* stops the serving thread, and nobody can then see the old contents through it. Not tried.
+- *Stopping the link*, as a parked request did, is simple. But an uplink carries all the clients of a machine, which would wait
+  for each other's holds and never see each other's old contents. Not tried.
+- *Stopping only the queue* was chosen. Its later requests are copied aside, up to 8 MiB for a link. Answers on an uplink are then
+  out of order, so the relay numbers its requests. Parked requests now wait in the same way.
+
+Three more things could cut a hold short or skip it, and no longer do: the endpoint's empty flush before a change of route, a
+full buffer of held WRITEs, and a WRITE of over 512 KiB. The thread waits with `ppoll`, since `epoll_wait` rounds up to a millisecond.
+The counter used to include WRITEs that joined a hold near its end, and now counts one for each hold.
+
+The simulator's agent had the same flaw: it held only WRITEs that nothing followed, and a later flush ended the hold. Its gaps
+between lines hid part of that. It now holds flushed WRITEs too, and the fixed seeds must show a flush that waits.
 
 ## Broken queues (R1)
 

@@ -43,7 +43,7 @@ struct Odds {
     /// One request in so many has a pause in it, if it has a gap or a WRITE of several lines.
     pause_one_in: u32,
     pause_microseconds: Range<u64>,
-    /// One request in so many has a gap in every READ, and is parked while other links are served.
+    /// One request in so many has a gap in every READ, and is parked while other queues are served.
     park_one_in: u32,
     park_microseconds: Range<u64>,
     /// One request in so many has its WRITEs held back.

@@ -7,7 +7,7 @@ use crate::Fault;
 use crate::verbs::Header;
 use zerocopy::IntoBytes;
 
-/// The outcome of the oldest unanswered request of `peer`'s queue.
+/// The outcome of a request, with its `peer` and tag. Each queue's come in order, but queues overtake each other.
 pub const ANSWER: u16 = 3;
 /// The outcome of the call with the same tag.
 pub const CALL_ANSWER: u16 = 4;
@@ -21,7 +21,7 @@ pub const ALIVE: u16 = 7;
 pub const CHALLENGE: u16 = 8;
 /// Why the sender is closing the link.
 pub const CLOSING: u16 = 9;
-/// To an agent or a relay, which answers when it has dealt with all that came before.
+/// To an agent or a relay, which answers when it has taken in all that came before.
 pub const PING: u16 = 10;
 /// The link is moving. It answers a ping, or comes while a long frame is arriving.
 pub const PONG: u16 = 11;
@@ -35,7 +35,7 @@ const BROKEN: u64 = 4;
 const BUSY: u64 = 5;
 
 /// One life of the queue from an endpoint to an agent. Its successor has a higher generation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct QueueName {
     pub id: u64,
     pub generation: u64,

@@ -13,7 +13,8 @@ pub struct AgentCounters {
     pub reads_shuffled: u64,
     /// READs that left lines to be fetched late, and WRITEs that paused between lines.
     pub gaps_opened: u64,
-    /// WRITEs held back.
+    /// WRITEs kept out of memory for the whole time that was drawn for them. Those that only wait behind one
+    /// are not counted.
     pub writes_held: u64,
     /// Requests and held-back WRITEs stopped because their key was not granted.
     pub keys_rejected: u64,

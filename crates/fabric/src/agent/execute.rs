@@ -7,7 +7,7 @@ use super::pass::{Claim, Pass};
 use crate::connection::Outbound;
 use crate::verbs::{self, Action, Header};
 use crate::{Disorder, Fault, Key, frame};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 /// One serving thread's means of carrying out requests.
 #[derive(Debug)]
@@ -16,16 +16,33 @@ pub struct Executor {
     targets: Vec<Target>,
 }
 
-/// A request that is done but for its late lines. Its link waits and the others are served, so
-/// WRITEs land in its gaps even on an agent with one thread.
+/// A request that waits, either for held WRITEs or with only its late lines left. Its queue waits with it and
+/// the others are served, so they come between even on an agent with one thread.
 #[derive(Debug)]
-pub struct Parked {
+pub struct Suspended {
     pub due: Instant,
     pub key: Key,
+    /// Of the answer.
     header: Header,
+    body: Vec<u64>,
+    progress: Progress,
     answer: Vec<u64>,
     targets: Vec<Target>,
     late: Vec<LateLine>,
+}
+
+/// How far a request has come, and what the dice gave it that it has not yet used.
+#[derive(Clone, Copy, Debug)]
+struct Progress {
+    verbs_done: usize,
+    hold: Option<Duration>,
+    park: Option<Duration>,
+}
+
+/// Why a request has no answer.
+enum Stop {
+    Refused(Fault),
+    Suspended(Box<Suspended>),
 }
 
 impl Executor {
@@ -33,7 +50,7 @@ impl Executor {
         Executor { lines: Lines::new(disorder), targets: Vec::new() }
     }
 
-    /// Carries out the request in `body`, and queues its answer or its fault, unless it is parked.
+    /// Carries out the request in `body`, and queues its answer or its fault, unless it has to wait.
     pub fn serve(
         &mut self,
         claim: Claim,
@@ -41,99 +58,133 @@ impl Executor {
         body: &[u64],
         held: &mut Held,
         outbound: &mut Outbound,
-    ) -> Option<Parked> {
+    ) -> Option<Suspended> {
         self.lines.begin();
-        let park = self.lines.dice.park();
-        self.lines.all_late = park.is_some();
-        if body.is_empty() {
-            // An endpoint's flush before it changes routes, for which it knows no region or key.
-            held.land(claim.memory, &mut self.lines);
-        }
+        let progress = Progress { verbs_done: 0, hold: self.lines.dice.hold(), park: self.lines.dice.park() };
         let header = frame::header(frame::ANSWER, header.peer, header.tag);
-        let served = claim.enter().and_then(|pass| {
-            let answer_words = check(body, &pass.registry, &mut self.targets)?;
-            let Some(duration) = park else {
-                let fill = |answer: &mut [u64]| {
-                    let pass = self.execute(claim, pass, body, held, answer)?;
-                    self.lines.finish_reads(pass, &self.targets, answer).map(drop)
-                };
-                return outbound.push_with(header, answer_words, fill).map(|()| None);
-            };
-            let mut answer = vec![0; answer_words];
-            self.execute(claim, pass, body, held, &mut answer)?;
-            if self.lines.late.is_empty() {
-                outbound.push(header, &answer);
-                return Ok(None);
-            }
-            let (targets, late) = (std::mem::take(&mut self.targets), std::mem::take(&mut self.lines.late));
-            Ok(Some(Parked { due: Instant::now() + duration, key: claim.key, header, answer, targets, late }))
+        let served = claim.enter().map_err(Stop::Refused).and_then(|pass| {
+            let answer_words = check(body, &pass.registry, &mut self.targets).map_err(Stop::Refused)?;
+            outbound.push_with(header, answer_words, |answer| {
+                self.proceed(pass, (header, body), progress, held, answer)
+            })
         });
-        self.lines.counters.requests += 1;
-        self.targets.clear();
-        served.inspect_err(|fault| self.refuse(header, fault, outbound)).ok()?
+        self.conclude(header, served, outbound)
     }
 
-    /// Fetches a parked request's late lines, and queues its answer or its fault.
-    pub fn resume(&mut self, claim: Claim, parked: Parked, outbound: &mut Outbound) {
-        let Parked { header, mut answer, targets, late, .. } = parked;
-        (self.lines.late, self.lines.pause) = (late, None);
-        match claim.enter_again().and_then(|pass| self.lines.finish_reads(pass, &targets, &mut answer)) {
-            Ok(_) => outbound.push(header, &answer),
-            Err(fault) => self.refuse(header, &fault, outbound),
-        }
-    }
-
-    fn refuse(&mut self, header: Header, fault: &Fault, outbound: &mut Outbound) {
-        self.lines.counters.count_fault(fault);
-        outbound.push_fault(header, fault);
-    }
-
-    /// Does all but fetch the lines that the last READs leave behind.
-    fn execute<'a>(
+    /// As [`serve`](Self::serve), for a request whose time has come. Held WRITEs that are due must have landed.
+    pub fn resume(
         &mut self,
-        claim: Claim<'a>,
-        mut pass: Pass<'a>,
-        body: &[u64],
+        claim: Claim,
+        request: Suspended,
+        held: &mut Held,
+        outbound: &mut Outbound,
+    ) -> Option<Suspended> {
+        let Suspended { header, body, progress, answer: so_far, targets, late, .. } = request;
+        (self.targets, self.lines.late, self.lines.pause) = (targets, late, None);
+        let served = claim.enter_again().map_err(Stop::Refused).and_then(|pass| {
+            outbound.push_with(header, so_far.len(), |answer| {
+                answer.copy_from_slice(&so_far);
+                self.proceed(pass, (header, &body), progress, held, answer)
+            })
+        });
+        self.conclude(header, served, outbound)
+    }
+
+    fn conclude(
+        &mut self,
+        header: Header,
+        served: Result<(), Stop>,
+        outbound: &mut Outbound,
+    ) -> Option<Suspended> {
+        self.targets.clear();
+        match served {
+            Ok(()) => {}
+            Err(Stop::Suspended(request)) => return Some(*request),
+            Err(Stop::Refused(fault)) => {
+                self.lines.counters.count_fault(&fault);
+                outbound.push_fault(header, &fault);
+            }
+        }
+        self.lines.counters.requests += 1;
+        None
+    }
+
+    /// Completes `answer`, or copies all that is needed to go on later.
+    fn proceed(
+        &mut self,
+        pass: Pass,
+        (header, body): (Header, &[u64]),
+        mut progress: Progress,
         held: &mut Held,
         answer: &mut [u64],
-    ) -> Result<Pass<'a>, Fault> {
+    ) -> Result<(), Stop> {
+        let key = pass.key();
+        let wait = self.execute(pass, body, &mut progress, held, answer).map_err(Stop::Refused)?;
+        let Some(due) = wait else { return Ok(()) };
+        let (targets, late) = (std::mem::take(&mut self.targets), std::mem::take(&mut self.lines.late));
+        let (body, answer) = (body.to_vec(), answer.to_vec());
+        Err(Stop::Suspended(Box::new(Suspended { due, key, header, body, progress, answer, targets, late })))
+    }
+
+    /// Carries out the verbs that are left. If the request has to wait first, it returns until when.
+    fn execute(
+        &mut self,
+        mut pass: Pass,
+        body: &[u64],
+        progress: &mut Progress,
+        held: &mut Held,
+        answer: &mut [u64],
+    ) -> Result<Option<Instant>, Fault> {
         let Executor { lines, targets } = self;
-        let hold = lines.dice.hold();
-        let (mut target_index, mut position) = (0, 0);
-        for verb in verbs::parse(body).flatten() {
+        lines.all_late = progress.park.is_some();
+        let (mut target_index, mut end) = (0, 0);
+        for (index, verb) in verbs::parse(body).flatten().enumerate() {
             target_index += usize::from(targets[target_index].id != verb.region);
-            let target = &targets[target_index];
+            let (target, position) = (&targets[target_index], end);
+            end += verb.action.answer_words();
+            if index < progress.verbs_done {
+                continue;
+            }
             if verb.fence {
                 pass = lines.finish_reads(pass, targets, answer)?;
             }
-            if held.due().is_some() && !matches!(verb.action, Action::Write { .. }) {
-                pass = pass.step_out(|| held.land(claim.memory, lines))?;
+            // The coin lets some of a request's WRITEs land before the first that is held.
+            if matches!(verb.action, Action::Write { .. })
+                && let Some(duration) = progress.hold.take_if(|_| held.due().is_none() && lines.dice.coin())
+            {
+                held.begin(duration);
+                lines.counters.writes_held += 1;
             }
-            match verb.action {
-                Action::Read { words, offsets } => {
-                    lines.read((target_index, &target.region), words, offsets, answer, position);
+            match (verb.action, held.due()) {
+                (Action::Write { words, items }, Some(_)) if held.has_room(items) => {
+                    for (offset, content) in each_write(words, items) {
+                        held.push(pass.key(), target, offset, content);
+                    }
                 }
-                Action::CompareAndSwap { expected, new, offsets } => {
-                    lines.compare_and_swap(target, expected, new, offsets, &mut answer[position..]);
-                }
-                Action::Write { words, items } => {
-                    for (&offset, content) in items.chunks_exact(words + 1).filter_map(<[u64]>::split_first) {
-                        // Once one WRITE is held, those behind it wait too. The coin lets some land first.
-                        let is_held = held.due().is_some() || (hold.is_some() && lines.dice.coin());
-                        if is_held && held.has_room(words) {
-                            held.push(claim, target, offset, content, hold.unwrap_or_default());
-                            lines.counters.writes_held += 1;
-                            continue;
-                        }
-                        if is_held {
-                            pass = pass.step_out(|| held.land(claim.memory, lines))?;
-                        }
+                // A flush, or a WRITE too large to be answered ahead. Neither may cut the hold short.
+                (_, due @ Some(_)) => return Ok(due),
+                (Action::Write { words, items }, None) => {
+                    for (offset, content) in each_write(words, items) {
                         pass = lines.write(pass, target, offset, content)?;
                     }
                 }
+                (Action::Read { words, offsets }, None) => {
+                    lines.read((target_index, &target.region), words, offsets, answer, position);
+                }
+                (Action::CompareAndSwap { expected, new, offsets }, None) => {
+                    lines.compare_and_swap(target, expected, new, offsets, &mut answer[position..]);
+                }
             }
-            position += verb.action.answer_words();
+            progress.verbs_done += 1;
         }
-        Ok(pass)
+        match progress.park.take() {
+            Some(duration) if !lines.late.is_empty() => Ok(Some(Instant::now() + duration)),
+            _ => lines.finish_reads(pass, targets, answer).map(|_| None),
+        }
     }
+}
+
+/// The offset and the content of each operation of a WRITE verb.
+fn each_write(words: usize, items: &[u64]) -> impl Iterator<Item = (u64, &[u64])> {
+    items.chunks_exact(words + 1).map(|item| (item[0], &item[1..]))
 }

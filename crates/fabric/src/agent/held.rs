@@ -1,4 +1,4 @@
-//! The WRITEs of one link that have been answered but are not yet in memory.
+//! The WRITEs of one queue that the agent has taken, and keeps out of memory until their time has run out.
 
 use super::check::Target;
 use super::lines::Lines;
@@ -7,7 +7,7 @@ use crate::{Key, Memory};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-/// With more than this held, everything lands.
+/// A WRITE that would take the queue beyond this is not answered until the hold is over.
 const HELD_WORDS_MAX: usize = 1 << 16;
 const HELD_WRITES_MAX: usize = 1 << 12;
 
@@ -20,7 +20,6 @@ pub struct Held {
 
 #[derive(Debug)]
 struct HeldWrite {
-    origin: Origin,
     key: Key,
     target: Target,
     offset: u64,
@@ -28,29 +27,32 @@ struct HeldWrite {
 }
 
 impl Held {
-    /// When the WRITEs land even without a flush, if there are any.
+    /// When the hold runs out, if there is one.
     pub fn due(&self) -> Option<Instant> {
         self.due
     }
 
-    pub fn has_room(&self, words: usize) -> bool {
-        self.words.len() + words <= HELD_WORDS_MAX && self.writes.len() < HELD_WRITES_MAX
+    pub fn begin(&mut self, duration: Duration) {
+        self.due = Some(Instant::now() + duration);
     }
 
-    /// Holds a WRITE for `duration`, or if others are held already, until they land.
-    pub fn push(&mut self, claim: Claim, target: &Target, offset: u64, words: &[u64], duration: Duration) {
-        self.due.get_or_insert_with(|| Instant::now() + duration);
+    /// Whether there is room for the `items` of a WRITE verb.
+    pub fn has_room(&self, items: &[u64]) -> bool {
+        self.words.len() + items.len() <= HELD_WORDS_MAX && self.writes.len() < HELD_WRITES_MAX
+    }
+
+    /// Adds a WRITE to the hold that has begun.
+    pub fn push(&mut self, key: Key, target: &Target, offset: u64, words: &[u64]) {
         let range = self.words.len()..self.words.len() + words.len();
         self.words.extend_from_slice(words);
-        let (origin, target) = (claim.origin.clone(), target.clone());
-        self.writes.push(HeldWrite { origin, key: claim.key, target, offset, words: range });
+        self.writes.push(HeldWrite { key, target: target.clone(), offset, words: range });
     }
 
     /// Lands the WRITEs in order, except those that have lost the right to (R1). The caller must not
     /// hold a pass.
-    pub fn land(&mut self, memory: &Memory, lines: &mut Lines) {
+    pub fn land(&mut self, memory: &Memory, origin: &Origin, lines: &mut Lines) {
         for write in self.writes.drain(..) {
-            let claim = Claim { memory, origin: &write.origin, key: write.key };
+            let claim = Claim { memory, origin, key: write.key };
             let words = &self.words[write.words];
             let landed =
                 claim.enter_again().and_then(|pass| lines.write(pass, &write.target, write.offset, words));

@@ -11,6 +11,7 @@ mod execute;
 mod held;
 mod lines;
 mod pass;
+mod queues;
 mod server;
 
 pub use call::Call;

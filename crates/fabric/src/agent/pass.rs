@@ -90,6 +90,10 @@ impl<'a> Claim<'a> {
 }
 
 impl<'a> Pass<'a> {
+    pub fn key(&self) -> Key {
+        self.claim.key
+    }
+
     /// Gives the pass up for the time of `interlude`, and then asks for it again.
     pub fn step_out(self, interlude: impl FnOnce()) -> Result<Pass<'a>, Fault> {
         let claim = self.claim;

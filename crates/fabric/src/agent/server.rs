@@ -1,17 +1,17 @@
 //! A serving thread: it reads frames from its links, carries them out and writes the answers.
 
-use super::execute::{Executor, Parked};
-use super::held::Held;
-use super::pass::{Claim, Origin};
+use super::execute::Executor;
+use super::queues::{Queues, has_room};
 use super::{AgentCounters, Call, Shared};
+use crate::Fault;
 use crate::connection::Connection;
 use crate::frame::{self, QueueName};
 use crate::verbs::Header;
-use crate::waker::{Mailbox, lock};
-use crate::{Fault, Key};
+use crate::waker::{Mailbox, lock, wait_for};
 use foldhash::HashMap;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
+use rustix::event::{PollFd, PollFlags};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::sync::atomic::AtomicUsize;
@@ -21,9 +21,6 @@ use std::time::{Duration, Instant};
 
 const MAILBOX: Token = Token(0);
 const EVENTS_PER_WAIT: usize = 256;
-/// With this much unsent, a link is neither served nor read until its endpoint takes some. It also
-/// ends a link's turn, while the answers are still in the processor's cache.
-const UNSENT_BYTES_MAX: usize = 512 << 10;
 
 /// What other threads send to a serving thread.
 #[derive(Debug)]
@@ -61,13 +58,10 @@ impl ServerHandle {
 
 struct ServedLink {
     connection: Connection,
-    /// The queue that the next request belongs to. A relay's uplink carries many.
-    origin: Origin,
-    held: Held,
+    /// A direct link carries one at a time, and a relay's uplink many.
+    queues: Queues,
     /// Each of its unanswered calls has a weak reference to this.
     caller: Arc<()>,
-    /// While there is one, the link counts as having a backlog, so that it keeps getting turns.
-    parked: Option<Parked>,
     /// Events come only on a change, so it is up to us to remember that there is more to read.
     readable: bool,
     /// The other side has closed, so even after a short read there is the end still to be read.
@@ -82,8 +76,8 @@ pub struct Server {
     links_adopted: usize,
     /// Links that are owed a turn.
     ready: Vec<usize>,
-    /// Links that may be holding WRITEs.
-    holding: Vec<usize>,
+    /// Links that may have a queue that waits for its time.
+    delayed: Vec<usize>,
     worker: Worker,
 }
 
@@ -105,7 +99,7 @@ impl Server {
             links: HashMap::default(),
             links_adopted: 0,
             ready: Vec::new(),
-            holding: Vec::new(),
+            delayed: Vec::new(),
             worker,
         })
     }
@@ -114,10 +108,8 @@ impl Server {
         let mut events = Events::with_capacity(EVENTS_PER_WAIT);
         let mut turns = Vec::new();
         loop {
-            let until_due = self.land_due_writes();
-            self.worker.report();
-            let timeout = if self.ready.is_empty() { until_due } else { Some(Duration::ZERO) };
-            if let Err(error) = self.poll.poll(&mut events, timeout) {
+            let until_due = self.ready_due_links();
+            if let Err(error) = self.wait(&mut events, until_due) {
                 assert_eq!(error.kind(), io::ErrorKind::Interrupted, "waiting for links failed: {error}");
                 continue;
             }
@@ -137,6 +129,18 @@ impl Server {
             turns.dedup();
             turns.drain(..).for_each(|token| self.turn(token));
         }
+    }
+
+    fn wait(&mut self, events: &mut Events, until_due: Option<Duration>) -> io::Result<()> {
+        match until_due {
+            _ if !self.ready.is_empty() => {}
+            None => return self.poll.poll(events, None),
+            // The poll's own timeout is rounded up to a millisecond, which is longer than most holds.
+            Some(left) => {
+                wait_for([PollFd::new(self.poll.registry(), PollFlags::IN)].into_iter(), left);
+            }
+        }
+        self.poll.poll(events, Some(Duration::ZERO))
     }
 
     fn open(&mut self, mail: Mail) {
@@ -163,26 +167,17 @@ impl Server {
             Token(token),
             interest,
         );
-        let (origin, held, caller) = Default::default();
+        let (queues, caller) = Default::default();
         self.links.insert(
             token,
-            ServedLink {
-                connection,
-                origin,
-                held,
-                caller,
-                parked: None,
-                readable: false,
-                ending: false,
-                backlog: false,
-            },
+            ServedLink { connection, queues, caller, readable: false, ending: false, backlog: false },
         );
         if registered.is_err() {
             self.close(token);
         }
     }
 
-    /// The link's held-back WRITEs go with it, and so do its calls.
+    /// The link's held-back WRITEs go with it, and so do the requests behind them and its calls.
     fn close(&mut self, token: usize) {
         if self.links.remove(&token).is_some_and(|link| Arc::weak_count(&link.caller) > 0) {
             lock(&self.worker.shared.calls).hang_up();
@@ -195,24 +190,26 @@ impl Server {
         let Some(link) = self.links.get_mut(&token) else { return };
         let turned = self.worker.turn(token, link);
         self.worker.executor.lines.counters.wire_bytes += link.connection.take_wire_bytes();
+        self.worker.report();
         if turned.is_err() {
             return self.close(token);
         }
-        if (link.readable || link.backlog) && link.connection.outbound.unsent_bytes() < UNSENT_BYTES_MAX {
+        let can_take_more = (link.readable || link.backlog) && !link.queues.is_full();
+        if (can_take_more || link.queues.can_go_on()) && has_room(&link.connection.outbound) {
             self.ready.push(token);
         }
-        if link.held.due().is_some() && !self.holding.contains(&token) {
-            self.holding.push(token);
+        if link.queues.due().is_some() && !self.delayed.contains(&token) {
+            self.delayed.push(token);
         }
     }
 
-    /// Returns how long it is until more are due.
-    fn land_due_writes(&mut self) -> Option<Duration> {
+    /// Owes a turn to each link whose time has come, and returns how long it is until the next one's does.
+    fn ready_due_links(&mut self) -> Option<Duration> {
         let mut until_due = None;
-        self.holding.retain(|token| {
-            let Some(ServedLink { held, .. }) = self.links.get_mut(token) else { return false };
-            let Some(left) = held.due().and_then(|due| due.checked_duration_since(Instant::now())) else {
-                held.land(&self.worker.shared.memory, &mut self.worker.executor.lines);
+        self.delayed.retain(|&token| {
+            let Some(due) = self.links.get(&token).and_then(|link| link.queues.due()) else { return false };
+            let Some(left) = due.checked_duration_since(Instant::now()) else {
+                self.ready.push(token);
                 return false;
             };
             until_due = Some(left.min(until_due.unwrap_or(left)));
@@ -247,20 +244,15 @@ impl Worker {
     fn serve_frames(&mut self, token: usize, link: &mut ServedLink) -> Result<(), Fault> {
         let Connection { inbound, outbound, .. } = &mut link.connection;
         link.backlog = true;
-        if let Some(parked) = link.parked.take_if(|parked| parked.due <= Instant::now()) {
-            let claim = Claim { memory: &self.shared.memory, origin: &link.origin, key: parked.key };
-            self.executor.resume(claim, parked, outbound);
-        }
-        while link.parked.is_none() && outbound.unsent_bytes() < UNSENT_BYTES_MAX {
+        link.queues.advance(&mut self.executor, &self.shared.memory, outbound);
+        while has_room(outbound) && !link.queues.is_full() {
             let Some((header, body)) = inbound.next_frame()? else {
                 link.backlog = false;
                 break;
             };
             match header.kind {
                 Header::REQUEST => {
-                    let claim =
-                        Claim { memory: &self.shared.memory, origin: &link.origin, key: Key(header.key) };
-                    link.parked = self.executor.serve(claim, header, body, &mut link.held, outbound);
+                    link.queues.take(&mut self.executor, &self.shared.memory, (header, body), outbound);
                 }
                 Header::CALL => {
                     let has_priority = header.key == Header::PRIORITY;
@@ -272,7 +264,7 @@ impl Worker {
                         Err(fault) => outbound.push_fault(header, &fault),
                     }
                 }
-                frame::QUEUE => link.origin = self.shared.lineages.origin(QueueName::from_header(header)),
+                frame::QUEUE => link.queues.switch_to(QueueName::from_header(header), &self.shared.lineages),
                 frame::PING => outbound.push(frame::header(frame::PONG, 0, 0), &[]),
                 _ => return Err(frame::unexpected(header)),
             }

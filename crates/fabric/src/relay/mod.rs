@@ -1,8 +1,9 @@
 //! The relay: lets the endpoints of one machine share one *uplink* to each other agent.
 //!
 //! It forwards requests unread, each behind the name of its queue, so the agent at the far end can
-//! tell when a queue has a successor (R1). An uplink's answers come in the order of its requests,
-//! which is how they find their way back. When an uplink breaks, so does every queue on it: their
+//! tell when a queue has a successor (R1). One queue's answers may overtake another's, so each
+//! request travels under a number of the uplink's own, by which its answer finds its way back.
+//! When an uplink breaks, so does every queue on it: their
 //! endpoints are told, and whatever they sent before they heard is dropped.
 
 mod pacing;
@@ -16,7 +17,6 @@ use crate::waker::{Mailbox, Readiness, lock, wait_for};
 use crate::{AgentCounters, Fault, Secret};
 use foldhash::HashMap;
 use pacing::{AMPLE_BYTES, ANSWER_WRITES_PER_SECOND, PRESSING_GAP, Pacer, UPLINK_WRITES_PER_SECOND};
-use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::net::SocketAddr;
 use std::sync::Mutex;
@@ -58,8 +58,9 @@ struct Uplinks {
 
 struct Uplink {
     link: Link,
-    /// Who asked each outstanding request.
-    askers: VecDeque<ClientId>,
+    /// Who asked each outstanding request and under which tag, by its number on the uplink.
+    askers: HashMap<u64, (ClientId, Tag)>,
+    requests_forwarded: u64,
     /// The queue that the last request belonged to.
     queue: Option<QueueName>,
     /// Whether a pressing request is among those not yet written.
@@ -121,7 +122,7 @@ impl Relay {
     fn break_failed_queues(&mut self) {
         for (address, fault) in self.uplinks.failed.drain(..) {
             if let Some(Uplink { link, askers, .. }) = self.uplinks.open.remove(&address) {
-                for asker in askers {
+                for (asker, _) in askers.into_values() {
                     self.clients.entry(asker).and_modify(|client| client.outstanding -= 1);
                 }
                 self.uplinks.open.extend(link.into_successor().map(|link| (address, Uplink::new(link))));
@@ -255,15 +256,23 @@ impl Uplinks {
 impl Uplink {
     fn new(mut link: Link) -> Uplink {
         link.outbound().packs = true;
-        Uplink { link, askers: VecDeque::new(), queue: None, is_pressing: false, written: Instant::now() }
+        Uplink {
+            link,
+            askers: HashMap::default(),
+            requests_forwarded: 0,
+            queue: None,
+            is_pressing: false,
+            written: Instant::now(),
+        }
     }
 
     fn forward(&mut self, asker: ClientId, queue: QueueName, header: Header, body: &[u64]) {
         if self.queue.replace(queue) != Some(queue) {
             self.link.outbound().push(queue.header(header.peer), &[]);
         }
-        self.link.outbound().push(header, body);
-        self.askers.push_back(asker);
+        self.requests_forwarded += 1;
+        self.link.outbound().push(Header { tag: self.requests_forwarded, ..header }, body);
+        self.askers.insert(self.requests_forwarded, (asker, Tag(header.tag)));
         self.is_pressing |= header.tag & Tag::PRESSING != 0;
     }
 
@@ -275,9 +284,10 @@ impl Uplink {
         clients: &mut HashMap<ClientId, Client>,
     ) -> Result<(), Fault> {
         self.link.turn(readiness, |header, body| {
-            let asker = self.askers.pop_front_if(|_| header.kind == frame::ANSWER);
-            if let Some(client) = clients.get_mut(&asker.ok_or_else(|| frame::unexpected(header))?) {
-                client.connection.outbound.push(header, body);
+            let asker = (header.kind == frame::ANSWER).then(|| self.askers.remove(&header.tag)).flatten();
+            let (asker, Tag(tag)) = asker.ok_or_else(|| frame::unexpected(header))?;
+            if let Some(client) = clients.get_mut(&asker) {
+                client.connection.outbound.push(Header { tag, ..header }, body);
                 client.outstanding -= 1;
             }
             Ok(())

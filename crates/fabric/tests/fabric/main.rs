@@ -3,6 +3,7 @@
 mod atomicity;
 mod bad_input;
 mod exhaustion;
+mod holding;
 mod links;
 mod ordering;
 mod proxy;
