@@ -28,7 +28,7 @@ pub struct Weather {
     pub latency: Duration,
     /// The longest that a process ordinarily waits for a core.
     pub step: Duration,
-    /// One request in so many has gaps between its lines, of up to `gap`.
+    /// One request in so many has gaps between its lines, of up to `gap`. As many may have WRITEs held for that long.
     pub gap_one_in: u32,
     pub gap: Duration,
     /// One frame or turn in so many is late by up to `hiccup`.

@@ -28,9 +28,16 @@ struct Target {
 #[derive(Debug)]
 enum Instruction {
     Fence,
+    /// Keeps the WRITEs that follow out of memory for this long.
+    Hold(Time),
     Read(Target, usize),
     Write(Target, Line),
-    Swap { target: Target, expected: u64, new: u64, position: usize },
+    Swap {
+        target: Target,
+        expected: u64,
+        new: u64,
+        position: usize,
+    },
     End(usize),
 }
 
@@ -55,7 +62,7 @@ pub struct Service {
     gaps: usize,
     /// Nothing happens before this.
     gap_until: Time,
-    /// WRITEs that nothing flushes do not land before this.
+    /// No WRITE lands before this, and so a flush waits too.
     held_until: Option<Time>,
 }
 
@@ -63,10 +70,15 @@ impl Service {
     /// Takes a request that has arrived.
     pub fn accept(&mut self, stage: &mut Stage, registry: &Registry, key: Key, body: &[u64]) {
         let (request, before) = (self.answered + self.unanswered.len(), self.instructions.len());
-        let mut answer_words = 0;
+        let (mut answer_words, mut may_hold) = (0, stage.dice.one_in(stage.weather.gap_one_in));
         let taken = if registry.admits(key) {
             verbs::parse(body).try_for_each(|verb| {
                 let verb = verb?;
+                if matches!(verb.action, Action::Write { .. }) && may_hold && stage.dice.bool() {
+                    may_hold = false;
+                    self.instructions
+                        .push_back(Instruction::Hold(stage.dice.time(micros(5), stage.weather.gap)));
+                }
                 self.take_apart(&mut stage.dice, registry, (request, key), verb, answer_words)?;
                 answer_words += verb.action.answer_words();
                 Ok(())
@@ -79,8 +91,9 @@ impl Service {
             self.instructions.truncate(before);
         }
         self.instructions.push_back(Instruction::End(request));
-        let awaited =
-            |instruction: &&Instruction| !matches!(instruction, Instruction::Fence | Instruction::Write(..));
+        let awaited = |instruction: &&Instruction| {
+            !matches!(instruction, Instruction::Fence | Instruction::Hold(_) | Instruction::Write(..))
+        };
         let missing = self.instructions.range(before..).filter(awaited).count();
         self.unanswered.push_back(Unanswered { outcome: taken.map(|()| vec![0; answer_words]), missing });
         if stage.dice.one_in(stage.weather.gap_one_in) {
@@ -160,18 +173,20 @@ impl Service {
                 None => false,
                 Some(Instruction::Fence) => self.reads.is_empty(),
                 Some(Instruction::Read(..) | Instruction::Swap { .. }) => self.writes.is_empty(),
-                Some(Instruction::Write(..) | Instruction::End(_)) => true,
+                Some(Instruction::Hold(_) | Instruction::Write(..) | Instruction::End(_)) => true,
             };
             let issued = self.reads.len() + self.writes.len();
-            let next = if may_issue && (issued == 0 || !stage.dice.one_in(eagerness)) {
-                self.issue()
+            let is_held = self.held_until.is_some_and(|until| until > stage.now);
+            let next = if may_issue && (issued == 0 || is_held || !stage.dice.one_in(eagerness)) {
+                self.issue(stage.now)
             } else if issued == 0 {
                 (self.gaps, self.held_until) = (0, None);
                 return None;
             } else if let Some(until) = self.hold(stage) {
                 return Some(until);
             } else {
-                match stage.dice.usize(..self.reads.len() + self.writes.len().min(1)) {
+                let may_land = !self.writes.is_empty() && !is_held;
+                match stage.dice.usize(..self.reads.len() + usize::from(may_land)) {
                     index if index < self.reads.len() => Some(self.reads.swap_remove(index)),
                     _ => self.writes.pop_front(),
                 }
@@ -190,9 +205,10 @@ impl Service {
     }
 
     /// Issues the next instruction, and returns it if it touches memory at once.
-    fn issue(&mut self) -> Option<Instruction> {
+    fn issue(&mut self, now: Time) -> Option<Instruction> {
         match self.instructions.pop_front()? {
             Instruction::Fence => {}
+            Instruction::Hold(duration) => self.held_until = self.held_until.max(Some(now + duration)),
             Instruction::End(request) => self.unanswered[request - self.answered].missing -= 1,
             read @ Instruction::Read(..) => self.reads.push(read),
             write @ Instruction::Write(..) => self.writes.push_back(write),
@@ -201,10 +217,14 @@ impl Service {
         None
     }
 
-    /// Until when the WRITEs are held back, if only they are left.
+    /// Until when the WRITEs are held back, if no READ can be done meanwhile. Those that nothing follows always are.
     fn hold(&mut self, stage: &mut Stage) -> Option<Time> {
-        if !self.instructions.is_empty() || !self.reads.is_empty() {
+        if !self.reads.is_empty() {
             return None;
+        }
+        if !self.instructions.is_empty() {
+            let until = self.held_until.filter(|&until| until > stage.now);
+            return until.inspect(|_| stage.diary.count("fabric: flush waits for a held WRITE"));
         }
         let until = *self.held_until.get_or_insert_with(|| {
             stage.diary.count("fabric: WRITE held back past its answer");
@@ -218,7 +238,7 @@ impl Service {
         let (Instruction::Read(target, _) | Instruction::Write(target, _) | Instruction::Swap { target, .. }) =
             &instruction
         else {
-            unreachable!("fences and ends touch nothing")
+            unreachable!("fences, holds and ends touch nothing")
         };
         let Target { request, key, ref region, has_doorbell, offset, words } = *target;
         // A WRITE may land after its request has been answered.
