@@ -3,12 +3,14 @@
 //! The buffers hold words and are seen as bytes only by the kernel, so frames are parsed and answers
 //! are built where they lie. A buffer is zeroed only when it grows.
 
+use crate::checksum::{self, HEADING_WORDS};
 use crate::tls::Tls;
 use crate::verbs::{BODY_WORDS_MAX, HEADER_WORDS, Header};
 use crate::{Fault, frame, packing};
 use rustix::event::{PollFd, PollFlags};
+use std::convert::Infallible;
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 use zerocopy::IntoBytes;
@@ -59,6 +61,8 @@ impl Connection {
     /// Offers the socket everything unsent in one write, and returns how many bytes it took.
     pub fn send(&mut self) -> io::Result<usize> {
         if let Some(tls) = &mut self.tls {
+            // Nothing is packed under TLS, since the lengths would give away how large the numbers are.
+            self.outbound.finish(false);
             let bytes = tls.send(&self.stream, &mut self.outbound)?;
             self.blocked = tls.has_unsent();
             self.wire_bytes += bytes as u64;
@@ -67,9 +71,8 @@ impl Connection {
         if self.outbound.unsent_bytes() == 0 {
             return Ok(0);
         }
-        // Whoever sends packed frames is answered in kind. Under TLS nothing is packed, since the lengths
-        // would give away how large the numbers are.
-        self.outbound.pack(self.inbound.has_unpacked());
+        // Whoever sends packed frames is answered in kind.
+        self.outbound.finish(self.outbound.packs || self.inbound.has_unpacked());
         let bytes = unless_blocked(|| self.stream.write(self.outbound.unsent()))?.unwrap_or(0);
         self.outbound.advance(bytes);
         self.blocked = self.outbound.unsent_bytes() > 0;
@@ -106,6 +109,16 @@ impl Connection {
     pub fn send_closing(&mut self, fault: &Fault) {
         self.outbound.push_fault(frame::header(frame::CLOSING, 0, 0), fault);
         let _ = self.send();
+    }
+
+    /// For a connection that is ending. If the reason is damage, this logs it and returns true.
+    pub fn log_damage(&self) -> bool {
+        let Some(damage) = &self.inbound.damage else { return false };
+        let name =
+            |address: io::Result<SocketAddr>| address.map_or("unknown".into(), |known| known.to_string());
+        let (here, there) = (name(self.stream.local_addr()), name(self.stream.peer_addr()));
+        tracing::warn!(%here, %there, "closing a link: {damage}");
+        true
     }
 
     /// What [`take_wire_bytes`](Self::take_wire_bytes) would return.
@@ -152,6 +165,8 @@ pub struct Inbound {
     /// The frames that came in the last packed one, and which of its words are still to be taken.
     unpacked: Vec<u64>,
     untaken: Range<usize>,
+    /// What was damaged, once either end has found something that is.
+    pub damage: Option<String>,
 }
 
 impl Inbound {
@@ -173,17 +188,32 @@ impl Inbound {
         Ok((bytes, bytes == room.len()))
     }
 
-    /// Takes the next frame, if all of it has arrived.
+    /// Takes the agent's reply to a hello, which has no checksum, if all of it has arrived.
+    pub fn next_bare_frame(&mut self) -> Result<Option<(Header, &[u64])>, Fault> {
+        let arrived = &self.words[self.start_words..self.end_bytes / 8];
+        let Some((header, body)) = self.first_frame(arrived, HEADER_WORDS)? else { return Ok(None) };
+        self.start_words += body.end;
+        Ok(Some((header, &arrived[body])))
+    }
+
+    /// Takes the next frame, if all of it has arrived and its checksum is right.
     pub fn next_frame(&mut self) -> Result<Option<(Header, &[u64])>, Fault> {
         while self.untaken.is_empty() {
-            let Some((header, body)) = self.first_frame(&self.words[self.start_words..self.end_bytes / 8])?
-            else {
-                return Ok(None);
-            };
+            let (arrived, number) =
+                (&self.words[self.start_words..self.end_bytes / 8], self.frames_taken + 1);
+            if checksum::header_is_damaged(arrived) {
+                return Err(self.damaged(format!("the header of frame {number} arrived damaged")));
+            }
+            let Some((header, body)) = self.first_frame(arrived, HEADING_WORDS)? else { return Ok(None) };
+            if checksum::body_is_damaged(&arrived[..body.end]) {
+                return Err(self.damaged(format!("the body of frame {number} arrived damaged")));
+            }
             let body = self.start_words + body.start..self.start_words + body.end;
-            (self.start_words, self.frames_taken) = (body.end, self.frames_taken + 1);
-            if header.kind != frame::PACKED {
-                return Ok(Some((header, &self.words[body])));
+            (self.start_words, self.frames_taken) = (body.end, number);
+            match header.kind {
+                frame::PACKED => {}
+                frame::DAMAGED => return Err(self.damaged("a frame reached the other side damaged".into())),
+                _ => return Ok(Some((header, &self.words[body]))),
             }
             // Half a byte for each word at least, so that here too a length alone claims no memory.
             let words = (header.tag as usize).min(16 * body.len() + 1).min(BODY_WORDS_MAX + 1);
@@ -192,7 +222,7 @@ impl Inbound {
                 .ok_or_else(|| self.invalid("is packed wrongly"))?;
             self.untaken = 0..words;
         }
-        let frame = self.first_frame(&self.unpacked[self.untaken.clone()])?;
+        let frame = self.first_frame(&self.unpacked[self.untaken.clone()], HEADING_WORDS)?;
         let (header, body) = frame.ok_or_else(|| self.invalid("ends within a frame that is packed in it"))?;
         let body = self.untaken.start + body.start..self.untaken.start + body.end;
         self.untaken.start = body.end;
@@ -200,8 +230,12 @@ impl Inbound {
     }
 
     /// The header of the first frame in `words` and where its body is, if it is whole.
-    fn first_frame(&self, words: &[u64]) -> Result<Option<(Header, Range<usize>)>, Fault> {
-        let Some(header) = Header::parse(words) else { return Ok(None) };
+    fn first_frame(
+        &self,
+        words: &[u64],
+        heading_words: usize,
+    ) -> Result<Option<(Header, Range<usize>)>, Fault> {
+        let Some(header) = words.get(..heading_words).and_then(Header::parse) else { return Ok(None) };
         let body_words = header.body_words as usize;
         if body_words > BODY_WORDS_MAX {
             return Err(Fault::Invalid(format!(
@@ -209,8 +243,12 @@ impl Inbound {
                 self.frames_taken + 1
             )));
         }
-        Ok((HEADER_WORDS + body_words <= words.len())
-            .then_some((header, HEADER_WORDS..HEADER_WORDS + body_words)))
+        let body = heading_words..heading_words + body_words;
+        Ok((body.end <= words.len()).then_some((header, body)))
+    }
+
+    fn damaged(&mut self, damage: String) -> Fault {
+        Fault::Broken(self.damage.insert(damage).clone())
     }
 
     fn invalid(&self, complaint: &str) -> Fault {
@@ -235,7 +273,7 @@ pub struct Outbound {
     end_words: usize,
     /// Whether this side packs even if the other does not.
     pub packs: bool,
-    /// The frames from here on have not been offered to the socket, and may still be packed.
+    /// The frames from here on have not been offered to the socket. They have no checksums yet, and may still be packed.
     fresh_words: usize,
     packed: Vec<u64>,
 }
@@ -248,16 +286,25 @@ impl Outbound {
         body_words: usize,
         fill: impl FnOnce(&mut [u64]) -> Result<(), E>,
     ) -> Result<(), E> {
-        let (heading, body) = self.room(HEADER_WORDS + body_words).split_at_mut(HEADER_WORDS);
-        heading.copy_from_slice(&Header { body_words: body_words as u32, ..header }.words());
+        let (heading, body) = self.room(HEADING_WORDS + body_words).split_at_mut(HEADING_WORDS);
+        let [first, tag, key] = Header { body_words: body_words as u32, ..header }.words();
+        heading.copy_from_slice(&[first, tag, key, 0]);
         fill(body)?;
-        self.end_words += HEADER_WORDS + body_words;
+        self.end_words += HEADING_WORDS + body_words;
         Ok(())
     }
 
     pub fn push(&mut self, header: Header, body: &[u64]) {
-        self.push_words(&Header { body_words: body.len() as u32, ..header }.words());
-        self.push_words(body);
+        let Ok(()) = self.push_with(header, body.len(), |room| {
+            room.copy_from_slice(body);
+            Ok::<_, Infallible>(())
+        });
+    }
+
+    /// Queues the reply to a hello, which has no checksum.
+    pub fn push_bare(&mut self, header: Header, body: &[u64]) {
+        self.push_preamble(&Header { body_words: body.len() as u32, ..header }.words());
+        self.push_preamble(body);
     }
 
     pub fn push_fault(&mut self, header: Header, fault: &Fault) {
@@ -269,34 +316,42 @@ impl Outbound {
         self.push(frame::header(frame::PONG, 0, 0), &[]);
     }
 
-    pub fn push_words(&mut self, words: &[u64]) {
+    /// Queues words that leave as they are. No frame may have been queued yet.
+    pub fn push_preamble(&mut self, words: &[u64]) {
         self.room(words.len()).copy_from_slice(words);
         self.end_words += words.len();
+        self.fresh_words = self.end_words;
     }
 
-    /// Replaces the first words, which are no frame, before anything has been sent.
-    pub fn replace_start(&mut self, words: &[u64]) {
+    /// Replaces the preamble, before anything has been sent.
+    pub fn replace_preamble(&mut self, words: &[u64]) {
         self.words[..words.len()].copy_from_slice(words);
-        self.fresh_words = words.len();
+    }
+
+    /// Drops the frames that have not been offered to the socket.
+    pub fn forget_fresh(&mut self) {
+        self.end_words = self.fresh_words;
     }
 
     pub fn unsent_bytes(&self) -> usize {
         8 * self.end_words - self.sent_bytes
     }
 
-    /// Replaces the frames that were queued since the last send by one packed frame, if that is shorter.
-    fn pack(&mut self, other_side_packs: bool) {
+    /// Gives the frames that were queued since the last send their checksums. If it `may_pack`, it first replaces
+    /// them by one packed frame, if that is shorter.
+    fn finish(&mut self, may_pack: bool) {
         let fresh = self.fresh_words..self.end_words;
-        if (self.packs || other_side_packs) && (PACKED_WORDS_MIN..=BODY_WORDS_MAX).contains(&fresh.len()) {
+        if may_pack && (PACKED_WORDS_MIN..=BODY_WORDS_MAX).contains(&fresh.len()) {
             let mut packed = std::mem::take(&mut self.packed);
             packed.resize(packing::room_words(fresh.len()).max(packed.len()), 0);
             let words = packing::pack(&self.words[fresh.clone()], &mut packed);
-            if HEADER_WORDS + words < fresh.len() {
+            if HEADING_WORDS + words < fresh.len() {
                 self.end_words = fresh.start;
                 self.push(frame::header(frame::PACKED, 0, fresh.len() as u64), &packed[..words]);
             }
             self.packed = packed;
         }
+        checksum::stamp(&mut self.words[self.fresh_words..self.end_words]);
         self.fresh_words = self.end_words;
     }
 
@@ -348,6 +403,7 @@ mod tests {
         let header = Header { body_words: BODY_WORDS_MAX as u32, ..frame::header(Header::REQUEST, 0, 0) };
         let mut inbound = Inbound::default();
         inbound.fill(header.as_bytes()).unwrap();
+        inbound.fill(u64::from(crc32fast::hash(header.as_bytes())).as_bytes()).unwrap();
         for _ in 0..1000 {
             assert!(inbound.next_frame().unwrap().is_none());
             inbound.fill(&[0u8][..]).unwrap();
@@ -365,16 +421,38 @@ mod tests {
             let bodies: Vec<Vec<u64>> = lengths.iter().map(|&length| (0..length).map(|word| !word >> (word % 64)).collect()).collect();
             let mut outbound = Outbound::default();
             bodies.iter().for_each(|body| outbound.push(frame::header(frame::ANSWER, 0, 0), body));
-            outbound.pack(packed);
+            outbound.finish(packed);
             prop_assert_eq!(carry(outbound, &piece_bytes), Ok(bodies));
+        }
+
+        #[test]
+        fn a_burst_of_damage_lets_only_the_frames_before_it_through(
+            lengths in prop::collection::vec(0..600usize, 1..6),
+            (place, burst) in (any::<prop::sample::Index>(), 1..=u32::MAX),
+        ) {
+            let mut outbound = Outbound::default();
+            lengths.iter().for_each(|&length| outbound.push(frame::header(frame::ANSWER, 0, 0), &vec![7; length]));
+            outbound.finish(false);
+            let half_word = place.index(2 * outbound.end_words);
+            outbound.words[half_word / 2] ^= u64::from(burst) << (32 * (half_word % 2));
+            let mut inbound = Inbound::default();
+            while outbound.unsent_bytes() > 0 {
+                outbound.advance(inbound.fill(outbound.unsent()).unwrap().0);
+            }
+            while let Ok(Some(_)) = inbound.next_frame() {}
+            prop_assert!(inbound.damage.is_some() && inbound.start_words <= half_word / 2);
         }
 
         #[test]
         fn garbage_yields_no_more_than_was_sent(words in prop::collection::vec(prop_oneof![0..9u64, any::<u64>()], 0..40)) {
             let mut outbound = Outbound::default();
-            outbound.push_words(&words);
+            // In a packed frame, where no checksum stops it from being parsed.
+            let mut room = vec![0; packing::room_words(words.len())];
+            let packed = packing::pack(&words, &mut room);
+            outbound.push(frame::header(frame::PACKED, 0, words.len() as u64), &room[..packed]);
+            outbound.finish(false);
             match carry(outbound, &[5]) {
-                Ok(bodies) => prop_assert!(bodies.concat().len() + HEADER_WORDS * bodies.len() <= words.len()),
+                Ok(bodies) => prop_assert!(bodies.concat().len() + HEADING_WORDS * bodies.len() <= words.len()),
                 Err(fault) => prop_assert!(matches!(fault, Fault::Invalid(_))),
             }
         }

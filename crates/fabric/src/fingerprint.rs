@@ -1,7 +1,9 @@
 //! Fails when what goes on a link has changed, and the fabric's version has not.
 
 use crate::connection::Connection;
-use crate::frame::{self, ALIVE, CALL_ANSWER, CHALLENGE, CLOSING, PING, PONG, QUEUE_BROKEN, QueueName};
+use crate::frame::{
+    self, ALIVE, CALL_ANSWER, CHALLENGE, CLOSING, DAMAGED, PING, PONG, QUEUE_BROKEN, QueueName,
+};
 use crate::handshake::{HELLO_WORDS, Hello, PROOF_WORDS, Purpose};
 use crate::{Fault, Key, Outbox, Peer, RegionId, Secret, Tag, VERSION};
 use std::io::Read;
@@ -12,6 +14,7 @@ use zerocopy::IntoBytes;
 #[rustfmt::skip]
 const FINGERPRINTS: &[(u64, &str)] = &[
     (6, "f5794a30b5ddf4df"),
+    (7, "542cca58e833b869"),
 ];
 
 #[test]
@@ -56,7 +59,7 @@ fn samples() -> Vec<u8> {
         for fault in explained.into_iter().chain([Fault::KeyRejected]) {
             outbound.push_fault(frame::header(frame::ANSWER, 1, 2), &fault);
         }
-        for kind in [CALL_ANSWER, QUEUE_BROKEN, ALIVE, CHALLENGE, CLOSING, PING, PONG] {
+        for kind in [CALL_ANSWER, QUEUE_BROKEN, ALIVE, CHALLENGE, CLOSING, PING, PONG, DAMAGED] {
             outbound.push(frame::header(kind, 1, 2), &[]);
         }
         connection.send().unwrap();

@@ -25,7 +25,9 @@ pub const CLOSING: u16 = 9;
 pub const PING: u16 = 10;
 /// The link is moving. It answers a ping, or comes while a long frame is arriving.
 pub const PONG: u16 = 11;
-/// Either way: whole frames, packed. The tag is their number of words.
+/// To an agent or a relay: one of its frames arrived damaged, and the sender is closing the link.
+pub const DAMAGED: u16 = 12;
+/// Either way: whole frames, packed. The tag is their number of words. Its checksum stands for theirs.
 pub const PACKED: u16 = 16;
 
 const KEY_REJECTED: u64 = 1;

@@ -11,7 +11,8 @@
 //! behind the endpoint's proof, so a stranger never costs an agent a signature.
 //!
 //! The first two words, and the CLOSING frame that answers them, must stay as they are in every version. They
-//! are how any two builds learn that they differ.
+//! are how any two builds learn that they differ. So the reply to a hello is *bare*: it has no checksum.
+//! Damage to a hello or a challenge spoils the proofs.
 
 use crate::Fault;
 use std::fmt;
@@ -20,7 +21,7 @@ use zerocopy::IntoBytes;
 
 const MAGIC: u64 = u64::from_le_bytes(*b"farline\n");
 /// The version of the handshake, the frames and the verbs.
-pub const VERSION: u64 = 6;
+pub const VERSION: u64 = 7;
 /// Set beside the purpose by an endpoint that uses TLS.
 const TLS_FLAG: u64 = 1 << 8;
 /// The upper half of the purpose's word is the version of the protocol.

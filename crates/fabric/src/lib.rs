@@ -11,12 +11,14 @@
 //! - On one queue, WRITEs and CASes land in the order posted, and a READ sees those posted before
 //!   it. A READ may be overtaken by any later operation that does not carry the *fence* flag.
 //! - A key is checked when memory is touched, not when the request arrives (R1).
+//! - A frame that is damaged on its way breaks its link, and nothing of it is used.
 //!
 //! A node starts an [`Agent`] on its [`Memory`]. Others fill an [`Outbox`], and an [`Endpoint`]
 //! carries it out. All that one endpoint sends to one agent is a *queue*. A queue travels on a
 //! *link* of its own, or shares one with the other endpoints of its machine through a *relay*.
 
 mod agent;
+mod checksum;
 mod connection;
 mod denials;
 mod disorder;

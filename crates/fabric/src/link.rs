@@ -58,7 +58,7 @@ impl Link {
     pub fn open(address: SocketAddr, secret: &Secret, purpose: Purpose) -> Result<Link, Fault> {
         let mut connection = Connection::new(connect(address)?);
         // The proof goes here, to leave in the same write as the first frames.
-        connection.outbound.push_words(&[0; PROOF_WORDS]);
+        connection.outbound.push_preamble(&[0; PROOF_WORDS]);
         let handshake =
             Handshake { hello: Hello::new(purpose, secret), hello_sent: false, started: Instant::now() };
         Ok(Link {
@@ -147,12 +147,22 @@ impl Link {
         }
         if readiness.readable {
             for _ in 0..READS_PER_TURN_MAX {
-                if !self.receive(&mut on_frame)? {
+                if !self.receive(&mut on_frame).inspect_err(|_| self.report_damage())? {
                     break;
                 }
             }
         }
         Ok(())
+    }
+
+    /// The agent counts damage in both directions, since a client has no metrics.
+    fn report_damage(&mut self) {
+        if self.connection.log_damage() {
+            // What has not left yet never will, since its link is broken.
+            self.connection.outbound.forget_fresh();
+            self.connection.outbound.push(frame::header(frame::DAMAGED, 0, 0), &[]);
+            self.write();
+        }
     }
 
     /// Reads once, and says whether there may be more.
@@ -194,7 +204,7 @@ impl Link {
         on_frame: &mut impl FnMut(Header, &[u64]) -> Result<(), Fault>,
     ) -> Result<(), Fault> {
         if let Some(handshake) = &self.handshake {
-            let proof = match self.connection.inbound.next_frame() {
+            let proof = match self.connection.inbound.next_bare_frame() {
                 Ok(None) => return Ok(()),
                 Ok(Some((header, body))) if header.kind == frame::CHALLENGE => {
                     handshake.hello.respond(&self.secret, body)?
@@ -205,7 +215,7 @@ impl Link {
                 _ => return Err(Fault::Denied("what listens there is not a farline agent".into())),
             };
             if !self.secret.uses_tls {
-                self.connection.outbound.replace_start(&proof);
+                self.connection.outbound.replace_preamble(&proof);
             } else if self.connection.inbound.waiting_bytes() > 0 {
                 // They would pass for frames that had come through TLS.
                 return Err(Fault::Broken("bytes came between the challenge and TLS".into()));

@@ -91,6 +91,9 @@ impl Tls {
                 return Err(io::Error::other("TLS: closed by the other side"));
             }
             let state = self.session.process_new_packets().map_err(|error| match error {
+                Error::DecryptError | Error::InvalidMessage(_) => io::Error::other(
+                    inbound.damage.insert(format!("TLS: a record arrived damaged: {error}")).clone(),
+                ),
                 Error::General(why) => io::Error::other(format!("TLS: {why}")),
                 other => io::Error::other(format!("TLS: {other}")),
             })?;

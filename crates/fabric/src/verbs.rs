@@ -12,6 +12,7 @@
 //! ```
 //!
 //! A verb with a count of *n* is *n* operations that share a heading, and promises nothing more.
+//! On a link, each frame also has a checksum before its body (`checksum.rs`).
 
 use crate::{Key, RegionId};
 use std::net::SocketAddr;

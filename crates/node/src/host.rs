@@ -220,6 +220,7 @@ impl Host {
             keys_rejected: agent.keys_rejected,
             lines_read: agent.lines_read,
             links_denied: agent.links_denied,
+            frames_damaged: agent.frames_damaged,
             memory_bytes: self.memory_bytes,
             metrics: self.metrics.as_ref().map(|metrics| metrics.address),
             activity: Box::new(self.node.activity()),

@@ -411,6 +411,8 @@ pub struct Report {
     pub lines_read: u64,
     /// Connections that did not know the secret.
     pub links_denied: u64,
+    /// Links to it that ended because a frame was damaged, in either direction.
+    pub frames_damaged: u64,
     /// What it may spend on tables.
     pub memory_bytes: u64,
     /// Where it serves metrics, if it does.

@@ -120,6 +120,20 @@ fn nodes_are_cut_off_with_clients() {
     run.finish(FAILOVER_US, require_every_answer);
 }
 
+#[test]
+fn the_network_flips_bits() {
+    let mut run = Run::start("mild", Links::Proxied);
+    for _ in 0..200 {
+        run.cluster.proxies.flip_a_bit();
+        run.sleep_ms(10..30);
+    }
+    let log = |node| std::fs::read_to_string(run.directory.join(format!("node-{node}.log"))).unwrap();
+    let logs = String::from_iter((0..NODES).map(log));
+    run.finish(FAILOVER_US, |_| {
+        assert!(logs.contains("arrived damaged") && logs.contains("reached the other side damaged"));
+    });
+}
+
 /// A run in which one of these never came up has not checked what it means.
 fn require_every_answer(history: &History) {
     assert!(count(history, |operation| matches!(operation.answer, Answer::Committed)) > 0);

@@ -1,9 +1,10 @@
 //! Cuts processes off with no special rights. Each node advertises a proxy's address, and a proxy holds back
-//! all bytes between the two sides of a cut, as a network that drops packets would.
+//! all bytes between the two sides of a cut, as a network that drops packets would. It can also flip a bit.
 
 use std::collections::HashSet;
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Condvar, Mutex};
 use std::{fs, thread};
 
@@ -22,6 +23,7 @@ struct Cut {
 pub struct Proxies {
     cut: Mutex<Cut>,
     healed: Condvar,
+    flips_next: AtomicBool,
 }
 
 impl Proxies {
@@ -55,6 +57,11 @@ impl Proxies {
         self.healed.notify_all();
     }
 
+    /// Flips one bit in the next bytes that any proxy carries and that are enough to hold records.
+    pub fn flip_a_bit(&self) {
+        self.flips_next.store(true, Relaxed);
+    }
+
     fn carry(&self, node: usize, ports: Ports, mut from: TcpStream, mut to: TcpStream) {
         let _ = to.set_nodelay(true);
         let mut buffer = vec![0; 1 << 16];
@@ -64,6 +71,9 @@ impl Proxies {
         loop {
             let length = from.read(&mut buffer).unwrap_or(0);
             drop(self.healed.wait_while(self.cut.lock().unwrap(), parted));
+            if length >= 256 && self.flips_next.swap(false, Relaxed) {
+                buffer[fastrand::usize(..length)] ^= 1 << fastrand::u8(..8);
+            }
             if length == 0 || to.write_all(&buffer[..length]).is_err() {
                 let _ = to.shutdown(Shutdown::Both);
                 return;

@@ -4,6 +4,7 @@ use super::Shared;
 use crate::connection::{Connection, read_some, unless_blocked};
 use crate::handshake::{HANDSHAKE_LIMIT, Hello, Proof, Purpose, check_proof};
 use crate::tls::Tls;
+use crate::verbs::Header;
 use crate::waker::{lock, wait_for};
 use crate::{Denials, Fault, Secret, frame};
 use rustix::event::{PollFd, PollFlags};
@@ -123,7 +124,15 @@ impl Acceptor {
     fn deny(&mut self, mut stranger: Stranger, fault: &Fault) {
         lock(&self.shared.counters).links_denied += 1;
         self.denials.log(format_args!("a link from {}", stranger.machine), fault);
-        stranger.connection.send_closing(fault);
+        if stranger.expected_proof.is_some() {
+            return stranger.connection.send_closing(fault);
+        }
+        let (status, text) = frame::encode_fault(fault);
+        stranger
+            .connection
+            .outbound
+            .push_bare(Header { key: status, ..frame::header(frame::CLOSING, 0, 0) }, &text);
+        let _ = stranger.connection.send();
     }
 }
 
@@ -163,7 +172,7 @@ impl Stranger {
             self.hello.check_tls(secret)?;
             let (challenge, expected) = self.hello.challenge(secret);
             (self.expected_proof, self.arrived_bytes) = (Some(expected), 0);
-            self.connection.outbound.push(frame::header(frame::CHALLENGE, 0, 0), &challenge);
+            self.connection.outbound.push_bare(frame::header(frame::CHALLENGE, 0, 0), &challenge);
             self.connection.send().map_err(broken)?;
         }
         Ok(false)

@@ -20,6 +20,8 @@ pub struct AgentCounters {
     pub keys_rejected: u64,
     /// Requests and frames refused as malformed or out of bounds.
     pub invalid: u64,
+    /// Links to this agent or its relay that ended because a frame was damaged, in either direction.
+    pub frames_damaged: u64,
     /// Connections that proved that they know the secret.
     pub links_accepted: u64,
     /// Connections that did not.

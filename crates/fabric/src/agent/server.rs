@@ -189,7 +189,9 @@ impl Server {
     fn turn(&mut self, token: usize) {
         let Some(link) = self.links.get_mut(&token) else { return };
         let turned = self.worker.turn(token, link);
-        self.worker.executor.lines.counters.wire_bytes += link.connection.take_wire_bytes();
+        let counters = &mut self.worker.executor.lines.counters;
+        counters.wire_bytes += link.connection.take_wire_bytes();
+        counters.frames_damaged += u64::from(link.connection.log_damage());
         self.worker.report();
         if turned.is_err() {
             return self.close(token);

@@ -100,6 +100,7 @@ impl Relay {
             self.break_failed_queues();
             self.clients.retain(|&id, client| {
                 let turned = client.turn(id, next(), &mut self.uplinks, &mut self.counters);
+                self.counters.frames_damaged += u64::from(client.connection.log_damage());
                 turned.inspect_err(|fault| client.connection.send_closing(fault)).is_ok()
             });
             self.break_failed_queues();

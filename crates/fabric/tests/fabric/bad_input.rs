@@ -2,7 +2,7 @@
 
 use crate::proxy::Proxy;
 use crate::rig::{
-    Client, KEY, Node, PATIENCE, REGION, REGION_BYTES, VERSION, assert_fault, eventually, listener,
+    Client, KEY, Node, PATIENCE, REGION, REGION_BYTES, VERSION, assert_fault, checked, eventually, listener,
 };
 use farline_fabric::verbs::{self, BODY_WORDS_MAX, Header};
 use farline_fabric::{Disorder, Endpoint, Fault, RegionId, Secret, Tag};
@@ -16,7 +16,7 @@ const ANSWER: u16 = 3;
 
 fn frame(kind: u16, body: &[u64]) -> Vec<u8> {
     let header = Header { body_words: body.len() as u32, kind, peer: 0, tag: 0, key: KEY.0 };
-    [header.as_bytes(), body.as_bytes()].concat()
+    checked(header, body)
 }
 
 /// Sends `bytes` without a handshake, and returns what the agent says before it closes.
@@ -129,7 +129,7 @@ fn garbage_frames_are_refused_with_the_reason() {
         (frame(Header::REQUEST, &[200, 0]), "invalid request: verb 1 is not READ, WRITE or CAS"),
         (frame(Header::REQUEST, &[1, 5 << 32, 0]), "invalid request: verb 1 runs past the end of the frame"),
         (frame(999, &[]), "a frame of kind 999 with tag 0 is not expected"),
-        (vec![0xFF; 24], "frame 3 of the link has 4294967295 words"),
+        (checked(Header::parse(&[u64::MAX; 3]).unwrap(), &[]), "frame 3 of the link has 4294967295 words"),
     ];
     for (bytes, complaint) in garbage {
         let (mut client, proxy) = intercepted(&node);
@@ -144,7 +144,8 @@ fn garbage_frames_are_refused_with_the_reason() {
 fn an_answer_of_the_wrong_length_breaks_the_link() {
     let node = Node::start(Disorder::Mild);
     let (mut client, proxy) = intercepted(&node);
-    proxy.send_to_endpoint([2 | u64::from(ANSWER) << 32, 0, 0, 5, 5].as_bytes());
+    proxy
+        .send_to_endpoint(&checked(Header { body_words: 2, kind: ANSWER, peer: 0, tag: 0, key: 0 }, &[5, 5]));
     assert_fault(&client.outcome(), "an answer has 2 words instead of 1");
 }
 

@@ -1,7 +1,7 @@
 //! Connections that prove nothing, or that stall, take only a bounded part of an agent.
 
 use crate::proxy::Proxy;
-use crate::rig::{Client, Node, REGION, VERSION, eventually};
+use crate::rig::{Client, Node, REGION, VERSION, checked, eventually};
 use farline_fabric::Disorder;
 use farline_fabric::verbs::{BODY_WORDS_MAX, Header};
 use std::io::Write;
@@ -39,7 +39,7 @@ fn links_that_stall_inside_the_longest_frame_hold_up_nobody() {
         let mut client = Client::new(if is_relayed { node.address() } else { proxy.address });
         client.endpoint.set_relay(is_relayed.then_some(proxy.address));
         client.flush().unwrap();
-        proxy.send_to_agent(&[header.as_bytes(), &[0; 100]].concat());
+        proxy.send_to_agent(&[checked(header, &[]), vec![0; 100]].concat());
         (client, proxy)
     };
     let _stalled = [false, false, false, false, true, true].map(stall);

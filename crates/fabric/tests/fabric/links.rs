@@ -155,7 +155,7 @@ fn both_ends_count_the_same_bytes() {
     client.ask(|request| request.read(REGION, 1000, [0])).unwrap();
     // The queue's name with its address, the request, and the answer. The handshake is not served.
     let address_bytes = node.address().to_string().len().next_multiple_of(8) as u64;
-    let served_bytes = (24 + address_bytes) + (24 + 24) + (24 + 8000);
+    let served_bytes = (32 + address_bytes) + (32 + 24) + (32 + 8000);
     eventually("the agent has counted", || node.agent.counters().wire_bytes == served_bytes);
     assert_eq!(client.endpoint.wire_bytes(), served_bytes + (24 + 64) + 32);
 }

@@ -2,6 +2,7 @@
 
 mod atomicity;
 mod bad_input;
+mod damage;
 mod exhaustion;
 mod holding;
 mod links;

@@ -1,5 +1,6 @@
 //! An agent with one region, and a blocking way to talk to it.
 
+use farline_fabric::verbs::Header;
 use farline_fabric::{
     Agent, AgentOptions, Disorder, Endpoint, Fault, Key, Memory, Outbox, Region, RegionId, Request, Secret,
     Tag, Waker,
@@ -9,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
+use zerocopy::IntoBytes;
 
 pub const REGION: RegionId = RegionId(7);
 pub const REGION_BYTES: u64 = 1 << 20;
@@ -26,6 +28,12 @@ pub fn secret() -> Secret {
 
 pub fn listener() -> TcpListener {
     TcpListener::bind("127.0.0.1:0").unwrap()
+}
+
+/// A frame as it goes on a link, with the right checksum for `header` and `body` whatever they say.
+pub fn checked(header: Header, body: &[u64]) -> Vec<u8> {
+    let checksum = [header.as_bytes(), body.as_bytes()].map(crc32fast::hash);
+    [header.as_bytes(), checksum.as_bytes(), body.as_bytes()].concat()
 }
 
 pub struct Node {

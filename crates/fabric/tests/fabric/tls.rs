@@ -1,7 +1,8 @@
 //! Links under TLS carry what plain ones do, and the network can neither read, forge nor redirect them.
 
 use crate::proxy::Proxy;
-use crate::rig::{Client, Node, REGION, REGION_BYTES, assert_fault, listener, secret};
+use crate::rig::{Client, Node, REGION, REGION_BYTES, assert_fault, checked, eventually, listener, secret};
+use farline_fabric::verbs::Header;
 use farline_fabric::{AgentOptions, Disorder, Endpoint, Fault};
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
@@ -71,6 +72,7 @@ fn a_changed_or_repeated_request_is_not_carried_out() {
     proxy.send_to_agent(&bytes);
     assert!(matches!(forged.outcome(), Err(Fault::Broken(_))));
     assert_eq!(node.agent.counters().requests, 1);
+    eventually("the damage is counted", || node.agent.counters().frames_damaged == 1);
 
     let (node, mut repeated, proxy, bytes) = overheard(true);
     proxy.send_to_agent(&bytes);
@@ -89,7 +91,7 @@ fn one_agent_cannot_be_passed_off_as_another() {
 }
 
 /// Passes on a true challenge with a forged answer behind it, both in the form that `wrap` gives them.
-fn assert_forgery_is_refused(wrap: fn(Vec<u8>) -> Vec<u8>) {
+fn assert_forgery_is_refused(complaint: &str, wrap: fn(Vec<u8>) -> Vec<u8>) {
     let (node, middle) = (node(listener(), None, true), listener());
     let mut client = client(middle.local_addr().unwrap(), true);
     client.post(0).flush(REGION);
@@ -101,21 +103,21 @@ fn assert_forgery_is_refused(wrap: fn(Vec<u8>) -> Vec<u8>) {
     far.write_all(&hello).unwrap();
     far.read_exact(&mut challenge).unwrap();
     // A frame that answers the flush with one word.
-    let answer = [1 | 3 << 32, 0, 0, MARK];
-    near.write_all(&wrap([&challenge, answer.as_bytes()].concat())).unwrap();
-    assert_fault(&client.outcome(), "bytes came between the challenge and TLS");
+    let answer = checked(Header { body_words: 1, kind: 3, peer: 0, tag: 0, key: 0 }, &[MARK]);
+    near.write_all(&wrap([&challenge[..], &answer].concat())).unwrap();
+    assert_fault(&client.outcome(), complaint);
 }
 
 #[test]
 fn frames_slipped_in_before_tls_starts_are_not_taken() {
-    assert_forgery_is_refused(|frames| frames);
+    assert_forgery_is_refused("bytes came between the challenge and TLS", |frames| frames);
 }
 
 #[test]
 fn frames_packed_in_with_the_challenge_are_not_taken() {
-    // A packed frame of fifteen words: its header, their lengths of eight bytes each, and a word to spare.
-    assert_forgery_is_refused(|frames| {
-        [[17u64 | 16 << 32, 15, 0].as_bytes(), &[0x88; 8], &frames, &[0; 8]].concat()
+    // A packed frame of sixteen words: its header, their lengths of eight bytes each, and a word to spare.
+    assert_forgery_is_refused("not a farline agent", |frames| {
+        [[18u64 | 16 << 32, 16, 0].as_bytes(), &[0x88; 8], &frames, &[0; 8]].concat()
     });
 }
 

@@ -46,6 +46,7 @@ impl Collector for Scrape {
             ("wire_bytes", "Bytes that its agent received and sent.", report.wire_bytes),
             ("keys_rejected", "Requests of evicted writers or old epochs.", report.keys_rejected),
             ("links_denied", "Connections that did not know the secret.", report.links_denied),
+            ("frames_damaged", "Frames to or from it whose checksum was wrong.", report.frames_damaged),
             ("slots_applied", "Slots written or unlocked.", totals.slots_applied),
             ("updates_combined", "Updates that the combiner decided.", totals.updates_combined),
             ("lock_conflicts", "Times that an update found a lock taken.", totals.lock_conflicts),

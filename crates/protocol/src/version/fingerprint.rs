@@ -34,6 +34,7 @@ const FINGERPRINTS: &[&str] = &[
     "ffd93bf406b647af",
     "f938a64d5d4e5ae3",
     "8893b3fbb25e5c15",
+    "2b1ad2a57dea3649",
 ];
 
 #[test]

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use std::fmt;
 
 /// The version of the messages, of the register's value, and of the layouts in registered memory.
-pub const PROTOCOL: u32 = 5;
+pub const PROTOCOL: u32 = 6;
 
 /// What a build speaks. These two fields keep their names in every version. Zero is for a build from
 /// before the register had them.
