@@ -41,6 +41,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 
 - [local-clusters.md](local-clusters.md): a register in a directory, and leaving nothing behind.
 - [errors.md](errors.md): how an error says that a part of a load has happened.
+- [graph-files.md](graph-files.md): misread graphs, lost output and restarted parts.
 - [small-machines.md](small-machines.md): the test command on two cores, and what was tried without root.
 - [python.md](python.md): the Python package's speed, and its handling of Ctrl-C and forks.
 - [watching.md](watching.md): figures for operators, when no node sees an operation go by.

@@ -1,6 +1,5 @@
 //! `farline chaos`: injects faults into real processes under load, and checks every promise.
 
-use std::fs::File;
 use std::io::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -12,6 +11,7 @@ use clap::value_parser;
 use farline_chaos::{Burst, Settings};
 use farline_register::ClusterName;
 use farline_workloads::interruption;
+use farline_workloads::output::Destination;
 use farline_workloads::workers::Launcher;
 
 use crate::arguments::new_seed;
@@ -50,8 +50,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
              directory; name one that `farline up` made, or no cluster at all"
         ),
     };
-    let create = |path| File::create(path).with_context(|| format!("cannot write {path:?}"));
-    let picture = arguments.timeline.as_ref().map(create).transpose()?;
+    let picture = arguments.timeline.as_deref().map(Destination::check).transpose()?;
     // A node of the user's own cluster must not be left stopped.
     let interrupted = if directory.is_some() { interruption::by_first_signal()? } else { Arc::default() };
     let settings = Settings {
@@ -69,8 +68,13 @@ pub fn run(arguments: Arguments) -> Result<()> {
     if arguments.json {
         println!("{}", serde_json::to_string(&report)?);
     }
-    if let Some(mut picture) = picture {
-        picture.write_all(report.timeline.svg().as_bytes()).context("cannot write the timeline")?;
+    if let Some(picture) = picture {
+        let write = || {
+            let draft = picture.draft()?;
+            draft.file().write_all(report.timeline.svg().as_bytes())?;
+            draft.publish()
+        };
+        write().context("cannot write the timeline")?;
     }
     ensure!(report.violations == 0, "the store broke a promise; the seed was {}", settings.seed);
     Ok(())

@@ -12,6 +12,7 @@ use anstream::println;
 use anyhow::{Context, Result, ensure};
 use farline::{Client, Options, Schema, Table, Type};
 use farline_workloads::interruption;
+use farline_workloads::output::Destination;
 use signal_hook::consts::SIGXFSZ;
 
 use crate::arguments::TableFile;
@@ -98,19 +99,8 @@ fn with_id(schema: &Schema) -> Schema {
 /// Has `write` fill a draft, which then takes the place of `path`. It gets the mode of the file that was
 /// there, and otherwise only its owner can read it.
 fn replace(path: &Path, write: impl FnOnce(File) -> Result<u64>) -> Result<u64> {
-    let older = path.symlink_metadata().ok();
-    ensure!(older.as_ref().is_none_or(|found| found.is_file()), "it is not an ordinary file");
-    let path = std::path::absolute(path)?;
-    let folder = path.parent().context("it is not a file's name")?;
-    let draft = tempfile::Builder::new().prefix(".farline-export-").tempfile_in(folder)?;
-    let rows = write(draft.as_file().try_clone()?)?;
-    if let Some(older) = older {
-        // Some file systems have no modes.
-        let _ = draft.as_file().set_permissions(older.permissions());
-    }
-    draft.as_file().sync_all()?;
-    draft.persist(&path)?;
-    // The file is there by now, and some file systems cannot sync a folder.
-    let _ = File::open(folder).and_then(|folder| folder.sync_all());
-    Ok(rows)
+    ensure!(path.symlink_metadata().ok().is_none_or(|found| found.is_file()), "it is not an ordinary file");
+    let draft = Destination::check(path)?.private_draft()?;
+    let rows = write(draft.file().try_clone()?)?;
+    draft.publish().map(|()| rows)
 }

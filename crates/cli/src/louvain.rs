@@ -1,6 +1,5 @@
 //! `farline louvain`: finds the communities of a graph, with the labels and totals in a cluster.
 
-use std::fs::File;
 use std::io::BufWriter;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -8,7 +7,8 @@ use std::path::PathBuf;
 use anstream::println;
 use anyhow::{Context, Result, ensure};
 use farline_workloads::interruption;
-use farline_workloads::louvain::{self, Options, Planted, Source, Summary};
+use farline_workloads::louvain::{self, Columns, Layout, Options, Planted, Separator, Source, Summary};
+use farline_workloads::output::Destination;
 use farline_workloads::workers::Launcher;
 
 use crate::arguments::new_seed;
@@ -16,10 +16,10 @@ use crate::cluster::ClusterArguments;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// An edge list, plain or gzipped: lines of `vertex vertex [weight]`, where a vertex is any
-    /// word. Without one, a graph with planted communities is generated
+    /// An edge list, with lines of `vertex vertex [weight]`, or a Matrix Market file; plain or
+    /// gzipped. Without one, a graph with planted communities is generated
     graph: Option<PathBuf>,
-    /// Write "vertex community" lines to this file
+    /// Write "vertex community" lines to this file, which a run that fails leaves as it was
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
     /// Worker processes on this machine [default: half its cores, and at least 2]
@@ -31,9 +31,28 @@ pub struct Arguments {
     #[command(flatten)]
     cluster: ClusterArguments,
     #[command(flatten)]
+    layout: LayoutArguments,
+    #[command(flatten)]
     generated: Generated,
     #[command(flatten)]
     parts: Parts,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "The layout of an edge list")]
+struct LayoutArguments {
+    /// Skip the first line that is no comment [default: skip it if it is clearly a header]
+    #[arg(long, requires = "graph")]
+    header: bool,
+    /// Take that line for an edge, whatever it looks like
+    #[arg(long, requires = "graph", conflicts_with = "header")]
+    no_header: bool,
+    /// Only this separates fields, so that names may hold the others [default: found in the file]
+    #[arg(long, requires = "graph")]
+    separator: Option<Separator>,
+    /// Read only these columns, counted from 1
+    #[arg(long, requires = "graph", value_name = "FROM,TO[,WEIGHT]")]
+    columns: Option<Columns>,
 }
 
 #[derive(clap::Args)]
@@ -57,7 +76,7 @@ struct Generated {
 #[command(next_help_heading = "Several machines")]
 struct Parts {
     /// Run as one of this many parts. Each reads its own share of the graph's lines, split in any
-    /// way, or generates its share; and each writes a share of the output's lines
+    /// way, or generates its share; and each writes a share of the output's lines, to a file of its own
     #[arg(long, requires_all = ["part", "run", "cluster"])]
     parts: Option<NonZeroUsize>,
     /// Which part this is, from 0
@@ -69,7 +88,9 @@ struct Parts {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { graph, out, workers, json, cluster, generated, parts } = arguments;
+    let Arguments { graph, out, workers, json, cluster, layout, generated, parts } = arguments;
+    let LayoutArguments { header, no_header, separator, columns } = layout;
+    let layout = Layout { header: (header || no_header).then_some(header), separator, columns };
     let planted = Planted {
         vertices: generated.vertices,
         edges: generated.edges.unwrap_or(15 * u64::from(generated.vertices)),
@@ -77,7 +98,14 @@ pub fn run(arguments: Arguments) -> Result<()> {
     };
     if let Some(path) = generated.write_graph {
         eprintln!("writing {planted}");
-        let write = || planted.write(&mut BufWriter::new(File::create(&path)?));
+        let destination = Destination::check(&path)?;
+        // Signals end the writing with an error, and not the process, so that the draft is removed.
+        let interrupted = interruption::by_any_signal()?;
+        let write = || {
+            let draft = destination.draft()?;
+            planted.write(&mut BufWriter::new(draft.file()), &interrupted)?;
+            draft.publish()
+        };
         return write().with_context(|| format!("cannot write {}", path.display()));
     }
     if let Some(path) = &graph {
@@ -89,7 +117,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let options = Options {
         cluster: cluster.name().to_owned(),
         run: parts.run.unwrap_or_else(|| format!("{:08x}", fastrand::u32(..))),
-        source: graph.map_or(Source::Planted(planted), Source::File),
+        source: graph.map_or(Source::Planted(planted), |path| Source::File(path, layout)),
         out,
         workers: workers.map_or(half_the_cores.max(2), NonZeroUsize::get),
         part: parts.part.unwrap_or(0),

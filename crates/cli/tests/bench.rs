@@ -206,6 +206,38 @@ fn a_run_that_loses_a_part_says_so_and_still_reads_the_whole_table() {
     assert_eq!(report["records_audited"], 20_000 + 4 * 8);
 }
 
+/// Kills a part while it measures, and requires that it is refused when started again. Returns the other part.
+fn restart_part(cluster: &Cluster, lost: usize, seconds: u32) -> Run {
+    let start = |part| {
+        cluster.bench(&format!(
+            "uniform {SMALL} --rate 1000 --seconds {seconds} --seed 7 --part {part} --parts 2"
+        ))
+    };
+    let [other, mut killed] = [1 - lost, lost].map(start);
+    killed.await_measuring();
+    drop(killed);
+    let mut again = start(lost);
+    wait_until("the restarted part has ended", || again.child.try_wait().unwrap().is_some());
+    let (succeeded, _, errors) = again.finish();
+    assert!(!succeeded && errors.contains("cannot join a run that has begun"));
+    other
+}
+
+#[test]
+fn a_restarted_part_is_refused_and_the_run_goes_on_without_it() {
+    let cluster = Cluster::up();
+    assert_eq!(restart_part(&cluster, 1, 3).finish_clean()["parts_lost"], 1);
+}
+
+#[test]
+fn a_restarted_first_part_ends_every_part() {
+    let cluster = Cluster::up();
+    let mut other = restart_part(&cluster, 0, 600);
+    wait_until("the other part has ended", || other.child.try_wait().unwrap().is_some());
+    assert!(!other.finish().0);
+    assert_eq!(cluster.table_count(), 0);
+}
+
 #[test]
 fn no_table_outlives_an_interrupted_run_or_the_run_after_a_killed_one() {
     let cluster = Cluster::up();

@@ -2,9 +2,11 @@
 
 mod common;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fmt::Write as _;
 use std::fs;
+use std::io::{BufRead, BufReader};
+use std::os::unix::fs::PermissionsExt;
 use std::process::{Child, Stdio};
 
 use common::Sandbox;
@@ -190,4 +192,232 @@ fn without_a_cluster_it_runs_on_a_temporary_one() {
     let summary = common::json(&mut sandbox.farline("louvain --vertices 1000 --edges 4000 --workers 2"));
     assert!(summary["modularity"].as_f64().unwrap() > 0.6, "{summary}");
     sandbox.assert_empty();
+}
+
+/// Two triangles and a bridge.
+const BOWTIE: &str = "1 2\n2 3\n3 1\n3 4\n4 5\n5 6\n6 4\n";
+const WEIGHTED: &str = "2 1 2\n3 2 0.5\n3 1 1e1\n4 3 0\n5 4 3\n6 5 1\n6 4 4\n6 6 2\n";
+const NAMED: &str = "ann bob\nbob cat\ncat ann\ncat dan\ndan eve\neve fay\nfay dan\n";
+
+fn matrix(kind: &str, size: &str, entries: &str) -> String {
+    format!("%%MatrixMarket matrix {kind}\n% a comment\n{size}\n{entries}")
+}
+
+/// Requires that `file` is read as the plain list `graph`, with `isolated` more vertices, and that `said` is said.
+fn assert_read_as(scene: &Scene, options: &str, file: &str, graph: &str, isolated: usize, said: &str) {
+    scene.write("graph", file);
+    let run = scene.start(format!("louvain graph --workers 1 --json --out out {options}").trim());
+    let run = run.wait_with_output().unwrap();
+    let notes = String::from_utf8_lossy(&run.stderr);
+    assert!(run.status.success(), "{file:?}: {notes}");
+    let (summary, output) = (serde_json::from_slice::<Value>(&run.stdout).unwrap(), scene.read("out"));
+    let vertices: HashSet<&str> = graph.lines().flat_map(|line| line.split(' ').take(2)).collect();
+    assert_modularity(graph, &output, summary["modularity"].as_f64().unwrap());
+    assert_eq!(output.lines().count(), vertices.len() + isolated, "vertices of {file:?}");
+    assert_eq!(summary["edges"], graph.lines().count(), "edges of {file:?}");
+    assert!(notes.contains(said), "{file:?}: {notes}");
+}
+
+#[test]
+fn a_matrix_market_file_is_read_as_its_matrix() {
+    let scene = Scene::new();
+    for (file, graph, isolated) in [
+        (matrix("coordinate pattern general", "6 6 7", BOWTIE), BOWTIE, 0),
+        (matrix("coordinate real symmetric", "9 9 8", WEIGHTED), WEIGHTED, 3),
+        (matrix("Coordinate Integer General", " 3  3  2", "01 2 5\r\n3 1 7"), "1 2 5\n3 1 7\n", 0),
+    ] {
+        assert_read_as(&scene, "", &file, graph, isolated, "Matrix Market");
+    }
+}
+
+#[test]
+fn separators_and_quotes_are_no_part_of_a_name() {
+    let scene = Scene::new();
+    for separator in [", ", ",", " ; ", "\t", "  "] {
+        for graph in [BOWTIE, WEIGHTED, NAMED] {
+            assert_read_as(&scene, "", &graph.replace(' ', separator), graph, 0, "separated by");
+        }
+    }
+    let sheet = format!("\u{feff}\"{}\"", NAMED.trim().replace(' ', "\",\"").replace('\n', "\"\r\n\""));
+    assert_read_as(&scene, "", &sheet, NAMED, 0, "commas");
+    let numbered = "node1 node2\nnode2 node3\n";
+    assert_read_as(&scene, "", numbered, numbered, 0, "the first edge");
+}
+
+#[test]
+fn a_header_is_no_edge() {
+    let scene = Scene::new();
+    for (header, graph) in [("left right", BOWTIE), ("Source Target", NAMED), ("a b weight", WEIGHTED)] {
+        assert_read_as(&scene, "", &format!("# made by hand\n{header}\n{graph}"), graph, 0, "header");
+    }
+}
+
+#[test]
+fn options_settle_what_a_file_leaves_open() {
+    let scene = Scene::new();
+    let (counted, paired) = (format!("6 7\n{BOWTIE}"), format!("gus hal\n{NAMED}"));
+    assert_read_as(&scene, "--header", &counted, BOWTIE, 0, "header");
+    assert_read_as(&scene, "--no-header", &counted, &counted, 0, "the first edge");
+    assert_read_as(&scene, "--no-header", &paired, &paired, 0, "the first edge");
+    let wide: String = WEIGHTED.lines().map(|line| format!("x {line} 2020\n").replace(' ', ",")).collect();
+    assert_read_as(
+        &scene,
+        "--columns 2,3,4",
+        &format!(",from,to,size,year\n{wide}"),
+        WEIGHTED,
+        0,
+        "column 4",
+    );
+    let grid = "0,0 0,1\n0,1 1,1\n";
+    assert_read_as(&scene, "--separator space", grid, grid, 0, "spaces");
+}
+
+#[test]
+fn a_file_that_could_be_misread_is_refused() {
+    let scene = Scene::new();
+    let cases = [
+        (format!("6 7\n{BOWTIE}"), "line 1", "--header"),
+        (format!("6 6 7\n{BOWTIE}"), "line 1", "--header"),
+        (format!("6 6 8\n{WEIGHTED}"), "line 1", "--header"),
+        (format!("gene partner\n{NAMED}"), "line 1", "--no-header"),
+        (format!("from to\n{BOWTIE}from to\n{BOWTIE}"), "line 1", "--no-header"),
+        (format!("id source target\n{WEIGHTED}"), "line 1", "--columns"),
+        (format!("from to time\n{WEIGHTED}"), "line 1", "--columns"),
+        (format!("{WEIGHTED}1 2"), "line 9", "cut short"),
+        ("1 2 0,5\n2 3 1,5\n".into(), "line 1", "--separator"),
+        ("1 2\n2, 3\n".into(), "line 2", "--separator"),
+        ("1,2\n,3\n".into(), "line 2", "empty"),
+        ("1 2 1 1999\n2 3 1 2000\n".into(), "line 1", "--columns"),
+        ("4 4\n2 4\n1 3\n2 4\n1 3\n".into(), "line 1", "METIS"),
+        ("*Vertices 3\n1 a\n2 b\n3 c\n".into(), "line 1", "Pajek"),
+        ("graph [\nnode [\nid 1\n]\n]\n".into(), "line 1", "GML"),
+        ("c small\np edge 2 1\ne 1 2\n".into(), "line 2", "DIMACS"),
+        ("% bip unweighted\n1 1\n1 2\n".into(), "line 1", "bipartite"),
+        ("1 2\n3\0\u{1} 4\n".into(), "line 2", "not text"),
+        ("1 2\r3\r".into(), "line 1", "carriage return"),
+        (matrix("coordinate pattern general", "6 6 8", BOWTIE), "line 3", "8 entries"),
+        (matrix("coordinate pattern general", "6 6 6", BOWTIE), "line 3", "6 entries"),
+        (matrix("coordinate pattern general", "6 7 7", BOWTIE), "line 3", "square"),
+        (matrix("coordinate pattern general", "5 5 7", BOWTIE), "line 9", "from 1 to 5"),
+        (matrix("coordinate pattern general", "2 2 1", "0 1\n"), "line 4", "from 1 to 2"),
+        (matrix("coordinate pattern symmetric", "2 2 2", "2 1\n1 2\n"), "line 5", "both sides"),
+        (matrix("coordinate real general", "6 6 7", BOWTIE), "line 4", "a value"),
+        (matrix("coordinate real general", "2 2 1", "1 2 -1\n"), "line 4", "zero or more"),
+        (matrix("coordinate real skew-symmetric", "2 2 1", "2 1 1\n"), "line 1", "skew-symmetric"),
+        (matrix("coordinate complex general", "2 2 1", "1 2 1 1\n"), "line 1", "complex"),
+        (matrix("array real general", "2 2", "0\n1\n1\n0\n"), "line 1", "array"),
+    ];
+    let judge = |(file, line, reason): &(String, &str, &str)| {
+        scene.write("graph", file);
+        let run = scene.start("louvain graph --workers 1").wait_with_output().unwrap();
+        let said = String::from_utf8_lossy(&run.stderr);
+        let is_explained = said.contains(&format!("graph, {line}:")) && said.contains(reason);
+        (run.status.code() != Some(1) || !is_explained).then(|| format!("{}: {file:?}: {said:?}", run.status))
+    };
+    let wrong: Vec<String> = cases.iter().filter_map(judge).collect();
+    assert!(wrong.is_empty(), "{} of {} were not explained:\n{}", wrong.len(), cases.len(), wrong.join("\n"));
+}
+
+#[test]
+fn a_run_that_fails_or_is_stopped_leaves_the_old_output() {
+    let scene = Scene::new();
+    scene.write("out", "old");
+    for signal in [Signal::INT, Signal::KILL] {
+        let (mut child, _) = scene.start_stuck("--out out");
+        common::signal(child.id(), signal);
+        assert!(!child.wait().unwrap().success());
+        assert_eq!((scene.read("out"), scene.sandbox.files().len()), ("old".into(), 1));
+    }
+    fail(scene.start("louvain --vertices 5 --write-graph out"), "too few");
+    assert_eq!((scene.read("out"), scene.sandbox.files().len()), ("old".into(), 1));
+}
+
+#[test]
+fn a_chaos_run_that_is_stopped_leaves_the_old_timeline() {
+    let sandbox = Sandbox::new();
+    fs::write(sandbox.path("run.svg"), "old").unwrap();
+    let mut chaos = sandbox.farline("chaos --cluster nowhere --timeline run.svg");
+    let mut chaos = chaos.stderr(Stdio::piped()).spawn().unwrap();
+    let first_line = BufReader::new(chaos.stderr.as_mut().unwrap()).lines().next().unwrap().unwrap();
+    assert!(first_line.starts_with("seed"), "{first_line}");
+    chaos.kill().unwrap();
+    chaos.wait().unwrap();
+    assert_eq!(fs::read_to_string(sandbox.path("run.svg")).unwrap(), "old");
+}
+
+#[test]
+fn output_goes_through_links_and_streams_and_a_bad_path_is_found_first() {
+    let scene = Scene::new();
+    scene.write("graph", "not an edge at all\n");
+    fail(scene.start("louvain graph --out nowhere/out"), "nowhere/out");
+
+    scene.write("graph", BOWTIE);
+    let command = |out: &str| format!("louvain graph --workers 1 --json --out {out}");
+    std::os::unix::fs::symlink("target", scene.sandbox.path("link")).unwrap();
+    succeed(scene.start(&command("link")));
+    fs::set_permissions(scene.sandbox.path("target"), fs::Permissions::from_mode(0o600)).unwrap();
+    succeed(scene.start(&command("link")));
+    assert!(scene.sandbox.path("link").is_symlink());
+    assert_eq!(scene.sandbox.path("target").metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    assert_eq!(communities(&scene.read("target")).len(), 6);
+
+    assert_eq!(succeed(scene.start(&command("/dev/stdout"))).lines().count(), 7);
+    let mut redirected = scene.sandbox.farline(&command("/dev/stdout"));
+    redirected.env("FARLINE_CLUSTER", scene.cluster.name());
+    common::succeed(redirected.stdout(fs::File::create(scene.sandbox.path("log")).unwrap()));
+    assert_eq!(scene.read("log").lines().count(), 7);
+}
+
+/// Kills a part in the middle of a run, and starts it again.
+fn restart_part(lost: usize) {
+    let scene = Scene::new();
+    let arguments = |part| format!("--run test --parts 2 --part {part}");
+    let mut other = scene.start(&format!("louvain --workers 2 {}", arguments(1 - lost)));
+    let (mut killed, _) = scene.start_stuck(&arguments(lost));
+    killed.kill().unwrap();
+    killed.wait().unwrap();
+    let mut again = scene.start(&format!("louvain --workers 2 {}", arguments(lost)));
+    common::wait_until("every part has ended", || {
+        [&mut other, &mut again].iter_mut().all(|part| part.try_wait().unwrap().is_some())
+    });
+    fail(again, "cannot join a run that has begun");
+    fail(other, &format!("part {lost} was lost and started again"));
+    assert_eq!(scene.tables(), [""; 0]);
+}
+
+#[test]
+fn a_restarted_part_ends_every_part() {
+    restart_part(1);
+}
+
+#[test]
+fn a_restarted_first_part_ends_every_part() {
+    restart_part(0);
+}
+
+#[test]
+fn a_second_copy_of_a_living_part_is_refused_and_does_no_harm() {
+    let scene = Scene::new();
+    let start = |part| scene.start(&format!("louvain --workers 2 --run test --parts 2 --part {part}"));
+    let first = start(0);
+    let (second, worker) = scene.start_stuck("--run test --parts 2 --part 1");
+    for part in 0..2 {
+        let mut copy = start(part);
+        common::wait_until("the copy has ended", || copy.try_wait().unwrap().is_some());
+        fail(copy, "cannot join a run that has begun");
+    }
+    common::signal(worker, Signal::CONT);
+    [first, second].into_iter().for_each(|part| drop(succeed(part)));
+}
+
+#[test]
+fn parts_cannot_share_an_output_file() {
+    let scene = Scene::new();
+    let start =
+        |part| scene.start(&format!("louvain --workers 1 --out out --run test --parts 2 --part {part}"));
+    let ends = [0, 1].map(start).map(|part| part.wait_with_output().unwrap());
+    assert_eq!(ends.each_ref().map(|end| end.status.code()), [Some(1); 2]);
+    // The first to find out ends the other.
+    assert!(ends.iter().any(|end| String::from_utf8_lossy(&end.stderr).contains("a file of its own")));
+    assert!(scene.sandbox.files().is_empty());
 }

@@ -4,6 +4,7 @@
 pub mod bench;
 pub mod interruption;
 pub mod louvain;
+pub mod output;
 pub mod workers;
 
 use farline::{Client, Options};

@@ -25,6 +25,12 @@ const LOOK_PERIOD: Duration = Duration::from_millis(20);
 const SILENCE: Duration = Duration::from_secs(15);
 /// How long a part waits for another to start.
 const PATIENCE: Duration = Duration::from_secs(600);
+/// For how many beats a part that finds its own seat taken listens, to tell whether its holder is alive.
+const BEATS_TO_JUDGE: u32 = 8;
+
+/// A seat's `taken` is zero at first, and then one of these.
+const TAKEN: u64 = 1;
+const LEFT: u64 = 2;
 
 fn header(seat: usize) -> u64 {
     seat as u64 * (CHUNKS + 1)
@@ -68,8 +74,35 @@ impl Room {
             return Ok(false);
         }
         let mut update = Update::new();
-        update.require(header(seat), self.taken, Comparison::Equal, 0).set(header(seat), self.taken, 1);
+        update.require(header(seat), self.taken, Comparison::Equal, 0).set(header(seat), self.taken, TAKEN);
         Ok(matches!(client.update(update)?, Outcome::Committed))
+    }
+
+    /// Whether the run is going on while the part that took this seat has died in it.
+    fn has_lost(&self, client: &mut Client, seat: usize) -> farline::Result<bool> {
+        let headers: Vec<u64> = (0..self.table.record_count()).step_by(header(1) as usize).collect();
+        let before = client.read(&self.table, &headers)?;
+        if seat >= headers.len() || before.get(seat, self.beats) == 0 {
+            return Ok(false);
+        }
+        thread::sleep(BEATS_TO_JUDGE * BEAT_PERIOD);
+        let after = client.read(&self.table, &headers)?;
+        let beats = |seat| after.get(seat, self.beats) - before.get(seat, self.beats);
+        let goes_on = (0..headers.len()).any(|other| beats(other) >= u64::from(BEATS_TO_JUDGE / 2));
+        Ok(goes_on && beats(seat) == 0 && after.get(seat, self.taken) != LEFT)
+    }
+
+    /// The rooms of all runs with this part's seed, and the names of those runs.
+    fn all(part: &Part, client: &mut Client) -> Result<Vec<(Self, String)>> {
+        let (prefix, suffix) = (tables::prefix(part.settings.seed), tables::name("", tables::MEETING));
+        let mut rooms = Vec::new();
+        for table in part.retry(|| client.tables())? {
+            let run = table.name().strip_suffix(&suffix).filter(|run| run.starts_with(&prefix));
+            if let Some(run) = run.map(str::to_owned) {
+                rooms.push((Room::new(table)?, run));
+            }
+        }
+        Ok(rooms)
     }
 }
 
@@ -90,12 +123,34 @@ struct Seat {
 }
 
 impl<'run> Meeting<'run> {
+    /// Fails if this process was started in the place of a part that died, and would wait in vain.
+    pub fn refuse_restart(part: &Part) -> Result<()> {
+        if part.settings.parts == 1 {
+            return Ok(());
+        }
+        let mut client = crate::connect(part.cluster)?;
+        for (room, run) in Room::all(part, &mut client)? {
+            // An error here means that the table has been dropped.
+            if room.has_lost(&mut client, part.number).unwrap_or(false) {
+                // If it was part 0, this ends the others, which have nobody to report to.
+                tables::drop_abandoned(&mut client)?;
+                bail!(
+                    "{run} has lost part {}, and a part cannot join a run that has begun; \
+                     let it end, or stop it, and start every part again",
+                    part.number
+                );
+            }
+        }
+        Ok(())
+    }
+
     /// Opens the meeting, as part 0.
     pub fn host(part: &'run Part, run: &str) -> Result<Self> {
         if part.settings.parts == 1 {
             return Ok(Self { part, seat: None, step: 0, parts: vec![0] });
         }
         let mut client = crate::connect(part.cluster)?;
+        eprintln!("waiting for the other parts");
         let record_count = header(part.settings.parts);
         let table =
             client.create_table(&tables::name(run, tables::MEETING), &Room::schema(), record_count)?;
@@ -105,13 +160,10 @@ impl<'run> Meeting<'run> {
     /// Waits for a part 0 with the same seed, and joins it. Also returns the run's name.
     pub fn join(part: &'run Part) -> Result<(Self, String)> {
         let mut client = crate::connect(part.cluster)?;
-        let (prefix, suffix) = (tables::prefix(part.settings.seed), tables::name("", tables::MEETING));
+        eprintln!("waiting for part 0");
         let started = Instant::now();
         while started.elapsed() < PATIENCE {
-            for table in part.retry(|| client.tables())? {
-                let run = table.name().strip_suffix(&suffix).filter(|run| run.starts_with(&prefix));
-                let Some(run) = run.map(str::to_owned) else { continue };
-                let room = Room::new(table)?;
+            for (room, run) in Room::all(part, &mut client)? {
                 // An error here means that the table has been dropped, or has no such seat.
                 if room.try_seat(&mut client, part.number).unwrap_or(false) {
                     return Ok((Self::sit(part, client, room)?, run));
@@ -173,6 +225,15 @@ impl<'run> Meeting<'run> {
             "this part was silent for so long that it was left out"
         );
         Ok(messages)
+    }
+
+    /// Says that this part's silence from now on is no loss, since the next run may have the same seed.
+    pub fn leave(mut self) {
+        let Some(Seat { client, room, .. }) = &mut self.seat else { return };
+        let mut update = Update::new();
+        update.set(header(self.part.number), room.taken, LEFT);
+        // Part 0 may have dropped the table already.
+        let _ = client.update(update);
     }
 
     fn post(&mut self, message: &impl Serialize) -> Result<()> {

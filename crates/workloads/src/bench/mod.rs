@@ -46,6 +46,7 @@ use worker::Schedule;
 /// if it saw a violation itself.
 pub fn run(cluster: &str, settings: &Settings, number: usize, launcher: &Launcher) -> Result<Option<Report>> {
     let part = Part::new(cluster, settings, number)?;
+    Meeting::refuse_restart(&part)?;
     let owner = (number == 0).then(|| tables::Owner::create(cluster, settings, part.dataset.record_count));
     let owner = owner.transpose()?;
     let (mut meeting, run) = match &owner {
@@ -88,6 +89,7 @@ pub fn run(cluster: &str, settings: &Settings, number: usize, launcher: &Launche
 
     let first_finding = tally.findings.values().next().map(|finding| finding.first.clone());
     let Some(results) = meeting.gather((books, tally))? else {
+        meeting.leave();
         return first_finding.map_or(Ok(None), |finding| Err(anyhow::anyhow!("violation: {finding}")));
     };
     ensure!(meeting.parts == auditors, "a part was lost during the audit, so some records went unchecked");

@@ -77,12 +77,7 @@ impl Owner {
     pub fn create(cluster: &str, settings: &Settings, record_count: u64) -> Result<Self> {
         let machine = this_machine()?;
         let mut client = connect(cluster, CREATION_TIMEOUT)?;
-        for table in client.tables()? {
-            // Another run may be clearing it too.
-            if is_abandoned(table.name(), &machine) && client.drop_table(&table).is_ok() {
-                eprintln!("dropped the table {}, left by a run that was killed", table.name());
-            }
-        }
+        drop_abandoned(&mut client)?;
         let run = format!("{}{machine}-{}", prefix(settings.seed), std::process::id());
         let owner = Self { run, cluster: cluster.to_owned() };
         client.create_table(
@@ -116,6 +111,18 @@ impl Drop for Owner {
             eprintln!("cannot drop the tables {}-*, so the next run here will: {error}", self.run);
         }
     }
+}
+
+/// Drops the tables of runs whose part 0 was on this machine and has gone.
+pub fn drop_abandoned(client: &mut Client) -> Result<()> {
+    let machine = this_machine()?;
+    for table in client.tables()? {
+        // Another run may be clearing it too.
+        if is_abandoned(table.name(), &machine) && client.drop_table(&table).is_ok() {
+            eprintln!("dropped the table {}, left by a run that was killed", table.name());
+        }
+    }
+    Ok(())
 }
 
 /// A name for the space in which this process's id means something.

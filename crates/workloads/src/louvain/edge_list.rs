@@ -1,24 +1,15 @@
-//! Reads an edge list, and agrees with the other parts on vertex numbers and a unit of weight.
+//! A part's edges, and how the parts agree on vertex numbers and a unit of weight.
 //!
-//! A line is `vertex vertex [weight]`, and a vertex is any word. `#` and `%` start a comment.
 //! Edges have no direction, and a repeated edge adds its weight.
 
-use std::fs::File;
-use std::io::{BufRead, BufReader};
-use std::path::Path;
-
-use anyhow::{Context, Result, bail, ensure};
-use flate2::bufread::MultiGzDecoder;
+use anyhow::{Context, Result, ensure};
 use foldhash::HashMap;
-use indicatif::ProgressBar;
 use smallvec::SmallVec;
 use twox_hash::XxHash3_64;
 
-use super::group::{Check, Group};
+use super::group::Group;
 use super::share::Edge;
 
-const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
-const LINE_BYTES_MAX: u64 = 1 << 20;
 /// Fractional weights are scaled to integers that sum to this, which a float still holds exactly.
 const SCALED_WEIGHT: f64 = (1u64 << 51) as f64;
 
@@ -29,7 +20,7 @@ pub type Name = SmallVec<[u8; 16]>;
 #[derive(Debug, Default)]
 pub struct EdgeList {
     numbers: HashMap<Name, u32>,
-    edges: Vec<(u32, u32, f64)>,
+    pub edges: Vec<(u32, u32, f64)>,
 }
 
 /// One part's edges, in the numbers of the whole graph.
@@ -42,46 +33,18 @@ pub struct Numbered {
 }
 
 impl EdgeList {
-    pub fn read(path: &Path, bar: &ProgressBar, check: Check) -> Result<Self> {
-        let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
-        bar.set_length(file.metadata()?.len());
-        Self::parse(BufReader::with_capacity(1 << 16, bar.wrap_read(file)), path, check)
+    /// A vertex's number, which is the next one if it is new.
+    #[inline]
+    pub fn number(&mut self, name: &[u8]) -> Result<u32> {
+        number(&mut self.numbers, name)
     }
 
-    fn parse(mut input: impl BufRead, path: &Path, check: Check) -> Result<Self> {
-        let start = input.fill_buf().with_context(|| format!("cannot read {}", path.display()))?;
-        let mut input: Box<dyn BufRead> = match start.starts_with(&GZIP_MAGIC) {
-            true => Box::new(BufReader::new(MultiGzDecoder::new(input))),
-            false => Box::new(input),
-        };
-        let (mut list, mut line) = (Self::default(), Vec::new());
-        for number in 1u64.. {
-            let place = || format!("{}, line {number}", path.display());
-            line.clear();
-            let mut limited = std::io::Read::take(&mut input, LINE_BYTES_MAX);
-            if limited.read_until(b'\n', &mut line).with_context(place)? == 0 {
-                break;
-            }
-            list.add_line(&line).with_context(place)?;
-            if number.is_multiple_of(4096) {
-                check()?;
-            }
-        }
-        Ok(list)
+    pub fn has(&self, name: &[u8]) -> bool {
+        self.numbers.contains_key(name)
     }
 
-    fn add_line(&mut self, line: &[u8]) -> Result<()> {
-        ensure!((line.len() as u64) < LINE_BYTES_MAX, "the line is too long");
-        let words = line.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
-        let mut words = words.take_while(|word| !matches!(word[0], b'#' | b'%')).fuse();
-        let (from, to, weight) = match [words.next(), words.next(), words.next(), words.next()] {
-            [None, ..] => return Ok(()),
-            [Some(from), Some(to), weight, None] => (from, to, weight.map_or(Ok(1.0), parse_weight)?),
-            _ => bail!("expected two vertices and perhaps a weight, but found {}", quote(line)),
-        };
-        let edge = (number(&mut self.numbers, from)?, number(&mut self.numbers, to)?, weight);
-        self.edges.push(edge);
-        Ok(())
+    pub fn names(&self) -> impl ExactSizeIterator<Item = &[u8]> {
+        self.numbers.keys().map(Name::as_slice)
     }
 
     /// A name's hash picks the part that numbers it, so no part holds all the names.
@@ -142,17 +105,6 @@ fn number(numbers: &mut HashMap<Name, u32>, name: &[u8]) -> Result<u32> {
     Ok(next)
 }
 
-fn parse_weight(word: &[u8]) -> Result<f64> {
-    let weight = str::from_utf8(word).ok().and_then(|text| text.parse::<f64>().ok());
-    weight
-        .filter(|weight| weight.is_finite() && *weight >= 0.0)
-        .with_context(|| format!("expected a weight of zero or more, but found {}", quote(word)))
-}
-
-fn quote(text: &[u8]) -> String {
-    format!("{:?}", String::from_utf8_lossy(text[..text.len().min(60)].trim_ascii()))
-}
-
 /// The part that numbers a vertex. Parts may be different builds, so the hash is one with a specified output.
 fn home(name: &[u8], parts: usize) -> usize {
     (XxHash3_64::oneshot(name) % parts as u64) as usize
@@ -160,37 +112,7 @@ fn home(name: &[u8], parts: usize) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use std::io::Write;
-
-    use flate2::write::GzEncoder;
-
     use super::*;
-
-    const TEXT: &[u8] = b"# heading\n% too\n\n18446744073709551615 ann\r\n ann\tbob 2.5 # why\nbob bob";
-
-    fn parse(bytes: &[u8]) -> Result<EdgeList> {
-        EdgeList::parse(bytes, Path::new("graph.txt"), &|| Ok(()))
-    }
-
-    #[test]
-    fn plain_and_gzipped_lists_are_read_alike() {
-        let mut encoder = GzEncoder::new(Vec::new(), flate2::Compression::fast());
-        encoder.write_all(TEXT).unwrap();
-        let zipped = encoder.finish().unwrap();
-        for bytes in [TEXT, &zipped] {
-            assert_eq!(parse(bytes).unwrap().edges, [(0, 1, 1.0), (1, 2, 2.5), (2, 2, 1.0)]);
-        }
-        assert!(parse(&zipped[..zipped.len() - 10]).is_err(), "a file cut short was accepted");
-    }
-
-    #[test]
-    fn a_malformed_line_is_named() {
-        let too_long = format!("a {}", "b".repeat(LINE_BYTES_MAX as usize));
-        for line in ["a", "a b c", "a b -1", "a b nan", "a b inf", "a b 1 2", &too_long] {
-            let error = parse(format!("# fine\nx y\n{line}\n").as_bytes()).unwrap_err();
-            assert_eq!(error.to_string(), "graph.txt, line 3");
-        }
-    }
 
     /// The values come from xxHash's own library, in C.
     #[test]

@@ -6,7 +6,7 @@
 //! | file | role |
 //! | --- | --- |
 //! | `part`, `pulse` | the parent: input, workers, progress, output, and watching the other parts |
-//! | `edge_list`, `planted` | graphs from a file, and generated ones |
+//! | `input`, `edge_list`, `planted` | graphs from a file, and generated ones |
 //! | `worker` | the way up through the levels, and back down |
 //! | `moving` | sweeps of visits and moves |
 //! | `block` | the pipelined reads and updates of those visits |
@@ -19,6 +19,7 @@ mod block;
 mod dealing;
 mod edge_list;
 mod group;
+mod input;
 mod level;
 mod moving;
 mod numbering;
@@ -32,6 +33,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
+pub use input::{Columns, Layout, Separator};
 pub use part::run;
 pub use planted::Planted;
 pub use worker::run_worker;
@@ -39,8 +41,8 @@ pub use worker::run_worker;
 /// Where the graph comes from.
 #[derive(Clone, Debug)]
 pub enum Source {
-    /// This part's share of the lines of an edge list, plain or gzipped.
-    File(PathBuf),
+    /// This part's share of the edges: an edge list or a Matrix Market file, plain or gzipped.
+    File(PathBuf, Layout),
     /// Generated. Every part uses the first part's description.
     Planted(Planted),
 }

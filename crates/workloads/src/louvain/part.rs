@@ -1,21 +1,22 @@
 //! The parent process of one part: it reads the input, runs the workers, shows their progress,
 //! writes the result, and drops the run's tables however it ends.
 
-use std::fs::File;
+use std::cell::{Cell, OnceCell};
 use std::io::{BufWriter, Write};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use farline::Client;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
-use super::edge_list::{EdgeList, Name, Numbered};
+use super::edge_list::{Name, Numbered};
 use super::group::{Check, Group};
 use super::level::Level;
-use super::pulse::{PATIENCE, Pulse};
+use super::pulse::{Latecomer, PATIENCE, Pulse};
 use super::worker::{self, Edges, Order, Report};
-use super::{Options, Source, Summary};
+use super::{Options, Source, Summary, input};
+use crate::output::{Destination, Draft};
 use crate::workers::{Event, Launcher, Workers};
 
 const TICK: Duration = Duration::from_millis(100);
@@ -36,12 +37,27 @@ pub fn run(options: &Options, launcher: &Launcher, interrupted: &AtomicBool) -> 
     let prefix = format!("louvain-{run}-");
     let mut client = crate::connect(&options.cluster)?;
     let in_use = client.tables()?.iter().any(|table| table.name().starts_with(&prefix));
-    ensure!(*part != 0 || !in_use, "the cluster already holds tables of a run named {run}");
-
-    let result = Part { options, prefix: &prefix }.run(launcher, &|| {
-        ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
-        Ok(())
-    });
+    let has_met = Cell::new(false);
+    let result = if *part == 0 && in_use {
+        Err(anyhow!(Latecomer))
+    } else {
+        Part { options, prefix: &prefix, has_met: &has_met }.run(launcher, &|| {
+            ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
+            Ok(())
+        })
+    };
+    let result = match result {
+        // The run may be well, and this process a mistake, so the tables are left to its parts.
+        Err(error) if error.is::<Latecomer>() => {
+            // Without the mark they still notice a loss, only later.
+            let _ = Pulse::challenge(&mut client, &prefix, *part);
+            return Err(error);
+        }
+        Err(error) if *parts > 1 && has_met.get() && Pulse::is_gone(&mut client, &prefix) => {
+            Err(error.context("another part has failed or was lost, which ends the run"))
+        }
+        other => other,
+    };
     // A part that fails drops the tables too, which stops the others.
     let dropped = if *part == 0 || result.is_err() { drop_tables(&mut client, &prefix) } else { Ok(()) };
     let summary = result?;
@@ -60,6 +76,8 @@ fn drop_tables(client: &mut Client, prefix: &str) -> Result<()> {
 struct Part<'a> {
     options: &'a Options,
     prefix: &'a str,
+    /// Whether the run's tables have been seen.
+    has_met: &'a Cell<bool>,
 }
 
 /// This part's share of the graph, on its way to the workers.
@@ -84,21 +102,24 @@ impl Part<'_> {
         let options = self.options;
         let name = format!("{}parts", self.prefix);
         let client = self.open(&name, uninterrupted)?;
-        let pulse = (options.parts > 1).then(|| Pulse::start(&options.cluster, self.prefix, options.part));
-        let pulse = pulse.transpose()?;
-        let check = &|| uninterrupted().and_then(|()| pulse.as_ref().map_or(Ok(()), Pulse::check));
+        self.has_met.set(true);
+        let pulse = OnceCell::<Pulse>::new();
+        let check = &|| uninterrupted().and_then(|()| pulse.get().map_or(Ok(()), Pulse::check));
         let mut parts = Group::join(client, &name, options.part, check)?;
         ensure!(parts.size == options.parts, "part 0 was told that there are {} parts", parts.size);
-        let plans = parts.gather((options.workers, matches!(options.source, Source::File(_))))?;
+        if options.parts > 1 {
+            let _ = pulse.set(Pulse::start(&options.cluster, self.prefix, options.part)?);
+        }
+        let destination = options.out.as_deref().map(Destination::check).transpose()?;
+        let plans = parts.gather((options.workers, matches!(options.source, Source::File(..))))?;
         ensure!(
             plans.iter().all(|plan| *plan == plans[0]),
             "all parts need the same number of workers, and either all or none a file"
         );
 
+        refuse_shared_output(&mut parts, destination.as_ref())?;
+
         let Input { vertices, edge_count, edges, output } = self.input(&mut parts, check)?;
-        // Opened now, so that a bad path does not waste a long run.
-        let create = |path| File::create(path).with_context(|| format!("cannot create {path:?}"));
-        let file = options.out.as_ref().map(create).transpose()?;
         if options.part == 0 {
             let size = options.parts * options.workers;
             let window =
@@ -117,9 +138,12 @@ impl Part<'_> {
         }
         let summary = supervise(workers, started, check)?;
 
-        if let Some(file) = file {
-            self.write(&mut parts.client, output, file).context("cannot write the communities")?;
-        }
+        let write = |destination| self.write(&mut parts.client, output, destination);
+        let draft = destination.map(write).transpose().context("cannot write the communities")?;
+        // No part replaces its old output until all have a new one.
+        check()?;
+        parts.barrier()?;
+        draft.map(Draft::publish).transpose().context("cannot write the communities")?;
         // Part 0 drops the tables once all are here, so only it is sure to see that they were.
         let farewell = parts.barrier();
         if options.part == 0 { farewell.map(|()| summary) } else { Ok(summary) }
@@ -145,10 +169,12 @@ impl Part<'_> {
     fn input(&self, parts: &mut Group, check: Check) -> Result<Input> {
         let workers = self.options.workers;
         match &self.options.source {
-            Source::File(path) => {
+            Source::File(path, layout) => {
                 let bar = progress("reading {wide_bar} {bytes} of {total_bytes}");
-                let Numbered { vertices, edges, names, first_named } =
-                    EdgeList::read(path, &bar, check)?.agree(parts)?;
+                let (list, notes) = input::read(path, *layout, &bar, check)?;
+                bar.finish_and_clear();
+                notes.iter().for_each(|note| eprintln!("{}: {note}", path.display()));
+                let Numbered { vertices, edges, names, first_named } = list.agree(parts)?;
                 let start = |worker| edges.len() * worker / workers;
                 let slice = |worker| Edges::Listed(edges[start(worker)..start(worker + 1)].to_vec());
                 Ok(Input {
@@ -176,9 +202,10 @@ impl Part<'_> {
         }
     }
 
-    fn write(&self, client: &mut Client, output: Output, file: File) -> Result<()> {
+    fn write(&self, client: &mut Client, output: Output, destination: Destination) -> Result<Draft> {
         let entries = Level::open(client, self.prefix, 0)?.read(client, output.vertices.clone())?;
-        let mut file = BufWriter::new(file);
+        let draft = destination.draft()?;
+        let mut file = BufWriter::new(draft.file());
         for (row, (vertex, entry)) in output.vertices.zip(entries).enumerate() {
             match &output.names {
                 Some(names) => file.write_all(&names[row])?,
@@ -186,7 +213,28 @@ impl Part<'_> {
             }
             writeln!(file, " {}", entry.label)?;
         }
-        Ok(file.flush()?)
+        file.flush()?;
+        drop(file);
+        Ok(draft)
+    }
+}
+
+/// Of parts that write one file, only the last one's share would be left.
+fn refuse_shared_output(parts: &mut Group, destination: Option<&Destination>) -> Result<()> {
+    if parts.size == 1 {
+        return Ok(());
+    }
+    let own = fastrand::u64(..);
+    let _mark = destination.map(|destination| destination.mark(own)).transpose()?;
+    let tags = parts.meet(own)?;
+    let is_shared =
+        |&tag: &u64| tag != own && destination.is_some_and(|destination| destination.is_marked(tag));
+    let verdicts = parts.meet(tags.iter().any(is_shared).into())?;
+    match verdicts.iter().position(|&is_shared| is_shared != 0) {
+        Some(part) => {
+            bail!("part {part} has the same --out as another, and each part needs a file of its own")
+        }
+        None => Ok(()),
     }
 }
 

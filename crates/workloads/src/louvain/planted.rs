@@ -6,6 +6,7 @@
 use std::fmt;
 use std::io::Write;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
@@ -39,8 +40,11 @@ impl fmt::Display for Planted {
 
 impl Planted {
     /// Writes the graph as "vertex vertex" lines.
-    pub fn write(self, output: &mut impl Write) -> Result<()> {
-        self.edges(0, 1)?.try_for_each(|edge| writeln!(output, "{} {}", edge.from, edge.to))?;
+    pub fn write(self, output: &mut impl Write, interrupted: &AtomicBool) -> Result<()> {
+        for edge in self.edges(0, 1)? {
+            ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
+            writeln!(output, "{} {}", edge.from, edge.to)?;
+        }
         Ok(output.flush()?)
     }
 

@@ -1,0 +1,158 @@
+//! Splits lines into fields. A file has one kind of separator, so that none becomes part of a name,
+//! and neither a decimal comma nor a space in a name is taken for one.
+
+use std::ops::Range;
+
+use anyhow::{Result, bail, ensure};
+
+use super::quote;
+
+/// What stands between fields.
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+#[allow(missing_docs, reason = "they would clutter --help")]
+pub enum Separator {
+    Space,
+    Tab,
+    Comma,
+    Semicolon,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Class {
+    Letter,
+    /// Part of a name when inside it, and padding when around it.
+    Padding,
+    /// A run of these is one separator.
+    Blank,
+    /// Each of these is a separator.
+    Mark(Separator),
+    Control,
+}
+
+pub struct Splitter {
+    classes: [Class; 256],
+    /// The first that was met.
+    separator: Option<Separator>,
+    fields: Vec<Range<usize>>,
+}
+
+/// The fields of one line.
+#[derive(Clone, Copy)]
+pub struct Fields<'a> {
+    pub text: &'a [u8],
+    ranges: &'a [Range<usize>],
+}
+
+impl<'a> Fields<'a> {
+    pub fn len(self) -> usize {
+        self.ranges.len()
+    }
+
+    #[inline]
+    pub fn get(self, index: usize) -> Option<&'a [u8]> {
+        self.ranges.get(index).map(|range| &self.text[range.clone()])
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = &'a [u8]> {
+        self.ranges.iter().map(move |range| &self.text[range.clone()])
+    }
+}
+
+impl Splitter {
+    pub fn new(only: Option<Separator>) -> Self {
+        let mark = |separator| only.is_none_or(|only| only == separator);
+        let classes = std::array::from_fn(|byte| match byte as u8 {
+            b',' if mark(Separator::Comma) => Class::Mark(Separator::Comma),
+            b';' if mark(Separator::Semicolon) => Class::Mark(Separator::Semicolon),
+            b'\t' if only == Some(Separator::Tab) => Class::Mark(Separator::Tab),
+            b' ' | b'\t' if mark(Separator::Space) => Class::Blank,
+            b' ' | b'\t' => Class::Padding,
+            0..0x20 => Class::Control,
+            _ => Class::Letter,
+        });
+        Self { classes, separator: None, fields: Vec::new() }
+    }
+
+    /// What has separated the fields so far.
+    pub fn separators(&self) -> &'static str {
+        describe(self.separator.unwrap_or(Separator::Space))
+    }
+
+    #[inline]
+    pub fn split<'a>(&'a mut self, text: &'a [u8]) -> Result<Fields<'a>> {
+        let Self { classes, separator, fields } = self;
+        let class = |at: usize| text.get(at).map(|&byte| classes[usize::from(byte)]);
+        let skip_blanks = |mut at| {
+            while matches!(class(at), Some(Class::Blank | Class::Padding)) {
+                at += 1;
+            }
+            at
+        };
+        fields.clear();
+        let mut start = skip_blanks(0);
+        loop {
+            let mut end = start;
+            if text.get(start) == Some(&b'"') {
+                end = closing_quote(text, start)? + 1;
+                fields.push(start + 1..end - 1);
+            } else {
+                while matches!(class(end), Some(Class::Letter | Class::Padding)) {
+                    end += 1;
+                }
+                fields.push(start..start + text[start..end].trim_ascii_end().len());
+            }
+            start = skip_blanks(end);
+            let found = match class(start) {
+                None => break,
+                Some(Class::Mark(mark)) => {
+                    start = skip_blanks(start + 1);
+                    mark
+                }
+                Some(Class::Control) if text[start] == b'\r' => {
+                    bail!("a carriage return alone does not end a line; convert the file with tr '\\r' '\\n'")
+                }
+                Some(Class::Control) => bail!("this is not text: it holds the byte {:#04x}", text[start]),
+                Some(_) if matches!(text[start], b'#' | b'%') => break,
+                Some(_) => {
+                    ensure!(
+                        class(end) == Some(Class::Blank),
+                        "text follows a closing quote in {}",
+                        quote(text)
+                    );
+                    Separator::Space
+                }
+            };
+            let usual = *separator.get_or_insert(found);
+            ensure!(
+                found == usual,
+                "both {} and {} seem to separate fields, in {}; say which do with --separator",
+                describe(usual),
+                describe(found),
+                quote(text)
+            );
+        }
+        Ok(Fields { text, ranges: fields })
+    }
+}
+
+/// As in CSV, two quotes in a row do not close a field. Both stay in the name.
+fn closing_quote(text: &[u8], opening: usize) -> Result<usize> {
+    let mut at = opening + 1;
+    loop {
+        match text[at..] {
+            [b'"', b'"', ..] => at += 2,
+            [b'"', ..] => return Ok(at),
+            [_, ..] => at += 1,
+            [] => bail!("a quote is not closed in {}", quote(text)),
+        }
+    }
+}
+
+fn describe(separator: Separator) -> &'static str {
+    match separator {
+        Separator::Space => "spaces or tabs",
+        Separator::Tab => "tabs",
+        Separator::Comma => "commas",
+        Separator::Semicolon => "semicolons",
+    }
+}

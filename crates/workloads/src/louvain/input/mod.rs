@@ -1,0 +1,168 @@
+//! Reads a graph's file rightly, or refuses it with the line at fault and a way out.
+//!
+//! An edge list does not say how it is laid out, so whatever had to be assumed is put in notes for the user.
+//!
+//! | file | role |
+//! | --- | --- |
+//! | `lines` | from bytes, perhaps gzipped, to numbered lines |
+//! | `fields` | from a line to its fields |
+//! | `rows` | an edge list |
+//! | `first_row` | whether an edge list begins with an edge, a header or counts |
+//! | `matrix_market` | a sparse matrix |
+//! | `foreign` | the formats that are recognised only to be refused |
+
+mod fields;
+mod first_row;
+mod foreign;
+mod lines;
+mod matrix_market;
+mod rows;
+
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::str::FromStr;
+
+use anyhow::{Context, Result, bail, ensure};
+use indicatif::ProgressBar;
+
+pub use fields::Separator;
+
+use super::edge_list::EdgeList;
+use super::group::Check;
+use lines::Lines;
+
+/// What the user has said about an edge list. The rest is found out from the file.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Layout {
+    /// Whether the first line, comments aside, is to be skipped.
+    pub header: Option<bool>,
+    /// The only character that separates fields.
+    pub separator: Option<Separator>,
+    /// The columns to read. Others are then allowed.
+    pub columns: Option<Columns>,
+}
+
+/// Where an edge's ends and its weight are in a row. As text, `2,3` or `2,3,5`, counted from one.
+#[derive(Clone, Copy, Debug)]
+pub struct Columns {
+    ends: [usize; 2],
+    weight: Option<usize>,
+}
+
+impl FromStr for Columns {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let index = |word: &str| word.parse::<usize>().ok()?.checked_sub(1);
+        let (ends, weight) = match text.split(',').map(index).collect::<Option<Vec<_>>>().as_deref() {
+            Some(&[from, to]) => ([from, to], None),
+            Some(&[from, to, weight]) => ([from, to], Some(weight)),
+            _ => bail!("expected two or three column numbers from 1, such as 1,2,4"),
+        };
+        ensure!(ends[0] != ends[1] && !ends.map(Some).contains(&weight), "a column is named twice");
+        Ok(Self { ends, weight })
+    }
+}
+
+/// Returns the edges, and notes on how the file was read.
+pub fn read(path: &Path, layout: Layout, bar: &ProgressBar, check: Check) -> Result<(EdgeList, Vec<String>)> {
+    let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+    bar.set_length(file.metadata()?.len());
+    parse(BufReader::with_capacity(1 << 16, bar.wrap_read(file)), path, layout, check)
+}
+
+fn parse(input: impl BufRead, path: &Path, layout: Layout, check: Check) -> Result<(EdgeList, Vec<String>)> {
+    let mut lines = Lines::new(input, path, check)?;
+    while lines.advance()? {
+        if matrix_market::is_banner(lines.text()) {
+            let is_default = matches!(layout, Layout { header: None, separator: None, columns: None });
+            ensure!(
+                is_default,
+                "{} is a Matrix Market file, which takes no --header, --no-header, --separator or --columns",
+                path.display()
+            );
+            return matrix_market::read(&mut lines);
+        }
+        // With --header, the user has said what to do with the first row.
+        if lines.is_comment() || layout.header != Some(true) {
+            foreign::refuse_text(lines.text()).with_context(|| lines.place())?;
+        }
+        if !lines.is_comment() {
+            return rows::read(&mut lines, layout);
+        }
+    }
+    Ok(Default::default())
+}
+
+fn parse_word<T: FromStr>(word: &[u8]) -> Option<T> {
+    str::from_utf8(word).ok()?.parse().ok()
+}
+
+fn parse_weight(word: &[u8]) -> Result<f64> {
+    parse_word::<f64>(word)
+        .filter(|weight| weight.is_finite() && *weight >= 0.0)
+        .with_context(|| format!("expected a weight of zero or more, but found {}", quote(word)))
+}
+
+fn quote(text: &[u8]) -> String {
+    format!("{:?}", String::from_utf8_lossy(text[..text.len().min(60)].trim_ascii()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use flate2::write::GzEncoder;
+
+    use super::*;
+
+    const TEXT: &[u8] = b"# heading\n% too\n\n18446744073709551615 ann\r\n ann\tbob 2.5 # why\nbob bob";
+
+    fn parse(bytes: &[u8]) -> Result<(EdgeList, Vec<String>)> {
+        super::parse(bytes, Path::new("graph.txt"), Layout::default(), &|| Ok(()))
+    }
+
+    #[test]
+    fn plain_and_gzipped_lists_are_read_alike() {
+        let mut encoder = GzEncoder::new(Vec::new(), flate2::Compression::fast());
+        encoder.write_all(TEXT).unwrap();
+        let zipped = encoder.finish().unwrap();
+        for bytes in [TEXT, &zipped] {
+            // The first row is added last.
+            assert_eq!(parse(bytes).unwrap().0.edges, [(0, 1, 2.5), (1, 1, 1.0), (2, 0, 1.0)]);
+        }
+        for length in 2..zipped.len() {
+            assert!(parse(&zipped[..length]).is_err(), "a file cut to {length} bytes was accepted");
+        }
+    }
+
+    #[test]
+    fn a_malformed_line_is_named() {
+        let too_long = format!("a {}", "b".repeat(lines::LINE_BYTES_MAX as usize));
+        for line in ["a", "a b c", "a b -1", "a b nan", "a b inf", "a b 1 2", "a \"b", "\"a\"b c", &too_long]
+        {
+            let error = parse(format!("# fine\nx y\n{line}\n").as_bytes()).unwrap_err();
+            assert_eq!(error.to_string(), "graph.txt, line 3");
+        }
+    }
+
+    #[test]
+    fn what_is_assumed_is_noted() {
+        for (text, note) in [
+            ("1 2 5\n2 3\n3 4 5\n", "no weight, as on line 2"),
+            ("1 2\n2.0 3\n", "\"2.0\" and \"2\" are taken for different vertices"),
+            ("1 2\n2 NA\n", "\"NA\" is not"),
+        ] {
+            let (_, notes) = parse(text.as_bytes()).unwrap();
+            assert!(notes.concat().contains(note), "{notes:?}");
+        }
+    }
+
+    #[test]
+    fn other_encodings_are_named() {
+        for (bytes, name) in [(&b"\xff\xfe1\0 \x002\0"[..], "UTF-16"), (b"\xfd7zXZ\0", "xz")] {
+            assert!(format!("{:#}", parse(bytes).unwrap_err()).contains(name));
+        }
+    }
+}
