@@ -46,3 +46,4 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [python.md](python.md): the Python package's speed, and its handling of Ctrl-C and forks.
 - [watching.md](watching.md): figures for operators, when no node sees an operation go by.
 - [tls.md](tls.md): TLS with no certificate authority, and its cost.
+- [versions.md](versions.md): refusing another build, and a test that notices when the version must change.
