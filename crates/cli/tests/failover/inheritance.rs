@@ -9,9 +9,9 @@ use farline_protocol::ids::ShardId;
 use farline_protocol::map::{Map, Member};
 use rustix::process::Signal;
 
-use crate::common::{FARLINE, PATIENCE, cluster_with, connect, fail, map, signal, stop, succeed, wait_until};
+use crate::common::{FARLINE, cluster_with, connect, fail, map, signal, stop, succeed, wait_until};
 use crate::rig::{farline, kill, pids, share_processors, wait_until_whole};
-use crate::tally::{LARGE, Tally};
+use crate::tally::{LARGE, Tally, patient_client};
 use crate::throttle::Throttle;
 
 const UPDATES: u64 = 4096;
@@ -32,8 +32,7 @@ impl Dropped {
         let mut cluster = LocalCluster::without_nodes(Path::new(FARLINE), plan).unwrap();
         (0..nodes).for_each(|_| _ = cluster.add_node_at(throttle.site()).unwrap());
         cluster.wait_until_serving().unwrap();
-        let mut client = connect(&cluster);
-        client.set_timeout(PATIENCE);
+        let mut client = patient_client(&cluster);
         let tally = Tally::create(&mut client, LARGE);
         let first = map(cluster.name());
         let (sleeper, pid) = (first.members[first.sequencer().index()].clone(), pids(&first)[0]);

@@ -17,7 +17,7 @@ use crate::common::wire::Wire;
 use crate::common::{FARLINE, PATIENCE, assert_serves, cluster_with, connect, fail, json};
 use crate::common::{map, signal, stop, succeed, wait_until};
 use crate::rig::{farline, kill, pids, share_processors, wait_until_whole};
-use crate::tally::{LARGE, Tally};
+use crate::tally::{LARGE, Tally, patient_client, patient_options};
 use crate::throttle::Throttle;
 
 /// Of a table of [`LARGE`] records.
@@ -184,7 +184,7 @@ fn a_partial_replica_that_may_have_missed_the_last_cut_serves_nothing_stale() {
             spring.send(()).unwrap();
         }
     };
-    let options = Options { timeout: PATIENCE, on_commit_step: Some(Box::new(trap)), ..Options::default() };
+    let options = Options { on_commit_step: Some(Box::new(trap)), ..patient_options() };
     let mut writer = Client::connect_with(scene.cluster.name(), options).unwrap();
     (0..4096).for_each(|number| scene.tally.submit(&mut writer, number));
     wait_until("the batch is ready", || {
@@ -202,8 +202,7 @@ fn a_partial_replica_that_may_have_missed_the_last_cut_serves_nothing_stale() {
 #[test]
 fn only_an_operator_gives_shards_up_and_nothing_then_takes_their_records_for_zeros() {
     let (_turn, mut cluster) = (share_processors(), cluster_with(Plan::default()));
-    let (mut client, mut reader) = (connect(&cluster), connect(&cluster));
-    client.set_timeout(PATIENCE);
+    let (mut client, mut reader) = (patient_client(&cluster), connect(&cluster));
     let mut tally = Tally::create(&mut client, 1000);
     reader.open_table("tally").unwrap();
     client.checkpoint(|_| {}).unwrap();

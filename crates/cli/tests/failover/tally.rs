@@ -2,12 +2,22 @@
 
 use std::collections::BTreeSet;
 
-use farline::{Client, Completion, Error, Field, Outcome, Schema, Table, Type, Update};
+use farline::{Client, Completion, Error, Field, Options, Outcome, Schema, Table, Type, Update};
+use farline_node::local::LocalCluster;
 
-use crate::common::complete;
+use crate::common::{PATIENCE, complete};
 
 /// So that each of 64 shards takes four READs of a stream, and a second under the throttle.
 pub const LARGE: u64 = 1 << 20;
+
+/// For a test that submits updates, stages its faults without polling, and then requires that all happen.
+pub fn patient_options() -> Options {
+    Options { timeout: PATIENCE, resend_after_pause: true, ..Options::default() }
+}
+
+pub fn patient_client(cluster: &LocalCluster) -> Client {
+    Client::connect_with(cluster.name(), patient_options()).unwrap()
+}
 
 /// A table of 96-byte records, and what each should hold. None is ever zero.
 pub struct Tally {
