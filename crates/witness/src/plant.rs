@@ -13,7 +13,7 @@ use crate::recording::{
 /// Changes a recording, or gives `None` if that has nothing to change in this way.
 type Doctor = fn(&mut Recording) -> Option<()>;
 
-const PLANTS: [(&str, Violation, Doctor); 25] = [
+const PLANTS: [(&str, Violation, Doctor); 26] = [
     ("one bit of a read is wrong", Violation::WrongContents, flip_a_bit),
     (
         "a read has the counts of one state and the records of another",
@@ -36,6 +36,7 @@ const PLANTS: [(&str, Violation, Doctor); 25] = [
     ("a dead writer's update appeared late", Violation::LateWrite, |recording| {
         die_earlier(recording, 2500).map(drop)
     }),
+    ("a paused writer's update appeared when it woke", Violation::LateWrite, commit_on_waking),
     ("a dead writer held another up for 2.1 s", Violation::HeldUp, |recording| {
         stall(recording, Harm::Writer(u16::MAX), Waiter::Update, 2100)
     }),
@@ -253,6 +254,19 @@ fn die_earlier(recording: &mut Recording, milliseconds: i64) -> Option<i64> {
     let (lane, log) = survivor(recording)?;
     let from = reads(log).next()?.span.from - milliseconds * MILLISECOND_NS;
     add_fault(recording, Harm::Writer(lane), from, FOREVER).map(|()| from)
+}
+
+/// Only one read falls in the pause, so the lane is not seen to change during it.
+fn commit_on_waking(recording: &mut Recording) -> Option<()> {
+    let first_read = recording.logs.iter_mut().flat_map(reads).min_by_key(|read| read.span.from)?;
+    let at = first_read.span.from - 100 * SECOND_NS;
+    first_read.span = Span { from: at, to: at };
+    let from = at - 10 * SECOND_NS;
+    let (lane, attempt) = workers(recording)
+        .filter(|(lane, _)| !is_blocking(worker_of(*lane)))
+        .find_map(|(lane, log)| Some((lane, commits(log).next_back()?)))?;
+    attempt.span.from = from - 1;
+    add_fault(recording, Harm::Writer(lane), from, at + 10 * SECOND_NS)
 }
 
 /// Long after the run, where no real fault excuses it.

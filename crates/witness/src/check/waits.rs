@@ -1,6 +1,7 @@
 //! The promises that speak of faults and time: 2 s for a writer, 5 s for a failover, and three machines.
 
 use super::{Book, Report, Violation};
+use crate::plan::{is_blocking, worker_of};
 use crate::recording::{
     Answer, Event, Fault, Harm, MILLISECOND_NS, Recording, Role, SECOND_NS, Span, Waiter,
 };
@@ -8,8 +9,9 @@ use crate::recording::{
 const WRITER_BOUND_NS: i64 = 2 * SECOND_NS;
 const FAILOVER_BOUND_NS: i64 = 5 * SECOND_NS;
 
-/// From 2 s after a writer stopped until it wakes, its lane must stand still. While slow nodes or a stalled
-/// connection may keep cuts from closing, the bound of a failover holds instead.
+/// From 2 s after a writer stopped until it wakes, its lane must stand still, and show every earlier update
+/// that will ever commit. While slow nodes or a stalled connection may keep cuts from closing, the bound of a
+/// failover holds instead.
 pub fn check_settling(book: &Book, faults: &[Fault], skew_ns: i64, report: &mut Report) {
     for fault in faults {
         let Harm::Writer(lane) = fault.harm else { continue };
@@ -19,6 +21,14 @@ pub fn check_settling(book: &Book, faults: &[Fault], skew_ns: i64, report: &mut 
             })
             .map(|read| (read.span.from - fault.span.from - skew_ns, read.count_of(lane)));
         let Some(settled) = meanwhile.clone().map(|(_, count)| count).max() else { continue };
+        // A transaction may have been stopped in its own closure, before it had handed anything over.
+        let handed_over = book.attempts.iter().filter(|&&(sender, _, attempt)| {
+            sender == lane
+                && !is_blocking(worker_of(lane))
+                && attempt.answer == Answer::Committed
+                && attempt.span.from < fault.span.from
+        });
+        let settled = handed_over.map(|(.., attempt)| attempt.number).fold(settled, u32::max);
         let unsettled =
             meanwhile.filter(|&(_, count)| count < settled).map(|(after, _)| after).max().unwrap_or(0);
         report.count("stopped_lanes_watched", 1);

@@ -118,9 +118,11 @@ impl Pipeline<'_> {
         }
         worker.tables.change(&mut update, book, worker.lane, &plan);
         progress.without_lost = !worker.tables.loss.is_empty();
+        worker.client.submit_update(book.into(), update)?;
+        // Nothing leaves before the next poll, and by now the update has surely been handed over.
         progress.sent = worker.clock.now();
         progress.waiting_since.get_or_insert(progress.sent);
-        Ok(worker.client.submit_update(book.into(), update)?)
+        Ok(())
     }
 
     fn note_attempt(&self, book: u16, answer: Answer, asked_later: bool) {
