@@ -24,6 +24,16 @@ Of 30 malformed or ambiguous files, 20 ran to exit status 0.
 
 The `csv` crate was not used: it takes one delimiter, known beforehand, and has no runs of blanks or trailing comments.
 
+The new checks first made reading about a fifth slower. Looking names up in batches, so that their cache misses
+overlap, and a shorter way to the next line won that back. These are seconds of CPU to read a file, as the median of nine
+alternating runs in the test profile on a busy machine, where single runs differ by more than the two columns do:
+
+| the file | before | after |
+| --- | --- | --- |
+| 8 million edges among 500,000 numbers | 1.34 | 1.26 |
+| the same with names and weights | 1.49 | 1.45 |
+| Slashdot ten times over, 5 million edges | 0.41 | 0.42 |
+
 ## Writing
 
 `--out`, `--write-graph` and chaos's `--timeline` were created, and so emptied, before the work. They now share the

@@ -34,7 +34,7 @@ pub struct Numbered {
 
 impl EdgeList {
     /// A vertex's number, which is the next one if it is new.
-    #[inline]
+    #[inline(always)]
     pub fn number(&mut self, name: &[u8]) -> Result<u32> {
         number(&mut self.numbers, name)
     }
@@ -96,10 +96,12 @@ impl EdgeList {
     }
 }
 
+#[inline(always)]
 fn number(numbers: &mut HashMap<Name, u32>, name: &[u8]) -> Result<u32> {
-    if let Some(&known) = numbers.get(name) {
-        return Ok(known);
-    }
+    numbers.get(name).copied().map_or_else(|| number_new(numbers, name), Ok)
+}
+
+fn number_new(numbers: &mut HashMap<Name, u32>, name: &[u8]) -> Result<u32> {
     let next = u32::try_from(numbers.len()).context("the graph has too many vertices")?;
     numbers.insert(Name::from_slice(name), next);
     Ok(next)

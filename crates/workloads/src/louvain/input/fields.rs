@@ -18,6 +18,7 @@ pub enum Separator {
 }
 
 #[derive(Clone, Copy, PartialEq)]
+#[repr(u8)]
 enum Class {
     Letter,
     /// Part of a name when inside it, and padding when around it.
@@ -78,7 +79,7 @@ impl Splitter {
         describe(self.separator.unwrap_or(Separator::Space))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn split<'a>(&'a mut self, text: &'a [u8]) -> Result<Fields<'a>> {
         let Self { classes, separator, fields } = self;
         let class = |at: usize| text.get(at).map(|&byte| classes[usize::from(byte)]);
@@ -96,9 +97,9 @@ impl Splitter {
                 end = closing_quote(text, start)? + 1;
                 fields.push(start + 1..end - 1);
             } else {
-                while matches!(class(end), Some(Class::Letter | Class::Padding)) {
-                    end += 1;
-                }
+                let is_inside =
+                    |&&byte: &&u8| matches!(classes[usize::from(byte)], Class::Letter | Class::Padding);
+                end += text[start..].iter().take_while(is_inside).count();
                 fields.push(start..start + text[start..end].trim_ascii_end().len());
             }
             start = skip_blanks(end);

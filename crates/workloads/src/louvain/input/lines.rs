@@ -42,6 +42,12 @@ impl<'a> Lines<'a> {
             (self.check)()?;
         }
         self.line.clear();
+        // Nearly every line is whole in the buffer, and the general way costs much for a short one.
+        if let Some(end) = memchr::memchr(b'\n', self.input.buffer()) {
+            self.line.extend_from_slice(&self.input.buffer()[..=end]);
+            self.input.consume(end + 1);
+            return Ok(true);
+        }
         let length = (&mut self.input).take(LINE_BYTES_MAX).read_until(b'\n', &mut self.line);
         let length = length.with_context(|| format!("{}: the file is cut short or damaged", self.place()))?;
         if length as u64 == LINE_BYTES_MAX {

@@ -9,8 +9,12 @@ use super::{Columns, Layout, foreign, parse_weight, parse_word, quote};
 use crate::louvain::edge_list::EdgeList;
 
 const USUAL_COLUMNS: Columns = Columns { ends: [0, 1], weight: Some(2) };
+/// Most of the time goes in waiting for memory while names are looked up. With no parsing between
+/// the look-ups, those waits overlap.
+const BATCH_ROWS: usize = 256;
 
 /// The rows that have been taken for edges.
+#[derive(Default)]
 pub struct Rows {
     pub list: EdgeList,
     chosen: Option<Columns>,
@@ -20,12 +24,14 @@ pub struct Rows {
     pub field_count: u64,
     /// How many rows have no weight, and the line of the first.
     unweighted: (usize, u64),
+    /// Edges that are not yet in `list`: where their names end in `batch_names`, and their weights.
+    batch: Vec<([usize; 2], f64)>,
+    batch_names: Vec<u8>,
 }
 
 /// `lines` is at the first row, which waits until the others have shown what it is.
 pub fn read(lines: &mut Lines, layout: Layout) -> Result<(EdgeList, Vec<String>)> {
-    let (list, chosen) = (EdgeList::default(), layout.columns);
-    let mut rows = Rows { list, chosen, widths: None, field_count: 0, unweighted: (0, u64::MAX) };
+    let mut rows = Rows { chosen: layout.columns, unweighted: (0, u64::MAX), ..Rows::default() };
     let (first_text, first_line, first_place) = (lines.text().to_vec(), lines.number, lines.place());
     let at_first = || first_place.clone();
     let mut splitter = Splitter::new(layout.separator);
@@ -41,6 +47,7 @@ pub fn read(lines: &mut Lines, layout: Layout) -> Result<(EdgeList, Vec<String>)
         }
         unended_line = (!lines.has_ending()).then_some(lines.number);
     }
+    rows.number_batch()?;
 
     let role = match layout.header {
         Some(true) => Role::Header,
@@ -49,6 +56,7 @@ pub fn read(lines: &mut Lines, layout: Layout) -> Result<(EdgeList, Vec<String>)
     };
     if role == Role::Edge {
         rows.add(splitter.split(&first_text)?, first_line).with_context(at_first)?;
+        rows.number_batch()?;
     }
     let (unweighted, unweighted_line) = rows.unweighted;
     let weighted = rows.list.edges.len() - unweighted;
@@ -87,7 +95,7 @@ impl Rows {
         self.chosen.is_some()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn ends<'a>(&self, fields: Fields<'a>) -> Result<[&'a [u8]; 2]> {
         ensure!(
             self.chosen.is_some() || fields.len() <= 3,
@@ -96,14 +104,15 @@ impl Rows {
              METIS, are not read",
             quote(fields.text)
         );
-        match self.columns().ends.map(|column| fields.get(column)) {
+        let [from, to] = self.columns().ends;
+        match [fields.get(from), fields.get(to)] {
             [Some([]), _] | [_, Some([])] => bail!("a vertex's name is empty in {}", quote(fields.text)),
             [Some(from), Some(to)] => Ok([from, to]),
             _ => bail!("expected two vertices, but found {}", quote(fields.text)),
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn add(&mut self, fields: Fields, line: u64) -> Result<()> {
         let ([from, to], width) = (self.ends(fields)?, fields.len());
         let (fewest, most) = self.widths.unwrap_or((width, width));
@@ -126,8 +135,22 @@ impl Rows {
                 parse_weight(word).map_err(|error| anyhow!("{error}; --columns can leave weights out"))?
             }
         };
-        let edge = (self.list.number(from)?, self.list.number(to)?, weight);
-        self.list.edges.push(edge);
+        let middle = self.batch_names.len() + from.len();
+        self.batch_names.extend_from_slice(from);
+        self.batch_names.extend_from_slice(to);
+        self.batch.push(([middle, self.batch_names.len()], weight));
+        if self.batch.len() == BATCH_ROWS { self.number_batch() } else { Ok(()) }
+    }
+
+    fn number_batch(&mut self) -> Result<()> {
+        let mut start = 0;
+        for ([middle, end], weight) in self.batch.drain(..) {
+            let from = self.list.number(&self.batch_names[start..middle])?;
+            let to = self.list.number(&self.batch_names[middle..end])?;
+            self.list.edges.push((from, to, weight));
+            start = end;
+        }
+        self.batch_names.clear();
         Ok(())
     }
 }
