@@ -40,6 +40,8 @@ writer is paused again and again, for under 1.1 s each time, can land more than 
 - If cuts stand still during the pause, the writer wakes with its seat, and could have finished its batch. So it gives the seat up.
 - The history checker held an update to the 2 s only if it showed before its writer woke. It now holds every update to them. The simulator
   also does so for shorter pauses that meet no other fault, allows 5 s from the latest fault in a failover, and fails on a `Paused` after a pause of 1 s or less.
+  With the old behaviour switched on, 1 of its first 60 seeds fails (seed 7), so the test with real processes is the sharper one. With the new, 760 further seeds of all ranges passed.
+- The witness had the same blind spot. It now holds the updates that were submitted before a pause to the 2 s, except those of transactions.
 
 ## What is left
 
