@@ -1,4 +1,4 @@
-# The fabric: whole lines, disorder, and broken queues
+# The fabric: whole lines, disorder, broken queues and damaged frames
 
 All figures are from one 32-core machine on loopback, while other jobs built and tested on it (load
 average 6 to 24). The noise is larger than most of the differences, so every run is given.
@@ -102,3 +102,37 @@ through the relay showed three holes in that, and each now has a test.
 
 An agent remembers the last 65,536 queues, and all that are in use. A late request from one that it has
 forgotten is stopped only by its key.
+
+## Damaged frames
+
+An outside review found that without TLS only TCP's 16-bit checksum stood between a flipped bit and a replica. A proxy that flips bits
+showed it: a node was handed a call that nobody had made, and a cluster under load failed the outside check.
+
+**Which CRC.** Nanoseconds for one buffer in the cache, the best of seven runs, with AVX-512 found at run time:
+
+| bytes | 12 | 64 | 256 | 1,024 | 16,384 | 262,144 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `crc32fast`, CRC-32 | 6.5 | 12 | 21 | 50 | 335 | 4,836 |
+| `crc-fast`, CRC-32C | 9.4 | 7.3 | 15 | 33 | 316 | 4,740 |
+
+Both reach about 0.02 ns a byte, or 50 GB/s. `crc32fast` was chosen because the build had it already.
+
+**Where it goes.** One CRC behind each frame would leave its length unchecked until that many words had come, so the header has its own.
+The two fill one word. They are computed when the frames are sent, after packing, so that an uplink pays once for a whole packed frame. TLS
+makes them needless, but they stay there too, so that there is one format. The reply to a hello has none, since other versions must be able to read it.
+
+**Who counts.** Most bytes are answers to clients, which have no metrics. So a caller that finds damage says so in a last frame, and the
+agent counts both directions. That frame is lost if the socket is full, and then only the caller's log shows the damage.
+
+## What checksums and lasting holds cost together
+
+A move puts 1,357 bytes on the wire, before and after. At both ends that comes to about 50 ns of CRC by the table above, where a move takes about 6 µs of
+processor time. A hold adds about 4 µs to the mean WRITE request at `mild`, by arithmetic: 0.5 ms for one in 128. Neither could be told from the noise
+in alternating runs on a busy machine, which do not rule out a cost of some percent or, for the moves, more:
+
+| | before | after |
+| --- | --- | --- |
+| `bench moves --seconds 8`, million moves a second, at load average 35 to 39 | 2.16, 2.54, 1.45 | 2.64, 1.73, 1.09 |
+| the same, moves for each second of processor time, in thousands | 160, 158, 138 | 173, 138, 142 |
+| `bench lone`, median and 99th percentile in ms | 0.68 and 1.70, 0.65 and 2.29 | 0.64 and 1.70, 0.72 and 2.44 |
+| the example `wire`, million slots a second at 1,024 a request | 14.2, 17.0, 15.4 | 17.5, 12.9, 15.6 |
