@@ -2,7 +2,7 @@
 
 **The problem.** Work on speed breaks promises quietly, and the people who wrote the code check what they thought of.
 So the promises were listed again, and checked, by someone who had seen only the brief and the public documents. That check is
-[the witness](../crates/witness/README.md), whose page has all the promises and how each is tested. Others ran it on later code.
+[the witness](../checks/witness/README.md), whose page has all the promises and how each is tested. Others ran it on later code.
 
 ## What it found
 
@@ -176,7 +176,7 @@ Two small fixes followed, both for simulator seeds, and the check was repeated i
 The witness does not check the bindings, loading and export, draining, TLS or any speed; our own tests do. Its load is some 12,000 updates a second. It accepts `SnapshotTooOld` at any
 time, so it shows no snapshot's lifetime. It holds "a read waits for no writer" only to 2 s.
 
-It did not notice the lack of R7, R8 or R12 until another outsider added [scenes that aim at them](../crates/witness/README.md#aimed-scenes). A worker's read names records of every node,
+It did not notice the lack of R7, R8 or R12 until another outsider added [scenes that aim at them](../checks/witness/README.md#aimed-scenes). A worker's read names records of every node,
 so behind a cut it had simply waited. Each rule's lack is now caught in five runs of five.
 
 Its author changed its harness twice after runs that failed through the harness's own fault. A reviewer then stopped all nodes for 5.6 s

@@ -5,8 +5,8 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use farline_fabric::Disorder;
 use farline_node::local::Plan;
+use farline_transport::Disorder;
 use serde::Serialize;
 
 use crate::cluster::ClusterArguments;

@@ -9,7 +9,7 @@ use anstream::println;
 use anyhow::{Context, Result, bail, ensure};
 use clap::value_parser;
 use farline_chaos::{Burst, Settings};
-use farline_register::ClusterName;
+use farline_config::ClusterName;
 use farline_workloads::interruption;
 use farline_workloads::output::Destination;
 use farline_workloads::workers::Launcher;

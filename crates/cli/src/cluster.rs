@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use farline::{Client, Options};
+use farline_config::ClusterName;
 use farline_node::local::{LocalCluster, Plan};
-use farline_register::ClusterName;
 
 #[derive(clap::Args, Clone, Debug)]
 pub struct ClusterArguments {

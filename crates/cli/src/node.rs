@@ -8,8 +8,8 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use farline_config::ClusterName;
 use farline_node::local::{ClusterDirectory, Plan};
-use farline_register::ClusterName;
 use tracing_subscriber::EnvFilter;
 
 use crate::arguments::{Tuning, parse_bytes, resolve};
@@ -67,7 +67,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         .init();
     // A limit on the size of files should fail a checkpoint, as a full disk does, and not end the node.
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default())?;
-    arguments.source.into_iter().for_each(farline_fabric::set_source_address);
+    arguments.source.into_iter().for_each(farline_transport::set_source_address);
     let cluster = arguments.cluster.required()?.clone();
     if let ClusterName::Directory(path) = &cluster {
         end_with_directory(path)?;

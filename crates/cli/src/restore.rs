@@ -6,8 +6,8 @@ use std::time::{Duration, Instant, SystemTime};
 use anstream::println;
 use anyhow::Result;
 use farline::{Client, Restore};
+use farline_config::ClusterName;
 use farline_node::local::ClusterDirectory;
-use farline_register::ClusterName;
 use indicatif::HumanDuration;
 
 use crate::arguments::Reporting;

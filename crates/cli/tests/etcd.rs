@@ -2,7 +2,7 @@
 //! after a power cut.
 
 mod common;
-#[path = "../../register/tests/etcd_server/mod.rs"]
+#[path = "../../config/tests/etcd_server/mod.rs"]
 mod etcd_server;
 
 use std::os::unix::fs::PermissionsExt;
@@ -12,7 +12,7 @@ use std::{env, fs};
 use common::{Sandbox, assert_serves, export, fail, json, run_again, succeed, this_test};
 use etcd_server::{EtcdServer, free_endpoint};
 use farline::{Client, Schema, Type};
-use farline_register::SECRET_FILE_VARIABLE;
+use farline_config::SECRET_FILE_VARIABLE;
 
 /// Makes this test's program the client. That needs a process of its own, because a client finds the secret
 /// through its environment.

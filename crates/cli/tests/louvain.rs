@@ -10,8 +10,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::{Child, Stdio};
 
 use common::Sandbox;
-use farline_fabric::Disorder;
 use farline_node::local::LocalCluster;
+use farline_transport::Disorder;
 use rustix::process::Signal;
 use serde_json::Value;
 

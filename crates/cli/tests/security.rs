@@ -1,7 +1,7 @@
 //! Whole clusters under TLS, and nodes under a flood of strangers.
 
 mod common;
-#[path = "../../register/tests/etcd_server/mod.rs"]
+#[path = "../../config/tests/etcd_server/mod.rs"]
 mod etcd_server;
 
 use std::fs;
@@ -12,7 +12,7 @@ use std::process::{Command, Stdio};
 use common::{Sandbox, assert_serves, fail, json, signal, succeed, wait_until};
 use etcd_server::EtcdServer;
 use farline::Client;
-use farline_register::TLS_VARIABLE;
+use farline_config::TLS_VARIABLE;
 use rustix::process::Signal;
 
 #[test]

@@ -10,10 +10,10 @@ use std::thread;
 
 use common::{Sandbox, fail, succeed, wait_until};
 use farline::{Client, Schema, Type};
-use farline_fabric::VERSION as FABRIC;
-use farline_fabric::{Agent, AgentOptions, Disorder, Memory, Secret, Waker};
+use farline_config::ClusterName;
 use farline_protocol::version::PROTOCOL;
-use farline_register::ClusterName;
+use farline_transport::{Agent, AgentOptions, Disorder, Secret, VERSION as FABRIC, Waker};
+use farline_verbs::Memory;
 use serde_json::Value;
 
 fn cluster() -> (Sandbox, String) {

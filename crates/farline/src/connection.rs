@@ -6,12 +6,13 @@ use crate::interrupt::{INTERRUPT_INTERVAL, Interrupt};
 use crate::lookup::{Found, Lookup};
 use crate::route::Route;
 use crate::{CommitStep, Error, Result, random};
-use farline_fabric::{Endpoint, Outbox, Secret};
+use farline_config::{ClusterName, host_name};
 use farline_protocol::Time;
 use farline_protocol::client::Session;
 use farline_protocol::ids::Epoch;
 use farline_protocol::version::PROTOCOL;
-use farline_register::{ClusterName, host_name};
+use farline_transport::{Endpoint, Secret};
+use farline_verbs::Outbox;
 use std::time::Duration;
 
 /// The environment variable that names a cluster.

@@ -1,7 +1,7 @@
 //! Asks the register where the nodes are, on a thread of its own, so that a slow register holds nothing up.
 
+use farline_config::{ClusterName, Register};
 use farline_protocol::map::Registered;
-use farline_register::{ClusterName, Register};
 use std::net::SocketAddr;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;

@@ -1,9 +1,9 @@
 //! Talks to the register on a thread of its own, so that a slow register never holds the node up.
 
-use farline_fabric::Waker;
+use farline_config::{Register, Version};
 use farline_protocol::map::Registered;
 use farline_protocol::version::Unusable;
-use farline_register::{Register, Version};
+use farline_transport::Waker;
 use std::sync::mpsc::{Receiver, Sender, channel};
 
 /// The node asks one thing at a time, which bounds both channels.

@@ -1,9 +1,10 @@
 //! Touches fresh memory on threads of its own. The first touch costs seconds for each GiB, which
 //! neither a commit nor a failover can afford.
 
-use farline_fabric::Region;
+use farline_verbs::Region;
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, Mutex, Weak};
 

@@ -21,7 +21,7 @@ const SHORT_OUTCOMES: u64 = 7;
 // Only an update with at least seven steps can have a long outcome, which takes a second byte.
 const FULLEST_BYTES: usize = ACCOUNT_BYTES + FORWARDED_MAX + FORWARDED_STEPS_MAX / SHORT_OUTCOMES as usize;
 const _: () = assert!(SEATS * FULLEST_BYTES + 40_000 * ACCOUNT_BYTES <= BUDGET_BYTES);
-const _: () = assert!(BUDGET_BYTES < 8 * farline_fabric::BODY_WORDS_MAX);
+const _: () = assert!(BUDGET_BYTES < 8 * farline_verbs::BODY_WORDS_MAX);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Packed {

@@ -17,7 +17,7 @@ use crate::map::Map;
 use crate::slot;
 use crate::table::Place;
 use crate::update::{Action, Change, STEPS_MAX, Span, Step};
-use farline_fabric::{LINE_BYTES, Region, Request};
+use farline_verbs::{LINE_BYTES, Region, Request};
 use zerocopy::IntoBytes;
 
 const HEADING_WORDS: usize = 4;

@@ -2,7 +2,7 @@
 
 use crate::ids::{BatchNumber, Incarnation, Seat, TableId};
 use crate::map::Map;
-use farline_fabric::{Key, LINE_BYTES, RegionId};
+use farline_verbs::{Key, LINE_BYTES, RegionId};
 use std::ops::Range;
 
 /// The most writers at one time, the combiner included. A client that only reads takes no seat.

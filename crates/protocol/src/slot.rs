@@ -12,8 +12,8 @@
 //! when all its stamps agree. That holds in whatever order the lines were fetched or written.
 
 use crate::ids::{BatchNumber, Incarnation};
-use farline_fabric::rules::Rule;
-use farline_fabric::{LINE_BYTES, LINE_WORDS};
+use farline_verbs::rules::Rule;
+use farline_verbs::{LINE_BYTES, LINE_WORDS};
 
 /// Which word of every line is the stamp.
 pub const STAMP_WORD: usize = 0;

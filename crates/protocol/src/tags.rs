@@ -1,6 +1,6 @@
 //! How a state machine finds, from a tag, which of its parts posted the request.
 
-use farline_fabric::Tag;
+use farline_verbs::Tag;
 
 /// How much of a tag is its part. The serial and the purpose lie above.
 pub const PART_BITS: u32 = 24;

@@ -3,9 +3,9 @@
 use std::sync::atomic::Ordering::SeqCst;
 
 use farline::Difference;
+use farline_config::ClusterName;
 use farline_protocol::ids::ShardId;
 use farline_protocol::layout::table_region;
-use farline_register::ClusterName;
 
 use crate::common::wire::Wire;
 use crate::common::{fail, json, succeed, wait_until};

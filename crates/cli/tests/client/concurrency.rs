@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 
 use farline::{Client, Comparison, Completion, Field, Outcome, Schema, Type, Update};
-use farline_fabric::Disorder;
 use farline_node::local::LocalCluster;
+use farline_transport::Disorder;
 
 use crate::common::bank::Bank;
 use crate::common::{cluster, complete, connect, export, wait_until};

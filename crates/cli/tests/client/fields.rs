@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 
 use farline::{Bytes, Comparison, Outcome, Schema, Type, Update};
-use farline_fabric::Disorder;
+use farline_transport::Disorder;
 
 use crate::common::{cluster, connect};
 

@@ -5,9 +5,9 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use farline::{Client, Comparison, Completion, Field, Outcome, Schema, Table, Type, Update};
-use farline_fabric::Disorder;
 use farline_node::local::LocalCluster;
 use farline_protocol::layout::FORWARDED_MAX;
+use farline_transport::Disorder;
 
 use crate::common::bank::Bank;
 use crate::common::{cluster, complete, connect, pausing_with_locks, wait_until};

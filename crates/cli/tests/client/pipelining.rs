@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use farline::{Client, Completion, Options, Outcome, Schema, Type, Update};
-use farline_fabric::Disorder;
+use farline_transport::Disorder;
 use rustix::process::Signal;
 
 use crate::common::{PATIENCE, cluster, complete, connect, signal, stop};

@@ -1,8 +1,8 @@
 //! Several reads, or an export, from one state while updates go on; and what happens when it is too old.
 
 use farline::{Client, Error, Outcome, Snapshot, Update};
-use farline_fabric::Disorder;
 use farline_node::local::{LocalCluster, Plan};
+use farline_transport::Disorder;
 
 use crate::common::bank::Bank;
 use crate::common::{Sandbox, cluster, cluster_with, connect, fail, wait_until};

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::thread;
 
 use farline::{Client, Error, Outcome, Schema, Table, Type, Update};
-use farline_fabric::Disorder;
+use farline_transport::Disorder;
 
 use crate::common::{cluster, connect, export};
 

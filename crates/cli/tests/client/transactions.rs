@@ -1,8 +1,8 @@
 //! What a transaction may read, and what it sees. Those that race are in `concurrency`.
 
 use farline::{Error, Field, Outcome, Schema, Table, Type, Update};
-use farline_fabric::Disorder;
 use farline_node::local::LocalCluster;
+use farline_transport::Disorder;
 
 use crate::common::{cluster, connect};
 

@@ -16,10 +16,10 @@ use std::time::{Duration, Instant};
 use std::{env, fs};
 
 use farline::{Client, CommitStep, Completion, Options, Outcome, Schema, Table, Type, Update};
-use farline_fabric::Disorder;
+use farline_config::ClusterName;
 use farline_node::local::{LocalCluster, Plan};
 use farline_protocol::map::{Map, Registered};
-use farline_register::ClusterName;
+use farline_transport::Disorder;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -201,7 +201,7 @@ impl Sandbox {
         let mut command = Command::new(FARLINE);
         command.current_dir(self.0.path()).stdin(Stdio::null());
         command.env("HOME", self.0.path()).env("TMPDIR", self.0.path());
-        command.env_remove("FARLINE_CLUSTER").env_remove(farline_register::SECRET_FILE_VARIABLE);
+        command.env_remove("FARLINE_CLUSTER").env_remove(farline_config::SECRET_FILE_VARIABLE);
         command
     }
 

@@ -3,11 +3,12 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use farline_fabric::{Endpoint, Key, Outbox, Request, Secret, Tag};
+use farline_config::ClusterName;
 use farline_protocol::message::{self, Answer, Condition, Question};
 use farline_protocol::table::Shape;
 use farline_protocol::version::PROTOCOL;
-use farline_register::ClusterName;
+use farline_transport::{Endpoint, Secret};
+use farline_verbs::{Key, Outbox, Request, Tag};
 
 use super::wait_until;
 

@@ -2,8 +2,8 @@
 
 use std::fs;
 
-use farline_fabric::Disorder;
 use farline_node::local::Plan;
+use farline_transport::Disorder;
 
 use crate::common::bench::number;
 use crate::common::{Sandbox, assert_serves, cluster, cluster_with, connect, fail, json, map};

@@ -5,11 +5,12 @@ use std::thread;
 use std::time::Duration;
 
 use farline::Client;
-use farline_fabric::{Disorder, Endpoint, Outbox, Secret, Tag};
+use farline_config::ClusterName;
 use farline_protocol::map::Map;
 use farline_protocol::message::{self, Answer, Order, Question};
 use farline_protocol::version::PROTOCOL;
-use farline_register::ClusterName;
+use farline_transport::{Disorder, Endpoint, Secret};
+use farline_verbs::{Outbox, Tag};
 use rustix::process::Signal;
 
 use crate::common::{cluster, connect, map, signal, stop, wait_until};

@@ -5,7 +5,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use farline::{Client, Options};
-use farline_register::{ClusterName, SECRET_FILE_VARIABLE};
+use farline_config::{ClusterName, SECRET_FILE_VARIABLE};
 
 use crate::common::bench::number;
 use crate::common::{Sandbox, json, map, run_again, stop, succeed, this_test, wait_until};

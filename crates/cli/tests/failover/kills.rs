@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use farline_fabric::Disorder;
 use farline_node::local::{LocalCluster, Plan, Site};
+use farline_transport::Disorder;
 
 use crate::common::{FARLINE, cluster, connect, map, wait_until};
 use crate::rig::{Numbers, farline, finish_load, kill, pids, share_processors, start_load, wait_until_whole};

@@ -5,7 +5,7 @@ mod chaos;
 mod common;
 mod crowd;
 mod etcd;
-#[path = "../../../register/tests/etcd_server/mod.rs"]
+#[path = "../../../config/tests/etcd_server/mod.rs"]
 mod etcd_server;
 mod inheritance;
 mod kills;

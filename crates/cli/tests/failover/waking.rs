@@ -4,8 +4,8 @@ use std::sync::mpsc::channel;
 use std::time::Duration;
 
 use farline::{Client, CommitStep, Error, Options, Outcome};
-use farline_fabric::Disorder;
 use farline_node::local::Site;
+use farline_transport::Disorder;
 use rustix::process::{Pid, Signal};
 
 use crate::common::{PATIENCE, cluster, connect, map, signal, stop, wait_until};

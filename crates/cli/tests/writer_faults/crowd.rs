@@ -6,8 +6,8 @@ use std::thread;
 use std::time::Duration;
 
 use farline::{Client, Comparison, Completion, Error, Outcome, Schema, Type, Update};
-use farline_fabric::Disorder;
 use farline_protocol::layout::FORWARDED_MAX;
+use farline_transport::Disorder;
 
 use crate::common::{cluster, connect};
 

@@ -9,8 +9,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use farline::{Client, CommitStep, Completion, Outcome, Schema, Type};
-use farline_fabric::Disorder;
 use farline_node::local::LocalCluster;
+use farline_transport::Disorder;
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 

@@ -9,13 +9,13 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use farline::{Client, CommitStep, Comparison, Completion, Outcome, Schema, Table, Type, Update};
-use farline_fabric::Disorder;
 use farline_node::local::LocalCluster;
 use farline_protocol::ids::TableId;
 use farline_protocol::layout::table_region;
 use farline_protocol::map::Map;
 use farline_protocol::slot::{LOCK_OFFSET, Lock};
 use farline_protocol::table::Shape;
+use farline_transport::Disorder;
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 

@@ -8,7 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use farline::{Client, CommitStep, Completion, Outcome, Schema, Type, Update};
-use farline_fabric::Disorder;
+use farline_transport::Disorder;
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 

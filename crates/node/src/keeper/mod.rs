@@ -11,14 +11,15 @@ mod save;
 pub(crate) use folders::confirmed_checkpoints;
 
 use anyhow::{Context, Result, ensure};
+use farline_config::ClusterName;
 use farline_protocol::errand::{Errand, Finding, Progress, WalkOrder};
 use farline_protocol::ids::ErrandId;
 use farline_protocol::node::Walk;
-use farline_register::ClusterName;
 use folders::DataDirectory;
 use std::collections::VecDeque;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
 /// The most errands that run, or are remembered.

@@ -17,8 +17,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use farline_config::ClusterName;
 use farline_protocol::errand::StateId;
-use farline_register::ClusterName;
 use rustix::process::Pid;
 
 use super::process::Process;
@@ -90,7 +90,7 @@ impl ClusterDirectory {
         match File::create(&entry) {
             Ok(_) => Ok(entry),
             Err(cause) if cause.kind() == ErrorKind::NotFound => {
-                Err(farline_register::Error::NoCluster(self.path.clone()).into())
+                Err(farline_config::Error::NoCluster(self.path.clone()).into())
             }
             Err(cause) => Err(cause).with_context(|| format!("cannot write {}", entry.display())),
         }

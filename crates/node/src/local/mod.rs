@@ -11,7 +11,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use farline_fabric::Disorder;
+use farline_transport::Disorder;
 use rustix::process::Pid;
 
 pub use self::directory::ClusterDirectory;

@@ -4,7 +4,7 @@ use super::{Done, Failure, STALL_BEFORE_DOUBT, Shared, Token, View, purpose};
 use crate::Time;
 use crate::message::{self, Answer, Description, Question};
 use crate::tags::{self, Label};
-use farline_fabric::{Fault, Outbox};
+use farline_verbs::{Fault, Outbox};
 use std::net::SocketAddr;
 use std::time::Duration;
 

@@ -4,7 +4,7 @@ use crate::ids::{CutNumber, Epoch, TableId};
 use crate::ledger::Keep;
 use crate::map::Map;
 use crate::table::Place;
-use farline_fabric::prefetch_all;
+use farline_verbs::prefetch_all;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::Arc;

@@ -11,15 +11,14 @@ mod read;
 pub use commit::CommitStep;
 pub use fetched::{Fetched, READ_WORDS_MAX, Snapshot};
 
-use crate::Time;
 use crate::ids::{MemberIndex, TableId};
 use crate::map::Map;
 use crate::message::{Answer, Description, FOUNDED_ANEW, Question};
 use crate::pauses::PAUSE_MAX;
 use crate::table::Place;
-use crate::tags;
 use crate::update::{Outcome, Step};
-use farline_fabric::{Fault, Outbox, Peer, Tag};
+use crate::{Time, tags};
+use farline_verbs::{Fault, Outbox, Peer, Tag};
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::ops::Range;

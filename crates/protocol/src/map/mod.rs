@@ -10,7 +10,7 @@ pub use loss::{Loss, Position, Streamed};
 pub(crate) use placement::Succession;
 
 use crate::ids::{Epoch, MemberIndex, NodeId, ShardId};
-use farline_fabric::rules::Rule;
+use farline_verbs::rules::Rule;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::net::SocketAddr;

@@ -13,7 +13,7 @@ use crate::ledger::Ledger;
 use crate::map::{Holder, Parting, WHOLE};
 use crate::message::{self, Answer, Passage, Question};
 use crate::tags::{self, Label};
-use farline_fabric::Outbox;
+use farline_verbs::Outbox;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 

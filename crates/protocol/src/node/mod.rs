@@ -19,15 +19,14 @@ pub use applier::{Deferred, Visited, Walk};
 #[cfg(test)]
 pub(crate) use {applier::Changed, rebuild::images_heading};
 
-use crate::Time;
 use crate::activity::{Activity, Totals};
 use crate::errand::{Errand, WalkOrder};
 use crate::ids::{CutNumber, ErrandId, MemberIndex, ShardId};
 use crate::map::{Map, Member, Registered};
 use crate::message::{self, Answer, Edition, Effort, Question, Rejection};
-use crate::tags;
+use crate::{Time, tags};
 use busiest::Busiest;
-use farline_fabric::{Fault, Memory, Outbox, Peer, Region, Tag};
+use farline_verbs::{Fault, Memory, Outbox, Peer, Region, Tag};
 use membership::Membership;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;

@@ -15,8 +15,8 @@ use crate::map::{Position, Streamed};
 use crate::message::{self, Answer};
 use crate::tags::{self, Label};
 use crate::{Time, layout};
-use farline_fabric::Outbox;
-use farline_fabric::rules::Rule;
+use farline_verbs::Outbox;
+use farline_verbs::rules::Rule;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 

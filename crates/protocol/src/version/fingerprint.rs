@@ -20,7 +20,7 @@ use crate::slot::{self, Lock, Ring};
 use crate::table::Shape;
 use crate::update::{Action, Change, Collation, Comparison, Outcome, Span, Step};
 use crate::{checks, rescue, schema};
-use farline_fabric::{Key, Outbox, Peer, Tag};
+use farline_verbs::{Key, Outbox, Peer, Tag};
 use serde::de::DeserializeOwned;
 use serde_reflection::{Tracer, TracerConfig};
 use std::net::SocketAddr;

@@ -22,7 +22,7 @@ pub struct Versions {
     protocol: u32,
 }
 
-const OURS: Versions = Versions { fabric: farline_fabric::VERSION, protocol: PROTOCOL };
+const OURS: Versions = Versions { fabric: farline_transport::VERSION, protocol: PROTOCOL };
 
 impl fmt::Display for Versions {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

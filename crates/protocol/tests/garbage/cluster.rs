@@ -1,8 +1,6 @@
 //! Nodes and clients in one thread, on a fabric that answers at once.
 
 use crate::vandal::{Channel, Vandal};
-use farline_fabric::verbs::{self, Action, Header};
-use farline_fabric::{Fault, Key, Memory, Outbox, Peer, Tag};
 use farline_protocol::Time;
 use farline_protocol::client::{Done, Session, Token};
 use farline_protocol::ids::NodeId;
@@ -14,6 +12,8 @@ use farline_protocol::node::{CallId, Effect, Node, Settings};
 use farline_protocol::schema::{Schema, Type};
 use farline_protocol::table::TableSpec;
 use farline_protocol::update::{self, Change, Comparison, Outcome, Span, Step};
+use farline_verbs::outbox::{self, Action, Header};
+use farline_verbs::{Fault, Key, Memory, Outbox, Peer, Tag};
 use std::net::SocketAddr;
 
 pub const STEPS: u32 = 500;
@@ -215,7 +215,7 @@ fn answers_to(asker: usize) -> Channel {
 /// Does an agent's work, in order.
 fn serve(memory: &Memory, key: Key, body: &[u64], vandal: &mut Vandal) -> Result<Vec<u64>, Fault> {
     let (registry, mut answer) = (memory.registry(), Vec::new());
-    for verb in verbs::parse(body) {
+    for verb in outbox::parse(body) {
         let verb = verb?;
         let region =
             registry.region(verb.region).filter(|_| registry.admits(key)).ok_or(Fault::KeyRejected)?;

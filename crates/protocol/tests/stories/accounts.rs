@@ -48,7 +48,7 @@ fn every_seat_can_learn_its_outcomes_even_from_a_newcomer() {
     come_and_go(&mut ledger, 40_000);
     let settle = Question::Settle { epoch: Epoch(2), last: Cut::default(), ledger: Some(ledger.clone()) };
     let words = message::encode(&settle);
-    assert!(words.len() <= farline_fabric::BODY_WORDS_MAX, "no link would carry {} words", words.len());
+    assert!(words.len() <= farline_verbs::BODY_WORDS_MAX, "no link would carry {} words", words.len());
     let Ok(Question::Settle { ledger: Some(received), .. }) = message::decode(&words) else { panic!() };
     assert!(received == ledger);
     for (_, writer) in writers {

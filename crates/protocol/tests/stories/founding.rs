@@ -1,12 +1,12 @@
 //! Many nodes start together, and the register answers only so many requests a second.
 
 use crate::member;
-use farline_fabric::verbs::Header;
-use farline_fabric::{Memory, Outbox, Peer};
 use farline_protocol::Time;
 use farline_protocol::map::Registered;
 use farline_protocol::message::{self, Question};
 use farline_protocol::node::{Effect, Node, Settings};
+use farline_verbs::outbox::Header;
+use farline_verbs::{Memory, Outbox, Peer};
 use std::collections::{BTreeSet, VecDeque};
 
 const FOUNDERS: usize = 128;

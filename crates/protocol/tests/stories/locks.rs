@@ -2,13 +2,13 @@
 
 use crate::session::{Client, FIRST_OF_EPOCH, SEAT, TOKEN};
 use crate::{SHAPE, map};
-use farline_fabric::verbs::Action;
 use farline_protocol::Time;
 use farline_protocol::client::Done;
 use farline_protocol::ids::{BatchNumber, Epoch, Incarnation};
 use farline_protocol::layout::board;
 use farline_protocol::slot::Lock;
 use farline_protocol::update::{self, Collation, Comparison, Outcome, Span, Step};
+use farline_verbs::outbox::Action;
 
 const REFUSED: Option<Outcome> = Some(Outcome::Refused { condition: 0 });
 

@@ -1,8 +1,6 @@
 //! A node, with the test in the place of claimants, primaries and the register.
 
 use crate::{CLUSTER, SHAPE, map, member, table, well};
-use farline_fabric::verbs::Header;
-use farline_fabric::{Fault, Memory, Outbox, Peer, Tag};
 use farline_protocol::Time;
 use farline_protocol::errand::WalkOrder;
 use farline_protocol::ids::{BatchNumber, CutNumber, Epoch, ErrandId, Incarnation, Seat};
@@ -11,6 +9,8 @@ use farline_protocol::ledger::{Advance, Cut, Event, Ledger};
 use farline_protocol::map::{Map, Registered};
 use farline_protocol::message::{self, Answer, Condition, Order, Question};
 use farline_protocol::node::{CallId, Effect, Node, Settings};
+use farline_verbs::outbox::Header;
+use farline_verbs::{Fault, Memory, Outbox, Peer, Tag};
 use std::sync::Arc;
 
 const ME: u16 = 9;

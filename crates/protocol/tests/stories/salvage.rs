@@ -1,8 +1,6 @@
 //! What a partial replica keeps when its primary dies. The test plays that primary, the operator and the register.
 
 use crate::{CLUSTER, SHAPE, map, member, table, well};
-use farline_fabric::verbs::{self, Action, Header};
-use farline_fabric::{Fault, Memory, Outbox, Peer, Tag};
 use farline_protocol::Time;
 use farline_protocol::ids::{BatchNumber, CutNumber, Epoch, ShardId, TableId};
 use farline_protocol::layout::{self, COMBINER_SEAT};
@@ -11,6 +9,8 @@ use farline_protocol::map::{Loss, Map, Position, Registered};
 use farline_protocol::message::{self, Answer, Question};
 use farline_protocol::node::{CallId, Effect, Node, Settings};
 use farline_protocol::table::{Shape, TableEntry, TableSpec};
+use farline_verbs::outbox::{self, Action, Header};
+use farline_verbs::{Fault, Memory, Outbox, Peer, Tag};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -119,7 +119,7 @@ impl Partial {
             let is_probe = matches!(message::decode(body), Ok(Question::Probe { .. }));
             return (is_probe && self.is_primary_alive).then(|| message::encode(&Answer::Alive(condition)));
         }
-        let verb = verbs::parse(body).flatten().next()?;
+        let verb = outbox::parse(body).flatten().next()?;
         let is_stream =
             matches!(verb.action, Action::Read { .. }) && verb.region == layout::table_region(OLD.table);
         let stamps = self.stamps.pop_front_if(|_| is_stream)?;

@@ -1,13 +1,13 @@
 //! Whole nodes against each other, where every link is slow. The test plays the network and the register.
 
 use crate::{CLUSTER, map, member};
-use farline_fabric::verbs::Header;
-use farline_fabric::{Fault, Memory, Outbox, Peer, Tag};
 use farline_protocol::Time;
 use farline_protocol::ledger::Ledger;
 use farline_protocol::map::{Map, Registered};
 use farline_protocol::message::{self, Question};
 use farline_protocol::node::{CallId, Effect, Node, Settings};
+use farline_verbs::outbox::Header;
+use farline_verbs::{Fault, Memory, Outbox, Peer, Tag};
 use std::sync::Arc;
 
 const DEATH_MS: u64 = 5000;

@@ -2,11 +2,11 @@
 
 use crate::session::Client;
 use crate::{SHAPE, map};
-use farline_fabric::verbs::{Action, Verb};
 use farline_protocol::Time;
 use farline_protocol::client::{Done, Failure, Token};
 use farline_protocol::layout::{BOARD, HISTORY, board};
 use farline_protocol::table::Shape;
+use farline_verbs::outbox::{Action, Verb};
 use std::sync::Arc;
 
 const PERIOD_MS: u64 = 1300;

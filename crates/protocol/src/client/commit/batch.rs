@@ -15,7 +15,7 @@ use crate::inbox::{Changes, Posts, Stay};
 use crate::slot::{self, LOCK_OFFSET, Lock};
 use crate::update::{Action, Change, Outcome, failed_condition, is_a_race};
 use crate::{Time, layout};
-use farline_fabric::{LINE_WORDS, Outbox, prefetch_all};
+use farline_verbs::{LINE_WORDS, Outbox, prefetch_all};
 use smallvec::SmallVec;
 
 /// By its second try the holder that it met has finished, so a further loss means a hot record.

@@ -12,7 +12,7 @@ use crate::inbox::Stay;
 use crate::layout::{self, BOARD, FORWARDED_MAX, VERDICTS, board};
 use crate::parcel::Verdict;
 use crate::{Time, tags};
-use farline_fabric::{Key, Outbox, Peer};
+use farline_verbs::{Key, Outbox, Peer};
 use std::time::Duration;
 
 /// How often a writer with work under way shows that it is alive.

@@ -3,7 +3,7 @@
 use crate::client::purpose;
 use crate::ids::MemberIndex;
 use crate::tags::{self, PART_BITS};
-use farline_fabric::Tag;
+use farline_verbs::Tag;
 
 /// The top two bits of a tag's part give the kind, and the rest its index.
 const INDEX_BITS: u32 = PART_BITS - 2;

@@ -4,7 +4,7 @@
 
 use super::PREFETCH_AHEAD;
 use crate::update::Step;
-use farline_fabric::prefetch_all;
+use farline_verbs::prefetch_all;
 
 const LISTS_MAX: usize = 1 << 14;
 /// A longer list is rare enough to be given back.

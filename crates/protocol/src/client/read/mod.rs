@@ -15,7 +15,7 @@ use crate::message::{self, Answer, Order, Question};
 use crate::table::Place;
 use crate::tags::{self, Label};
 use added::Added;
-use farline_fabric::{Fault, Outbox};
+use farline_verbs::{Fault, Outbox};
 use pace::Pace;
 use round::{Progress, Round};
 use smallvec::SmallVec;

@@ -12,7 +12,7 @@ use crate::ids::CutNumber;
 use crate::layout::{HISTORY, board};
 use crate::node::{Effect, Settings, Shared};
 use crate::slot::{self, Ring};
-use farline_fabric::{LINE_BYTES, Memory, Region};
+use farline_verbs::{LINE_BYTES, Memory, Region};
 use std::io;
 use std::sync::Arc;
 

@@ -9,7 +9,7 @@ use crate::ids::{CutNumber, ShardId, TableId};
 use crate::message::Passage;
 use crate::node::Role;
 use crate::slot::{self, LOCK_WORD, Lock, STAMP_WORD};
-use farline_fabric::{LINE_WORDS, Region};
+use farline_verbs::{LINE_WORDS, Region};
 
 /// A record that a cut changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

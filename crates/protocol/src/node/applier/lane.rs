@@ -8,7 +8,7 @@ use crate::ids::{CutNumber, Incarnation};
 use crate::inbox::{self, Posted};
 use crate::node::Role;
 use crate::slot::{self, LOCK_WORD, Lock, STAMP_WORD};
-use farline_fabric::{LINE_BYTES, Region};
+use farline_verbs::{LINE_BYTES, Region};
 
 /// Slots are prefetched in bursts of this many. A miss in the TLB holds a prefetch up, above all in a
 /// virtual machine, and only misses that are close together in the code overlap.

@@ -25,7 +25,7 @@ use crate::inbox::{Posted, Stay};
 use crate::layout::{self, BOARD, INBOXES, INBOXES_BYTES, board};
 use crate::ledger::{Advance, Cut, Event, Ledger};
 use crate::table::Shape;
-use farline_fabric::{Memory, Region};
+use farline_verbs::{Memory, Region};
 use history::History;
 use lane::{Job, Lane};
 use plan::Plan;

@@ -11,7 +11,7 @@ use crate::node::{Effect, Shared};
 use crate::rescue::{Inventory, Saving, Step};
 use crate::slot;
 use crate::table::TableEntry;
-use farline_fabric::{LINE_BYTES, LINE_WORDS, Region};
+use farline_verbs::{LINE_BYTES, LINE_WORDS, Region};
 use std::sync::Arc;
 
 const TOO_NEW: &str = "those records are newer than the node's last cut";

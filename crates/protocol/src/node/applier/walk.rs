@@ -10,7 +10,7 @@ use crate::ids::{CutNumber, ShardId, TableId};
 use crate::node::{Effect, Role, Shared};
 use crate::slot::{self, STAMP_WORD};
 use crate::table::{Shape, TableEntry};
-use farline_fabric::Region;
+use farline_verbs::Region;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 

@@ -11,7 +11,7 @@ use crate::slot::{LOCK_OFFSET, Lock};
 use crate::table::Place;
 use crate::tags::{self, Label};
 use crate::{HashMap, Time, layout};
-use farline_fabric::Outbox;
+use farline_verbs::Outbox;
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use std::time::Duration;

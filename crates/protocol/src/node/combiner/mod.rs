@@ -17,7 +17,7 @@ use crate::layout::{BATCHES_IN_FLIGHT, COMBINER_SEAT};
 use crate::ledger::Ledger;
 use crate::tags::{self, Label};
 use backlog::{Backlog, Decided, Making};
-use farline_fabric::Outbox;
+use farline_verbs::Outbox;
 use holdings::Holdings;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;

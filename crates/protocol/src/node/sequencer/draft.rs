@@ -10,7 +10,7 @@ use crate::message::{Answer, FOUNDED_ANEW, Order, TOO_FEW_MACHINES};
 use crate::node::{Role, Shared};
 use crate::pauses::PATIENCE;
 use crate::update::Outcome;
-use farline_fabric::rules::Rule;
+use farline_verbs::rules::Rule;
 use std::sync::Arc;
 use std::time::Duration;
 

@@ -10,7 +10,7 @@ use crate::table::{Shape, TableEntry, TableSpec};
 /// Keeps the description of the cluster, which every client fetches, small.
 const TABLES_MAX: usize = 1024;
 /// A description or a ledger that outgrew a frame would stop every client and every newcomer.
-const SPECS_WORDS_MAX: usize = farline_fabric::verbs::BODY_WORDS_MAX / 4;
+const SPECS_WORDS_MAX: usize = farline_verbs::BODY_WORDS_MAX / 4;
 
 /// The table to create, or `None` if this very order has created it already.
 pub fn admit(map: &Map, ledger: &Ledger, spec: TableSpec) -> Result<Option<TableEntry>, Rejection> {
@@ -83,7 +83,7 @@ mod tests {
     use crate::ledger::Event;
     use crate::map::Replicas;
     use crate::schema::{NAME_BYTES_MAX, Schema, Type};
-    use farline_fabric::verbs::BODY_WORDS_MAX;
+    use farline_verbs::BODY_WORDS_MAX;
 
     fn map() -> Map {
         Map {

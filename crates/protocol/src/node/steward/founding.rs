@@ -7,7 +7,7 @@ use super::{Steward, TICK, UNPACED_MAX, announce};
 use crate::map::Map;
 use crate::node::Shared;
 use crate::node::membership::Membership;
-use farline_fabric::Outbox;
+use farline_verbs::Outbox;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;

@@ -19,7 +19,7 @@ use crate::map::{Map, Member, Registered};
 use crate::message::{self, Answer, Applicant, Condition, Question, Standing};
 use crate::tags::{self, Label};
 use claim::{Claim, Progress};
-use farline_fabric::Outbox;
+use farline_verbs::Outbox;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;

@@ -5,11 +5,7 @@ mod relics;
 mod rescue;
 
 use crate::{CLUSTER, SHAPE, map, member, table, well};
-use farline_fabric::verbs::Header;
-use farline_fabric::{Fault, Memory, Outbox, Peer, Tag};
-use farline_protocol::Time;
 use farline_protocol::ids::{CutNumber, Epoch, ShardId};
-use farline_protocol::layout;
 use farline_protocol::ledger::{Cut, Event, Ledger};
 use farline_protocol::map::{Holder, Lineage, Map, Member, Parting, Registered};
 use farline_protocol::message::{
@@ -17,6 +13,9 @@ use farline_protocol::message::{
 };
 use farline_protocol::node::{CallId, Deferred, Effect, Node, Settings};
 use farline_protocol::rescue::{Holding, Step};
+use farline_protocol::{Time, layout};
+use farline_verbs::outbox::Header;
+use farline_verbs::{Fault, Memory, Outbox, Peer, Tag};
 use std::sync::Arc;
 
 const ME: u16 = 9;

@@ -5,8 +5,6 @@ mod reads;
 mod updates;
 
 use crate::{CLUSTER, SHAPE, map, member, table};
-use farline_fabric::verbs::{self, Action, Header, Verb};
-use farline_fabric::{Fault, Outbox, Peer, Tag};
 use farline_protocol::Time;
 use farline_protocol::client::{CommitStep, Done, Failure, Session, Snapshot, Token};
 use farline_protocol::ids::{CutNumber, Epoch, Incarnation, Seat};
@@ -16,6 +14,8 @@ use farline_protocol::message::{self, Answer, Description, Order, Question};
 use farline_protocol::slot::{self, Lock, Ring};
 use farline_protocol::table::Shape;
 use farline_protocol::update::{self, Change, Comparison, Outcome, Span, Step};
+use farline_verbs::outbox::{self, Action, Header, Verb};
+use farline_verbs::{Fault, Outbox, Peer, Tag};
 use std::sync::Arc;
 
 pub const TOKEN: Token = Token { serial: 1, tag: 0 };
@@ -91,7 +91,7 @@ impl Client {
                 message::encode(&answer)
             } else {
                 self.requested.push(member);
-                verbs::parse(&body).flatten().flat_map(|verb| agent(member, verb)).collect()
+                outbox::parse(&body).flatten().flat_map(|verb| agent(member, verb)).collect()
             };
             self.session.answer(Tag(header.tag), Ok(&answer));
         }

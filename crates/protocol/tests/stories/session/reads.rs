@@ -59,7 +59,7 @@ fn a_round_gets_through_though_one_of_its_links_is_reset_whenever_it_is_sent_who
         client.session.drive(client.now, &mut client.outbox);
         let requests = client.outbox.frames().filter(|(header, _)| header.kind != Header::CALL);
         for (position, (header, body)) in requests.enumerate() {
-            let words: Vec<_> = verbs::parse(body).flatten().flat_map(answer_verb).collect();
+            let words: Vec<_> = outbox::parse(body).flatten().flat_map(answer_verb).collect();
             let answer = if position == 2 { Err(Fault::Broken("reset".into())) } else { Ok(&words[..]) };
             client.session.answer(Tag(header.tag), answer);
         }

@@ -6,13 +6,13 @@ mod overwork;
 mod slowness;
 
 use crate::{map, member, well};
-use farline_fabric::verbs::Header;
-use farline_fabric::{Memory, Outbox, Peer, Tag};
 use farline_protocol::Time;
 use farline_protocol::ids::{Epoch, NodeId};
 use farline_protocol::map::{Map, Registered};
 use farline_protocol::message::{self, Answer, Applicant, Condition, Effort, Question, Standing};
 use farline_protocol::node::{CallId, Effect, Node, Settings};
+use farline_verbs::outbox::Header;
+use farline_verbs::{Memory, Outbox, Peer, Tag};
 use std::ops::Range;
 
 const ME: u16 = 9;

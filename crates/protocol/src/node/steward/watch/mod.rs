@@ -15,7 +15,7 @@ use crate::map::{COPIES, Map, Member};
 use crate::message::{self, Answer, Applicant, Condition, Question, Standing};
 use crate::node::{Shared, purpose};
 use crate::tags::{self, Label};
-use farline_fabric::Outbox;
+use farline_verbs::Outbox;
 use std::sync::Arc;
 use std::time::Duration;
 

@@ -5,7 +5,7 @@ use crate::ids::{MemberIndex, NodeId, ShardId};
 use crate::map::{COPIES, Map, Member};
 use crate::message::Condition;
 use crate::node::steward::machines;
-use farline_fabric::rules::Rule;
+use farline_verbs::rules::Rule;
 
 /// A node of which at most one in so many members complain is not itself at fault.
 const MEMBERS_PER_BAD_LINK: usize = 12;

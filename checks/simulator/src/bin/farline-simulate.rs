@@ -1,0 +1,36 @@
+//! Runs a range of simulator seeds, or replays one.
+
+use clap::Parser;
+use farline_simulator::simulator::{self, Detail};
+use std::num::NonZeroUsize;
+use std::process::ExitCode;
+
+/// Runs farline's state machines through simulated faults, and checks every promise.
+#[derive(Parser)]
+struct Arguments {
+    /// The first seed. From 1000000000 the clusters are large, from 2000000000 their nodes are sluggish,
+    /// from 2100000000 several at once, from 3000000000 the faults aim at rare races, from 4000000000
+    /// links stall, and from 5000000000 crashes follow drops.
+    seed: u64,
+    /// How many seeds to run.
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// How many to run at a time. The default is the number of cores, and the most is 16.
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
+    /// Stop after this many seeds have failed.
+    #[arg(long, default_value = "10")]
+    violations_max: NonZeroUsize,
+    /// How much of the run to print, when replaying one seed.
+    #[arg(long, value_enum, default_value_t, conflicts_with = "count")]
+    show: Detail,
+}
+
+fn main() -> ExitCode {
+    let Arguments { seed, count, threads, violations_max, show } = Arguments::parse();
+    let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
+    let seeds = (0..count).map(|index| seed.wrapping_add(index));
+    let summary = simulator::sweep(seeds, threads, violations_max.get(), |seed| simulator::run(seed, show));
+    println!("{summary}");
+    if summary.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

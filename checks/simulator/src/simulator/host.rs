@@ -1,0 +1,98 @@
+//! A node process: it drives a [`Node`] as the real host does.
+
+use super::network::Network;
+use super::network::paths::machine_of;
+use super::stage::{Input, ProcessId, Stage};
+use super::{Violation, register};
+use farline_protocol::Time;
+use farline_protocol::ids::NodeId;
+use farline_protocol::map::Member;
+use farline_protocol::message::{self, Answer, Report};
+use farline_protocol::node::{Effect, Node, Settings};
+use farline_verbs::outbox::Header;
+use farline_verbs::{Memory, Outbox};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+#[derive(Debug)]
+pub struct Host {
+    pub id: ProcessId,
+    pub member: Member,
+    pub node: Node,
+    outbox: Outbox,
+    /// Until when it is touching fresh memory, which holds its images back.
+    touching_until: Time,
+    /// Whether it has been drained.
+    pub has_left: bool,
+}
+
+impl Host {
+    pub fn start(stage: &mut Stage, network: &mut Network, address: SocketAddr, settings: Settings) -> Host {
+        let (machine, memory) = (machine_of(address), Memory::default());
+        let member = Member {
+            id: NodeId(stage.dice.u64(..)),
+            address,
+            machine: format!("{machine:?}"),
+            pid: 0,
+            memory_bytes: 1 << 30,
+            draining: false,
+        };
+        let id = stage.spawn(machine, Some(memory.clone()));
+        network.listen(address, id);
+        network.try_parked(stage);
+        Host {
+            id,
+            node: Node::new(member.clone(), settings, memory),
+            member,
+            outbox: Outbox::default(),
+            touching_until: Time::ZERO,
+            has_left: false,
+        }
+    }
+
+    /// Takes one turn, and carries out all that the node asks for.
+    pub fn run(&mut self, stage: &mut Stage, network: &mut Network) -> Result<(), Violation> {
+        while let Some(input) = stage[self.id].inputs.pop_front() {
+            match input {
+                Input::Answer(tag, result) => self.node.answer(tag, result.as_deref().map_err(Clone::clone)),
+                Input::Call(call, message) => self.node.call(call, &message),
+                Input::Register(registered) => self.node.register_holds(registered.map(|boxed| *boxed)),
+            }
+        }
+        let (now, is_touching) = (stage.clock(self.id), stage.now < self.touching_until);
+        self.node.set_touching(is_touching);
+        // For the audit, which cannot see the images that wait.
+        stage[self.id].backlog_until =
+            if is_touching { Time::MAX } else { stage[self.id].backlog_until.min(stage.now) };
+        let wake = self
+            .node
+            .drive(now, &mut self.outbox)
+            .map_err(|error| format!("{:?} gave up: {error}", self.id))?;
+        while let Some(effect) = self.node.next_effect() {
+            match effect {
+                Effect::Answer(call, answer) => network.answer_call(stage, call, answer),
+                Effect::Report(call) => {
+                    network.answer_call(stage, call, message::encode(&Answer::Reported(Report::default())))
+                }
+                Effect::ReadRegister => register::ask(stage, self.id, None),
+                Effect::SwapRegister(value) => register::ask(stage, self.id, Some(value)),
+                Effect::Touch(..) => self.touching_until = stage.now + stage.dice.up_to(stage.weather.touch),
+                Effect::Release(_) => {}
+                Effect::Exit => self.has_left = true,
+                other => {
+                    return Err(format!("no simulated client asks for anything that leads to {other:?}"));
+                }
+            }
+        }
+        if self
+            .outbox
+            .frames()
+            .any(|(header, _)| header.kind == Header::CALL && header.key != Header::PRIORITY)
+        {
+            return Err(format!("{:?} made a call that clients could crowd out", self.id));
+        }
+        network.send(stage, self.id, &mut self.outbox);
+        stage.set_alarm(self.id, wake.min(now + Duration::from_secs(1)));
+        Ok(())
+    }
+}

@@ -1,0 +1,128 @@
+//! What faults do to links and to the frames on them.
+
+use super::Network;
+use super::link::{Homeward, LinkId};
+use crate::simulator::diary::Detail;
+use crate::simulator::stage::{Health, ProcessId, Stage};
+use farline_protocol::Time;
+use farline_verbs::Peer;
+use std::time::Duration;
+
+/// While links flap, one frame in so many has its link reset behind it.
+const FLAPPING_RESET_ONE_IN: u32 = 40;
+/// While links fray, one of a worker's frames in so many starts a burst of resets on its queue.
+const FRAYING_BURST_ONE_IN: u32 = 30;
+/// Twice as many resets in one batch as make a writer join again.
+const BURST_RESETS_MAX: u32 = 10;
+
+/// What the peers of a process that ends get to hear.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Farewell {
+    /// Its machine closes its links, and refuses new ones.
+    Reset,
+    /// Its machine has gone too.
+    Silence,
+}
+
+impl Network {
+    /// To be called behind every frame that is sent.
+    pub(super) fn reset_if_unsteady(&mut self, stage: &mut Stage, id: LinkId, peer: Peer) {
+        if self.flaps(stage) {
+            self.reset(stage, id);
+        } else if self.fraying > 0 {
+            self.fray(stage, id, peer);
+        }
+    }
+
+    pub(super) fn flaps(&self, stage: &mut Stage) -> bool {
+        self.flapping > 0 && stage.dice.one_in(FLAPPING_RESET_ONE_IN)
+    }
+
+    /// A burst makes a writer join again while an earlier batch is on its way into a cut (R8). And the agent
+    /// sits on what it had taken for so long that the writer has come round to that place in its inbox (R1).
+    fn fray(&mut self, stage: &mut Stage, id: LinkId, peer: Peer) {
+        let caller = self.links[id].caller;
+        let resets_left = self.bursts.entry((caller, peer)).or_default();
+        if *resets_left == 0 && stage[caller].is_worker() && stage.dice.one_in(FRAYING_BURST_ONE_IN) {
+            *resets_left = stage.dice.u32(1..=BURST_RESETS_MAX);
+        }
+        if *resets_left > 0 {
+            *resets_left -= 1;
+            self.reset(stage, id);
+            self.links[id].service.hold_up(stage.now + lingering(stage));
+        }
+    }
+
+    /// A link with something under way, or else any.
+    pub fn busy_link(&self, stage: &mut Stage) -> Option<LinkId> {
+        let open = || self.links.ids().filter(|&id| !self.links[id].is_broken);
+        let busy: Vec<_> = open().filter(|&id| self.links[id].may_land()).collect();
+        stage.dice.choice(if busy.is_empty() { open().collect() } else { busy })
+    }
+
+    /// Holds up one link: its requests, the agent's work on it, or its answers.
+    pub fn lag(&mut self, stage: &mut Stage, id: LinkId, until: Time) {
+        let link = &mut self.links[id];
+        stage
+            .tell(Detail::Faults, format_args!("{:?} to {} lags until {until:?}", link.caller, link.address));
+        match (stage.dice.u8(..3), link.outward.front_mut(), link.homeward.front_mut()) {
+            (0, Some((arrival, _)), _) | (1, _, Some((arrival, _))) => *arrival = until.max(*arrival),
+            _ => {
+                link.service.hold_up(until);
+                link.unread_until = link.unread_until.max(until);
+            }
+        }
+    }
+
+    /// Breaks a link. The endpoint learns of it at once, and a first part of its frames may yet land.
+    pub fn reset(&mut self, stage: &mut Stage, id: LinkId) {
+        let link = &mut self.links[id];
+        stage.tell(Detail::Faults, format_args!("{:?} to {} is reset", link.caller, link.address));
+        stage.diary.count("fabric: link reset");
+        link.fail(stage, "reset");
+        link.lose_suffix(stage);
+        if stage.dice.bool() {
+            link.service
+                .hold_up(stage.now + stage.dice.time(stage.weather.latency, 30 * stage.weather.latency));
+        }
+    }
+
+    /// A process stops in the middle of sending, so some of its frames leave only when it wakes.
+    pub fn interrupt(&mut self, stage: &mut Stage, process: ProcessId, until: Time) {
+        for link in self.links.opened_by(process) {
+            let sent = stage.dice.usize(..=link.outward.len());
+            link.outward.range_mut(sent..).for_each(|(arrival, _)| *arrival = until.max(*arrival));
+        }
+    }
+
+    /// The agents take what a process has sent, but each leaves it undone until some moment after `until`.
+    pub fn strand(&mut self, stage: &mut Stage, process: ProcessId, until: Time) {
+        for link in self.links.opened_by(process) {
+            link.service.hold_up(until + lingering(stage));
+        }
+    }
+
+    /// Ends a process. A first part of what it had sent still arrives.
+    pub fn bury(&mut self, stage: &mut Stage, process: ProcessId, farewell: Farewell) {
+        stage[process].health = Health::Dead;
+        for id in self.links.ids() {
+            let link = &mut self.links[id];
+            if link.caller == process {
+                link.is_broken = true;
+                link.lose_suffix(stage);
+            } else if link.callee == Some(process) && !link.is_broken {
+                link.homeward.truncate(stage.dice.usize(..=link.homeward.len()));
+                if farewell == Farewell::Reset {
+                    self.reply(stage, id, Homeward::Reset);
+                }
+            }
+        }
+        self.listeners.retain(|_, &mut listener| listener != process || farewell == Farewell::Reset);
+        self.try_parked(stage);
+    }
+}
+
+/// As long as a busy writer takes for a few batches, or for a few dozen.
+fn lingering(stage: &mut Stage) -> Duration {
+    stage.dice.time(10 * stage.weather.latency, 300 * stage.weather.latency)
+}

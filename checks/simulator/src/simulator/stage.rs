@@ -1,0 +1,241 @@
+//! What every part of the simulated world uses: the clock and its agenda, the dice, and the processes.
+
+use super::diary::{Detail, Diary};
+use super::dice::{Dice, micros};
+use super::faults::Remedy;
+use super::network::LinkEvent;
+use super::plan::Weather;
+use super::register::Visit;
+use farline_protocol::Time;
+use farline_protocol::map::Registered;
+use farline_protocol::node::CallId;
+use farline_verbs::{Fault, Memory, Region, RegionId, Tag};
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::fmt::Arguments;
+use std::ops::{Index, IndexMut};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// One life of a node or a worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ProcessId(pub usize);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Machine(pub u8);
+
+#[derive(Debug)]
+pub enum Event {
+    /// Something has come for a process.
+    Run(ProcessId),
+    /// A process may have asked to be driven now.
+    Alarm(ProcessId),
+    Link(LinkEvent),
+    Register(Box<Visit>),
+    Heal(Remedy),
+    /// Time to look for operations that have waited too long.
+    Patrol,
+}
+
+/// What a process finds when it next runs.
+#[derive(Debug)]
+pub enum Input {
+    Answer(Tag, Result<Vec<u64>, Fault>),
+    Call(CallId, Vec<u64>),
+    /// `None` if the register did not answer.
+    Register(Option<Box<Registered>>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Health {
+    Running,
+    /// Every step takes up to this long, in its agent too.
+    Slow(Duration),
+    /// Its own thread has stopped, and its agent has not.
+    Stuck,
+    Paused,
+    Dead,
+}
+
+#[derive(Debug)]
+pub struct Process {
+    pub machine: Machine,
+    pub health: Health,
+    /// The origin of its clock.
+    pub born: Time,
+    /// When it last came out of a pause.
+    pub woke: Time,
+    /// What its agent serves, if it is a node. It outlives the process, for the audit.
+    pub memory: Option<Memory>,
+    /// Until when it may have had images that were waiting for fresh memory.
+    pub backlog_until: Time,
+    pub inputs: VecDeque<Input>,
+    /// Whether a turn of its is on the agenda.
+    is_roused: bool,
+    /// When it asked to be driven, and the earliest alarm that is on the agenda for it.
+    wanted: Time,
+    alarm: Time,
+}
+
+impl Process {
+    pub fn is_worker(&self) -> bool {
+        self.memory.is_none()
+    }
+
+    pub fn region(&self, id: RegionId) -> Option<Arc<Region>> {
+        self.memory.as_ref()?.registry().region(id).cloned()
+    }
+
+    pub fn thread_runs(&self) -> bool {
+        matches!(self.health, Health::Running | Health::Slow(_))
+    }
+}
+
+#[derive(Debug)]
+pub struct Stage {
+    pub now: Time,
+    pub dice: Dice,
+    pub diary: Diary,
+    pub weather: Weather,
+    processes: Vec<Process>,
+    /// When, in what order among equals, and where in `events`.
+    agenda: BinaryHeap<Reverse<(Time, u64, usize)>>,
+    events: Vec<Option<Event>>,
+    /// The places in `events` that are free.
+    vacant: Vec<usize>,
+    /// How many events there have been on the agenda.
+    pub scheduled: u64,
+}
+
+impl Stage {
+    pub fn new(dice: Dice, diary: Diary, weather: Weather) -> Stage {
+        let (processes, agenda, events, vacant) = Default::default();
+        Stage { now: Time::ZERO, dice, diary, weather, processes, agenda, events, vacant, scheduled: 0 }
+    }
+
+    pub fn schedule(&mut self, moment: Time, event: Event) {
+        let place = self.vacant.pop().unwrap_or_else(|| {
+            self.events.push(None);
+            self.events.len() - 1
+        });
+        self.events[place] = Some(event);
+        self.scheduled += 1;
+        self.agenda.push(Reverse((moment.max(self.now), self.scheduled, place)));
+    }
+
+    /// Moves the clock to the next event, or to `limit` if there is none before it.
+    pub fn next_event(&mut self, limit: Time) -> Option<Event> {
+        let Some(&Reverse((moment, _, place))) = self.agenda.peek().filter(|next| next.0.0 <= limit) else {
+            self.now = limit;
+            return None;
+        };
+        self.agenda.pop();
+        self.now = moment;
+        self.vacant.push(place);
+        self.events[place].take()
+    }
+
+    pub fn tell(&self, detail: Detail, line: Arguments) {
+        self.diary.tell(detail, self.now, line);
+    }
+
+    /// Starts a process. A node has memory, and a worker has none.
+    pub fn spawn(&mut self, machine: Machine, memory: Option<Memory>) -> ProcessId {
+        self.processes.push(Process {
+            machine,
+            health: Health::Running,
+            born: self.now,
+            woke: self.now,
+            memory,
+            backlog_until: Time::ZERO,
+            inputs: VecDeque::new(),
+            is_roused: false,
+            wanted: Time::MAX,
+            alarm: Time::MAX,
+        });
+        let id = ProcessId(self.processes.len() - 1);
+        self.rouse(id);
+        id
+    }
+
+    /// A process's own clock.
+    pub fn clock(&self, id: ProcessId) -> Time {
+        self.now - self[id].born
+    }
+
+    pub fn give(&mut self, id: ProcessId, input: Input) {
+        if self[id].health != Health::Dead {
+            self[id].inputs.push_back(input);
+            self.rouse(id);
+        }
+    }
+
+    /// Has a process run, as soon as it gets a core.
+    pub fn rouse(&mut self, id: ProcessId) {
+        let drag = self.drag(id);
+        self.run_after(id, drag);
+    }
+
+    fn run_after(&mut self, id: ProcessId, drag: Duration) {
+        if self[id].thread_runs() && !std::mem::replace(&mut self[id].is_roused, true) {
+            let delay = self.hiccup() + self.dice.time(micros(2), self.weather.step) + drag;
+            self.schedule(self.now + delay, Event::Run(id));
+        }
+    }
+
+    /// Usually nothing, and now and then many round trips.
+    pub fn hiccup(&mut self) -> Duration {
+        if !self.dice.one_in(self.weather.hiccup_one_in) {
+            return Duration::ZERO;
+        }
+        self.diary.count("fabric: long delay");
+        self.dice.time(self.weather.latency, self.weather.hiccup)
+    }
+
+    /// What one step of a slow process takes.
+    pub fn drag(&mut self, id: ProcessId) -> Duration {
+        if let Health::Slow(most) = self[id].health { self.dice.up_to(most) } else { Duration::ZERO }
+    }
+
+    /// Whether a process that was roused can run.
+    pub fn take_turn(&mut self, id: ProcessId) -> bool {
+        self[id].is_roused = false;
+        self[id].thread_runs()
+    }
+
+    /// Has a process run when its own clock shows `wake`.
+    pub fn set_alarm(&mut self, id: ProcessId, wake: Time) {
+        self[id].wanted = wake.saturating_add(self[id].born);
+        if self[id].wanted <= self.now {
+            // It has not gone to sleep. Steps are far shorter here than in earnest, and a slow node that
+            // lost its core after each would take as long for ten records as a real one for 100,000.
+            return self.run_after(id, Duration::ZERO);
+        }
+        self.check_alarm(id);
+    }
+
+    /// An alarm cannot be taken off the agenda, so one that is no longer wanted rings for nothing.
+    pub fn check_alarm(&mut self, id: ProcessId) {
+        let Process { wanted, alarm, .. } = self[id];
+        if wanted <= self.now {
+            self.rouse(id);
+        } else if wanted < Time::MAX && (wanted < alarm || alarm <= self.now) {
+            self[id].alarm = wanted;
+            self.schedule(wanted, Event::Alarm(id));
+        }
+    }
+}
+
+impl Index<ProcessId> for Stage {
+    type Output = Process;
+
+    fn index(&self, id: ProcessId) -> &Process {
+        &self.processes[id.0]
+    }
+}
+
+impl IndexMut<ProcessId> for Stage {
+    fn index_mut(&mut self, id: ProcessId) -> &mut Process {
+        &mut self.processes[id.0]
+    }
+}

@@ -1,0 +1,304 @@
+//! A client process: it drives a [`Session`] as the library does, and records all that it sends and gets.
+
+use super::Violation;
+use super::diary::{Detail, Diary};
+use super::dice::{micros, millis};
+use super::network::paths::machine_of;
+use super::stage::{Input, ProcessId, Stage};
+use super::tables::draw_spec;
+use super::workload::{Job, Workload};
+use crate::history::{History, OperationId, Reply, Request};
+use farline_protocol::Time;
+use farline_protocol::client::{CommitStep, Done, Failure, Session, Token};
+use farline_protocol::message::{Answer, Order, Question, Rejection};
+use farline_protocol::table::Place;
+use farline_protocol::update::Outcome;
+use farline_verbs::Outbox;
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+/// The library's default.
+const TIMEOUT: Duration = Duration::from_secs(30);
+/// Between sprees a worker sends an operation about this often, so that no moment goes unobserved.
+const TRICKLE_INTERVAL: Duration = millis(400);
+/// It does so even while earlier ones are stuck, up to this many.
+const OPEN_MAX: usize = 40;
+/// A pause of this length must cost the caller nothing but time.
+const HARMLESS_PAUSE: Duration = Duration::from_secs(1);
+/// For a question whose answer nobody waits for. The serials of operations start at 1.
+const UNRECORDED: Token = Token { serial: 0, tag: 0 };
+/// The table that [`Job::Churn`] creates and drops.
+const SCRATCH_TABLE: &str = "scratch";
+
+/// An operation whose outcome the worker does not know yet.
+#[derive(Debug)]
+pub struct Open {
+    pub job: Job,
+    pub sent: Time,
+    /// `None` once it has ended as unknown.
+    pub deadline: Option<Time>,
+    /// `None` if it is no part of the history.
+    id: Option<OperationId>,
+}
+
+impl std::fmt::Display for Open {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{:?}, sent at {:?}: {:?}", self.id, self.sent, self.job)
+    }
+}
+
+#[derive(Debug)]
+pub struct Worker {
+    pub id: ProcessId,
+    pub session: Session,
+    pub outbox: Outbox,
+    /// By the serials of their tokens.
+    pub open: BTreeMap<u64, Open>,
+    /// What it sends next, before any new job.
+    pub queued: VecDeque<Job>,
+    /// How many new jobs it sends as fast as its window allows.
+    pub spree: usize,
+    /// `None` once it is to send nothing new.
+    next_trickle: Option<Time>,
+    /// The steps of commits that began in its last turn.
+    pub steps_begun: Vec<CommitStep>,
+    /// The updates that were acknowledged in its last turn.
+    pub acknowledged: Vec<OperationId>,
+    /// Whether it only reads, and only from its own machine, as it might go on doing when cut off.
+    is_local: bool,
+    /// How many operations it keeps open during a spree.
+    window: usize,
+    /// One operation in so many gets a short deadline.
+    impatient_one_in: u32,
+    last_serial: u64,
+    last_turn: Time,
+    /// When it last woke from a pause that was not harmless.
+    woke_late: Time,
+}
+
+impl Worker {
+    pub fn new(stage: &mut Stage, id: ProcessId, addresses: Vec<SocketAddr>) -> Worker {
+        let mut session = Session::new(stage.dice.u64(..)).on_machine(format!("{:?}", stage[id].machine));
+        session.introduce(addresses);
+        Worker {
+            id,
+            session,
+            outbox: Outbox::default(),
+            open: BTreeMap::new(),
+            queued: VecDeque::new(),
+            spree: 0,
+            next_trickle: Some(stage.now),
+            steps_begun: Vec::new(),
+            acknowledged: Vec::new(),
+            is_local: stage.dice.one_in(4),
+            window: stage.dice.spread(1, 24) as usize,
+            impatient_one_in: stage.dice.pick(&[0, 0, 3, 20]),
+            last_serial: 0,
+            last_turn: stage.now,
+            woke_late: Time::ZERO,
+        }
+    }
+
+    /// Asks a node, or else the sequencer, something that is no part of the history.
+    pub fn ask(&mut self, node: Option<SocketAddr>, question: Question) {
+        self.session.ask(UNRECORDED, Time::MAX, node, &question);
+    }
+
+    /// Makes it finish what it has, without hurry, and send nothing new.
+    pub fn wind_down(&mut self) {
+        (self.spree, self.next_trickle, self.impatient_one_in) = (0, None, 0);
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.open.is_empty() && self.queued.is_empty()
+    }
+
+    /// Takes one turn. What it has to send is left in its outbox.
+    pub fn run(
+        &mut self,
+        stage: &mut Stage,
+        workload: &mut Workload,
+        history: &mut History,
+    ) -> Result<(), Violation> {
+        let last_turn = std::mem::replace(&mut self.last_turn, stage.now);
+        if stage[self.id].woke > last_turn && stage.now > last_turn + HARMLESS_PAUSE {
+            self.woke_late = stage.now;
+        }
+        while let Some(input) = stage[self.id].inputs.pop_front() {
+            match input {
+                Input::Answer(tag, result) => {
+                    self.session.answer(tag, result.as_deref().map_err(Clone::clone))
+                }
+                Input::Call(..) | Input::Register(_) => unreachable!("only nodes are sent {input:?}"),
+            }
+        }
+        // A client has been described the cluster before it can name a record.
+        let knows = |table| self.session.description().is_some_and(|known| known.table(table).is_some());
+        let is_connected = workload.tables.shapes.last().is_some_and(|shape| knows(shape.table));
+        if is_connected {
+            self.choose_jobs(stage, workload);
+            while let Some(job) = self.queued.pop_front() {
+                self.submit(stage, workload, history, job);
+            }
+        }
+        let mut wake = self.session.drive(stage.clock(self.id), &mut self.outbox);
+        self.steps_begun = self.session.steps_begun().collect();
+        while let Some(done) = self.session.next_done() {
+            self.finish(stage, workload, history, done)?;
+            wake = Time::ZERO;
+        }
+        let trickle = self.next_trickle.filter(|_| is_connected).map(|moment| moment - stage[self.id].born);
+        stage.set_alarm(self.id, wake.min(trickle.unwrap_or(Time::MAX)));
+        Ok(())
+    }
+
+    fn choose_jobs(&mut self, stage: &mut Stage, workload: &mut Workload) {
+        let mut count = self.window.saturating_sub(self.open.len() + self.queued.len()).min(self.spree);
+        self.spree -= count;
+        if self.next_trickle.is_some_and(|moment| moment <= stage.now) {
+            self.next_trickle = Some(stage.now + stage.dice.up_to(2 * TRICKLE_INTERVAL));
+            count += usize::from(self.open.len() < OPEN_MAX);
+        }
+        for _ in 0..count {
+            let local = self.session.description().filter(|_| self.is_local).and_then(|known| {
+                let machine = stage[self.id].machine;
+                let is_here = |place: Place| {
+                    machine_of(known.map.members[known.map.primary(place.shard()).index()].address) == machine
+                };
+                workload.local_read(&mut stage.dice, is_here)
+            });
+            self.queued.push_back(local.unwrap_or_else(|| workload.next_job(&mut stage.dice)));
+        }
+    }
+
+    fn submit(&mut self, stage: &mut Stage, workload: &Workload, history: &mut History, job: Job) {
+        let is_impatient = stage.dice.one_in(self.impatient_one_in);
+        let timeout = if is_impatient { stage.dice.time(micros(100), millis(1500)) } else { TIMEOUT };
+        self.last_serial += 1;
+        let (token, deadline) = (Token { serial: self.last_serial, tag: 0 }, stage.clock(self.id) + timeout);
+        let request = match &job {
+            Job::Read(records, at) | Job::Transact(records, at) => {
+                let places: Vec<_> = records.iter().map(|&record| workload.tables.place(record)).collect();
+                self.session.read(token, deadline, &places, at.map(|(_, snapshot)| snapshot));
+                Some(at.map_or(Request::Read, |(first, _)| Request::ReadAt(first)))
+            }
+            Job::Update(conditions, additions) => {
+                let steps = workload.tables.steps(conditions, additions);
+                self.session.update(token, stage.clock(self.id)..deadline, &steps);
+                Some(Request::Update { conditions: conditions.clone(), additions: additions.clone() })
+            }
+            &Job::Keep(keep) => {
+                self.session.ask(token, deadline, None, &Question::Order(Order::Keep(keep)));
+                // To the history it is a read of no cells, to which the reads at its snapshot are added.
+                Some(Request::Read)
+            }
+            Job::Churn => {
+                let mut tables = self.session.description().into_iter().flat_map(|known| &known.tables);
+                let order = match tables.find(|entry| entry.spec.name == SCRATCH_TABLE) {
+                    Some(entry) => Order::Drop(entry.shape.table),
+                    None => Order::Create(draw_spec(&mut stage.dice, SCRATCH_TABLE.into())),
+                };
+                self.session.ask(token, deadline, None, &Question::Order(order));
+                None
+            }
+        };
+        let id = request.map(|request| history.begin(self.id.0, stage.now, request));
+        stage.tell(Detail::Operations, format_args!("{:?} sends {id:?} {job:?}", self.id));
+        self.open
+            .insert(token.serial, Open { job, sent: stage.now, deadline: Some(stage.now + timeout), id });
+    }
+
+    /// Records how an operation ended. An ending that its job and deadline do not allow is a violation.
+    fn finish(
+        &mut self,
+        stage: &mut Stage,
+        workload: &mut Workload,
+        history: &mut History,
+        done: Done,
+    ) -> Result<(), Violation> {
+        let (Done::Read(token, _) | Done::Update(token, _) | Done::Late(token, _) | Done::Asked(token, _)) =
+            done;
+        if token.serial == UNRECORDED.serial {
+            return Ok(());
+        }
+        let open = self.open.remove(&token.serial).ok_or_else(|| format!("{done:?} had ended already"))?;
+        let is_overdue = open.deadline.is_some_and(|deadline| deadline <= stage.now);
+        let (what, reply) = match (&open.job, done) {
+            (Job::Read(records, at) | Job::Transact(records, at), Done::Read(_, Ok(fetched))) => {
+                let seen = workload.tables.values(records, &fetched);
+                if matches!(open.job, Job::Transact(..)) {
+                    self.queued.push_back(workload.update_after(&mut stage.dice, records, &seen));
+                }
+                if let (None, Some(id)) = (at, open.id) {
+                    workload.offer_snapshot(&mut stage.dice, id, fetched.snapshot());
+                }
+                (
+                    if at.is_some() { "read: of a snapshot" } else { "read: of the latest state" },
+                    Reply::Saw(seen),
+                )
+            }
+            (
+                Job::Read(_, Some(_)) | Job::Transact(_, Some(_)),
+                Done::Read(_, Err(Failure::SnapshotTooOld)),
+            ) => ("read: snapshot too old", Reply::Nothing),
+            (_, Done::Read(_, Err(Failure::TimedOut(_)))) if is_overdue => {
+                ("read: timed out", Reply::Nothing)
+            }
+            (_, Done::Update(_, Ok(outcome))) if open.deadline.is_some() => decided(outcome),
+            (_, Done::Update(_, Err(Failure::TimedOut(_)))) if is_overdue => {
+                ("update: timed out", Reply::Nothing)
+            }
+            (_, Done::Update(_, Err(Failure::Paused))) if open.sent < self.woke_late => {
+                ("update: lapsed in a pause", Reply::Nothing)
+            }
+            (_, Done::Update(_, Err(Failure::Unknown(_)))) if is_overdue => {
+                self.open.insert(token.serial, Open { deadline: None, ..open });
+                return Ok(());
+            }
+            (_, Done::Late(_, outcome)) if open.deadline.is_none() => match outcome {
+                Some(outcome) => ("update: unknown, then decided", decided(outcome).1),
+                None => ("update: unknown, then void", Reply::Nothing),
+            },
+            (job, Done::Asked(_, Ok(answer))) => match (job, *answer, open.id) {
+                (Job::Keep(_), Answer::Kept(snapshot), Some(id)) => {
+                    workload.offer_snapshot(&mut stage.dice, id, snapshot);
+                    ("order: snapshot kept", Reply::Saw(Vec::new()))
+                }
+                (Job::Churn, Answer::Described(_) | Answer::Rejected(Rejection::TableExists(_)), _) => {
+                    ("order: table created or dropped", Reply::Nothing)
+                }
+                (_, answer, _) => return Err(format!("{job:?} was answered with {answer:?}")),
+            },
+            (_, Done::Asked(_, Err(Failure::TimedOut(_) | Failure::Unknown(_)))) if is_overdue => {
+                ("order: timed out", Reply::Nothing)
+            }
+            (_, done) => return Err(format!("{done:?} is no way to end {open}")),
+        };
+        stage.diary.count(what);
+        stage.tell(Detail::Operations, format_args!("{:?} ends {:?}, {what}: {reply:?}", self.id, open.id));
+        if let Some(id) = open.id {
+            self.acknowledged.extend((reply == Reply::Committed).then_some(id));
+            history.end(id, stage.now, reply);
+        }
+        Ok(())
+    }
+
+    /// Adds what its session has counted to the diary. To be called once, at its end.
+    pub fn enter_counters(&self, diary: &mut Diary) {
+        let counters = self.session.counters();
+        diary.add("session: torn slot read again", counters.torn_reads);
+        diary.add("session: further trip of a read", counters.extra_trips);
+        diary.add("session: lock found taken", counters.lock_conflicts);
+        diary.add("session: update forwarded to the combiner", counters.forwarded);
+        diary.add("session: evicted with updates under way", counters.evictions);
+        diary.add("session: late write rejected", counters.late_writes_rejected);
+    }
+}
+
+fn decided(outcome: Outcome) -> (&'static str, Reply) {
+    match outcome {
+        Outcome::Committed => ("update: committed", Reply::Committed),
+        Outcome::Refused { condition } => ("update: refused", Reply::Refused(condition)),
+    }
+}

@@ -1,0 +1,149 @@
+//! A real etcd for one test, on free loopback ports.
+
+#![allow(dead_code, reason = "each test program uses a different part")]
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::path::Path;
+use std::process::{Child, Command};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use farline_config::ClusterName;
+use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
+use tempfile::TempDir;
+
+/// Stopped when dropped, or when the thread that started it ends.
+pub struct EtcdServer {
+    /// Where clients reach it, as `host:port`.
+    pub endpoint: String,
+    /// Where they reach it by TLS, if it was given certificates.
+    pub tls_endpoint: String,
+    child: Child,
+    folder: TempDir,
+}
+
+impl EtcdServer {
+    /// Returns once it answers.
+    pub fn start() -> Self {
+        Self::start_group(1).remove(0)
+    }
+
+    /// The members of one etcd. Returns once all answer.
+    pub fn start_group(count: usize) -> Vec<Self> {
+        Self::start_with_tls(count, None)
+    }
+
+    /// `tls` is the authority that vouches for clients, and etcd's own certificate and key.
+    pub fn start_with_tls(count: usize, tls: Option<[&Path; 3]>) -> Vec<Self> {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        let mut servers = Self::spawn_group(count, tls);
+        while let Some(error) = servers.iter().find_map(Self::probe) {
+            let ended = servers.iter_mut().any(|server| server.child.try_wait().unwrap().is_some());
+            let read_log = |server: &Self| fs::read_to_string(server.folder.path().join("log")).unwrap();
+            let log: String = servers.iter().map(read_log).collect();
+            if ended && log.contains("address already in use") {
+                // Someone took a port between our finding it free and etcd's binding it.
+                servers = Self::spawn_group(count, tls);
+            } else {
+                let in_time = !ended && Instant::now() < deadline;
+                assert!(in_time, "etcd did not start (scripts/check installs it): {error}\n{log}");
+            }
+            thread::sleep(Duration::from_millis(20));
+        }
+        servers
+    }
+
+    /// The name of a cluster in this etcd.
+    pub fn cluster(&self, name: &str) -> ClusterName {
+        format!("etcd://{}/{name}", self.endpoint).parse().unwrap()
+    }
+
+    /// Makes it silent, as on a machine that has vanished: nothing that is sent to it is answered.
+    pub fn silence(&self) {
+        let pid = Pid::from_child(&self.child);
+        kill_process(pid, Signal::STOP).unwrap();
+        waitpid(Some(pid), WaitOptions::UNTRACED).unwrap();
+    }
+
+    /// Undoes [`silence`](Self::silence).
+    pub fn wake(&self) {
+        kill_process(Pid::from_child(&self.child), Signal::CONT).unwrap();
+    }
+
+    fn is_leader(&self) -> bool {
+        let (mut stream, mut metrics) = (TcpStream::connect(&self.endpoint).unwrap(), String::new());
+        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+        stream.read_to_string(&mut metrics).unwrap();
+        metrics.lines().any(|line| line == "etcd_server_is_leader 1")
+    }
+
+    /// Why it does not answer, if it does not.
+    fn probe(&self) -> Option<farline_config::Error> {
+        self.cluster("probe").register().read().err()
+    }
+
+    fn spawn_group(count: usize, tls: Option<[&Path; 3]>) -> Vec<Self> {
+        let peers: Vec<_> = (0..count).map(|_| format!("http://{}", free_endpoint())).collect();
+        (0..count).map(|index| Self::spawn(&peers, index, tls)).collect()
+    }
+
+    fn spawn(peers: &[String], index: usize, tls: Option<[&Path; 3]>) -> Self {
+        // In memory if possible: etcd syncs every write, and a busy disk would make that time out.
+        let folder = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
+        let (endpoint, peer) = (free_endpoint(), &peers[index]);
+        let members: Vec<_> =
+            (0..).zip(peers).map(|(name, peer): (usize, _)| format!("{name}={peer}")).collect();
+        // One that is alone starts sooner if it is quick to elect itself. A group keeps etcd's defaults.
+        let haste = ["--heartbeat-interval", "20", "--election-timeout", "100"];
+        let (tls_endpoint, mut urls, mut tls_options) =
+            (free_endpoint(), format!("http://{endpoint}"), Vec::new());
+        if let Some(files) = tls {
+            urls += &format!(",https://{tls_endpoint}");
+            let options = ["trusted-ca-file", "cert-file", "key-file"].into_iter().zip(files);
+            tls_options.extend(options.map(|(option, file)| format!("--{option}={}", file.display())));
+            tls_options.push("--client-cert-auth".into());
+        }
+        let child = Command::new("setpriv")
+            .args(["--pdeathsig", "KILL", "etcd", "--data-dir"])
+            .arg(folder.path().join("data"))
+            .args(["--listen-client-urls", &urls])
+            .args(tls_options)
+            .args(["--advertise-client-urls", &format!("http://{endpoint}")])
+            .args(["--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer])
+            .args(["--initial-cluster", &members.join(","), "--name", &index.to_string()])
+            .args(haste.iter().filter(|_| peers.len() == 1))
+            .stderr(File::create(folder.path().join("log")).unwrap())
+            .spawn()
+            .expect("setpriv, from util-linux, runs");
+        Self { endpoint, tls_endpoint, child, folder }
+    }
+}
+
+impl Drop for EtcdServer {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+/// Orders the members of one etcd so that its leader is asked first.
+pub fn put_leader_first(members: &mut [EtcdServer]) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !members[0].is_leader() {
+        assert!(Instant::now() < deadline, "etcd has no leader");
+        members.sort_by_cached_key(|member| !member.is_leader());
+    }
+}
+
+/// The name of a cluster in the etcd that these members make up.
+pub fn cluster_in(members: &[EtcdServer]) -> String {
+    let endpoints: Vec<_> = members.iter().map(|member| member.endpoint.as_str()).collect();
+    format!("etcd://{}/lab", endpoints.join(","))
+}
+
+/// A loopback `host:port` on which nothing listens just now.
+pub fn free_endpoint() -> String {
+    TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string()
+}

@@ -1,0 +1,181 @@
+//! Accepts connections, and passes on only those that prove that they know the secret.
+
+use super::Shared;
+use crate::connection::{Connection, read_some, unless_blocked};
+use crate::handshake::{HANDSHAKE_LIMIT, Hello, Proof, Purpose, check_proof};
+use crate::tls::Tls;
+use crate::waker::{lock, wait_for};
+use crate::{Denials, Secret, frame};
+use farline_verbs::Fault;
+use farline_verbs::outbox::Header;
+use rustix::event::{PollFd, PollFlags};
+use rustix::net::sockopt;
+use rustix::process::{Resource, getrlimit};
+use std::collections::VecDeque;
+use std::io;
+use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use zerocopy::IntoBytes;
+
+/// Beyond this the oldest is dropped, so that idle strangers cannot lock anybody out.
+const STRANGERS_MAX: u64 = 512;
+/// Nor may they hold more than one in so many of the descriptors that the process is allowed.
+const DESCRIPTORS_PER_STRANGER: u64 = 4;
+/// Few enough that a crowd of real endpoints finishes its handshakes before it is pushed out.
+const ACCEPTS_PER_TURN_MAX: usize = 16;
+/// All the workers of a large cluster may connect at once.
+const LISTEN_BACKLOG: i32 = 4096;
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
+const ACCEPT_RETRY_AFTER: Duration = Duration::from_millis(10);
+/// When the kernel starts to ask whether an idle link's machine still exists.
+const KEEPALIVE_AFTER: Duration = Duration::from_secs(60);
+
+pub struct Acceptor {
+    listener: TcpListener,
+    shared: Arc<Shared>,
+    advertised: SocketAddr,
+    strangers: VecDeque<Stranger>,
+    strangers_max: usize,
+    denials: Denials,
+}
+
+/// A connection that has proved nothing yet.
+struct Stranger {
+    connection: Connection,
+    machine: IpAddr,
+    accepted: Instant,
+    hello: Hello,
+    /// Known once the hello is whole.
+    expected_proof: Option<Proof>,
+    proof: Proof,
+    /// How much of the hello, or after it of the proof, is here.
+    arrived_bytes: usize,
+}
+
+impl Acceptor {
+    pub fn new(listener: TcpListener, shared: Arc<Shared>) -> io::Result<Acceptor> {
+        listener.set_nonblocking(true)?;
+        rustix::net::listen(&listener, LISTEN_BACKLOG)?;
+        let advertised = shared.options.advertised.unwrap_or(listener.local_addr()?);
+        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let strangers_max = STRANGERS_MAX.min(descriptors / DESCRIPTORS_PER_STRANGER) as usize;
+        let (strangers, denials) = Default::default();
+        Ok(Acceptor { listener, shared, advertised, strangers, strangers_max, denials })
+    }
+
+    pub fn run(mut self) {
+        loop {
+            let own = [self.shared.stop_accepting.interest(), PollFd::new(&self.listener, PollFlags::IN)];
+            let strangers = self.strangers.iter().map(|stranger| stranger.connection.interest());
+            let mut found = wait_for(own.into_iter().chain(strangers), EXPIRY_INTERVAL);
+            let mut next_is_readable = || found.next().unwrap_or_default().readable;
+            if next_is_readable() {
+                return;
+            }
+            let someone_knocks = next_is_readable();
+            for stranger in std::mem::take(&mut self.strangers) {
+                self.turn(stranger, next_is_readable());
+            }
+            if someone_knocks && self.accept().is_err() {
+                // Most likely the process is out of descriptors, and the listener stays readable.
+                std::thread::sleep(ACCEPT_RETRY_AFTER);
+            }
+        }
+    }
+
+    fn accept(&mut self) -> io::Result<()> {
+        for _ in 0..ACCEPTS_PER_TURN_MAX {
+            let Some((stream, address)) = unless_blocked(|| self.listener.accept())? else { break };
+            let newcomer = Stranger::new(stream, address.ip())?;
+            if self.strangers.len() == self.strangers_max
+                && let Some(oldest) = self.strangers.pop_front()
+            {
+                self.deny(oldest, &Fault::Broken("too many connections are shaking hands".into()));
+            }
+            self.strangers.push_back(newcomer);
+        }
+        Ok(())
+    }
+
+    fn turn(&mut self, mut stranger: Stranger, readable: bool) {
+        let proved = if readable { stranger.advance(&self.shared.options.secret) } else { Ok(false) };
+        match proved {
+            Ok(true) => self.admit(stranger),
+            Ok(false) if stranger.accepted.elapsed() < HANDSHAKE_LIMIT => self.strangers.push_back(stranger),
+            Ok(false) => self.deny(stranger, &Fault::Broken("the handshake took too long".into())),
+            Err(fault) => self.deny(stranger, &fault),
+        }
+    }
+
+    fn admit(&self, stranger: Stranger) {
+        lock(&self.shared.counters).links_accepted += 1;
+        let (mut connection, secret) =
+            (Connection::new(stranger.connection.stream), &self.shared.options.secret);
+        connection.tls = secret.uses_tls.then(|| Box::new(Tls::for_agent(secret, self.advertised)));
+        match stranger.hello.purpose() {
+            Purpose::Relay => self.shared.relay_mailbox.send(connection),
+            Purpose::Serve => {
+                let idlest = self.shared.servers.iter().min_by_key(|server| server.load());
+                idlest.expect("an agent has a serving thread").adopt(connection);
+            }
+        }
+    }
+
+    fn deny(&mut self, mut stranger: Stranger, fault: &Fault) {
+        lock(&self.shared.counters).links_denied += 1;
+        self.denials.log(format_args!("a link from {}", stranger.machine), fault);
+        if stranger.expected_proof.is_some() {
+            return stranger.connection.send_closing(fault);
+        }
+        let (status, text) = frame::encode_fault(fault);
+        stranger
+            .connection
+            .outbound
+            .push_bare(Header { key: status, ..frame::header(frame::CLOSING, 0, 0) }, &text);
+        let _ = stranger.connection.send();
+    }
+}
+
+impl Stranger {
+    fn new(stream: TcpStream, machine: IpAddr) -> io::Result<Stranger> {
+        stream.set_nonblocking(true)?;
+        stream.set_nodelay(true)?;
+        sockopt::set_socket_keepalive(&stream, true)?;
+        sockopt::set_tcp_keepidle(&stream, KEEPALIVE_AFTER)?;
+        Ok(Stranger {
+            connection: Connection::new(stream),
+            machine,
+            accepted: Instant::now(),
+            hello: Hello::default(),
+            expected_proof: None,
+            proof: Proof::default(),
+            arrived_bytes: 0,
+        })
+    }
+
+    /// Takes the next step, and says whether the proof is in. It never reads past the proof, so the
+    /// frames behind that stay in the socket for the thread that serves them.
+    fn advance(&mut self, secret: &Secret) -> Result<bool, Fault> {
+        let broken = |error: io::Error| Fault::Broken(error.to_string());
+        let awaited = match self.expected_proof {
+            None => self.hello.0.as_mut_bytes(),
+            Some(_) => self.proof.as_mut_bytes(),
+        };
+        self.arrived_bytes +=
+            read_some(&self.connection.stream, &mut awaited[self.arrived_bytes..]).map_err(broken)?;
+        let is_whole = self.arrived_bytes == awaited.len();
+        if let Some(expected) = &self.expected_proof {
+            return if is_whole { check_proof(&self.proof, expected).map(|()| true) } else { Ok(false) };
+        }
+        self.hello.check_start(self.arrived_bytes, secret)?;
+        if is_whole {
+            self.hello.check_tls(secret)?;
+            let (challenge, expected) = self.hello.challenge(secret);
+            (self.expected_proof, self.arrived_bytes) = (Some(expected), 0);
+            self.connection.outbound.push_bare(frame::header(frame::CHALLENGE, 0, 0), &challenge);
+            self.connection.send().map_err(broken)?;
+        }
+        Ok(false)
+    }
+}

@@ -1,0 +1,61 @@
+//! Checks a whole request before any of it touches memory.
+
+use farline_verbs::outbox::{self, Action};
+use farline_verbs::{BODY_WORDS_MAX, Fault, Region, RegionId, Registry};
+use std::sync::Arc;
+
+/// A region as it was when a request was checked. The request keeps to it, so its bounds still
+/// hold if the node registers another region in its place during a gap.
+#[derive(Clone, Debug)]
+pub struct Target {
+    pub id: RegionId,
+    pub region: Arc<Region>,
+    pub has_doorbell: bool,
+}
+
+/// Returns the length of the answer, and adds a target for each run of verbs on one region.
+pub fn check(body: &[u64], registry: &Registry, targets: &mut Vec<Target>) -> Result<usize, Fault> {
+    let mut answer_words = 0usize;
+    for (index, verb) in outbox::parse(body).enumerate() {
+        let verb = verb?;
+        let id = verb.region;
+        let invalid = |why: String| Fault::Invalid(format!("verb {} on region {}: {why}", index + 1, id.0));
+        if targets.last().is_none_or(|target| target.id != id) {
+            let region = registry.region(id).ok_or_else(|| invalid("there is no such region".into()))?;
+            targets.push(Target { id, region: region.clone(), has_doorbell: registry.has_doorbell(id) });
+        }
+        let region_bytes = targets[targets.len() - 1].region.bytes();
+        match verb.action {
+            Action::Read { words, offsets } => check_offsets(offsets.iter(), words, region_bytes),
+            Action::Write { words, items } => {
+                check_offsets(items.iter().step_by(words + 1), words, region_bytes)
+            }
+            Action::CompareAndSwap { offsets, .. } => check_offsets(offsets.iter(), 1, region_bytes),
+        }
+        .map_err(invalid)?;
+        answer_words = answer_words.saturating_add(verb.action.answer_words());
+        if answer_words > BODY_WORDS_MAX {
+            return Err(invalid(format!(
+                "the answer reaches {answer_words} words, and the most is {BODY_WORDS_MAX}"
+            )));
+        }
+    }
+    Ok(answer_words)
+}
+
+fn check_offsets<'a>(
+    offsets: impl Iterator<Item = &'a u64>,
+    words: usize,
+    region_bytes: u64,
+) -> Result<(), String> {
+    let bytes = 8 * words as u64;
+    for &offset in offsets {
+        if !offset.is_multiple_of(8) {
+            return Err(format!("offset {offset} is not a multiple of 8"));
+        }
+        if offset.saturating_add(bytes) > region_bytes {
+            return Err(format!("{bytes} bytes at offset {offset} reach outside its {region_bytes} bytes"));
+        }
+    }
+    Ok(())
+}

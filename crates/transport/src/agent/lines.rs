@@ -1,0 +1,239 @@
+//! Moves the lines of one operation, in disorder.
+
+use super::AgentCounters;
+use super::check::Target;
+use super::pass::Pass;
+use crate::Disorder;
+use crate::disorder::{Dice, linger};
+use farline_verbs::{Fault, LINE_BYTES, LINE_WORDS, Line, Region};
+use std::ops::Range;
+use std::time::Duration;
+
+/// Memory is prefetched for this many operations at a time, so that their misses in the TLB overlap.
+const PREFETCH_BURST: usize = 32;
+
+/// The words of one operation, cut at the boundaries of lines.
+#[derive(Clone, Copy)]
+struct Span {
+    offset: u64,
+    words: usize,
+}
+
+impl Span {
+    #[inline]
+    fn skipped_words(self) -> usize {
+        (self.offset % LINE_BYTES / 8) as usize
+    }
+
+    #[inline]
+    fn line_count(self) -> usize {
+        if self.words == 0 { 0 } else { (self.skipped_words() + self.words).div_ceil(LINE_WORDS) }
+    }
+
+    /// Where the part in one line starts in the region, and which of the span's words it has.
+    #[inline]
+    fn part(self, line: usize) -> (u64, Range<usize>) {
+        let start = (line * LINE_WORDS).saturating_sub(self.skipped_words());
+        let end = ((line + 1) * LINE_WORDS - self.skipped_words()).min(self.words);
+        (self.offset + 8 * start as u64, start..end)
+    }
+}
+
+/// A line of a READ that is still to be fetched.
+#[derive(Debug)]
+pub struct LateLine {
+    target: usize,
+    offset: u64,
+    in_answer: Range<usize>,
+}
+
+/// One serving thread's access to lines, and its record of what it did.
+#[derive(Debug)]
+pub struct Lines {
+    pub dice: Dice,
+    pub counters: AgentCounters,
+    /// Something has landed in a region with a doorbell since this was last cleared.
+    pub doorbell_due: bool,
+    /// A pause for one of the gaps to come.
+    pub pause: Option<Duration>,
+    /// Every READ of this request leaves lines to be fetched late.
+    pub all_late: bool,
+    pub late: Vec<LateLine>,
+}
+
+impl Lines {
+    pub fn new(disorder: Disorder) -> Lines {
+        let counters = AgentCounters::default();
+        Lines {
+            dice: Dice::new(disorder),
+            counters,
+            doorbell_due: false,
+            pause: None,
+            all_late: false,
+            late: Vec::new(),
+        }
+    }
+
+    /// Starts a request.
+    pub fn begin(&mut self) {
+        self.late.clear();
+        self.pause = self.dice.pause();
+    }
+
+    /// READs into `answer` from `position` on, except for the lines that it leaves to
+    /// [`finish_reads`](Self::finish_reads). `target` is the region's place among the request's.
+    pub fn read(
+        &mut self,
+        (target, region): (usize, &Region),
+        words: usize,
+        offsets: &[u64],
+        answer: &mut [u64],
+        mut position: usize,
+    ) {
+        let (mut lines_read, mut reads_shuffled) = (0, 0);
+        for offset in prefetching(region, words, offsets) {
+            let span = Span { offset, words };
+            let line_count = span.line_count();
+            let into = &mut answer[position..][..words];
+            if self.dice.read_is_late() || self.all_late {
+                self.read_with_gap((target, region), span, into, position);
+            } else if let (([first, second], []), 2) = (into.as_chunks_mut(), line_count) {
+                self.read_pair(region, offset, [first, second]);
+            } else if let (([only], []), 1) = (into.as_chunks_mut(), line_count) {
+                *only = region.read_line(offset);
+            } else {
+                for (offset, part) in self.dice.order(line_count).map(|line| span.part(line)) {
+                    region.read(offset, &mut into[part]);
+                }
+            }
+            position += words;
+            lines_read += line_count as u64;
+            reads_shuffled += u64::from(line_count > 1);
+        }
+        self.counters.lines_read += lines_read;
+        self.counters.reads_shuffled += reads_shuffled;
+    }
+
+    /// The commonest READ. Indexing by the coin, where a branch would be mispredicted, makes its
+    /// disorder almost free.
+    #[inline]
+    fn read_pair(&mut self, region: &Region, offset: u64, into: [&mut Line; 2]) {
+        let first = usize::from(self.dice.coin());
+        for line in [first, 1 - first] {
+            *into[line] = region.read_line(offset + line as u64 * LINE_BYTES);
+        }
+    }
+
+    #[cold]
+    fn read_with_gap(
+        &mut self,
+        (target, region): (usize, &Region),
+        span: Span,
+        into: &mut [u64],
+        position: usize,
+    ) {
+        for (turn, line) in self.dice.order(span.line_count()).enumerate() {
+            let (offset, part) = span.part(line);
+            // Of several lines at least one is late and one is not, so that the gap is between them.
+            if turn == 0 || (turn > 1 && self.dice.coin()) {
+                self.late.push(LateLine {
+                    target,
+                    offset,
+                    in_answer: position + part.start..position + part.end,
+                });
+            } else {
+                region.read(offset, &mut into[part]);
+            }
+        }
+        self.counters.gaps_opened += 1;
+    }
+
+    /// Fetches the lines that READs have left behind.
+    pub fn finish_reads<'a>(
+        &mut self,
+        mut pass: Pass<'a>,
+        targets: &[Target],
+        answer: &mut [u64],
+    ) -> Result<Pass<'a>, Fault> {
+        if !self.late.is_empty() && self.takes_pause() {
+            pass = self.stretch(pass)?;
+        }
+        for LateLine { target, offset, in_answer } in self.late.drain(..) {
+            targets[target].region.read(offset, &mut answer[in_answer]);
+        }
+        Ok(pass)
+    }
+
+    /// Lands one WRITE.
+    pub fn write<'a>(
+        &mut self,
+        mut pass: Pass<'a>,
+        target: &Target,
+        offset: u64,
+        words: &[u64],
+    ) -> Result<Pass<'a>, Fault> {
+        let span = Span { offset, words: words.len() };
+        self.doorbell_due |= target.has_doorbell;
+        let order = self.dice.order(span.line_count());
+        let mut ahead = order.clone();
+        for (turn, line) in order.enumerate() {
+            // A line's lock waits for the stores before it, so they had better not miss the cache.
+            if turn.is_multiple_of(PREFETCH_BURST) {
+                let burst = ahead.by_ref().take(PREFETCH_BURST);
+                burst.for_each(|line| target.region.prefetch_to_change(span.part(line).0));
+            }
+            if turn > 0 && self.takes_pause() {
+                self.counters.gaps_opened += 1;
+                pass = self.stretch(pass)?;
+            }
+            let (offset, part) = span.part(line);
+            target.region.write_words(offset, &words[part]);
+        }
+        Ok(pass)
+    }
+
+    pub fn compare_and_swap(
+        &mut self,
+        target: &Target,
+        expected: u64,
+        new: u64,
+        offsets: &[u64],
+        found: &mut [u64],
+    ) {
+        // A CAS keeps later prefetches from starting, so they go in bursts.
+        for (offsets, found) in offsets.chunks(PREFETCH_BURST).zip(found.chunks_mut(PREFETCH_BURST)) {
+            offsets.iter().for_each(|&offset| target.region.prefetch_to_change(offset));
+            for (&offset, found) in offsets.iter().zip(found) {
+                *found = target.region.compare_and_swap(offset, expected, new);
+            }
+        }
+        self.doorbell_due |= target.has_doorbell;
+    }
+
+    /// The coin keeps the pause from always falling in a request's first gap.
+    #[inline]
+    fn takes_pause(&mut self) -> bool {
+        self.pause.is_some() && self.dice.coin()
+    }
+
+    fn stretch<'a>(&mut self, pass: Pass<'a>) -> Result<Pass<'a>, Fault> {
+        pass.step_out(|| linger(self.pause.take().unwrap_or_default()))
+    }
+}
+
+/// Yields `offsets`, while the first and last lines of those to come are already on their way.
+#[inline]
+fn prefetching(region: &Region, words: usize, offsets: &[u64]) -> impl Iterator<Item = u64> {
+    let prefetch = move |&offset: &u64| {
+        region.prefetch(offset);
+        if words > LINE_WORDS {
+            region.prefetch(offset + 8 * (words as u64 - 1));
+        }
+    };
+    offsets.iter().enumerate().map(move |(index, &offset)| {
+        if index.is_multiple_of(PREFETCH_BURST) {
+            offsets[index..].iter().take(PREFETCH_BURST).for_each(prefetch);
+        }
+        offset
+    })
+}

@@ -1,0 +1,144 @@
+//! The agent: the threads that serve a node's memory, and the node's handle on them.
+//!
+//! An acceptor shakes hands, and gives each link to the serving thread with the fewest, or to the
+//! relay's thread.
+
+mod acceptor;
+mod call;
+mod check;
+mod counters;
+mod execute;
+mod held;
+mod lines;
+mod pass;
+mod queues;
+mod server;
+
+pub use call::Call;
+pub use counters::AgentCounters;
+
+use crate::connection::Connection;
+use crate::relay::Relay;
+use crate::waker::{Mailbox, lock};
+use crate::{Disorder, Secret, Waker};
+use acceptor::Acceptor;
+use call::Calls;
+use farline_verbs::Memory;
+use pass::Lineages;
+use server::{Server, ServerHandle};
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::sync::{Arc, Mutex};
+use std::thread::JoinHandle;
+
+/// How to run an [`Agent`].
+#[derive(Clone, Debug)]
+pub struct AgentOptions {
+    /// What a link must prove that it knows.
+    pub secret: Secret,
+    /// Where others reach the agent, if not where it listens. Under TLS no other address will do.
+    pub advertised: Option<SocketAddr>,
+    /// How many threads serve links. There is always at least one.
+    pub threads: usize,
+    /// See [`Disorder`].
+    pub disorder: Disorder,
+}
+
+/// Serves READ, WRITE and CAS on a node's [`Memory`] until it is dropped.
+#[derive(Debug)]
+pub struct Agent {
+    address: SocketAddr,
+    shared: Arc<Shared>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+/// What an agent's threads have in common.
+#[derive(Debug)]
+struct Shared {
+    options: AgentOptions,
+    memory: Memory,
+    node_waker: Waker,
+    lineages: Lineages,
+    calls: Mutex<Calls>,
+    servers: Vec<Arc<ServerHandle>>,
+    relay_mailbox: Mailbox<Connection>,
+    /// Those of the acceptor and the relay. Each serving thread has its own.
+    counters: Mutex<AgentCounters>,
+    stop_accepting: Waker,
+}
+
+impl Agent {
+    /// Starts serving. `waker` is woken when a call arrives or is abandoned, and after a WRITE or CAS has landed in
+    /// a region with a doorbell.
+    pub fn start(
+        listener: TcpListener,
+        options: AgentOptions,
+        memory: Memory,
+        waker: Waker,
+    ) -> io::Result<Agent> {
+        let servers = (0..options.threads.max(1)).map(|_| ServerHandle::new().map(Arc::new));
+        let shared = Arc::new(Shared {
+            servers: servers.collect::<io::Result<_>>()?,
+            options,
+            memory,
+            node_waker: waker,
+            lineages: Lineages::default(),
+            calls: Mutex::default(),
+            relay_mailbox: Mailbox::new()?,
+            counters: Mutex::default(),
+            stop_accepting: Waker::new()?,
+        });
+        // If a later step fails, dropping this stops the threads already started.
+        let mut agent =
+            Agent { address: listener.local_addr()?, shared: shared.clone(), threads: Vec::new() };
+        for (index, handle) in shared.servers.iter().enumerate() {
+            let server = Server::new(shared.clone(), handle.clone())?;
+            agent.spawn(format!("agent-serve-{index}"), move || server.run())?;
+        }
+        let acceptor = Acceptor::new(listener, shared.clone())?;
+        agent.spawn("agent-accept".into(), move || acceptor.run())?;
+        agent.spawn("agent-relay".into(), move || {
+            Relay::new(shared.options.secret.clone()).run(&shared.relay_mailbox, &shared.counters);
+        })?;
+        Ok(agent)
+    }
+
+    fn spawn(&mut self, name: String, body: impl FnOnce() + Send + 'static) -> io::Result<()> {
+        self.threads.push(std::thread::Builder::new().name(name).spawn(body)?);
+        Ok(())
+    }
+
+    /// Where the agent listens.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// The oldest call that the node has not yet taken, of those with priority if there are any.
+    pub fn next_call(&self) -> Option<Call> {
+        lock(&self.shared.calls).pop()
+    }
+
+    /// Whether any call has been [abandoned](Call::is_abandoned) since this was last asked.
+    pub fn take_hang_up(&self) -> bool {
+        std::mem::take(&mut lock(&self.shared.calls).has_hang_up)
+    }
+
+    /// What the agent has done since it started.
+    pub fn counters(&self) -> AgentCounters {
+        let mut total = *lock(&self.shared.counters);
+        self.shared.servers.iter().for_each(|server| total += *lock(&server.counters));
+        total
+    }
+}
+
+impl Drop for Agent {
+    fn drop(&mut self) {
+        self.shared.stop_accepting.wake();
+        self.shared.relay_mailbox.close();
+        self.shared.servers.iter().for_each(|server| server.mailbox.close());
+        for thread in self.threads.drain(..) {
+            // A thread that panicked has already said so.
+            let _ = thread.join();
+        }
+    }
+}

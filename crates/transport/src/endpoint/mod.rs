@@ -1,0 +1,366 @@
+//! The endpoint: carries out an [`Outbox`] over links, on the caller's thread.
+
+mod queue;
+mod tardiness;
+
+use crate::handshake::{Purpose, random_words};
+use crate::link::{Link, SILENCE_LIMIT, WATCH_INTERVAL, broken};
+use crate::waker::{Readiness, wait_for};
+use crate::{Secret, Waker, frame};
+use farline_verbs::outbox::Header;
+use farline_verbs::{BODY_WORDS_MAX, Fault, Outbox, Tag};
+use foldhash::HashMap;
+use queue::{Owed, Queue, Route};
+use std::cell::Cell;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+use tardiness::Tardiness;
+
+/// How long an endpoint does without a relay that failed it.
+const RELAY_RETRY_AFTER: Duration = Duration::from_secs(3);
+/// For a relay that has been given up or is on trial, since every request waits behind what it owes.
+/// One that is alive speaks twice in this time.
+const FORMER_RELAY_SILENCE_LIMIT: Duration = Duration::from_secs(1);
+
+trait Deliver: FnMut(Tag, Result<&[u64], Fault>) {}
+impl<F: FnMut(Tag, Result<&[u64], Fault>)> Deliver for F {}
+
+/// One thread's access to the fabric. It serves one [`Outbox`], whose numbering of peers it keeps.
+///
+/// Every tag is answered exactly once. Requests to one peer are answered in order; calls are answered
+/// in any order, and hold up nothing. Links open on first use, and again after they break.
+///
+/// When a queue breaks, all its outstanding requests fail together. If there are none but a WRITE
+/// is unflushed, the next ones fail instead, so that a flush never vouches for a WRITE that was lost.
+#[derive(Debug)]
+pub struct Endpoint {
+    secret: Secret,
+    waker: Option<Waker>,
+    remotes: Vec<Remote>,
+    /// The relay to use. The link may still be to an earlier one, until all that went that way is answered.
+    relay_address: Option<SocketAddr>,
+    relay_link: Option<Link>,
+    /// When it last failed, and when it last sent anything.
+    relay_failed: Option<Instant>,
+    relay_heard: Option<Instant>,
+    relay_trial: Option<Trial>,
+    relay_tardiness: Tardiness,
+    calls_made: u64,
+    wire_bytes: u64,
+}
+
+/// The state of a relay that is used only until it first fails or stalls.
+#[derive(Debug, Default)]
+struct Trial {
+    /// Since when it has owed answers and brought none.
+    stalled_since: Option<Instant>,
+}
+
+/// All that concerns one peer.
+#[derive(Debug)]
+struct Remote {
+    queue: Queue,
+    shuns_relay: bool,
+    link: Option<Link>,
+    /// Outstanding calls by their number on the wire, since tags need not be unique.
+    calls: HashMap<u64, Tag>,
+}
+
+impl Endpoint {
+    /// An endpoint with no links yet.
+    pub fn new(secret: Secret) -> Endpoint {
+        Endpoint {
+            secret,
+            waker: None,
+            remotes: Vec::new(),
+            relay_address: None,
+            relay_link: None,
+            relay_failed: None,
+            relay_heard: None,
+            relay_trial: None,
+            relay_tardiness: Tardiness::default(),
+            calls_made: 0,
+            wire_bytes: 0,
+        }
+    }
+
+    /// Makes [`poll`](Self::poll) return when `waker` is woken, too.
+    pub fn set_waker(&mut self, waker: Waker) {
+        self.waker = Some(waker);
+    }
+
+    /// Sends requests through the agent at `relay`, to share its links. Calls still go direct, and so
+    /// do requests for a few seconds after the relay fails, and while it keeps standing still for long.
+    pub fn set_relay(&mut self, relay: Option<SocketAddr>) {
+        self.relay_trial = None;
+        if self.relay_address != relay {
+            (self.relay_address, self.relay_failed) = (relay, None);
+        }
+    }
+
+    /// Goes on with the relay only if it has just been heard from, and only until it fails, keeps being late,
+    /// or brings no answer for a second. Requests then go direct until the next [`set_relay`](Self::set_relay).
+    /// Returns whether the relay is still in use.
+    pub fn keep_relay_on_trial(&mut self) -> bool {
+        let is_linked =
+            self.relay_link.as_ref().is_some_and(|link| Some(link.address()) == self.relay_address);
+        if is_linked && self.relay_heard.is_some_and(|heard| heard.elapsed() < FORMER_RELAY_SILENCE_LIMIT) {
+            self.relay_trial.get_or_insert_default();
+        } else if self.relay_trial.is_none() {
+            self.set_relay(None);
+        }
+        self.relay_trial.is_some()
+    }
+
+    /// The bytes that this endpoint's own links have sent and received.
+    pub fn wire_bytes(&self) -> u64 {
+        self.wire_bytes
+    }
+
+    /// Sends and clears `outbox`, waits up to `wait` for an answer or a wake, and delivers every
+    /// answer that has arrived.
+    pub fn poll(
+        &mut self,
+        outbox: &mut Outbox,
+        wait: Duration,
+        mut on_answer: impl FnMut(Tag, Result<&[u64], Fault>),
+    ) {
+        let started = Instant::now();
+        let delivered = Cell::new(false);
+        let deliver = &mut |tag, outcome: Result<&[u64], Fault>| {
+            delivered.set(true);
+            on_answer(tag, outcome);
+        };
+        self.meet_peers(outbox);
+        self.post(outbox, started, deliver);
+        outbox.clear();
+        self.send();
+        loop {
+            let looked = Instant::now();
+            let left = if delivered.get() { Duration::ZERO } else { wait.saturating_sub(looked - started) };
+            let woken = self.receive(left.min(WATCH_INTERVAL), looked, deliver);
+            self.post_parked(looked, deliver);
+            self.send();
+            if woken || delivered.get() || started.elapsed() >= wait {
+                return;
+            }
+        }
+    }
+
+    fn meet_peers(&mut self, outbox: &Outbox) {
+        for &(address, shuns_relay) in &outbox.peers()[self.remotes.len()..] {
+            let [id] = random_words();
+            self.remotes.push(Remote {
+                queue: Queue::new(address, id),
+                shuns_relay,
+                link: None,
+                calls: HashMap::default(),
+            });
+        }
+    }
+
+    fn post(&mut self, outbox: &Outbox, now: Instant, deliver: &mut impl Deliver) {
+        let route = self.choose_route(now);
+        for (header, body) in outbox.frames() {
+            if header.kind == Header::REQUEST {
+                self.post_request(header, body, route);
+            } else if let Err(fault) = self.post_call(header, body) {
+                deliver(Tag(header.tag), Err(fault));
+            }
+        }
+        for Remote { queue, .. } in &mut self.remotes {
+            if let Some(fault) = queue.untold.take_if(|_| !queue.owed.is_empty()) {
+                queue.fail(&fault, deliver);
+            }
+        }
+    }
+
+    /// The route that requests should take now. If that is the relay, its link exists. A halting relay has a link
+    /// only for the pings that show when it has recovered.
+    fn choose_route(&mut self, now: Instant) -> Route {
+        if self.relay_link.as_ref().is_some_and(|link| Some(link.address()) != self.relay_address) {
+            let in_use = |queue: &Queue| queue.route == Some(Route::Relayed) && !queue.is_drained();
+            if self.remotes.iter().any(|remote| in_use(&remote.queue)) {
+                return Route::Direct;
+            }
+            self.relay_link = None;
+            for remote in &mut self.remotes {
+                remote.queue.route.take_if(|route| *route == Route::Relayed);
+            }
+        }
+        if let (Some(address), None) = (self.relay_address, &self.relay_link)
+            && self.relay_failed.is_none_or(|failed| now >= failed + RELAY_RETRY_AFTER)
+        {
+            self.relay_link = Link::open(address, &self.secret, Purpose::Relay).ok();
+            self.relay_failed = self.relay_link.is_none().then_some(now);
+        }
+        let is_usable = self.relay_link.is_some() && !self.relay_tardiness.is_halting();
+        if is_usable { Route::Relayed } else { Route::Direct }
+    }
+
+    fn post_request(&mut self, header: Header, body: &[u64], wanted: Route) {
+        let Remote { queue, link, shuns_relay, .. } = &mut self.remotes[usize::from(header.peer)];
+        let wanted = if *shuns_relay { Route::Direct } else { wanted };
+        let route = queue.route.filter(|_| !queue.is_drained()).unwrap_or(wanted);
+        let (mut owed, mut sent_body) = Owed::for_request(Tag(header.tag), body);
+        if route != wanted || !queue.parked.is_empty() {
+            // Nothing may overtake what is on the old route, so flush that and wait for it.
+            let flush_is_posted = !queue.parked.is_empty();
+            queue.parked.repeat(header, body);
+            if flush_is_posted {
+                return;
+            }
+            (owed, sent_body) = (Owed::Flush, &[]);
+        }
+        queue.owed.push_back(owed);
+        if queue.untold.is_some() {
+            return;
+        }
+        let link = match (route, &mut self.relay_link) {
+            (Route::Relayed, Some(relay_link)) => relay_link,
+            _ => match open_once(link, queue.address, &self.secret) {
+                Ok(link) => link,
+                Err(fault) => return queue.untold = Some(fault),
+            },
+        };
+        if queue.route.replace(route) != Some(route) {
+            queue.name.generation += 1;
+            link.outbound()
+                .push(queue.name.header(header.peer), &frame::encode_text(&queue.address.to_string()));
+        }
+        link.outbound().push(header, sent_body);
+    }
+
+    fn post_call(&mut self, header: Header, body: &[u64]) -> Result<(), Fault> {
+        if body.len() > BODY_WORDS_MAX {
+            return Err(queue::oversized("call", body.len()));
+        }
+        let Remote { queue, link, calls, .. } = &mut self.remotes[usize::from(header.peer)];
+        self.calls_made += 1;
+        open_once(link, queue.address, &self.secret)?
+            .outbound()
+            .push(Header { tag: self.calls_made, ..header }, body);
+        calls.insert(self.calls_made, Tag(header.tag));
+        Ok(())
+    }
+
+    fn post_parked(&mut self, now: Instant, deliver: &mut impl Deliver) {
+        for index in 0..self.remotes.len() {
+            let queue = &mut self.remotes[index].queue;
+            if !queue.parked.is_empty() && queue.is_drained() {
+                let parked = std::mem::take(&mut queue.parked);
+                self.post(&parked, now, deliver);
+            }
+        }
+    }
+
+    fn send(&mut self) {
+        for link in
+            self.remotes.iter_mut().filter_map(|remote| remote.link.as_mut()).chain(&mut self.relay_link)
+        {
+            link.send();
+            self.wire_bytes += link.take_wire_bytes();
+        }
+    }
+
+    /// Waits once, and gives every link its turn. Says whether the waker was woken.
+    fn receive(&mut self, timeout: Duration, looked: Instant, deliver: &mut impl Deliver) -> bool {
+        let links = self.remotes.iter().filter_map(|remote| remote.link.as_ref()).chain(&self.relay_link);
+        let mut found =
+            wait_for(links.map(Link::interest).chain(self.waker.iter().map(Waker::interest)), timeout);
+        let mut next = || found.next().unwrap_or_default();
+        for remote in self.remotes.iter_mut().filter(|remote| remote.link.is_some()) {
+            remote.turn(next(), looked, deliver);
+        }
+        if self.relay_link.is_some() {
+            self.turn_relay(next(), looked, deliver);
+        }
+        self.waker.as_ref().filter(|_| next().readable).inspect(|waker| waker.reset()).is_some()
+    }
+
+    fn turn_relay(&mut self, readiness: Readiness, looked: Instant, deliver: &mut impl Deliver) {
+        let Some(link) = &mut self.relay_link else { return };
+        let is_relayed = |queue: &&mut Queue| queue.route == Some(Route::Relayed);
+        let mut has_answered = false;
+        let turned = link.turn(readiness, |header, body| {
+            self.relay_heard = Some(looked);
+            has_answered |= header.kind == frame::ANSWER;
+            let queue = self.remotes.get_mut(usize::from(header.peer)).map(|remote| &mut remote.queue);
+            match (header.kind, queue.filter(is_relayed)) {
+                (frame::ANSWER, Some(queue)) => queue.take_answer(header, body, deliver)?,
+                (frame::QUEUE_BROKEN, Some(queue)) if queue.name.generation == header.tag => {
+                    queue.fail(&frame::decode_fault(header, body), deliver);
+                }
+                (frame::QUEUE_BROKEN | frame::ALIVE, _) => {}
+                _ => return Err(frame::unexpected(header)),
+            }
+            Ok(())
+        });
+        let relayed = self.remotes.iter_mut().map(|remote| &mut remote.queue).filter(is_relayed);
+        let mut relayed: smallvec::SmallVec<[_; 64]> = relayed.collect();
+        let owes_answer = relayed.iter().any(|queue| !queue.owed.is_empty());
+        if let Some(Trial { stalled_since }) = &mut self.relay_trial {
+            *stalled_since = (owes_answer && !has_answered).then(|| stalled_since.unwrap_or(looked));
+            if stalled_since.is_some_and(|since| looked > since + FORMER_RELAY_SILENCE_LIMIT) {
+                (self.relay_address, self.relay_trial) = (None, None);
+            }
+        }
+        let is_wanted = self.relay_trial.is_none() && self.relay_address == Some(link.address());
+        let limit = if is_wanted { SILENCE_LIMIT } else { FORMER_RELAY_SILENCE_LIMIT };
+        let tardiness = &mut self.relay_tardiness;
+        let is_unused = tardiness.is_halting();
+        let watched = turned.and_then(|()| {
+            if is_unused { link.keep_vigil(looked) } else { link.watch(limit, owes_answer, looked) }?;
+            tardiness.look(link, looked);
+            let is_left =
+                (tardiness.is_halting() && !is_unused) || (tardiness.keeps_being_late() && !is_wanted);
+            if is_left { Err(broken(link.address(), "it keeps being late")) } else { Ok(()) }
+        });
+        if let Err(fault) = watched {
+            // Whatever the relay's reason, it says nothing about the peers behind it.
+            let fault = Fault::Broken(format!("the relay failed ({fault})"));
+            relayed.iter_mut().for_each(|queue| queue.fail(&fault, deliver));
+            self.relay_link = self.relay_link.take().and_then(Link::into_successor);
+            self.relay_failed = self.relay_link.is_none().then(Instant::now);
+            if self.relay_trial.take().is_some() {
+                self.relay_address = None;
+            }
+        }
+    }
+}
+
+impl Remote {
+    fn turn(&mut self, readiness: Readiness, looked: Instant, deliver: &mut impl Deliver) {
+        let Remote { queue, link: Some(link), calls, .. } = self else { return };
+        let is_direct = queue.route == Some(Route::Direct);
+        let turned = link.turn(readiness, |header, body| match header.kind {
+            frame::ANSWER if is_direct => queue.take_answer(header, body, deliver),
+            frame::CALL_ANSWER => {
+                let tag = calls.remove(&header.tag).ok_or_else(|| frame::unexpected(header))?;
+                deliver(tag, frame::decode_outcome(header, body));
+                Ok(())
+            }
+            _ => Err(frame::unexpected(header)),
+        });
+        link.awaits_requests = is_direct && !queue.owed.is_empty();
+        let owes_answer = !calls.is_empty() || link.awaits_requests;
+        if let Err(fault) = turned.and_then(|()| link.watch(SILENCE_LIMIT, owes_answer, looked)) {
+            if is_direct {
+                queue.fail(&fault, deliver);
+            }
+            calls.drain().for_each(|(_, tag)| deliver(tag, Err(fault.clone())));
+            self.link = self.link.take().and_then(Link::into_successor);
+        }
+    }
+}
+
+fn open_once<'a>(
+    link: &'a mut Option<Link>,
+    address: SocketAddr,
+    secret: &Secret,
+) -> Result<&'a mut Link, Fault> {
+    match link {
+        Some(link) => Ok(link),
+        None => Ok(link.insert(Link::open(address, secret, Purpose::Serve)?)),
+    }
+}

@@ -1,0 +1,71 @@
+//! Fails when what goes on a link has changed, and the fabric's version has not.
+
+use crate::connection::Connection;
+use crate::frame::{
+    self, ALIVE, CALL_ANSWER, CHALLENGE, CLOSING, DAMAGED, PING, PONG, QUEUE_BROKEN, QueueName,
+};
+use crate::handshake::{HELLO_WORDS, Hello, PROOF_WORDS, Purpose};
+use crate::{Secret, VERSION};
+use farline_verbs::{Fault, Key, Outbox, Peer, RegionId, Tag};
+use std::io::Read;
+use std::net::{TcpListener, TcpStream};
+use zerocopy::IntoBytes;
+
+/// Each version, with its fingerprint. Lines are only ever added.
+#[rustfmt::skip]
+const FINGERPRINTS: &[(u64, &str)] = &[
+    (6, "f5794a30b5ddf4df"),
+    (7, "542cca58e833b869"),
+];
+
+#[test]
+fn the_frames_have_not_changed_without_a_new_version() {
+    let fingerprint = &blake3::hash(&samples()).to_hex()[..16];
+    let last = FINGERPRINTS[FINGERPRINTS.len() - 1];
+    assert!(
+        last == (VERSION, fingerprint),
+        "The handshake, a frame or a verb is not as in version {}, or VERSION has moved. In crates/transport/src:\n\
+         1. set VERSION in handshake.rs to {next};\n\
+         2. add the line ({next}, \"{fingerprint}\"), at the end of FINGERPRINTS in fingerprint.rs, and change no other.",
+        last.0,
+        next = VERSION.max(last.0 + 1)
+    );
+}
+
+/// What reaches the other end when one frame of each kind is sent, plain and then packed.
+fn samples() -> Vec<u8> {
+    let secret = Secret::from_bytes([7; 32]).with_tls(true).with_protocol(3);
+    let purposes = [Purpose::Serve, Purpose::Relay].map(|purpose| Hello::new(purpose, &secret).0[2]);
+    let mut bytes = [purposes, [HELLO_WORDS as u64, PROOF_WORDS as u64]].as_bytes().to_vec();
+
+    let (mut outbox, region) = (Outbox::default(), RegionId(4));
+    outbox
+        .request(Peer(1), Key(2), Tag(Tag::PRESSING | 3))
+        .read(region, 2, [8, 16])
+        .fence()
+        .write(region, 24, &[5, 6])
+        .compare_and_swap(region, 7, 8, [32]);
+    outbox.call(Peer(1), Tag(9), &[10]);
+    outbox.priority_call(Peer(1), Tag(9), &[10]);
+
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut connection = Connection::new(TcpStream::connect(listener.local_addr().unwrap()).unwrap());
+    for packs in [false, true] {
+        let outbound = &mut connection.outbound;
+        outbound.packs = packs;
+        outbox.frames().for_each(|(header, body)| outbound.push(header, body));
+        outbound.push(QueueName { id: 11, generation: 12 }.header(13), &[]);
+        let explained =
+            [Fault::Invalid, Fault::Denied, Fault::Broken, Fault::Busy].map(|fault| fault("why".into()));
+        for fault in explained.into_iter().chain([Fault::KeyRejected]) {
+            outbound.push_fault(frame::header(frame::ANSWER, 1, 2), &fault);
+        }
+        for kind in [CALL_ANSWER, QUEUE_BROKEN, ALIVE, CHALLENGE, CLOSING, PING, PONG, DAMAGED] {
+            outbound.push(frame::header(kind, 1, 2), &[]);
+        }
+        connection.send().unwrap();
+    }
+    drop(connection);
+    listener.accept().unwrap().0.read_to_end(&mut bytes).unwrap();
+    bytes
+}

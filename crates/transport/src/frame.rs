@@ -1,0 +1,100 @@
+//! The frames that only links use, beside the requests and calls of [`verbs`](farline_verbs::outbox).
+//!
+//! In a frame that carries an outcome, the header's key is a status: zero before an answer's words,
+//! and otherwise the kind of fault before its text.
+
+use farline_verbs::Fault;
+use farline_verbs::outbox::Header;
+use zerocopy::IntoBytes;
+
+/// The outcome of a request, with its `peer` and tag. Each queue's come in order, but queues overtake each other.
+pub const ANSWER: u16 = 3;
+/// The outcome of the call with the same tag.
+pub const CALL_ANSWER: u16 = 4;
+/// The requests that follow belong to this queue. For a relay, the body says where `peer` listens.
+pub const QUEUE: u16 = 5;
+/// From a relay: `peer`'s queue of the generation in the tag is broken, and gets no more answers.
+pub const QUEUE_BROKEN: u16 = 6;
+/// From a relay: it is alive, though it has no answer yet.
+pub const ALIVE: u16 = 7;
+/// The agent's part of the handshake.
+pub const CHALLENGE: u16 = 8;
+/// Why the sender is closing the link.
+pub const CLOSING: u16 = 9;
+/// To an agent or a relay, which answers when it has taken in all that came before.
+pub const PING: u16 = 10;
+/// The link is moving. It answers a ping, or comes while a long frame is arriving.
+pub const PONG: u16 = 11;
+/// To an agent or a relay: one of its frames arrived damaged, and the sender is closing the link.
+pub const DAMAGED: u16 = 12;
+/// Either way: whole frames, packed. The tag is their number of words. Its checksum stands for theirs.
+pub const PACKED: u16 = 16;
+
+const KEY_REJECTED: u64 = 1;
+const INVALID: u64 = 2;
+const DENIED: u64 = 3;
+const BROKEN: u64 = 4;
+const BUSY: u64 = 5;
+
+/// One life of the queue from an endpoint to an agent. Its successor has a higher generation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct QueueName {
+    pub id: u64,
+    pub generation: u64,
+}
+
+impl QueueName {
+    pub fn from_header(header: Header) -> QueueName {
+        QueueName { id: header.tag, generation: header.key }
+    }
+
+    pub fn header(self, peer: u16) -> Header {
+        Header { key: self.generation, ..header(QUEUE, peer, self.id) }
+    }
+}
+
+/// A header whose length is filled in when the frame is queued.
+pub fn header(kind: u16, peer: u16, tag: u64) -> Header {
+    Header { body_words: 0, kind, peer, tag, key: 0 }
+}
+
+/// The status and the body that stand for `fault`.
+pub fn encode_fault(fault: &Fault) -> (u64, Vec<u64>) {
+    match fault {
+        Fault::KeyRejected => (KEY_REJECTED, Vec::new()),
+        Fault::Invalid(why) => (INVALID, encode_text(why)),
+        Fault::Denied(why) => (DENIED, encode_text(why)),
+        Fault::Broken(why) => (BROKEN, encode_text(why)),
+        Fault::Busy(why) => (BUSY, encode_text(why)),
+    }
+}
+
+pub fn decode_fault(header: Header, body: &[u64]) -> Fault {
+    match header.key {
+        KEY_REJECTED => Fault::KeyRejected,
+        INVALID => Fault::Invalid(decode_text(body)),
+        DENIED => Fault::Denied(decode_text(body)),
+        BUSY => Fault::Busy(decode_text(body)),
+        _ => Fault::Broken(decode_text(body)),
+    }
+}
+
+pub fn decode_outcome(header: Header, body: &[u64]) -> Result<&[u64], Fault> {
+    if header.key == 0 { Ok(body) } else { Err(decode_fault(header, body)) }
+}
+
+/// Text, padded with zeros to whole words.
+pub fn encode_text(text: &str) -> Vec<u64> {
+    let mut words = vec![0; text.len().div_ceil(8)];
+    words.as_mut_bytes()[..text.len()].copy_from_slice(text.as_bytes());
+    words
+}
+
+pub fn decode_text(words: &[u64]) -> String {
+    String::from_utf8_lossy(words.as_bytes()).trim_end_matches('\0').to_owned()
+}
+
+/// The fault for a frame that has no business on the link where it came.
+pub fn unexpected(header: Header) -> Fault {
+    Fault::Invalid(format!("a frame of kind {} with tag {} is not expected here", header.kind, header.tag))
+}

@@ -1,0 +1,30 @@
+//! The transport: a network card in software, which carries out the verbs of `farline-verbs` over TCP.
+//!
+//! A node starts an [`Agent`] on its [`Memory`]. Others fill an [`Outbox`], and an [`Endpoint`]
+//! carries it out. All that one endpoint sends to one agent is a *queue*. A queue travels on a
+//! *link* of its own, or shares one with the other endpoints of its machine through a *relay*.
+
+mod agent;
+mod checksum;
+mod connection;
+mod denials;
+mod disorder;
+mod endpoint;
+#[cfg(test)]
+mod fingerprint;
+mod frame;
+mod handshake;
+mod link;
+mod packing;
+mod relay;
+mod tls;
+pub mod vigil;
+mod waker;
+
+pub use agent::{Agent, AgentCounters, AgentOptions, Call};
+pub use denials::Denials;
+pub use disorder::Disorder;
+pub use endpoint::Endpoint;
+pub use handshake::{Secret, VERSION};
+pub use link::{SILENCE_LIMIT, WATCH_INTERVAL, set_source_address};
+pub use waker::Waker;

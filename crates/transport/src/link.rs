@@ -1,0 +1,386 @@
+//! The calling end of a link: it connects, shakes hands and notices silence and stalls, and never blocks.
+
+use crate::connection::{Connection, Outbound, unless_blocked};
+use crate::handshake::{HANDSHAKE_LIMIT, Hello, PROOF_WORDS, Purpose};
+use crate::tls::Tls;
+use crate::vigil::{Step, Vigil};
+use crate::waker::{Readiness, wait_for};
+use crate::{Secret, frame};
+use farline_verbs::Fault;
+use farline_verbs::outbox::Header;
+use rustix::event::PollFd;
+use rustix::net::{AddressFamily, SocketFlags, SocketType};
+use std::fmt::Display;
+use std::io::{self, Write};
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
+use std::sync::OnceLock;
+use std::time::{Duration, Instant};
+use zerocopy::IntoBytes;
+
+/// A link that owes an answer and says nothing for this long is broken.
+pub const SILENCE_LIMIT: Duration = Duration::from_secs(3);
+/// How often the owner of a link that owes an answer should look at it.
+pub const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// Keeps one busy link from holding up the others.
+const READS_PER_TURN_MAX: usize = 16;
+
+static SOURCE: OnceLock<Ipv4Addr> = OnceLock::new();
+
+#[derive(Debug)]
+pub struct Link {
+    address: SocketAddr,
+    secret: Secret,
+    purpose: Purpose,
+    opened: Instant,
+    connection: Connection,
+    handshake: Option<Handshake>,
+    /// Since when the next move has been the other side's.
+    silent_since: Option<Instant>,
+    /// Ends with any byte that moves, though a pong breaks no silence: it says nothing of the node.
+    vigil: Option<Vigil>,
+    scout: Option<Box<Link>>,
+    has_been_ponged: bool,
+    /// While this is set, the answer to a call breaks no silence: the call may be far older than the
+    /// requests, and so says nothing of the way out.
+    pub awaits_requests: bool,
+    /// Reported only once all has been read, because the other side may have said why it closed.
+    send_error: Option<io::Error>,
+}
+
+#[derive(Debug)]
+struct Handshake {
+    hello: Hello,
+    hello_sent: bool,
+    started: Instant,
+}
+
+impl Link {
+    /// Starts to connect. Frames can be queued at once.
+    pub fn open(address: SocketAddr, secret: &Secret, purpose: Purpose) -> Result<Link, Fault> {
+        let mut connection = Connection::new(connect(address)?);
+        // The proof goes here, to leave in the same write as the first frames.
+        connection.outbound.push_preamble(&[0; PROOF_WORDS]);
+        let handshake =
+            Handshake { hello: Hello::new(purpose, secret), hello_sent: false, started: Instant::now() };
+        Ok(Link {
+            address,
+            secret: secret.clone(),
+            purpose,
+            opened: Instant::now(),
+            connection,
+            handshake: Some(handshake),
+            silent_since: None,
+            vigil: None,
+            scout: None,
+            has_been_ponged: false,
+            awaits_requests: false,
+            send_error: None,
+        })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    pub fn outbound(&mut self) -> &mut Outbound {
+        &mut self.connection.outbound
+    }
+
+    pub fn interest(&self) -> PollFd<'_> {
+        self.connection.interest()
+    }
+
+    pub fn take_wire_bytes(&mut self) -> u64 {
+        self.connection.take_wire_bytes()
+    }
+
+    /// Whether [`send`](Self::send) would write anything.
+    pub fn can_send(&self) -> bool {
+        let has_more = match &self.handshake {
+            Some(handshake) => !handshake.hello_sent,
+            None => self.connection.outbound.unsent_bytes() > 0 && !self.connection.is_shaking_hands(),
+        };
+        has_more && !self.connection.blocked && self.send_error.is_none()
+    }
+
+    /// Sends all that is queued in one write, as far as the socket takes it.
+    pub fn send(&mut self) {
+        if self.can_send() {
+            self.write();
+        }
+    }
+
+    /// Says whether the socket took anything.
+    fn write(&mut self) -> bool {
+        let written = match &mut self.handshake {
+            None => self.connection.send().map(|bytes| bytes > 0),
+            // A socket that has just connected takes so few bytes whole.
+            Some(handshake) => unless_blocked(|| self.connection.stream.write(handshake.hello.0.as_bytes()))
+                .map(|bytes| bytes.is_some())
+                .inspect(|&sent| (handshake.hello_sent, self.connection.blocked) = (sent, !sent)),
+        };
+        written.unwrap_or_else(|error| {
+            self.send_error.get_or_insert(error);
+            false
+        })
+    }
+
+    /// Acts on what a wait found, and passes on every frame that has arrived.
+    pub fn turn(
+        &mut self,
+        readiness: Readiness,
+        mut on_frame: impl FnMut(Header, &[u64]) -> Result<(), Fault>,
+    ) -> Result<(), Fault> {
+        if let Some(handshake) = &mut self.handshake
+            && handshake.started.elapsed() > HANDSHAKE_LIMIT - SILENCE_LIMIT
+        {
+            // This process was away, and the agent may have given up on it. No frame has left yet.
+            (handshake.started, handshake.hello_sent) = (Instant::now(), false);
+            (self.connection.stream, self.connection.blocked) = (connect(self.address)?, false);
+            (self.connection.inbound, self.silent_since, self.send_error) = Default::default();
+            self.end_vigil();
+            return Ok(());
+        }
+        if readiness.writable && self.write() {
+            // The other side made room, and may be waiting for the rest of a frame.
+            self.silent_since = None;
+            self.end_vigil();
+        }
+        if readiness.readable {
+            for _ in 0..READS_PER_TURN_MAX {
+                if !self.receive(&mut on_frame).inspect_err(|_| self.report_damage())? {
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The agent counts damage in both directions, since a client has no metrics.
+    fn report_damage(&mut self) {
+        if self.connection.log_damage() {
+            // What has not left yet never will, since its link is broken.
+            self.connection.outbound.forget_fresh();
+            self.connection.outbound.push(frame::header(frame::DAMAGED, 0, 0), &[]);
+            self.write();
+        }
+    }
+
+    /// Reads once, and says whether there may be more.
+    fn receive(
+        &mut self,
+        on_frame: &mut impl FnMut(Header, &[u64]) -> Result<(), Fault>,
+    ) -> Result<bool, Fault> {
+        let address = self.address;
+        let wire_bytes = self.connection.wire_bytes();
+        let more = self
+            .connection
+            .receive()
+            .map_err(|error| broken(address, self.send_error.take().unwrap_or(error)))?;
+        let (mut breaks_silence, mut has_pong, awaits_requests) = (None, false, self.awaits_requests);
+        let mut on_frame = |header: Header, body: &[u64]| {
+            let is_pong = header.kind == frame::PONG;
+            has_pong |= is_pong;
+            *breaks_silence.get_or_insert(false) |=
+                !(is_pong || (awaits_requests && header.kind == frame::CALL_ANSWER));
+            if is_pong { Ok(()) } else { on_frame(header, body) }
+        };
+        let has_come = self.connection.wire_bytes() > wire_bytes;
+        self.take_frames(&mut on_frame).map_err(|fault| match fault {
+            Fault::Denied(why) => Fault::Denied(format!("{address}: {why}")),
+            Fault::Broken(why) => broken(address, why),
+            // Other requests on the link may have been carried out, which only `Broken` allows for.
+            other => broken(address, other),
+        })?;
+        self.has_been_ponged |= has_pong;
+        if has_come {
+            self.silent_since.take_if(|_| breaks_silence != Some(false));
+            self.end_vigil();
+        }
+        Ok(more)
+    }
+
+    fn take_frames(
+        &mut self,
+        on_frame: &mut impl FnMut(Header, &[u64]) -> Result<(), Fault>,
+    ) -> Result<(), Fault> {
+        if let Some(handshake) = &self.handshake {
+            let proof = match self.connection.inbound.next_bare_frame() {
+                Ok(None) => return Ok(()),
+                Ok(Some((header, body))) if header.kind == frame::CHALLENGE => {
+                    handshake.hello.respond(&self.secret, body)?
+                }
+                Ok(Some((header, body))) if header.kind == frame::CLOSING => {
+                    return Err(frame::decode_fault(header, body));
+                }
+                _ => return Err(Fault::Denied("what listens there is not a farline agent".into())),
+            };
+            if !self.secret.uses_tls {
+                self.connection.outbound.replace_preamble(&proof);
+            } else if self.connection.inbound.waiting_bytes() > 0 {
+                // They would pass for frames that had come through TLS.
+                return Err(Fault::Broken("bytes came between the challenge and TLS".into()));
+            } else {
+                self.connection.outbound.advance(size_of_val(&proof));
+                let tls = Tls::for_endpoint(&self.secret, self.address, proof.as_bytes());
+                self.connection.tls = Some(Box::new(tls));
+            }
+            self.handshake = None;
+            self.write();
+        }
+        while let Some((header, body)) = self.connection.inbound.next_frame()? {
+            if header.kind == frame::CLOSING {
+                return Err(frame::decode_fault(header, body));
+            }
+            on_frame(header, body)?;
+        }
+        Ok(())
+    }
+
+    /// Fails if the link has been silent for over `limit`, or has [stalled](crate::vigil). `looked` is
+    /// a time before the socket was last found empty, so a process that was itself paused does not blame the link.
+    pub fn watch(&mut self, limit: Duration, owes_answer: bool, looked: Instant) -> Result<(), Fault> {
+        self.time_silence(limit, owes_answer, looked)?;
+        if !owes_answer {
+            self.end_vigil();
+            return Ok(());
+        }
+        self.keep_vigil(looked)
+    }
+
+    /// Fails only if the link has stalled. On its own, this watches a link that is sent nothing but pings.
+    pub fn keep_vigil(&mut self, looked: Instant) -> Result<(), Fault> {
+        self.turn_scout();
+        let looked = looked.saturating_duration_since(self.opened);
+        // Starting from `looked` may ping early, but saves every busy link a look at the clock.
+        match self.vigil.get_or_insert(Vigil::begin(looked)).step(looked) {
+            None => {}
+            Some(Step::Ping) => self.ping(),
+            Some(Step::Scout) => {
+                self.scout = Link::open(self.address, &self.secret, self.purpose).ok().map(Box::new);
+                self.scout.iter_mut().for_each(|scout| scout.ping());
+                self.turn_scout();
+            }
+            Some(Step::Replace) => {
+                return Err(broken(self.address, "stalled, while a new link was answered"));
+            }
+        }
+        Ok(())
+    }
+
+    /// The link to go on with after this one has failed, if a scout has found the agent well.
+    pub fn into_successor(self) -> Option<Link> {
+        self.scout.filter(|scout| scout.has_been_ponged).map(|scout| *scout)
+    }
+
+    /// For how long it had owed an answer at `looked`, with no byte moving.
+    pub fn quiet_for(&self, looked: Instant) -> Duration {
+        self.vigil
+            .map_or(Duration::ZERO, |vigil| vigil.quiet_for(looked.saturating_duration_since(self.opened)))
+    }
+
+    pub fn ping(&mut self) {
+        self.connection.outbound.push(frame::header(frame::PING, 0, 0), &[]);
+    }
+
+    fn end_vigil(&mut self) {
+        (self.vigil, self.scout) = (None, None);
+    }
+
+    /// Nobody waits on a scout's socket. It moves on whenever the link is watched.
+    fn turn_scout(&mut self) {
+        let Some(vigil) = self.vigil.as_mut().filter(|vigil| vigil.has_scout()) else { return };
+        self.scout.take_if(|scout| {
+            let readiness =
+                wait_for([scout.interest()].into_iter(), Duration::ZERO).next().unwrap_or_default();
+            let turned = scout.turn(readiness, |header, _| Err(frame::unexpected(header)));
+            turned.map(|()| scout.send()).is_err()
+        });
+        match &self.scout {
+            None => vigil.lose_scout(self.opened.elapsed()),
+            Some(scout) if scout.has_been_ponged => vigil.hear_scout(self.opened.elapsed()),
+            Some(_) => {}
+        }
+    }
+
+    fn time_silence(&mut self, limit: Duration, owes_answer: bool, looked: Instant) -> Result<(), Fault> {
+        match self.silent_since {
+            _ if !owes_answer => self.silent_since = None,
+            None if !self.can_send() => self.silent_since = Some(Instant::now()),
+            Some(since) if looked.saturating_duration_since(since) > limit => {
+                return Err(broken(self.address, format_args!("silent for {limit:?}")));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+/// Makes every link that this process opens from now on leave from `source`, one of this machine's
+/// addresses. Only the first call counts.
+pub fn set_source_address(source: Ipv4Addr) {
+    SOURCE.get_or_init(|| source);
+}
+
+fn connect_from(source: Ipv4Addr, address: SocketAddr) -> io::Result<TcpStream> {
+    let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
+    let socket = rustix::net::socket_with(AddressFamily::INET, SocketType::STREAM, flags, None)?;
+    rustix::net::bind(&socket, &SocketAddr::from((source, 0)))?;
+    match rustix::net::connect(&socket, &address) {
+        Ok(()) | Err(rustix::io::Errno::INPROGRESS) => Ok(socket.into()),
+        Err(error) => Err(error.into()),
+    }
+}
+
+fn connect(address: SocketAddr) -> Result<TcpStream, Fault> {
+    let connecting = match SOURCE.get() {
+        Some(&source) => connect_from(source, address),
+        None => mio::net::TcpStream::connect(address).map(TcpStream::from),
+    };
+    connecting
+        .and_then(|stream| stream.set_nodelay(true).map(|()| stream))
+        .map_err(|error| broken(address, error))
+}
+
+pub fn broken(address: SocketAddr, why: impl Display) -> Fault {
+    Fault::Broken(format!("{address}: {why}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Agent, AgentOptions, Disorder, Waker};
+    use farline_verbs::Memory;
+
+    #[test]
+    fn a_handshake_left_too_long_starts_again_and_loses_no_frame() {
+        let options = AgentOptions {
+            secret: Secret::generate(),
+            advertised: None,
+            threads: 1,
+            disorder: Disorder::Mild,
+        };
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let agent =
+            Agent::start(listener, options.clone(), Memory::default(), Waker::new().unwrap()).unwrap();
+        let mut link = Link::open(agent.address(), &options.secret, Purpose::Serve).unwrap();
+        link.outbound().push(frame::header(Header::REQUEST, 0, 5), &[]);
+        link.send();
+        let first_socket = link.connection.stream.local_addr().unwrap();
+        link.handshake.as_mut().unwrap().started -= HANDSHAKE_LIMIT;
+
+        let mut answered = None;
+        while answered.is_none() {
+            let looked = Instant::now();
+            let readiness = wait_for([link.interest()].into_iter(), WATCH_INTERVAL).next().unwrap();
+            let on_frame = |header: Header, _: &[u64]| {
+                answered = Some(header.tag);
+                Ok(())
+            };
+            link.turn(readiness, on_frame).and_then(|()| link.watch(SILENCE_LIMIT, true, looked)).unwrap();
+            link.send();
+        }
+        assert_eq!(answered, Some(5));
+        assert_ne!(link.connection.stream.local_addr().unwrap(), first_socket);
+    }
+}

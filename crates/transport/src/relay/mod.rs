@@ -1,0 +1,355 @@
+//! The relay: lets the endpoints of one machine share one *uplink* to each other agent.
+//!
+//! It forwards requests unread, each behind the name of its queue, so the agent at the far end can
+//! tell when a queue has a successor (R1). One queue's answers may overtake another's, so each
+//! request travels under a number of the uplink's own, by which its answer finds its way back.
+//! When an uplink breaks, so does every queue on it: their
+//! endpoints are told, and whatever they sent before they heard is dropped.
+
+mod pacing;
+
+use crate::connection::Connection;
+use crate::frame::{self, QueueName};
+use crate::handshake::Purpose;
+use crate::link::{Link, SILENCE_LIMIT, WATCH_INTERVAL, broken};
+use crate::waker::{Mailbox, Readiness, lock, wait_for};
+use crate::{AgentCounters, Secret};
+use farline_verbs::Fault;
+use farline_verbs::outbox::{Header, Tag};
+use foldhash::HashMap;
+use pacing::{AMPLE_BYTES, ANSWER_WRITES_PER_SECOND, PRESSING_GAP, Pacer, UPLINK_WRITES_PER_SECOND};
+use std::collections::hash_map::Entry;
+use std::net::SocketAddr;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+/// A client or uplink with this much unsent is dropped. To stop reading instead would let one paused
+/// process hold up all who share a link with it.
+const UNSENT_BYTES_MAX: usize = 128 << 20;
+/// A client that waits hears from the relay this often, so that it blames only the silent peer.
+const ALIVE_INTERVAL: Duration = Duration::from_millis(500);
+
+pub struct Relay {
+    clients: HashMap<ClientId, Client>,
+    clients_adopted: u64,
+    uplinks: Uplinks,
+    uplink_pacer: Pacer,
+    answer_pacer: Pacer,
+    counters: AgentCounters,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct ClientId(u64);
+
+/// A local endpoint.
+struct Client {
+    connection: Connection,
+    /// Its unbroken queues, by its own numbers for their peers.
+    queues: HashMap<u16, (QueueName, SocketAddr)>,
+    outstanding: usize,
+    last_told: Instant,
+}
+
+struct Uplinks {
+    secret: Secret,
+    open: HashMap<SocketAddr, Uplink>,
+    /// Uplinks that have failed, whose clients are yet to be told.
+    failed: Vec<(SocketAddr, Fault)>,
+}
+
+struct Uplink {
+    link: Link,
+    /// Who asked each outstanding request and under which tag, by its number on the uplink.
+    askers: HashMap<u64, (ClientId, Tag)>,
+    requests_forwarded: u64,
+    /// The queue that the last request belonged to.
+    queue: Option<QueueName>,
+    /// Whether a pressing request is among those not yet written.
+    is_pressing: bool,
+    written: Instant,
+}
+
+impl Relay {
+    pub fn new(secret: Secret) -> Relay {
+        Relay {
+            clients: HashMap::default(),
+            clients_adopted: 0,
+            uplinks: Uplinks { secret, open: HashMap::default(), failed: Vec::new() },
+            uplink_pacer: Pacer::new(UPLINK_WRITES_PER_SECOND, Instant::now()),
+            answer_pacer: Pacer::new(ANSWER_WRITES_PER_SECOND, Instant::now()),
+            counters: AgentCounters::default(),
+        }
+    }
+
+    /// Serves the clients that come through `mailbox` until it is closed.
+    pub fn run(mut self, mailbox: &Mailbox<Connection>, totals: &Mutex<AgentCounters>) {
+        let mut timeout = Duration::MAX;
+        loop {
+            let looked = Instant::now();
+            let uplinks = self.uplinks.open.values().map(|uplink| uplink.link.interest());
+            let clients = self.clients.values().map(|client| client.connection.interest());
+            // The maps stay as they are until they have been walked again, so the order is the same.
+            let mut found = wait_for(uplinks.chain(clients).chain([mailbox.waker.interest()]), timeout);
+            let mut next = || found.next().unwrap_or_default();
+            let outstanding = self.uplinks.outstanding();
+            for (&address, uplink) in &mut self.uplinks.open {
+                if let Err(fault) = uplink.turn(next(), looked, &mut self.clients) {
+                    self.uplinks.failed.push((address, fault));
+                }
+            }
+            self.uplink_pacer.count_answers(outstanding - self.uplinks.outstanding(), Instant::now());
+            self.break_failed_queues();
+            self.clients.retain(|&id, client| {
+                let turned = client.turn(id, next(), &mut self.uplinks, &mut self.counters);
+                self.counters.frames_damaged += u64::from(client.connection.log_damage());
+                turned.inspect_err(|fault| client.connection.send_closing(fault)).is_ok()
+            });
+            self.break_failed_queues();
+            if next().readable {
+                let Some(connections) = mailbox.take() else { return };
+                connections.into_iter().for_each(|connection| self.adopt(connection));
+            }
+            timeout = self.send_requests().min(self.send_answers());
+            *lock(totals) += std::mem::take(&mut self.counters);
+        }
+    }
+
+    fn adopt(&mut self, connection: Connection) {
+        self.clients_adopted += 1;
+        let client =
+            Client { connection, queues: HashMap::default(), outstanding: 0, last_told: Instant::now() };
+        self.clients.insert(ClientId(self.clients_adopted), client);
+    }
+
+    fn break_failed_queues(&mut self) {
+        for (address, fault) in self.uplinks.failed.drain(..) {
+            if let Some(Uplink { link, askers, .. }) = self.uplinks.open.remove(&address) {
+                for (asker, _) in askers.into_values() {
+                    self.clients.entry(asker).and_modify(|client| client.outstanding -= 1);
+                }
+                self.uplinks.open.extend(link.into_successor().map(|link| (address, Uplink::new(link))));
+            }
+            for client in self.clients.values_mut() {
+                for (peer, (name, _)) in client.queues.extract_if(|_, queue| queue.1 == address) {
+                    let header = frame::header(frame::QUEUE_BROKEN, peer, name.generation);
+                    client.connection.outbound.push_fault(header, &fault);
+                }
+            }
+        }
+    }
+
+    /// Writes the uplinks whose time has come, and returns how long the relay may then wait.
+    fn send_requests(&mut self) -> Duration {
+        let now = Instant::now();
+        let (delay, mut writes) = (self.uplink_pacer.delay(now), 0);
+        let mut timeout = if self.uplinks.open.is_empty() { Duration::MAX } else { WATCH_INTERVAL };
+        for uplink in self.uplinks.open.values_mut().filter(|uplink| uplink.link.can_send()) {
+            let gap_left = (uplink.written + PRESSING_GAP).saturating_duration_since(now);
+            let delay = if uplink.is_pressing { delay.min(gap_left) } else { delay };
+            if delay.is_zero() || uplink.link.outbound().unsent_bytes() >= AMPLE_BYTES {
+                uplink.link.send();
+                (uplink.is_pressing, uplink.written) = (false, now);
+                writes += 1;
+            } else {
+                timeout = timeout.min(delay);
+            }
+        }
+        self.counters.uplink_writes += u64::from(writes);
+        if delay.is_zero() && writes > 0 {
+            self.uplink_pacer.record(writes, now);
+            self.uplink_pacer.time(self.uplinks.outstanding(), now);
+        }
+        timeout
+    }
+
+    /// As [`send_requests`](Self::send_requests), for the clients.
+    fn send_answers(&mut self) -> Duration {
+        let now = Instant::now();
+        let (delay, mut writes) = (self.answer_pacer.delay(now), 0);
+        let mut timeout = Duration::MAX;
+        for client in self.clients.values_mut().filter(|client| !client.connection.blocked) {
+            let outbound = &mut client.connection.outbound;
+            if client.outstanding > 0 && now >= client.last_told + ALIVE_INTERVAL {
+                outbound.push(frame::header(frame::ALIVE, 0, 0), &[]);
+                client.last_told = now;
+            }
+            if outbound.unsent_bytes() == 0 {
+                continue;
+            }
+            if delay.is_zero() || client.outstanding == 0 || outbound.unsent_bytes() >= AMPLE_BYTES {
+                // A socket that fails here fails its next read too, which drops the client.
+                let _ = client.connection.send();
+                writes += 1;
+            } else {
+                timeout = timeout.min(delay);
+            }
+        }
+        if delay.is_zero() {
+            self.answer_pacer.record(writes, now);
+        }
+        timeout
+    }
+}
+
+impl Client {
+    /// Forwards what the client has sent. An error drops the client.
+    fn turn(
+        &mut self,
+        id: ClientId,
+        readiness: Readiness,
+        uplinks: &mut Uplinks,
+        counters: &mut AgentCounters,
+    ) -> Result<(), Fault> {
+        let lost = |error: std::io::Error| Fault::Broken(error.to_string());
+        if readiness.writable {
+            self.connection.send().map_err(lost)?;
+        }
+        if self.connection.outbound.unsent_bytes() > UNSENT_BYTES_MAX {
+            return Err(Fault::Broken(format!("over {UNSENT_BYTES_MAX} bytes of answers were not taken")));
+        }
+        if readiness.readable {
+            self.connection.receive_as_called().map_err(lost)?;
+        }
+        while let Some((header, body)) = self.connection.inbound.next_frame()? {
+            match (header.kind, self.queues.get(&header.peer)) {
+                (Header::REQUEST, Some(&(name, address))) => {
+                    if let Some(uplink) = uplinks.to(address) {
+                        uplink.forward(id, name, header, body);
+                        self.outstanding += 1;
+                        counters.relayed_requests += 1;
+                    }
+                }
+                // The queue broke, and the client fails this request itself when it hears of that.
+                (Header::REQUEST, None) => {}
+                (frame::QUEUE, _) => {
+                    let text = frame::decode_text(body);
+                    let address = text.parse().map_err(|_| {
+                        Fault::Invalid(format!("`{text:.80}` is not an address for peer {}", header.peer))
+                    })?;
+                    self.queues.insert(header.peer, (QueueName::from_header(header), address));
+                }
+                (frame::PING, _) => self.connection.outbound.push_pong(),
+                _ => return Err(frame::unexpected(header)),
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Uplinks {
+    fn outstanding(&self) -> usize {
+        self.open.values().map(|uplink| uplink.askers.len()).sum()
+    }
+
+    /// The uplink to `address`, opened if need be, unless that has just failed.
+    fn to(&mut self, address: SocketAddr) -> Option<&mut Uplink> {
+        match self.open.entry(address) {
+            Entry::Occupied(entry) => Some(entry.into_mut()),
+            Entry::Vacant(_) if self.failed.iter().any(|failure| failure.0 == address) => None,
+            Entry::Vacant(entry) => {
+                let opened = Link::open(address, &self.secret, Purpose::Serve);
+                let link = opened.map_err(|fault| self.failed.push((address, fault))).ok()?;
+                Some(entry.insert(Uplink::new(link)))
+            }
+        }
+    }
+}
+
+impl Uplink {
+    fn new(mut link: Link) -> Uplink {
+        link.outbound().packs = true;
+        Uplink {
+            link,
+            askers: HashMap::default(),
+            requests_forwarded: 0,
+            queue: None,
+            is_pressing: false,
+            written: Instant::now(),
+        }
+    }
+
+    fn forward(&mut self, asker: ClientId, queue: QueueName, header: Header, body: &[u64]) {
+        if self.queue.replace(queue) != Some(queue) {
+            self.link.outbound().push(queue.header(header.peer), &[]);
+        }
+        self.requests_forwarded += 1;
+        self.link.outbound().push(Header { tag: self.requests_forwarded, ..header }, body);
+        self.askers.insert(self.requests_forwarded, (asker, Tag(header.tag)));
+        self.is_pressing |= header.tag & Tag::PRESSING != 0;
+    }
+
+    /// Passes answers back. An error breaks the uplink.
+    fn turn(
+        &mut self,
+        readiness: Readiness,
+        looked: Instant,
+        clients: &mut HashMap<ClientId, Client>,
+    ) -> Result<(), Fault> {
+        self.link.turn(readiness, |header, body| {
+            let asker = (header.kind == frame::ANSWER).then(|| self.askers.remove(&header.tag)).flatten();
+            let (asker, Tag(tag)) = asker.ok_or_else(|| frame::unexpected(header))?;
+            if let Some(client) = clients.get_mut(&asker) {
+                client.connection.outbound.push(Header { tag, ..header }, body);
+                client.outstanding -= 1;
+            }
+            Ok(())
+        })?;
+        if self.link.outbound().unsent_bytes() > UNSENT_BYTES_MAX {
+            return Err(broken(
+                self.link.address(),
+                format_args!("over {UNSENT_BYTES_MAX} bytes were not taken"),
+            ));
+        }
+        self.link.watch(SILENCE_LIMIT, !self.askers.is_empty(), looked)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Agent, AgentOptions, Disorder, Waker};
+    use farline_verbs::Memory;
+
+    /// Forwards an empty request, lets the relay write what it will, and says whether the request has left.
+    fn leaves(relay: &mut Relay, address: SocketAddr, tag: u64) -> bool {
+        let (queue, header) = (QueueName { id: 1, generation: 1 }, frame::header(Header::REQUEST, 0, tag));
+        relay.uplinks.to(address).unwrap().forward(ClientId(1), queue, header, &[]);
+        relay.send_requests();
+        !relay.uplinks.open[&address].link.can_send()
+    }
+
+    fn await_answers(uplink: &mut Uplink) {
+        while !uplink.askers.is_empty() {
+            let looked = Instant::now();
+            let readiness = wait_for([uplink.link.interest()].into_iter(), WATCH_INTERVAL).next().unwrap();
+            uplink.turn(readiness, looked, &mut HashMap::default()).unwrap();
+        }
+    }
+
+    #[test]
+    fn only_a_pressing_request_leaves_between_sweeps_and_only_after_a_gap() {
+        const HOUR: Duration = Duration::from_secs(3600);
+        let secret = Secret::generate();
+        let options =
+            AgentOptions { secret: secret.clone(), advertised: None, threads: 1, disorder: Disorder::Mild };
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let agent = Agent::start(listener, options, Memory::default(), Waker::new().unwrap()).unwrap();
+        let (mut relay, address) = (Relay::new(secret), agent.address());
+        assert!(leaves(&mut relay, address, 1));
+        await_answers(relay.uplinks.to(address).unwrap());
+
+        // Each time is set so that no delay of the test's own can change the outcome.
+        relay.uplink_pacer = Pacer::new(UPLINK_WRITES_PER_SECOND, Instant::now() + HOUR);
+        let mut leaves_if_written = |written, tag| {
+            relay.uplinks.to(address).unwrap().written = written;
+            leaves(&mut relay, address, tag)
+        };
+        let gap_ago = Instant::now() - PRESSING_GAP;
+        assert!(!leaves_if_written(gap_ago, 2));
+        assert!(leaves_if_written(gap_ago, 3 | Tag::PRESSING));
+        assert!(!leaves_if_written(gap_ago, 4), "the uplink is pressing no longer");
+        assert!(!leaves_if_written(gap_ago + HOUR, 5 | Tag::PRESSING));
+        assert!(leaves_if_written(gap_ago, 6), "the pressing request is still among those not written");
+        await_answers(relay.uplinks.to(address).unwrap());
+    }
+}

@@ -1,0 +1,147 @@
+//! A bit that flips in the network breaks its link, is counted, and reaches neither memory nor a caller.
+
+use crate::rig::{Client, Node, Outcome, REGION, REGION_BYTES, assert_fault, listener};
+use farline_transport::Disorder;
+use farline_verbs::Fault;
+use std::io::{Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpStream};
+use std::sync::{Arc, Mutex};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Way {
+    Out,
+    Home,
+}
+
+/// The stretch of network that does the damage.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Stretch {
+    Direct,
+    ToRelay,
+    Uplink,
+}
+
+/// Which way, after how many more bytes, and which bit.
+type Flip = Mutex<Option<(Way, usize, usize)>>;
+
+/// Starts a proxy that makes the flip and then clears it.
+fn flipping_proxy(agent: SocketAddr, flip: Arc<Flip>) -> SocketAddr {
+    let listener = listener();
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        for near in listener.incoming() {
+            let [near, far] = [near.unwrap(), TcpStream::connect(agent).unwrap()].map(Arc::new);
+            for (way, from, to) in [(Way::Out, near.clone(), far.clone()), (Way::Home, far, near)] {
+                let flip = flip.clone();
+                std::thread::spawn(move || carry(way, &from, &to, &flip));
+            }
+        }
+    });
+    address
+}
+
+fn carry(way: Way, mut from: &TcpStream, mut to: &TcpStream, flip: &Flip) {
+    let _ = to.set_nodelay(true);
+    let mut buffer = [0; 4096];
+    while let Ok(length @ 1..) = from.read(&mut buffer) {
+        flip.lock().unwrap().take_if(|(wanted, position, bit)| {
+            let is_here = *wanted == way && *position < length;
+            if is_here {
+                buffer[*position] ^= 1 << *bit;
+            } else if *wanted == way {
+                *position -= length;
+            }
+            is_here
+        });
+        let _ = to.write_all(&buffer[..length]);
+    }
+    let _ = to.shutdown(Shutdown::Write);
+}
+
+/// Small numbers, so that an uplink packs them.
+const WORDS: [u64; 20] = [0x0505; 20];
+
+/// Does a WRITE, a CAS and a READ, and asserts that nothing else came of them.
+fn verbs(node: &Node, client: &mut Client, case: &str) -> Outcome {
+    node.region.write(0, &[0; WORDS.len() + 1]);
+    let outcome = client.ask(|request| {
+        request.write(REGION, 8, &WORDS).compare_and_swap(REGION, 0, 9, [0]).read(REGION, WORDS.len(), [8])
+    });
+    let mut memory = vec![0; REGION_BYTES as usize / 8];
+    node.region.read(0, &mut memory);
+    let asked = [&[9][..], &WORDS].concat();
+    let wrong = (0..).zip(memory).find(|&(index, word)| word != 0 && Some(&word) != asked.get(index));
+    assert_eq!(wrong, None, "{case}: memory holds a word that nobody wrote");
+    assert!(outcome.iter().all(|answer| answer[0] == 0 && answer[1..] == WORDS), "{case}: {outcome:?}");
+    outcome
+}
+
+/// Makes a call that the node echoes, and asserts that neither end got anything else.
+fn call(node: &Node, client: &mut Client, case: &str) -> Outcome {
+    client.call(0, &WORDS);
+    client.poll_until("the call is answered", |client| {
+        if let Some(call) = node.agent.next_call() {
+            assert_eq!(call.message(), WORDS, "{case}: the node got a call that nobody made");
+            call.answer(&WORDS);
+        }
+        !client.answers.is_empty()
+    });
+    let outcome = client.outcome();
+    assert!(outcome.iter().all(|answer| *answer == WORDS), "{case}: {outcome:?}");
+    outcome
+}
+
+/// Flips a bit in each byte of `exchange` in turn, from the last to the first, and returns how many bytes went each way.
+fn flip_every_byte(stretch: Stretch, exchange: fn(&Node, &mut Client, &str) -> Outcome) -> [usize; 2] {
+    let (node, relay, flip) = (Node::start(Disorder::Mild), Node::start(Disorder::Mild), Arc::default());
+    let called = if stretch == Stretch::ToRelay { &relay } else { &node };
+    let proxy = flipping_proxy(called.address(), Arc::clone(&flip));
+    let damages = |way, position: usize| {
+        let mut client = Client::new(if stretch == Stretch::ToRelay { node.address() } else { proxy });
+        client.endpoint.set_relay(match stretch {
+            Stretch::Direct => None,
+            Stretch::ToRelay => Some(proxy),
+            Stretch::Uplink => Some(relay.address()),
+        });
+        client.flush().unwrap();
+        let (case, before) = (format!("{way:?}, byte {position}"), called.agent.counters().frames_damaged);
+        *flip.lock().unwrap() = Some((way, position, (position + position / 8) % 8));
+        let outcome = exchange(&node, &mut client, &case);
+        let has_flipped = flip.lock().unwrap().take().is_none();
+        // On a busy machine the flip may hit a ping instead, and the exchange then succeeds.
+        if outcome.is_err() {
+            assert!(has_flipped && matches!(outcome, Err(Fault::Broken(_))), "{case}: {outcome:?}");
+            assert_fault(&outcome, "damaged");
+        }
+        if has_flipped {
+            let is_counted = |_: &Client| called.agent.counters().frames_damaged == before + 1;
+            client.poll_until(&format!("the damage is counted ({case})"), is_counted);
+        }
+        if outcome.is_err() {
+            exchange(&node, &mut client, &case).expect("the next link works");
+        }
+        has_flipped
+    };
+    [Way::Out, Way::Home].map(|way| (0..400).rev().filter(|&position| damages(way, position)).count())
+}
+
+#[test]
+fn no_flipped_bit_passes_on_a_direct_link() {
+    assert!(flip_every_byte(Stretch::Direct, verbs).iter().all(|&bytes| bytes > size_of_val(&WORDS)));
+}
+
+#[test]
+fn no_flipped_bit_passes_in_a_call() {
+    assert!(flip_every_byte(Stretch::Direct, call).iter().all(|&bytes| bytes > size_of_val(&WORDS)));
+}
+
+#[test]
+fn no_flipped_bit_passes_on_the_way_to_a_relay() {
+    assert!(flip_every_byte(Stretch::ToRelay, verbs).iter().all(|&bytes| bytes > size_of_val(&WORDS)));
+}
+
+#[test]
+fn no_flipped_bit_passes_in_the_packed_frames_of_an_uplink() {
+    let bytes = flip_every_byte(Stretch::Uplink, verbs);
+    assert!(bytes.iter().all(|bytes| (64..size_of_val(&WORDS)).contains(bytes)), "not packed: {bytes:?}");
+}

@@ -1,0 +1,354 @@
+//! What can be asked of an agent, and how it is written down. There is no I/O here: state machines
+//! fill an [`Outbox`], and either an endpoint or the simulator carries it out.
+//!
+//! Everything is counted in 64-bit little-endian words.
+//!
+//! ```text
+//! frame   body words (32) | kind (16) | peer (16),  tag,  key,  body
+//! verb    code (8) | fence (8) | unused (16) | region (32),  words (32) | count (32),  operands
+//! READ    `count` offsets                      answered by `words` words for each
+//! WRITE   `count` times: offset, `words` words  answered by nothing
+//! CAS     expected, new, `count` offsets       answered by the word found at each
+//! ```
+//!
+//! A verb with a count of *n* is *n* operations that share a heading, and promises nothing more.
+//! On a link, each frame also has a checksum before its body (`checksum.rs`).
+
+use crate::{Key, RegionId};
+use std::net::SocketAddr;
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+const _: () = assert!(cfg!(target_endian = "little"), "words go on the wire as they lie in memory");
+
+/// The most words in the body of a frame, whether request, call or answer.
+pub const BODY_WORDS_MAX: usize = 4 << 20;
+/// Words in a [`Header`].
+pub const HEADER_WORDS: usize = 3;
+
+const READ: u64 = 1;
+const WRITE: u64 = 2;
+const CAS: u64 = 3;
+const FENCE: u64 = 1 << 8;
+
+/// An agent, as numbered by one [`Outbox`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Peer(pub u16);
+
+/// Chosen by whoever posts a request or call, and handed back with its answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Tag(pub u64);
+
+impl Tag {
+    /// Marks a small request that much else waits for, so that a relay holds it only briefly.
+    pub const PRESSING: u64 = 1 << 63;
+}
+
+/// Why a request or call got no answer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Fault {
+    /// The key is not granted. If it was revoked meanwhile, a first part may have landed.
+    #[error("the key is not granted")]
+    KeyRejected,
+    /// The request is malformed or reaches outside a region. None of it was carried out.
+    #[error("invalid request: {0}")]
+    Invalid(String),
+    /// The agent will not talk to this endpoint: the secret or the version is wrong.
+    #[error("connection refused: {0}")]
+    Denied(String),
+    /// The link broke or fell silent. Any first part of what was not flushed may have landed.
+    #[error("link broken: {0}")]
+    Broken(String),
+    /// The call found its queue full. The node never saw it, so nothing has happened.
+    #[error("too busy, so nothing was done: {0}")]
+    Busy(String),
+}
+
+/// Starts every frame.
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub struct Header {
+    /// The length of what follows.
+    pub body_words: u32,
+    /// [`Header::REQUEST`], [`Header::CALL`], or one of the kinds that only links use.
+    pub kind: u16,
+    /// Whom the frame is for, in the sender's numbering.
+    pub peer: u16,
+    /// See [`Tag`].
+    pub tag: u64,
+    /// The [`Key`] of a request. In a call, [`Header::PRIORITY`] or zero.
+    pub key: u64,
+}
+
+impl Header {
+    /// The body is a list of verbs.
+    pub const REQUEST: u16 = 1;
+    /// The body is a message for the process around the agent, which the agent does not look at.
+    pub const CALL: u16 = 2;
+    /// Marks an [`Outbox::priority_call`].
+    pub const PRIORITY: u64 = 1;
+
+    /// The header at the start of `words`, if there are enough of them.
+    pub fn parse(words: &[u64]) -> Option<Header> {
+        words.first_chunk::<HEADER_WORDS>().map(|&words| zerocopy::transmute!(words))
+    }
+
+    /// The header as it goes on the wire.
+    pub fn words(self) -> [u64; HEADER_WORDS] {
+        zerocopy::transmute!(self)
+    }
+}
+
+/// Work for the fabric, in the order posted. All that goes to one peer is one queue.
+#[derive(Debug, Default)]
+pub struct Outbox {
+    /// Where each peer listens, and whether it is reached only directly.
+    peers: Vec<(SocketAddr, bool)>,
+    frames: Vec<u64>,
+}
+
+impl Outbox {
+    /// The number for the agent at `address`. It stays the same for the life of the outbox.
+    pub fn peer(&mut self, address: SocketAddr) -> Peer {
+        self.number((address, false))
+    }
+
+    /// Another number for that agent, and so a second queue, whose requests never wait in a relay.
+    pub fn direct_peer(&mut self, address: SocketAddr) -> Peer {
+        self.number((address, true))
+    }
+
+    fn number(&mut self, peer: (SocketAddr, bool)) -> Peer {
+        let index = self.peers.iter().position(|&known| known == peer).unwrap_or_else(|| {
+            self.peers.push(peer);
+            self.peers.len() - 1
+        });
+        Peer(index.try_into().expect("an outbox talks to at most 65,536 addresses"))
+    }
+
+    /// Where `peer` listens.
+    pub fn address(&self, peer: Peer) -> SocketAddr {
+        self.peers[usize::from(peer.0)].0
+    }
+
+    /// In the order of their numbers.
+    /// Every peer's address, and whether its queue must not go through a relay.
+    pub fn peers(&self) -> &[(SocketAddr, bool)] {
+        &self.peers
+    }
+
+    /// Posts a frame taken from another outbox with the same numbering.
+    pub fn repeat(&mut self, header: Header, body: &[u64]) {
+        self.frames.extend(header.words());
+        self.frames.extend_from_slice(body);
+    }
+
+    /// Starts a request. Its answer is the answers of its verbs, one after another.
+    pub fn request(&mut self, peer: Peer, key: Key, tag: Tag) -> Request<'_> {
+        self.start(Header::REQUEST, peer, key, tag)
+    }
+
+    /// Sends a message to the process around an agent, for it to answer. Only the business of
+    /// membership, tables and rebuilding goes this way, never a read or an update.
+    pub fn call(&mut self, peer: Peer, tag: Tag, message: &[u64]) {
+        self.start(Header::CALL, peer, Key(0), tag).frames.extend_from_slice(message);
+    }
+
+    /// A call that the cluster may need in order to recover. It has a queue of its own at the agent, so
+    /// that no number of ordinary calls can have it turned away, or keep it waiting.
+    pub fn priority_call(&mut self, peer: Peer, tag: Tag, message: &[u64]) {
+        self.start(Header::CALL, peer, Key(Header::PRIORITY), tag).frames.extend_from_slice(message);
+    }
+
+    fn start(&mut self, kind: u16, peer: Peer, key: Key, tag: Tag) -> Request<'_> {
+        let start = self.frames.len();
+        self.frames.extend(Header { body_words: 0, kind, peer: peer.0, tag: tag.0, key: key.0 }.words());
+        Request { frames: &mut self.frames, start, fence: 0 }
+    }
+
+    /// Whether nothing is waiting.
+    pub fn is_empty(&self) -> bool {
+        self.frames.is_empty()
+    }
+
+    /// Each waiting frame's header and body.
+    pub fn frames(&self) -> impl Iterator<Item = (Header, &[u64])> {
+        let mut rest = &self.frames[..];
+        std::iter::from_fn(move || {
+            let header = Header::parse(rest)?;
+            let body;
+            (body, rest) = rest[HEADER_WORDS..].split_at(header.body_words as usize);
+            Some((header, body))
+        })
+    }
+
+    /// Forgets the waiting frames, once they have been taken.
+    pub fn clear(&mut self) {
+        self.frames.clear();
+    }
+}
+
+/// A request being written. It is complete when dropped. Offsets are in bytes, and multiples of 8.
+#[derive(Debug)]
+pub struct Request<'a> {
+    frames: &'a mut Vec<u64>,
+    start: usize,
+    fence: u64,
+}
+
+impl Request<'_> {
+    /// Keeps the next verb from overtaking the READs before it.
+    pub fn fence(&mut self) -> &mut Self {
+        self.fence = FENCE;
+        self
+    }
+
+    /// READs `words` words at each offset.
+    pub fn read(
+        &mut self,
+        region: RegionId,
+        words: usize,
+        offsets: impl IntoIterator<Item = u64>,
+    ) -> &mut Self {
+        self.verb(READ, region, words, &[], offsets)
+    }
+
+    /// Replaces `expected` by `new` at each offset, by CAS.
+    pub fn compare_and_swap(
+        &mut self,
+        region: RegionId,
+        expected: u64,
+        new: u64,
+        offsets: impl IntoIterator<Item = u64>,
+    ) -> &mut Self {
+        self.verb(CAS, region, 1, &[expected, new], offsets)
+    }
+
+    /// WRITEs `words` at `offset`.
+    pub fn write(&mut self, region: RegionId, offset: u64, words: &[u64]) -> &mut Self {
+        self.verb(WRITE, region, words.len(), &[], [offset]).frames.extend_from_slice(words);
+        self
+    }
+
+    /// WRITEs `bytes` at `offset`, padded with zeros to whole words.
+    pub fn write_bytes(&mut self, region: RegionId, offset: u64, bytes: &[u8]) -> &mut Self {
+        let words = bytes.len().div_ceil(8);
+        let start = self.verb(WRITE, region, words, &[], [offset]).frames.len();
+        self.frames.resize(start + words, 0);
+        self.frames[start..].as_mut_bytes()[..bytes.len()].copy_from_slice(bytes);
+        self
+    }
+
+    /// A one-word READ of `region`, whose completion shows that earlier WRITEs are in memory.
+    pub fn flush(&mut self, region: RegionId) -> &mut Self {
+        self.read(region, 1, [0])
+    }
+
+    fn verb(
+        &mut self,
+        code: u64,
+        region: RegionId,
+        words: usize,
+        operands: &[u64],
+        offsets: impl IntoIterator<Item = u64>,
+    ) -> &mut Self {
+        let heading = self.frames.len();
+        self.frames.extend([code | self.fence | u64::from(region.0) << 32, words as u64]);
+        self.frames.extend_from_slice(operands);
+        self.frames.extend(offsets);
+        match self.frames.len() - heading - 2 - operands.len() {
+            // A pending fence passes on to the next verb.
+            0 => self.frames.truncate(heading),
+            count => {
+                self.frames[heading + 1] |= (count as u64) << 32;
+                self.fence = 0;
+            }
+        }
+        self
+    }
+}
+
+impl Drop for Request<'_> {
+    fn drop(&mut self) {
+        self.frames[self.start] |= (self.frames.len() - self.start - HEADER_WORDS) as u64;
+    }
+}
+
+/// One verb of a request, as an agent sees it.
+#[derive(Clone, Copy, Debug)]
+pub struct Verb<'a> {
+    /// The region that it works on.
+    pub region: RegionId,
+    /// Whether it must wait for earlier READs.
+    pub fence: bool,
+    /// What it does there.
+    pub action: Action<'a>,
+}
+
+/// See [`Request`] for what each does.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs)]
+pub enum Action<'a> {
+    Read {
+        words: usize,
+        offsets: &'a [u64],
+    },
+    /// `items` is a run of: an offset, then `words` words.
+    Write {
+        words: usize,
+        items: &'a [u64],
+    },
+    CompareAndSwap {
+        expected: u64,
+        new: u64,
+        offsets: &'a [u64],
+    },
+}
+
+impl Action<'_> {
+    /// How many words it adds to the request's answer.
+    pub fn answer_words(&self) -> usize {
+        match *self {
+            Action::Read { words, offsets } => words.saturating_mul(offsets.len()),
+            Action::Write { .. } => 0,
+            Action::CompareAndSwap { offsets, .. } => offsets.len(),
+        }
+    }
+}
+
+/// Parses the body of a request, which may be garbage. It ends after the first error.
+pub fn parse(mut body: &[u64]) -> impl Iterator<Item = Result<Verb<'_>, Fault>> {
+    let mut index = 0;
+    std::iter::from_fn(move || {
+        let rest = std::mem::take(&mut body);
+        index += 1;
+        (!rest.is_empty()).then(|| {
+            let (verb, rest) =
+                parse_verb(rest).map_err(|why| Fault::Invalid(format!("verb {index} {why}")))?;
+            body = rest;
+            Ok(verb)
+        })
+    })
+}
+
+fn parse_verb(body: &[u64]) -> Result<(Verb<'_>, &[u64]), &'static str> {
+    const SHORT: &str = "runs past the end of the frame";
+    let (&[first, second], rest) = body.split_first_chunk().ok_or(SHORT)?;
+    let (words, count) = (second as u32 as usize, (second >> 32) as usize);
+    let (action, rest) = match first & 0xFF {
+        READ => {
+            let (offsets, rest) = rest.split_at_checked(count).ok_or(SHORT)?;
+            (Action::Read { words, offsets }, rest)
+        }
+        WRITE => {
+            let (items, rest) = rest.split_at_checked(count.saturating_mul(words + 1)).ok_or(SHORT)?;
+            (Action::Write { words, items }, rest)
+        }
+        CAS => {
+            let (&[expected, new], rest) = rest.split_first_chunk().ok_or(SHORT)?;
+            let (offsets, rest) = rest.split_at_checked(count).ok_or(SHORT)?;
+            (Action::CompareAndSwap { expected, new, offsets }, rest)
+        }
+        _ => return Err("is not READ, WRITE or CAS"),
+    };
+    Ok((Verb { region: RegionId((first >> 32) as u32), fence: first & FENCE != 0, action }, rest))
+}
