@@ -11,7 +11,7 @@ use std::thread;
 use common::{Sandbox, fail, succeed, wait_until};
 use farline::{Client, Schema, Type};
 use farline_config::ClusterName;
-use farline_protocol::version::PROTOCOL;
+use farline_protocol::wire::version::PROTOCOL;
 use farline_transport::{Agent, AgentOptions, Disorder, Secret, VERSION as FABRIC, Waker};
 use farline_verbs::Memory;
 use serde_json::Value;

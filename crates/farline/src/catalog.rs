@@ -2,9 +2,9 @@
 
 use crate::{Client, Error, Result, Schema, Table, random};
 use farline_protocol::client::{Done, Token};
-use farline_protocol::ids::TableId;
-use farline_protocol::message::{Answer, Description, Order, Question};
-use farline_protocol::table::TableSpec;
+use farline_protocol::model::ids::TableId;
+use farline_protocol::model::table::TableSpec;
+use farline_protocol::wire::message::{Answer, Description, Order, Question};
 use std::time::{Duration, Instant};
 
 impl Client {

@@ -3,9 +3,9 @@
 use crate::errands::{self, Progress};
 use crate::restore::is_unfinished;
 use crate::{Client, Error, Result, Table, random, salvage};
-use farline_protocol::errand::{Errand, Finding, StateId, WalkOrder};
-use farline_protocol::ids::{ErrandId, ShardId, TableId};
-use farline_protocol::message::{Answer, Description, Order, Question};
+use farline_protocol::model::errand::{Errand, Finding, StateId, WalkOrder};
+use farline_protocol::model::ids::{ErrandId, ShardId, TableId};
+use farline_protocol::wire::message::{Answer, Description, Order, Question};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt;

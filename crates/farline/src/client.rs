@@ -7,9 +7,9 @@ use crate::{
 };
 use farline_protocol::Time;
 use farline_protocol::client::{Done, Failure, READ_WORDS_MAX, Token};
-use farline_protocol::ids::TableId;
-use farline_protocol::table::Place;
-use farline_protocol::update::STEPS_MAX;
+use farline_protocol::model::ids::TableId;
+use farline_protocol::model::table::Place;
+use farline_protocol::model::update::STEPS_MAX;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;

@@ -1,9 +1,9 @@
 //! Starts long work on many nodes, and waits for all of it.
 
 use crate::{Client, Error, Result, random};
-use farline_protocol::errand::{self, Errand, Finding};
-use farline_protocol::ids::ErrandId;
-use farline_protocol::message::{Answer, Question};
+use farline_protocol::model::errand::{self, Errand, Finding};
+use farline_protocol::model::ids::ErrandId;
+use farline_protocol::wire::message::{Answer, Question};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 

@@ -1,6 +1,6 @@
 //! What can go wrong, and whether anything changed.
 
-use farline_protocol::message::{Answer, Rejection};
+use farline_protocol::wire::message::{Answer, Rejection};
 
 /// A result with farline's [`Error`].
 pub type Result<T, E = Error> = std::result::Result<T, E>;

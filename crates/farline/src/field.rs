@@ -1,8 +1,8 @@
 //! Typed handles on fields.
 
-use farline_protocol::schema::Type;
-use farline_protocol::table::Shape;
-use farline_protocol::update::{Change, Collation};
+use farline_protocol::model::schema::Type;
+use farline_protocol::model::table::Shape;
+use farline_protocol::model::update::{Change, Collation};
 use std::marker::PhantomData;
 
 /// One field of one table, whose type has been checked. Get it from [`Table::field`](crate::Table::field).

@@ -3,7 +3,7 @@
 
 use crate::Client;
 use farline_protocol::Time;
-use farline_protocol::pauses::PAUSE_MAX;
+use farline_protocol::timing::PAUSE_MAX;
 
 /// The moment at which some work was taken on. See [`Client::hand_over`].
 #[derive(Clone, Copy, Debug)]

@@ -51,7 +51,7 @@ impl Route {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use farline_protocol::ids::NodeId;
+    use farline_protocol::model::ids::NodeId;
 
     #[test]
     fn a_client_goes_through_its_own_machine_and_elsewhere_only_if_told() {

@@ -2,9 +2,9 @@
 
 use crate::restore::read_register;
 use crate::{Client, Error, Options, Result, Table};
-use farline_protocol::ids::{MemberIndex, NodeId, ShardId};
 use farline_protocol::map::{Map, Member};
-use farline_protocol::message::{Answer, Description, Question};
+use farline_protocol::model::ids::{MemberIndex, NodeId, ShardId};
+use farline_protocol::wire::message::{Answer, Description, Question};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;

@@ -1,15 +1,15 @@
 //! Several reads from one committed state.
 
 use crate::{Client, Error, RecordId, Records, Result, Table};
-use farline_protocol::ledger::Keep;
-use farline_protocol::message::{Answer, Order};
+use farline_protocol::model::ledger::Keep;
+use farline_protocol::wire::message::{Answer, Order};
 
 /// One committed state, which any client of the cluster can read for as long as the nodes keep it.
 ///
 /// It holds nothing and blocks nobody, so it needs no closing. Once it has grown too old, or the map
 /// has changed, a read gives either the right records or [`Error::SnapshotTooOld`], never a mix.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct Snapshot(pub(crate) farline_protocol::client::Snapshot);
+pub struct Snapshot(pub(crate) farline_protocol::wire::snapshot::Snapshot);
 
 impl Client {
     /// The latest committed state, kept for long. It costs about as much as one update.

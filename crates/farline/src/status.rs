@@ -1,9 +1,9 @@
 //! What the cluster says of itself.
 
 use crate::{Activity, Client, Error, Result, salvage};
-use farline_protocol::ids::MemberIndex;
 use farline_protocol::map::{COPIES, Member};
-use farline_protocol::message::{Answer, Question, Report};
+use farline_protocol::model::ids::MemberIndex;
+use farline_protocol::wire::message::{Answer, Question, Report};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;

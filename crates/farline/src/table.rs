@@ -1,7 +1,7 @@
 //! Handles on tables and records.
 
 use crate::{Error, Field, FieldType, Result, Schema};
-use farline_protocol::table::{Place, Shape, TableEntry};
+use farline_protocol::model::table::{Place, Shape, TableEntry};
 use std::marker::PhantomData;
 use std::sync::Arc;
 

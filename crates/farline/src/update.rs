@@ -1,9 +1,9 @@
 //! Building an update.
 
 use crate::{Comparison, Field, FieldType, Number, Table, Untyped};
-use farline_protocol::ids::TableId;
-use farline_protocol::table::Place;
-use farline_protocol::update::{Action, Change, Collation, Span, Step, Steps};
+use farline_protocol::model::ids::TableId;
+use farline_protocol::model::table::Place;
+use farline_protocol::model::update::{Action, Change, Collation, Span, Step, Steps};
 
 /// Conditions and changes on any records of any tables, to be carried out as one step.
 ///

@@ -1,6 +1,6 @@
 //! Asks the kernel how long the node's threads have run and waited for a core, and how busy the cores were.
 
-use farline_protocol::message::Effort;
+use farline_protocol::wire::message::Effort;
 use rustix::thread::{CpuSet, sched_getaffinity};
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};

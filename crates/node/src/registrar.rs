@@ -2,7 +2,7 @@
 
 use farline_config::{Register, Version};
 use farline_protocol::map::Registered;
-use farline_protocol::version::Unusable;
+use farline_protocol::wire::version::Unusable;
 use farline_transport::Waker;
 use std::sync::mpsc::{Receiver, Sender, channel};
 

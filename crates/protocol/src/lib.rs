@@ -2,32 +2,19 @@
 //!
 //! Events go in, work comes out, and time is an argument, so a simulator runs the code that ships.
 //! [`client::Session`] is the side of a worker, and [`node::Node`] the side of a machine that holds
-//! records. The other modules are what both must agree on.
+//! records. Neither imports the other. Below both are [`wire`], [`map`], [`model`] and [`timing`], each
+//! of which uses only those after it.
 
-pub mod activity;
 pub mod client;
-pub mod departed;
-pub mod errand;
-pub mod ids;
-pub mod layout;
-pub mod ledger;
 pub mod map;
-pub mod message;
+pub mod model;
 pub mod node;
-pub mod parcel;
-pub mod pauses;
-pub mod rescue;
-pub mod schema;
-pub mod slot;
-pub mod table;
-pub mod update;
-pub mod version;
+pub mod timing;
+pub mod wire;
 
-mod checks;
-mod fanout;
-mod inbox;
+#[cfg(test)]
+mod fingerprint;
 mod index;
-mod tags;
 
 /// A moment on a clock that never goes back, counted from any origin.
 pub type Time = std::time::Duration;

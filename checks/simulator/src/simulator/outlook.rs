@@ -6,8 +6,8 @@
 use super::network::paths::REGISTER;
 use super::stage::{Health, ProcessId};
 use super::world::World;
-use farline_protocol::ids::{Epoch, MemberIndex, NodeId, ShardId};
 use farline_protocol::map::{COPIES, Holder, Map};
+use farline_protocol::model::ids::{Epoch, MemberIndex, NodeId, ShardId};
 use std::collections::BTreeSet;
 
 #[derive(Debug, Default)]

@@ -9,7 +9,7 @@ use super::workload::Job;
 use super::world::World;
 use crate::history::SETTLED_WITHIN;
 use farline_protocol::map::COPIES;
-use farline_protocol::message::{Order, Question};
+use farline_protocol::wire::message::{Order, Question};
 use std::time::Duration;
 
 /// How long anything may take that has no tighter bound: founding, rejoining, rebuilding.

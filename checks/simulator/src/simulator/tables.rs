@@ -3,9 +3,9 @@
 use super::dice::Dice;
 use crate::history::{Cell, Condition};
 use farline_protocol::client::Fetched;
-use farline_protocol::schema::{Schema, Type};
-use farline_protocol::table::{Place, Shape, TableSpec};
-use farline_protocol::update::{Action, Change, Collation, Comparison, Span, Step, Steps};
+use farline_protocol::model::schema::{Schema, Type};
+use farline_protocol::model::table::{Place, Shape, TableSpec};
+use farline_protocol::model::update::{Action, Change, Collation, Comparison, Span, Step, Steps};
 
 const CELLS_PER_RECORD_MAX: u32 = 10;
 

@@ -3,9 +3,9 @@
 use super::dice::Dice;
 use super::tables::{Record, Tables};
 use crate::history::{Cell, Condition, OperationId};
-use farline_protocol::client::Snapshot;
-use farline_protocol::ledger::Keep;
-use farline_protocol::table::Place;
+use farline_protocol::model::ledger::Keep;
+use farline_protocol::model::table::Place;
+use farline_protocol::wire::snapshot::Snapshot;
 use foldhash::HashMap;
 use std::collections::VecDeque;
 

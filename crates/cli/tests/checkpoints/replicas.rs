@@ -4,8 +4,8 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use farline::Difference;
 use farline_config::ClusterName;
-use farline_protocol::ids::ShardId;
-use farline_protocol::layout::table_region;
+use farline_protocol::model::ids::ShardId;
+use farline_protocol::wire::layout::table_region;
 
 use crate::common::wire::Wire;
 use crate::common::{fail, json, succeed, wait_until};

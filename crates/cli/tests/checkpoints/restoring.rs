@@ -6,7 +6,7 @@ use std::process::{Child, Stdio};
 use std::time::Duration;
 
 use farline::{Client, Error, Options, Restore};
-use farline_protocol::ids::ShardId;
+use farline_protocol::model::ids::ShardId;
 use rustix::process::Signal;
 
 use crate::common::{fail, fail_midway, json, signal, stop, succeed, wait_until};

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use farline::{Client, Comparison, Completion, Field, Outcome, Schema, Table, Type, Update};
 use farline_node::local::LocalCluster;
-use farline_protocol::layout::FORWARDED_MAX;
+use farline_protocol::model::limits::FORWARDED_MAX;
 use farline_transport::Disorder;
 
 use crate::common::bank::Bank;

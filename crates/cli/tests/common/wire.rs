@@ -4,9 +4,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use farline_config::ClusterName;
-use farline_protocol::message::{self, Answer, Condition, Question};
-use farline_protocol::table::Shape;
-use farline_protocol::version::PROTOCOL;
+use farline_protocol::model::table::Shape;
+use farline_protocol::wire::message::{self, Answer, Condition, Question};
+use farline_protocol::wire::version::PROTOCOL;
 use farline_transport::{Endpoint, Secret};
 use farline_verbs::{Key, Outbox, Request, Tag};
 

@@ -5,8 +5,8 @@ use std::path::Path;
 
 use farline::Client;
 use farline_node::local::{LocalCluster, Plan};
-use farline_protocol::ids::ShardId;
 use farline_protocol::map::{Map, Member};
+use farline_protocol::model::ids::ShardId;
 use rustix::process::Signal;
 
 use crate::common::{FARLINE, cluster_with, connect, fail, map, signal, stop, succeed, wait_until};

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use farline::{Client, CommitStep, Comparison, Error, Fate, Options, Update};
 use farline_node::local::{LocalCluster, Plan};
-use farline_protocol::ids::{MemberIndex, ShardId};
-use farline_protocol::layout;
 use farline_protocol::map::{Map, Member};
+use farline_protocol::model::ids::{MemberIndex, ShardId};
+use farline_protocol::wire::layout;
 use rustix::process::Signal;
 
 use crate::common::wire::Wire;

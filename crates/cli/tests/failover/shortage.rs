@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use farline::{Client, Completion, Error, Schema, Table, Type};
 use farline_node::local::{Plan, Site};
-use farline_protocol::ids::ShardId;
 use farline_protocol::map::Map;
+use farline_protocol::model::ids::ShardId;
 use rustix::process::Pid;
 
 use crate::common::{PATIENCE, cluster_with, complete, connect, fail, map, wait_until};

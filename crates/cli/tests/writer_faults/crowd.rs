@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use farline::{Client, Comparison, Completion, Error, Outcome, Schema, Type, Update};
-use farline_protocol::layout::FORWARDED_MAX;
+use farline_protocol::model::limits::FORWARDED_MAX;
 use farline_transport::Disorder;
 
 use crate::common::{cluster, connect};

@@ -10,11 +10,11 @@ use std::time::{Duration, Instant};
 
 use farline::{Client, CommitStep, Comparison, Completion, Outcome, Schema, Table, Type, Update};
 use farline_node::local::LocalCluster;
-use farline_protocol::ids::TableId;
-use farline_protocol::layout::table_region;
 use farline_protocol::map::Map;
-use farline_protocol::slot::{LOCK_OFFSET, Lock};
-use farline_protocol::table::Shape;
+use farline_protocol::model::ids::TableId;
+use farline_protocol::model::slot::{LOCK_OFFSET, Lock};
+use farline_protocol::model::table::Shape;
+use farline_protocol::wire::layout::table_region;
 use farline_transport::Disorder;
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};

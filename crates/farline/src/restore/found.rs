@@ -8,7 +8,7 @@ use crate::errands::Progress;
 use crate::{Client, Error, Options, Result, random};
 use farline_config::{ClusterName, Register, Version};
 use farline_protocol::map::{COPIES, Holder, Map, Registered};
-use farline_protocol::message::{Answer, Question};
+use farline_protocol::wire::message::{Answer, Question};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::net::{SocketAddr, TcpStream};

@@ -11,8 +11,8 @@ pub(crate) use found::read_register;
 
 use crate::errands::Progress;
 use crate::{Client, Error, Result, random};
-use farline_protocol::errand::Errand;
-use farline_protocol::message::Order;
+use farline_protocol::model::errand::Errand;
+use farline_protocol::wire::message::Order;
 use serde::Serialize;
 use std::path::PathBuf;
 

@@ -2,9 +2,9 @@
 
 use crate::errands::{self, Progress};
 use crate::{Client, Error, Result};
-use farline_protocol::errand::{Errand, Finding, Folder, Part, StateId};
-use farline_protocol::ids::ShardId;
-use farline_protocol::table::TableSpec;
+use farline_protocol::model::errand::{Errand, Finding, Folder, Part, StateId};
+use farline_protocol::model::ids::ShardId;
+use farline_protocol::model::table::TableSpec;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};

@@ -6,7 +6,7 @@
 use super::format::{CONFIRMED, Manifest};
 use crate::predecessor;
 use anyhow::{Context, Result, ensure};
-use farline_protocol::errand::{Finding, Folder, StateId};
+use farline_protocol::model::errand::{Finding, Folder, StateId};
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, ErrorKind};

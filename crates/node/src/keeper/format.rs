@@ -10,8 +10,8 @@
 //! The manifest has each block's size and hash, so damage to a block costs that shard and no other.
 
 use anyhow::{Context, Result, bail, ensure};
-use farline_protocol::errand::{Contents, StateId};
-use farline_protocol::ids::ShardId;
+use farline_protocol::model::errand::{Contents, StateId};
+use farline_protocol::model::ids::ShardId;
 use serde::{Deserialize, Serialize};
 use std::fs::File;
 use std::io::Read;
@@ -124,7 +124,7 @@ pub fn records(block: &[u8], record_bytes: usize) -> impl Iterator<Item = (u64, 
 mod tests {
     use super::*;
     use farline::{Schema, Type};
-    use farline_protocol::table::TableSpec;
+    use farline_protocol::model::table::TableSpec;
     use proptest::collection::vec;
     use proptest::prelude::*;
     use proptest::sample::Index;

@@ -4,14 +4,15 @@ use super::Tracker;
 use super::format::{self, Block, Manifest, RECORDS};
 use anyhow::{Context, Result, ensure};
 use farline::Client;
-use farline_protocol::errand::Part;
-use farline_protocol::ids::ShardId;
+use farline_protocol::model::errand::Part;
+use farline_protocol::model::ids::ShardId;
 use rustix::fs::{Advice, fadvise};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// A loader mostly waits for its commits, so there are several.
 const LOADERS: usize = 4;

@@ -12,8 +12,8 @@ pub(crate) use folders::confirmed_checkpoints;
 
 use anyhow::{Context, Result, ensure};
 use farline_config::ClusterName;
-use farline_protocol::errand::{Errand, Finding, Progress, WalkOrder};
-use farline_protocol::ids::ErrandId;
+use farline_protocol::model::errand::{Errand, Finding, Progress, WalkOrder};
+use farline_protocol::model::ids::ErrandId;
 use farline_protocol::node::Walk;
 use folders::DataDirectory;
 use std::collections::VecDeque;

@@ -4,7 +4,7 @@ use super::Tracker;
 use super::folders::{self, DataDirectory};
 use super::format::{BLOCK_BYTES_MAX, Block, ID_BYTES, MANIFEST, Manifest, RECORDS};
 use anyhow::{Context, Result};
-use farline_protocol::errand::Contents;
+use farline_protocol::model::errand::Contents;
 use farline_protocol::node::{Visited, Walk};
 use rustix::fs::{Advice, fadvise};
 use std::fs::File;

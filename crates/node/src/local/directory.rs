@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use farline_config::ClusterName;
-use farline_protocol::errand::StateId;
+use farline_protocol::model::errand::StateId;
 use rustix::process::Pid;
 
 use super::process::Process;

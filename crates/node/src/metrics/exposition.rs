@@ -1,7 +1,7 @@
 //! A report as Prometheus metrics. `docs/operations.md` says which to watch.
 
-use farline_protocol::activity::{Eviction, Waits};
-use farline_protocol::message::Report;
+use farline_protocol::model::activity::{Eviction, Waits};
+use farline_protocol::wire::message::Report;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;

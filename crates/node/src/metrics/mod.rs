@@ -8,7 +8,7 @@ mod http;
 
 use crate::predecessor;
 use anyhow::Context;
-use farline_protocol::message::Report;
+use farline_protocol::wire::message::Report;
 use http::Response;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};

@@ -1,11 +1,9 @@
 //! The records that a read returns. All the reads of one round share one buffer.
 
-use crate::ids::{CutNumber, Epoch, TableId};
-use crate::ledger::Keep;
-use crate::map::Map;
-use crate::table::Place;
+use crate::model::ids::TableId;
+use crate::model::table::Place;
+use crate::wire::snapshot::Snapshot;
 use farline_verbs::prefetch_all;
-use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::Arc;
 use zerocopy::IntoBytes;
@@ -14,25 +12,6 @@ use zerocopy::IntoBytes;
 pub const READ_WORDS_MAX: usize = 1 << 30;
 
 const PREFETCHED_RECORDS: usize = 8;
-
-/// One committed state, which several reads can share.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Snapshot {
-    /// The cluster that it is a state of.
-    pub cluster: u64,
-    /// The epoch in which it was taken. A node of an earlier one may never have heard of it.
-    pub epoch: Epoch,
-    /// The closed cut that it follows.
-    pub cut: CutNumber,
-    /// The tables for which it is kept.
-    pub kept: Option<Keep>,
-}
-
-impl Snapshot {
-    pub(crate) fn new(map: &Map, cut: CutNumber, kept: Option<Keep>) -> Snapshot {
-        Snapshot { cluster: map.cluster, epoch: map.epoch, cut, kept }
-    }
-}
 
 /// Where one record of one read is in the buffer.
 #[derive(Clone, Copy, Debug)]

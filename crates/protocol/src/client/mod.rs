@@ -1,35 +1,29 @@
 //! A worker's side of the protocol.
 //!
 //! A [`Session`] takes operations and answers from the fabric, and puts out requests and finished
-//! operations. The commit path is all inside `read` and `commit`; `control` keeps the view fresh.
+//! operations. The commit path is all inside `read` and `commit`; `calls` keeps the view fresh.
 
+mod calls;
 mod commit;
-mod control;
 mod fetched;
 mod read;
 
 pub use commit::CommitStep;
-pub use fetched::{Fetched, READ_WORDS_MAX, Snapshot};
+pub use fetched::{Fetched, READ_WORDS_MAX};
 
-use crate::ids::{MemberIndex, TableId};
+use crate::Time;
 use crate::map::Map;
-use crate::message::{Answer, Description, FOUNDED_ANEW, Question};
-use crate::pauses::PAUSE_MAX;
-use crate::table::Place;
-use crate::update::{Outcome, Step};
-use crate::{Time, tags};
+use crate::model::ids::{MemberIndex, TableId};
+use crate::model::table::Place;
+use crate::model::update::{Outcome, Step};
+use crate::timing::{EXPIRY_INTERVAL, PAUSE_MAX};
+use crate::wire::message::{Answer, Description, FOUNDED_ANEW, Question};
+use crate::wire::snapshot::Snapshot;
+use crate::wire::tags;
 use farline_verbs::{Fault, Outbox, Peer, Tag};
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::time::Duration;
-
-/// How often deadlines are looked at. A session with work asks to be driven this often, so it can tell a pause
-/// from its own sleep.
-const EXPIRY_INTERVAL: Duration = Duration::from_millis(20);
-
-/// When an operation takes longer than this, the map may have changed.
-const STALL_BEFORE_DOUBT: Duration = Duration::from_millis(250);
 
 /// Thousands of operations in flight do not fit the cache, so each pass over them asks for their memory
 /// this many ahead.
@@ -180,7 +174,7 @@ pub struct Session {
     shared: Shared,
     machine: Option<String>,
     view: Option<View>,
-    control: control::Control,
+    control: calls::Control,
     reader: read::Reader,
     writer: commit::Writer,
     next_expiry: Time,
@@ -205,7 +199,7 @@ impl Session {
             },
             machine: None,
             view: None,
-            control: control::Control::default(),
+            control: calls::Control::default(),
             reader: read::Reader::default(),
             writer: commit::Writer::default(),
             next_expiry: Time::ZERO,
@@ -323,7 +317,7 @@ impl Session {
     }
 
     /// Does all that can be done at `now`, and returns when to be driven again at the latest.
-    /// The clock must have been read after the last [`answer`](Self::answer): see [`crate::pauses`].
+    /// The clock must have been read after the last [`answer`](Self::answer): see [`crate::timing`].
     pub fn drive(&mut self, now: Time, outbox: &mut Outbox) -> Time {
         let was_away = now.saturating_sub(self.shared.now) > PAUSE_MAX;
         (self.shared.now, self.shared.wake) = (now, Time::MAX);

@@ -11,8 +11,8 @@
 //! ```
 
 use super::{COPIES, Map, Member};
-use crate::ids::{BatchNumber, CutNumber, Epoch, MemberIndex, NodeId, Seat, ShardId};
-use crate::ledger::{Advance, Cut};
+use crate::model::ids::{BatchNumber, CutNumber, Epoch, MemberIndex, NodeId, Seat, ShardId};
+use crate::model::ledger::{Advance, Cut};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;

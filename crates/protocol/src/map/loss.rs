@@ -5,9 +5,9 @@
 //! look at them.
 
 use super::{Map, Member, Replicas};
-use crate::ids::{CutNumber, MemberIndex, ShardId, TableId};
-use crate::ledger::{Cut, Ledger};
-use crate::table::{Place, Shape};
+use crate::model::ids::{CutNumber, MemberIndex, ShardId, TableId};
+use crate::model::ledger::{Cut, Ledger};
+use crate::model::table::{Place, Shape};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;

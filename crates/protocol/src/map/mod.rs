@@ -9,10 +9,11 @@ pub(crate) use loss::Remains;
 pub use loss::{Loss, Position, Streamed};
 pub(crate) use placement::Succession;
 
-use crate::ids::{Epoch, MemberIndex, NodeId, ShardId};
+use crate::model::ids::{Epoch, MemberIndex, NodeId, ShardId};
 use farline_verbs::rules::Rule;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 /// How many machines hold each record.
@@ -40,6 +41,11 @@ impl Member {
     pub(crate) fn is(&self, other: &Member) -> bool {
         self.id == other.id || (!Rule::R12.holds() && self.address == other.address)
     }
+}
+
+/// How many machines these members are on.
+pub(crate) fn machines<'a>(members: impl IntoIterator<Item = &'a Member>) -> usize {
+    members.into_iter().map(|member| &member.machine).collect::<BTreeSet<_>>().len()
 }
 
 /// The members that hold one shard.

@@ -1,7 +1,7 @@
 //! Draws maps: three copies of each shard on three machines, spread evenly, and moved as little as may be.
 
 use super::{COPIES, Lineage, Map, Member, Replicas};
-use crate::ids::{Epoch, MemberIndex, NodeId};
+use crate::model::ids::{Epoch, MemberIndex, NodeId};
 
 /// The most that one map sends a member merely to even things out. The rest follows in later maps, so
 /// that little is lost when a failure makes the streams start again.

@@ -1,8 +1,8 @@
 //! Finds the records that are met most often, from a sample and in bounded room (Misra and Gries).
 
-use crate::activity::BusyRecord;
-use crate::ids::TableId;
-use crate::ledger::Ledger;
+use crate::model::activity::BusyRecord;
+use crate::model::ids::TableId;
+use crate::model::ledger::Ledger;
 use crate::{HashMap, Time};
 use std::cmp::Reverse;
 use std::time::Duration;

@@ -1,11 +1,11 @@
 //! What the ledger remembers of evicted writers when there are as many as there can be.
 
-use farline_protocol::ids::{Epoch, Incarnation, Seat, Ticket};
-use farline_protocol::layout::{FORWARDED_MAX, SEATS};
-use farline_protocol::ledger::{Cut, Event, Ledger};
-use farline_protocol::message::{self, Question};
-use farline_protocol::parcel::Verdict;
-use farline_protocol::update::Outcome;
+use farline_protocol::model::account::Verdict;
+use farline_protocol::model::ids::{Epoch, Incarnation, Seat, Ticket};
+use farline_protocol::model::ledger::{Cut, Event, Ledger};
+use farline_protocol::model::limits::{FORWARDED_MAX, SEATS};
+use farline_protocol::model::update::Outcome;
+use farline_protocol::wire::message::{self, Question};
 
 fn join(ledger: &mut Ledger, seat: Seat) -> Incarnation {
     let writer = ledger.next_incarnation;

@@ -3,8 +3,8 @@
 use crate::member;
 use farline_protocol::Time;
 use farline_protocol::map::Registered;
-use farline_protocol::message::{self, Question};
 use farline_protocol::node::{Effect, Node, Settings};
+use farline_protocol::wire::message::{self, Question};
 use farline_verbs::outbox::Header;
 use farline_verbs::{Memory, Outbox, Peer};
 use std::collections::{BTreeSet, VecDeque};

@@ -4,10 +4,10 @@ use crate::session::{Client, FIRST_OF_EPOCH, SEAT, TOKEN};
 use crate::{SHAPE, map};
 use farline_protocol::Time;
 use farline_protocol::client::Done;
-use farline_protocol::ids::{BatchNumber, Epoch, Incarnation};
-use farline_protocol::layout::board;
-use farline_protocol::slot::Lock;
-use farline_protocol::update::{self, Collation, Comparison, Outcome, Span, Step};
+use farline_protocol::model::ids::{BatchNumber, Epoch, Incarnation};
+use farline_protocol::model::slot::Lock;
+use farline_protocol::model::update::{self, Collation, Comparison, Outcome, Span, Step};
+use farline_protocol::wire::layout::board;
 use farline_verbs::outbox::Action;
 
 const REFUSED: Option<Outcome> = Some(Outcome::Refused { condition: 0 });

@@ -11,11 +11,11 @@ mod slow_links;
 mod slow_members;
 mod steward;
 
-use farline_protocol::ids::{Epoch, MemberIndex, NodeId, TableId};
 use farline_protocol::map::{Lineage, Map, Member, Replicas};
-use farline_protocol::message::{Condition, Effort};
-use farline_protocol::schema::{Schema, Type};
-use farline_protocol::table::{Shape, TableEntry, TableSpec};
+use farline_protocol::model::ids::{Epoch, MemberIndex, NodeId, TableId};
+use farline_protocol::model::schema::{Schema, Type};
+use farline_protocol::model::table::{Shape, TableEntry, TableSpec};
+use farline_protocol::wire::message::{Condition, Effort};
 use std::sync::Arc;
 
 const CLUSTER: u64 = 7;

@@ -2,13 +2,14 @@
 
 use crate::{CLUSTER, SHAPE, map, member, table, well};
 use farline_protocol::Time;
-use farline_protocol::errand::WalkOrder;
-use farline_protocol::ids::{BatchNumber, CutNumber, Epoch, ErrandId, Incarnation, Seat};
-use farline_protocol::layout::{self, BATCH_BYTES, BATCHES_IN_FLIGHT, BOARD, INBOXES, board};
-use farline_protocol::ledger::{Advance, Cut, Event, Ledger};
 use farline_protocol::map::{Map, Registered};
-use farline_protocol::message::{self, Answer, Condition, Order, Question};
+use farline_protocol::model::errand::WalkOrder;
+use farline_protocol::model::ids::{BatchNumber, CutNumber, Epoch, ErrandId, Incarnation, Seat};
+use farline_protocol::model::ledger::{Advance, Cut, Event, Ledger};
+use farline_protocol::model::limits::BATCHES_IN_FLIGHT;
 use farline_protocol::node::{CallId, Effect, Node, Settings};
+use farline_protocol::wire::layout::{self, BATCH_BYTES, BOARD, INBOXES, board};
+use farline_protocol::wire::message::{self, Answer, Condition, Order, Question};
 use farline_verbs::outbox::Header;
 use farline_verbs::{Fault, Memory, Outbox, Peer, Tag};
 use std::sync::Arc;

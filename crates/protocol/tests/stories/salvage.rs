@@ -2,13 +2,14 @@
 
 use crate::{CLUSTER, SHAPE, map, member, table, well};
 use farline_protocol::Time;
-use farline_protocol::ids::{BatchNumber, CutNumber, Epoch, ShardId, TableId};
-use farline_protocol::layout::{self, COMBINER_SEAT};
-use farline_protocol::ledger::{Advance, Cut, Event, Ledger};
 use farline_protocol::map::{Loss, Map, Position, Registered};
-use farline_protocol::message::{self, Answer, Question};
+use farline_protocol::model::ids::{BatchNumber, CutNumber, Epoch, ShardId, TableId};
+use farline_protocol::model::ledger::{Advance, Cut, Event, Ledger};
+use farline_protocol::model::limits::COMBINER_SEAT;
+use farline_protocol::model::table::{Shape, TableEntry, TableSpec};
 use farline_protocol::node::{CallId, Effect, Node, Settings};
-use farline_protocol::table::{Shape, TableEntry, TableSpec};
+use farline_protocol::wire::layout;
+use farline_protocol::wire::message::{self, Answer, Question};
 use farline_verbs::outbox::{self, Action, Header};
 use farline_verbs::{Fault, Memory, Outbox, Peer, Tag};
 use std::collections::VecDeque;

@@ -2,10 +2,10 @@
 
 use crate::{CLUSTER, map, member};
 use farline_protocol::Time;
-use farline_protocol::ledger::Ledger;
 use farline_protocol::map::{Map, Registered};
-use farline_protocol::message::{self, Question};
+use farline_protocol::model::ledger::Ledger;
 use farline_protocol::node::{CallId, Effect, Node, Settings};
+use farline_protocol::wire::message::{self, Question};
 use farline_verbs::outbox::Header;
 use farline_verbs::{Fault, Memory, Outbox, Peer, Tag};
 use std::sync::Arc;

@@ -4,8 +4,8 @@ use crate::session::Client;
 use crate::{SHAPE, map};
 use farline_protocol::Time;
 use farline_protocol::client::{Done, Failure, Token};
-use farline_protocol::layout::{BOARD, HISTORY, board};
-use farline_protocol::table::Shape;
+use farline_protocol::model::table::Shape;
+use farline_protocol::wire::layout::{BOARD, HISTORY, board};
 use farline_verbs::outbox::{Action, Verb};
 use std::sync::Arc;
 

@@ -7,7 +7,7 @@ use crate::simulator::stage::{Health, Machine, ProcessId};
 use crate::simulator::world::World;
 use farline_protocol::Time;
 use farline_protocol::map::COPIES;
-use farline_protocol::message::Question;
+use farline_protocol::wire::message::Question;
 use std::collections::BTreeSet;
 use std::time::Duration;
 

@@ -4,26 +4,22 @@
 //! batch. A batch never waits for a lock. An update that misses one is refused if its condition is
 //! already false, and otherwise tries again, and after a few losses goes to the combiner.
 
-use super::hot::{SLOW_TRIP, SMALL_BATCH_MAX};
+use super::policy::{SLOW_TRIP, SMALL_BATCH_MAX};
 use super::request::Request;
 use super::{PREFETCH_AHEAD, Pending, Queues};
-use crate::activity::Testimony;
+use crate::Time;
+use crate::client::commit::policy::{LOSSES_BEFORE_FORWARDING, RACE_LOSSES_BEFORE_FORWARDING, REPEATS_MAX};
 use crate::client::{Failure, Shared, View};
-use crate::fanout::Fanout;
-use crate::ids::{BatchNumber, Incarnation, MemberIndex, TableId};
-use crate::inbox::{Changes, Posts, Stay};
-use crate::slot::{self, LOCK_OFFSET, Lock};
-use crate::update::{Action, Change, Outcome, failed_condition, is_a_race};
-use crate::{Time, layout};
+use crate::model::activity::Testimony;
+use crate::model::ids::{BatchNumber, Incarnation, MemberIndex, TableId};
+use crate::model::slot::{self, LOCK_OFFSET, Lock};
+use crate::model::update::{Action, Change, Outcome, failed_condition, is_a_race};
+use crate::wire::fanout::Fanout;
+use crate::wire::inbox::{Changes, Posts, Stay};
+use crate::wire::layout;
 use farline_verbs::{LINE_WORDS, Outbox, prefetch_all};
 use smallvec::SmallVec;
 
-/// By its second try the holder that it met has finished, so a further loss means a hot record.
-const LOSSES_BEFORE_FORWARDING: u8 = 2;
-/// The loser of a race is nearly always refused on its next try, which costs the combiner nothing.
-const RACE_LOSSES_BEFORE_FORWARDING: u8 = 4;
-/// Repeating a request costs far less than joining again, unless its node is gone.
-const REPEATS_MAX: u8 = 4;
 const NOT_LOCKED: u32 = u32::MAX;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -38,7 +34,7 @@ pub enum Stage {
 /// A record that the batch tries to lock.
 #[derive(Debug)]
 struct Wanted {
-    place: crate::table::Place,
+    place: crate::model::table::Place,
     /// Its number in `Batch::changes`.
     record: u32,
     /// Where the copy of its slot is in `Batch::slots`.

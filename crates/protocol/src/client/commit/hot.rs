@@ -1,20 +1,10 @@
 //! The records whose updates a writer forwards without a CAS: those that it has lately found in the combiner's
 //! hands, or all, once it has missed a lock on a slow trip. It is only a hint: the combiner can run any update.
 
-use crate::table::Place;
-use crate::update::Step;
+use crate::client::commit::policy::{HINTS_MAX, LIFETIME, SLOW_TRIP_MEMORY, SMALL_BATCH_MAX};
+use crate::model::table::Place;
+use crate::model::update::Step;
 use crate::{HashMap, Time};
-use std::time::Duration;
-
-/// All hints are dropped this often, so that a record which has cooled is locked by its writers again.
-const LIFETIME: Duration = Duration::from_millis(100);
-const HINTS_MAX: usize = 4096;
-/// Beside a slow node there is no time for further tries. Large batches make them all the same, since under
-/// a backlog all trips are this slow, and the combiner would be flooded.
-pub const SLOW_TRIP: Duration = Duration::from_millis(75);
-pub const SMALL_BATCH_MAX: usize = 64;
-/// Long enough to outlast a change of map, after which every update under way starts again.
-const SLOW_TRIP_MEMORY: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Default)]
 pub struct HotRecords {

@@ -5,33 +5,34 @@
 
 mod batch;
 mod hot;
+mod policy;
 mod receipt;
 mod request;
 mod spare;
 
-use super::control::{self, RETRY_INTERVAL};
-use super::{Done, Failure, PREFETCH_AHEAD, STALL_BEFORE_DOUBT, Shared, Token, View, purpose};
-use crate::ids::{BatchNumber, Epoch, Incarnation, Ticket};
-use crate::inbox::Stay;
-use crate::layout::{BATCHES_IN_FLIGHT, FORWARDED_MAX, FORWARDED_STEPS_MAX};
-use crate::ledger::Account;
-use crate::message::{self, Answer, Description, Order, Question, TOO_FEW_MACHINES};
-use crate::parcel::{self, Verdict};
-use crate::tags::{self, Label};
-use crate::update::{BatchRoom, Outcome, Step, is_a_race};
+use super::{Done, Failure, PREFETCH_AHEAD, Shared, Token, View, purpose};
+use crate::client::calls;
+use crate::client::commit::policy::UNDER_WAY_PER_WAITING_MAX;
+use crate::model::account::{Account, Verdict};
+use crate::model::ids::{BatchNumber, Epoch, Incarnation, Ticket};
+use crate::model::limits::{BATCHES_IN_FLIGHT, FORWARDED_MAX, FORWARDED_STEPS_MAX};
+use crate::model::update::{BatchRoom, Outcome, Step, is_a_race};
+use crate::timing::{CLIENT_RETRY_INTERVAL, STALL_BEFORE_DOUBT};
+use crate::wire::inbox::Stay;
+use crate::wire::message::{self, Answer, Description, Order, Question, TOO_FEW_MACHINES};
+use crate::wire::parcel;
+use crate::wire::tags::{self, Label};
 use crate::{HashMap, Time};
 use batch::{Batch, Stage};
 use farline_verbs::rules::Rule;
 use farline_verbs::{Fault, Outbox, prefetch_all};
-use hot::{HotRecords, SMALL_BATCH_MAX};
+use hot::HotRecords;
+use policy::SMALL_BATCH_MAX;
 use receipt::Receipts;
 use request::Request;
 use spare::SpareSteps;
 use std::collections::VecDeque;
 use std::ops::Range;
-
-/// No batch starts while the updates under way outnumber the waiting ones by more than this.
-const UNDER_WAY_PER_WAITING_MAX: usize = 4;
 
 /// The steps of a commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -286,7 +287,7 @@ impl Writer {
     ) -> Option<Description> {
         let (_, held) = self.joining.take_if(|(serial, _)| *serial == label.serial)?;
         let Answer::Joined { description, seat, incarnation, first_of_epoch, account } =
-            control::parse(shared, result)?.in_full(held)
+            calls::parse(shared, result)?.in_full(held)
         else {
             return None;
         };
@@ -437,7 +438,7 @@ impl Writer {
                 tags::tag(purpose::JOIN, serial, 0),
                 &message::encode(&Question::OrderHolding(order, view.description.edition())),
             );
-            self.next_join = shared.now + RETRY_INTERVAL;
+            self.next_join = shared.now + CLIENT_RETRY_INTERVAL;
         }
     }
 }

@@ -5,32 +5,22 @@
 //! needs no network and waits for no sweep of the relay, so under load it is the first to bring the news.
 
 use super::{CommitStep, Queues};
-use crate::activity::Testimony;
-use crate::client::{STALL_BEFORE_DOUBT, Shared, View, purpose};
-use crate::ids::{BatchNumber, Seat};
-use crate::inbox::Stay;
-use crate::layout::{self, BOARD, FORWARDED_MAX, VERDICTS, board};
-use crate::parcel::Verdict;
-use crate::{Time, tags};
+use crate::Time;
+use crate::client::commit::policy::{
+    LOOKS_PER_WAIT, NEARBY_FIRSTS_TO_RELY_ON, NEARBY_LOOKS_PER_WAIT, PAUSE_MAX, PAUSE_MIN,
+    USUAL_WAITS_RELYING, WAITS_PER_CONTEST,
+};
+use crate::client::{Shared, View, purpose};
+use crate::model::account::Verdict;
+use crate::model::activity::Testimony;
+use crate::model::ids::{BatchNumber, Seat};
+use crate::model::limits::FORWARDED_MAX;
+use crate::timing::{PULSE_INTERVAL, STALL_BEFORE_DOUBT};
+use crate::wire::inbox::Stay;
+use crate::wire::layout::{self, BOARD, VERDICTS, board};
+use crate::wire::tags;
 use farline_verbs::{Key, Outbox, Peer};
 use std::time::Duration;
-
-/// How often a writer with work under way shows that it is alive.
-const PULSE_INTERVAL: Duration = Duration::from_millis(100);
-/// A shorter pause between two looks is left out. Cuts are that quick only under a light load, where
-/// looks cost little, and a timer and the sleep that it ends would be a large part of the wait.
-const PAUSE_MIN: Duration = Duration::from_micros(300);
-const PAUSE_MAX: Duration = Duration::from_millis(10);
-/// How many looks there are in a usual wait: at the sequencer, and at the neighbour.
-const LOOKS_PER_WAIT: u32 = 3;
-const NEARBY_LOOKS_PER_WAIT: u32 = 10;
-/// When the neighbour has been first with the news so often in a row, cuts are following each other with no
-/// gap, and the sequencer is left alone. Only it knows of the last cut before a lull, so not for long.
-const NEARBY_FIRSTS_TO_RELY_ON: u64 = 4;
-const USUAL_WAITS_RELYING: u32 = 2;
-/// A neighbour with no rival is always first, even if it only hears of each cut from the idle one that
-/// follows, and that wait then becomes the usual one. So in one wait of this many, both are asked.
-const WAITS_PER_CONTEST: u64 = 8;
 
 /// The part of a tag, for the three kinds of request.
 const TELL: usize = 0;

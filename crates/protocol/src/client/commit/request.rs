@@ -1,8 +1,8 @@
 //! The kinds of request that a batch makes, and how each is told from its tag when the answer comes.
 
 use crate::client::purpose;
-use crate::ids::MemberIndex;
-use crate::tags::{self, PART_BITS};
+use crate::model::ids::MemberIndex;
+use crate::wire::tags::{self, PART_BITS};
 use farline_verbs::Tag;
 
 /// The top two bits of a tag's part give the kind, and the rest its index.

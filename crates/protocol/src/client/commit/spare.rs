@@ -3,7 +3,7 @@
 //! Updates end by the thousand and then start by the thousand, which is the allocator's worst case.
 
 use super::PREFETCH_AHEAD;
-use crate::update::Step;
+use crate::model::update::Step;
 use farline_verbs::prefetch_all;
 
 const LISTS_MAX: usize = 1 << 14;

@@ -1,7 +1,7 @@
 //! Remembers the records that were last added to a round, so that a hot one is fetched once. It may forget.
 
-use crate::ids::TableId;
-use crate::table::Place;
+use crate::model::ids::TableId;
+use crate::model::table::Place;
 
 const CELL_BITS: u32 = 11;
 /// No slot has this offset.

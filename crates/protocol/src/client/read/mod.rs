@@ -3,17 +3,25 @@
 
 mod added;
 mod pace;
+mod policy;
 mod round;
 
-use super::control::{self, RETRY_INTERVAL};
-use super::fetched::{Buffer, Snapshot};
-use super::{Done, Failure, STALL_BEFORE_DOUBT, Shared, Token, View, purpose};
+use super::fetched::Buffer;
+use super::{Done, Failure, Shared, Token, View, purpose};
 use crate::Time;
-use crate::ids::CutNumber;
-use crate::ledger::Keep;
-use crate::message::{self, Answer, Order, Question};
-use crate::table::Place;
-use crate::tags::{self, Label};
+use crate::client::calls;
+use crate::client::read::policy::{
+    ALL_ROUNDS_IN_FLIGHT, CALM_AFTER_PAUSE, FAILING_PER_PAUSE, LONG_READ_WORDS, LONG_TRIP, PAUSE_AFTER_FAULT,
+    PAUSE_AFTER_FAULT_MAX, ROUNDS_IN_FLIGHT, SHORT_READ_RECORDS, SPARE_BUFFER_WORDS_MAX, SPARE_BUFFERS_MAX,
+    STALLED_TRIP,
+};
+use crate::model::ids::CutNumber;
+use crate::model::ledger::Keep;
+use crate::model::table::Place;
+use crate::timing::{CLIENT_RETRY_INTERVAL, STALL_BEFORE_DOUBT};
+use crate::wire::message::{self, Answer, Order, Question};
+use crate::wire::snapshot::Snapshot;
+use crate::wire::tags::{self, Label};
 use added::Added;
 use farline_verbs::{Fault, Outbox};
 use pace::Pace;
@@ -21,34 +29,6 @@ use round::{Progress, Round};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
-
-const ROUNDS_IN_FLIGHT: usize = 8;
-/// With the light ones. Each state needs a round of its own, and its way back may take seconds.
-const ALL_ROUNDS_IN_FLIGHT: usize = 64;
-/// A round takes no further read once it has this many records.
-const ROUND_RECORDS: usize = 1 << 14;
-/// A read of no more than this never asks for its state to be kept: trying again is cheaper.
-const SHORT_READ_RECORDS: usize = 64;
-/// A read of more than this takes long enough that it should have its state kept.
-const LONG_READ_WORDS: usize = 1 << 19;
-/// Buffers up to this size are used again, once the caller has let go of their records.
-const SPARE_BUFFER_WORDS_MAX: usize = 1 << 21;
-const SPARE_BUFFERS_MAX: usize = 16;
-/// A first trip that has taken this long no longer holds the next round back. Where trips take this
-/// long, reads that need no further one are delivered ahead of their round.
-const LONG_TRIP: Duration = Duration::from_millis(6);
-/// A trip this long waits for a member that runs only now and then. Under full load, 64 machines stay below it.
-/// Two long trips hold a third back no longer, or a read that was still gathering would miss that member's turn.
-const STALLED_TRIP: Duration = Duration::from_millis(150);
-const PAUSE_AFTER_FAULT: Duration = Duration::from_millis(5);
-/// A round that fails leaves its other requests under way. Repeated at full pace for seconds, they would bury
-/// the nodes that are well. So the pause is this share of the time for which rounds have been failing.
-const FAILING_PER_PAUSE: u32 = 16;
-const PAUSE_AFTER_FAULT_MAX: Duration = Duration::from_millis(100);
-/// Rounds have stopped failing once none has for this long after a pause. One that succeeds does not show
-/// it, since it may not have needed the node at fault.
-const CALM_AFTER_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
 struct Read {
@@ -190,7 +170,7 @@ impl Reader {
         } else if let Some(index) = self.keeping.iter().position(|keeping| keeping.call == Some(label.serial))
         {
             self.keeping[index].call = None;
-            if let Some(Answer::Kept(snapshot)) = control::parse(shared, result) {
+            if let Some(Answer::Kept(snapshot)) = calls::parse(shared, result) {
                 self.waiting.push_back(Read { at: Some(snapshot), ..self.keeping.remove(index).read });
             }
         }
@@ -217,7 +197,7 @@ impl Reader {
                 let serial = *keeping.call.insert(shared.serials.take(purpose::KEEP));
                 let question = message::encode(&Question::Order(Order::Keep(keeping.read.keep())));
                 outbox.call(view.sequencer(), tags::tag(purpose::KEEP, serial, 0), &question);
-                keeping.next_try = shared.now + RETRY_INTERVAL;
+                keeping.next_try = shared.now + CLIENT_RETRY_INTERVAL;
             }
         }
         while !self.waiting.is_empty() && self.may_start_round(shared) && shared.is_due(self.paused_until) {

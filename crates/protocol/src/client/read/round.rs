@@ -3,36 +3,31 @@
 //! R6: the round's state is the least of the sequencer's `closed` and of `applied` on each node that
 //! it asks. A slot with a later stamp is followed back through its older versions to that state.
 
+use super::Read;
 use super::added::Added;
-use super::{
-    ALL_ROUNDS_IN_FLIGHT, LONG_TRIP, PAUSE_AFTER_FAULT, ROUND_RECORDS, ROUNDS_IN_FLIGHT, Read,
-    SHORT_READ_RECORDS, STALLED_TRIP,
+use super::policy::{
+    ALL_ROUNDS_IN_FLIGHT, LONG_TRIP, PAUSE_AFTER_FAULT, ROUND_RECORDS, ROUNDS_IN_FLIGHT, SHORT_READ_RECORDS,
+    STALLED_TRIP,
 };
-use crate::client::fetched::{Buffer, Entry, Fetched, Snapshot};
+use crate::Time;
+use crate::client::fetched::{Buffer, Entry, Fetched};
+use crate::client::read::policy::{HURRIED_PARTS_MAX, UNANSWERED_WORDS_MAX, UNTIMED_TRIPS};
 use crate::client::{Done, Shared, View, purpose};
-use crate::fanout::{Fanout, Part};
-use crate::ids::{CutNumber, MemberIndex, ShardId};
-use crate::layout::{self, BOARD, HISTORY, board};
 use crate::map::Map;
-use crate::slot::{self, Ring};
-use crate::table::Place;
-use crate::{Time, tags};
+use crate::model::ids::{CutNumber, MemberIndex, ShardId};
+use crate::model::slot::{self, Ring};
+use crate::model::table::Place;
+use crate::timing::{SNAPSHOT_WAIT_MAX, WAY_BACK_MAX};
+use crate::wire::fanout::{Fanout, Part};
+use crate::wire::layout::{self, BOARD, HISTORY, board};
+use crate::wire::snapshot::Snapshot;
+use crate::wire::tags;
 use farline_verbs::rules::Rule;
 use farline_verbs::{Fault, Outbox};
 use std::cell::LazyCell;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// Keeps a long read from filling the agents' queues ahead of everybody else.
-const UNANSWERED_WORDS_MAX: usize = 1 << 19;
-/// Every version on the way back costs a trip. After the first few, which may be large, a state that
-/// takes this much longer to reach counts as too old, so that in a calm cluster no read takes 2 s.
-const WAY_BACK_MAX: Duration = Duration::from_millis(1250);
-/// Or sooner, if a read has waited this long in all, as it may have behind a stalled link.
-const WAIT_MAX: Duration = Duration::from_millis(3800);
-const UNTIMED_TRIPS: u32 = 6;
-/// A hurried trip grows with every answer, up to so many requests.
-const HURRIED_PARTS_MAX: usize = 1024;
 /// All the light rounds together may have as many records as the others.
 const ABANDONED_RECORDS_MAX: usize = ROUND_RECORDS * ROUNDS_IN_FLIGHT / ALL_ROUNDS_IN_FLIGHT;
 
@@ -422,7 +417,11 @@ impl Round {
     /// A read that needs a round of its own may take long by its size alone.
     fn is_overdue(&self, now: Time) -> bool {
         self.buffer.entries.len() <= ROUND_RECORDS
-            && self.reads.iter().filter_map(|(read, _)| read.asked).any(|asked| now > asked + WAIT_MAX)
+            && self
+                .reads
+                .iter()
+                .filter_map(|(read, _)| read.asked)
+                .any(|asked| now > asked + SNAPSHOT_WAIT_MAX)
     }
 
     /// Delivers the reads that wait for no request, from a copy of the buffer. Nearly every round has

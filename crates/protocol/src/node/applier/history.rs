@@ -8,17 +8,17 @@
 //! ring, its *horizon*, tells it whether they still hold: the ring has overwritten nothing that was
 //! saved after that cut.
 
-use crate::ids::CutNumber;
-use crate::layout::{HISTORY, board};
-use crate::node::{Effect, Settings, Shared};
-use crate::slot::{self, Ring};
+use crate::model::ids::CutNumber;
+use crate::model::slot::{self, Ring};
+use crate::node::context::{Effect, Settings, Shared};
+use crate::wire::layout::{HISTORY, board};
 use farline_verbs::{LINE_BYTES, Memory, Region};
 use std::io;
 use std::sync::Arc;
 
 /// The horizon moves a segment at a time.
 const SEGMENTS: u64 = 32;
-const SEGMENT_BYTES_MIN: u64 = 8 * slot::words(crate::schema::RECORD_BYTES_MAX / 8) as u64;
+const SEGMENT_BYTES_MIN: u64 = 8 * slot::words(crate::model::schema::RECORD_BYTES_MAX / 8) as u64;
 
 #[derive(Debug)]
 struct Writing {

@@ -5,10 +5,10 @@
 //! ```
 
 use super::{Applier, Store, find_store};
-use crate::ids::{CutNumber, ShardId, TableId};
-use crate::message::Passage;
-use crate::node::Role;
-use crate::slot::{self, LOCK_WORD, Lock, STAMP_WORD};
+use crate::model::ids::{CutNumber, ShardId, TableId};
+use crate::model::slot::{self, LOCK_WORD, Lock, STAMP_WORD};
+use crate::node::context::Role;
+use crate::wire::excerpt::Passage;
 use farline_verbs::{LINE_WORDS, Region};
 
 /// A record that a cut changed.

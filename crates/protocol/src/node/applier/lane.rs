@@ -2,12 +2,12 @@
 
 use super::history::History;
 use super::plan::{Plan, Planned};
-use super::walk::Handover;
 use super::{Store, find_store};
-use crate::ids::{CutNumber, Incarnation};
-use crate::inbox::{self, Posted};
-use crate::node::Role;
-use crate::slot::{self, LOCK_WORD, Lock, STAMP_WORD};
+use crate::model::ids::{CutNumber, Incarnation};
+use crate::model::slot::{self, LOCK_WORD, Lock, STAMP_WORD};
+use crate::node::context::Role;
+use crate::node::walk::Handover;
+use crate::wire::inbox::{self, Posted};
 use farline_verbs::{LINE_BYTES, Region};
 
 /// Slots are prefetched in bursts of this many. A miss in the TLB holds a prefetch up, above all in a

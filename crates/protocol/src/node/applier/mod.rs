@@ -12,19 +12,19 @@ mod plan;
 mod relic;
 mod rescue;
 mod unconfirmed;
-mod walk;
+mod walks;
 
 pub use images::Changed;
 pub use relic::Relic;
-pub use unconfirmed::Deferred;
-pub use walk::{Visited, Walk};
 
-use super::{Crew, Effect, Role, Settings, Shared};
-use crate::ids::{BatchNumber, CutNumber, Incarnation, ShardId, TableId};
-use crate::inbox::{Posted, Stay};
-use crate::layout::{self, BOARD, INBOXES, INBOXES_BYTES, board};
-use crate::ledger::{Advance, Cut, Event, Ledger};
-use crate::table::Shape;
+use crate::model::ids::{BatchNumber, CutNumber, Incarnation, ShardId, TableId};
+use crate::model::ledger::{Advance, Cut, Event, Ledger};
+use crate::node::context::{Crew, Role, Settings, Shared};
+use crate::node::store::{Store, find_store};
+use crate::node::walk::Handover;
+use crate::wire::excerpt::Deferred;
+use crate::wire::inbox::{Posted, Stay};
+use crate::wire::layout::{self, BOARD, INBOXES, INBOXES_BYTES, board};
 use farline_verbs::{Memory, Region};
 use history::History;
 use lane::{Job, Lane};
@@ -34,44 +34,10 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use walk::Handover;
 
 /// A smaller cut is over before another thread has woken.
 const SHARED_FROM_BYTES: usize = 16 << 10;
 const DISCARD_STEP_BYTES: u64 = 8 << 20;
-
-/// A table's memory on this node.
-#[derive(Debug)]
-pub struct Store {
-    shape: Shape,
-    region: Arc<Region>,
-    /// The latest state that is to stay readable for long.
-    kept: Option<CutNumber>,
-}
-
-impl Store {
-    /// It takes up the memory of the `relic`, if that has the table.
-    fn new(memory: &Memory, shape: Shape, relic: Option<&Relic>) -> io::Result<Store> {
-        let region = match relic.and_then(|relic| relic.store(shape)) {
-            Some(store) => Arc::clone(&store.region),
-            None => Arc::new(Region::new(shape.region_bytes())?),
-        };
-        memory.register(layout::table_region(shape.table), Arc::clone(&region));
-        Ok(Store { shape, region, kept: None })
-    }
-
-    fn touch(&self, shared: &mut Shared, shard: ShardId) {
-        shared.effects.push_back(Effect::Touch(Arc::clone(&self.region), self.shape.shard_range(shard)));
-    }
-
-    fn withdraw(&self, memory: &Memory) {
-        memory.unregister(layout::table_region(self.shape.table));
-    }
-
-    fn release(self, shared: &mut Shared) {
-        shared.effects.push_back(Effect::Release(self.region));
-    }
-}
 
 #[derive(Debug)]
 pub struct Applier {
@@ -124,7 +90,9 @@ impl Applier {
             stores: ledger
                 .tables
                 .values()
-                .map(|entry| Store::new(memory, entry.shape, relic))
+                .map(|entry| {
+                    Store::new(memory, entry.shape, relic.and_then(|relic| relic.store(entry.shape)))
+                })
                 .collect::<io::Result<_>>()?,
             epoch_began: ledger.cut,
             ledger,
@@ -357,8 +325,4 @@ impl Applier {
         self.ledger.record(event);
         Ok(())
     }
-}
-
-fn find_store(stores: &[Store], table: TableId) -> Option<usize> {
-    stores.binary_search_by_key(&table, |store| store.shape.table).ok()
 }

@@ -2,10 +2,11 @@
 
 use super::lane::Job;
 use super::{Changed, Store, find_store};
-use crate::ids::{Incarnation, ShardId, TableId};
-use crate::inbox::{self, Entry};
 use crate::index::Index;
-use crate::node::{Role, busiest};
+use crate::model::ids::{Incarnation, ShardId, TableId};
+use crate::node::busiest;
+use crate::node::context::Role;
+use crate::wire::inbox::{self, Entry};
 use std::ops::Range;
 use zerocopy::IntoBytes;
 
@@ -60,7 +61,7 @@ impl Plan {
     pub fn new(lane: usize, lanes: usize) -> Plan {
         Plan {
             lane: (lane as u64, lanes as u64),
-            earlier_runs: crate::tags::JUST_BEFORE_WRAP,
+            earlier_runs: crate::wire::tags::JUST_BEFORE_WRAP,
             ..Plan::default()
         }
     }

@@ -4,16 +4,15 @@
 //! never heard of, and whose number they have used again. So it first makes up the one, or undoes the other.
 
 use super::images::Superseded;
-use super::unconfirmed::Deferred;
 use super::{Applier, Changed, Store};
-use crate::errand::StateId;
-use crate::ids::{CutNumber, Epoch, ShardId, TableId};
-use crate::ledger::Ledger;
 use crate::map::{Holder, Parting};
-use crate::message::{Excerpt, Passage};
-use crate::node::{Role, Shared};
-use crate::slot;
-use crate::table::{Shape, TableEntry};
+use crate::model::errand::StateId;
+use crate::model::ids::{CutNumber, Epoch, ShardId, TableId};
+use crate::model::ledger::Ledger;
+use crate::model::slot;
+use crate::model::table::{Shape, TableEntry};
+use crate::node::context::{Role, Shared};
+use crate::wire::excerpt::{Deferred, Excerpt, Passage};
 use farline_verbs::LINE_BYTES;
 use farline_verbs::rules::Rule;
 use std::collections::{BTreeMap, BTreeSet};

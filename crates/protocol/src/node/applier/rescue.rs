@@ -1,16 +1,17 @@
-//! The steps of a [rescue](crate::rescue), on a member's tables or on a relic.
+//! The steps of a [rescue](crate::wire::rescue), on a member's tables or on a relic.
 
 use super::images::write_unlocked;
 use super::unconfirmed::apply_deferred;
-use super::walk::HANDED_BYTES_MAX;
-use super::{Applier, Changed, Relic, Store, Walk};
-use crate::ids::ShardId;
-use crate::ledger::Ledger;
-use crate::message::{Answer, Excerpt, Passage};
-use crate::node::{Effect, Shared};
-use crate::rescue::{Inventory, Saving, Step};
-use crate::slot;
-use crate::table::TableEntry;
+use super::{Applier, Changed, Relic, Store};
+use crate::model::ids::ShardId;
+use crate::model::ledger::Ledger;
+use crate::model::slot;
+use crate::model::table::TableEntry;
+use crate::node::context::{Effect, Shared};
+use crate::node::walk::{HANDED_BYTES_MAX, Walk};
+use crate::wire::excerpt::{Excerpt, Passage};
+use crate::wire::message::Answer;
+use crate::wire::rescue::{Inventory, Saving, Step};
 use farline_verbs::{LINE_BYTES, LINE_WORDS, Region};
 use std::sync::Arc;
 

@@ -4,21 +4,12 @@
 //! out with that cut's (R13). Until then a rebuilding replica may have only the edits, and keeps those (R14).
 
 use super::{Applier, Changed, Store, find_store};
-use crate::ids::{CutNumber, ShardId};
-use crate::inbox;
-use crate::node::Role;
-use crate::slot::{self, STAMP_WORD};
-use serde::{Deserialize, Serialize};
+use crate::model::ids::ShardId;
+use crate::model::slot::{self, STAMP_WORD};
+use crate::node::context::Role;
+use crate::wire::excerpt::Deferred;
+use crate::wire::inbox;
 use std::collections::BTreeMap;
-
-/// One cut's edits of a record, which a replica could not apply since it may have lacked the version before.
-/// There are none if it could.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Deferred {
-    pub(super) cut: CutNumber,
-    /// As in an inbox, behind [`PADDING`].
-    edits: Vec<u8>,
-}
 
 /// In the place of an entry's heading, since [`inbox::apply_edits`] reads the whole word that an operand ends.
 const PADDING: [u8; 8] = [0; 8];

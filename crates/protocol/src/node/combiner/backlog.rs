@@ -5,13 +5,14 @@
 
 use super::holdings::{HoldingIndex, Holdings};
 use crate::Time;
-use crate::ids::{BatchNumber, Incarnation, Ticket};
-use crate::inbox::{Changes, Stay};
-use crate::ledger::Ledger;
+use crate::model::account::Verdict;
+use crate::model::ids::{BatchNumber, Incarnation, Ticket};
+use crate::model::ledger::Ledger;
+use crate::model::table::{Place, Shape};
+use crate::model::update::{BatchRoom, Outcome, STEPS_MAX, Step, failed_condition};
 use crate::node::busiest;
-use crate::parcel::{self, Verdict};
-use crate::table::{Place, Shape};
-use crate::update::{BatchRoom, Outcome, STEPS_MAX, Step, failed_condition};
+use crate::wire::inbox::{Changes, Stay};
+use crate::wire::parcel;
 use std::collections::{BTreeMap, VecDeque};
 
 /// The verdicts of some batches, by writer.

@@ -3,14 +3,15 @@
 //! It takes a free or void lock by CAS. One that a writer holds it marks as wanted, also by CAS, and
 //! the applier then hands it over instead of freeing it. So it waits for each lock at most one commit.
 
-use crate::fanout::Fanout;
-use crate::ids::{BatchNumber, Incarnation, TableId};
-use crate::inbox::Changes;
-use crate::node::{Role, Shared, purpose};
-use crate::slot::{LOCK_OFFSET, Lock};
-use crate::table::Place;
-use crate::tags::{self, Label};
-use crate::{HashMap, Time, layout};
+use crate::model::ids::{BatchNumber, Incarnation, TableId};
+use crate::model::slot::{LOCK_OFFSET, Lock};
+use crate::model::table::Place;
+use crate::node::context::{Role, Shared, purpose};
+use crate::wire::fanout::Fanout;
+use crate::wire::inbox::Changes;
+use crate::wire::layout;
+use crate::wire::tags::{self, Label};
+use crate::{HashMap, Time};
 use farline_verbs::Outbox;
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap, VecDeque};

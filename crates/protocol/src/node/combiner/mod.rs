@@ -9,13 +9,14 @@
 mod backlog;
 mod holdings;
 
-use super::{RETRY_INTERVAL, Role, Shared, purpose};
 use crate::Time;
-use crate::ids::{BatchNumber, Epoch, Incarnation, MemberIndex, TableId};
-use crate::inbox::{Changes, Posts, Stay};
-use crate::layout::{BATCHES_IN_FLIGHT, COMBINER_SEAT};
-use crate::ledger::Ledger;
-use crate::tags::{self, Label};
+use crate::model::ids::{BatchNumber, Epoch, Incarnation, MemberIndex, TableId};
+use crate::model::ledger::Ledger;
+use crate::model::limits::{BATCHES_IN_FLIGHT, COMBINER_SEAT};
+use crate::node::context::{Role, Shared, purpose};
+use crate::timing::RETRY_INTERVAL;
+use crate::wire::inbox::{Changes, Posts, Stay};
+use crate::wire::tags::{self, Label};
 use backlog::{Backlog, Decided, Making};
 use farline_verbs::Outbox;
 use holdings::Holdings;

@@ -1,21 +1,19 @@
 //! What goes in the next cut: ready batches, the combiner's verdicts, evictions, and clients' orders.
 
 use super::{OpenCut, Owed, Sequencer, Watched, tables};
-use crate::activity::{Eviction, Testimony, Totals};
-use crate::ids::{BatchNumber, Incarnation, Seat};
-use crate::inbox::{Posted, Stay};
-use crate::layout::{BATCHES_IN_FLIGHT, COMBINER_SEAT, SEATS, board};
-use crate::ledger::{Advance, Cut, Event, Keep};
-use crate::message::{Answer, FOUNDED_ANEW, Order, TOO_FEW_MACHINES};
-use crate::node::{Role, Shared};
-use crate::pauses::PATIENCE;
-use crate::update::Outcome;
+use crate::model::activity::{Eviction, Testimony, Totals};
+use crate::model::ids::{BatchNumber, Incarnation, Seat};
+use crate::model::ledger::{Advance, Cut, Event, Keep};
+use crate::model::limits::{BATCHES_IN_FLIGHT, COMBINER_SEAT, SEATS};
+use crate::model::update::Outcome;
+use crate::node::context::{Role, Shared};
+use crate::timing::{IDLE_CUT_INTERVAL, PATIENCE};
+use crate::wire::inbox::{Posted, Stay};
+use crate::wire::layout::board;
+use crate::wire::message::{Answer, FOUNDED_ANEW, Order, TOO_FEW_MACHINES};
 use farline_verbs::rules::Rule;
 use std::sync::Arc;
-use std::time::Duration;
 
-/// While there are writers to time or replicas to rebuild, an idle cluster still makes a cut this often.
-const IDLE_CUT_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds the size of a cut, in which one order to create a table may take a MiB.
 const ORDERS_PER_CUT: usize = 256;
 

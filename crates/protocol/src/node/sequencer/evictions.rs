@@ -2,9 +2,9 @@
 //! a line, and the few that mean trouble stand out.
 
 use crate::Time;
-use crate::activity::Eviction;
-use crate::ids::{CutNumber, Incarnation};
-use crate::node::Shared;
+use crate::model::activity::Eviction;
+use crate::model::ids::{CutNumber, Incarnation};
+use crate::node::context::Shared;
 use std::collections::BTreeMap;
 use std::time::Duration;
 

@@ -9,16 +9,18 @@ mod tables;
 
 use super::applier::Applier;
 use super::combiner::Combiner;
-use super::{CallId, RETRY_INTERVAL, Role, Shared, purpose};
 use crate::Time;
-use crate::activity::Testimony;
-use crate::client::Snapshot;
-use crate::ids::{CutNumber, Incarnation, MemberIndex, Seat};
-use crate::inbox::Stay;
-use crate::layout::{self, COMBINER_SEAT, VERDICTS, VERDICTS_BYTES, board};
-use crate::ledger::{Cut, Event, Keep, Ledger};
-use crate::message::{self, Answer, Description, Order, Question};
-use crate::tags::{self, Label};
+use crate::model::activity::Testimony;
+use crate::model::ids::{CutNumber, Incarnation, MemberIndex, Seat};
+use crate::model::ledger::{Cut, Event, Keep, Ledger};
+use crate::model::limits::COMBINER_SEAT;
+use crate::node::context::{CallId, Role, Shared, purpose};
+use crate::timing::{CUT_TIME_MAX, RETRY_INTERVAL};
+use crate::wire::inbox::Stay;
+use crate::wire::layout::{self, VERDICTS, VERDICTS_BYTES, board};
+use crate::wire::message::{self, Answer, Description, Order, Question};
+use crate::wire::snapshot::Snapshot;
+use crate::wire::tags::{self, Label};
 use evictions::Evictions;
 use farline_verbs::rules::Rule;
 use farline_verbs::{Memory, Outbox, Region};
@@ -26,13 +28,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-/// The most that one cut, however long it took, counts against a writer. Otherwise one paused node
-/// would have everybody evicted.
-const TICK_MAX: Duration = Duration::from_millis(150);
-
 /// The most orders that wait for a cut. After a change of map every writer joins at once, and there is room for
 /// as many others.
-const ORDERS_MAX: usize = 2 * layout::SEATS;
+const ORDERS_MAX: usize = 2 * crate::model::limits::SEATS;
 
 /// What to tell a caller when the cut closes.
 #[derive(Debug)]
@@ -211,7 +209,7 @@ impl Sequencer {
 
     fn close(&mut self, shared: &mut Shared, role: &Role, OpenCut { cut, owed, made, .. }: OpenCut) {
         shared.totals.cuts.note(shared.now - made);
-        self.running += (shared.now - self.last_closed_at).min(TICK_MAX);
+        self.running += (shared.now - self.last_closed_at).min(CUT_TIME_MAX);
         self.last_closed_at = shared.now;
         // Before any receipt, so that a read that follows an acknowledgement sees the update.
         self.board.store(board::CLOSED, cut.number.0);

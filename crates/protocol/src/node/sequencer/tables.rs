@@ -1,11 +1,11 @@
 //! Whether a table may be created, or renamed.
 
-use crate::ids::TableId;
-use crate::ledger::Ledger;
 use crate::map::Map;
-use crate::message::{self, Rejection};
-use crate::schema;
-use crate::table::{Shape, TableEntry, TableSpec};
+use crate::model::ids::TableId;
+use crate::model::ledger::Ledger;
+use crate::model::schema;
+use crate::model::table::{Shape, TableEntry, TableSpec};
+use crate::wire::message::{self, Rejection};
 
 /// Keeps the description of the cluster, which every client fetches, small.
 const TABLES_MAX: usize = 1024;
@@ -79,10 +79,10 @@ pub fn admit_names(ledger: &Ledger, names: &[(TableId, String)]) -> Result<(), R
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ids::Epoch;
-    use crate::ledger::Event;
     use crate::map::Replicas;
-    use crate::schema::{NAME_BYTES_MAX, Schema, Type};
+    use crate::model::ids::Epoch;
+    use crate::model::ledger::Event;
+    use crate::model::schema::{NAME_BYTES_MAX, Schema, Type};
     use farline_verbs::BODY_WORDS_MAX;
 
     fn map() -> Map {

@@ -5,15 +5,15 @@ mod relics;
 mod rescue;
 
 use crate::{CLUSTER, SHAPE, map, member, table, well};
-use farline_protocol::ids::{CutNumber, Epoch, ShardId};
-use farline_protocol::ledger::{Cut, Event, Ledger};
+use farline_protocol::Time;
 use farline_protocol::map::{Holder, Lineage, Map, Member, Parting, Registered};
-use farline_protocol::message::{
-    self, Answer, Applicant, Condition, Excerpt, Passage, Question, Sealed, Standing,
-};
-use farline_protocol::node::{CallId, Deferred, Effect, Node, Settings};
-use farline_protocol::rescue::{Holding, Step};
-use farline_protocol::{Time, layout};
+use farline_protocol::model::ids::{CutNumber, Epoch, ShardId};
+use farline_protocol::model::ledger::{Cut, Event, Ledger};
+use farline_protocol::node::{CallId, Effect, Node, Settings};
+use farline_protocol::wire::excerpt::{Deferred, Excerpt, Passage};
+use farline_protocol::wire::layout;
+use farline_protocol::wire::message::{self, Answer, Applicant, Condition, Question, Sealed, Standing};
+use farline_protocol::wire::rescue::{Holding, Step};
 use farline_verbs::outbox::Header;
 use farline_verbs::{Fault, Memory, Outbox, Peer, Tag};
 use std::sync::Arc;

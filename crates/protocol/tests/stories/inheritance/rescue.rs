@@ -1,9 +1,9 @@
 //! A node refuses the steps of a rescue that would make a wrong checkpoint, or harm its records.
 
 use super::*;
-use farline_protocol::errand::{StateId, WalkOrder};
-use farline_protocol::ids::ErrandId;
-use farline_protocol::rescue::Saving;
+use farline_protocol::model::errand::{StateId, WalkOrder};
+use farline_protocol::model::ids::ErrandId;
+use farline_protocol::wire::rescue::Saving;
 
 impl Heir {
     /// The values that it would write to disk, or why it would not.

@@ -7,10 +7,10 @@ mod slowness;
 
 use crate::{map, member, well};
 use farline_protocol::Time;
-use farline_protocol::ids::{Epoch, NodeId};
 use farline_protocol::map::{Map, Registered};
-use farline_protocol::message::{self, Answer, Applicant, Condition, Effort, Question, Standing};
+use farline_protocol::model::ids::{Epoch, NodeId};
 use farline_protocol::node::{CallId, Effect, Node, Settings};
+use farline_protocol::wire::message::{self, Answer, Applicant, Condition, Effort, Question, Standing};
 use farline_verbs::outbox::Header;
 use farline_verbs::{Memory, Outbox, Peer, Tag};
 use std::ops::Range;

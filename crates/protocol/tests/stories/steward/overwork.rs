@@ -1,7 +1,7 @@
 //! Members that are late because they have much to do, and those that only seem so.
 
 use super::{END_MS, ME, Reply, applies_to_busy_members_at_ms, first_claim, large_cluster};
-use farline_protocol::message::{Effort, Standing};
+use farline_protocol::wire::message::{Effort, Standing};
 
 fn effort(running_permille: u16, waiting_permille: u16, cores_busy_permille: u16) -> Effort {
     Effort { running_permille, waiting_permille, cores_busy_permille }

@@ -1,0 +1,38 @@
+//! How commits are tuned. No promise depends on any of these values.
+
+use std::time::Duration;
+
+/// No batch starts while the updates under way outnumber the waiting ones by more than this.
+pub const UNDER_WAY_PER_WAITING_MAX: usize = 4;
+
+/// By its second try the holder that it met has finished, so a further loss means a hot record.
+pub const LOSSES_BEFORE_FORWARDING: u8 = 2;
+/// The loser of a race is nearly always refused on its next try, which costs the combiner nothing.
+pub const RACE_LOSSES_BEFORE_FORWARDING: u8 = 4;
+/// Repeating a request costs far less than joining again, unless its node is gone.
+pub const REPEATS_MAX: u8 = 4;
+
+/// All hints are dropped this often, so that a record which has cooled is locked by its writers again.
+pub const LIFETIME: Duration = Duration::from_millis(100);
+pub const HINTS_MAX: usize = 4096;
+/// Beside a slow node there is no time for further tries. Large batches make them all the same, since under
+/// a backlog all trips are this slow, and the combiner would be flooded.
+pub const SLOW_TRIP: Duration = Duration::from_millis(75);
+pub const SMALL_BATCH_MAX: usize = 64;
+/// Long enough to outlast a change of map, after which every update under way starts again.
+pub const SLOW_TRIP_MEMORY: Duration = Duration::from_secs(3);
+
+/// A shorter pause between two looks is left out. Cuts are that quick only under a light load, where
+/// looks cost little, and a timer and the sleep that it ends would be a large part of the wait.
+pub const PAUSE_MIN: Duration = Duration::from_micros(300);
+pub const PAUSE_MAX: Duration = Duration::from_millis(10);
+/// How many looks there are in a usual wait: at the sequencer, and at the neighbour.
+pub const LOOKS_PER_WAIT: u32 = 3;
+pub const NEARBY_LOOKS_PER_WAIT: u32 = 10;
+/// When the neighbour has been first with the news so often in a row, cuts are following each other with no
+/// gap, and the sequencer is left alone. Only it knows of the last cut before a lull, so not for long.
+pub const NEARBY_FIRSTS_TO_RELY_ON: u64 = 4;
+pub const USUAL_WAITS_RELYING: u32 = 2;
+/// A neighbour with no rival is always first, even if it only hears of each cut from the idle one that
+/// follows, and that wait then becomes the usual one. So in one wait of this many, both are asked.
+pub const WAITS_PER_CONTEST: u64 = 8;

@@ -1,0 +1,36 @@
+//! How reads are tuned. No promise depends on any of these values.
+
+use std::time::Duration;
+
+pub const ROUNDS_IN_FLIGHT: usize = 8;
+/// With the light ones. Each state needs a round of its own, and its way back may take seconds.
+pub const ALL_ROUNDS_IN_FLIGHT: usize = 64;
+/// A round takes no further read once it has this many records.
+pub const ROUND_RECORDS: usize = 1 << 14;
+/// A read of no more than this never asks for its state to be kept: trying again is cheaper.
+pub const SHORT_READ_RECORDS: usize = 64;
+/// A read of more than this takes long enough that it should have its state kept.
+pub const LONG_READ_WORDS: usize = 1 << 19;
+/// Buffers up to this size are used again, once the caller has let go of their records.
+pub const SPARE_BUFFER_WORDS_MAX: usize = 1 << 21;
+pub const SPARE_BUFFERS_MAX: usize = 16;
+/// A first trip that has taken this long no longer holds the next round back. Where trips take this
+/// long, reads that need no further one are delivered ahead of their round.
+pub const LONG_TRIP: Duration = Duration::from_millis(6);
+/// A trip this long waits for a member that runs only now and then. Under full load, 64 machines stay below it.
+/// Two long trips hold a third back no longer, or a read that was still gathering would miss that member's turn.
+pub const STALLED_TRIP: Duration = Duration::from_millis(150);
+pub const PAUSE_AFTER_FAULT: Duration = Duration::from_millis(5);
+/// A round that fails leaves its other requests under way. Repeated at full pace for seconds, they would bury
+/// the nodes that are well. So the pause is this share of the time for which rounds have been failing.
+pub const FAILING_PER_PAUSE: u32 = 16;
+pub const PAUSE_AFTER_FAULT_MAX: Duration = Duration::from_millis(100);
+/// Rounds have stopped failing once none has for this long after a pause. One that succeeds does not show
+/// it, since it may not have needed the node at fault.
+pub const CALM_AFTER_PAUSE: Duration = Duration::from_millis(100);
+
+/// Keeps a long read from filling the agents' queues ahead of everybody else.
+pub const UNANSWERED_WORDS_MAX: usize = 1 << 19;
+pub const UNTIMED_TRIPS: u32 = 6;
+/// A hurried trip grows with every answer, up to so many requests.
+pub const HURRIED_PARTS_MAX: usize = 1024;

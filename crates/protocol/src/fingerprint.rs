@@ -1,0 +1,179 @@
+//! Fails when a message, the register's value or a shared layout has changed, and the version has not.
+//!
+//! Shapes are traced from the types, starting at `Question`, `Answer` and `Registered`, so a new field or
+//! variant cannot be missed. Layouts that are written by hand are pinned by a sample each.
+
+use crate::map::{Map, Member, Registered, Replicas};
+use crate::model::account::Verdict;
+use crate::model::activity::Testimony;
+use crate::model::errand::{Digest, Errand, Finding, Folder, Progress};
+use crate::model::ids::{
+    BatchNumber, CutNumber, Epoch, Incarnation, MemberIndex, NodeId, Seat, ShardId, TableId, Ticket,
+};
+use crate::model::ledger::{Event, Keep};
+use crate::model::schema;
+use crate::model::slot::{self, Lock, Ring};
+use crate::model::table::Shape;
+use crate::model::update::{Action, Change, Collation, Comparison, Outcome, Span, Step};
+use crate::node::{Changed, images_heading};
+use crate::wire::inbox::{Changes, Posts};
+use crate::wire::layout::{self, board};
+use crate::wire::message::{self, Answer, Order, Question, Rejection, Standing};
+use crate::wire::version::PROTOCOL;
+use crate::wire::{checks, parcel, rescue};
+use farline_verbs::{Key, Outbox, Peer, Tag};
+use serde::de::DeserializeOwned;
+use serde_reflection::{Tracer, TracerConfig};
+use std::net::SocketAddr;
+use twox_hash::XxHash3_64;
+
+/// The fingerprint of each version, from 1 on. Lines are only ever added.
+#[rustfmt::skip]
+const FINGERPRINTS: &[&str] = &[
+    "f6a1eb920700c4aa",
+    "2f7d1ae99eb3f934",
+    "ffd93bf406b647af",
+    "f938a64d5d4e5ae3",
+    "8893b3fbb25e5c15",
+    "2b1ad2a57dea3649",
+];
+
+#[test]
+fn nothing_shared_has_changed_without_a_new_version() {
+    let described = format!("{}\n{}", shapes(), layouts().join("\n"));
+    let fingerprint = format!("{:016x}", XxHash3_64::oneshot(described.as_bytes()));
+    assert!(
+        FINGERPRINTS.last() == Some(&&*fingerprint) && FINGERPRINTS.len() == PROTOCOL as usize,
+        "A message, the register's value or a shared layout is not as in the last version, so older builds \
+         would misread this one. In crates/protocol/src:\n\
+         1. set PROTOCOL in wire/version.rs to {};\n\
+         2. add the line \"{fingerprint}\", at the end of FINGERPRINTS in fingerprint.rs, and change no other.",
+        FINGERPRINTS.len() + 1
+    );
+}
+
+/// Traces `T` until every variant of the enum `name`, which is `T` or directly in it, has been seen.
+fn trace<T: DeserializeOwned>(tracer: &mut Tracer, name: &str) {
+    loop {
+        tracer.trace_type_once::<T>(&Default::default()).unwrap_or_else(|error| panic!("{name}: {error}"));
+        if tracer.check_incomplete_enum(name).is_none() {
+            return;
+        }
+    }
+}
+
+fn shapes() -> String {
+    // The tracer makes values up, and they contradict themselves.
+    checks::ARE_SKIPPED.set(true);
+    let tracer = &mut Tracer::new(TracerConfig::default());
+    trace::<Question>(tracer, "Question");
+    trace::<Answer>(tracer, "Answer");
+    trace::<Registered>(tracer, "Registered");
+    trace::<Order>(tracer, "Order");
+    trace::<Errand>(tracer, "Errand");
+    trace::<Progress>(tracer, "Progress");
+    trace::<Result<Finding, String>>(tracer, "Result");
+    trace::<Finding>(tracer, "Finding");
+    trace::<Folder>(tracer, "ContentsOrReason");
+    trace::<Event>(tracer, "Event");
+    trace::<Keep>(tracer, "Keep");
+    trace::<Rejection>(tracer, "Rejection");
+    trace::<Standing>(tracer, "Standing");
+    trace::<Outcome>(tracer, "Outcome");
+    trace::<Change>(tracer, "Change");
+    trace::<rescue::Holding>(tracer, "Holding");
+    trace::<rescue::Step>(tracer, "Step");
+    trace::<schema::Type>(tracer, "Type");
+    trace::<SocketAddr>(tracer, "SocketAddr");
+    checks::ARE_SKIPPED.set(false);
+    let registry = std::mem::replace(tracer, Tracer::new(TracerConfig::default())).registry();
+    let registry = registry.unwrap_or_else(|error| {
+        panic!("A message has a new enum in it. Add a `trace` line for it above, and run this again: {error}")
+    });
+    serde_json::to_string(&registry).unwrap()
+}
+
+/// Only numbers go in, so that renaming something here needs no new version.
+fn layouts() -> Vec<String> {
+    let (seat, batch, writer) = (Seat(3), BatchNumber(13), Incarnation(5));
+    let member = Member {
+        id: NodeId(1),
+        address: ([10, 0, 0, 1], 7).into(),
+        machine: "a".into(),
+        pid: 2,
+        memory_bytes: 1 << 30,
+        draining: false,
+    };
+    // By hand, since builds may place shards differently and still understand each other.
+    let replicas = Replicas { members: [MemberIndex(0)][..].into(), whole: 1, leaving: None };
+    let map = Map { shards: vec![replicas; 64], ..Map::first(77, Epoch(2), vec![member]) };
+    let shape = Shape {
+        table: crate::model::limits::FIRST_TABLE,
+        record_bytes: 96,
+        shard_bits: 6,
+        record_count: 1 << 20,
+    };
+    let words = |words: &[u64]| format!("{words:?}");
+
+    let regions = [layout::BOARD, layout::INBOXES, layout::HISTORY, layout::VERDICTS];
+    let regions =
+        regions.into_iter().chain([layout::table_region(TableId(20))]).map(|region| region.0.into());
+    let offsets = [
+        layout::INBOXES_BYTES,
+        layout::VERDICTS_BYTES,
+        layout::batch_offset(seat, batch),
+        layout::verdict_offset(seat, 100_000),
+        board::APPLIED,
+        board::CLOSED,
+        board::horizon(Ring::Recent),
+        board::horizon(Ring::Kept),
+        board::ready(seat),
+        board::receipt(seat),
+    ];
+    let lock = Lock::held_by(writer, batch);
+    let locks = [Lock::FREE, lock, lock.wanted(), Lock::combiner(Incarnation::combiner(map.epoch))];
+    let slots = [1, 5, 6, 7, 12, 13].map(|record_words| {
+        let mut slot = vec![0; slot::words(record_words)];
+        (0..record_words).for_each(|word| slot[slot::position(word)] = 100 + word as u64);
+        slot::set_stamp(&mut slot, 9);
+        slot::set_links(&mut slot, Ring::Kept.linked_to(Ring::Recent.linked_to(0, 640), 6400));
+        slot[slot::LOCK_WORD] = lock.0;
+        words(&slot)
+    });
+
+    let collations = [Collation::Unsigned, Collation::Signed, Collation::Float, Collation::Bytes];
+    let tests =
+        Comparison::ALL.into_iter().flat_map(|comparison| collations.map(|by| Action::Test(comparison, by)));
+    let edits = Change::ALL.into_iter().flat_map(|change| [Action::Plain(change), Action::Counter(change)]);
+    let step =
+        |(action, id)| Step { place: shape.place(997 * id), operand: 300, span: Span::new(52, 4), action };
+    let steps = Vec::from_iter(tests.chain(edits).chain([Action::TestPrefix]).zip(1u64..).map(step));
+    let (mut changes, mut parcel, mut posts) = (Changes::default(), Vec::new(), Posts::default());
+    changes.clear();
+    for step in &steps {
+        let record = changes.record(step.place);
+        changes.take(record, step, &mut [0; 16]);
+        changes.free_lock(record / 2);
+    }
+    parcel::push(&mut parcel, Ticket(8), &steps);
+    posts.encode(&map, writer, batch, &changes, &parcel);
+    let mut outbox = Outbox::default();
+    posts.post(MemberIndex(0), seat, batch, &mut outbox.request(Peer(0), Key(0), Tag(0)));
+
+    let outcomes = [Outcome::Committed, Outcome::Refused { condition: 4 }];
+    let testimony = Testimony { committed: 5, refused: 6, lock_conflicts: 7, commit_microseconds: 8 };
+    vec![
+        words(&Vec::from_iter(regions.chain(offsets))),
+        words(&[map.member_key(), map.reader_key(), map.writer_key(writer)].map(|key| key.0)),
+        words(&locks.map(|lock| lock.0)),
+        slots.concat(),
+        words(outbox.frames().next().unwrap().1),
+        words(&outcomes.map(|outcome| Verdict { ticket: Ticket(8), outcome }.to_word())),
+        words(&testimony.ready_line(writer, batch, 3, 4)),
+        words(&board::receipt_words(batch, 3)),
+        words(&images_heading(map.epoch, CutNumber(9))),
+        words(&Changed { table: shape.table, shard: ShardId(3), offset: 640 }.image_heading(8)),
+        words(&[Digest::term(&[1, 2, 3])]),
+        words(&message::encode(&(300u32, "text", Some(1.5)))),
+    ]
+}

@@ -1,0 +1,188 @@
+//! What a node has done and how it stands, for operators. Nothing in the protocol depends on it.
+
+use crate::model::ids::{BatchNumber, Incarnation};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// One node's figures at one moment.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Activity {
+    /// How long it has been running.
+    pub uptime_seconds: f64,
+    /// The epoch that it serves in, if it does.
+    pub epoch: Option<u32>,
+    /// Why no map can follow the last one, if none can.
+    pub obstacle: Option<String>,
+    /// Whether its map has machines enough for updates.
+    pub takes_updates: bool,
+    /// How many shards of its map have fewer than three whole replicas.
+    pub short_shards: u64,
+    /// If it is the sequencer: how many writers have a seat.
+    pub writers: Option<u64>,
+    /// The memory that its shards take.
+    pub table_bytes: u64,
+    /// What it has yet to fetch of the shards that it is rebuilding.
+    pub rebuild_left_bytes: u64,
+    /// What it has counted since it started.
+    pub totals: Totals,
+    /// Of the records that it leads, those that most batches changed in the last second.
+    pub hottest: Vec<BusyRecord>,
+    /// If it is the sequencer: the records whose locks most forwarded updates needed in the last second.
+    pub most_contended: Vec<BusyRecord>,
+}
+
+/// All but the first grow only while the node is the sequencer, so a cluster's are the sum over its nodes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Totals {
+    /// Slots written or unlocked: one for each record in each cut, on each replica.
+    pub slots_applied: u64,
+    /// Updates whose conditions held.
+    pub updates_committed: u64,
+    /// Updates with a condition that did not.
+    pub updates_refused: u64,
+    /// Updates of either kind that the combiner decided.
+    pub updates_combined: u64,
+    /// Times that a writer's update found a lock taken.
+    pub lock_conflicts: u64,
+    /// Evictions, in the order of [`Eviction::ALL`].
+    pub evictions: [u64; Eviction::ALL.len()],
+    /// From the making of a cut to its closing.
+    pub cuts: Waits,
+    /// From a writer's starting a batch to its learning that the batch's cut has closed.
+    pub commits: Waits,
+}
+
+/// Why a writer lost its seat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Eviction {
+    /// It is idle or gone, and nobody waits for it.
+    Silent,
+    /// It is paused or dead, and somebody waits for one of its locks.
+    SilentWithLock,
+    /// It is alive, but slow.
+    SlowWithLock,
+    /// A request of its own failed.
+    Rejoining,
+    /// Every writer is evicted then.
+    TableDropped,
+}
+
+impl Eviction {
+    /// All of them.
+    pub const ALL: [Eviction; 5] =
+        [Self::Silent, Self::SilentWithLock, Self::SlowWithLock, Self::Rejoining, Self::TableDropped];
+
+    /// What logs and metrics call it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Silent => "silent",
+            Self::SilentWithLock => "silent_with_lock",
+            Self::SlowWithLock => "slow_with_lock",
+            Self::Rejoining => "rejoining",
+            Self::TableDropped => "table_dropped",
+        }
+    }
+
+    /// Whether it happens to healthy writers in a healthy cluster.
+    pub fn is_routine(self) -> bool {
+        matches!(self, Self::Silent | Self::TableDropped)
+    }
+}
+
+/// A record, and an estimate from a sample of how often it was met.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct BusyRecord {
+    pub table: String,
+    pub id: u64,
+    pub per_second: f64,
+}
+
+/// A histogram of durations. Each bucket's limit is twice that of the one before.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Waits {
+    /// How many fell in each bucket. The last has no limit.
+    pub buckets: [u64; Waits::BUCKETS],
+    /// Their sum.
+    pub sum_seconds: f64,
+}
+
+impl Waits {
+    /// How many buckets there are.
+    pub const BUCKETS: usize = 18;
+    const FIRST_LIMIT_MICROSECONDS: u64 = 125;
+
+    /// The longest wait that a bucket takes.
+    pub fn limit_seconds(bucket: usize) -> f64 {
+        (Self::FIRST_LIMIT_MICROSECONDS << bucket) as f64 / 1e6
+    }
+
+    /// How many there have been.
+    pub fn count(&self) -> u64 {
+        self.buckets.iter().sum()
+    }
+
+    pub(crate) fn note(&mut self, wait: Duration) {
+        let units = wait.as_micros().div_ceil(Self::FIRST_LIMIT_MICROSECONDS.into());
+        self.buckets[(units.next_power_of_two().ilog2() as usize).min(Self::BUCKETS - 1)] += 1;
+        self.sum_seconds += wait.as_secs_f64();
+    }
+}
+
+/// What a writer says of itself in the second half of its ready line. The counts are of one incarnation.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Testimony {
+    pub committed: u64,
+    pub refused: u64,
+    pub lock_conflicts: u64,
+    /// How long its last batch to close took; zero before the first.
+    pub commit_microseconds: u64,
+}
+
+impl Testimony {
+    /// The whole of a writer's ready line.
+    pub fn ready_line(
+        self,
+        writer: Incarnation,
+        ready: BatchNumber,
+        verdicts_taken: u64,
+        pulse: u64,
+    ) -> [u64; 8] {
+        let Testimony { committed, refused, lock_conflicts, commit_microseconds } = self;
+        [writer.0, ready.0, verdicts_taken, pulse, committed, refused, lock_conflicts, commit_microseconds]
+    }
+
+    pub fn from_line([.., committed, refused, lock_conflicts, commit_microseconds]: [u64; 8]) -> Testimony {
+        Testimony { committed, refused, lock_conflicts, commit_microseconds }
+    }
+}
+
+impl Totals {
+    /// A writer may claim anything, so nothing here can overflow.
+    pub(crate) fn hear(&mut self, before: Testimony, now: Testimony) {
+        let grow = |total: &mut u64, before: u64, now: u64| {
+            *total += now.saturating_sub(before).min(u32::MAX.into());
+        };
+        grow(&mut self.updates_committed, before.committed, now.committed);
+        grow(&mut self.updates_refused, before.refused, now.refused);
+        grow(&mut self.lock_conflicts, before.lock_conflicts, now.lock_conflicts);
+        if now.commit_microseconds > 0 {
+            self.commits.note(Duration::from_micros(now.commit_microseconds));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wait_falls_in_the_first_bucket_whose_limit_it_does_not_pass() {
+        for (microseconds, bucket) in [(0, 0), (125, 0), (126, 1), (1000, 3), (1001, 4), (u64::MAX, 17)] {
+            let mut waits = Waits::default();
+            waits.note(Duration::from_micros(microseconds));
+            assert_eq!(waits.buckets.iter().position(|&count| count == 1), Some(bucket));
+        }
+        assert_eq!(Waits::limit_seconds(3), 0.001);
+    }
+}

@@ -1,0 +1,18 @@
+//! How many there can be of each thing, and the ids that are set aside.
+
+use crate::model::ids::{Seat, TableId};
+
+/// The most writers at one time, the combiner included. A client that only reads takes no seat.
+pub const SEATS: usize = 2048;
+/// The most members of a map.
+pub const MEMBERS_MAX: usize = 1024;
+/// The seat of the combiner.
+pub const COMBINER_SEAT: Seat = Seat(0);
+/// The most batches that one writer has under way.
+pub const BATCHES_IN_FLIGHT: usize = 8;
+/// The most updates that one writer has with the combiner.
+pub const FORWARDED_MAX: usize = 8192;
+/// A writer forwards no further update while those with the combiner have this many steps, of 24 bytes each.
+pub const FORWARDED_STEPS_MAX: usize = 1 << 14;
+/// Table ids start above the fixed regions.
+pub const FIRST_TABLE: TableId = TableId(16);

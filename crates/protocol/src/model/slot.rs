@@ -1,0 +1,157 @@
+//! A slot: the lines that hold one record, with a stamp in each.
+//!
+//! ```text
+//! line 0   stamp | lock word     | 48 bytes of the record
+//! line 1   stamp | links         | 48 bytes
+//! line n   stamp | unused        | 48 bytes
+//!
+//! a record of up to 40 bytes:   stamp | lock word | 40 bytes | links
+//! ```
+//!
+//! R3: two different contents of a record never carry the same stamp, and a slot is accepted only
+//! when all its stamps agree. That holds in whatever order the lines were fetched or written.
+
+use crate::model::ids::{BatchNumber, Incarnation};
+use farline_verbs::rules::Rule;
+use farline_verbs::{LINE_BYTES, LINE_WORDS};
+
+/// Which word of every line is the stamp.
+pub const STAMP_WORD: usize = 0;
+/// Which word of the first line is the lock word.
+pub const LOCK_WORD: usize = 1;
+/// The lock word's distance from the start of its slot.
+pub const LOCK_OFFSET: u64 = 8 * LOCK_WORD as u64;
+
+const HEADING_WORDS: usize = 2;
+const RECORD_WORDS_PER_LINE: usize = LINE_WORDS - HEADING_WORDS;
+
+/// The size of the slot for a record of `record_words`.
+#[inline]
+pub const fn words(record_words: usize) -> usize {
+    // Exactly one line's worth leaves no room for the link to the older version.
+    let lines =
+        if record_words == RECORD_WORDS_PER_LINE { 2 } else { record_words.div_ceil(RECORD_WORDS_PER_LINE) };
+    lines * LINE_WORDS
+}
+
+const _: () = assert!(words(5) == 8 && words(6) == 16 && words(12) == 16 && words(13) == 24);
+
+/// Where in its slot a word of the record lies.
+#[inline]
+pub const fn position(record_word: usize) -> usize {
+    record_word / RECORD_WORDS_PER_LINE * LINE_WORDS + HEADING_WORDS + record_word % RECORD_WORDS_PER_LINE
+}
+
+/// The stamp of a slot that was fetched whole, or `None` if it is torn.
+#[inline]
+pub fn stamp(slot: &[u64]) -> Option<u64> {
+    let stamp = slot[STAMP_WORD];
+    let agree = slot.chunks_exact(LINE_WORDS).all(|line| line[STAMP_WORD] == stamp);
+    (agree || !Rule::R3.holds()).then_some(stamp)
+}
+
+/// Stamps every line.
+#[inline]
+pub fn set_stamp(slot: &mut [u64], stamp: u64) {
+    slot.chunks_exact_mut(LINE_WORDS).for_each(|line| line[STAMP_WORD] = stamp);
+}
+
+/// Copies the record out of its slot.
+#[inline]
+pub fn unpack(slot: &[u64], record: &mut [u64]) {
+    let (whole, rest) = record.as_chunks_mut::<RECORD_WORDS_PER_LINE>();
+    let mut lines = slot.chunks_exact(LINE_WORDS);
+    for (part, line) in whole.iter_mut().zip(&mut lines) {
+        part.copy_from_slice(&line[HEADING_WORDS..]);
+    }
+    if let Some(line) = lines.next() {
+        rest.iter_mut().zip(&line[HEADING_WORDS..]).for_each(|(word, &value)| *word = value);
+    }
+}
+
+#[inline]
+fn links_word(slot: &[u64]) -> usize {
+    if slot.len() == LINE_WORDS { LINE_WORDS - 1 } else { LINE_WORDS + 1 }
+}
+
+/// The word that links a slot to its older versions, with half for each [`Ring`].
+#[inline]
+pub fn links(slot: &[u64]) -> u64 {
+    slot[links_word(slot)]
+}
+
+/// Sets that word.
+#[inline]
+pub fn set_links(slot: &mut [u64], links: u64) {
+    slot[links_word(slot)] = links;
+}
+
+/// The two rings of older versions that a primary keeps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ring {
+    /// Every version, for a short while.
+    Recent,
+    /// The versions of kept states.
+    Kept,
+}
+
+impl Ring {
+    /// How far a link reaches.
+    pub const BYTES_MAX: u64 = LINE_BYTES << 32;
+
+    /// Where in the node's history this ring's half of `links` points.
+    #[inline]
+    pub fn offset_in(self, links: u64) -> u64 {
+        u64::from((links >> (32 * self as u32)) as u32) * LINE_BYTES
+    }
+
+    /// `links`, with this ring's half pointing at `offset`.
+    #[inline]
+    pub fn linked_to(self, links: u64, offset: u64) -> u64 {
+        let shift = 32 * self as u32;
+        links & !(0xFFFF_FFFF << shift) | (offset / LINE_BYTES) << shift
+    }
+}
+
+/// The value of a lock word: wanted by the combiner (1 bit), incarnation (39), batch (24).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Lock(pub u64);
+
+impl Lock {
+    /// Nobody holds it.
+    pub const FREE: Lock = Lock(0);
+    const BATCH_BITS: u32 = 24;
+    const WANTED: u64 = 1 << 63;
+
+    /// The value that `batch` of `holder` locks with. It only has to differ from those of the holder's other
+    /// batches under way, so the batch's bits may wrap. They do so at the third, so that every run has it happen.
+    pub fn held_by(holder: Incarnation, batch: BatchNumber) -> Lock {
+        Lock(holder.0 << Self::BATCH_BITS | batch.0.wrapping_sub(3) & ((1 << Self::BATCH_BITS) - 1))
+    }
+
+    /// The value that a combiner locks with, for all its batches.
+    pub fn combiner(combiner: Incarnation) -> Lock {
+        Lock::held_by(combiner, BatchNumber(0))
+    }
+
+    /// Who holds it.
+    pub fn holder(self) -> Incarnation {
+        Incarnation((self.0 & !Self::WANTED) >> Self::BATCH_BITS)
+    }
+
+    /// The same hold, with the combiner next in line.
+    #[must_use]
+    pub fn wanted(self) -> Lock {
+        Lock(self.0 | Self::WANTED)
+    }
+
+    /// Whether the combiner is next in line.
+    pub fn is_wanted(self) -> bool {
+        self.0 & Self::WANTED != 0
+    }
+
+    /// Whether a combiner holds it or is next, so that another CAS would be in vain.
+    pub fn involves_combiner(self) -> bool {
+        self.is_wanted() || self.holder().is_combiner()
+    }
+}

@@ -1,0 +1,312 @@
+//! What an update is made of: steps that each test or edit part of one word of one record.
+//!
+//! Working on words keeps the commit path free of schemas. A number is one step. A run of bytes is
+//! a step for each word that it overlaps.
+
+use crate::model::slot;
+use crate::model::table::Place;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use std::cmp::Ordering;
+
+/// The most steps in one update, and in one batch.
+pub const STEPS_MAX: usize = 1 << 17;
+
+/// A batch takes no further update once it has this many steps. In the combiner, that bounds the verdicts
+/// in a cut, and how long the node's thread is away from its applier.
+const BATCH_STEPS: usize = 1 << 15;
+const _: () = assert!(BATCH_STEPS <= STEPS_MAX);
+
+/// How far [`is_a_race`] looks for conditions, so that it takes linear time.
+const RACE_STEPS_MAX: usize = 8;
+
+/// The steps of one update. Its conditions all see the state before it.
+pub type Steps = SmallVec<[Step; 10]>;
+
+/// Says when a batch is full, for a writer and for the combiner alike.
+#[derive(Debug, Default)]
+pub(crate) struct BatchRoom {
+    /// An update counts for one more than its steps, so that empty ones fill a batch too.
+    steps_taken: usize,
+}
+
+impl BatchRoom {
+    /// Takes room for an update of `steps` steps, if there is any. An update of any size fits in an empty batch.
+    #[inline]
+    pub fn take(&mut self, steps: usize) -> bool {
+        let fits = self.steps_taken == 0 || self.steps_taken + steps < BATCH_STEPS;
+        self.steps_taken += if fits { 1 + steps } else { 0 };
+        fits
+    }
+}
+
+/// How an update ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[must_use = "an update may have been refused"]
+pub enum Outcome {
+    /// All of it happened, and is in memory on three machines.
+    Committed,
+    /// None of it happened.
+    Refused {
+        /// A condition that did not hold, counting from 0 in the order they were given.
+        condition: usize,
+    },
+}
+
+/// What a condition requires of a field, against a given value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Comparison {
+    Equal,
+    Unequal,
+    Less,
+    LessOrEqual,
+    Greater,
+    GreaterOrEqual,
+}
+
+impl Comparison {
+    /// All of them, in the order in which they are declared.
+    pub const ALL: [Comparison; 6] =
+        [Self::Equal, Self::Unequal, Self::Less, Self::LessOrEqual, Self::Greater, Self::GreaterOrEqual];
+
+    /// `None` is the order of a float that is not a number.
+    fn accepts(self, order: Option<Ordering>) -> bool {
+        match self {
+            Comparison::Equal => order.is_some_and(Ordering::is_eq),
+            Comparison::Unequal => !order.is_some_and(Ordering::is_eq),
+            Comparison::Less => order.is_some_and(Ordering::is_lt),
+            Comparison::LessOrEqual => order.is_some_and(Ordering::is_le),
+            Comparison::Greater => order.is_some_and(Ordering::is_gt),
+            Comparison::GreaterOrEqual => order.is_some_and(Ordering::is_ge),
+        }
+    }
+}
+
+/// How the bits of a value are ordered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Collation {
+    Unsigned,
+    Signed,
+    Float,
+    /// The first byte counts most.
+    Bytes,
+}
+
+/// Some neighbouring bytes within one word of a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span(pub(crate) u16);
+
+impl Span {
+    /// The `bytes` bytes from `offset` in the record, which must not cross into the next word.
+    #[inline]
+    pub fn new(offset: usize, bytes: usize) -> Span {
+        debug_assert!(offset < 4096 && bytes > 0 && offset % 8 + bytes <= 8);
+        Span((offset << 3 | (bytes - 1)) as u16)
+    }
+
+    /// Which word of the record it is in.
+    #[inline]
+    pub(crate) fn word(self) -> usize {
+        usize::from(self.0 >> 6)
+    }
+
+    #[inline]
+    pub(crate) fn bytes(self) -> usize {
+        usize::from(self.0 & 7) + 1
+    }
+
+    #[inline]
+    fn shift(self) -> u32 {
+        u32::from(self.0 & 0o70)
+    }
+
+    #[inline]
+    fn mask(self) -> u64 {
+        u64::MAX >> (64 - 8 * self.bytes()) << self.shift()
+    }
+
+    #[inline]
+    pub(crate) fn overlaps(self, other: Span) -> bool {
+        self.word() == other.word() && self.mask() & other.mask() != 0
+    }
+
+    /// Whether a span from the wire stays inside one word of a record of this size.
+    #[inline]
+    pub(crate) fn lies_within(self, record_words: usize) -> bool {
+        self.word() < record_words && self.shift() as usize / 8 + self.bytes() <= 8
+    }
+
+    /// The span's bytes, moved to the low end of a word.
+    #[inline]
+    pub(crate) fn get(self, slot: &[u64]) -> u64 {
+        self.get_in(slot[slot::position(self.word())])
+    }
+
+    #[inline]
+    fn get_in(self, word: u64) -> u64 {
+        (word & self.mask()) >> self.shift()
+    }
+
+    #[inline]
+    fn set_in(self, word: &mut u64, value: u64) {
+        *word = *word & !self.mask() | value << self.shift() & self.mask();
+    }
+
+    /// Extends the sign of a value of this width.
+    #[inline]
+    pub(crate) fn signed(self, value: u64) -> i64 {
+        let unused = 64 - 8 * self.bytes();
+        (value << unused) as i64 >> unused
+    }
+
+    fn float(self, value: u64) -> f64 {
+        if self.bytes() == 4 { f32::from_bits(value as u32).into() } else { f64::from_bits(value) }
+    }
+}
+
+/// A way of changing a span.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// Overwrite it.
+    Set,
+    /// Add an integer, wrapping around.
+    AddInteger,
+    /// Add a float of the span's width.
+    AddFloat,
+}
+
+impl Change {
+    pub(crate) const ALL: [Change; 3] = [Change::Set, Change::AddInteger, Change::AddFloat];
+
+    /// What a span that holds `old` holds afterwards.
+    #[inline]
+    pub(crate) fn result(self, span: Span, old: u64, operand: u64) -> u64 {
+        match self {
+            Change::Set => operand,
+            Change::AddInteger => old.wrapping_add(operand),
+            Change::AddFloat => {
+                let sum = span.float(old) + span.float(operand);
+                // Processors differ in which NaN they produce, and replicas must not.
+                let sum = if sum.is_nan() { f64::NAN } else { sum };
+                if span.bytes() == 4 { (sum as f32).to_bits().into() } else { sum.to_bits() }
+            }
+        }
+    }
+
+    /// Carries the change out on a copy of a slot.
+    #[inline]
+    pub(crate) fn apply(self, span: Span, operand: u64, slot: &mut [u64]) {
+        let word = &mut slot[slot::position(span.word())];
+        span.set_in(word, self.result(span, span.get_in(*word), operand));
+    }
+}
+
+/// What a step does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    /// Part of a condition on bytes. If the span equals the operand, the next step decides.
+    TestPrefix,
+    /// A condition, or the last part of one.
+    Test(Comparison, Collation),
+    /// Changes a plain field.
+    Plain(Change),
+    /// Changes a counter.
+    Counter(Change),
+}
+
+/// One test or edit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Step {
+    /// The record.
+    pub place: Place,
+    /// The value to compare with, set or add, at the low end of the word.
+    pub operand: u64,
+    /// The bytes of the record.
+    pub span: Span,
+    /// What to do with them.
+    pub action: Action,
+}
+
+const _: () = assert!(size_of::<Step>() == 32);
+
+impl Step {
+    /// Whether the step tests or changes a plain field.
+    #[inline]
+    pub fn needs_lock(&self) -> bool {
+        !matches!(self.action, Action::Counter(_))
+    }
+
+    /// The change that the step makes, unless it is a test.
+    #[inline]
+    pub fn change(&self) -> Option<Change> {
+        match self.action {
+            Action::Plain(change) | Action::Counter(change) => Some(change),
+            Action::TestPrefix | Action::Test(..) => None,
+        }
+    }
+
+    /// Carries out the step's change, if it makes one, on a copy of its record.
+    pub fn apply_to_record(&self, record: &mut [u64]) {
+        let (span, word) = (self.span, &mut record[self.span.word()]);
+        if let Some(change) = self.change() {
+            span.set_in(word, change.result(span, span.get_in(*word), self.operand));
+        }
+    }
+
+    #[inline]
+    fn compare(&self, collation: Collation, slot: &[u64]) -> Option<Ordering> {
+        let (span, found) = (self.span, self.span.get(slot));
+        match collation {
+            Collation::Unsigned => Some(found.cmp(&self.operand)),
+            Collation::Signed => Some(span.signed(found).cmp(&span.signed(self.operand))),
+            Collation::Float => span.float(found).partial_cmp(&span.float(self.operand)),
+            Collation::Bytes => Some(found.swap_bytes().cmp(&self.operand.swap_bytes())),
+        }
+    }
+}
+
+/// The first condition among `steps` that is false. `slot_of` gives the slot for the step at an
+/// index; a condition whose slot it does not know is passed over.
+#[inline]
+pub fn failed_condition<'a>(
+    steps: &[Step],
+    mut slot_of: impl FnMut(usize) -> Option<&'a [u64]>,
+) -> Option<usize> {
+    let mut condition = 0;
+    let mut decided = None;
+    for (index, step) in steps.iter().enumerate() {
+        match step.action {
+            Action::TestPrefix if decided.is_none() => {
+                decided = slot_of(index)
+                    .and_then(|slot| step.compare(Collation::Bytes, slot))
+                    .filter(|order| order.is_ne());
+            }
+            Action::Test(comparison, collation) => {
+                let by_prefix = decided.take();
+                if slot_of(index).is_some_and(|slot| {
+                    !comparison.accepts(by_prefix.or_else(|| step.compare(collation, slot)))
+                }) {
+                    return Some(condition);
+                }
+                condition += 1;
+            }
+            _ => {}
+        }
+    }
+    None
+}
+
+/// Whether the update overwrites a field on condition that it is as read. Of several such updates on one
+/// record only the first commits, so sharing a hold of the lock gains them nothing.
+pub fn is_a_race(steps: &[Step]) -> bool {
+    let tests = steps
+        .iter()
+        .take(RACE_STEPS_MAX)
+        .filter(|step| matches!(step.action, Action::Test(Comparison::Equal, _)));
+    let mut fields = tests.map(|step| (step.place, step.span));
+    let is_changed =
+        |field| steps.iter().any(|step| (step.place, step.span) == field && step.change().is_some());
+    fields.any(is_changed)
+}

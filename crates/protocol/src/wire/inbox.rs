@@ -1,0 +1,309 @@
+//! What a writer posts to a node: its batch's changes, and updates for the combiner.
+//!
+//! ```text
+//! heading   incarnation, batch, bytes of entries, words of parcel                    (4 words)
+//! entry     line of the slot (40 bits), bytes of edits (24), table (32), free the lock (1), shard (15)
+//! edit      span (16 bits), bytes of operand (4), change (4), operand with its sign to be extended
+//! parcel    see `parcel`; only on the sequencer
+//! ```
+//!
+//! Each batch in flight has a place of its own in the inbox, with the heading at its start. A node
+//! that a batch does not concern finds an older heading there, and old entries are never read as one.
+
+use crate::index::Index;
+use crate::map::Map;
+use crate::model::ids::{BatchNumber, Incarnation, MemberIndex, Seat, ShardId, TableId};
+use crate::model::slot;
+use crate::model::table::Place;
+use crate::model::update::{Action, Change, STEPS_MAX, Span, Step};
+use crate::wire::layout::{self, BATCH_BYTES, BOARD, INBOXES};
+use farline_verbs::{LINE_BYTES, Region, Request};
+use zerocopy::IntoBytes;
+
+const HEADING_WORDS: usize = 4;
+const HEADING_BYTES: usize = 8 * HEADING_WORDS;
+const ENTRY_BYTES: usize = 14;
+const EDIT_BYTES: usize = 3;
+const NO_EDIT: u32 = u32::MAX;
+
+// A step becomes an entry with one edit at worst, or goes in the parcel and frees a lock.
+const _: () = assert!(
+    HEADING_BYTES + STEPS_MAX * (ENTRY_BYTES + 8 * crate::wire::parcel::STEP_WORDS + 8)
+        <= BATCH_BYTES as usize
+);
+
+/// A writer's place in the cluster, from joining to eviction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Stay {
+    pub seat: Seat,
+    pub incarnation: Incarnation,
+}
+
+#[derive(Debug)]
+struct Edit {
+    operand: u64,
+    span: Span,
+    change: Change,
+    next: u32,
+}
+
+#[derive(Debug)]
+struct Touched {
+    place: Place,
+    first_edit: u32,
+    last_edit: u32,
+    /// No edit so far reaches this word or a later one.
+    untouched_from: u16,
+    free_lock: bool,
+}
+
+/// The changes of one batch, summed for each record.
+#[derive(Debug, Default)]
+pub struct Changes {
+    index: Index,
+    records: Vec<Touched>,
+    edits: Vec<Edit>,
+}
+
+impl Changes {
+    pub fn clear(&mut self) {
+        self.index.reset(self.records.len());
+        self.records.clear();
+        self.edits.clear();
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.records.is_empty()
+    }
+
+    /// The number by which this batch knows a record. They are given out from 0 up.
+    #[inline]
+    pub fn record(&mut self, place: Place) -> u32 {
+        self.index.find_or_note(&self.records, |touched| touched.place, place).unwrap_or_else(|| {
+            self.records.push(Touched {
+                place,
+                first_edit: NO_EDIT,
+                last_edit: NO_EDIT,
+                untouched_from: 0,
+                free_lock: false,
+            });
+            self.records.len() as u32 - 1
+        })
+    }
+
+    /// Has the applier free the record's lock, once its changes are in.
+    #[inline]
+    pub fn free_lock(&mut self, record: u32) {
+        self.records[record as usize].free_lock = true;
+    }
+
+    /// Takes a step of an update that commits. `slot` is the lock holder's copy of the record, and is
+    /// used only for a plain field.
+    #[inline]
+    pub fn take(&mut self, record: u32, step: &Step, slot: &mut [u64]) {
+        match step.action {
+            Action::Counter(change) => self.edit(record, step.span, change, step.operand),
+            Action::Plain(change) => {
+                change.apply(step.span, step.operand, slot);
+                self.edit(record, step.span, Change::Set, step.span.get(slot));
+            }
+            Action::Test(..) | Action::TestPrefix => {}
+        }
+    }
+
+    #[inline]
+    fn edit(&mut self, record: u32, span: Span, change: Change, operand: u64) {
+        let touched = &mut self.records[record as usize];
+        if span.word() < touched.untouched_from.into() {
+            let (mut next, mut overlapping) = (touched.first_edit, NO_EDIT);
+            while let Some(edit) = self.edits.get(next as usize) {
+                overlapping = if edit.span.overlaps(span) { next } else { overlapping };
+                next = edit.next;
+            }
+            if let Some(edit) = self.edits.get_mut(overlapping as usize).filter(|edit| edit.span == span) {
+                edit.operand = change.result(span, edit.operand, operand);
+                edit.change = if change == Change::Set { change } else { edit.change };
+                return;
+            }
+        }
+        let new = self.edits.len() as u32;
+        match self.edits.get_mut(touched.last_edit as usize) {
+            Some(last) => last.next = new,
+            None => touched.first_edit = new,
+        }
+        touched.last_edit = new;
+        touched.untouched_from = touched.untouched_from.max(span.word() as u16 + 1);
+        self.edits.push(Edit { operand, span, change, next: NO_EDIT });
+    }
+}
+
+/// A batch, encoded for each member that it concerns.
+#[derive(Debug, Default)]
+pub struct Posts {
+    by_member: Vec<Vec<u8>>,
+    entry: Vec<u8>,
+}
+
+impl Posts {
+    pub fn encode(
+        &mut self,
+        map: &Map,
+        writer: Incarnation,
+        batch: BatchNumber,
+        changes: &Changes,
+        parcel: &[u64],
+    ) {
+        self.by_member.resize_with(map.members.len(), Vec::new);
+        self.by_member.iter_mut().for_each(|bytes| {
+            bytes.clear();
+            bytes.extend([0; HEADING_BYTES]);
+        });
+        for touched in &changes.records {
+            // Only the primary has the lock word.
+            let replicas = map.posted_replicas(touched.place.shard);
+            let concerned =
+                if touched.first_edit != NO_EDIT { replicas } else { &replicas[..touched.free_lock.into()] };
+            if !concerned.is_empty() {
+                encode_entry(&mut self.entry, touched, &changes.edits);
+                concerned
+                    .iter()
+                    .for_each(|member| self.by_member[member.index()].extend_from_slice(&self.entry));
+            }
+        }
+        for (member, bytes) in map.indexes().zip(&mut self.by_member) {
+            let parcel = if member == map.sequencer() { parcel } else { &[] };
+            let heading = [writer.0, batch.0, (bytes.len() - HEADING_BYTES) as u64, parcel.len() as u64];
+            bytes[..HEADING_BYTES].copy_from_slice(heading.as_bytes());
+            bytes.resize(bytes.len().next_multiple_of(8), 0);
+            bytes.extend_from_slice(parcel.as_bytes());
+        }
+    }
+
+    /// The members that the batch concerns.
+    pub fn members(&self) -> impl Iterator<Item = MemberIndex> {
+        (0..)
+            .map(MemberIndex)
+            .zip(&self.by_member)
+            .filter(|(_, bytes)| bytes.len() > HEADING_BYTES)
+            .map(|(member, _)| member)
+    }
+
+    /// WRITEs a member's part to its inbox, and flushes.
+    pub fn post(&self, member: MemberIndex, seat: Seat, batch: BatchNumber, request: &mut Request) {
+        request
+            .write_bytes(INBOXES, layout::batch_offset(seat, batch), &self.by_member[member.index()])
+            .flush(BOARD);
+    }
+}
+
+#[inline]
+fn encode_entry(bytes: &mut Vec<u8>, touched: &Touched, edits: &[Edit]) {
+    bytes.clear();
+    bytes.extend([0; 8]);
+    bytes.extend(touched.place.table.0.to_le_bytes());
+    bytes.extend((touched.place.shard.0 << 1 | u16::from(touched.free_lock)).to_le_bytes());
+    let mut next = touched.first_edit;
+    while let Some(edit) = edits.get(next as usize) {
+        let operand = edit.span.signed(edit.operand);
+        let operand_bytes = (72 - (operand ^ (operand >> 63)).leading_zeros() as usize) / 8;
+        let [low, high] = edit.span.0.to_le_bytes();
+        bytes.extend([low, high, (edit.change as u8) << 4 | operand_bytes as u8]);
+        bytes.extend(operand.to_le_bytes());
+        bytes.truncate(bytes.len() - (8 - operand_bytes));
+        next = edit.next;
+    }
+    let first = (touched.place.offset / LINE_BYTES) | ((bytes.len() - ENTRY_BYTES) as u64) << 40;
+    bytes[..8].copy_from_slice(&first.to_le_bytes());
+}
+
+/// Where the two parts of a batch are in a node's inbox.
+#[derive(Clone, Copy, Debug)]
+pub struct Posted {
+    entries_offset: u64,
+    pub entry_bytes: usize,
+    parcel_words: usize,
+}
+
+impl Posted {
+    /// The batch, unless it does not concern this node. By R4, a batch that is in a cut is whole.
+    pub fn find(inboxes: &Region, writer: Stay, batch: BatchNumber) -> Option<Posted> {
+        let offset = layout::batch_offset(writer.seat, batch);
+        let [incarnation, number, entry_bytes, parcel_words, ..] = inboxes.read_line(offset);
+        let fits =
+            entry_bytes.div_ceil(8).saturating_add(parcel_words) <= BATCH_BYTES / 8 - HEADING_WORDS as u64;
+        ([incarnation, number] == [writer.incarnation.0, batch.0] && fits).then_some(Posted {
+            entries_offset: offset + HEADING_BYTES as u64,
+            entry_bytes: entry_bytes as usize,
+            parcel_words: parcel_words as usize,
+        })
+    }
+
+    /// Appends the entries to `words`, and returns where they are among its bytes.
+    pub fn copy_entries(self, inboxes: &Region, words: &mut Vec<u64>) -> std::ops::Range<usize> {
+        let start = words.len();
+        words.extend(inboxes.settled(self.entries_offset, self.entry_bytes.div_ceil(8)));
+        8 * start..8 * start + self.entry_bytes
+    }
+
+    pub fn parcel(self, inboxes: &Region) -> Vec<u64> {
+        inboxes
+            .settled(self.entries_offset + self.entry_bytes.next_multiple_of(8) as u64, self.parcel_words)
+            .collect()
+    }
+}
+
+/// One record's part of a batch.
+#[derive(Clone, Debug)]
+pub struct Entry {
+    pub table: TableId,
+    pub shard: ShardId,
+    pub offset: u64,
+    pub free_lock: bool,
+    /// Where its edits are among the bytes.
+    pub edits: std::ops::Range<usize>,
+}
+
+/// The entries in `bytes[range]`, up to the first that is malformed.
+#[inline]
+pub fn entries(bytes: &[u8], mut range: std::ops::Range<usize>) -> impl Iterator<Item = Entry> {
+    std::iter::from_fn(move || {
+        let (first, rest) = bytes.get(range.clone())?.split_first_chunk()?;
+        let (table, rest) = rest.split_first_chunk()?;
+        let (first, last) = (u64::from_le_bytes(*first), u16::from_le_bytes(*rest.first_chunk()?));
+        let edits = range.start + ENTRY_BYTES..range.start + ENTRY_BYTES + (first >> 40) as usize;
+        range.start = edits.end;
+        (edits.end <= range.end).then(|| Entry {
+            table: TableId(u32::from_le_bytes(*table)),
+            shard: ShardId(last >> 1),
+            offset: (first & ((1 << 40) - 1)) * LINE_BYTES,
+            free_lock: last & 1 == 1,
+            edits,
+        })
+    })
+}
+
+/// Carries out the edits in `bytes[range]` on a copy of a slot, up to the first that is malformed.
+/// `replacing` is told of each word beforehand: where in the slot it is, and its value.
+#[inline]
+pub fn apply_edits(
+    bytes: &[u8],
+    mut range: std::ops::Range<usize>,
+    record_words: usize,
+    slot: &mut [u64],
+    mut replacing: impl FnMut(usize, u64),
+) {
+    while let Some(&[low, high, kind]) = bytes.get(range.clone()).and_then(<[u8]>::first_chunk) {
+        let (start, operand_bytes) = (range.start + EDIT_BYTES, usize::from(kind & 15));
+        range.start = start + operand_bytes;
+        let span = Span(u16::from_le_bytes([low, high]));
+        let Some(&change) = Change::ALL.get(usize::from(kind >> 4)) else { return };
+        if !(1..=8).contains(&operand_bytes) || range.start > range.end || !span.lies_within(record_words) {
+            return;
+        }
+        // An entry's own heading comes before, so the word that ends with the operand is in bounds.
+        let Some(&word) = bytes[..range.start].last_chunk() else { return };
+        let position = slot::position(span.word());
+        replacing(position, slot[position]);
+        change.apply(span, (i64::from_le_bytes(word) >> (64 - 8 * operand_bytes)) as u64, slot);
+    }
+}

@@ -1,0 +1,25 @@
+//! The name of a committed state, which clients pass to each other.
+
+use crate::map::Map;
+use crate::model::ids::{CutNumber, Epoch};
+use crate::model::ledger::Keep;
+use serde::{Deserialize, Serialize};
+
+/// One committed state, which several reads can share.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// The cluster that it is a state of.
+    pub cluster: u64,
+    /// The epoch in which it was taken. A node of an earlier one may never have heard of it.
+    pub epoch: Epoch,
+    /// The closed cut that it follows.
+    pub cut: CutNumber,
+    /// The tables for which it is kept.
+    pub kept: Option<Keep>,
+}
+
+impl Snapshot {
+    pub(crate) fn new(map: &Map, cut: CutNumber, kept: Option<Keep>) -> Snapshot {
+        Snapshot { cluster: map.cluster, epoch: map.epoch, cut, kept }
+    }
+}

@@ -1,0 +1,79 @@
+//! The version of all that two processes must agree on, and how the register's value carries it.
+//!
+//! Builds work together only if they agree on this version and on the fabric's. Every link's handshake
+//! compares both. `fingerprint.rs` fails when something has changed and the version has not.
+
+use crate::map::Registered;
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+/// The version of the messages, of the register's value, and of the layouts in registered memory.
+pub const PROTOCOL: u32 = 6;
+
+/// What a build speaks. These two fields keep their names in every version. Zero is for a build from
+/// before the register had them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Versions {
+    fabric: u64,
+    protocol: u32,
+}
+
+const OURS: Versions = Versions { fabric: farline_transport::VERSION, protocol: PROTOCOL };
+
+impl fmt::Display for Versions {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "fabric {} and protocol {}", self.fabric, self.protocol)
+    }
+}
+
+/// The register's value, in JSON.
+#[derive(Serialize, Deserialize)]
+struct Stored<T> {
+    #[serde(flatten)]
+    versions: Versions,
+    registered: T,
+}
+
+/// Why the register's value cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum Unusable {
+    /// A build of other versions wrote it.
+    #[error(
+        "wrong version: the cluster's map was written by a build that speaks {0}, and this build speaks {OURS}; \
+         use the cluster's build, or start a cluster under another name and restore a checkpoint into it"
+    )]
+    OtherVersions(Versions),
+    /// It is not what any build writes.
+    #[error(transparent)]
+    Malformed(#[from] serde_json::Error),
+}
+
+impl Registered {
+    /// The value to put in the register.
+    pub fn to_stored(&self) -> Vec<u8> {
+        serde_json::to_vec(&Stored { versions: OURS, registered: self }).expect("a map is plain data")
+    }
+
+    /// Reads what [`to_stored`](Self::to_stored) wrote. The versions come first, since the rest may have any shape.
+    pub fn from_stored(bytes: &[u8]) -> Result<Registered, Unusable> {
+        match serde_json::from_slice(bytes)? {
+            OURS => Ok(serde_json::from_slice::<Stored<Registered>>(bytes)?.registered),
+            others => Err(Unusable::OtherVersions(others)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn builds_from_before_the_register_had_versions_are_refused_and_refuse() {
+        let registered = Registered::default();
+        assert_eq!(Registered::from_stored(&registered.to_stored()).unwrap(), registered);
+        let bare = Registered::from_stored(&serde_json::to_vec(&registered).unwrap());
+        assert!(matches!(bare, Err(Unusable::OtherVersions(_))));
+        assert!(serde_json::from_slice::<Registered>(&registered.to_stored()).is_err());
+    }
+}
