@@ -1,12 +1,12 @@
-//! The machines of a run: each may have a node, and one is spare. What the register says of them.
+//! The machines of a run: each may have a node, and one is spare. What the configuration store says of them.
 
 use crate::network::{Gate, Network};
 use crate::to_pid;
 use anyhow::{Context, Result, ensure};
 use farline::{Client, Options, Route};
-use farline_config::{ClusterName, Register, host_name};
+use farline_config::{ClusterName, ConfigStore, host_name};
 use farline_node::local::{LocalCluster, Plan, Site};
-use farline_protocol::map::{COPIES, Map, Registered};
+use farline_protocol::map::{COPIES, Configuration, Map};
 use farline_transport::Disorder;
 use rustix::process::{Pid, Signal, kill_process};
 use std::net::SocketAddr;
@@ -32,7 +32,7 @@ pub struct Machines {
     pub cluster: LocalCluster,
     /// Missing if the nodes were started by somebody else, and reach each other directly.
     pub network: Option<Arc<Network>>,
-    register: Register,
+    config_store: ConfigStore,
     machines: Vec<Machine>,
 }
 
@@ -75,8 +75,8 @@ impl Machines {
     }
 
     fn new(cluster: LocalCluster, network: Option<Arc<Network>>) -> Result<Machines> {
-        let register = ClusterName::Directory(cluster.name().into()).register();
-        Ok(Machines { cluster, network, register, machines: Vec::new() })
+        let config_store = ClusterName::Directory(cluster.name().into()).config_store();
+        Ok(Machines { cluster, network, config_store, machines: Vec::new() })
     }
 
     /// A client that no cut affects.
@@ -154,8 +154,8 @@ impl Machines {
 
     /// The map that was last opened.
     pub fn map(&mut self) -> Result<Map> {
-        let (_, bytes) = self.register.read()?.context("the register is empty")?;
-        let map = Registered::from_stored(&bytes)?.opened.context("no map has opened")?;
+        let (_, bytes) = self.config_store.read()?.context("the configuration store is empty")?;
+        let map = Configuration::from_stored(&bytes)?.opened.context("no map has opened")?;
         for member in &map.members {
             let machine = self.machines.iter_mut().find(|machine| machine.pid == Some(member.pid));
             machine.into_iter().for_each(|machine| machine.address = Some(member.address));

@@ -38,7 +38,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             let short = status.short_shards;
             ensure!(
                 short == 0,
-                "a node was lost meanwhile: {short} shards have fewer than three whole replicas"
+                "a node was lost meanwhile: {short} shards have fewer than three complete replicas"
             );
             return Ok(());
         };

@@ -11,11 +11,11 @@ mod exit;
 mod export;
 mod files;
 mod get;
-mod janitor;
 mod load;
 mod louvain;
 mod node;
 mod progress;
+mod reaper;
 mod rescue;
 mod restore;
 mod salvage;
@@ -60,7 +60,7 @@ enum Command {
     Checkpoint(arguments::Reporting),
     /// Bring a checkpoint back, on any number of nodes
     Restore(restore::Arguments),
-    /// Go on after a shard's last whole replica is gone for good, with the records that are left
+    /// Go on after a shard's last complete replica is gone for good, with the records that are left
     Salvage(salvage::Arguments),
     /// Save a checkpoint from members and dropped nodes, when the last two replicas of a shard have failed
     Rescue(arguments::Reporting),
@@ -88,7 +88,7 @@ enum Command {
     #[command(hide = true)]
     ChaosWorker,
     #[command(hide = true)]
-    Janitor(janitor::Arguments),
+    Reaper(reaper::Arguments),
     #[command(hide = true)]
     LouvainWorker,
 }
@@ -122,7 +122,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::BenchWorker => farline_workloads::bench::run_worker(),
         Command::Chaos(arguments) => chaos::run(arguments),
         Command::ChaosWorker => farline_chaos::run_worker(),
-        Command::Janitor(arguments) => janitor::run(arguments),
+        Command::Reaper(arguments) => reaper::run(arguments),
         Command::LouvainWorker => farline_workloads::louvain::run_worker(),
     };
     result.map(|()| ExitCode::SUCCESS)

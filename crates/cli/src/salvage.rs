@@ -1,4 +1,4 @@
-//! `farline salvage`: goes on without the nodes that held a shard's last whole replica. Nothing else ever does.
+//! `farline salvage`: goes on without the nodes that held a shard's last complete replica. Nothing else ever does.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -68,7 +68,7 @@ pub fn print_losses(lost_records: &BTreeMap<String, u64>) {
 
 fn print_shortfall(Shortfall { missing, shards, shard_count, missing_may_serve, left_out }: &Shortfall) {
     let list = |nodes: &[SocketAddr]| nodes.iter().map(SocketAddr::to_string).collect::<Vec<_>>().join(" ");
-    println!("{} of {shard_count} shards have no whole replica within reach:", shards.len());
+    println!("{} of {shard_count} shards have no complete replica within reach:", shards.len());
     for StrandedShard { shard, partial } in shards {
         if partial.is_empty() {
             println!("  shard {shard}: all its records would be lost");

@@ -21,8 +21,8 @@ pub fn run(arguments: Reporting) -> Result<()> {
 
 fn print_table(status: &Status) {
     let health = match status.short_shards {
-        0 => "every shard has three whole replicas".to_owned(),
-        short => format!("{short} shards have fewer than three whole replicas"),
+        0 => "every shard has three complete replicas".to_owned(),
+        short => format!("{short} shards have fewer than three complete replicas"),
     };
     println!("epoch {}, {} nodes, {health}", status.epoch, status.nodes.len());
     salvage::print_losses(&status.lost_records);

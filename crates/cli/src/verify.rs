@@ -22,10 +22,10 @@ pub fn run(arguments: Reporting) -> Result<()> {
 fn print_text(Verification { cut, tables, shards, short_shards, differences, lost_records }: &Verification) {
     differences.iter().for_each(|difference| println!("{difference}"));
     if differences.is_empty() {
-        println!("all whole replicas are the same after cut {cut}: {tables} tables in {shards} shards");
+        println!("all complete replicas are the same after cut {cut}: {tables} tables in {shards} shards");
     }
     if *short_shards > 0 {
-        println!("{short_shards} shards had fewer than three whole replicas to compare");
+        println!("{short_shards} shards had fewer than three complete replicas to compare");
     }
     salvage::print_losses(lost_records);
 }

@@ -1,4 +1,4 @@
-//! Builds that cannot understand each other say so, on a link, in the register and in a checkpoint.
+//! Builds that cannot understand each other say so, on a link, in the configuration store and in a checkpoint.
 
 mod common;
 
@@ -57,14 +57,14 @@ fn a_node_logs_once_which_versions_met() {
     assert_eq!(logs(&sandbox).matches(&both).count(), 1, "lines that say {both:?}");
 }
 
-/// Makes the register look as if another build had written it, and returns what it then holds.
+/// Makes the configuration store look as if another build had written it, and returns what it then holds.
 fn rewrite_register(name: &str, change: impl FnOnce(&mut Value)) -> Vec<u8> {
-    let mut register = name.parse::<ClusterName>().unwrap().register();
-    let (version, bytes) = register.read().unwrap().unwrap();
+    let mut config_store = name.parse::<ClusterName>().unwrap().config_store();
+    let (version, bytes) = config_store.read().unwrap().unwrap();
     let mut value: Value = serde_json::from_slice(&bytes).unwrap();
     change(&mut value);
     let bytes = serde_json::to_vec(&value).unwrap();
-    register.swap(Some(version), &bytes).unwrap().unwrap();
+    config_store.swap(Some(version), &bytes).unwrap().unwrap();
     bytes
 }
 
@@ -85,7 +85,7 @@ fn a_register_of_another_version_is_refused_and_left_alone() {
         !output.status.success() && String::from_utf8_lossy(&output.stderr).contains(&both),
         "{output:?}"
     );
-    assert_eq!(name.parse::<ClusterName>().unwrap().register().read().unwrap().unwrap().1, written);
+    assert_eq!(name.parse::<ClusterName>().unwrap().config_store().read().unwrap().unwrap().1, written);
 }
 
 /// Starts a cluster whose map says that every member is at `address`.
@@ -94,7 +94,7 @@ fn cluster_that_points_to(address: std::net::SocketAddr) -> (Sandbox, String) {
     // Or they would put the map right.
     common::map(&name).members.iter().for_each(|member| common::stop(member.pid));
     rewrite_register(&name, |value| {
-        let members = value["registered"]["opened"]["members"].as_array_mut().unwrap();
+        let members = value["configuration"]["opened"]["members"].as_array_mut().unwrap();
         members.iter_mut().for_each(|member| member["address"] = address.to_string().into());
     });
     (sandbox, name)

@@ -1,6 +1,6 @@
-//! The register in a directory, for a cluster on one machine.
+//! The configuration store in a directory, for a cluster on one machine.
 //!
-//! `register/` holds exactly one empty file `head.VERSION.TAG`, which points to `value.VERSION.TAG`. A swap
+//! `config_store/` holds exactly one empty file `head.VERSION.TAG`, which points to `value.VERSION.TAG`. A swap
 //! writes a new value file and then renames the head. That rename is the compare-and-swap: it fails if the
 //! old name is gone, and no name ever comes back. So nothing is locked, a process may stop or die at any
 //! instant, and removing old values cannot let a stale swap succeed.
@@ -79,7 +79,10 @@ impl Directory {
                 return Ok(Some((head, value)));
             }
         }
-        Err(io::Error::new(ErrorKind::InvalidData, "the register is damaged: it has no head with a value"))
+        Err(io::Error::new(
+            ErrorKind::InvalidData,
+            "the configuration store is damaged: it has no head with a value",
+        ))
     }
 
     /// The first value arrives with the whole folder, whose rename fails if there is one already.

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use crate::SECRET_FILE_VARIABLE;
 
-/// A failure to parse a cluster's name, to get its secret or to use its register.
+/// A failure to parse a cluster's name, to get its secret or to use its configuration store.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// The text names no cluster.

@@ -1,4 +1,4 @@
-//! The register as one key in etcd, reached through its JSON gateway. A version is the key's
+//! The configuration store as one key in etcd, reached through its JSON gateway. A version is the key's
 //! `mod_revision`.
 
 use base64::prelude::{BASE64_STANDARD, Engine};

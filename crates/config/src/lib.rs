@@ -1,6 +1,6 @@
 //! How a cluster is found: its name, its secret, and the compare-and-swap register that holds its map.
 //!
-//! The register is a directory for a cluster on one machine, and a key in etcd for a real one. It holds
+//! The configuration store is a directory for a cluster on one machine, and a key in etcd for a real one. It holds
 //! bytes, and knows nothing of what they mean.
 
 mod addresses;
@@ -17,13 +17,13 @@ pub use name::ClusterName;
 pub use secret::SECRET_FILE_VARIABLE;
 pub use tls::TLS_VARIABLE;
 
-/// Names one value that the register has held. Versions rise, not always by one, and never repeat.
+/// Names one value that the configuration store has held. Versions rise, not always by one, and never repeat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Version(pub u64);
 
 /// One value that every process of a cluster can read and compare-and-swap. Its calls block.
 #[derive(Debug)]
-pub struct Register(Backend);
+pub struct ConfigStore(Backend);
 
 #[derive(Debug)]
 enum Backend {
@@ -31,7 +31,7 @@ enum Backend {
     Etcd(etcd::Etcd),
 }
 
-impl Register {
+impl ConfigStore {
     /// The current value, or `None` if there has never been one. It reflects every swap that returned
     /// before this call began.
     pub fn read(&mut self) -> Result<Option<(Version, Vec<u8>)>, Error> {
@@ -41,7 +41,7 @@ impl Register {
         }
     }
 
-    /// Stores `value` if the register is still at `expected` (`None`: still empty), and returns the new
+    /// Stores `value` if the configuration store is still at `expected` (`None`: still empty), and returns the new
     /// version. `Ok(None)` means that another swap came first and this one changed nothing. After an error,
     /// the swap may or may not have happened.
     pub fn swap(&mut self, expected: Option<Version>, value: &[u8]) -> Result<Option<Version>, Error> {

@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use crate::directory::Directory;
 use crate::etcd::Etcd;
-use crate::{Backend, Error, Register};
+use crate::{Backend, ConfigStore, Error};
 
 /// Where a cluster keeps its map.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,8 +24,8 @@ pub enum ClusterName {
 
 impl ClusterName {
     /// The cluster's register. Nothing is touched until it is used.
-    pub fn register(&self) -> Register {
-        Register(match self {
+    pub fn config_store(&self) -> ConfigStore {
+        ConfigStore(match self {
             Self::Directory(path) => Backend::Directory(Directory::new(path)),
             Self::Etcd { endpoints, name } => Backend::Etcd(Etcd::new(endpoints, name)),
         })

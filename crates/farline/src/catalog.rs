@@ -4,7 +4,7 @@ use crate::{Client, Error, Result, Schema, Table, random};
 use farline_protocol::client::{Done, Token};
 use farline_protocol::model::ids::TableId;
 use farline_protocol::model::table::TableSpec;
-use farline_protocol::wire::message::{Answer, Description, Order, Question};
+use farline_protocol::wire::message::{ClientMetadata, Command, Request, Response};
 use std::time::{Duration, Instant};
 
 impl Client {
@@ -16,7 +16,7 @@ impl Client {
         let started = Instant::now();
         let spec =
             TableSpec { name: name.into(), schema: schema.clone(), record_count, nonce: random::draw() };
-        let table = find(self.order(Order::Create(spec))?, name)?;
+        let table = find(self.command(Command::Create(spec))?, name)?;
         let mut pause = Duration::from_millis(1);
         while started.elapsed() < self.connection.options.timeout && self.is_touching_memory() {
             self.poll(Duration::ZERO);
@@ -33,18 +33,18 @@ impl Client {
 
     /// All the tables, oldest first.
     pub fn tables(&mut self) -> Result<Vec<Table>> {
-        self.order(Order::Describe).map_err(Error::harmless)
+        self.command(Command::Describe).map_err(Error::harmless)
     }
 
     /// Drops a table and frees its memory. A table that is gone already is no error.
     pub fn drop_table(&mut self, table: &Table) -> Result<()> {
-        self.order(Order::Drop(table.shape().table)).map(drop)
+        self.command(Command::Drop(table.shape().table)).map(drop)
     }
 
     /// Has the sequencer carry out an order, and returns the tables that there are afterwards.
-    pub(crate) fn order(&mut self, order: Order) -> Result<Vec<Table>> {
-        match self.ask_sequencer(order)? {
-            Answer::Described(description) => {
+    pub(crate) fn command(&mut self, command: Command) -> Result<Vec<Table>> {
+        match self.ask_sequencer(command)? {
+            Response::Described(description) => {
                 let tables: Vec<_> = description.tables.into_iter().map(Table).collect();
                 self.known_tables.extend(tables.iter().map(|table| (table.shape().table, table.clone())));
                 Ok(tables)
@@ -53,22 +53,22 @@ impl Client {
         }
     }
 
-    pub(crate) fn ask_sequencer(&mut self, order: Order) -> Result<Answer> {
+    pub(crate) fn ask_sequencer(&mut self, command: Command) -> Result<Response> {
         let (token, deadline) = (self.awaited_token(), self.connection.deadline());
-        self.connection.session.ask(token, deadline, None, &Question::Order(order));
-        self.await_answer(token)
+        self.connection.engine.ask(token, deadline, None, &Request::Command(command));
+        self.await_response(token)
     }
 
-    pub(crate) fn await_answer(&mut self, token: Token) -> Result<Answer> {
+    pub(crate) fn await_response(&mut self, token: Token) -> Result<Response> {
         let Done::Asked(_, result) = self.await_done(token) else {
             unreachable!("the token is a question's")
         };
-        self.explain(result, None).map(|answer| *answer)
+        self.explain(result, None).map(|response| *response)
     }
 
     #[inline]
-    pub(crate) fn description(&self) -> &Description {
-        self.connection.session.description().expect("a client is described the cluster as it connects")
+    pub(crate) fn description(&self) -> &ClientMetadata {
+        self.connection.engine.description().expect("a client is described the cluster as it connects")
     }
 
     #[inline]

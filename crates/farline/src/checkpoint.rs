@@ -1,11 +1,11 @@
-//! Checkpoints and verification. Both have every node walk over the same committed state.
+//! Checkpoints and verification. Both have every node scan over the same committed state.
 
-use crate::errands::{self, Progress};
+use crate::jobs::{self, Progress};
 use crate::restore::is_unfinished;
 use crate::{Client, Error, Result, Table, random, salvage};
-use farline_protocol::model::errand::{Errand, Finding, StateId, WalkOrder};
-use farline_protocol::model::ids::{ErrandId, ShardId, TableId};
-use farline_protocol::wire::message::{Answer, Description, Order, Question};
+use farline_protocol::model::ids::{JobId, ShardId, TableId};
+use farline_protocol::model::job::{Job, JobResult, ScanCommand, StateId};
+use farline_protocol::wire::message::{ClientMetadata, Command, Request, Response};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt;
@@ -21,7 +21,7 @@ pub struct Checkpoint {
     pub bytes: u64,
 }
 
-/// What a comparison of all whole replicas found.
+/// What a comparison of all complete replicas found.
 #[derive(Clone, Debug, Serialize)]
 pub struct Verification {
     /// The last cut of the state at which they were compared.
@@ -30,7 +30,7 @@ pub struct Verification {
     pub tables: usize,
     /// How many shards each has.
     pub shards: usize,
-    /// How many of those had fewer than three whole replicas to compare.
+    /// How many of those had fewer than three complete replicas to compare.
     pub short_shards: usize,
     /// Empty if all is well.
     pub differences: Vec<Difference>,
@@ -55,7 +55,7 @@ impl fmt::Display for Difference {
     }
 }
 
-struct Walked {
+struct Scanned {
     state: StateId,
     nodes: Vec<SocketAddr>,
     saved_bytes: u64,
@@ -71,40 +71,40 @@ impl Client {
     /// checkpoint before is then as good as it was. It has no deadline while the nodes answer.
     pub fn checkpoint(&mut self, mut observe: impl FnMut(Progress)) -> Result<Checkpoint> {
         refuse_unfit_tables(self.tables()?.iter().map(Table::name))?;
-        let Walked { state, nodes, saved_bytes, .. } = self.walk(true, &mut observe)?;
+        let Scanned { state, nodes, saved_bytes, .. } = self.scan(true, &mut observe)?;
         self.confirm(state, &nodes, &mut observe)?;
         // The checkpoint stands whatever comes of this, and the next one removes what is left.
-        let tidying = nodes.iter().map(|&address| (address, Errand::Supersede(state)));
-        let _ = self.run_errands("tidying", tidying, &mut observe);
+        let tidying = nodes.iter().map(|&address| (address, Job::Supersede(state)));
+        let _ = self.run_jobs("tidying", tidying, &mut observe);
         Ok(Checkpoint { name: state.to_string(), bytes: saved_bytes })
     }
 
-    /// Compares the records and stamps of all whole replicas at one committed state, while updates go
+    /// Compares the records and stamps of all complete replicas at one committed state, while updates go
     /// on. It fails if the map changes meanwhile.
     pub fn verify(&mut self, mut observe: impl FnMut(Progress)) -> Result<Verification> {
-        Ok(self.walk(false, &mut observe)?.verification)
+        Ok(self.scan(false, &mut observe)?.verification)
     }
 
-    fn walk(&mut self, save: bool, observe: &mut dyn FnMut(Progress)) -> Result<Walked> {
-        let order = walk_order(save);
-        let description = match self.ask_sequencer(Order::Walk(order)).map_err(Error::harmless)? {
-            Answer::Described(description) => description,
+    fn scan(&mut self, save: bool, observe: &mut dyn FnMut(Progress)) -> Result<Scanned> {
+        let command = scan_command(save);
+        let description = match self.ask_sequencer(Command::Scan(command)).map_err(Error::harmless)? {
+            Response::Described(description) => description,
             other => return Err(Error::unexpected(other)),
         };
         let nodes: Vec<_> = description.map.members.iter().map(|member| member.address).collect();
         let stage = if save { "saving" } else { "comparing" };
-        self.follow_errands(stage, order.errand, nodes.iter().map(|&address| (address, None)), observe)
-            .and_then(|findings| compare(&description, findings))
-            .and_then(|walked| match walked.verification.differences.first() {
+        self.follow_jobs(stage, command.job, nodes.iter().map(|&address| (address, None)), observe)
+            .and_then(|results| compare(&description, results))
+            .and_then(|scanned| match scanned.verification.differences.first() {
                 Some(first) if save => Err(Error::Failed(format!("the replicas are not the same: {first}"))),
-                _ => Ok(walked),
+                _ => Ok(scanned),
             })
-            .inspect_err(|_| self.abandon_walk(order, &nodes))
+            .inspect_err(|_| self.abandon_scan(command, &nodes))
     }
 
     /// A node that misses this finishes in vain, and removes its files at the next checkpoint.
-    pub(crate) fn abandon_walk(&mut self, WalkOrder { errand, .. }: WalkOrder, nodes: &[SocketAddr]) {
-        let abandon = Question::Errand(errand.next(), Some(Errand::Abandon(errand)));
+    pub(crate) fn abandon_scan(&mut self, ScanCommand { job, .. }: ScanCommand, nodes: &[SocketAddr]) {
+        let abandon = Request::Job(job.next(), Some(Job::Abandon(job)));
         self.ask_each(nodes.iter().map(|&address| (address, abandon.clone())));
     }
 
@@ -115,8 +115,8 @@ impl Client {
         nodes: &[SocketAddr],
         observe: &mut dyn FnMut(Progress),
     ) -> Result<()> {
-        let marks = nodes.iter().map(|&address| (address, Errand::Confirm(state)));
-        self.run_errands("confirming", marks, observe).map(drop).map_err(|error| {
+        let marks = nodes.iter().map(|&address| (address, Job::Confirm(state)));
+        self.run_jobs("confirming", marks, observe).map(drop).map_err(|error| {
             Error::Partial(format!("{error}; a restore may find checkpoint {state} or the one before"))
         })
     }
@@ -133,19 +133,19 @@ pub(crate) fn refuse_unfit_tables<'a>(mut names: impl ExactSizeIterator<Item = &
     }
 }
 
-pub(crate) fn walk_order(save: bool) -> WalkOrder {
+pub(crate) fn scan_command(save: bool) -> ScanCommand {
     let since_1970 = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-    WalkOrder { errand: ErrandId(random::draw()), save, unix_milliseconds: since_1970.as_millis() as u64 }
+    ScanCommand { job: JobId(random::draw()), save, unix_milliseconds: since_1970.as_millis() as u64 }
 }
 
-fn compare(description: &Description, findings: Vec<Finding>) -> Result<Walked> {
+fn compare(description: &ClientMetadata, results: Vec<JobResult>) -> Result<Scanned> {
     let map = &description.map;
     let nodes: Vec<_> = map.members.iter().map(|member| member.address).collect();
     let (mut states, mut total_bytes) = (Vec::new(), 0);
     let mut sums = BTreeMap::<(TableId, ShardId), Vec<(SocketAddr, u64)>>::new();
-    for (&address, finding) in nodes.iter().zip(findings) {
-        let Finding::Walked { state, digests, saved_bytes } = finding else {
-            return Err(errands::unexpected(finding));
+    for (&address, result) in nodes.iter().zip(results) {
+        let JobResult::Scanned { state, digests, saved_bytes } = result else {
+            return Err(jobs::unexpected(result));
         };
         states.push(state);
         total_bytes += saved_bytes;
@@ -153,7 +153,7 @@ fn compare(description: &Description, findings: Vec<Finding>) -> Result<Walked> 
             sums.entry((digest.table, digest.shard)).or_default().push((address, digest.sum));
         }
     }
-    // An order that had to be repeated may have started a walk on some nodes the first time.
+    // An order that had to be repeated may have started a scan on some nodes the first time.
     states.dedup();
     let state = match states[..] {
         [state] if state.epoch == map.epoch => state,
@@ -183,5 +183,5 @@ fn compare(description: &Description, findings: Vec<Finding>) -> Result<Walked> 
         differences: differences.collect(),
         lost_records: salvage::lost_records(description),
     };
-    Ok(Walked { state, nodes, saved_bytes: total_bytes, verification })
+    Ok(Scanned { state, nodes, saved_bytes: total_bytes, verification })
 }

@@ -96,7 +96,7 @@ impl Client {
         let mut client = Client::open(cluster, options)?;
         match client.tables() {
             Err(Error::TimedOut(mut reason)) => {
-                if let Some(failure) = client.connection.register_failure {
+                if let Some(failure) = client.connection.config_store_failure {
                     reason = format!("{failure}; and from the nodes that it last named: {reason}");
                 }
                 Err(Error::Connect { cluster: cluster.into(), reason })
@@ -126,14 +126,14 @@ impl Client {
 
     /// What this client has seen so far.
     pub fn counters(&self) -> Counters {
-        let session = self.connection.session.counters();
+        let engine = self.connection.engine.counters();
         Counters {
-            torn_reads: session.torn_reads,
-            extra_trips: session.extra_trips,
-            forwarded: session.forwarded,
-            lock_conflicts: session.lock_conflicts,
-            evictions: session.evictions,
-            late_writes_rejected: session.late_writes_rejected,
+            torn_reads: engine.torn_reads,
+            extra_trips: engine.extra_trips,
+            forwarded: engine.forwarded,
+            lock_conflicts: engine.lock_conflicts,
+            evictions: engine.evictions,
+            late_writes_rejected: engine.late_writes_rejected,
             wire_bytes: self.connection.endpoint.wire_bytes(),
         }
     }
@@ -201,7 +201,7 @@ impl Client {
     pub fn next_completion(&mut self) -> Option<Completion> {
         loop {
             let completion =
-                match self.set_aside.pop_front().or_else(|| self.connection.session.next_done())? {
+                match self.set_aside.pop_front().or_else(|| self.connection.engine.next_done())? {
                     Done::Read(token, result) => {
                         Completion::Read { tag: token.tag, result: self.explain(result, None).map(Records) }
                     }
@@ -272,7 +272,7 @@ impl Client {
             return Err(Error::Invalid(format!("one read returns at most {} GiB", READ_WORDS_MAX >> 27)));
         }
         let deadline = self.lifetime(token).end;
-        self.connection.session.read(token, deadline, &places, at.map(|at| at.0));
+        self.connection.engine.read(token, deadline, &places, at.map(|at| at.0));
         self.places = places;
         Ok(())
     }
@@ -304,7 +304,7 @@ impl Client {
         {
             return Err(Error::Paused);
         }
-        self.connection.session.update(token, lifetime, &update.steps);
+        self.connection.engine.update(token, lifetime, &update.steps);
         Ok(())
     }
 
@@ -354,7 +354,7 @@ impl Client {
 
     fn poll_and_file(&mut self, wait: Duration) {
         self.connection.poll(wait);
-        while let Some(done) = self.connection.session.next_done() {
+        while let Some(done) = self.connection.engine.next_done() {
             self.file(done);
         }
     }

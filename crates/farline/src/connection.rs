@@ -8,7 +8,7 @@ use crate::route::Route;
 use crate::{CommitStep, Error, Result, random};
 use farline_config::{ClusterName, host_name};
 use farline_protocol::Time;
-use farline_protocol::client::Session;
+use farline_protocol::client::ClientEngine;
 use farline_protocol::model::ids::Epoch;
 use farline_protocol::wire::version::PROTOCOL;
 use farline_transport::{Endpoint, Secret};
@@ -18,9 +18,9 @@ use std::time::Duration;
 /// The environment variable that names a cluster.
 pub const CLUSTER_VARIABLE: &str = "FARLINE_CLUSTER";
 
-/// How long a new client that remembers the nodes waits for the register, which knows better.
+/// How long a new client that remembers the nodes waits for the configuration store, which knows better.
 const REGISTER_PATIENCE: Duration = Duration::from_millis(300);
-/// How often a new client asks the register, while that names no cluster.
+/// How often a new client asks the configuration store, while that names no cluster.
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(20);
 
 /// How to connect.
@@ -52,14 +52,14 @@ impl Default for Options {
 }
 
 pub(crate) struct Connection {
-    pub session: Session,
+    pub engine: ClientEngine,
     pub endpoint: Endpoint,
     pub options: Options,
     pub name: ClusterName,
     pub attendance: Attendance,
     /// Why the nodes were looked for where they had last been seen, if they were.
-    pub register_failure: Option<String>,
-    /// A question to the register that has yet to be answered.
+    pub config_store_failure: Option<String>,
+    /// A question to the configuration store that has yet to be answered.
     lookup: Option<Lookup>,
     interrupt: Option<Interrupt>,
     outbox: Outbox,
@@ -71,7 +71,7 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    /// Waits until the register names the cluster's nodes. If it is down or slow, those that it last named will do.
+    /// Waits until the configuration store names the cluster's nodes. If it is down or slow, those that it last named will do.
     pub fn open(cluster: &str, mut options: Options) -> Result<Connection> {
         options.route = options.route.overridden()?;
         let fail = |reason: &dyn std::fmt::Display| Error::Connect {
@@ -85,9 +85,9 @@ impl Connection {
         let (clock, lookup) = (Clock::start(), Lookup::start(&name).map_err(|error| fail(&error))?);
         let (remembered, mut interrupt) =
             (name.remembered_addresses(), options.is_interrupted.take().map(Interrupt::new));
-        let (mut reason, mut asked) = ("the register has not answered".to_owned(), clock.now());
-        let (addresses, register_failure, lookup) = loop {
-            let found = lookup.answer(INTERRUPT_INTERVAL);
+        let (mut reason, mut asked) = ("the configuration store has not answered".to_owned(), clock.now());
+        let (addresses, config_store_failure, lookup) = loop {
+            let found = lookup.on_response(INTERRUPT_INTERVAL);
             let is_answered = found.is_some();
             match found {
                 Some(Found::Members(addresses)) => break (addresses, None, None),
@@ -108,18 +108,18 @@ impl Connection {
                 asked = clock.now();
             }
         };
-        let mut session = Session::new(random::draw())
+        let mut engine = ClientEngine::new(random::draw())
             .on_machine(host_name())
             .resending_after_pause(options.resend_after_pause);
-        session.introduce(addresses);
+        engine.introduce(addresses);
         let (endpoint, outbox) = (Endpoint::new(secret), Outbox::default());
         Ok(Connection {
-            session,
+            engine,
             endpoint,
             options,
             name,
             attendance: Attendance::default(),
-            register_failure,
+            config_store_failure,
             lookup,
             interrupt,
             outbox,
@@ -151,7 +151,7 @@ impl Connection {
     /// Sends and receives until something is done, or for `wait`.
     pub fn poll(&mut self, wait: Duration) {
         if self.is_interrupted() {
-            return self.session.interrupt();
+            return self.engine.interrupt();
         }
         let mut now = self.now();
         let until = now.saturating_add(wait);
@@ -159,15 +159,15 @@ impl Connection {
         let longest = if self.interrupt.is_some() { INTERRUPT_INTERVAL } else { Duration::from_secs(1) };
         loop {
             let limit =
-                if self.session.has_done() { Duration::ZERO } else { wake.min(until).saturating_sub(now) };
+                if self.engine.has_done() { Duration::ZERO } else { wake.min(until).saturating_sub(now) };
             self.exchange(limit.min(longest));
             now = self.now();
             wake = self.drive(now);
-            if self.session.has_done() || now >= until {
+            if self.engine.has_done() || now >= until {
                 break;
             }
             if self.is_interrupted() {
-                self.session.interrupt();
+                self.engine.interrupt();
                 break;
             }
         }
@@ -179,21 +179,21 @@ impl Connection {
         }
     }
 
-    /// Every node that this client knew may have been replaced. Until the register says, the old addresses
+    /// Every node that this client knew may have been replaced. Until the configuration store says, the old addresses
     /// are as good as any.
     fn find_nodes_again(&mut self) {
-        if self.session.needs_introduction() {
+        if self.engine.needs_introduction() {
             self.lookup = self.lookup.take().or_else(|| Lookup::start(&self.name).ok());
             // This keeps the addresses, and has the session try them for another while before it asks again.
-            self.session.introduce(Vec::new());
+            self.engine.introduce(Vec::new());
         }
-        let Some(found) = self.lookup.as_ref().and_then(|lookup| lookup.answer(Duration::ZERO)) else {
+        let Some(found) = self.lookup.as_ref().and_then(|lookup| lookup.on_response(Duration::ZERO)) else {
             return;
         };
         self.lookup = None;
-        self.register_failure = match found {
+        self.config_store_failure = match found {
             Found::Members(addresses) => {
-                self.session.introduce(addresses);
+                self.engine.introduce(addresses);
                 None
             }
             Found::Founders(_) => None,
@@ -204,8 +204,8 @@ impl Connection {
     fn drive(&mut self, now: Time) -> Time {
         self.attendance.note(now);
         self.find_nodes_again();
-        let wake = self.session.drive(now, &mut self.outbox);
-        if let Some(map) = self.session.description().map(|description| &description.map)
+        let wake = self.engine.drive(now, &mut self.outbox);
+        if let Some(map) = self.engine.description().map(|description| &description.map)
             && self.routed_epoch.replace(map.epoch) != Some(map.epoch)
         {
             let machine = host_name();
@@ -217,7 +217,7 @@ impl Connection {
                 self.had_neighbour = has_neighbour;
             }
         }
-        for step in self.session.steps_begun() {
+        for step in self.engine.steps_begun() {
             self.options.on_commit_step.iter_mut().for_each(|observer| observer(step));
         }
         wake
@@ -228,7 +228,7 @@ impl Connection {
         let mut answered = false;
         self.endpoint.poll(&mut self.outbox, wait, |tag, result| {
             answered = true;
-            self.session.answer(tag, result);
+            self.engine.on_response(tag, result);
         });
         answered
     }

@@ -1,6 +1,6 @@
 //! What can go wrong, and whether anything changed.
 
-use farline_protocol::wire::message::{Answer, Rejection};
+use farline_protocol::wire::message::{Rejection, Response};
 
 /// A result with farline's [`Error`].
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -72,7 +72,7 @@ pub enum Error {
     /// So much has changed since the snapshot that some of its records are no longer kept.
     #[error("the snapshot is too old: take a new one")]
     SnapshotTooOld,
-    /// The record went with its shard's last whole replica, and an operator has given it up. It can be neither
+    /// The record went with its shard's last complete replica, and an operator has given it up. It can be neither
     /// read nor changed, for as long as its table exists.
     #[error("record {id} of table {table:?} is lost: the nodes that held it have been given up")]
     Lost {
@@ -117,11 +117,11 @@ impl Error {
     }
 
     /// For any answer but the one that was hoped for.
-    pub(crate) fn unexpected(answer: Answer) -> Error {
-        match answer {
-            Answer::Rejected(Rejection::TableExists(name)) => Error::TableExists(name),
-            Answer::Rejected(Rejection::TooLarge(reason)) => Error::TooLarge(reason),
-            Answer::Rejected(Rejection::Invalid(reason)) => Error::Invalid(reason),
+    pub(crate) fn unexpected(response: Response) -> Error {
+        match response {
+            Response::Rejected(Rejection::TableExists(name)) => Error::TableExists(name),
+            Response::Rejected(Rejection::TooLarge(reason)) => Error::TooLarge(reason),
+            Response::Rejected(Rejection::Invalid(reason)) => Error::Invalid(reason),
             other => Error::Invalid(format!("a node answered out of turn: {other:?}")),
         }
     }

@@ -7,13 +7,13 @@ pub(crate) const INTERRUPT_INTERVAL: Duration = Duration::from_millis(50);
 
 /// [`Options::is_interrupted`](crate::Options::is_interrupted), which may be too slow to ask at every poll.
 pub(crate) struct Interrupt {
-    question: Box<dyn FnMut() -> bool + Send>,
+    request: Box<dyn FnMut() -> bool + Send>,
     next_asking: Instant,
 }
 
 impl Interrupt {
-    pub fn new(question: Box<dyn FnMut() -> bool + Send>) -> Interrupt {
-        Interrupt { question, next_asking: Instant::now() }
+    pub fn new(request: Box<dyn FnMut() -> bool + Send>) -> Interrupt {
+        Interrupt { request, next_asking: Instant::now() }
     }
 
     /// After a yes it asks every time, so that the call's later steps end too, and the next call's do not.
@@ -21,7 +21,7 @@ impl Interrupt {
         if Instant::now() < self.next_asking {
             return false;
         }
-        let has_come = (self.question)();
+        let has_come = (self.request)();
         if !has_come {
             self.next_asking = Instant::now() + INTERRUPT_INTERVAL;
         }

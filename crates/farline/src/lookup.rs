@@ -1,12 +1,12 @@
-//! Asks the register where the nodes are, on a thread of its own, so that a slow register holds nothing up.
+//! Asks the configuration store where the nodes are, on a thread of its own, so that a slow register holds nothing up.
 
-use farline_config::{ClusterName, Register};
-use farline_protocol::map::Registered;
+use farline_config::{ClusterName, ConfigStore};
+use farline_protocol::map::Configuration;
 use std::net::SocketAddr;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
 
-/// What the register said.
+/// What the configuration store said.
 pub(crate) enum Found {
     /// A map has opened, and these are its members.
     Members(Vec<SocketAddr>),
@@ -21,23 +21,23 @@ pub(crate) enum Found {
 /// Its thread ends once it has been dropped.
 pub(crate) struct Lookup {
     requests: SyncSender<()>,
-    answers: Receiver<Found>,
+    responses: Receiver<Found>,
 }
 
 impl Lookup {
     pub fn start(name: &ClusterName) -> std::io::Result<Lookup> {
-        let ((requests, asked), (answer, answers)) = (sync_channel(1), sync_channel(1));
+        let ((requests, asked), (response, responses)) = (sync_channel(1), sync_channel(1));
         let name = name.clone();
         std::thread::Builder::new().name("lookup".into()).spawn(move || {
-            let mut register = name.register();
-            while answer.send(find(&name, &mut register)).is_ok() && asked.recv().is_ok() {}
+            let mut config_store = name.config_store();
+            while response.send(find(&name, &mut config_store)).is_ok() && asked.recv().is_ok() {}
         })?;
-        Ok(Lookup { requests, answers })
+        Ok(Lookup { requests, responses })
     }
 
     /// The answer, if it comes within `wait`.
-    pub fn answer(&self, wait: Duration) -> Option<Found> {
-        self.answers.recv_timeout(wait).ok()
+    pub fn on_response(&self, wait: Duration) -> Option<Found> {
+        self.responses.recv_timeout(wait).ok()
     }
 
     /// Asks again, after an answer.
@@ -46,13 +46,13 @@ impl Lookup {
     }
 }
 
-fn find(name: &ClusterName, register: &mut Register) -> Found {
-    match register.read().map(|held| held.map(|(_, bytes)| Registered::from_stored(&bytes))) {
-        Ok(Some(Ok(registered))) if registered.opened.is_some() => {
-            name.remember_addresses(&registered.addresses());
-            Found::Members(registered.addresses())
+fn find(name: &ClusterName, config_store: &mut ConfigStore) -> Found {
+    match config_store.read().map(|held| held.map(|(_, bytes)| Configuration::from_stored(&bytes))) {
+        Ok(Some(Ok(configuration))) if configuration.opened.is_some() => {
+            name.remember_addresses(&configuration.addresses());
+            Found::Members(configuration.addresses())
         }
-        Ok(Some(Ok(registered))) => Found::Founders(registered.founders.len()),
+        Ok(Some(Ok(configuration))) => Found::Founders(configuration.founders.len()),
         Ok(None) => Found::Founders(0),
         Ok(Some(Err(error))) => Found::Garbage(error.to_string()),
         Err(error) => Found::Unreadable(error.to_string()),

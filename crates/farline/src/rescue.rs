@@ -1,19 +1,19 @@
-//! Saving every acknowledged update as a checkpoint, when some shard has neither a whole replica nor an heir left.
+//! Saving every acknowledged update as a checkpoint, when some shard has neither a complete replica nor an heir left.
 //!
 //! Two crashes can do that only to a map that takes no updates, for lack of machines or of room. Each shard is
 //! then saved by a member that has it, or else by a node that was left out. If that one was still rebuilding,
 //! it is first sent the older relics.
 
-use crate::checkpoint::{refuse_unfit_tables, walk_order};
-use crate::errands::{self, Progress};
+use crate::checkpoint::{refuse_unfit_tables, scan_command};
+use crate::jobs::{self, Progress};
 use crate::salvage::opened_map;
 use crate::{Checkpoint, Client, Error, Options, Result};
 use farline_protocol::map::{Holder, Map, Parting, WHOLE};
-use farline_protocol::model::errand::{Finding, StateId};
 use farline_protocol::model::ids::{Epoch, NodeId, ShardId};
+use farline_protocol::model::job::{JobResult, StateId};
 use farline_protocol::model::table::TableEntry;
 use farline_protocol::wire::excerpt::Passage;
-use farline_protocol::wire::message::{Answer, Question};
+use farline_protocol::wire::message::{Request, Response};
 use farline_protocol::wire::rescue::{Holding, Inventory, Saving, Step};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -39,8 +39,8 @@ impl Source {
         }
     }
 
-    fn question(self, step: Step) -> (SocketAddr, Question) {
-        (self.address, Question::Rescue { node: self.node, epoch: self.epoch, holding: self.holding, step })
+    fn request(self, step: Step) -> (SocketAddr, Request) {
+        (self.address, Request::Rescue { node: self.node, epoch: self.epoch, holding: self.holding, step })
     }
 }
 
@@ -71,14 +71,14 @@ impl Survey {
         });
         let sources: Vec<_> =
             map.lineage.relics().map(|relic| Source::of(&map, relic)).chain(members).collect();
-        // A node that has only just woken, or cannot reach the register, has yet to hear of the map.
-        let news = Question::Open(Arc::new(map.clone()));
+        // A node that has only just woken, or cannot reach the configuration store, has yet to hear of the map.
+        let news = Request::Open(Arc::new(map.clone()));
         client.ask_each(sources.iter().map(|source| (source.address, news.clone())));
-        let answers = client.ask_each(sources.iter().map(|source| source.question(Step::Survey)));
+        let responses = client.ask_each(sources.iter().map(|source| source.request(Step::Survey)));
         let (mut found, mut silent) = (Vec::new(), Vec::new());
-        for (source, answer) in sources.into_iter().zip(answers) {
-            match answer {
-                Ok(Answer::Inventory(inventory)) => found.push((source, inventory)),
+        for (source, response) in sources.into_iter().zip(responses) {
+            match response {
+                Ok(Response::Inventory(inventory)) => found.push((source, inventory)),
                 Err(denied @ Error::Connect { .. }) => return Err(denied),
                 _ => silent.push(source.address),
             }
@@ -88,15 +88,15 @@ impl Survey {
 
     fn chain(&self, shard: ShardId) -> Option<Chain> {
         let has_it = self.found.iter().filter(|(_, inventory)| inventory.shards.contains(&shard));
-        let keepers: Vec<_> = has_it.map(|&(source, _)| source).collect();
-        if let Some(&saver) = keepers.iter().find(|source| source.holding == Holding::Member) {
+        let checkpoint_stores: Vec<_> = has_it.map(|&(source, _)| source).collect();
+        if let Some(&saver) = checkpoint_stores.iter().find(|source| source.holding == Holding::Member) {
             return Some(Chain { shard, older: Vec::new(), saver });
         }
         let (lineage, mut older, mut covered) = (&self.map.lineage, Vec::new(), WHOLE);
         while covered < lineage.updated {
             let relics =
                 lineage.relics().filter(|(parting, holder)| parting.continues(holder, shard, covered));
-            let answering = relics.filter(|&relic| keepers.contains(&Source::of(&self.map, relic)));
+            let answering = relics.filter(|&relic| checkpoint_stores.contains(&Source::of(&self.map, relic)));
             let furthest = answering.max_by_key(|(parting, _)| parting.until)?;
             older.push(Source::of(&self.map, furthest));
             covered = furthest.0.until;
@@ -146,10 +146,10 @@ impl Client {
         }
         client.merge_chains(&chains, &tables, &mut observe)?;
 
-        let (order, cut) =
-            (walk_order(true), found.iter().map(|(_, inventory)| inventory.cut).max().unwrap_or_default());
+        let (command, cut) =
+            (scan_command(true), found.iter().map(|(_, inventory)| inventory.cut).max().unwrap_or_default());
         let state = StateId {
-            unix_milliseconds: order.unix_milliseconds,
+            unix_milliseconds: command.unix_milliseconds,
             cluster: map.cluster,
             epoch: map.epoch,
             cut,
@@ -158,25 +158,25 @@ impl Client {
         chains.iter().for_each(|chain| shares.entry(chain.saver).or_default().push(chain.shard));
         let nodes: Vec<_> = shares.keys().map(|source| source.address).collect();
         let save = |(source, shards): (Source, _)| {
-            source.question(Step::Save(Box::new(Saving { state, order, tables: tables.clone(), shards })))
+            source.request(Step::Save(Box::new(Saving { state, command, tables: tables.clone(), shards })))
         };
         // One that has not started says so when it is asked how it is going.
         client.ask_each(shares.into_iter().map(save));
-        let walks = nodes.iter().map(|&address| (address, None));
-        let findings = client
-            .follow_errands("saving", order.errand, walks, &mut observe)
-            .and_then(|findings| {
+        let scans = nodes.iter().map(|&address| (address, None));
+        let results = client
+            .follow_jobs("saving", command.job, scans, &mut observe)
+            .and_then(|results| {
                 let went_on = || {
                     Error::Failed("the cluster has gone on meanwhile, so take a checkpoint as usual".into())
                 };
-                (opened_map(&client)?.epoch == map.epoch).then_some(findings).ok_or_else(went_on)
+                (opened_map(&client)?.epoch == map.epoch).then_some(results).ok_or_else(went_on)
             })
-            .inspect_err(|_| client.abandon_walk(order, &nodes))?;
-        let saved_bytes = |finding| match finding {
-            Finding::Walked { saved_bytes, .. } => Ok(saved_bytes),
-            other => Err(errands::unexpected(other)),
+            .inspect_err(|_| client.abandon_scan(command, &nodes))?;
+        let saved_bytes = |result| match result {
+            JobResult::Scanned { saved_bytes, .. } => Ok(saved_bytes),
+            other => Err(jobs::unexpected(other)),
         };
-        let bytes = findings.into_iter().map(saved_bytes).sum::<Result<_>>()?;
+        let bytes = results.into_iter().map(saved_bytes).sum::<Result<_>>()?;
         client.confirm(state, &nodes, &mut observe)?;
         Ok(Checkpoint { name: state.to_string(), bytes })
     }
@@ -199,11 +199,11 @@ impl Client {
                 let Holding::Relic(parting) = source.holding else { unreachable!("a member lacks nothing") };
                 match self.ask_one((
                     source.address,
-                    Question::Excerpt { node: source.node, epoch: source.epoch, parting, passage },
+                    Request::Excerpt { node: source.node, epoch: source.epoch, parting, passage },
                 ))? {
-                    Answer::Excerpt(excerpt) => {
-                        match self.ask_one(saver.question(Step::Merge(passage, excerpt)))? {
-                            Answer::Done => done_bytes += passage.bytes(),
+                    Response::Excerpt(excerpt) => {
+                        match self.ask_one(saver.request(Step::Merge(passage, excerpt)))? {
+                            Response::Done => done_bytes += passage.bytes(),
                             other => return Err(Error::unexpected(other)),
                         }
                     }
@@ -215,7 +215,7 @@ impl Client {
         Ok(())
     }
 
-    fn ask_one(&mut self, question: (SocketAddr, Question)) -> Result<Answer> {
-        self.ask_each([question]).remove(0).map_err(Error::harmless)
+    fn ask_one(&mut self, request: (SocketAddr, Request)) -> Result<Response> {
+        self.ask_each([request]).remove(0).map_err(Error::harmless)
     }
 }

@@ -1,10 +1,10 @@
-//! Going on without the members that held a shard's last whole replica, and saying which records that cost.
+//! Going on without the members that held a shard's last complete replica, and saying which records that cost.
 
-use crate::restore::read_register;
+use crate::restore::read_configuration;
 use crate::{Client, Error, Options, Result, Table};
 use farline_protocol::map::{Map, Member};
 use farline_protocol::model::ids::{MemberIndex, NodeId, ShardId};
-use farline_protocol::wire::message::{Answer, Description, Question};
+use farline_protocol::wire::message::{ClientMetadata, Request, Response};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -13,12 +13,12 @@ use std::time::{Duration, Instant};
 /// An order starts one claim at most, and that may fail.
 const ORDER_INTERVAL: Duration = Duration::from_millis(100);
 
-/// What a cluster is waiting for, when some shard has no whole replica within reach.
+/// What a cluster is waiting for, when some shard has no complete replica within reach.
 #[derive(Clone, Debug, Serialize)]
 pub struct Shortfall {
     /// The members that nobody reaches.
     pub missing: Vec<SocketAddr>,
-    /// The shards whose whole replicas are all among them.
+    /// The shards whose complete replicas are all among them.
     pub shards: Vec<StrandedShard>,
     /// How many shards there are in all.
     pub shard_count: usize,
@@ -31,7 +31,7 @@ pub struct Shortfall {
     pub left_out: Vec<SocketAddr>,
 }
 
-/// A shard with no whole replica within reach.
+/// A shard with no complete replica within reach.
 #[derive(Clone, Debug, Serialize)]
 pub struct StrandedShard {
     /// Its number.
@@ -60,11 +60,11 @@ impl Survey {
     fn take(cluster: &str) -> Result<Survey> {
         let mut client = Client::open(cluster, Options::default())?;
         let map = opened_map(&client)?;
-        let answers = client.ask_each(map.members.iter().map(|member| question(&map, member, None)));
+        let responses = client.ask_each(map.members.iter().map(|member| request(&map, member, None)));
         let (mut missing, mut opinions) = (Vec::new(), Vec::new());
-        for (member, answer) in map.members.iter().zip(answers) {
-            match answer {
-                Ok(Answer::Missing(members)) => opinions.push((member.address, members)),
+        for (member, response) in map.members.iter().zip(responses) {
+            match response {
+                Ok(Response::Missing(members)) => opinions.push((member.address, members)),
                 Ok(other) => {
                     let (address, reason) = (member.address, Error::unexpected(other));
                     return Err(Error::Invalid(format!(
@@ -107,23 +107,23 @@ impl Survey {
 }
 
 pub(crate) fn opened_map(client: &Client) -> Result<Map> {
-    let (_, registered) = read_register(&mut client.connection.name.register())?;
-    registered.opened.ok_or_else(|| Error::Failed("the cluster is being founded anew".into()))
+    let (_, configuration) = read_configuration(&mut client.connection.name.config_store())?;
+    configuration.opened.ok_or_else(|| Error::Failed("the cluster is being founded anew".into()))
 }
 
-fn question(map: &Map, member: &Member, given_up: Option<Vec<NodeId>>) -> (SocketAddr, Question) {
-    (member.address, Question::Salvage { node: member.id, epoch: map.epoch, given_up })
+fn request(map: &Map, member: &Member, given_up: Option<Vec<NodeId>>) -> (SocketAddr, Request) {
+    (member.address, Request::Salvage { node: member.id, epoch: map.epoch, given_up })
 }
 
 /// For each table that has lost records, how many.
-pub(crate) fn lost_records(Description { map, tables, .. }: &Description) -> BTreeMap<String, u64> {
+pub(crate) fn lost_records(ClientMetadata { map, tables, .. }: &ClientMetadata) -> BTreeMap<String, u64> {
     let counts = tables.iter().map(|entry| (&entry.spec.name, map.lost_count(entry.shape)));
     counts.filter(|&(_, count)| count > 0).map(|(name, count)| (name.clone(), count)).collect()
 }
 
 impl Client {
     /// What [`salvage`](Self::salvage) would give up. It changes nothing, and fails unless the cluster is
-    /// waiting for a whole replica of some shard.
+    /// waiting for a complete replica of some shard.
     pub fn shortfall(cluster: &str) -> Result<Shortfall> {
         Ok(Survey::take(cluster)?.shortfall())
     }
@@ -131,7 +131,7 @@ impl Client {
     /// Has the cluster go on without the members `given_up`, which must be those that it is waiting for.
     /// This cannot be undone, even if they come back.
     ///
-    /// Of the shards that they leave with no whole replica, it keeps the records that a partial replica is
+    /// Of the shards that they leave with no complete replica, it keeps the records that a partial replica is
     /// known to have right. Reads and updates of the others fail with [`Error::Lost`].
     ///
     /// If those members [could go on serving](Shortfall::missing_may_serve), it is refused unless their `fate`
@@ -152,16 +152,16 @@ impl Client {
             )));
         }
         let (Survey { mut client, map, missing }, started) = (survey, Instant::now());
-        let claimant =
+        let coordinator =
             map.members.iter().find(|member| !missing.contains(&member.id)).expect("one has answered");
-        let order = question(&map, claimant, Some(missing));
+        let command = request(&map, coordinator, Some(missing));
         loop {
-            // Whatever it answers, only the register can say whether a map has opened.
-            client.ask_each([order.clone()]);
+            // Whatever it answers, only the configuration store can say whether a map has opened.
+            client.ask_each([command.clone()]);
             std::thread::sleep(ORDER_INTERVAL);
             let reason = match opened_map(&client) {
                 Ok(opened) if opened.epoch > map.epoch => return Ok(()),
-                Ok(_) => format!("{} has opened no new map, and its log may say why", claimant.address),
+                Ok(_) => format!("{} has opened no new map, and its log may say why", coordinator.address),
                 Err(error) => error.to_string(),
             };
             if started.elapsed() >= client.connection.options.timeout {

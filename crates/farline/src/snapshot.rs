@@ -1,8 +1,8 @@
 //! Several reads from one committed state.
 
 use crate::{Client, Error, RecordId, Records, Result, Table};
-use farline_protocol::model::ledger::Keep;
-use farline_protocol::wire::message::{Answer, Order};
+use farline_protocol::model::metadata::Pin;
+use farline_protocol::wire::message::{Command, Response};
 
 /// One committed state, which any client of the cluster can read for as long as the nodes keep it.
 ///
@@ -17,14 +17,14 @@ impl Client {
     /// It lasts until the records changed since then, each counted once, fill a node's room for kept
     /// versions. [`Records::snapshot`] is free, and shorter-lived.
     pub fn snapshot(&mut self) -> Result<Snapshot> {
-        self.keep(Keep::ALL)
+        self.keep(Pin::ALL)
     }
 
     /// As [`snapshot`](Self::snapshot), but only `table` is kept for long, so changes to other tables
     /// do not use the room up.
     pub fn snapshot_of(&mut self, table: &Table) -> Result<Snapshot> {
         self.live_table(table.shape().table)?;
-        self.keep(Keep::Table(table.shape().table))
+        self.keep(Pin::Table(table.shape().table))
     }
 
     /// Reads records of any tables from the state of `snapshot`.
@@ -38,9 +38,9 @@ impl Client {
         self.await_read(token)
     }
 
-    fn keep(&mut self, keep: Keep) -> Result<Snapshot> {
-        match self.ask_sequencer(Order::Keep(keep)).map_err(Error::harmless)? {
-            Answer::Kept(snapshot) => Ok(Snapshot(snapshot)),
+    fn keep(&mut self, keep: Pin) -> Result<Snapshot> {
+        match self.ask_sequencer(Command::Pin(keep)).map_err(Error::harmless)? {
+            Response::Pinned(snapshot) => Ok(Snapshot(snapshot)),
             other => Err(Error::unexpected(other)),
         }
     }

@@ -3,7 +3,7 @@
 use crate::{Activity, Client, Error, Result, salvage};
 use farline_protocol::map::{COPIES, Member};
 use farline_protocol::model::ids::MemberIndex;
-use farline_protocol::wire::message::{Answer, Question, Report};
+use farline_protocol::wire::message::{Report, Request, Response};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -13,7 +13,7 @@ use std::net::SocketAddr;
 pub struct Status {
     /// The number of the map in force.
     pub epoch: u64,
-    /// How many shards have fewer than three whole replicas.
+    /// How many shards have fewer than three complete replicas.
     pub short_shards: usize,
     /// Whether any replica is being sent its shard.
     pub rebuilding: bool,
@@ -92,8 +92,8 @@ impl Client {
             )));
         }
         let (token, deadline) = (self.awaited_token(), self.connection.deadline());
-        self.connection.session.ask(token, deadline, Some(address), &Question::Drain);
-        self.await_answer(token).map(drop)
+        self.connection.engine.ask(token, deadline, Some(address), &Request::Drain);
+        self.await_response(token).map(drop)
     }
 
     /// Whether any node has yet to back all of a new table with real memory.
@@ -103,12 +103,12 @@ impl Client {
     }
 
     fn reports(&mut self, members: &[Member]) -> Vec<Option<Report>> {
-        let answers = self.ask_each(members.iter().map(|member| (member.address, Question::Report)));
-        let report = |answer| match answer {
-            Ok(Answer::Reported(report)) => Some(report),
+        let responses = self.ask_each(members.iter().map(|member| (member.address, Request::Report)));
+        let report = |response| match response {
+            Ok(Response::Reported(report)) => Some(report),
             _ => None,
         };
-        answers.into_iter().map(report).collect()
+        responses.into_iter().map(report).collect()
     }
 }
 

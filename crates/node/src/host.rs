@@ -1,21 +1,21 @@
 //! The node's own thread: it feeds the state machine, and carries out what that asks for.
 
-use crate::crew::Threads;
+use crate::checkpoint_store::CheckpointStore;
+use crate::config_client::ConfigClient;
 use crate::effort::Gauge;
-use crate::keeper::Keeper;
 use crate::metrics::Metrics;
-use crate::registrar::Registrar;
-use crate::toucher::Toucher;
+use crate::prefaulter::Prefaulter;
+use crate::thread_pool::Threads;
 use crate::{machine, predecessor};
 use anyhow::{Context, ensure};
 use farline_config::{ClusterName, host_name};
 use farline_protocol::map::Member;
 use farline_protocol::model::ids::NodeId;
 use farline_protocol::model::limits::MEMBERS_MAX;
-use farline_protocol::node::{CallId, Effect, Node, Settings};
-use farline_protocol::wire::message::{self, Answer, Report};
+use farline_protocol::node::{Effect, Node, RpcId, Settings};
+use farline_protocol::wire::message::{self, Report, Response};
 use farline_protocol::wire::version::PROTOCOL;
-use farline_transport::{Agent, AgentOptions, Call, Denials, Disorder, Endpoint, Secret, Waker};
+use farline_transport::{Agent, AgentOptions, Denials, Disorder, Endpoint, Rpc, Secret, Waker};
 use farline_verbs::{Memory, Outbox};
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -25,7 +25,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 /// Clients may call faster than the node answers, so it takes only so many calls before it sees to its other work.
-const CALLS_PER_TURN: usize = 256;
+const RPCS_PER_TURN: usize = 256;
 
 /// Every lane of the applier scans all of a cut's entries, so more than this gains nothing.
 const LANES_MAX: usize = 4;
@@ -74,7 +74,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     let secret = Secret::from_bytes(options.cluster.secret()?)
         .with_protocol(PROTOCOL)
         .with_tls(options.cluster.uses_tls()?);
-    let keeper = Keeper::new(options.cluster.clone(), options.data.as_deref())?;
+    let checkpoint_store = CheckpointStore::new(options.cluster.clone(), options.data.as_deref())?;
     let listener = predecessor::listen(options.listen)
         .with_context(|| format!("cannot listen on {}", options.listen))?;
     let address = options.advertise.unwrap_or(listener.local_addr()?);
@@ -105,18 +105,18 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     let mut endpoint = Endpoint::new(secret);
     endpoint.set_waker(waker.clone());
     settings.applier_lanes = threads.min(LANES_MAX);
-    settings.crew = Some(Arc::new(Threads::start(settings.applier_lanes)?));
+    settings.thread_pool = Some(Arc::new(Threads::start(settings.applier_lanes)?));
     let host = Host {
         agent: Agent::start(listener, agent_options, memory.clone(), waker.clone())?,
         memory_bytes: me.memory_bytes,
         metrics,
         node: Node::new(me, settings, memory),
-        registrar: Registrar::start(options.cluster.register(), waker)?,
-        toucher: Toucher::start()?,
-        keeper,
+        config_client: ConfigClient::start(options.cluster.config_store(), waker)?,
+        prefaulter: Prefaulter::start()?,
+        checkpoint_store,
         endpoint,
-        calls: HashMap::new(),
-        last_call: 0,
+        rpcs: HashMap::new(),
+        last_rpc: 0,
     };
     host.serve()
 }
@@ -125,13 +125,13 @@ struct Host {
     node: Node,
     agent: Agent,
     endpoint: Endpoint,
-    registrar: Registrar,
-    toucher: Toucher,
-    keeper: Keeper,
+    config_client: ConfigClient,
+    prefaulter: Prefaulter,
+    checkpoint_store: CheckpointStore,
     metrics: Option<Metrics>,
     memory_bytes: u64,
-    calls: HashMap<CallId, Call>,
-    last_call: u64,
+    rpcs: HashMap<RpcId, Rpc>,
+    last_rpc: u64,
 }
 
 impl Host {
@@ -142,11 +142,11 @@ impl Host {
             if let Some(effort) = gauge.next_effort() {
                 self.node.set_effort(effort);
             }
-            let has_more_calls = self.take_calls();
-            while let Some(registered) = self.registrar.next_answer()? {
-                self.node.register_holds(registered);
+            let has_more_rpcs = self.take_rpcs();
+            while let Some(configuration) = self.config_client.next_response()? {
+                self.node.config_store_holds(configuration);
             }
-            self.node.set_touching(self.toucher.untouched_bytes() > 0);
+            self.node.set_prefaulting(self.prefaulter.untouched_bytes() > 0);
             let wake = self.node.drive(origin.elapsed(), &mut outbox)?;
             while let Some(effect) = self.node.next_effect() {
                 if self.carry_out(effect).is_break() {
@@ -158,55 +158,55 @@ impl Host {
                 let report = self.report();
                 self.metrics.as_mut().expect("it is due").publish(now, report);
             }
-            let longest = if has_more_calls { Duration::ZERO } else { Duration::from_secs(1) };
+            let longest = if has_more_rpcs { Duration::ZERO } else { Duration::from_secs(1) };
             let wait = wake.saturating_sub(now).min(longest);
             self.endpoint.poll(&mut outbox, wait, |tag, result| {
                 if let Err(fault) = &result {
                     denials.log("a link to another node", fault);
                 }
-                self.node.answer(tag, result);
+                self.node.on_response(tag, result);
             });
         }
     }
 
     /// Returns whether more may be waiting. It turns none away: only the node knows which calls have to
     /// wait for their answers, and it limits those.
-    fn take_calls(&mut self) -> bool {
+    fn take_rpcs(&mut self) -> bool {
         if self.agent.take_hang_up() {
-            self.node.drop_abandoned(|call| self.calls[&call].is_abandoned());
+            self.node.drop_abandoned(|rpc| self.rpcs[&rpc].is_abandoned());
         }
-        for _ in 0..CALLS_PER_TURN {
-            let Some(call) = self.agent.next_call() else { return false };
-            self.last_call += 1;
-            self.node.call(CallId(self.last_call), call.message());
-            self.calls.insert(CallId(self.last_call), call);
+        for _ in 0..RPCS_PER_TURN {
+            let Some(rpc) = self.agent.next_rpc() else { return false };
+            self.last_rpc += 1;
+            self.node.rpc(RpcId(self.last_rpc), rpc.message());
+            self.rpcs.insert(RpcId(self.last_rpc), rpc);
         }
         true
     }
 
     fn carry_out(&mut self, effect: Effect) -> ControlFlow<()> {
         match effect {
-            Effect::Answer(call, answer) => self.answer(call, &answer),
-            Effect::Report(call) => {
+            Effect::Response(rpc, response) => self.respond(rpc, &response),
+            Effect::Report(rpc) => {
                 let report = self.report();
-                self.answer(call, &message::encode(&Answer::Reported(report)));
+                self.respond(rpc, &message::encode(&Response::Reported(report)));
             }
-            Effect::ReadRegister => self.registrar.read(),
-            Effect::SwapRegister(registered) => self.registrar.swap(registered),
-            Effect::Touch(region, range) => self.toucher.touch(&region, range),
-            Effect::Release(region) => self.toucher.release(region),
-            Effect::Walk(order, walk) => self.keeper.walk(order, walk),
-            Effect::Errand(call, id, errand) => {
-                let progress = self.keeper.progress(id, errand);
-                self.answer(call, &message::encode(&Answer::Errand(progress)));
+            Effect::ReadConfiguration => self.config_client.read(),
+            Effect::SwapConfiguration(configuration) => self.config_client.swap(configuration),
+            Effect::Prefault(region, range) => self.prefaulter.touch(&region, range),
+            Effect::Release(region) => self.prefaulter.release(region),
+            Effect::Scan(command, scan) => self.checkpoint_store.scan(command, scan),
+            Effect::Job(rpc, id, job) => {
+                let progress = self.checkpoint_store.progress(id, job);
+                self.respond(rpc, &message::encode(&Response::Job(progress)));
             }
             Effect::Exit => return ControlFlow::Break(()),
         }
         ControlFlow::Continue(())
     }
 
-    fn answer(&mut self, call: CallId, answer: &[u64]) {
-        self.calls.remove(&call).expect("the node answers each call once").answer(answer);
+    fn respond(&mut self, rpc: RpcId, response: &[u64]) {
+        self.rpcs.remove(&rpc).expect("the node answers each call once").respond(response);
     }
 
     fn report(&mut self) -> Report {
@@ -214,7 +214,7 @@ impl Host {
         Report {
             cpu_seconds: machine::cpu_seconds_used(),
             wire_bytes: agent.wire_bytes,
-            untouched_bytes: self.toucher.untouched_bytes(),
+            untouched_bytes: self.prefaulter.untouched_bytes(),
             gaps_opened: agent.gaps_opened,
             writes_held: agent.writes_held,
             keys_rejected: agent.keys_rejected,

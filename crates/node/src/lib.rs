@@ -1,15 +1,15 @@
-//! The process around an agent: it gives the protocol's node a clock, sockets, threads and a register.
+//! The process around an agent: it gives the protocol's node a clock, sockets, threads and a configuration store.
 
 pub mod local;
 
-mod crew;
+mod checkpoint_store;
+mod config_client;
 mod effort;
 mod host;
-mod keeper;
 mod machine;
 mod metrics;
 mod predecessor;
-mod registrar;
-mod toucher;
+mod prefaulter;
+mod thread_pool;
 
 pub use host::{Options, run};

@@ -1,26 +1,26 @@
-//! Fails when a message, the register's value or a shared layout has changed, and the version has not.
+//! Fails when a message, the configuration store's value or a shared layout has changed, and the version has not.
 //!
-//! Shapes are traced from the types, starting at `Question`, `Answer` and `Registered`, so a new field or
+//! Shapes are traced from the types, starting at `Request`, `Response` and `Configuration`, so a new field or
 //! variant cannot be missed. Layouts that are written by hand are pinned by a sample each.
 
-use crate::map::{Map, Member, Registered, Replicas};
-use crate::model::account::Verdict;
-use crate::model::activity::Testimony;
-use crate::model::errand::{Digest, Errand, Finding, Folder, Progress};
+use crate::map::{Configuration, Map, Member, Replicas};
+use crate::model::activity::Statistics;
 use crate::model::ids::{
-    BatchNumber, CutNumber, Epoch, Incarnation, MemberIndex, NodeId, Seat, ShardId, TableId, Ticket,
+    BatchNumber, CutNumber, Epoch, Incarnation, MemberIndex, NodeId, RequestId, ShardId, TableId, WriterId,
 };
-use crate::model::ledger::{Event, Keep};
+use crate::model::job::{Digest, Folder, Job, JobResult, Progress};
+use crate::model::metadata::{Event, Pin};
 use crate::model::schema;
+use crate::model::session_outcome::RequestOutcome;
 use crate::model::slot::{self, Lock, Ring};
 use crate::model::table::Shape;
 use crate::model::update::{Action, Change, Collation, Comparison, Outcome, Span, Step};
 use crate::node::{Changed, images_heading};
 use crate::wire::inbox::{Changes, Posts};
-use crate::wire::layout::{self, board};
-use crate::wire::message::{self, Answer, Order, Question, Rejection, Standing};
+use crate::wire::layout::{self, control};
+use crate::wire::message::{self, Command, Rejection, Request, Response, Standing};
 use crate::wire::version::PROTOCOL;
-use crate::wire::{checks, parcel, rescue};
+use crate::wire::{checks, forwarding, rescue};
 use farline_verbs::{Key, Outbox, Peer, Tag};
 use serde::de::DeserializeOwned;
 use serde_reflection::{Tracer, TracerConfig};
@@ -36,6 +36,7 @@ const FINGERPRINTS: &[&str] = &[
     "f938a64d5d4e5ae3",
     "8893b3fbb25e5c15",
     "2b1ad2a57dea3649",
+    "e8dcefaac7241703",
 ];
 
 #[test]
@@ -44,7 +45,7 @@ fn nothing_shared_has_changed_without_a_new_version() {
     let fingerprint = format!("{:016x}", XxHash3_64::oneshot(described.as_bytes()));
     assert!(
         FINGERPRINTS.last() == Some(&&*fingerprint) && FINGERPRINTS.len() == PROTOCOL as usize,
-        "A message, the register's value or a shared layout is not as in the last version, so older builds \
+        "A message, the configuration store's value or a shared layout is not as in the last version, so older builds \
          would misread this one. In crates/protocol/src:\n\
          1. set PROTOCOL in wire/version.rs to {};\n\
          2. add the line \"{fingerprint}\", at the end of FINGERPRINTS in fingerprint.rs, and change no other.",
@@ -66,17 +67,17 @@ fn shapes() -> String {
     // The tracer makes values up, and they contradict themselves.
     checks::ARE_SKIPPED.set(true);
     let tracer = &mut Tracer::new(TracerConfig::default());
-    trace::<Question>(tracer, "Question");
-    trace::<Answer>(tracer, "Answer");
-    trace::<Registered>(tracer, "Registered");
-    trace::<Order>(tracer, "Order");
-    trace::<Errand>(tracer, "Errand");
+    trace::<Request>(tracer, "Request");
+    trace::<Response>(tracer, "Response");
+    trace::<Configuration>(tracer, "Configuration");
+    trace::<Command>(tracer, "Command");
+    trace::<Job>(tracer, "Job");
     trace::<Progress>(tracer, "Progress");
-    trace::<Result<Finding, String>>(tracer, "Result");
-    trace::<Finding>(tracer, "Finding");
+    trace::<Result<JobResult, String>>(tracer, "Result");
+    trace::<JobResult>(tracer, "JobResult");
     trace::<Folder>(tracer, "ContentsOrReason");
     trace::<Event>(tracer, "Event");
-    trace::<Keep>(tracer, "Keep");
+    trace::<Pin>(tracer, "Pin");
     trace::<Rejection>(tracer, "Rejection");
     trace::<Standing>(tracer, "Standing");
     trace::<Outcome>(tracer, "Outcome");
@@ -95,7 +96,7 @@ fn shapes() -> String {
 
 /// Only numbers go in, so that renaming something here needs no new version.
 fn layouts() -> Vec<String> {
-    let (seat, batch, writer) = (Seat(3), BatchNumber(13), Incarnation(5));
+    let (writer_id, batch, writer) = (WriterId(3), BatchNumber(13), Incarnation(5));
     let member = Member {
         id: NodeId(1),
         address: ([10, 0, 0, 1], 7).into(),
@@ -115,20 +116,20 @@ fn layouts() -> Vec<String> {
     };
     let words = |words: &[u64]| format!("{words:?}");
 
-    let regions = [layout::BOARD, layout::INBOXES, layout::HISTORY, layout::VERDICTS];
+    let regions = [layout::CONTROL, layout::INBOXES, layout::HISTORY, layout::OUTCOMES];
     let regions =
         regions.into_iter().chain([layout::table_region(TableId(20))]).map(|region| region.0.into());
     let offsets = [
         layout::INBOXES_BYTES,
-        layout::VERDICTS_BYTES,
-        layout::batch_offset(seat, batch),
-        layout::verdict_offset(seat, 100_000),
-        board::APPLIED,
-        board::CLOSED,
-        board::horizon(Ring::Recent),
-        board::horizon(Ring::Kept),
-        board::ready(seat),
-        board::receipt(seat),
+        layout::OUTCOMES_BYTES,
+        layout::batch_offset(writer_id, batch),
+        layout::outcome_offset(writer_id, 100_000),
+        control::APPLIED,
+        control::CLOSED,
+        control::horizon(Ring::Recent),
+        control::horizon(Ring::Pinned),
+        control::ready(writer_id),
+        control::acknowledgement(writer_id),
     ];
     let lock = Lock::held_by(writer, batch);
     let locks = [Lock::FREE, lock, lock.wanted(), Lock::combiner(Incarnation::combiner(map.epoch))];
@@ -136,7 +137,7 @@ fn layouts() -> Vec<String> {
         let mut slot = vec![0; slot::words(record_words)];
         (0..record_words).for_each(|word| slot[slot::position(word)] = 100 + word as u64);
         slot::set_stamp(&mut slot, 9);
-        slot::set_links(&mut slot, Ring::Kept.linked_to(Ring::Recent.linked_to(0, 640), 6400));
+        slot::set_links(&mut slot, Ring::Pinned.linked_to(Ring::Recent.linked_to(0, 640), 6400));
         slot[slot::LOCK_WORD] = lock.0;
         words(&slot)
     });
@@ -148,29 +149,29 @@ fn layouts() -> Vec<String> {
     let step =
         |(action, id)| Step { place: shape.place(997 * id), operand: 300, span: Span::new(52, 4), action };
     let steps = Vec::from_iter(tests.chain(edits).chain([Action::TestPrefix]).zip(1u64..).map(step));
-    let (mut changes, mut parcel, mut posts) = (Changes::default(), Vec::new(), Posts::default());
+    let (mut changes, mut forwarding, mut posts) = (Changes::default(), Vec::new(), Posts::default());
     changes.clear();
     for step in &steps {
         let record = changes.record(step.place);
         changes.take(record, step, &mut [0; 16]);
         changes.free_lock(record / 2);
     }
-    parcel::push(&mut parcel, Ticket(8), &steps);
-    posts.encode(&map, writer, batch, &changes, &parcel);
+    forwarding::push(&mut forwarding, RequestId(8), &steps);
+    posts.encode(&map, writer, batch, &changes, &forwarding);
     let mut outbox = Outbox::default();
-    posts.post(MemberIndex(0), seat, batch, &mut outbox.request(Peer(0), Key(0), Tag(0)));
+    posts.post(MemberIndex(0), writer_id, batch, &mut outbox.request(Peer(0), Key(0), Tag(0)));
 
     let outcomes = [Outcome::Committed, Outcome::Refused { condition: 4 }];
-    let testimony = Testimony { committed: 5, refused: 6, lock_conflicts: 7, commit_microseconds: 8 };
+    let statistics = Statistics { committed: 5, refused: 6, lock_conflicts: 7, commit_microseconds: 8 };
     vec![
         words(&Vec::from_iter(regions.chain(offsets))),
         words(&[map.member_key(), map.reader_key(), map.writer_key(writer)].map(|key| key.0)),
         words(&locks.map(|lock| lock.0)),
         slots.concat(),
         words(outbox.frames().next().unwrap().1),
-        words(&outcomes.map(|outcome| Verdict { ticket: Ticket(8), outcome }.to_word())),
-        words(&testimony.ready_line(writer, batch, 3, 4)),
-        words(&board::receipt_words(batch, 3)),
+        words(&outcomes.map(|outcome| RequestOutcome { request_id: RequestId(8), outcome }.to_word())),
+        words(&statistics.ready_line(writer, batch, 3, 4)),
+        words(&control::acknowledgement_words(batch, 3)),
         words(&images_heading(map.epoch, CutNumber(9))),
         words(&Changed { table: shape.table, shard: ShardId(3), offset: 640 }.image_heading(8)),
         words(&[Digest::term(&[1, 2, 3])]),

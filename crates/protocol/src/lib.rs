@@ -1,7 +1,7 @@
 //! farline's protocol, as state machines with no sockets, threads or clock.
 //!
 //! Events go in, work comes out, and time is an argument, so a simulator runs the code that ships.
-//! [`client::Session`] is the side of a worker, and [`node::Node`] the side of a machine that holds
+//! [`client::ClientEngine`] is the side of a worker, and [`node::Node`] the side of a machine that holds
 //! records. Neither imports the other. Below both are [`wire`], [`map`], [`model`] and [`timing`], each
 //! of which uses only those after it.
 

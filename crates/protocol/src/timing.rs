@@ -7,7 +7,7 @@
 //!
 //! Two checks share the work. The writer looks at its clock before it sends anything, and gives up the updates
 //! that it has left alone for longer than [`PAUSE_MAX`]. But a pause can begin just after that look. What the writer
-//! then sends on waking bears the key of a seat that it had before the pause, and the sequencer takes that seat away
+//! then sends on waking bears the key of a writer id that it had before the pause, and the sequencer takes that writer id away
 //! after [`PATIENCE`]. To get another, the writer must read an answer, and it looks at its clock again after that.
 //!
 //! So the slowest update that still happens is carried on after the longest pause, then waits for one eviction,
@@ -33,7 +33,7 @@ pub const PAUSE_MAX: Duration = PROMISED_SETTLING.saturating_sub(PATIENCE).satur
 // Writers.
 
 /// How often a writer with work under way shows that it is alive.
-pub const PULSE_INTERVAL: Duration = Duration::from_millis(100);
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// The most that one cut, however long it took, counts against a writer. Otherwise one paused node
 /// would have everybody evicted.
 pub const CUT_TIME_MAX: Duration = Duration::from_millis(150);
@@ -46,12 +46,12 @@ pub const IDLE_CUT_INTERVAL: Duration = Duration::from_millis(100);
 /// from its own sleep.
 pub const EXPIRY_INTERVAL: Duration = Duration::from_millis(20);
 /// When an operation takes longer than this, the map may have changed.
-pub const STALL_BEFORE_DOUBT: Duration = Duration::from_millis(250);
+pub const VIEW_STALE_AFTER: Duration = Duration::from_millis(250);
 /// The least time between two tries of a call.
 pub const CLIENT_RETRY_INTERVAL: Duration = Duration::from_millis(25);
 /// Every version on the way back costs a trip. After the first few, which may be large, a state that
 /// takes this much longer to reach counts as too old, so that in a calm cluster no read takes 2 s.
-pub const WAY_BACK_MAX: Duration = Duration::from_millis(1250);
+pub const VERSION_CHAIN_MAX: Duration = Duration::from_millis(1250);
 /// Or sooner, if a read has waited this long in all, as it may have behind a stalled link.
 pub const SNAPSHOT_WAIT_MAX: Duration = Duration::from_millis(3800);
 
@@ -87,7 +87,7 @@ pub const OVERWORKED: Duration = Duration::from_millis(400);
 pub const LAG_LIMIT: Duration = Duration::from_millis(1500);
 /// A member that lags less counts as prompt.
 pub const PROMPT_LAG_LIMIT: Duration = Duration::from_millis(375);
-/// A member that has not heard by now that the map has opened is told, since the register may be down.
+/// A member that has not heard by now that the map has opened is told, since the configuration store may be down.
 pub const NEWS_LIMIT: Duration = Duration::from_millis(500);
 /// A node that is no member has nothing to do. With longer gaps, it would only be dropped again.
 pub const APPLICANT_GAP_MAX: Duration = Duration::from_millis(75);
@@ -110,16 +110,16 @@ pub const OWN_GAP_MAX: Duration = Duration::from_millis(150);
 
 // Changing the map.
 
-/// How often the steward thinks, when no answer prompts it.
+/// How often the reconfiguration thinks, when no answer prompts it.
 pub const TICK: Duration = Duration::from_millis(25);
-/// How often a node that has a reason to looks at the register.
-pub const LOOK_INTERVAL: Duration = Duration::from_millis(200);
+/// How often a node that has a reason to looks at the configuration store.
+pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A node applies to be a member once all have answered it promptly for this long.
 pub const PROBATION: Duration = Duration::from_millis(300);
-/// And, if it can wait, once the register has been answering it for this long. A machine that comes back from a cut
+/// And, if it can wait, once the configuration store has been answering it for this long. A machine that comes back from a cut
 /// may bring a member of etcd that deposes the leader, and members that have sealed for it would wait out the elections.
 pub const REGISTER_PROBATION: Duration = Duration::from_secs(4);
-/// It waits no longer than this once it hears every member. It can join without the register, which may never answer it.
+/// It waits no longer than this once it hears every member. It can join without the configuration store, which may never answer it.
 pub const REGISTER_WAIT_MAX: Duration = Duration::from_secs(10);
 /// A node that is dropped again within this time serves a longer probation.
 pub const DROP_MEMORY: Duration = Duration::from_secs(30);
@@ -140,7 +140,7 @@ pub const PLANNING_PAUSE: Duration = Duration::from_secs(2);
 pub const GATHERING: Duration = Duration::from_millis(120);
 /// Each node lets those before it, and those that can keep more members, claim first.
 pub const TURN: Duration = Duration::from_millis(250);
-/// The turn of each later member of a large cluster. Those before it may all be out of the register's reach.
+/// The turn of each later member of a large cluster. Those before it may all be out of the configuration store's reach.
 pub const SHORT_TURN: Duration = Duration::from_millis(20);
 /// A side that could take no updates gives the others this long to claim.
 pub const MINORITY_DELAY: Duration = Duration::from_millis(1500);
@@ -185,11 +185,11 @@ const _: () = assert!(
 const _: () = assert!(total_ms(&[PAUSE_MAX, PATIENCE, COMMIT_ALLOWANCE]) <= PROMISED_SETTLING.as_millis());
 // The brief's pause of 300 ms gets nobody evicted.
 const _: () =
-    assert!(total_ms(&[Duration::from_millis(300), PULSE_INTERVAL, CUT_TIME_MAX]) < PATIENCE.as_millis());
+    assert!(total_ms(&[Duration::from_millis(300), HEARTBEAT_INTERVAL, CUT_TIME_MAX]) < PATIENCE.as_millis());
 const _: () = assert!(SNAPSHOT_WAIT_MAX.as_millis() < PROMISED_FAILOVER.as_millis());
 
 /// Noticing a silent member, and a client's noticing the new map.
-const NOTICING_MS: u128 = total_ms(&[PROBE_INTERVAL_MIN, SILENCE_LIMIT, GATHERING, STALL_BEFORE_DOUBT]);
+const NOTICING_MS: u128 = total_ms(&[PROBE_INTERVAL_MIN, SILENCE_LIMIT, GATHERING, VIEW_STALE_AFTER]);
 
 // One failure fits, even if the member whose turn it is comes last and one step takes as long as it may.
 const _: () =

@@ -57,8 +57,8 @@ fn run_rounds(secret: &Secret, agent: SocketAddr, relay: Option<SocketAddr>, slo
     {
         let offsets = (0..slots).map(|_| random.u64(..SLOT_COUNT) * SLOT_BYTES);
         outbox.request(peer, KEY, Tag(0)).read(REGION, SLOT_WORDS, offsets);
-        endpoint.poll(&mut outbox, Duration::MAX, |_, answer| {
-            answer.expect("a read failed");
+        endpoint.poll(&mut outbox, Duration::MAX, |_, response| {
+            response.expect("a read failed");
         });
         rounds.push(started.elapsed());
     }

@@ -138,9 +138,9 @@ impl Connection {
 }
 
 /// The result of a system call, or `None` if it would have blocked.
-pub fn unless_blocked<T>(mut call: impl FnMut() -> io::Result<T>) -> io::Result<Option<T>> {
+pub fn unless_blocked<T>(mut rpc: impl FnMut() -> io::Result<T>) -> io::Result<Option<T>> {
     loop {
-        match call() {
+        match rpc() {
             Err(error) if error.kind() == ErrorKind::Interrupted => {}
             Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(None),
             result => return result.map(Some),
@@ -421,7 +421,7 @@ mod tests {
         ) {
             let bodies: Vec<Vec<u64>> = lengths.iter().map(|&length| (0..length).map(|word| !word >> (word % 64)).collect()).collect();
             let mut outbound = Outbound::default();
-            bodies.iter().for_each(|body| outbound.push(frame::header(frame::ANSWER, 0, 0), body));
+            bodies.iter().for_each(|body| outbound.push(frame::header(frame::RESPONSE, 0, 0), body));
             outbound.finish(packed);
             prop_assert_eq!(carry(outbound, &piece_bytes), Ok(bodies));
         }
@@ -432,7 +432,7 @@ mod tests {
             (place, burst) in (any::<prop::sample::Index>(), 1..=u32::MAX),
         ) {
             let mut outbound = Outbound::default();
-            lengths.iter().for_each(|&length| outbound.push(frame::header(frame::ANSWER, 0, 0), &vec![7; length]));
+            lengths.iter().for_each(|&length| outbound.push(frame::header(frame::RESPONSE, 0, 0), &vec![7; length]));
             outbound.finish(false);
             let half_word = place.index(2 * outbound.end_words);
             outbound.words[half_word / 2] ^= u64::from(burst) << (32 * (half_word % 2));

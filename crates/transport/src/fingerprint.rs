@@ -2,7 +2,7 @@
 
 use crate::connection::Connection;
 use crate::frame::{
-    self, ALIVE, CALL_ANSWER, CHALLENGE, CLOSING, DAMAGED, PING, PONG, QUEUE_BROKEN, QueueName,
+    self, ALIVE, CHALLENGE, CLOSING, DAMAGED, PING, PONG, QUEUE_BROKEN, QueueName, RPC_RESPONSE,
 };
 use crate::handshake::{HELLO_WORDS, Hello, PROOF_WORDS, Purpose};
 use crate::{Secret, VERSION};
@@ -45,8 +45,8 @@ fn samples() -> Vec<u8> {
         .fence()
         .write(region, 24, &[5, 6])
         .compare_and_swap(region, 7, 8, [32]);
-    outbox.call(Peer(1), Tag(9), &[10]);
-    outbox.priority_call(Peer(1), Tag(9), &[10]);
+    outbox.rpc(Peer(1), Tag(9), &[10]);
+    outbox.priority_rpc(Peer(1), Tag(9), &[10]);
 
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let mut connection = Connection::new(TcpStream::connect(listener.local_addr().unwrap()).unwrap());
@@ -58,9 +58,9 @@ fn samples() -> Vec<u8> {
         let explained =
             [Fault::Invalid, Fault::Denied, Fault::Broken, Fault::Busy].map(|fault| fault("why".into()));
         for fault in explained.into_iter().chain([Fault::KeyRejected]) {
-            outbound.push_fault(frame::header(frame::ANSWER, 1, 2), &fault);
+            outbound.push_fault(frame::header(frame::RESPONSE, 1, 2), &fault);
         }
-        for kind in [CALL_ANSWER, QUEUE_BROKEN, ALIVE, CHALLENGE, CLOSING, PING, PONG, DAMAGED] {
+        for kind in [RPC_RESPONSE, QUEUE_BROKEN, ALIVE, CHALLENGE, CLOSING, PING, PONG, DAMAGED] {
             outbound.push(frame::header(kind, 1, 2), &[]);
         }
         connection.send().unwrap();

@@ -8,9 +8,9 @@ use farline_verbs::outbox::Header;
 use zerocopy::IntoBytes;
 
 /// The outcome of a request, with its `peer` and tag. Each queue's come in order, but queues overtake each other.
-pub const ANSWER: u16 = 3;
+pub const RESPONSE: u16 = 3;
 /// The outcome of the call with the same tag.
-pub const CALL_ANSWER: u16 = 4;
+pub const RPC_RESPONSE: u16 = 4;
 /// The requests that follow belong to this queue. For a relay, the body says where `peer` listens.
 pub const QUEUE: u16 = 5;
 /// From a relay: `peer`'s queue of the generation in the tag is broken, and gets no more answers.

@@ -17,11 +17,11 @@ mod handshake;
 mod link;
 mod packing;
 mod relay;
+pub mod stall_detector;
 mod tls;
-pub mod vigil;
 mod waker;
 
-pub use agent::{Agent, AgentCounters, AgentOptions, Call};
+pub use agent::{Agent, AgentCounters, AgentOptions, Rpc};
 pub use denials::Denials;
 pub use disorder::Disorder;
 pub use endpoint::Endpoint;

@@ -2,8 +2,8 @@
 
 use crate::connection::{Connection, Outbound, unless_blocked};
 use crate::handshake::{HANDSHAKE_LIMIT, Hello, PROOF_WORDS, Purpose};
+use crate::stall_detector::{StallDetector, Step};
 use crate::tls::Tls;
-use crate::vigil::{Step, Vigil};
 use crate::waker::{Readiness, wait_for};
 use crate::{Secret, frame};
 use farline_verbs::Fault;
@@ -37,8 +37,8 @@ pub struct Link {
     /// Since when the next move has been the other side's.
     silent_since: Option<Instant>,
     /// Ends with any byte that moves, though a pong breaks no silence: it says nothing of the node.
-    vigil: Option<Vigil>,
-    scout: Option<Box<Link>>,
+    stall_detector: Option<StallDetector>,
+    standby: Option<Box<Link>>,
     has_been_ponged: bool,
     /// While this is set, the answer to a call breaks no silence: the call may be far older than the
     /// requests, and so says nothing of the way out.
@@ -70,8 +70,8 @@ impl Link {
             connection,
             handshake: Some(handshake),
             silent_since: None,
-            vigil: None,
-            scout: None,
+            stall_detector: None,
+            standby: None,
             has_been_ponged: false,
             awaits_requests: false,
             send_error: None,
@@ -138,13 +138,13 @@ impl Link {
             (handshake.started, handshake.hello_sent) = (Instant::now(), false);
             (self.connection.stream, self.connection.blocked) = (connect(self.address)?, false);
             (self.connection.inbound, self.silent_since, self.send_error) = Default::default();
-            self.end_vigil();
+            self.end_stall_detection();
             return Ok(());
         }
         if readiness.writable && self.write() {
             // The other side made room, and may be waiting for the rest of a frame.
             self.silent_since = None;
-            self.end_vigil();
+            self.end_stall_detection();
         }
         if readiness.readable {
             for _ in 0..READS_PER_TURN_MAX {
@@ -182,7 +182,7 @@ impl Link {
             let is_pong = header.kind == frame::PONG;
             has_pong |= is_pong;
             *breaks_silence.get_or_insert(false) |=
-                !(is_pong || (awaits_requests && header.kind == frame::CALL_ANSWER));
+                !(is_pong || (awaits_requests && header.kind == frame::RPC_RESPONSE));
             if is_pong { Ok(()) } else { on_frame(header, body) }
         };
         let has_come = self.connection.wire_bytes() > wire_bytes;
@@ -195,7 +195,7 @@ impl Link {
         self.has_been_ponged |= has_pong;
         if has_come {
             self.silent_since.take_if(|_| breaks_silence != Some(false));
-            self.end_vigil();
+            self.end_stall_detection();
         }
         Ok(more)
     }
@@ -237,29 +237,29 @@ impl Link {
         Ok(())
     }
 
-    /// Fails if the link has been silent for over `limit`, or has [stalled](crate::vigil). `looked` is
+    /// Fails if the link has been silent for over `limit`, or has [stalled](crate::stall_detector). `looked` is
     /// a time before the socket was last found empty, so a process that was itself paused does not blame the link.
-    pub fn watch(&mut self, limit: Duration, owes_answer: bool, looked: Instant) -> Result<(), Fault> {
-        self.time_silence(limit, owes_answer, looked)?;
-        if !owes_answer {
-            self.end_vigil();
+    pub fn watch(&mut self, limit: Duration, owes_response: bool, looked: Instant) -> Result<(), Fault> {
+        self.time_silence(limit, owes_response, looked)?;
+        if !owes_response {
+            self.end_stall_detection();
             return Ok(());
         }
-        self.keep_vigil(looked)
+        self.detect_stalls(looked)
     }
 
     /// Fails only if the link has stalled. On its own, this watches a link that is sent nothing but pings.
-    pub fn keep_vigil(&mut self, looked: Instant) -> Result<(), Fault> {
-        self.turn_scout();
+    pub fn detect_stalls(&mut self, looked: Instant) -> Result<(), Fault> {
+        self.turn_standby();
         let looked = looked.saturating_duration_since(self.opened);
         // Starting from `looked` may ping early, but saves every busy link a look at the clock.
-        match self.vigil.get_or_insert(Vigil::begin(looked)).step(looked) {
+        match self.stall_detector.get_or_insert(StallDetector::begin(looked)).step(looked) {
             None => {}
             Some(Step::Ping) => self.ping(),
-            Some(Step::Scout) => {
-                self.scout = Link::open(self.address, &self.secret, self.purpose).ok().map(Box::new);
-                self.scout.iter_mut().for_each(|scout| scout.ping());
-                self.turn_scout();
+            Some(Step::Standby) => {
+                self.standby = Link::open(self.address, &self.secret, self.purpose).ok().map(Box::new);
+                self.standby.iter_mut().for_each(|standby| standby.ping());
+                self.turn_standby();
             }
             Some(Step::Replace) => {
                 return Err(broken(self.address, "stalled, while a new link was answered"));
@@ -268,44 +268,49 @@ impl Link {
         Ok(())
     }
 
-    /// The link to go on with after this one has failed, if a scout has found the agent well.
+    /// The link to go on with after this one has failed, if a standby has found the agent well.
     pub fn into_successor(self) -> Option<Link> {
-        self.scout.filter(|scout| scout.has_been_ponged).map(|scout| *scout)
+        self.standby.filter(|standby| standby.has_been_ponged).map(|standby| *standby)
     }
 
     /// For how long it had owed an answer at `looked`, with no byte moving.
     pub fn quiet_for(&self, looked: Instant) -> Duration {
-        self.vigil
-            .map_or(Duration::ZERO, |vigil| vigil.quiet_for(looked.saturating_duration_since(self.opened)))
+        self.stall_detector.map_or(Duration::ZERO, |stall_detector| {
+            stall_detector.quiet_for(looked.saturating_duration_since(self.opened))
+        })
     }
 
     pub fn ping(&mut self) {
         self.connection.outbound.push(frame::header(frame::PING, 0, 0), &[]);
     }
 
-    fn end_vigil(&mut self) {
-        (self.vigil, self.scout) = (None, None);
+    fn end_stall_detection(&mut self) {
+        (self.stall_detector, self.standby) = (None, None);
     }
 
-    /// Nobody waits on a scout's socket. It moves on whenever the link is watched.
-    fn turn_scout(&mut self) {
-        let Some(vigil) = self.vigil.as_mut().filter(|vigil| vigil.has_scout()) else { return };
-        self.scout.take_if(|scout| {
+    /// Nobody waits on a standby's socket. It moves on whenever the link is watched.
+    fn turn_standby(&mut self) {
+        let Some(stall_detector) =
+            self.stall_detector.as_mut().filter(|stall_detector| stall_detector.has_standby())
+        else {
+            return;
+        };
+        self.standby.take_if(|standby| {
             let readiness =
-                wait_for([scout.interest()].into_iter(), Duration::ZERO).next().unwrap_or_default();
-            let turned = scout.turn(readiness, |header, _| Err(frame::unexpected(header)));
-            turned.map(|()| scout.send()).is_err()
+                wait_for([standby.interest()].into_iter(), Duration::ZERO).next().unwrap_or_default();
+            let turned = standby.turn(readiness, |header, _| Err(frame::unexpected(header)));
+            turned.map(|()| standby.send()).is_err()
         });
-        match &self.scout {
-            None => vigil.lose_scout(self.opened.elapsed()),
-            Some(scout) if scout.has_been_ponged => vigil.hear_scout(self.opened.elapsed()),
+        match &self.standby {
+            None => stall_detector.lose_standby(self.opened.elapsed()),
+            Some(standby) if standby.has_been_ponged => stall_detector.hear_standby(self.opened.elapsed()),
             Some(_) => {}
         }
     }
 
-    fn time_silence(&mut self, limit: Duration, owes_answer: bool, looked: Instant) -> Result<(), Fault> {
+    fn time_silence(&mut self, limit: Duration, owes_response: bool, looked: Instant) -> Result<(), Fault> {
         match self.silent_since {
-            _ if !owes_answer => self.silent_since = None,
+            _ if !owes_response => self.silent_since = None,
             None if !self.can_send() => self.silent_since = Some(Instant::now()),
             Some(since) if looked.saturating_duration_since(since) > limit => {
                 return Err(broken(self.address, format_args!("silent for {limit:?}")));

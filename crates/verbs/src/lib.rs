@@ -22,5 +22,5 @@ mod region;
 pub mod rules;
 
 pub use memory::{Key, Memory, RegionId, Registry};
-pub use outbox::{BODY_WORDS_MAX, Fault, Outbox, Peer, Request, Tag};
+pub use outbox::{BODY_WORDS_MAX, Fault, Outbox, Peer, Tag, WorkRequest};
 pub use region::{LINE_BYTES, LINE_WORDS, Line, Region, prefetch_all};

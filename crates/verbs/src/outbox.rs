@@ -69,7 +69,7 @@ pub enum Fault {
 pub struct Header {
     /// The length of what follows.
     pub body_words: u32,
-    /// [`Header::REQUEST`], [`Header::CALL`], or one of the kinds that only links use.
+    /// [`Header::REQUEST`], [`Header::RPC`], or one of the kinds that only links use.
     pub kind: u16,
     /// Whom the frame is for, in the sender's numbering.
     pub peer: u16,
@@ -83,8 +83,8 @@ impl Header {
     /// The body is a list of verbs.
     pub const REQUEST: u16 = 1;
     /// The body is a message for the process around the agent, which the agent does not look at.
-    pub const CALL: u16 = 2;
-    /// Marks an [`Outbox::priority_call`].
+    pub const RPC: u16 = 2;
+    /// Marks an [`Outbox::priority_rpc`].
     pub const PRIORITY: u64 = 1;
 
     /// The header at the start of `words`, if there are enough of them.
@@ -143,26 +143,26 @@ impl Outbox {
     }
 
     /// Starts a request. Its answer is the answers of its verbs, one after another.
-    pub fn request(&mut self, peer: Peer, key: Key, tag: Tag) -> Request<'_> {
+    pub fn request(&mut self, peer: Peer, key: Key, tag: Tag) -> WorkRequest<'_> {
         self.start(Header::REQUEST, peer, key, tag)
     }
 
     /// Sends a message to the process around an agent, for it to answer. Only the business of
     /// membership, tables and rebuilding goes this way, never a read or an update.
-    pub fn call(&mut self, peer: Peer, tag: Tag, message: &[u64]) {
-        self.start(Header::CALL, peer, Key(0), tag).frames.extend_from_slice(message);
+    pub fn rpc(&mut self, peer: Peer, tag: Tag, message: &[u64]) {
+        self.start(Header::RPC, peer, Key(0), tag).frames.extend_from_slice(message);
     }
 
     /// A call that the cluster may need in order to recover. It has a queue of its own at the agent, so
     /// that no number of ordinary calls can have it turned away, or keep it waiting.
-    pub fn priority_call(&mut self, peer: Peer, tag: Tag, message: &[u64]) {
-        self.start(Header::CALL, peer, Key(Header::PRIORITY), tag).frames.extend_from_slice(message);
+    pub fn priority_rpc(&mut self, peer: Peer, tag: Tag, message: &[u64]) {
+        self.start(Header::RPC, peer, Key(Header::PRIORITY), tag).frames.extend_from_slice(message);
     }
 
-    fn start(&mut self, kind: u16, peer: Peer, key: Key, tag: Tag) -> Request<'_> {
+    fn start(&mut self, kind: u16, peer: Peer, key: Key, tag: Tag) -> WorkRequest<'_> {
         let start = self.frames.len();
         self.frames.extend(Header { body_words: 0, kind, peer: peer.0, tag: tag.0, key: key.0 }.words());
-        Request { frames: &mut self.frames, start, fence: 0 }
+        WorkRequest { frames: &mut self.frames, start, fence: 0 }
     }
 
     /// Whether nothing is waiting.
@@ -189,13 +189,13 @@ impl Outbox {
 
 /// A request being written. It is complete when dropped. Offsets are in bytes, and multiples of 8.
 #[derive(Debug)]
-pub struct Request<'a> {
+pub struct WorkRequest<'a> {
     frames: &'a mut Vec<u64>,
     start: usize,
     fence: u64,
 }
 
-impl Request<'_> {
+impl WorkRequest<'_> {
     /// Keeps the next verb from overtaking the READs before it.
     pub fn fence(&mut self) -> &mut Self {
         self.fence = FENCE;
@@ -267,7 +267,7 @@ impl Request<'_> {
     }
 }
 
-impl Drop for Request<'_> {
+impl Drop for WorkRequest<'_> {
     fn drop(&mut self) {
         self.frames[self.start] |= (self.frames.len() - self.start - HEADER_WORDS) as u64;
     }
@@ -284,7 +284,7 @@ pub struct Verb<'a> {
     pub action: Action<'a>,
 }
 
-/// See [`Request`] for what each does.
+/// See [`WorkRequest`] for what each does.
 #[derive(Clone, Copy, Debug)]
 #[allow(missing_docs)]
 pub enum Action<'a> {
@@ -306,7 +306,7 @@ pub enum Action<'a> {
 
 impl Action<'_> {
     /// How many words it adds to the request's answer.
-    pub fn answer_words(&self) -> usize {
+    pub fn response_words(&self) -> usize {
         match *self {
             Action::Read { words, offsets } => words.saturating_mul(offsets.len()),
             Action::Write { .. } => 0,

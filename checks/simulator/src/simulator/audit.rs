@@ -1,4 +1,4 @@
-//! The promises that no client can see, checked in the nodes' memory and the register: three copies,
+//! The promises that no client can see, checked in the nodes' memory and the configuration store: three copies,
 //! equal ones, and no healthy node dropped.
 
 use super::Violation;
@@ -6,7 +6,7 @@ use super::network::paths::machine_of;
 use super::stage::ProcessId;
 use super::world::World;
 use crate::history::{Operation, OperationId, Request};
-use farline_protocol::map::{COPIES, Map, Registered};
+use farline_protocol::map::{COPIES, Configuration, Map};
 use farline_protocol::model::ids::{NodeId, ShardId, TableId};
 use farline_protocol::model::slot;
 use farline_protocol::model::table::Place;
@@ -32,9 +32,9 @@ fn held(region: &Region, place: Place) -> (Option<u64>, Vec<u64>) {
     (slot::stamp(&lines), record)
 }
 
-/// The nodes with a whole replica of a shard.
+/// The nodes with a complete replica of a shard.
 fn holders(map: &Map, shard: ShardId) -> BTreeSet<NodeId> {
-    map.whole_replicas(shard).iter().map(|member| map.members[member.index()].id).collect()
+    map.complete_replicas(shard).iter().map(|member| map.members[member.index()].id).collect()
 }
 
 impl World {
@@ -81,11 +81,12 @@ impl World {
     }
 
     /// A new map leaves out only nodes that have failed or have been drained, unless links have failed too.
-    pub fn audit_drops(&mut self, before: &Registered) -> Result<(), Violation> {
-        let (Some(old), Some(new)) = (&before.opened, &self.register.holds.opened) else { return Ok(()) };
+    pub fn audit_drops(&mut self, before: &Configuration) -> Result<(), Violation> {
+        let (Some(old), Some(new)) = (&before.opened, &self.config_store.holds.opened) else { return Ok(()) };
         // One that was asked to go has been drained only if another replica has become whole in each of its places.
         let is_missed = |index| {
-            let mut its_shards = old.shard_ids().filter(|&shard| old.whole_replicas(shard).contains(&index));
+            let mut its_shards =
+                old.shard_ids().filter(|&shard| old.complete_replicas(shard).contains(&index));
             its_shards.any(|shard| holders(new, shard).is_subset(&holders(old, shard)))
         };
         let left_out =
@@ -107,10 +108,10 @@ impl World {
 
     /// In a settled cluster with no update under way, every record is the same on three machines.
     pub fn audit_replicas(&self) -> Result<(), Violation> {
-        let map = self.register.holds.opened.as_ref().expect("the cluster is settled");
+        let map = self.config_store.holds.opened.as_ref().expect("the cluster is settled");
         for record in self.workload.tables.records() {
             let place = self.workload.tables.place(record);
-            let replicas = map.whole_replicas(place.shard()).iter();
+            let replicas = map.complete_replicas(place.shard()).iter();
             let nodes: Vec<_> =
                 replicas.filter_map(|member| self.process_of(&map.members[member.index()])).collect();
             let copies: Vec<_> = nodes

@@ -19,7 +19,7 @@ pub enum Detail {
     /// Nothing.
     #[default]
     Quiet,
-    /// Faults, the register, and the protocol's log.
+    /// Faults, the configuration store, and the protocol's log.
     Faults,
     /// Also every operation.
     Operations,

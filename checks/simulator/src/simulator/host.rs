@@ -3,12 +3,12 @@
 use super::network::Network;
 use super::network::paths::machine_of;
 use super::stage::{Input, ProcessId, Stage};
-use super::{Violation, register};
+use super::{Violation, config_store};
 use farline_protocol::Time;
 use farline_protocol::map::Member;
 use farline_protocol::model::ids::NodeId;
 use farline_protocol::node::{Effect, Node, Settings};
-use farline_protocol::wire::message::{self, Answer, Report};
+use farline_protocol::wire::message::{self, Report, Response};
 use farline_verbs::outbox::Header;
 use farline_verbs::{Memory, Outbox};
 use std::net::SocketAddr;
@@ -21,7 +21,7 @@ pub struct Host {
     pub node: Node,
     outbox: Outbox,
     /// Until when it is touching fresh memory, which holds its images back.
-    touching_until: Time,
+    prefaulting_until: Time,
     /// Whether it has been drained.
     pub has_left: bool,
 }
@@ -45,7 +45,7 @@ impl Host {
             node: Node::new(member.clone(), settings, memory),
             member,
             outbox: Outbox::default(),
-            touching_until: Time::ZERO,
+            prefaulting_until: Time::ZERO,
             has_left: false,
         }
     }
@@ -54,29 +54,35 @@ impl Host {
     pub fn run(&mut self, stage: &mut Stage, network: &mut Network) -> Result<(), Violation> {
         while let Some(input) = stage[self.id].inputs.pop_front() {
             match input {
-                Input::Answer(tag, result) => self.node.answer(tag, result.as_deref().map_err(Clone::clone)),
-                Input::Call(call, message) => self.node.call(call, &message),
-                Input::Register(registered) => self.node.register_holds(registered.map(|boxed| *boxed)),
+                Input::Response(tag, result) => {
+                    self.node.on_response(tag, result.as_deref().map_err(Clone::clone))
+                }
+                Input::Rpc(rpc, message) => self.node.rpc(rpc, &message),
+                Input::ConfigStore(configuration) => {
+                    self.node.config_store_holds(configuration.map(|boxed| *boxed))
+                }
             }
         }
-        let (now, is_touching) = (stage.clock(self.id), stage.now < self.touching_until);
-        self.node.set_touching(is_touching);
+        let (now, is_prefaulting) = (stage.clock(self.id), stage.now < self.prefaulting_until);
+        self.node.set_prefaulting(is_prefaulting);
         // For the audit, which cannot see the images that wait.
         stage[self.id].backlog_until =
-            if is_touching { Time::MAX } else { stage[self.id].backlog_until.min(stage.now) };
+            if is_prefaulting { Time::MAX } else { stage[self.id].backlog_until.min(stage.now) };
         let wake = self
             .node
             .drive(now, &mut self.outbox)
             .map_err(|error| format!("{:?} gave up: {error}", self.id))?;
         while let Some(effect) = self.node.next_effect() {
             match effect {
-                Effect::Answer(call, answer) => network.answer_call(stage, call, answer),
-                Effect::Report(call) => {
-                    network.answer_call(stage, call, message::encode(&Answer::Reported(Report::default())))
+                Effect::Response(rpc, response) => network.response_rpc(stage, rpc, response),
+                Effect::Report(rpc) => {
+                    network.response_rpc(stage, rpc, message::encode(&Response::Reported(Report::default())))
                 }
-                Effect::ReadRegister => register::ask(stage, self.id, None),
-                Effect::SwapRegister(value) => register::ask(stage, self.id, Some(value)),
-                Effect::Touch(..) => self.touching_until = stage.now + stage.dice.up_to(stage.weather.touch),
+                Effect::ReadConfiguration => config_store::ask(stage, self.id, None),
+                Effect::SwapConfiguration(value) => config_store::ask(stage, self.id, Some(value)),
+                Effect::Prefault(..) => {
+                    self.prefaulting_until = stage.now + stage.dice.up_to(stage.weather.touch)
+                }
                 Effect::Release(_) => {}
                 Effect::Exit => self.has_left = true,
                 other => {
@@ -87,7 +93,7 @@ impl Host {
         if self
             .outbox
             .frames()
-            .any(|(header, _)| header.kind == Header::CALL && header.key != Header::PRIORITY)
+            .any(|(header, _)| header.kind == Header::RPC && header.key != Header::PRIORITY)
         {
             return Err(format!("{:?} made a call that clients could crowd out", self.id));
         }

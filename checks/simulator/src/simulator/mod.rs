@@ -4,7 +4,7 @@
 //! Start with `script`, the course of a run. The rest is:
 //!
 //! - what a seed picks: `plan`, `tables` and `workload`, all by `dice`;
-//! - the `world` and its `stage`: `host` and `worker` are the processes, and `network` and `register`
+//! - the `world` and its `stage`: `host` and `worker` are the processes, and `network` and `config_store`
 //!   connect them;
 //! - the `faults` that strike those;
 //! - the checks: [`History`](crate::history::History) for what clients saw, `audit` for what they cannot
@@ -12,6 +12,7 @@
 //! - what is told of it: `diary` for one run, and `sweep` for many.
 
 mod audit;
+mod config_store;
 mod diary;
 mod dice;
 mod faults;
@@ -20,7 +21,6 @@ mod network;
 mod outlook;
 mod plan;
 mod progress;
-mod register;
 mod script;
 mod stage;
 mod sweep;

@@ -1,6 +1,6 @@
 //! What the faults in force leave possible, and so what the cluster can be required to do.
 //!
-//! It is worked out from the faults and the register alone. The nodes are never asked, or one that had
+//! It is worked out from the faults and the configuration store alone. The nodes are never asked, or one that had
 //! wrongly given up would excuse itself.
 
 use super::network::paths::REGISTER;
@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 #[derive(Debug, Default)]
 pub struct Outlook {
-    /// The healthy nodes that are in a connected group with a whole replica of every shard, or the
+    /// The healthy nodes that are in a connected group with a complete replica of every shard, or the
     /// makings of one, and that the cluster may rightly choose.
     pub can_read: Vec<ProcessId>,
     /// Whether such a group has three machines.
@@ -37,7 +37,7 @@ fn connected_groups(nodes: Group, neighbours: &[Group]) -> Vec<Group> {
     [nodes & !(1 << apart), nodes & neighbours[apart]].map(|rest| connected_groups(rest, neighbours)).concat()
 }
 
-/// R14: a shard whose whole replicas have crashed takes one node of each of these groups. They are its heirs, and
+/// R14: a shard whose complete replicas have crashed takes one node of each of these groups. They are its heirs, and
 /// for each epoch that may have changed it, the nodes that have those changes.
 fn heirs_and_relics(map: &Map, shard: ShardId, of_node: impl Fn(NodeId) -> Group) -> Vec<Group> {
     let heirs = || map.lineage.heirs.iter().map(|heir| (heir, map.epoch));
@@ -58,7 +58,7 @@ impl World {
     }
 
     fn survey(&self) -> Outlook {
-        let Some(map) = &self.register.holds.opened else { return Outlook::default() };
+        let Some(map) = &self.config_store.holds.opened else { return Outlook::default() };
         let (paths, machine) = (&self.network.paths, |id| self.stage[id].machine);
         let healthy: Vec<_> =
             self.hosts.keys().copied().filter(|&id| self.stage[id].health == Health::Running).collect();
@@ -72,7 +72,7 @@ impl World {
         let of_node = |node| those(&|id| self.process_of_node(node) == Some(id));
         let holders_of_shards: BTreeSet<Vec<Group>> = map
             .shard_ids()
-            .map(|shard| match map.whole_replicas(shard) {
+            .map(|shard| match map.complete_replicas(shard) {
                 whole if whole.iter().all(|&member| self.is_dead(map, member)) => {
                     heirs_and_relics(map, shard, of_node)
                 }
@@ -83,7 +83,7 @@ impl World {
             healthy.iter().map(|&near| those(&|far| self.are_linked(near, far))).collect();
         let is_intact = !of_member.contains(&0)
             && positions(members).all(|position| neighbours[position] & members == members);
-        let register_works = self.register.outages == 0 && self.register.flaws == 0;
+        let register_works = self.config_store.outages == 0 && self.config_store.flaws == 0;
         let near_register = those(&|id| register_works && paths.reach(machine(id), REGISTER));
         // A group is *able* if it has every shard. Machines beyond three make no difference.
         let machines_if_able = |group: Group| {
@@ -97,14 +97,14 @@ impl World {
         let mut most_machines = None;
         for group in connected_groups(those(&|_| true), &neighbours) {
             machines_if_able(group).into_iter().for_each(|machines| able[machines] |= group);
-            // Any other group than the present one needs a new map, and so the register.
+            // Any other group than the present one needs a new map, and so the configuration store.
             most_machines = most_machines.max(machines_if_able(group & near_register));
         }
         let needs_no_new_map = is_intact
             && self.watch.hurt.is_empty()
             && !self.watch.links_failed
-            && self.register.holds.claimed == map.epoch
-            && self.register.is_known();
+            && self.config_store.holds.proposed == map.epoch
+            && self.config_store.is_known();
         if needs_no_new_map {
             most_machines = most_machines.max(machines_if_able(members));
         }
@@ -125,7 +125,7 @@ impl World {
     /// The cluster may keep a member that is only slow, and then a worker needs that one too. One that is
     /// also cut off from a healthy member excuses nobody: the cluster has 5 s to part the two.
     pub fn slow_members_fit_to_keep(&self, can_read: &[ProcessId]) -> Vec<ProcessId> {
-        let members = self.register.holds.opened.iter().flat_map(|map| &map.members);
+        let members = self.config_store.holds.opened.iter().flat_map(|map| &map.members);
         let members = members.filter_map(|member| self.process_of(member));
         let healthy = members.clone().filter(|id| can_read.contains(id));
         members
@@ -137,14 +137,14 @@ impl World {
     /// Whether the map takes no updates and has no live replica of some shard, whole or not, while the nodes
     /// that are alive have every change of every shard between them.
     pub fn needs_a_rescue_that_can_succeed(&self) -> bool {
-        let Some(map) = self.register.holds.opened.as_ref().filter(|map| !map.takes_updates()) else {
+        let Some(map) = self.config_store.holds.opened.as_ref().filter(|map| !map.takes_updates()) else {
             return false;
         };
         let are_dead = |members: &[MemberIndex]| members.iter().all(|&member| self.is_dead(map, member));
         let alive =
             |node| Group::from(self.process_of_node(node).is_some_and(|id| self.hosts.contains_key(&id)));
         let is_held = |shard| {
-            !are_dead(map.whole_replicas(shard))
+            !are_dead(map.complete_replicas(shard))
                 || !heirs_and_relics(map, shard, alive)[..map.lineage.updated.index()].contains(&0)
         };
         map.shard_ids().any(|shard| are_dead(map.replicas(shard))) && map.shard_ids().all(is_held)

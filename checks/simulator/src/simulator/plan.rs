@@ -103,7 +103,7 @@ impl Plan {
         let settings = Settings {
             founders: nodes.len(),
             recent_history_bytes: dice.pick(&[0, 16 << 10, 256 << 10]),
-            kept_history_bytes: dice.pick(&[0, 256 << 10]),
+            pinned_history_bytes: dice.pick(&[0, 256 << 10]),
             apply_step_records: dice.pick(&[1, 3, 16, 1 << 14]),
             applier_lanes: dice.pick(&[1, 1, 2, 4]),
             ..Settings::default()

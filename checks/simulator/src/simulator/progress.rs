@@ -7,7 +7,7 @@ use super::dice::millis;
 use super::outlook::Outlook;
 use super::stage::{Event, Machine, ProcessId, Stage};
 use super::worker::Open;
-use super::workload::Job;
+use super::workload::Task;
 use super::world::World;
 use crate::history::{History, SETTLED_WITHIN};
 use farline_protocol::Time;
@@ -83,7 +83,7 @@ impl Watch {
         if open.deadline.is_some_and(|deadline| deadline.max(woke) + DEADLINE_SLACK < now) {
             return Err(format!("{id:?} has not been answered by the deadline of {open}"));
         }
-        let is_read = matches!(open.job, Job::Read(..) | Job::Transact(..));
+        let is_read = matches!(open.task, Task::Read(..) | Task::Transact(..));
         let excused_until = if is_read { excused.reads_until } else { excused.updates_until };
         let since = open.sent.max(woke).max(self.struck).max(excused_until);
         let limit = if self.was_calm(since..now) { SETTLED_WITHIN } else { STALL_MAX };

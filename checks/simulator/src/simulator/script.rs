@@ -5,11 +5,11 @@ use super::diary::Detail;
 use super::dice::{micros, millis};
 use super::stage::Event;
 use super::tables::draw_spec;
-use super::workload::Job;
+use super::workload::Task;
 use super::world::World;
 use crate::history::SETTLED_WITHIN;
 use farline_protocol::map::COPIES;
-use farline_protocol::wire::message::{Order, Question};
+use farline_protocol::wire::message::{Command, Request};
 use std::time::Duration;
 
 /// How long anything may take that has no tighter bound: founding, rejoining, rebuilding.
@@ -36,13 +36,13 @@ impl World {
     /// Starts the nodes, creates the tables, and starts the workers.
     fn found(&mut self) -> Result<(), Violation> {
         self.plan.nodes.clone().into_iter().for_each(|machine| self.add_node(machine));
-        self.require("founding", |world| world.register.holds.opened.is_some())?;
+        self.require("founding", |world| world.config_store.holds.opened.is_some())?;
         let first = self.add_worker();
         for index in 0..self.stage.dice.usize(1..=3) {
             let spec = draw_spec(&mut self.stage.dice, format!("table {index}"));
-            self.direct(first, |worker| worker.ask(None, Question::Order(Order::Create(spec.clone()))));
+            self.direct(first, |worker| worker.ask(None, Request::Command(Command::Create(spec.clone()))));
             let created =
-                |world: &World| Some(world.workers[&first].session.description()?.tables.get(index)?.shape);
+                |world: &World| Some(world.workers[&first].engine.description()?.tables.get(index)?.shape);
             self.require("creating a table", |world| created(world).is_some())?;
             let shape = created(self).expect("it has just been created");
             self.workload.tables.add(&spec, shape);
@@ -67,10 +67,10 @@ impl World {
         self.run_for(lead)?;
         let strike = self.stage.dice.pick(&self.plan.strikes);
         self.strike(strike)?;
-        // Striking just after the register has changed is striking in mid-failover or mid-rebuild.
+        // Striking just after the configuration store has changed is striking in mid-failover or mid-rebuild.
         while self.stage.dice.one_in(3) {
-            let version = self.register.version + self.stage.dice.u64(1..=2);
-            if self.run_until(millis(2500), |world| world.register.version >= version)? {
+            let version = self.config_store.version + self.stage.dice.u64(1..=2);
+            if self.run_until(millis(2500), |world| world.config_store.version >= version)? {
                 let delay = self.stage.dice.time(micros(10), millis(100));
                 self.run_for(delay)?;
                 self.stage.diary.count("fault: just after a change of the map");
@@ -94,7 +94,7 @@ impl World {
         self.require("settling", |world| world.outlook().is_settled || !world.outlook().can_update)?;
         if !self.outlook().can_update {
             // The history then shows whether anything wrong was served.
-            self.stage.diary.count("end: a shard lost its last whole replica");
+            self.stage.diary.count("end: a shard lost its last complete replica");
             if self.watch.hurt.len() < COPIES {
                 return Err(format!("a shard is lost, though only {:?} failed", self.watch.hurt));
             }
@@ -112,12 +112,12 @@ impl World {
         let all_idle = |world: &mut World| world.workers.values().all(|worker| worker.is_idle());
         self.require("finishing every operation", all_idle)?;
         // By the time that this commits, every dead writer with a lock has been dealt with.
-        let (last, job) = (self.add_worker(), self.workload.lock_everything());
-        self.direct(last, |worker| worker.queued.push_back(job));
+        let (last, task) = (self.add_worker(), self.workload.lock_everything());
+        self.direct(last, |worker| worker.queued.push_back(task));
         self.require("locking every record", all_idle)?;
         self.run_for(SETTLED_WITHIN)?;
         let everything = self.workload.tables.records().collect();
-        self.direct(last, |worker| worker.queued.push_back(Job::Read(everything, None)));
+        self.direct(last, |worker| worker.queued.push_back(Task::Read(everything, None)));
         self.require("reading every record", all_idle)?;
         self.require("settling", |world| world.outlook().is_settled)?;
         self.audit_replicas()

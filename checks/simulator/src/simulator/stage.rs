@@ -1,14 +1,14 @@
 //! What every part of the simulated world uses: the clock and its agenda, the dice, and the processes.
 
+use super::config_store::Visit;
 use super::diary::{Detail, Diary};
 use super::dice::{Dice, micros};
 use super::faults::Remedy;
 use super::network::LinkEvent;
 use super::plan::Weather;
-use super::register::Visit;
 use farline_protocol::Time;
-use farline_protocol::map::Registered;
-use farline_protocol::node::CallId;
+use farline_protocol::map::Configuration;
+use farline_protocol::node::RpcId;
 use farline_verbs::{Fault, Memory, Region, RegionId, Tag};
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -31,7 +31,7 @@ pub enum Event {
     /// A process may have asked to be driven now.
     Alarm(ProcessId),
     Link(LinkEvent),
-    Register(Box<Visit>),
+    ConfigStore(Box<Visit>),
     Heal(Remedy),
     /// Time to look for operations that have waited too long.
     Patrol,
@@ -40,10 +40,10 @@ pub enum Event {
 /// What a process finds when it next runs.
 #[derive(Debug)]
 pub enum Input {
-    Answer(Tag, Result<Vec<u64>, Fault>),
-    Call(CallId, Vec<u64>),
-    /// `None` if the register did not answer.
-    Register(Option<Box<Registered>>),
+    Response(Tag, Result<Vec<u64>, Fault>),
+    Rpc(RpcId, Vec<u64>),
+    /// `None` if the configuration store did not answer.
+    ConfigStore(Option<Box<Configuration>>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,4 +1,4 @@
-//! A client process: it drives a [`Session`] as the library does, and records all that it sends and gets.
+//! A client process: it drives a [`ClientEngine`] as the library does, and records all that it sends and gets.
 
 use super::Violation;
 use super::diary::{Detail, Diary};
@@ -6,13 +6,13 @@ use super::dice::{micros, millis};
 use super::network::paths::machine_of;
 use super::stage::{Input, ProcessId, Stage};
 use super::tables::draw_spec;
-use super::workload::{Job, Workload};
-use crate::history::{History, OperationId, Reply, Request};
+use super::workload::{Task, Workload};
+use crate::history::{self, History, OperationId, Reply};
 use farline_protocol::Time;
-use farline_protocol::client::{CommitStep, Done, Failure, Session, Token};
+use farline_protocol::client::{ClientEngine, CommitStep, Done, Failure, Token};
 use farline_protocol::model::table::Place;
 use farline_protocol::model::update::Outcome;
-use farline_protocol::wire::message::{Answer, Order, Question, Rejection};
+use farline_protocol::wire::message::{Command, Rejection, Request, Response};
 use farline_verbs::Outbox;
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -28,13 +28,13 @@ const OPEN_MAX: usize = 40;
 const HARMLESS_PAUSE: Duration = Duration::from_secs(1);
 /// For a question whose answer nobody waits for. The serials of operations start at 1.
 const UNRECORDED: Token = Token { serial: 0, tag: 0 };
-/// The table that [`Job::Churn`] creates and drops.
+/// The table that [`Task::Churn`] creates and drops.
 const SCRATCH_TABLE: &str = "scratch";
 
 /// An operation whose outcome the worker does not know yet.
 #[derive(Debug)]
 pub struct Open {
-    pub job: Job,
+    pub task: Task,
     pub sent: Time,
     /// `None` once it has ended as unknown.
     pub deadline: Option<Time>,
@@ -44,19 +44,19 @@ pub struct Open {
 
 impl std::fmt::Display for Open {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "{:?}, sent at {:?}: {:?}", self.id, self.sent, self.job)
+        write!(formatter, "{:?}, sent at {:?}: {:?}", self.id, self.sent, self.task)
     }
 }
 
 #[derive(Debug)]
 pub struct Worker {
     pub id: ProcessId,
-    pub session: Session,
+    pub engine: ClientEngine,
     pub outbox: Outbox,
     /// By the serials of their tokens.
     pub open: BTreeMap<u64, Open>,
     /// What it sends next, before any new job.
-    pub queued: VecDeque<Job>,
+    pub queued: VecDeque<Task>,
     /// How many new jobs it sends as fast as its window allows.
     pub spree: usize,
     /// `None` once it is to send nothing new.
@@ -79,11 +79,11 @@ pub struct Worker {
 
 impl Worker {
     pub fn new(stage: &mut Stage, id: ProcessId, addresses: Vec<SocketAddr>) -> Worker {
-        let mut session = Session::new(stage.dice.u64(..)).on_machine(format!("{:?}", stage[id].machine));
-        session.introduce(addresses);
+        let mut engine = ClientEngine::new(stage.dice.u64(..)).on_machine(format!("{:?}", stage[id].machine));
+        engine.introduce(addresses);
         Worker {
             id,
-            session,
+            engine,
             outbox: Outbox::default(),
             open: BTreeMap::new(),
             queued: VecDeque::new(),
@@ -101,8 +101,8 @@ impl Worker {
     }
 
     /// Asks a node, or else the sequencer, something that is no part of the history.
-    pub fn ask(&mut self, node: Option<SocketAddr>, question: Question) {
-        self.session.ask(UNRECORDED, Time::MAX, node, &question);
+    pub fn ask(&mut self, node: Option<SocketAddr>, request: Request) {
+        self.engine.ask(UNRECORDED, Time::MAX, node, &request);
     }
 
     /// Makes it finish what it has, without hurry, and send nothing new.
@@ -127,24 +127,24 @@ impl Worker {
         }
         while let Some(input) = stage[self.id].inputs.pop_front() {
             match input {
-                Input::Answer(tag, result) => {
-                    self.session.answer(tag, result.as_deref().map_err(Clone::clone))
+                Input::Response(tag, result) => {
+                    self.engine.on_response(tag, result.as_deref().map_err(Clone::clone))
                 }
-                Input::Call(..) | Input::Register(_) => unreachable!("only nodes are sent {input:?}"),
+                Input::Rpc(..) | Input::ConfigStore(_) => unreachable!("only nodes are sent {input:?}"),
             }
         }
         // A client has been described the cluster before it can name a record.
-        let knows = |table| self.session.description().is_some_and(|known| known.table(table).is_some());
+        let knows = |table| self.engine.description().is_some_and(|known| known.table(table).is_some());
         let is_connected = workload.tables.shapes.last().is_some_and(|shape| knows(shape.table));
         if is_connected {
             self.choose_jobs(stage, workload);
-            while let Some(job) = self.queued.pop_front() {
-                self.submit(stage, workload, history, job);
+            while let Some(task) = self.queued.pop_front() {
+                self.submit(stage, workload, history, task);
             }
         }
-        let mut wake = self.session.drive(stage.clock(self.id), &mut self.outbox);
-        self.steps_begun = self.session.steps_begun().collect();
-        while let Some(done) = self.session.next_done() {
+        let mut wake = self.engine.drive(stage.clock(self.id), &mut self.outbox);
+        self.steps_begun = self.engine.steps_begun().collect();
+        while let Some(done) = self.engine.next_done() {
             self.finish(stage, workload, history, done)?;
             wake = Time::ZERO;
         }
@@ -161,7 +161,7 @@ impl Worker {
             count += usize::from(self.open.len() < OPEN_MAX);
         }
         for _ in 0..count {
-            let local = self.session.description().filter(|_| self.is_local).and_then(|known| {
+            let local = self.engine.description().filter(|_| self.is_local).and_then(|known| {
                 let machine = stage[self.id].machine;
                 let is_here = |place: Place| {
                     machine_of(known.map.members[known.map.primary(place.shard()).index()].address) == machine
@@ -172,41 +172,44 @@ impl Worker {
         }
     }
 
-    fn submit(&mut self, stage: &mut Stage, workload: &Workload, history: &mut History, job: Job) {
+    fn submit(&mut self, stage: &mut Stage, workload: &Workload, history: &mut History, task: Task) {
         let is_impatient = stage.dice.one_in(self.impatient_one_in);
         let timeout = if is_impatient { stage.dice.time(micros(100), millis(1500)) } else { TIMEOUT };
         self.last_serial += 1;
         let (token, deadline) = (Token { serial: self.last_serial, tag: 0 }, stage.clock(self.id) + timeout);
-        let request = match &job {
-            Job::Read(records, at) | Job::Transact(records, at) => {
+        let request = match &task {
+            Task::Read(records, at) | Task::Transact(records, at) => {
                 let places: Vec<_> = records.iter().map(|&record| workload.tables.place(record)).collect();
-                self.session.read(token, deadline, &places, at.map(|(_, snapshot)| snapshot));
-                Some(at.map_or(Request::Read, |(first, _)| Request::ReadAt(first)))
+                self.engine.read(token, deadline, &places, at.map(|(_, snapshot)| snapshot));
+                Some(at.map_or(history::Request::Read, |(first, _)| history::Request::ReadAt(first)))
             }
-            Job::Update(conditions, additions) => {
+            Task::Update(conditions, additions) => {
                 let steps = workload.tables.steps(conditions, additions);
-                self.session.update(token, stage.clock(self.id)..deadline, &steps);
-                Some(Request::Update { conditions: conditions.clone(), additions: additions.clone() })
+                self.engine.update(token, stage.clock(self.id)..deadline, &steps);
+                Some(history::Request::Update {
+                    conditions: conditions.clone(),
+                    additions: additions.clone(),
+                })
             }
-            &Job::Keep(keep) => {
-                self.session.ask(token, deadline, None, &Question::Order(Order::Keep(keep)));
+            &Task::Pin(keep) => {
+                self.engine.ask(token, deadline, None, &Request::Command(Command::Pin(keep)));
                 // To the history it is a read of no cells, to which the reads at its snapshot are added.
-                Some(Request::Read)
+                Some(history::Request::Read)
             }
-            Job::Churn => {
-                let mut tables = self.session.description().into_iter().flat_map(|known| &known.tables);
-                let order = match tables.find(|entry| entry.spec.name == SCRATCH_TABLE) {
-                    Some(entry) => Order::Drop(entry.shape.table),
-                    None => Order::Create(draw_spec(&mut stage.dice, SCRATCH_TABLE.into())),
+            Task::Churn => {
+                let mut tables = self.engine.description().into_iter().flat_map(|known| &known.tables);
+                let command = match tables.find(|entry| entry.spec.name == SCRATCH_TABLE) {
+                    Some(entry) => Command::Drop(entry.shape.table),
+                    None => Command::Create(draw_spec(&mut stage.dice, SCRATCH_TABLE.into())),
                 };
-                self.session.ask(token, deadline, None, &Question::Order(order));
+                self.engine.ask(token, deadline, None, &Request::Command(command));
                 None
             }
         };
         let id = request.map(|request| history.begin(self.id.0, stage.now, request));
-        stage.tell(Detail::Operations, format_args!("{:?} sends {id:?} {job:?}", self.id));
+        stage.tell(Detail::Operations, format_args!("{:?} sends {id:?} {task:?}", self.id));
         self.open
-            .insert(token.serial, Open { job, sent: stage.now, deadline: Some(stage.now + timeout), id });
+            .insert(token.serial, Open { task, sent: stage.now, deadline: Some(stage.now + timeout), id });
     }
 
     /// Records how an operation ended. An ending that its job and deadline do not allow is a violation.
@@ -224,10 +227,10 @@ impl Worker {
         }
         let open = self.open.remove(&token.serial).ok_or_else(|| format!("{done:?} had ended already"))?;
         let is_overdue = open.deadline.is_some_and(|deadline| deadline <= stage.now);
-        let (what, reply) = match (&open.job, done) {
-            (Job::Read(records, at) | Job::Transact(records, at), Done::Read(_, Ok(fetched))) => {
+        let (what, reply) = match (&open.task, done) {
+            (Task::Read(records, at) | Task::Transact(records, at), Done::Read(_, Ok(fetched))) => {
                 let seen = workload.tables.values(records, &fetched);
-                if matches!(open.job, Job::Transact(..)) {
+                if matches!(open.task, Task::Transact(..)) {
                     self.queued.push_back(workload.update_after(&mut stage.dice, records, &seen));
                 }
                 if let (None, Some(id)) = (at, open.id) {
@@ -239,7 +242,7 @@ impl Worker {
                 )
             }
             (
-                Job::Read(_, Some(_)) | Job::Transact(_, Some(_)),
+                Task::Read(_, Some(_)) | Task::Transact(_, Some(_)),
                 Done::Read(_, Err(Failure::SnapshotTooOld)),
             ) => ("read: snapshot too old", Reply::Nothing),
             (_, Done::Read(_, Err(Failure::TimedOut(_)))) if is_overdue => {
@@ -260,15 +263,15 @@ impl Worker {
                 Some(outcome) => ("update: unknown, then decided", decided(outcome).1),
                 None => ("update: unknown, then void", Reply::Nothing),
             },
-            (job, Done::Asked(_, Ok(answer))) => match (job, *answer, open.id) {
-                (Job::Keep(_), Answer::Kept(snapshot), Some(id)) => {
+            (task, Done::Asked(_, Ok(response))) => match (task, *response, open.id) {
+                (Task::Pin(_), Response::Pinned(snapshot), Some(id)) => {
                     workload.offer_snapshot(&mut stage.dice, id, snapshot);
                     ("order: snapshot kept", Reply::Saw(Vec::new()))
                 }
-                (Job::Churn, Answer::Described(_) | Answer::Rejected(Rejection::TableExists(_)), _) => {
+                (Task::Churn, Response::Described(_) | Response::Rejected(Rejection::TableExists(_)), _) => {
                     ("order: table created or dropped", Reply::Nothing)
                 }
-                (_, answer, _) => return Err(format!("{job:?} was answered with {answer:?}")),
+                (_, response, _) => return Err(format!("{task:?} was answered with {response:?}")),
             },
             (_, Done::Asked(_, Err(Failure::TimedOut(_) | Failure::Unknown(_)))) if is_overdue => {
                 ("order: timed out", Reply::Nothing)
@@ -286,7 +289,7 @@ impl Worker {
 
     /// Adds what its session has counted to the diary. To be called once, at its end.
     pub fn enter_counters(&self, diary: &mut Diary) {
-        let counters = self.session.counters();
+        let counters = self.engine.counters();
         diary.add("session: torn slot read again", counters.torn_reads);
         diary.add("session: further trip of a read", counters.extra_trips);
         diary.add("session: lock found taken", counters.lock_conflicts);

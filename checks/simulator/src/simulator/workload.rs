@@ -3,7 +3,7 @@
 use super::dice::Dice;
 use super::tables::{Record, Tables};
 use crate::history::{Cell, Condition, OperationId};
-use farline_protocol::model::ledger::Keep;
+use farline_protocol::model::metadata::Pin;
 use farline_protocol::model::table::Place;
 use farline_protocol::wire::snapshot::Snapshot;
 use foldhash::HashMap;
@@ -13,13 +13,13 @@ const SNAPSHOTS_MAX: usize = 16;
 
 /// One operation, before it is sent.
 #[derive(Clone, Debug)]
-pub enum Job {
+pub enum Task {
     /// Of the state that an earlier operation found, or else of the latest.
     Read(Vec<Record>, Option<(OperationId, Snapshot)>),
     /// A read, and then an update on condition that what it saw still holds.
     Transact(Vec<Record>, Option<(OperationId, Snapshot)>),
     Update(Vec<Condition>, Vec<(Cell, u64)>),
-    Keep(Keep),
+    Pin(Pin),
     /// Create a table that nobody uses, or drop it if it is there.
     Churn,
 }
@@ -34,7 +34,7 @@ enum Kind {
     Count,
     /// Adds to any fields, with no condition.
     Add,
-    Keep,
+    Pin,
 }
 
 #[derive(Debug)]
@@ -45,7 +45,7 @@ pub struct Workload {
     /// So many records draw half of all picks, starting from `first_hot`.
     hot_records: u32,
     first_hot: u32,
-    /// One job in so many has dozens of records, and one in so many is [`Job::Churn`].
+    /// One job in so many has dozens of records, and one in so many is [`Task::Churn`].
     wide_one_in: u32,
     churn_one_in: u32,
     /// The bit that each cell's next update adds. The cell is full once that is its sole bit.
@@ -56,10 +56,10 @@ pub struct Workload {
 
 impl Workload {
     pub fn draw(dice: &mut Dice) -> Workload {
-        use Kind::{Add, Count, Keep, Read, ReadSnapshot, Transact};
+        use Kind::{Add, Count, Pin, Read, ReadSnapshot, Transact};
         let mut mix = vec![Read, Transact, Add];
         let extras =
-            [Read, Read, ReadSnapshot, ReadSnapshot, Transact, Transact, Transact, Count, Count, Add, Keep];
+            [Read, Read, ReadSnapshot, ReadSnapshot, Transact, Transact, Transact, Count, Count, Add, Pin];
         mix.extend((0..dice.usize(1..12)).map(|_| dice.pick(&extras)));
         Workload {
             tables: Tables::default(),
@@ -73,33 +73,33 @@ impl Workload {
         }
     }
 
-    pub fn next_job(&mut self, dice: &mut Dice) -> Job {
+    pub fn next_job(&mut self, dice: &mut Dice) -> Task {
         if dice.one_in(self.churn_one_in) {
-            return Job::Churn;
+            return Task::Churn;
         }
         let count = if dice.one_in(self.wide_one_in) { dice.spread(8, 80) } else { dice.u64(1..=4) };
         let records: Vec<_> = (0..count).map(|_| self.pick_record(dice)).collect();
         let snapshot = dice.choice(&self.snapshots).copied();
         match dice.pick(&self.mix) {
-            Kind::Read => Job::Read(records, None),
-            Kind::ReadSnapshot => Job::Read(records, snapshot),
-            Kind::Transact => Job::Transact(records, snapshot.filter(|_| dice.one_in(10))),
-            Kind::Count => Job::Update(Vec::new(), self.additions(dice, &records, true)),
-            Kind::Add => Job::Update(Vec::new(), self.additions(dice, &records, false)),
-            Kind::Keep if dice.bool() => Job::Keep(Keep::ALL),
-            Kind::Keep => Job::Keep(Keep::Table(dice.pick(&self.tables.shapes).table)),
+            Kind::Read => Task::Read(records, None),
+            Kind::ReadSnapshot => Task::Read(records, snapshot),
+            Kind::Transact => Task::Transact(records, snapshot.filter(|_| dice.one_in(10))),
+            Kind::Count => Task::Update(Vec::new(), self.additions(dice, &records, true)),
+            Kind::Add => Task::Update(Vec::new(), self.additions(dice, &records, false)),
+            Kind::Pin if dice.bool() => Task::Pin(Pin::ALL),
+            Kind::Pin => Task::Pin(Pin::Table(dice.pick(&self.tables.shapes).table)),
         }
     }
 
     /// A read of a record that is `near`, unless there is hardly any.
-    pub fn local_read(&self, dice: &mut Dice, near: impl Fn(Place) -> bool) -> Option<Job> {
+    pub fn local_read(&self, dice: &mut Dice, near: impl Fn(Place) -> bool) -> Option<Task> {
         let record =
             (0..40).map(|_| self.pick_record(dice)).find(|&record| near(self.tables.place(record)))?;
-        Some(Job::Read(vec![record], None))
+        Some(Task::Read(vec![record], None))
     }
 
     /// An update that depends on some of the cells that were read, and changes those or others.
-    pub fn update_after(&mut self, dice: &mut Dice, records: &[Record], seen: &[(Cell, u64)]) -> Job {
+    pub fn update_after(&mut self, dice: &mut Dice, records: &[Record], seen: &[(Cell, u64)]) -> Task {
         let (mut conditions, mut additions) = (Vec::new(), Vec::new());
         let plain: Vec<_> =
             seen.iter().copied().filter(|&(cell, _)| !self.tables.field(cell).is_counter).collect();
@@ -117,18 +117,18 @@ impl Workload {
         let others: Vec<_> = (0..dice.usize(..3)).map(|_| self.pick_record(dice)).collect();
         let counters_only = dice.bool();
         additions.extend(self.additions(dice, &others, counters_only));
-        Job::Update(conditions, additions)
+        Task::Update(conditions, additions)
     }
 
     /// An update that needs the lock of every record.
-    pub fn lock_everything(&self) -> Job {
+    pub fn lock_everything(&self) -> Task {
         let first_cells = self.tables.records().flat_map(|record| self.tables.cells(record).take(1));
-        Job::Update(first_cells.map(|cell| Condition::AtLeast(cell, 0)).collect(), Vec::new())
+        Task::Update(first_cells.map(|cell| Condition::AtLeast(cell, 0)).collect(), Vec::new())
     }
 
-    /// Remembers every kept state, and some of the others.
+    /// Remembers every pinned snapshot, and some of the others.
     pub fn offer_snapshot(&mut self, dice: &mut Dice, read: OperationId, snapshot: Snapshot) {
-        if snapshot.kept.is_some() || dice.one_in(8) {
+        if snapshot.pinned.is_some() || dice.one_in(8) {
             if self.snapshots.len() == SNAPSHOTS_MAX {
                 self.snapshots.remove(dice.usize(..SNAPSHOTS_MAX));
             }

@@ -2,6 +2,7 @@
 
 use super::Violation;
 use super::audit::Store;
+use super::config_store::ConfigStore;
 use super::diary::{Detail, Diary};
 use super::dice::Dice;
 use super::faults::Trap;
@@ -9,14 +10,13 @@ use super::host::Host;
 use super::network::{Farewell, Network, paths};
 use super::plan::Plan;
 use super::progress::Watch;
-use super::register::Register;
 use super::stage::{Event, Machine, ProcessId, Stage};
 use super::worker::Worker;
 use super::workload::Workload;
 use crate::history::History;
 use farline_protocol::map::Member;
 use farline_protocol::model::ids::NodeId;
-use farline_protocol::wire::message::{Order, Question};
+use farline_protocol::wire::message::{Command, Request};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -29,7 +29,7 @@ pub struct World {
     pub plan: Plan,
     pub stage: Stage,
     pub network: Network,
-    pub register: Register,
+    pub config_store: ConfigStore,
     /// Those that are alive.
     pub hosts: BTreeMap<ProcessId, Host>,
     pub workers: BTreeMap<ProcessId, Worker>,
@@ -57,7 +57,7 @@ impl World {
             stage: Stage::new(dice, Diary::new(detail), plan.weather.clone()),
             plan,
             network: Network::default(),
-            register: Register::default(),
+            config_store: ConfigStore::default(),
             hosts: BTreeMap::new(),
             workers: BTreeMap::new(),
             lives: Vec::new(),
@@ -92,8 +92,8 @@ impl World {
         let machine = if self.stage.dice.one_in(4) { paths::WORKERS } else { beside };
         let id = self.stage.spawn(machine, None);
         self.stage.tell(Detail::Faults, format_args!("{id:?} is a worker on {machine:?}"));
-        let mut worker = Worker::new(&mut self.stage, id, self.register.holds.addresses());
-        worker.ask(None, Question::Order(Order::Describe));
+        let mut worker = Worker::new(&mut self.stage, id, self.config_store.holds.addresses());
+        worker.ask(None, Request::Command(Command::Describe));
         if !self.is_loaded {
             worker.wind_down();
         }
@@ -157,12 +157,12 @@ impl World {
             Event::Run(_) => {}
             Event::Alarm(id) => self.stage.check_alarm(id),
             Event::Link(event) => self.network.handle(&mut self.stage, event),
-            Event::Register(visit) => {
+            Event::ConfigStore(visit) => {
                 // This may be the answer that makes it known.
-                if !self.register.is_known() {
+                if !self.config_store.is_known() {
                     self.watch.reconsider();
                 }
-                if let Some(before) = self.register.handle(&mut self.stage, &self.network.paths, *visit) {
+                if let Some(before) = self.config_store.handle(&mut self.stage, &self.network.paths, *visit) {
                     self.watch.reconsider();
                     self.remember_stores();
                     self.start_sprees(3);
@@ -189,10 +189,10 @@ impl World {
 
     fn run_worker(&mut self, id: ProcessId) -> Result<(), Violation> {
         let worker = self.workers.get_mut(&id).expect("a process that runs is alive");
-        if worker.session.needs_introduction() {
+        if worker.engine.needs_introduction() {
             self.stage.diary.count("session: lost touch with every node");
-            let answers = self.register.is_reached(&self.network.paths, self.stage[id].machine);
-            worker.session.introduce(if answers { self.register.holds.addresses() } else { Vec::new() });
+            let responses = self.config_store.is_reached(&self.network.paths, self.stage[id].machine);
+            worker.engine.introduce(if responses { self.config_store.holds.addresses() } else { Vec::new() });
         }
         worker.run(&mut self.stage, &mut self.workload, &mut self.history)?;
         self.network.send(&mut self.stage, id, &mut worker.outbox);

@@ -64,10 +64,10 @@ impl Widget for Screen<'_> {
 fn summary(rates: &Rates, trouble: Option<String>) -> Paragraph<'static> {
     let left = ByteSize(rates.rebuild_left_bytes);
     let health = match (rates.short_shards, rates.rebuilding) {
-        (0, false) => "every shard has three whole replicas".to_owned().green(),
+        (0, false) => "every shard has three complete replicas".to_owned().green(),
         (0, true) => format!("moving shards, {left} to go").yellow(),
         (short, true) => format!("rebuilding {short} shards, {left} to go").yellow(),
-        (short, false) => format!("{short} shards have fewer than three whole replicas").red(),
+        (short, false) => format!("{short} shards have fewer than three complete replicas").red(),
     };
     let heading = format!("epoch {}, {} nodes, {} writers, ", rates.epoch, rates.nodes.len(), rates.writers);
     let line = |name: &str, text: String| Line::from_iter([format!("{name:10}").bold(), text.into()]);

@@ -12,7 +12,7 @@ use rustix::process::Signal;
 
 use crate::common::{self, Sandbox, SetOnDrop, export, signal, succeed, wait_until};
 
-/// Neither fills its last row of shards, and the first takes several steps of a walk in each.
+/// Neither fills its last row of shards, and the first takes several steps of a scan in each.
 const WIDE_RECORDS: u64 = 200_003;
 const NARROW_RECORDS: u64 = 5_001;
 const IN_FLIGHT: usize = 500;

@@ -86,7 +86,7 @@ fn a_cluster_that_serves_or_could_recover_is_not_given_up_unforced() {
     assert!(lab.contents() == live);
 }
 
-/// As on real machines, where nothing clears the register.
+/// As on real machines, where nothing clears the configuration store.
 fn restart(lab: &Lab, node: usize, arguments: &str) -> Child {
     let mut command = lab.farline(&format!("node --agent-threads 1 --machine again-{node} {arguments}"));
     command
@@ -115,7 +115,7 @@ fn after_a_power_cut_the_nodes_wait_until_a_restore_founds_the_cluster_anew() {
         Client::connect_with(&lab.name(), options)
             .unwrap_err()
             .to_string()
-            .contains("no whole replica of shards")
+            .contains("no complete replica of shards")
     });
 
     fail_midway(&mut lab.farline("restore --nodes 3"), "has no good copy of shards");

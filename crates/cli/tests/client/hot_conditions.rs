@@ -163,7 +163,7 @@ fn updates_that_wait_in_the_combiner_when_their_writer_is_evicted_happen_once() 
         // Its batches close in order, so after this the combiner has the others.
         assert_eq!(client.update(raise(scene.plain, &[COLD])).unwrap(), Outcome::Committed);
         dropper.drop_table(&spare).unwrap();
-        // This takes the holder's void lock, and would be behind them had they stayed in the combiner.
+        // This takes the holder's stale lock, and would be behind them had they stayed in the combiner.
         let mut behind = Update::new();
         behind.add(HELD, scene.plain, 0);
         assert_eq!(dropper.update(behind).unwrap(), Outcome::Committed);

@@ -18,7 +18,7 @@ use std::{env, fs};
 use farline::{Client, CommitStep, Completion, Options, Outcome, Schema, Table, Type, Update};
 use farline_config::ClusterName;
 use farline_node::local::{LocalCluster, Plan};
-use farline_protocol::map::{Map, Registered};
+use farline_protocol::map::{Configuration, Map};
 use farline_transport::Disorder;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -45,10 +45,10 @@ pub fn connect(cluster: &LocalCluster) -> Client {
     Client::connect(cluster.name()).unwrap()
 }
 
-/// The map that was last opened, straight from the register.
+/// The map that was last opened, straight from the configuration store.
 pub fn map(cluster: &str) -> Map {
-    let (_, bytes) = cluster.parse::<ClusterName>().unwrap().register().read().unwrap().unwrap();
-    Registered::from_stored(&bytes).unwrap().opened.unwrap()
+    let (_, bytes) = cluster.parse::<ClusterName>().unwrap().config_store().read().unwrap().unwrap();
+    Configuration::from_stored(&bytes).unwrap().opened.unwrap()
 }
 
 /// Options for a client that stands still in a commit, with its locks taken. It says so on the receiver,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use farline::Client;
 use farline_config::ClusterName;
 use farline_protocol::map::Map;
-use farline_protocol::wire::message::{self, Answer, Order, Question};
+use farline_protocol::wire::message::{self, Command, Request, Response};
 use farline_protocol::wire::version::PROTOCOL;
 use farline_transport::{Disorder, Endpoint, Secret};
 use farline_verbs::{Outbox, Tag};
@@ -41,23 +41,23 @@ impl Crowd {
     /// Fills the sequencer's queue, and checks that it still answers what needs no cut.
     pub fn press(&mut self) {
         for _ in 0..ORDERS / ORDERS_PER_BURST {
-            self.order(ORDERS_PER_BURST);
+            self.command(ORDERS_PER_BURST);
         }
         assert!((1..ORDERS).contains(&self.waiting), "{} orders wait", self.waiting);
-        assert!(matches!(self.ask(&Question::Describe(None)), Answer::Described(_) | Answer::Blocked(_)));
+        assert!(matches!(self.ask(&Request::Describe(None)), Response::Described(_) | Response::Blocked(_)));
     }
 
     /// Returns when the sequencer has seen them all.
-    fn order(&mut self, count: usize) {
-        let (peer, order) = (self.outbox.peer(self.sequencer), Question::Order(Order::Describe));
-        (0..count).for_each(|_| self.outbox.call(peer, ORDER, &message::encode(&order)));
+    fn command(&mut self, count: usize) {
+        let (peer, command) = (self.outbox.peer(self.sequencer), Request::Command(Command::Describe));
+        (0..count).for_each(|_| self.outbox.rpc(peer, ORDER, &message::encode(&command)));
         self.waiting += count;
-        assert!(matches!(self.ask(&Question::Report), Answer::Reported(_)));
+        assert!(matches!(self.ask(&Request::Report), Response::Reported(_)));
     }
 
-    fn ask(&mut self, question: &Question) -> Answer {
+    fn ask(&mut self, request: &Request) -> Response {
         let (peer, mut answer) = (self.outbox.peer(self.sequencer), None);
-        self.outbox.call(peer, QUESTION, &message::encode(question));
+        self.outbox.rpc(peer, QUESTION, &message::encode(request));
         wait_until("the sequencer answers", || {
             self.endpoint.poll(&mut self.outbox, Duration::from_millis(10), |tag, result| match tag {
                 ORDER => self.waiting -= 1,
@@ -83,7 +83,7 @@ fn a_crowd_of_clients_does_not_keep_a_cluster_from_recovering_when_a_rack_comes_
     drop(first);
     let mut second = Crowd::new(secret, &map);
     wait_until("the orders of those who have gone make room", || {
-        second.order(ORDERS_PER_BURST);
+        second.command(ORDERS_PER_BURST);
         second.waiting >= 2 * ORDERS_PER_BURST
     });
     second.press();
@@ -93,7 +93,7 @@ fn a_crowd_of_clients_does_not_keep_a_cluster_from_recovering_when_a_rack_comes_
         let salvage =
             scope.spawn(move || wait_until("salvage misses only the nodes that are away", is_right));
         while !salvage.is_finished() {
-            second.order(1);
+            second.command(1);
             thread::sleep(Duration::from_millis(10));
         }
     });

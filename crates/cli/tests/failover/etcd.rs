@@ -1,4 +1,4 @@
-//! The register fails too.
+//! The configuration store fails too.
 
 use std::env;
 use std::process::{Child, Command, Stdio};
@@ -75,15 +75,15 @@ fn two_machines_fall_silent_with_the_sequencer_and_etcds_leader_and_a_second_mem
 /// Makes this test's program the client, and gives it the cluster's name and the nodes' process ids. That needs
 /// a process of its own, because a client finds the secret through its environment.
 const CLIENT_VARIABLE: &str = "FARLINE_TEST_CLIENT_OF";
-/// The register gives up on a silent etcd after this long.
-const REGISTER_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The configuration store gives up on a silent etcd after this long.
+const CONFIG_STORE_TIMEOUT: Duration = Duration::from_millis(1500);
 
 fn connect_and_lose_every_node(cluster: &str, nodes: &[u32]) {
     let (started, options) =
         (Instant::now(), Options { timeout: Duration::from_secs(5), ..Options::default() });
     let mut client = Client::connect_with(cluster, options).unwrap();
     let waited = started.elapsed();
-    assert!(waited < REGISTER_TIMEOUT, "a new client waited {waited:?} for the register");
+    assert!(waited < CONFIG_STORE_TIMEOUT, "a new client waited {waited:?} for the configuration store");
     let numbers = Numbers::create(&mut client);
     assert_eq!(numbers.read(&mut client).unwrap(), 1);
 
@@ -92,7 +92,7 @@ fn connect_and_lose_every_node(cluster: &str, nodes: &[u32]) {
     wait_until("the read has timed out", || {
         let started = Instant::now();
         client.poll(Duration::ZERO);
-        assert!(started.elapsed() < REGISTER_TIMEOUT, "a poll waited for the register");
+        assert!(started.elapsed() < CONFIG_STORE_TIMEOUT, "a poll waited for the configuration store");
         client.next_completion().is_some()
     });
 }

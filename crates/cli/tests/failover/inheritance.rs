@@ -59,11 +59,11 @@ impl Dropped {
         assert_eq!(self.tally.settle(&mut self.client, UPDATES as usize), 0);
     }
 
-    /// With updates under way, it kills the whole replicas of shard 0, and so the new sequencer.
+    /// With updates under way, it kills the complete replicas of shard 0, and so the new sequencer.
     fn kill_the_other_two(&mut self) {
         self.submit();
         let map = self.map();
-        let whole = map.whole_replicas(ShardId(0)).iter().map(|member| map.members[member.index()].pid);
+        let whole = map.complete_replicas(ShardId(0)).iter().map(|member| map.members[member.index()].pid);
         let whole: Vec<_> = whole.collect();
         assert_eq!(whole.len(), 2, "the rebuild was not caught midway");
         kill(&whole);

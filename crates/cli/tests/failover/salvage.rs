@@ -1,4 +1,4 @@
-//! An operator goes on without a shard's last whole replica. Every record is then exactly right, or lost.
+//! An operator goes on without a shard's last complete replica. Every record is then exactly right, or lost.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -39,7 +39,7 @@ impl Tally {
         assert_eq!(text.lines().map(without_rest).collect::<Vec<_>>(), expected);
     }
 
-    /// The records whose shards have no whole replica but on `gone`.
+    /// The records whose shards have no complete replica but on `gone`.
     fn stranded(&self, cluster: &LocalCluster, map: &Map, gone: &[Member]) -> BTreeSet<u64> {
         let is_left = |member: MemberIndex| !gone.contains(&map.members[member.index()]);
         let shards: BTreeSet<_> = map.shards_without(is_left).collect();
@@ -83,7 +83,7 @@ struct Rebuilding {
     throttle: Throttle,
     client: Client,
     tally: Tally,
-    /// A founder that has the last whole replica of some shards. Of three founders it is the sequencer.
+    /// A founder that has the last complete replica of some shards. Of three founders it is the sequencer.
     last: Member,
     stranded: BTreeSet<u64>,
 }
@@ -175,7 +175,7 @@ fn the_sequencer_may_be_the_last_whole_replica_of_every_shard() {
 #[test]
 fn a_partial_replica_that_may_have_missed_the_last_cut_serves_nothing_stale() {
     let (_turn, mut scene) = (share_processors(), Rebuilding::catch(4));
-    // The batch is in its inboxes and goes in a cut, which the last whole replica never applies.
+    // The batch is in its inboxes and goes in a cut, which the last complete replica never applies.
     let (victim, (spring, sprung)) = (scene.last.pid, mpsc::channel());
     let mut spring = Some(spring);
     let trap = move |step| {

@@ -1,4 +1,4 @@
-//! A table of which the test knows every record, for the tests that lose whole replicas.
+//! A table of which the test knows every record, for the tests that lose complete replicas.
 
 use std::collections::BTreeSet;
 

@@ -24,7 +24,7 @@ const WAIT: usize = CommitStep::ALL.len() - 1;
 enum Work {
     /// An update that has been submitted, and never polled.
     Queued,
-    /// The client's first update, polled once, which asks for a seat.
+    /// The client's first update, polled once, which asks for a writer id.
     Joining,
     Update,
     /// A transaction whose first commit is refused, so that it would run again.

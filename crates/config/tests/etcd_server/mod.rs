@@ -81,7 +81,7 @@ impl EtcdServer {
 
     /// Why it does not answer, if it does not.
     fn probe(&self) -> Option<farline_config::Error> {
-        self.cluster("probe").register().read().err()
+        self.cluster("probe").config_store().read().err()
     }
 
     fn spawn_group(count: usize, tls: Option<[&Path; 3]>) -> Vec<Self> {

@@ -1,14 +1,14 @@
 //! Founds a cluster anew, when its map names nodes that are gone.
 //!
-//! After a power cut the register still holds the old map, and the restarted nodes wait for its members.
-//! Clearing that map makes every node that looks at the register drop what it holds and found a new one.
+//! After a power cut the configuration store still holds the old map, and the restarted nodes wait for its members.
+//! Clearing that map makes every node that looks at the configuration store drop what it holds and found a new one.
 
 use super::Restore;
-use crate::errands::Progress;
+use crate::jobs::Progress;
 use crate::{Client, Error, Options, Result, random};
-use farline_config::{ClusterName, Register, Version};
-use farline_protocol::map::{COPIES, Holder, Map, Registered};
-use farline_protocol::wire::message::{Answer, Question};
+use farline_config::{ClusterName, ConfigStore, Version};
+use farline_protocol::map::{COPIES, Configuration, Holder, Map};
+use farline_protocol::wire::message::{Request, Response};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::net::{SocketAddr, TcpStream};
@@ -22,17 +22,21 @@ const RESCUE_FIRST: &str =
     "; run `farline rescue` first, since nodes that were left out may have every update";
 
 fn failed(error: impl std::fmt::Display) -> Error {
-    Error::Failed(format!("cannot use the register: {error}"))
+    Error::Failed(format!("cannot use the configuration store: {error}"))
 }
 
-pub fn read_register(register: &mut Register) -> Result<(Option<Version>, Registered)> {
-    let Some((version, bytes)) = register.read().map_err(failed)? else { return Ok(Default::default()) };
-    Ok((Some(version), Registered::from_stored(&bytes).map_err(failed)?))
+pub fn read_configuration(config_store: &mut ConfigStore) -> Result<(Option<Version>, Configuration)> {
+    let Some((version, bytes)) = config_store.read().map_err(failed)? else { return Ok(Default::default()) };
+    Ok((Some(version), Configuration::from_stored(&bytes).map_err(failed)?))
 }
 
-/// Returns whether the register was still at `version`.
-fn swap(register: &mut Register, version: Option<Version>, registered: &Registered) -> Result<bool> {
-    Ok(register.swap(version, &registered.to_stored()).map_err(failed)?.is_some())
+/// Returns whether the configuration store was still at `version`.
+fn swap(
+    config_store: &mut ConfigStore,
+    version: Option<Version>,
+    configuration: &Configuration,
+) -> Result<bool> {
+    Ok(config_store.swap(version, &configuration.to_stored()).map_err(failed)?.is_some())
 }
 
 /// A client of the cluster as it is, if that serves, or else of a new one. It sets `has_changed` before
@@ -47,9 +51,9 @@ pub fn serving_cluster(
         return Err(Error::Invalid(format!("a cluster needs {COPIES} nodes to hold an update, not {nodes}")));
     }
     let name = cluster.parse::<ClusterName>().map_err(|error| Error::Invalid(error.to_string()))?;
-    let mut register = name.register();
-    let (version, registered) = read_register(&mut register)?;
-    if let Some(map) = &registered.opened {
+    let mut config_store = name.config_store();
+    let (version, configuration) = read_configuration(&mut config_store)?;
+    if let Some(map) = &configuration.opened {
         let mut client = Client::open(cluster, Options { timeout: RECOVERY_TIMEOUT, ..Options::default() })?;
         if !has_lost_a_shard(&mut client, map)? {
             match client.tables() {
@@ -65,31 +69,31 @@ pub fn serving_cluster(
                 Err(other) => return Err(other),
             }
         }
-        let cleared = Registered { founders: Vec::new(), opened: None, ..registered };
+        let cleared = Configuration { founders: Vec::new(), opened: None, ..configuration };
         // A swap that gets no answer may have been made.
         *has_changed = true;
-        if !swap(&mut register, version, &cleared)? {
+        if !swap(&mut config_store, version, &cleared)? {
             *has_changed = false;
             return Err(Error::Failed("the map has just changed, so nothing was done".into()));
         }
     }
     observe(Progress { stage: "founding", done_bytes: 0, total_bytes: 0 });
-    await_founders(&mut register, restore.nodes, has_changed)?;
+    await_founders(&mut config_store, restore.nodes, has_changed)?;
     Client::connect(cluster)
 }
 
-/// Whether every whole replica of some shard is known to have ended, and every node that was left out with
+/// Whether every complete replica of some shard is known to have ended, and every node that was left out with
 /// one. Silence proves nothing: the node may be paused, or cut off.
 fn has_lost_a_shard(client: &mut Client, map: &Map) -> Result<bool> {
     let relics = || map.lineage.relics().map(|(_, holder)| holder);
     let members = map.members.iter().map(|member| (member.id, member.address));
     let nodes: BTreeMap<_, _> = members.chain(relics().map(|holder| (holder.node, holder.address))).collect();
-    let answers =
-        client.ask_each(nodes.values().map(|&address| (address, Question::Probe { applicant: None })));
+    let responses =
+        client.ask_each(nodes.values().map(|&address| (address, Request::Probe { applicant: None })));
     let has_ended = std::thread::scope(|scope| {
-        let verdicts = nodes.iter().zip(answers).map(|((&node, &address), answer)| {
-            scope.spawn(move || match answer {
-                Ok(Answer::Alive(condition)) => Ok((node, condition.member.id != node)),
+        let verdicts = nodes.iter().zip(responses).map(|((&node, &address), response)| {
+            scope.spawn(move || match response {
+                Ok(Response::Alive(condition)) => Ok((node, condition.member.id != node)),
                 Err(denied @ Error::Connect { .. }) => Err(denied),
                 _ => Ok((node, nothing_listens_at(address))),
             })
@@ -112,17 +116,21 @@ fn nothing_listens_at(address: SocketAddr) -> bool {
 }
 
 /// The nodes draw the first map when as many have come as they were told to wait for.
-fn await_founders(register: &mut Register, enough: Option<usize>, has_changed: &mut bool) -> Result<()> {
+fn await_founders(
+    config_store: &mut ConfigStore,
+    enough: Option<usize>,
+    has_changed: &mut bool,
+) -> Result<()> {
     let started = Instant::now();
     loop {
-        let (version, mut registered) = read_register(register)?;
-        let count = registered.founders.len();
-        if registered.opened.is_some() {
+        let (version, mut configuration) = read_configuration(config_store)?;
+        let count = configuration.founders.len();
+        if configuration.opened.is_some() {
             return Ok(());
         } else if enough.is_some_and(|enough| count >= enough) {
-            registered.open_first_map(random::draw());
+            configuration.open_first_map(random::draw());
             *has_changed = true;
-            swap(register, version, &registered)?;
+            swap(config_store, version, &configuration)?;
         } else if started.elapsed() > FOUNDING_TIMEOUT {
             return Err(Error::Failed(format!(
                 "only {count} nodes have come to found the cluster anew: start more, or say how many will do"

@@ -7,12 +7,12 @@
 mod found;
 mod sources;
 
-pub(crate) use found::read_register;
+pub(crate) use found::read_configuration;
 
-use crate::errands::Progress;
+use crate::jobs::Progress;
 use crate::{Client, Error, Result, random};
-use farline_protocol::model::errand::Errand;
-use farline_protocol::wire::message::Order;
+use farline_protocol::model::job::Job;
+use farline_protocol::wire::message::Command;
 use serde::Serialize;
 use std::path::PathBuf;
 
@@ -97,9 +97,9 @@ fn carry_out(
         )?;
         names.push((table.shape().table, spec.name.clone()));
     }
-    let load = |(address, parts)| (address, Errand::Load { parts, tables: tables.clone() });
-    client.run_errands("loading", sources.parts.into_iter().map(load), observe)?;
-    client.order(Order::Restored(sources.state, names))?;
+    let load = |(address, parts)| (address, Job::Load { parts, tables: tables.clone() });
+    client.run_jobs("loading", sources.parts.into_iter().map(load), observe)?;
+    client.command(Command::Restored(sources.state, names))?;
     Ok(Restored {
         checkpoint: sources.state.to_string(),
         unix_milliseconds: sources.state.unix_milliseconds,

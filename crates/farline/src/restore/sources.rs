@@ -1,9 +1,9 @@
 //! Chooses a checkpoint, and for each of its shards a copy that matches its checksums.
 
-use crate::errands::{self, Progress};
+use crate::jobs::{self, Progress};
 use crate::{Client, Error, Result};
-use farline_protocol::model::errand::{Errand, Finding, Folder, Part, StateId};
 use farline_protocol::model::ids::ShardId;
+use farline_protocol::model::job::{Folder, Job, JobResult, Part, StateId};
 use farline_protocol::model::table::TableSpec;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -76,9 +76,9 @@ pub fn find(
             return Err(refuse(format!("shards {lost:?}"), &damage));
         }
         let checks = by_node(unchecked.drain(..).map(|shard| (shard, chosen[&shard])));
-        let checks = checks.into_iter().map(|(address, parts)| (address, Errand::Check(parts)));
-        for finding in client.run_errands("checking", checks, observe)? {
-            let Finding::Checked(damaged) = finding else { return Err(errands::unexpected(finding)) };
+        let checks = checks.into_iter().map(|(address, parts)| (address, Job::Check(parts)));
+        for result in client.run_jobs("checking", checks, observe)? {
+            let JobResult::Checked(damaged) = result else { return Err(jobs::unexpected(result)) };
             for (shard, reason) in damaged {
                 unchecked.push(shard);
                 damage.insert(reason);
@@ -122,11 +122,11 @@ fn list(
         return Err(Error::Invalid(format!("{} is not UTF-8", path.display())));
     }
     let nodes: Vec<_> = client.description().map.members.iter().map(|member| member.address).collect();
-    let errands = nodes.iter().map(|&address| (address, Errand::List(from.clone())));
+    let jobs = nodes.iter().map(|&address| (address, Job::List(from.clone())));
     let (mut found, mut unseen) = (Vec::new(), from.clone());
-    for (&address, finding) in nodes.iter().zip(client.run_errands("listing", errands, observe)?) {
-        let Finding::Listed { folders, directories } = finding else {
-            return Err(errands::unexpected(finding));
+    for (&address, result) in nodes.iter().zip(client.run_jobs("listing", jobs, observe)?) {
+        let JobResult::Listed { folders, directories } = result else {
+            return Err(jobs::unexpected(result));
         };
         found.extend(folders.into_iter().map(|folder| (address, folder)));
         unseen.retain(|path| !directories.contains(path));

@@ -18,17 +18,17 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use farline_config::ClusterName;
-use farline_protocol::model::errand::StateId;
+use farline_protocol::model::job::StateId;
 use rustix::process::Pid;
 
 use super::process::Process;
-use crate::keeper;
+use crate::checkpoint_store;
 
 const MARK: &str = "farline-cluster";
 const PROCESSES: &str = "processes";
 const LOGS: &str = "logs";
 const DATA: &str = "data";
-/// The register's files. It drafts each as `NAME.` and six random letters.
+/// The configuration store's files. It drafts each as `NAME.` and six random letters.
 const REGISTER_FILES: [&str; 2] = ["secret", "register"];
 
 const MADE_DIRECTORY: &str = "`farline down` removes this directory.\n";
@@ -143,7 +143,7 @@ impl ClusterDirectory {
     pub fn checkpoints(&self) -> Result<BTreeSet<StateId>> {
         let mut states = BTreeSet::new();
         for directory in self.data_directories()? {
-            states.extend(keeper::confirmed_checkpoints(&directory)?);
+            states.extend(checkpoint_store::confirmed_checkpoints(&directory)?);
         }
         Ok(states)
     }

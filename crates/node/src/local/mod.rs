@@ -1,8 +1,8 @@
 //! A cluster of separate processes on this machine, which leaves nothing behind but confirmed checkpoints.
 
 mod directory;
-mod janitor;
 mod process;
+mod reaper;
 
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -15,8 +15,8 @@ use farline_transport::Disorder;
 use rustix::process::Pid;
 
 pub use self::directory::ClusterDirectory;
-use self::janitor::Janitor;
-pub use self::janitor::serve_as_janitor;
+use self::reaper::Reaper;
+pub use self::reaper::serve_as_reaper;
 use crate::machine;
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
@@ -72,7 +72,7 @@ pub struct LocalCluster {
     /// The nodes that this process started, each with the number of its log.
     nodes: Vec<(usize, Child)>,
     /// Present while the cluster is ours to remove.
-    janitor: Option<Janitor>,
+    reaper: Option<Reaper>,
     /// Whether its checkpoints go with it.
     is_temporary: bool,
 }
@@ -96,7 +96,7 @@ impl LocalCluster {
     fn create(program: &Path, directory: &Path, plan: Plan) -> Result<Self> {
         ensure!(plan.nodes >= 3, "a cluster needs 3 nodes to hold an update, not {}", plan.nodes);
         let mut cluster = Self::attach(program, directory, plan)?;
-        cluster.janitor = Some(Janitor::start(program, Path::new(&cluster.name))?);
+        cluster.reaper = Some(Reaper::start(program, Path::new(&cluster.name))?);
         Ok(cluster)
     }
 
@@ -122,7 +122,7 @@ impl LocalCluster {
             name,
             directory,
             nodes: Vec::new(),
-            janitor: None,
+            reaper: None,
             is_temporary: false,
         })
     }
@@ -183,7 +183,7 @@ impl LocalCluster {
 
     /// Leaves the cluster running, for `farline down` to remove.
     pub fn detach(mut self) {
-        self.janitor = None;
+        self.reaper = None;
     }
 
     /// Fails if a node ends first, or after a minute.
@@ -219,7 +219,7 @@ impl LocalCluster {
 
 impl Drop for LocalCluster {
     fn drop(&mut self) {
-        if self.janitor.is_none() {
+        if self.reaper.is_none() {
             for (_, child) in &mut self.nodes {
                 let _ = child.try_wait();
             }

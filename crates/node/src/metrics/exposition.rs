@@ -33,8 +33,8 @@ impl Collector for Scrape {
             ("healthy", "Whether /health says so.", self.healthy.into()),
             ("epoch", "The epoch that it serves in, or 0.", activity.epoch.unwrap_or(0).into()),
             ("sequencer", "Whether it is the sequencer.", activity.writers.is_some().into()),
-            ("writers", "Writers with a seat.", activity.writers.unwrap_or(0)),
-            ("short_shards", "Shards with fewer than three whole replicas.", activity.short_shards),
+            ("writers", "Writers with a writer id.", activity.writers.unwrap_or(0)),
+            ("short_shards", "Shards with fewer than three complete replicas.", activity.short_shards),
             ("rebuild_left_bytes", "What it has yet to fetch.", activity.rebuild_left_bytes),
             ("table_bytes", "The memory that its shards take.", activity.table_bytes),
             ("budget_bytes", "The memory that its shards may take.", report.memory_bytes),
@@ -59,7 +59,12 @@ impl Collector for Scrape {
         let evictions = Eviction::ALL.map(Eviction::name).into_iter().zip(totals.evictions);
         family(encoder, "evictions", "Writers evicted.", "reason", evictions)?;
         histogram(encoder, "cut_seconds", "From the making of a cut to its closing.", &totals.cuts)?;
-        histogram(encoder, "commit_seconds", "From the start of a batch to its receipt.", &totals.commits)
+        histogram(
+            encoder,
+            "commit_seconds",
+            "From the start of a batch to its acknowledgement.",
+            &totals.commits,
+        )
     }
 }
 

@@ -1,12 +1,12 @@
 //! A worker's side of the protocol.
 //!
-//! A [`Session`] takes operations and answers from the fabric, and puts out requests and finished
-//! operations. The commit path is all inside `read` and `commit`; `calls` keeps the view fresh.
+//! A [`ClientEngine`] takes operations and answers from the fabric, and puts out requests and finished
+//! operations. The commit path is all inside `read` and `commit`; `rpcs` keeps the view fresh.
 
-mod calls;
 mod commit;
 mod fetched;
 mod read;
+mod rpcs;
 
 pub use commit::CommitStep;
 pub use fetched::{Fetched, READ_WORDS_MAX};
@@ -17,7 +17,7 @@ use crate::model::ids::{MemberIndex, TableId};
 use crate::model::table::Place;
 use crate::model::update::{Outcome, Step};
 use crate::timing::{EXPIRY_INTERVAL, PAUSE_MAX};
-use crate::wire::message::{Answer, Description, FOUNDED_ANEW, Question};
+use crate::wire::message::{BOOTSTRAPPED_ANEW, ClientMetadata, Request, Response};
 use crate::wire::snapshot::Snapshot;
 use crate::wire::tags;
 use farline_verbs::{Fault, Outbox, Peer, Tag};
@@ -34,10 +34,10 @@ mod purpose {
     pub const DESCRIBE: u8 = 1;
     pub const ASK: u8 = 2;
     pub const ROUND: u8 = 3;
-    pub const KEEP: u8 = 4;
+    pub const PIN: u8 = 4;
     pub const JOIN: u8 = 5;
     pub const BATCH: u8 = 6;
-    pub const RECEIPT: u8 = 7;
+    pub const ACKNOWLEDGEMENT: u8 = 7;
     /// Not in any tag, but counted in the same way.
     pub const TICKET: u8 = 8;
 }
@@ -73,14 +73,14 @@ pub enum Failure {
 /// An operation that is over.
 #[derive(Debug)]
 pub enum Done {
-    /// See [`Session::read`].
+    /// See [`ClientEngine::read`].
     Read(Token, Result<Fetched, Failure>),
-    /// See [`Session::update`].
+    /// See [`ClientEngine::update`].
     Update(Token, Result<Outcome, Failure>),
     /// An update that ended as [`Failure::Unknown`] had this outcome, or with `None` did not happen.
     Late(Token, Option<Outcome>),
-    /// See [`Session::ask`].
-    Asked(Token, Result<Box<Answer>, Failure>),
+    /// See [`ClientEngine::ask`].
+    Asked(Token, Result<Box<Response>, Failure>),
 }
 
 /// What a session has seen so far.
@@ -103,12 +103,12 @@ pub struct Counters {
 /// The cluster as this client knows it.
 #[derive(Debug)]
 struct View {
-    description: Description,
+    description: ClientMetadata,
     /// The agent of each member.
     peers: Vec<Peer>,
     /// A direct queue to a member on this client's machine. Reads keep to `peers`, since a round whose
     /// first request came early would find an older state, and have to go back for it more often.
-    neighbour: Option<Peer>,
+    local_node: Option<Peer>,
     takes_updates: bool,
     /// Whether any table has lost records.
     has_losses: bool,
@@ -151,7 +151,7 @@ struct Shared {
     done: VecDeque<Done>,
     counters: Counters,
     /// Set by whoever has a reason to think that the view is out of date.
-    doubt: bool,
+    is_view_stale: bool,
     /// The last thing that went wrong, to explain a timeout.
     trouble: String,
     /// Why the cluster cannot go on, if a node has said that it cannot. It explains more.
@@ -170,21 +170,21 @@ impl Shared {
 
 /// One client's state.
 #[derive(Debug)]
-pub struct Session {
+pub struct ClientEngine {
     shared: Shared,
     machine: Option<String>,
     view: Option<View>,
-    control: calls::Control,
+    rpcs: rpcs::Rpcs,
     reader: read::Reader,
     writer: commit::Writer,
     next_expiry: Time,
     resends_after_pause: bool,
 }
 
-impl Session {
+impl ClientEngine {
     /// A session that knows nothing yet. `seed` makes its random choices.
-    pub fn new(seed: u64) -> Session {
-        Session {
+    pub fn new(seed: u64) -> ClientEngine {
+        ClientEngine {
             shared: Shared {
                 now: Time::ZERO,
                 wake: Time::MAX,
@@ -193,13 +193,13 @@ impl Session {
                 serials: tags::Serials::default(),
                 done: VecDeque::new(),
                 counters: Counters::default(),
-                doubt: false,
+                is_view_stale: false,
                 trouble: String::new(),
                 obstacle: None,
             },
             machine: None,
             view: None,
-            control: calls::Control::default(),
+            rpcs: rpcs::Rpcs::default(),
             reader: read::Reader::default(),
             writer: commit::Writer::default(),
             next_expiry: Time::ZERO,
@@ -209,14 +209,14 @@ impl Session {
 
     /// Names the machine that it runs on, where a member costs next to nothing to ask.
     #[must_use]
-    pub fn on_machine(self, machine: String) -> Session {
-        Session { machine: Some(machine), ..self }
+    pub fn on_machine(self, machine: String) -> ClientEngine {
+        ClientEngine { machine: Some(machine), ..self }
     }
 
     /// With `true`, no update ends as [`Failure::Paused`]. It is sent again instead, however late.
     #[must_use]
-    pub fn resending_after_pause(self, resends_after_pause: bool) -> Session {
-        Session { resends_after_pause, ..self }
+    pub fn resending_after_pause(self, resends_after_pause: bool) -> ClientEngine {
+        ClientEngine { resends_after_pause, ..self }
     }
 
     /// For tests of a long life: goes on as though so many serials had been used meanwhile.
@@ -227,16 +227,16 @@ impl Session {
 
     /// Tells the session where nodes may be found.
     pub fn introduce(&mut self, addresses: Vec<SocketAddr>) {
-        self.control.introduce(addresses);
+        self.rpcs.introduce(addresses);
     }
 
     /// Whether no node that it knows of has described the cluster for a while, though it asked.
     pub fn needs_introduction(&self) -> bool {
-        self.control.is_lost()
+        self.rpcs.is_lost()
     }
 
     /// The cluster, as last described.
-    pub fn description(&self) -> Option<&Description> {
+    pub fn description(&self) -> Option<&ClientMetadata> {
         self.view.as_ref().map(|view| &view.description)
     }
 
@@ -268,8 +268,8 @@ impl Session {
     }
 
     /// Asks one node until it takes the call, or with no address the sequencer, until it answers.
-    pub fn ask(&mut self, token: Token, deadline: Time, node: Option<SocketAddr>, question: &Question) {
-        self.control.submit(token, deadline, node, question);
+    pub fn ask(&mut self, token: Token, deadline: Time, node: Option<SocketAddr>, request: &Request) {
+        self.rpcs.submit(token, deadline, node, request);
     }
 
     /// The next operation that is over.
@@ -297,31 +297,31 @@ impl Session {
     }
 
     /// Takes the fabric's answer to a request or call. [`drive`](Self::drive) must follow.
-    pub fn answer(&mut self, tag: Tag, result: Result<&[u64], Fault>) {
+    pub fn on_response(&mut self, tag: Tag, result: Result<&[u64], Fault>) {
         let label = tags::label(tag);
         if let Err(fault) = &result {
             self.shared.trouble = fault.to_string();
             // A node that does not answer when asked for the view is no reason to ask again.
-            self.shared.doubt |= label.purpose != purpose::DESCRIBE;
+            self.shared.is_view_stale |= label.purpose != purpose::DESCRIBE;
         }
         match label.purpose {
-            purpose::DESCRIBE | purpose::ASK => self.control.answer(&mut self.shared, label, result),
-            purpose::ROUND | purpose::KEEP => self.reader.answer(&mut self.shared, label, result),
+            purpose::DESCRIBE | purpose::ASK => self.rpcs.on_response(&mut self.shared, label, result),
+            purpose::ROUND | purpose::PIN => self.reader.on_response(&mut self.shared, label, result),
             purpose::JOIN => {
-                if let Some(description) = self.writer.answer_join(&mut self.shared, label, result) {
-                    self.control.learn(description);
+                if let Some(description) = self.writer.response_join(&mut self.shared, label, result) {
+                    self.rpcs.learn(description);
                 }
             }
-            _ => self.writer.answer(&mut self.shared, label, result),
+            _ => self.writer.on_response(&mut self.shared, label, result),
         }
     }
 
     /// Does all that can be done at `now`, and returns when to be driven again at the latest.
-    /// The clock must have been read after the last [`answer`](Self::answer): see [`crate::timing`].
+    /// The clock must have been read after the last [`response`](Self::response): see [`crate::timing`].
     pub fn drive(&mut self, now: Time, outbox: &mut Outbox) -> Time {
         let was_away = now.saturating_sub(self.shared.now) > PAUSE_MAX;
         (self.shared.now, self.shared.wake) = (now, Time::MAX);
-        if let Some(description) = self.control.take_learnt() {
+        if let Some(description) = self.rpcs.take_learnt() {
             self.adopt(description, outbox);
         }
         if now >= self.next_expiry {
@@ -337,8 +337,8 @@ impl Session {
             self.reader.drive(shared, view, outbox, self.writer.updates());
             self.writer.drive(shared, view, outbox);
         }
-        self.control.drive(shared, self.view.as_ref(), outbox);
-        if !(self.control.is_idle() && self.reader.is_idle() && self.writer.is_idle()) {
+        self.rpcs.drive(shared, self.view.as_ref(), outbox);
+        if !(self.rpcs.is_idle() && self.reader.is_idle() && self.writer.is_idle()) {
             shared.is_due(self.next_expiry);
         }
         shared.wake
@@ -353,35 +353,35 @@ impl Session {
 
     fn expire(&mut self, passed: Time) {
         self.shared.passed = passed;
-        self.control.expire(&mut self.shared);
+        self.rpcs.expire(&mut self.shared);
         self.reader.expire(&mut self.shared);
         self.writer.expire(&mut self.shared);
     }
 
-    fn adopt(&mut self, description: Description, outbox: &mut Outbox) {
+    fn adopt(&mut self, description: ClientMetadata, outbox: &mut Outbox) {
         let old = self.view.as_ref().map(|view| &view.description);
         if old.is_some_and(|old| old.map.cluster != description.map.cluster) {
-            self.shared.obstacle = Some(FOUNDED_ANEW.into());
+            self.shared.obstacle = Some(BOOTSTRAPPED_ANEW.into());
             return;
         }
         if old.is_some_and(|old| old.version >= description.version) {
             return;
         }
         if old.is_some_and(|old| old.map.epoch < description.map.epoch) {
-            self.control.restart();
+            self.rpcs.restart();
             self.reader.restart();
             self.writer.restart(description.map.epoch);
         }
         let dropped = old
             .is_some_and(|old| old.tables.iter().any(|entry| description.table(entry.shape.table).is_none()));
-        self.control.introduce(description.map.members.iter().map(|member| member.address).collect());
+        self.rpcs.introduce(description.map.members.iter().map(|member| member.address).collect());
         let peers = description.map.members.iter().map(|member| outbox.peer(member.address)).collect();
-        let Description { map, tables, .. } = &description;
+        let ClientMetadata { map, tables, .. } = &description;
         let has_losses = tables.iter().any(|entry| !map.lost_tails(entry.shape).is_empty());
         let beside = map.members.iter().find(|member| Some(&member.machine) == self.machine.as_ref());
-        let neighbour = beside.map(|member| outbox.direct_peer(member.address));
+        let local_node = beside.map(|member| outbox.direct_peer(member.address));
         let takes_updates = map.takes_updates();
-        let view = self.view.insert(View { description, peers, neighbour, takes_updates, has_losses });
+        let view = self.view.insert(View { description, peers, local_node, takes_updates, has_losses });
         if dropped || has_losses {
             self.reader.fail_unusable(&mut self.shared, view);
         }

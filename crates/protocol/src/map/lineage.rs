@@ -1,7 +1,7 @@
-//! Who holds which of a short shard's changes, besides its whole replicas (R14).
+//! Who holds which of an under-replicated shard's changes, besides its complete replicas (R14).
 //!
 //! A member that is left out has every change up to then, and a rebuilding replica every change since it
-//! began. Where such stretches join up, they make a whole replica.
+//! began. Where such stretches join up, they make a complete replica.
 //!
 //! ```text
 //! epochs that took updates     1   2   3   4   5
@@ -11,24 +11,24 @@
 //! ```
 
 use super::{COPIES, Map, Member};
-use crate::model::ids::{BatchNumber, CutNumber, Epoch, MemberIndex, NodeId, Seat, ShardId};
-use crate::model::ledger::{Advance, Cut};
+use crate::model::ids::{BatchNumber, CutNumber, Epoch, MemberIndex, NodeId, ShardId, WriterId};
+use crate::model::metadata::{Advance, Cut};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
-/// Where the stretch of a whole replica begins: before the first epoch.
+/// Where the stretch of a complete replica begins: before the first epoch.
 pub const WHOLE: Epoch = Epoch(0);
 
 /// Bounds the map, however often members are left out before a rebuild can finish. The oldest is forgotten.
 const PARTINGS_MAX: usize = 16;
 
-/// The part of a map that is empty while every shard has three whole replicas, but for `updated`.
+/// The part of a map that is empty while every shard has three complete replicas, but for `updated`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage {
     /// The last epoch before this map's that took updates.
     pub updated: Epoch,
-    /// The members that are rebuilding short shards.
+    /// The members that are rebuilding under-replicated shards.
     pub heirs: Vec<Holder>,
     /// The members that held those shards before, by the map that left them out. The oldest comes first.
     pub partings: Vec<Parting>,
@@ -55,7 +55,7 @@ pub struct Parting {
     /// The cut that ended their epoch. Each of them may be one short of it, or one beyond.
     pub cut: CutNumber,
     /// The last batch of each writer that has any in that cut.
-    pub batches: Vec<(Seat, BatchNumber)>,
+    pub batches: Vec<(WriterId, BatchNumber)>,
     /// Who they are.
     pub holders: Vec<Holder>,
 }
@@ -66,7 +66,7 @@ impl Holder {
         self.shards.binary_search_by_key(&shard, |&(shard, _)| shard).ok().map(|index| self.shards[index].1)
     }
 
-    /// The shards of which it was a whole replica.
+    /// The shards of which it was a complete replica.
     pub fn whole_shards(&self) -> impl Iterator<Item = ShardId> {
         self.shards.iter().filter(|(_, since)| *since == WHOLE).map(|&(shard, _)| shard)
     }
@@ -84,13 +84,13 @@ impl Parting {
 
     /// As much of that cut as bears on the records.
     pub(crate) fn last_cut(&self) -> Cut {
-        let advance = |&(seat, batch)| Advance { seat, batch, verdicts_taken: 0 };
+        let advance = |&(writer_id, batch)| Advance { writer_id, batch, outcomes_taken: 0 };
         Cut { number: self.cut, advances: self.batches.iter().map(advance).collect(), events: Vec::new() }
     }
 }
 
 impl Lineage {
-    /// What a member has of the short shards that it is rebuilding.
+    /// What a member has of the under-replicated shards that it is rebuilding.
     pub fn heir(&self, node: NodeId) -> Option<&Holder> {
         self.heirs.iter().find(|heir| heir.node == node)
     }
@@ -122,7 +122,7 @@ impl Map {
             epoch: next.epoch,
             until: updated,
             cut: last.number,
-            batches: last.advances.iter().map(|advance| (advance.seat, advance.batch)).collect(),
+            batches: last.advances.iter().map(|advance| (advance.writer_id, advance.batch)).collect(),
             holders: self.left_out(kept, updated),
         };
         let mut partings: Vec<_> = self.lineage.partings.iter().cloned().chain([parting]).collect();
@@ -148,7 +148,7 @@ impl Map {
     fn left_out(&self, kept: &[Member], updated: Epoch) -> Vec<Holder> {
         let holder = |(index, member): (MemberIndex, &Member)| {
             let held = self.shards_of(index).filter_map(|shard| {
-                let is_whole = self.whole_replicas(shard).contains(&index);
+                let is_whole = self.complete_replicas(shard).contains(&index);
                 Some((shard, if is_whole { WHOLE } else { self.lineage.heir(member.id)?.since(shard)? }))
             });
             Holder::of(member, held.filter(|&(_, since)| since < updated).collect())
@@ -168,7 +168,7 @@ impl Map {
     }
 
     fn is_short(&self, shard: ShardId) -> bool {
-        self.whole_replicas(shard).len() < COPIES
+        self.complete_replicas(shard).len() < COPIES
     }
 
     /// This map, with each heir counted as whole for the shards that it has completed.

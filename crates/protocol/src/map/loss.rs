@@ -6,7 +6,7 @@
 
 use super::{Map, Member, Replicas};
 use crate::model::ids::{CutNumber, MemberIndex, ShardId, TableId};
-use crate::model::ledger::{Cut, Ledger};
+use crate::model::metadata::{Cut, Metadata};
 use crate::model::table::{Place, Shape};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -94,7 +94,7 @@ pub struct Remains<'a> {
     pub last: &'a Cut,
     pub last_has_closed: bool,
     /// With that cut in it.
-    pub ledger: &'a Ledger,
+    pub metadata: &'a Metadata,
 }
 
 impl Map {
@@ -143,12 +143,12 @@ impl Map {
         })
     }
 
-    /// Forgets the losses that cost no table of `ledger` a record.
-    pub(crate) fn forget_idle_losses(&mut self, ledger: &Ledger) {
-        self.losses.retain(|loss| ledger.tables.values().any(|entry| loss.first_in(entry.shape).is_some()));
+    /// Forgets the losses that cost no table of `metadata` a record.
+    pub(crate) fn forget_idle_losses(&mut self, metadata: &Metadata) {
+        self.losses.retain(|loss| metadata.tables.values().any(|entry| loss.first_in(entry.shape).is_some()));
     }
 
-    /// This map, with a stand-in for each shard that has no whole replica left. That counts as whole, and
+    /// This map, with a stand-in for each shard that has no complete replica left. That counts as whole, and
     /// whatever it may lack is lost.
     pub(crate) fn salvaged(&self, remains: &Remains) -> Map {
         let left: BTreeMap<MemberIndex, Option<Streamed>> = remains
@@ -158,7 +158,7 @@ impl Map {
             .collect();
         let mut map = self.clone();
         for shard in self.shards_without(|member| left.contains_key(&member)) {
-            let everything = Loss { from: Position::start_of(shard), until: remains.ledger.next_table };
+            let everything = Loss { from: Position::start_of(shard), until: remains.metadata.next_table };
             let lacks = |member: &MemberIndex| {
                 let stream = left[member];
                 stream
@@ -174,7 +174,7 @@ impl Map {
             members.sort_by_key(|member| (Reverse(lacks(member).from), lacks(member).until));
             map.losses.push(members.first().map_or(everything, lacks));
             if members.is_empty() {
-                members.extend(map.roomiest(left.keys().copied(), remains.ledger.shard_bytes()));
+                members.extend(map.roomiest(left.keys().copied(), remains.metadata.shard_bytes()));
             }
             map.shards[shard.index()] = Replicas { members: members.into(), whole: 1, leaving: None };
         }

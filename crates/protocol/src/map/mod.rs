@@ -51,11 +51,11 @@ pub(crate) fn machines<'a>(members: impl IntoIterator<Item = &'a Member>) -> usi
 /// The members that hold one shard.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Replicas {
-    /// The primary, the other whole replicas, and then those that are rebuilding.
+    /// The primary, the other complete replicas, and then those that are rebuilding.
     pub members: SmallVec<[MemberIndex; 4]>,
     /// How many of them are whole.
     pub whole: u8,
-    /// A whole replica that goes once its successor is whole.
+    /// A complete replica that goes once its successor is whole.
     pub leaving: Option<MemberIndex>,
 }
 
@@ -74,7 +74,7 @@ pub struct Map {
     /// The records that an operator has given up, in rising order.
     #[serde(default)]
     pub losses: Vec<Loss>,
-    /// Who has what of the shards that are short of whole replicas.
+    /// Who has what of the shards that are short of complete replicas.
     #[serde(default)]
     pub lineage: Lineage,
 }
@@ -103,7 +103,7 @@ impl Map {
 
     /// The members that apply batches to a shard, the primary first.
     #[inline]
-    pub fn whole_replicas(&self, shard: ShardId) -> &[MemberIndex] {
+    pub fn complete_replicas(&self, shard: ShardId) -> &[MemberIndex] {
         let replicas = &self.shards[shard.index()];
         &replicas.members[..replicas.whole.into()]
     }
@@ -119,7 +119,7 @@ impl Map {
     #[inline]
     pub fn posted_replicas(&self, shard: ShardId) -> &[MemberIndex] {
         let replicas = &self.shards[shard.index()];
-        if replicas.leaving.is_some() { self.whole_replicas(shard) } else { &replicas.members }
+        if replicas.leaving.is_some() { self.complete_replicas(shard) } else { &replicas.members }
     }
 
     /// Whether any replica is rebuilding.
@@ -154,36 +154,37 @@ impl Map {
         self.shard_ids().filter(move |&shard| self.replicas(shard).contains(&member))
     }
 
-    /// The number of shards with fewer than three whole replicas.
+    /// The number of shards with fewer than three complete replicas.
     pub fn short_shards(&self) -> usize {
         self.shards.iter().filter(|replicas| usize::from(replicas.whole) < COPIES).count()
     }
 
-    /// The shards that have no whole replica on the members that are `kept`.
+    /// The shards that have no complete replica on the members that are `kept`.
     pub fn shards_without(&self, kept: impl Fn(MemberIndex) -> bool) -> impl Iterator<Item = ShardId> {
-        self.shard_ids().filter(move |&shard| !self.whole_replicas(shard).iter().any(|&member| kept(member)))
+        self.shard_ids()
+            .filter(move |&shard| !self.complete_replicas(shard).iter().any(|&member| kept(member)))
     }
 }
 
-/// What the register holds.
+/// What the configuration store holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
-pub struct Registered {
+pub struct Configuration {
     /// The nodes that wait for the first map.
     pub founders: Vec<Member>,
     /// The last epoch that was claimed. It rises even if the cluster is founded anew.
-    pub claimed: Epoch,
+    pub proposed: Epoch,
     /// Who claimed it.
-    pub claimant: NodeId,
+    pub coordinator: NodeId,
     /// The last map that was opened.
     pub opened: Option<Map>,
 }
 
-impl Registered {
+impl Configuration {
     /// Makes the founders the members of a new cluster, whose number is drawn by the caller.
     pub fn open_first_map(&mut self, cluster: u64) {
-        self.claimed = self.claimed.next();
-        self.opened = Some(Map::first(cluster, self.claimed, std::mem::take(&mut self.founders)));
+        self.proposed = self.proposed.next();
+        self.opened = Some(Map::first(cluster, self.proposed, std::mem::take(&mut self.founders)));
     }
 
     /// Where a newcomer can ask about the cluster.

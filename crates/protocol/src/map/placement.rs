@@ -116,7 +116,7 @@ struct Loads {
     /// How many it is being sent.
     incoming: Vec<usize>,
     fair_share: usize,
-    order: Vec<usize>,
+    command: Vec<usize>,
     random: fastrand::Rng,
 }
 
@@ -135,7 +135,7 @@ impl Loads {
             moves_left: vec![(MOVED_BYTES_MAX / shard_bytes.max(1)).max(1); eventual.len()],
             fair_share: COPIES * map.shards.len()
                 / map.members.iter().filter(|member| !member.draining).count().max(1),
-            order: (0..eventual.len()).collect(),
+            command: (0..eventual.len()).collect(),
             random: fastrand::Rng::with_seed(map.cluster ^ u64::from(map.epoch.0)),
             eventual,
         }
@@ -149,11 +149,11 @@ impl Loads {
         suits: impl Fn(&Loads, usize) -> bool,
     ) -> Option<usize> {
         // Ties go by chance, so that each node shares its shards with many others.
-        self.random.shuffle(&mut self.order);
+        self.random.shuffle(&mut self.command);
         let is_apart =
             |node: usize| others.iter().all(|other| members[other.index()].machine != members[node].machine);
         let eligible = self
-            .order
+            .command
             .iter()
             .copied()
             .filter(|&node| self.room[node] > 0 && suits(self, node) && is_apart(node));
@@ -168,14 +168,14 @@ impl Loads {
         self.room[node] -= 1;
     }
 
-    /// Gives a short shard new replicas at once.
+    /// Gives an under-replicated shard new replicas at once.
     fn fill(&mut self, members: &[Member], replicas: &mut Replicas) {
         while replicas.members.len() < COPIES
             && let Some(node) = self.lightest(members, &replicas.members, |_, _| true)
         {
             self.add(replicas, node);
         }
-        // Only a new cluster's shards have no whole replica (R9), and empty is all that they are.
+        // Only a new cluster's shards have no complete replica (R9), and empty is all that they are.
         if replicas.whole == 0 {
             replicas.whole = replicas.members.len() as u8;
         }
@@ -214,10 +214,10 @@ mod tests {
         let next = map.next(Succession { epoch: map.epoch.next(), members, rebuilt, shard_bytes: 250 << 20 });
         for shard in next.shard_ids() {
             let machines =
-                next.whole_replicas(shard).iter().map(|member| &next.members[member.index()].machine);
+                next.complete_replicas(shard).iter().map(|member| &next.members[member.index()].machine);
             assert_eq!(
                 machines.collect::<std::collections::BTreeSet<_>>().len(),
-                next.whole_replicas(shard).len()
+                next.complete_replicas(shard).len()
             );
         }
         next

@@ -15,9 +15,9 @@ pub struct Activity {
     pub obstacle: Option<String>,
     /// Whether its map has machines enough for updates.
     pub takes_updates: bool,
-    /// How many shards of its map have fewer than three whole replicas.
+    /// How many shards of its map have fewer than three complete replicas.
     pub short_shards: u64,
-    /// If it is the sequencer: how many writers have a seat.
+    /// If it is the sequencer: how many writers have a writer id.
     pub writers: Option<u64>,
     /// The memory that its shards take.
     pub table_bytes: u64,
@@ -52,7 +52,7 @@ pub struct Totals {
     pub commits: Waits,
 }
 
-/// Why a writer lost its seat.
+/// Why a writer lost its writer id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Eviction {
     /// It is idle or gone, and nobody waits for it.
@@ -131,7 +131,7 @@ impl Waits {
 
 /// What a writer says of itself in the second half of its ready line. The counts are of one incarnation.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Testimony {
+pub(crate) struct Statistics {
     pub committed: u64,
     pub refused: u64,
     pub lock_conflicts: u64,
@@ -139,27 +139,36 @@ pub(crate) struct Testimony {
     pub commit_microseconds: u64,
 }
 
-impl Testimony {
+impl Statistics {
     /// The whole of a writer's ready line.
     pub fn ready_line(
         self,
         writer: Incarnation,
         ready: BatchNumber,
-        verdicts_taken: u64,
-        pulse: u64,
+        outcomes_taken: u64,
+        heartbeat: u64,
     ) -> [u64; 8] {
-        let Testimony { committed, refused, lock_conflicts, commit_microseconds } = self;
-        [writer.0, ready.0, verdicts_taken, pulse, committed, refused, lock_conflicts, commit_microseconds]
+        let Statistics { committed, refused, lock_conflicts, commit_microseconds } = self;
+        [
+            writer.0,
+            ready.0,
+            outcomes_taken,
+            heartbeat,
+            committed,
+            refused,
+            lock_conflicts,
+            commit_microseconds,
+        ]
     }
 
-    pub fn from_line([.., committed, refused, lock_conflicts, commit_microseconds]: [u64; 8]) -> Testimony {
-        Testimony { committed, refused, lock_conflicts, commit_microseconds }
+    pub fn from_line([.., committed, refused, lock_conflicts, commit_microseconds]: [u64; 8]) -> Statistics {
+        Statistics { committed, refused, lock_conflicts, commit_microseconds }
     }
 }
 
 impl Totals {
     /// A writer may claim anything, so nothing here can overflow.
-    pub(crate) fn hear(&mut self, before: Testimony, now: Testimony) {
+    pub(crate) fn hear(&mut self, before: Statistics, now: Statistics) {
         let grow = |total: &mut u64, before: u64, now: u64| {
             *total += now.saturating_sub(before).min(u32::MAX.into());
         };

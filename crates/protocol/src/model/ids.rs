@@ -45,13 +45,13 @@ ids! {
     /// One stay of one writer, from joining to eviction. A cluster never uses a number twice.
     Incarnation(u64);
     /// The memory that every node sets aside for a writer during one incarnation.
-    Seat(u16);
+    WriterId(u16);
     /// Numbers an incarnation's batches, from 1.
     BatchNumber(u64);
     /// A writer's number for an update that it has forwarded to the combiner.
-    Ticket(u32);
+    RequestId(u32);
     /// A piece of long work on a node, drawn at random by the client that starts it.
-    ErrandId(u64);
+    JobId(u64);
 }
 
 impl Incarnation {

@@ -1,13 +1,13 @@
 //! How many there can be of each thing, and the ids that are set aside.
 
-use crate::model::ids::{Seat, TableId};
+use crate::model::ids::{TableId, WriterId};
 
-/// The most writers at one time, the combiner included. A client that only reads takes no seat.
-pub const SEATS: usize = 2048;
+/// The most writers at one time, the combiner included. A client that only reads takes no writer id.
+pub const WRITERS_MAX: usize = 2048;
 /// The most members of a map.
 pub const MEMBERS_MAX: usize = 1024;
-/// The seat of the combiner.
-pub const COMBINER_SEAT: Seat = Seat(0);
+/// The writer id of the combiner.
+pub const COMBINER_ID: WriterId = WriterId(0);
 /// The most batches that one writer has under way.
 pub const BATCHES_IN_FLIGHT: usize = 8;
 /// The most updates that one writer has with the combiner.

@@ -1,13 +1,13 @@
 //! The data that the protocol is about: ids, tables, records, updates, and what the cuts add up to.
 
-pub mod account;
 pub mod activity;
 pub mod departed;
-pub mod errand;
 pub mod ids;
-pub mod ledger;
+pub mod job;
 pub mod limits;
+pub mod metadata;
 pub mod schema;
+pub mod session_outcome;
 pub mod slot;
 pub mod table;
 pub mod update;

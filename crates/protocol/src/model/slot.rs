@@ -91,8 +91,8 @@ pub fn set_links(slot: &mut [u64], links: u64) {
 pub enum Ring {
     /// Every version, for a short while.
     Recent,
-    /// The versions of kept states.
-    Kept,
+    /// The versions of pinned snapshots.
+    Pinned,
 }
 
 impl Ring {

@@ -12,7 +12,7 @@ use std::cmp::Ordering;
 /// The most steps in one update, and in one batch.
 pub const STEPS_MAX: usize = 1 << 17;
 
-/// A batch takes no further update once it has this many steps. In the combiner, that bounds the verdicts
+/// A batch takes no further update once it has this many steps. In the combiner, that bounds the outcomes
 /// in a cut, and how long the node's thread is away from its applier.
 const BATCH_STEPS: usize = 1 << 15;
 const _: () = assert!(BATCH_STEPS <= STEPS_MAX);
@@ -71,14 +71,14 @@ impl Comparison {
         [Self::Equal, Self::Unequal, Self::Less, Self::LessOrEqual, Self::Greater, Self::GreaterOrEqual];
 
     /// `None` is the order of a float that is not a number.
-    fn accepts(self, order: Option<Ordering>) -> bool {
+    fn accepts(self, command: Option<Ordering>) -> bool {
         match self {
-            Comparison::Equal => order.is_some_and(Ordering::is_eq),
-            Comparison::Unequal => !order.is_some_and(Ordering::is_eq),
-            Comparison::Less => order.is_some_and(Ordering::is_lt),
-            Comparison::LessOrEqual => order.is_some_and(Ordering::is_le),
-            Comparison::Greater => order.is_some_and(Ordering::is_gt),
-            Comparison::GreaterOrEqual => order.is_some_and(Ordering::is_ge),
+            Comparison::Equal => command.is_some_and(Ordering::is_eq),
+            Comparison::Unequal => !command.is_some_and(Ordering::is_eq),
+            Comparison::Less => command.is_some_and(Ordering::is_lt),
+            Comparison::LessOrEqual => command.is_some_and(Ordering::is_le),
+            Comparison::Greater => command.is_some_and(Ordering::is_gt),
+            Comparison::GreaterOrEqual => command.is_some_and(Ordering::is_ge),
         }
     }
 }
@@ -281,7 +281,7 @@ pub fn failed_condition<'a>(
             Action::TestPrefix if decided.is_none() => {
                 decided = slot_of(index)
                     .and_then(|slot| step.compare(Collation::Bytes, slot))
-                    .filter(|order| order.is_ne());
+                    .filter(|command| command.is_ne());
             }
             Action::Test(comparison, collation) => {
                 let by_prefix = decided.take();

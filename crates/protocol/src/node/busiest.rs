@@ -2,7 +2,7 @@
 
 use crate::model::activity::BusyRecord;
 use crate::model::ids::TableId;
-use crate::model::ledger::Ledger;
+use crate::model::metadata::Metadata;
 use crate::{HashMap, Time};
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -46,10 +46,10 @@ impl Busiest {
         }
     }
 
-    pub fn list(&mut self, now: Time, ledger: &Ledger) -> Vec<BusyRecord> {
+    pub fn list(&mut self, now: Time, metadata: &Metadata) -> Vec<BusyRecord> {
         self.turn_window(now);
         let name = |&((table, offset), samples): &(Record, u32)| {
-            let entry = ledger.tables.get(&table)?;
+            let entry = metadata.tables.get(&table)?;
             let per_second = f64::from(samples) * f64::from(SAMPLE_INTERVAL) / WINDOW.as_secs_f64();
             Some(BusyRecord {
                 table: entry.spec.name.clone(),

@@ -1,13 +1,13 @@
 //! What all the parts of a node share: its settings, its clock, its place in the map, and what it asks of its host.
 
 use crate::Time;
-use crate::map::{Map, Member, Registered};
+use crate::map::{Configuration, Map, Member};
 use crate::model::activity::Totals;
-use crate::model::errand::{Errand, WalkOrder};
-use crate::model::ids::{ErrandId, MemberIndex, ShardId};
+use crate::model::ids::{JobId, MemberIndex, ShardId};
+use crate::model::job::{Job, ScanCommand};
 use crate::node::busiest::Busiest;
-use crate::node::walk::Walk;
-use crate::wire::message::{self, Answer, Edition, Effort};
+use crate::node::scan::Scan;
+use crate::wire::message::{self, Effort, MetadataVersion, Response};
 use crate::wire::tags;
 use farline_verbs::{Outbox, Peer, Region};
 use std::collections::{BTreeMap, VecDeque};
@@ -22,40 +22,40 @@ pub mod purpose {
     pub const IMAGES: u8 = 4;
     pub const STREAM: u8 = 5;
     pub const PROBE: u8 = 6;
-    pub const CLAIM: u8 = 7;
+    pub const PROPOSAL: u8 = 7;
     pub const INHERIT: u8 = 8;
     pub const ANNOUNCE: u8 = 9;
 }
 
 /// The host's name for a call that waits for its answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct CallId(pub u64);
+pub struct RpcId(pub u64);
 
 /// What a node needs its host to do, besides carrying its outbox.
 #[derive(Debug)]
 pub enum Effect {
     /// Answer a call.
-    Answer(CallId, Vec<u64>),
+    Response(RpcId, Vec<u64>),
     /// Answer a call with the host's own [`Report`](crate::wire::message::Report).
-    Report(CallId),
-    /// Read the register, and tell [`Node::register_holds`] what it holds.
-    ReadRegister,
-    /// Replace what was last read from the register, unless it has changed. Then as `ReadRegister`.
-    SwapRegister(Box<Registered>),
+    Report(RpcId),
+    /// Read the configuration store, and tell [`Node::config_store_holds`] what it holds.
+    ReadConfiguration,
+    /// Replace what was last read from the configuration store, unless it has changed. Then as `ReadConfiguration`.
+    SwapConfiguration(Box<Configuration>),
     /// Back this range with real memory, without holding the node up.
-    Touch(Arc<Region>, Range<u64>),
+    Prefault(Arc<Region>, Range<u64>),
     /// Give this memory back, without holding the node up.
     Release(Arc<Region>),
-    /// Take a walk on another thread, as an errand; or note why this node cannot.
-    Walk(WalkOrder, Result<Box<Walk>, String>),
-    /// Answer a [`Question::Errand`].
-    Errand(CallId, ErrandId, Option<Errand>),
+    /// Take a scan on another thread, as a job; or note why this node cannot.
+    Scan(ScanCommand, Result<Box<Scan>, String>),
+    /// Answer a [`Request::Job`].
+    Job(RpcId, JobId, Option<Job>),
     /// The node has been drained, and its process may end.
     Exit,
 }
 
 /// Runs tasks that have nothing to do with each other, on whatever threads the host has.
-pub trait Crew: std::fmt::Debug + Send + Sync {
+pub trait ThreadPool: std::fmt::Debug + Send + Sync {
     /// Returns when all have finished.
     fn run(&self, tasks: &mut dyn Iterator<Item = Box<dyn FnOnce() + Send + '_>>);
 }
@@ -67,14 +67,14 @@ pub struct Settings {
     pub founders: usize,
     /// The room for every older version, which sets how long an ordinary read may take.
     pub recent_history_bytes: u64,
-    /// The room for the older versions of kept states, which sets how long a snapshot lasts.
-    pub kept_history_bytes: u64,
+    /// The room for the older versions of pinned snapshots, which sets how long a snapshot lasts.
+    pub pinned_history_bytes: u64,
     /// How many records the node changes, or fetches for a rebuild, before it looks up.
     pub apply_step_records: usize,
     /// Into how many lanes the applier divides the records.
     pub applier_lanes: usize,
     /// Who runs the lanes of a large cut side by side. With none, they run one after another.
-    pub crew: Option<Arc<dyn Crew>>,
+    pub thread_pool: Option<Arc<dyn ThreadPool>>,
 }
 
 impl Settings {
@@ -84,7 +84,7 @@ impl Settings {
     /// With this much room for kept versions, and a quarter as much again for recent ones.
     #[must_use]
     pub fn with_history(self, bytes: u64) -> Settings {
-        Settings { kept_history_bytes: bytes, recent_history_bytes: bytes / 4, ..self }
+        Settings { pinned_history_bytes: bytes, recent_history_bytes: bytes / 4, ..self }
     }
 }
 
@@ -93,10 +93,10 @@ impl Default for Settings {
         Settings {
             founders: 5,
             recent_history_bytes: 128 << 20,
-            kept_history_bytes: 512 << 20,
+            pinned_history_bytes: 512 << 20,
             apply_step_records: 1 << 13,
             applier_lanes: 1,
-            crew: None,
+            thread_pool: None,
         }
     }
 }
@@ -111,9 +111,9 @@ pub struct Shared {
     pub serials: tags::Serials,
     pub effects: VecDeque<Effect>,
     /// The description that the asker holds, for each order that waits for its answer and named one.
-    pub held_editions: BTreeMap<CallId, Edition>,
-    /// Whether the host is still busy with an [`Effect::Touch`].
-    pub touching: bool,
+    pub held_versions: BTreeMap<RpcId, MetadataVersion>,
+    /// Whether the host is still busy with an [`Effect::Prefault`].
+    pub prefaulting: bool,
     pub effort: Effort,
     pub totals: Totals,
     pub hottest: Busiest,
@@ -129,9 +129,9 @@ impl Shared {
         moment <= self.now
     }
 
-    pub fn answer(&mut self, call: CallId, answer: &Answer) {
-        let abridged = self.held_editions.remove(&call).and_then(|held| answer.abridged(held));
-        self.effects.push_back(Effect::Answer(call, message::encode(abridged.as_ref().unwrap_or(answer))));
+    pub fn respond(&mut self, rpc: RpcId, response: &Response) {
+        let abridged = self.held_versions.remove(&rpc).and_then(|held| response.abridged(held));
+        self.effects.push_back(Effect::Response(rpc, message::encode(abridged.as_ref().unwrap_or(response))));
     }
 }
 

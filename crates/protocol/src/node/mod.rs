@@ -2,7 +2,7 @@
 //!
 //! Its agent serves readers and writers without it. The node's own work is to apply cuts (`applier`),
 //! to restore lost copies (`rebuild`, and at a pinch `inheritance` from `relics`), and to keep the map
-//! true (`steward`, `membership`). One node also makes the cuts (`sequencer`) and runs
+//! true (`reconfig`, `replica`). One node also makes the cuts (`sequencer`) and runs
 //! the updates on hot records (`combiner`).
 
 mod applier;
@@ -13,27 +13,27 @@ mod detector;
 mod reconfig;
 mod recovery;
 mod replica;
+mod scan;
 mod sequencer;
 mod store;
-mod walk;
 
-pub use context::{CallId, Crew, Effect, Settings};
-pub use walk::{Visited, Walk};
+pub use context::{Effect, RpcId, Settings, ThreadPool};
+pub use scan::{Scan, Visited};
 #[cfg(test)]
 pub(crate) use {applier::Changed, recovery::rebuild::images_heading};
 
 use crate::Time;
-use crate::map::{Member, Registered};
+use crate::map::{Configuration, Member};
 use crate::model::activity::{Activity, Totals};
 use crate::model::ids::CutNumber;
-use crate::wire::message::{self, Answer, Effort, Question, Rejection};
+use crate::wire::message::{self, Effort, Rejection, Request, Response};
 use crate::wire::tags;
 use busiest::Busiest;
 use context::{Shared, purpose};
 use farline_verbs::{Fault, Memory, Outbox, Tag};
-use reconfig::Steward;
+use reconfig::Reconfiguration;
 use recovery::rebuild;
-use replica::Membership;
+use replica::Replica;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
@@ -41,9 +41,9 @@ use std::io;
 #[derive(Debug)]
 pub struct Node {
     shared: Shared,
-    membership: Membership,
-    steward: Steward,
-    questions: VecDeque<(CallId, Question)>,
+    replica: Replica,
+    reconfig: Reconfiguration,
+    requests: VecDeque<(RpcId, Request)>,
 }
 
 impl Node {
@@ -56,17 +56,17 @@ impl Node {
                 random: fastrand::Rng::with_seed(me.id.0),
                 serials: tags::Serials::default(),
                 effects: VecDeque::new(),
-                held_editions: BTreeMap::new(),
-                touching: false,
+                held_versions: BTreeMap::new(),
+                prefaulting: false,
                 effort: Effort::default(),
                 totals: Totals::default(),
                 hottest: Busiest::default(),
                 most_contended: Busiest::default(),
                 me,
             },
-            steward: Steward::new(settings.founders),
-            membership: Membership::new(memory, settings),
-            questions: VecDeque::new(),
+            reconfig: Reconfiguration::new(settings.founders),
+            replica: Replica::new(memory, settings),
+            requests: VecDeque::new(),
         }
     }
 
@@ -75,14 +75,14 @@ impl Node {
         self.shared.effects.pop_front()
     }
 
-    /// Takes what the register holds, or `None` if it could not be reached.
-    pub fn register_holds(&mut self, registered: Option<Registered>) {
-        self.steward.register_holds(registered);
+    /// Takes what the configuration store holds, or `None` if it could not be reached.
+    pub fn config_store_holds(&mut self, configuration: Option<Configuration>) {
+        self.reconfig.config_store_holds(configuration);
     }
 
-    /// Says whether the host is still busy with an [`Effect::Touch`].
-    pub fn set_touching(&mut self, touching: bool) {
-        self.shared.touching = touching;
+    /// Says whether the host is still busy with an [`Effect::Prefault`].
+    pub fn set_prefaulting(&mut self, prefaulting: bool) {
+        self.shared.prefaulting = prefaulting;
     }
 
     /// Says how hard the host has lately worked. Until then it counts as idle.
@@ -92,52 +92,52 @@ impl Node {
 
     /// The last cut that it has made or been sent.
     pub fn latest_cut(&self) -> Option<CutNumber> {
-        self.membership.latest_cut()
+        self.replica.latest_cut()
     }
 
     /// What it has done and how it stands, as of the last time that it was driven.
     pub fn activity(&mut self) -> Activity {
         let Shared { now, totals, hottest, most_contended, .. } = &mut self.shared;
         let list = |busiest: &mut Busiest| {
-            self.membership.ledger().map_or(Vec::new(), |ledger| busiest.list(*now, ledger))
+            self.replica.metadata().map_or(Vec::new(), |metadata| busiest.list(*now, metadata))
         };
         Activity {
             uptime_seconds: now.as_secs_f64(),
-            obstacle: self.steward.obstacle(),
+            obstacle: self.reconfig.obstacle(),
             totals: totals.clone(),
             hottest: list(hottest),
             most_contended: list(most_contended),
-            ..self.membership.standing()
+            ..self.replica.standing()
         }
     }
 
     /// Takes a call from a client or another node. [`drive`](Self::drive) must follow.
-    pub fn call(&mut self, call: CallId, words: &[u64]) {
+    pub fn rpc(&mut self, rpc: RpcId, words: &[u64]) {
         if rebuild::is_images(words) {
-            return self.membership.take_images(&mut self.shared, call, words);
+            return self.replica.take_images(&mut self.shared, rpc, words);
         }
         match message::decode(words) {
-            Ok(question) => self.questions.push_back((call, question)),
-            Err(reason) => self.shared.answer(call, &Answer::Rejected(Rejection::Invalid(reason))),
+            Ok(request) => self.requests.push_back((rpc, request)),
+            Err(reason) => self.shared.respond(rpc, &Response::Rejected(Rejection::Invalid(reason))),
         }
     }
 
     /// Ends the waiting orders whose callers have gone. Each is still answered, so that the host lets go of it.
-    pub fn drop_abandoned(&mut self, is_abandoned: impl Fn(CallId) -> bool) {
-        if let Some(sequencer) = self.membership.sequencer() {
+    pub fn drop_abandoned(&mut self, is_abandoned: impl Fn(RpcId) -> bool) {
+        if let Some(sequencer) = self.replica.sequencer() {
             sequencer.drop_abandoned(&mut self.shared, is_abandoned);
         }
     }
 
     /// Takes the fabric's answer to a request or call. [`drive`](Self::drive) must follow.
-    pub fn answer(&mut self, tag: Tag, result: Result<&[u64], Fault>) {
+    pub fn on_response(&mut self, tag: Tag, result: Result<&[u64], Fault>) {
         let label = tags::label(tag);
         match label.purpose {
             purpose::ANNOUNCE => {}
-            purpose::PROBE | purpose::CLAIM => {
-                self.steward.answer(label, result.ok().and_then(|words| message::decode(words).ok()))
+            purpose::PROBE | purpose::PROPOSAL => {
+                self.reconfig.on_response(label, result.ok().and_then(|words| message::decode(words).ok()))
             }
-            _ => self.membership.answer(&self.shared, label, result.ok()),
+            _ => self.replica.on_response(&self.shared, label, result.ok()),
         }
     }
 
@@ -145,73 +145,64 @@ impl Node {
     /// also be driven whenever the doorbell rings. After an error the node must not go on.
     pub fn drive(&mut self, now: Time, outbox: &mut Outbox) -> io::Result<Time> {
         (self.shared.now, self.shared.wake) = (now, Time::MAX);
-        while let Some((call, question)) = self.questions.pop_front() {
-            if let Some(answer) = self.respond(call, question, outbox)? {
-                self.shared.answer(call, &answer);
+        while let Some((rpc, request)) = self.requests.pop_front() {
+            if let Some(response) = self.respond(rpc, request, outbox)? {
+                self.shared.respond(rpc, &response);
             }
         }
-        self.steward.drive(&mut self.shared, &mut self.membership, outbox)?;
-        self.membership.drive(&mut self.shared, outbox)?;
+        self.reconfig.drive(&mut self.shared, &mut self.replica, outbox)?;
+        self.replica.drive(&mut self.shared, outbox)?;
         Ok(self.shared.wake)
     }
 
     /// `None` means that the answer comes later.
-    fn respond(
-        &mut self,
-        call: CallId,
-        question: Question,
-        outbox: &mut Outbox,
-    ) -> io::Result<Option<Answer>> {
-        let (shared, membership) = (&mut self.shared, &mut self.membership);
-        Ok(Some(match question {
-            Question::OrderHolding(order, held) => {
-                shared.held_editions.insert(call, held);
-                return Ok(membership.order(call, order));
+    fn respond(&mut self, rpc: RpcId, request: Request, outbox: &mut Outbox) -> io::Result<Option<Response>> {
+        let (shared, replica) = (&mut self.shared, &mut self.replica);
+        Ok(Some(match request {
+            Request::CommandHolding(command, held) => {
+                shared.held_versions.insert(rpc, held);
+                return Ok(replica.command(rpc, command));
             }
-            Question::Report => {
-                shared.effects.push_back(Effect::Report(call));
+            Request::Report => {
+                shared.effects.push_back(Effect::Report(rpc));
                 return Ok(None);
             }
-            Question::Errand(id, errand) => {
-                shared.effects.push_back(Effect::Errand(call, id, errand));
+            Request::Job(id, job) => {
+                shared.effects.push_back(Effect::Job(rpc, id, job));
                 return Ok(None);
             }
-            Question::Order(order) => return Ok(membership.order(call, order)),
-            Question::Apply { cut, epoch, cluster } => {
-                return Ok(membership.take_cut(call, cut, epoch, cluster));
+            Request::Command(command) => return Ok(replica.command(rpc, command)),
+            Request::Apply { cut, epoch, cluster } => {
+                return Ok(replica.take_cut(rpc, cut, epoch, cluster));
             }
-            Question::Describe(known) => {
-                self.steward.obstacle().map_or_else(|| membership.describe(known), Answer::Blocked)
+            Request::Describe(known) => {
+                self.reconfig.obstacle().map_or_else(|| replica.describe(known), Response::Blocked)
             }
-            Question::Drain => {
+            Request::Drain => {
                 shared.me.draining = true;
-                Answer::Done
+                Response::Done
             }
-            Question::Probe { applicant } => {
-                Answer::Alive(self.steward.probed(shared, membership, applicant))
-            }
-            Question::Seal { node, epoch, base } => membership.seal(shared, outbox, node, epoch, base)?,
-            Question::Settle { epoch, last, ledger } => membership.settle(shared, epoch, last, ledger)?,
-            Question::Salvage { node, .. }
-            | Question::Excerpt { node, .. }
-            | Question::Rescue { node, .. }
+            Request::Probe { applicant } => Response::Alive(self.reconfig.probed(shared, replica, applicant)),
+            Request::Seal { node, epoch, base } => replica.seal(shared, outbox, node, epoch, base)?,
+            Request::Settle { epoch, last, metadata } => replica.settle(shared, epoch, last, metadata)?,
+            Request::Salvage { node, .. } | Request::Excerpt { node, .. } | Request::Rescue { node, .. }
                 if node != shared.me.id =>
             {
-                Answer::NotNow("the node has restarted".into())
+                Response::NotNow("the node has restarted".into())
             }
-            Question::Salvage { epoch, given_up, .. } => {
-                self.steward.salvage(shared, membership, epoch, given_up)
+            Request::Salvage { epoch, given_up, .. } => {
+                self.reconfig.salvage(shared, replica, epoch, given_up)
             }
-            Question::Excerpt { epoch, .. } | Question::Rescue { epoch, .. }
-                if membership.latest_map() < epoch =>
+            Request::Excerpt { epoch, .. } | Request::Rescue { epoch, .. }
+                if replica.latest_map() < epoch =>
             {
-                Answer::NoNews
+                Response::NoNews
             }
-            Question::Excerpt { parting, passage, .. } => membership.excerpt(parting, passage),
-            Question::Rescue { epoch, holding, step, .. } => membership.rescue(shared, epoch, holding, step),
-            Question::Open(map) => {
-                self.steward.opened(shared, membership, outbox, map)?;
-                Answer::Done
+            Request::Excerpt { parting, passage, .. } => replica.excerpt(parting, passage),
+            Request::Rescue { epoch, holding, step, .. } => replica.rescue(shared, epoch, holding, step),
+            Request::Open(map) => {
+                self.reconfig.opened(shared, replica, outbox, map)?;
+                Response::Done
             }
         }))
     }

@@ -14,7 +14,7 @@ pub struct Store {
     pub shape: Shape,
     pub region: Arc<Region>,
     /// The latest state that is to stay readable for long.
-    pub kept: Option<CutNumber>,
+    pub pinned: Option<CutNumber>,
 }
 
 impl Store {
@@ -25,11 +25,11 @@ impl Store {
             None => Arc::new(Region::new(shape.region_bytes())?),
         };
         memory.register(layout::table_region(shape.table), Arc::clone(&region));
-        Ok(Store { shape, region, kept: None })
+        Ok(Store { shape, region, pinned: None })
     }
 
     pub fn touch(&self, shared: &mut Shared, shard: ShardId) {
-        shared.effects.push_back(Effect::Touch(Arc::clone(&self.region), self.shape.shard_range(shard)));
+        shared.effects.push_back(Effect::Prefault(Arc::clone(&self.region), self.shape.shard_range(shard)));
     }
 
     pub fn withdraw(&self, memory: &Memory) {

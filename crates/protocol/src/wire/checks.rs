@@ -1,14 +1,14 @@
-//! What a map, a table, a description, a ledger and a cut must satisfy before anything acts on them.
+//! What a map, a table, a description, a metadata and a cut must satisfy before anything acts on them.
 //!
-//! They come from sockets and from the register, and the code that uses them indexes and counts freely.
+//! They come from sockets and from the configuration store, and the code that uses them indexes and counts freely.
 //! All but a cut are checked as they are decoded, so that a malformed one never exists.
 
-use crate::map::{Holder, Map, Registered, Replicas};
-use crate::model::ids::{CutNumber, Epoch, Incarnation, Seat, TableId};
-use crate::model::ledger::{Cut, Event, Ledger};
-use crate::model::limits::{BATCHES_IN_FLIGHT, COMBINER_SEAT, FIRST_TABLE, MEMBERS_MAX, SEATS};
+use crate::map::{Configuration, Holder, Map, Replicas};
+use crate::model::ids::{CutNumber, Epoch, Incarnation, TableId, WriterId};
+use crate::model::limits::{BATCHES_IN_FLIGHT, COMBINER_ID, FIRST_TABLE, MEMBERS_MAX, WRITERS_MAX};
+use crate::model::metadata::{Cut, Event, Metadata};
 use crate::model::table::{Shape, TableEntry};
-use crate::wire::message::Description;
+use crate::wire::message::ClientMetadata;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -48,11 +48,11 @@ macro_rules! checked_when_decoded {
     )*};
 }
 
-checked_when_decoded!(Registered, Map, TableEntry, Description, Ledger);
+checked_when_decoded!(Configuration, Map, TableEntry, ClientMetadata, Metadata);
 
-impl Registered {
+impl Configuration {
     fn is_sound(&self) -> bool {
-        self.claimed <= EPOCH_MAX && self.opened.as_ref().is_none_or(|map| map.epoch <= self.claimed)
+        self.proposed <= EPOCH_MAX && self.opened.as_ref().is_none_or(|map| map.epoch <= self.proposed)
     }
 }
 
@@ -98,23 +98,27 @@ impl TableEntry {
     }
 }
 
-impl Description {
+impl ClientMetadata {
     fn is_sound(&self) -> bool {
         self.tables.iter().all(|entry| entry.shape.shard_bits == self.map.shard_bits())
     }
 }
 
-impl Ledger {
+impl Metadata {
     fn is_sound(&self) -> bool {
         let is_issued = |writer: Incarnation| writer < self.next_incarnation || writer.is_combiner();
-        let accounts = self.seats.values().map(|(_, account)| account);
-        let mut counts = accounts.flat_map(|account| [account.last_batch.0, account.verdicts_taken]);
+        let session_outcomes = self.sessions.values().map(|(_, session_outcome)| session_outcome);
+        let mut counts = session_outcomes
+            .flat_map(|session_outcome| [session_outcome.last_batch.0, session_outcome.outcomes_taken]);
         self.cut < CutNumber(COUNT_MAX)
             && self.table_changes < COUNT_MAX
             && counts.all(|count| count < COUNT_MAX)
             && !self.next_incarnation.is_combiner()
             && self.tables.iter().all(|(&table, entry)| table == entry.shape.table && table < self.next_table)
-            && self.seats.iter().all(|(seat, (writer, _))| seat.index() < SEATS && is_issued(*writer))
+            && self
+                .sessions
+                .iter()
+                .all(|(writer_id, (writer, _))| writer_id.index() < WRITERS_MAX && is_issued(*writer))
     }
 
     /// Whether its tables are cut into the shards of `map`.
@@ -122,26 +126,30 @@ impl Ledger {
         self.tables.values().all(|entry| entry.shape.shard_bits == map.shard_bits())
     }
 
-    /// Whether a sequencer with this ledger could have made `cut` next.
+    /// Whether a sequencer with this metadata could have made `cut` next.
     pub(crate) fn can_take(&self, cut: &Cut, map: &Map) -> bool {
         let advances_are_sound = cut.advances.iter().all(|advance| {
-            let last = self.seats.get(&advance.seat).map(|(_, account)| account.last_batch.0);
+            let last = self
+                .sessions
+                .get(&advance.writer_id)
+                .map(|(_, session_outcome)| session_outcome.last_batch.0);
             last.is_some_and(|last| (last..=last + BATCHES_IN_FLIGHT as u64).contains(&advance.batch.0))
         });
         // What the cut's earlier events have changed.
-        let (mut seated, mut exists) = (BTreeMap::<Seat, bool>::new(), BTreeMap::<TableId, bool>::new());
+        let (mut holder, mut exists) = (BTreeMap::<WriterId, bool>::new(), BTreeMap::<TableId, bool>::new());
         let (mut next_incarnation, mut next_table) = (self.next_incarnation, self.next_table);
-        let mut reseat = |seat: Seat, is_seated: bool| {
-            let was_seated = seated.insert(seat, is_seated).unwrap_or_else(|| self.seats.contains_key(&seat));
-            was_seated != is_seated && seat != COMBINER_SEAT && seat.index() < SEATS
+        let mut reassign = |writer_id: WriterId, is_taken: bool| {
+            let was_taken =
+                holder.insert(writer_id, is_taken).unwrap_or_else(|| self.sessions.contains_key(&writer_id));
+            was_taken != is_taken && writer_id != COMBINER_ID && writer_id.index() < WRITERS_MAX
         };
         let can_happen = |event: &Event| match *event {
-            Event::Join(seat, writer) => {
+            Event::Join(writer_id, writer) => {
                 let expected = next_incarnation;
                 next_incarnation = expected.next();
-                reseat(seat, true) && writer == expected
+                reassign(writer_id, true) && writer == expected
             }
-            Event::Evict(seat) => reseat(seat, false),
+            Event::Evict(writer_id) => reassign(writer_id, false),
             Event::Create(ref entry) => {
                 exists.insert(entry.shape.table, true);
                 let expected = std::mem::replace(&mut next_table, entry.shape.table.next());
@@ -154,7 +162,7 @@ impl Ledger {
             Event::Restored(_, ref names) => names.iter().all(|(table, _)| {
                 exists.get(table).copied().unwrap_or_else(|| self.tables.contains_key(table))
             }),
-            Event::Decided(..) | Event::Forget(_) | Event::Keep(_) | Event::Walk(_) => true,
+            Event::Decided(..) | Event::Forget(_) | Event::Pin(_) | Event::Scan(_) => true,
         };
         cut.number == self.cut.next() && advances_are_sound && cut.events.iter().all(can_happen)
     }

@@ -4,7 +4,7 @@
 //! heading   incarnation, batch, bytes of entries, words of parcel                    (4 words)
 //! entry     line of the slot (40 bits), bytes of edits (24), table (32), free the lock (1), shard (15)
 //! edit      span (16 bits), bytes of operand (4), change (4), operand with its sign to be extended
-//! parcel    see `parcel`; only on the sequencer
+//! parcel    see `forwarding`; only on the sequencer
 //! ```
 //!
 //! Each batch in flight has a place of its own in the inbox, with the heading at its start. A node
@@ -12,12 +12,12 @@
 
 use crate::index::Index;
 use crate::map::Map;
-use crate::model::ids::{BatchNumber, Incarnation, MemberIndex, Seat, ShardId, TableId};
+use crate::model::ids::{BatchNumber, Incarnation, MemberIndex, ShardId, TableId, WriterId};
 use crate::model::slot;
 use crate::model::table::Place;
 use crate::model::update::{Action, Change, STEPS_MAX, Span, Step};
-use crate::wire::layout::{self, BATCH_BYTES, BOARD, INBOXES};
-use farline_verbs::{LINE_BYTES, Region, Request};
+use crate::wire::layout::{self, BATCH_BYTES, CONTROL, INBOXES};
+use farline_verbs::{LINE_BYTES, Region, WorkRequest};
 use zerocopy::IntoBytes;
 
 const HEADING_WORDS: usize = 4;
@@ -28,14 +28,14 @@ const NO_EDIT: u32 = u32::MAX;
 
 // A step becomes an entry with one edit at worst, or goes in the parcel and frees a lock.
 const _: () = assert!(
-    HEADING_BYTES + STEPS_MAX * (ENTRY_BYTES + 8 * crate::wire::parcel::STEP_WORDS + 8)
+    HEADING_BYTES + STEPS_MAX * (ENTRY_BYTES + 8 * crate::wire::forwarding::STEP_WORDS + 8)
         <= BATCH_BYTES as usize
 );
 
 /// A writer's place in the cluster, from joining to eviction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Stay {
-    pub seat: Seat,
+pub struct Session {
+    pub writer_id: WriterId,
     pub incarnation: Incarnation,
 }
 
@@ -151,7 +151,7 @@ impl Posts {
         writer: Incarnation,
         batch: BatchNumber,
         changes: &Changes,
-        parcel: &[u64],
+        forwarding: &[u64],
     ) {
         self.by_member.resize_with(map.members.len(), Vec::new);
         self.by_member.iter_mut().for_each(|bytes| {
@@ -171,11 +171,11 @@ impl Posts {
             }
         }
         for (member, bytes) in map.indexes().zip(&mut self.by_member) {
-            let parcel = if member == map.sequencer() { parcel } else { &[] };
-            let heading = [writer.0, batch.0, (bytes.len() - HEADING_BYTES) as u64, parcel.len() as u64];
+            let forwarding = if member == map.sequencer() { forwarding } else { &[] };
+            let heading = [writer.0, batch.0, (bytes.len() - HEADING_BYTES) as u64, forwarding.len() as u64];
             bytes[..HEADING_BYTES].copy_from_slice(heading.as_bytes());
             bytes.resize(bytes.len().next_multiple_of(8), 0);
-            bytes.extend_from_slice(parcel.as_bytes());
+            bytes.extend_from_slice(forwarding.as_bytes());
         }
     }
 
@@ -189,10 +189,16 @@ impl Posts {
     }
 
     /// WRITEs a member's part to its inbox, and flushes.
-    pub fn post(&self, member: MemberIndex, seat: Seat, batch: BatchNumber, request: &mut Request) {
+    pub fn post(
+        &self,
+        member: MemberIndex,
+        writer_id: WriterId,
+        batch: BatchNumber,
+        request: &mut WorkRequest,
+    ) {
         request
-            .write_bytes(INBOXES, layout::batch_offset(seat, batch), &self.by_member[member.index()])
-            .flush(BOARD);
+            .write_bytes(INBOXES, layout::batch_offset(writer_id, batch), &self.by_member[member.index()])
+            .flush(CONTROL);
     }
 }
 
@@ -221,20 +227,20 @@ fn encode_entry(bytes: &mut Vec<u8>, touched: &Touched, edits: &[Edit]) {
 pub struct Posted {
     entries_offset: u64,
     pub entry_bytes: usize,
-    parcel_words: usize,
+    forwarding_words: usize,
 }
 
 impl Posted {
     /// The batch, unless it does not concern this node. By R4, a batch that is in a cut is whole.
-    pub fn find(inboxes: &Region, writer: Stay, batch: BatchNumber) -> Option<Posted> {
-        let offset = layout::batch_offset(writer.seat, batch);
-        let [incarnation, number, entry_bytes, parcel_words, ..] = inboxes.read_line(offset);
-        let fits =
-            entry_bytes.div_ceil(8).saturating_add(parcel_words) <= BATCH_BYTES / 8 - HEADING_WORDS as u64;
+    pub fn find(inboxes: &Region, writer: Session, batch: BatchNumber) -> Option<Posted> {
+        let offset = layout::batch_offset(writer.writer_id, batch);
+        let [incarnation, number, entry_bytes, forwarding_words, ..] = inboxes.read_line(offset);
+        let fits = entry_bytes.div_ceil(8).saturating_add(forwarding_words)
+            <= BATCH_BYTES / 8 - HEADING_WORDS as u64;
         ([incarnation, number] == [writer.incarnation.0, batch.0] && fits).then_some(Posted {
             entries_offset: offset + HEADING_BYTES as u64,
             entry_bytes: entry_bytes as usize,
-            parcel_words: parcel_words as usize,
+            forwarding_words: forwarding_words as usize,
         })
     }
 
@@ -245,9 +251,9 @@ impl Posted {
         8 * start..8 * start + self.entry_bytes
     }
 
-    pub fn parcel(self, inboxes: &Region) -> Vec<u64> {
+    pub fn forwarding(self, inboxes: &Region) -> Vec<u64> {
         inboxes
-            .settled(self.entries_offset + self.entry_bytes.next_multiple_of(8) as u64, self.parcel_words)
+            .settled(self.entries_offset + self.entry_bytes.next_multiple_of(8) as u64, self.forwarding_words)
             .collect()
     }
 }

@@ -1,11 +1,11 @@
 //! The calls that a node answers. A client makes none for an ordinary read, or for a commit once it is seated.
 
 use crate::map::{Map, Member, Streamed};
-use crate::model::account::Account;
 use crate::model::activity::Activity;
-use crate::model::errand::{Errand, Progress, StateId, WalkOrder};
-use crate::model::ids::{CutNumber, Epoch, ErrandId, Incarnation, NodeId, Seat, ShardId, TableId};
-use crate::model::ledger::{Cut, Keep, Ledger};
+use crate::model::ids::{CutNumber, Epoch, Incarnation, JobId, NodeId, ShardId, TableId, WriterId};
+use crate::model::job::{Job, Progress, ScanCommand, StateId};
+use crate::model::metadata::{Cut, Metadata, Pin};
+use crate::model::session_outcome::SessionOutcome;
 use crate::model::table::{TableEntry, TableSpec};
 use crate::wire::excerpt::{Excerpt, Passage};
 use crate::wire::rescue::{Holding, Inventory, Step};
@@ -18,19 +18,19 @@ use zerocopy::IntoBytes;
 
 pub(crate) const TOO_FEW_MACHINES: &str =
     "an update needs three machines with room for it, and the cluster has fewer";
-pub(crate) const FOUNDED_ANEW: &str = "the cluster has been founded anew since this client connected";
+pub(crate) const BOOTSTRAPPED_ANEW: &str = "the cluster has been founded anew since this client connected";
 
 /// What a node can be asked.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Question {
+pub enum Request {
     /// Any node: what it last knew of the cluster, if that is newer than this.
     Describe(Option<Version>),
     /// Any node: its [`Report`].
     Report,
     /// The sequencer: something that takes effect in a cut, and is answered when the cut closes.
-    Order(Order),
+    Command(Command),
     /// The same, from a client that holds this description and need not be sent it again.
-    OrderHolding(Order, Edition),
+    CommandHolding(Command, MetadataVersion),
     /// Any node: hand its shards over to others, and then leave.
     Drain,
     /// From a node: its [`Condition`].
@@ -38,29 +38,29 @@ pub enum Question {
         /// The asker, if it wants to become a member.
         applicant: Option<Applicant>,
     },
-    /// From a claimant: stop taking part in earlier epochs, and say how far it came.
+    /// From a coordinator: stop taking part in earlier epochs, and say how far it came.
     Seal {
-        /// Whom the claimant means, since another process may have its address by now.
+        /// Whom the coordinator means, since another process may have its address by now.
         node: NodeId,
         /// The epoch that has been claimed.
         epoch: Epoch,
         /// The last map that was opened.
         base: Arc<Map>,
     },
-    /// From a claimant: apply up to the last cut of the old epoch.
+    /// From a coordinator: apply up to the last cut of the old epoch.
     Settle {
         /// The epoch that has been claimed.
         epoch: Epoch,
         /// That cut.
         last: Cut,
-        /// For a newcomer: the ledger after it.
-        ledger: Option<Ledger>,
+        /// For a newcomer: the metadata after it.
+        metadata: Option<Metadata>,
     },
-    /// From a claimant: the register records this map as opened.
+    /// From a coordinator: the configuration store records this map as opened.
     Open(Arc<Map>),
-    /// Any node: how an errand is going, after starting this one if the id is new.
-    Errand(ErrandId, Option<Errand>),
-    /// From an operator: the members that this one waits for, since some shard has no whole replica.
+    /// Any node: how a job is going, after starting this one if the id is new.
+    Job(JobId, Option<Job>),
+    /// From an operator: the members that this one waits for, since some shard has no complete replica.
     Salvage {
         /// Whom the operator means, since another process may have its address by now.
         node: NodeId,
@@ -102,29 +102,29 @@ pub enum Question {
     },
 }
 
-impl Question {
+impl Request {
     /// Whether an operator asks it in order to mend the cluster, which no crowd of clients may hinder.
     pub(crate) fn is_for_recovery(&self) -> bool {
-        matches!(self, Question::Drain | Question::Salvage { .. } | Question::Rescue { .. })
+        matches!(self, Request::Drain | Request::Salvage { .. } | Request::Rescue { .. })
     }
 }
 
 /// What the sequencer can be asked. Asking twice does no harm.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Order {
+pub enum Command {
     /// Nothing, but the answer is no older than the question.
     Describe,
     /// Keep the present state readable for long.
-    Keep(Keep),
+    Pin(Pin),
     /// Create a table.
     Create(TableSpec),
     /// Drop a table, if it exists.
     Drop(TableId),
-    /// Have every node walk over the present state.
-    Walk(WalkOrder),
+    /// Have every node scan over the present state.
+    Scan(ScanCommand),
     /// Give the tables that a checkpoint has been loaded into their names, all at once.
     Restored(StateId, Vec<(TableId, String)>),
-    /// Give this writer a seat.
+    /// Give this writer a writer id.
     Join {
         /// The cluster that its incarnations belong to.
         cluster: u64,
@@ -137,33 +137,33 @@ pub enum Order {
 
 /// What a node answers.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Answer {
+pub enum Response {
     /// The cluster, after whatever was ordered.
-    Described(Description),
+    Described(ClientMetadata),
     /// The node knows nothing newer. After an order: `Described`, with the very description that was held.
     NoNews,
     /// The state that is kept.
-    Kept(Snapshot),
-    /// The writer has a seat.
+    Pinned(Snapshot),
+    /// The writer has a writer id.
     Joined {
         /// The cluster.
-        description: Description,
-        /// Its seat.
-        seat: Seat,
+        description: ClientMetadata,
+        /// Its writer id.
+        writer_id: WriterId,
         /// Its new incarnation.
         incarnation: Incarnation,
         /// The first incarnation of this epoch. The locks of earlier ones are void.
         first_of_epoch: Incarnation,
         /// What became of the previous one, unless that is too long ago.
-        account: Option<Account>,
+        session_outcome: Option<SessionOutcome>,
     },
     /// `Joined`, with the very description that was held.
     #[allow(missing_docs)]
     JoinedNoNews {
-        seat: Seat,
+        writer_id: WriterId,
         incarnation: Incarnation,
         first_of_epoch: Incarnation,
-        account: Option<Account>,
+        session_outcome: Option<SessionOutcome>,
     },
     /// The node's own state.
     Reported(Report),
@@ -179,8 +179,8 @@ pub enum Answer {
     Alive(Condition),
     /// The node has sealed.
     Sealed(Sealed),
-    /// How an errand is going.
-    Errand(Progress),
+    /// How a job is going.
+    Job(Progress),
     /// The members that the node waits for, in the map's order.
     Missing(Vec<NodeId>),
     /// A part of a relic.
@@ -191,27 +191,42 @@ pub enum Answer {
     Busy(String),
 }
 
-impl Answer {
+impl Response {
     /// The short form of the answer to an order, if the description in it is the one that the asker holds.
-    pub fn abridged(&self, held: Edition) -> Option<Answer> {
+    pub fn abridged(&self, held: MetadataVersion) -> Option<Response> {
         match *self {
-            Answer::Described(ref description) if description.edition() == held => Some(Answer::NoNews),
-            Answer::Joined { ref description, seat, incarnation, first_of_epoch, ref account }
-                if description.edition() == held =>
-            {
-                Some(Answer::JoinedNoNews { seat, incarnation, first_of_epoch, account: account.clone() })
+            Response::Described(ref description) if description.metadata_version() == held => {
+                Some(Response::NoNews)
             }
+            Response::Joined {
+                ref description,
+                writer_id,
+                incarnation,
+                first_of_epoch,
+                ref session_outcome,
+            } if description.metadata_version() == held => Some(Response::JoinedNoNews {
+                writer_id,
+                incarnation,
+                first_of_epoch,
+                session_outcome: session_outcome.clone(),
+            }),
             _ => None,
         }
     }
 
     /// Undoes [`abridged`](Self::abridged). `held` must be what the order named, not what has been learnt
     /// since, which may come from a cut that has yet to close.
-    pub(crate) fn in_full(self, held: Description) -> Answer {
+    pub(crate) fn in_full(self, held: ClientMetadata) -> Response {
         match self {
-            Answer::NoNews => Answer::Described(held),
-            Answer::JoinedNoNews { seat, incarnation, first_of_epoch, account } => {
-                Answer::Joined { description: held, seat, incarnation, first_of_epoch, account }
+            Response::NoNews => Response::Described(held),
+            Response::JoinedNoNews { writer_id, incarnation, first_of_epoch, session_outcome } => {
+                Response::Joined {
+                    description: held,
+                    writer_id,
+                    incarnation,
+                    first_of_epoch,
+                    session_outcome,
+                }
             }
             other => other,
         }
@@ -251,7 +266,7 @@ pub struct Condition {
     pub serving: Option<Epoch>,
     /// Whether it has the whole of every shard that this epoch's map gives it.
     pub rebuilt: bool,
-    /// The short shards that it is rebuilding and has all of, from its stream or from relics.
+    /// The under-replicated shards that it is rebuilding and has all of, from its stream or from relics.
     pub completed: Vec<ShardId>,
     /// Whether it has signs of its own that it is slow.
     pub is_slow: bool,
@@ -264,7 +279,7 @@ pub struct Condition {
     /// Those of them that do answer, but too slowly.
     pub laggards: Vec<NodeId>,
     /// How many members its own claim keeps, while that waits for them to seal or settle.
-    pub claiming: Option<usize>,
+    pub proposing: Option<usize>,
 }
 
 /// How a node's busiest thread, and its machine, have lately spent their time, in thousandths.
@@ -311,12 +326,12 @@ pub enum Rejection {
 pub type Version = (Epoch, u64);
 
 /// Names one description: the cluster, since one that is founded anew counts from the start, and the version.
-pub type Edition = (u64, Version);
+pub type MetadataVersion = (u64, Version);
 
 /// What a client needs to know of the cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
-pub struct Description {
+pub struct ClientMetadata {
     /// How new it is.
     pub version: Version,
     /// The map.
@@ -325,14 +340,14 @@ pub struct Description {
     pub tables: Vec<Arc<TableEntry>>,
 }
 
-impl Description {
-    pub(crate) fn new(map: &Arc<Map>, ledger: &Ledger) -> Description {
-        let tables = ledger.tables.values().cloned().collect();
-        Description { version: (map.epoch, ledger.table_changes), map: Arc::clone(map), tables }
+impl ClientMetadata {
+    pub(crate) fn new(map: &Arc<Map>, metadata: &Metadata) -> ClientMetadata {
+        let tables = metadata.tables.values().cloned().collect();
+        ClientMetadata { version: (map.epoch, metadata.table_changes), map: Arc::clone(map), tables }
     }
 
     /// Its name. Descriptions with the same one are equal.
-    pub fn edition(&self) -> Edition {
+    pub fn metadata_version(&self) -> MetadataVersion {
         (self.map.cluster, self.version)
     }
 

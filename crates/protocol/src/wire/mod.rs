@@ -1,9 +1,9 @@
 //! What passes between processes: messages, and the layouts of registered memory.
 
 pub mod excerpt;
+pub mod forwarding;
 pub mod layout;
 pub mod message;
-pub mod parcel;
 pub mod rescue;
 pub mod snapshot;
 pub mod version;

@@ -3,8 +3,8 @@
 //! No record changes under such a map. So a member's replicas, and relics that reach up to the last epoch that
 //! took updates, all show one state, without any cut to fix it.
 
-use crate::model::errand::{StateId, WalkOrder};
 use crate::model::ids::{CutNumber, Epoch, ShardId, TableId};
+use crate::model::job::{ScanCommand, StateId};
 use crate::model::table::TableEntry;
 use crate::wire::excerpt::{Excerpt, Passage};
 use serde::{Deserialize, Serialize};
@@ -26,7 +26,7 @@ pub enum Step {
     Survey,
     /// Take in a part of an older relic, as an heir would.
     Merge(Passage, Excerpt),
-    /// Start an errand that writes some shards to disk.
+    /// Start a job that writes some shards to disk.
     Save(Box<Saving>),
 }
 
@@ -55,8 +55,8 @@ impl Inventory {
 pub struct Saving {
     /// What the checkpoint is called.
     pub state: StateId,
-    /// The errand that this becomes.
-    pub order: WalkOrder,
+    /// The job that this becomes.
+    pub command: ScanCommand,
     /// The checkpoint's tables, by rising id. The holding must have dropped none. One that it has yet to hear of has never been updated.
     pub tables: Vec<Arc<TableEntry>>,
     /// In rising order. It must have been sent all that it lacked of them.

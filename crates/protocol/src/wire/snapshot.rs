@@ -2,7 +2,7 @@
 
 use crate::map::Map;
 use crate::model::ids::{CutNumber, Epoch};
-use crate::model::ledger::Keep;
+use crate::model::metadata::Pin;
 use serde::{Deserialize, Serialize};
 
 /// One committed state, which several reads can share.
@@ -15,11 +15,11 @@ pub struct Snapshot {
     /// The closed cut that it follows.
     pub cut: CutNumber,
     /// The tables for which it is kept.
-    pub kept: Option<Keep>,
+    pub pinned: Option<Pin>,
 }
 
 impl Snapshot {
-    pub(crate) fn new(map: &Map, cut: CutNumber, kept: Option<Keep>) -> Snapshot {
-        Snapshot { cluster: map.cluster, epoch: map.epoch, cut, kept }
+    pub(crate) fn new(map: &Map, cut: CutNumber, pinned: Option<Pin>) -> Snapshot {
+        Snapshot { cluster: map.cluster, epoch: map.epoch, cut, pinned }
     }
 }

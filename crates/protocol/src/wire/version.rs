@@ -1,17 +1,17 @@
-//! The version of all that two processes must agree on, and how the register's value carries it.
+//! The version of all that two processes must agree on, and how the configuration store's value carries it.
 //!
 //! Builds work together only if they agree on this version and on the fabric's. Every link's handshake
 //! compares both. `fingerprint.rs` fails when something has changed and the version has not.
 
-use crate::map::Registered;
+use crate::map::Configuration;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
-/// The version of the messages, of the register's value, and of the layouts in registered memory.
-pub const PROTOCOL: u32 = 6;
+/// The version of the messages, of the configuration store's value, and of the layouts in registered memory.
+pub const PROTOCOL: u32 = 7;
 
 /// What a build speaks. These two fields keep their names in every version. Zero is for a build from
-/// before the register had them.
+/// before the configuration store had them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Versions {
@@ -27,15 +27,15 @@ impl fmt::Display for Versions {
     }
 }
 
-/// The register's value, in JSON.
+/// The configuration store's value, in JSON.
 #[derive(Serialize, Deserialize)]
 struct Stored<T> {
     #[serde(flatten)]
     versions: Versions,
-    registered: T,
+    configuration: T,
 }
 
-/// Why the register's value cannot be used.
+/// Why the configuration store's value cannot be used.
 #[derive(Debug, thiserror::Error)]
 pub enum Unusable {
     /// A build of other versions wrote it.
@@ -49,16 +49,16 @@ pub enum Unusable {
     Malformed(#[from] serde_json::Error),
 }
 
-impl Registered {
-    /// The value to put in the register.
+impl Configuration {
+    /// The value to put in the configuration store.
     pub fn to_stored(&self) -> Vec<u8> {
-        serde_json::to_vec(&Stored { versions: OURS, registered: self }).expect("a map is plain data")
+        serde_json::to_vec(&Stored { versions: OURS, configuration: self }).expect("a map is plain data")
     }
 
     /// Reads what [`to_stored`](Self::to_stored) wrote. The versions come first, since the rest may have any shape.
-    pub fn from_stored(bytes: &[u8]) -> Result<Registered, Unusable> {
+    pub fn from_stored(bytes: &[u8]) -> Result<Configuration, Unusable> {
         match serde_json::from_slice(bytes)? {
-            OURS => Ok(serde_json::from_slice::<Stored<Registered>>(bytes)?.registered),
+            OURS => Ok(serde_json::from_slice::<Stored<Configuration>>(bytes)?.configuration),
             others => Err(Unusable::OtherVersions(others)),
         }
     }
@@ -70,10 +70,10 @@ mod tests {
 
     #[test]
     fn builds_from_before_the_register_had_versions_are_refused_and_refuse() {
-        let registered = Registered::default();
-        assert_eq!(Registered::from_stored(&registered.to_stored()).unwrap(), registered);
-        let bare = Registered::from_stored(&serde_json::to_vec(&registered).unwrap());
+        let configuration = Configuration::default();
+        assert_eq!(Configuration::from_stored(&configuration.to_stored()).unwrap(), configuration);
+        let bare = Configuration::from_stored(&serde_json::to_vec(&configuration).unwrap());
         assert!(matches!(bare, Err(Unusable::OtherVersions(_))));
-        assert!(serde_json::from_slice::<Registered>(&registered.to_stored()).is_err());
+        assert!(serde_json::from_slice::<Configuration>(&configuration.to_stored()).is_err());
     }
 }

@@ -2,16 +2,16 @@
 
 use crate::vandal::{Channel, Vandal};
 use farline_protocol::Time;
-use farline_protocol::client::{Done, Session, Token};
-use farline_protocol::map::{Member, Registered};
+use farline_protocol::client::{ClientEngine, Done, Token};
+use farline_protocol::map::{Configuration, Member};
 use farline_protocol::model::ids::NodeId;
-use farline_protocol::model::ledger::Keep;
+use farline_protocol::model::metadata::Pin;
 use farline_protocol::model::schema::{Schema, Type};
 use farline_protocol::model::table::TableSpec;
 use farline_protocol::model::update::{self, Change, Comparison, Outcome, Span, Step};
-use farline_protocol::node::{CallId, Effect, Node, Settings};
-use farline_protocol::wire::layout::{BOARD, INBOXES};
-use farline_protocol::wire::message::{self, Order, Question};
+use farline_protocol::node::{Effect, Node, RpcId, Settings};
+use farline_protocol::wire::layout::{CONTROL, INBOXES};
+use farline_protocol::wire::message::{self, Command, Request};
 use farline_verbs::outbox::{self, Action, Header};
 use farline_verbs::{Fault, Key, Memory, Outbox, Peer, Tag};
 use std::net::SocketAddr;
@@ -30,13 +30,13 @@ pub struct Cluster {
     pub vandal: Vandal,
     now: Time,
     nodes: Vec<Option<(Node, Memory)>>,
-    clients: Vec<Session>,
+    clients: Vec<ClientEngine>,
     outboxes: Vec<Outbox>,
     /// Who made each call.
-    calls: Vec<(usize, Tag)>,
-    register: Registered,
+    rpcs: Vec<(usize, Tag)>,
+    config_store: Configuration,
     /// What each node last read there.
-    last_read: Vec<Registered>,
+    last_read: Vec<Configuration>,
     random: fastrand::Rng,
     last_commit: Time,
 }
@@ -48,19 +48,19 @@ fn address(node: usize) -> SocketAddr {
 fn start_node(index: usize) -> Option<(Node, Memory)> {
     let (id, address, machine) = (NodeId(1 + index as u64), address(index), index.to_string());
     let me = Member { id, address, machine, pid: 1, memory_bytes: 1 << 30, draining: false };
-    let (recent_history_bytes, kept_history_bytes, memory) = (1 << 18, 1 << 18, Memory::default());
+    let (recent_history_bytes, pinned_history_bytes, memory) = (1 << 18, 1 << 18, Memory::default());
     let settings =
-        Settings { founders: FOUNDERS, recent_history_bytes, kept_history_bytes, ..Settings::default() };
+        Settings { founders: FOUNDERS, recent_history_bytes, pinned_history_bytes, ..Settings::default() };
     Some((Node::new(me, settings, memory.clone()), memory))
 }
 
 impl Cluster {
     pub fn new(vandal: Vandal) -> Cluster {
         let client = |seed: usize| {
-            // The first has no node on its machine, and so no second source of receipts.
-            let mut session = Session::new(seed as u64).on_machine((NODES - 2 * seed).to_string());
-            session.introduce((0..NODES).map(address).collect());
-            session
+            // The first has no node on its machine, and so no second source of acknowledgements.
+            let mut engine = ClientEngine::new(seed as u64).on_machine((NODES - 2 * seed).to_string());
+            engine.introduce((0..NODES).map(address).collect());
+            engine
         };
         Cluster {
             vandal,
@@ -68,9 +68,9 @@ impl Cluster {
             nodes: (0..FOUNDERS).map(start_node).chain([None]).collect(),
             clients: (0..CLIENTS).map(client).collect(),
             outboxes: (0..NODES + CLIENTS).map(|_| Outbox::default()).collect(),
-            calls: Vec::new(),
-            register: Registered::default(),
-            last_read: vec![Registered::default(); NODES],
+            rpcs: Vec::new(),
+            config_store: Configuration::default(),
+            last_read: vec![Configuration::default(); NODES],
             random: fastrand::Rng::with_seed(0),
             last_commit: Time::ZERO,
         }
@@ -81,7 +81,7 @@ impl Cluster {
         for step in 0..STEPS {
             self.now += STEP;
             self.vandal.step();
-            if let (100, Some(map)) = (step, &self.register.opened) {
+            if let (100, Some(map)) = (step, &self.config_store.opened) {
                 let sequencer = map.members[map.sequencer().index()].address;
                 (0..NODES)
                     .filter(|&node| address(node) == sequencer)
@@ -95,26 +95,26 @@ impl Cluster {
     }
 
     pub fn has_recovered(&self) -> bool {
-        let map = self.register.opened.as_ref().expect("it was founded");
+        let map = self.config_store.opened.as_ref().expect("it was founded");
         let has_newcomer = map.members.iter().any(|member| member.address == address(FOUNDERS));
         has_newcomer && map.short_shards() == 0 && self.last_commit > self.now - 50 * STEP
     }
 
     fn drive_client(&mut self, client: usize, step: u32) {
-        let (session, random) = (&mut self.clients[client], &mut self.random);
+        let (engine, random) = (&mut self.clients[client], &mut self.random);
         let (token, deadline) = (Token { serial: step.into(), tag: 0 }, self.now + 150 * STEP);
-        let tables = session.description().map_or(Vec::new(), |description| description.tables.clone());
+        let tables = engine.description().map_or(Vec::new(), |description| description.tables.clone());
         let find = |name: &str| tables.iter().find(|entry| entry.spec.name == name).map(|entry| entry.shape);
         if step % 40 == 10 {
             let name = if client == 0 { "graph" } else { "scratch" };
             let schema = Schema::new().plain("label", Type::U64).plain("rest", Type::Bytes(80));
             let (schema, name) = (schema.counter("total", Type::I64), name.to_owned());
-            let order = match (client, find(&name)) {
-                (0, Some(_)) => Order::Keep(Keep::ALL),
-                (1, Some(shape)) => Order::Drop(shape.table),
-                _ => Order::Create(TableSpec { name, schema, record_count: RECORDS, nonce: 0 }),
+            let command = match (client, find(&name)) {
+                (0, Some(_)) => Command::Pin(Pin::ALL),
+                (1, Some(shape)) => Command::Drop(shape.table),
+                _ => Command::Create(TableSpec { name, schema, record_count: RECORDS, nonce: 0 }),
             };
-            session.ask(token, deadline, None, &Question::Order(order));
+            engine.ask(token, deadline, None, &Request::Command(command));
         } else if let Some(shape) = find("graph").filter(|_| step.is_multiple_of(2)) {
             // Half of the conditions are on one record, which sends them to the combiner.
             let places =
@@ -127,13 +127,13 @@ impl Cluster {
             ];
             // The client library checks these, against what it has been told.
             if places.iter().all(|place| place.record_words() == 12) {
-                session.update(token, self.now..deadline, &steps);
-                session.read(token, deadline, &places, None);
+                engine.update(token, self.now..deadline, &steps);
+                engine.read(token, deadline, &places, None);
             }
         }
-        session.drive(self.now, &mut self.outboxes[NODES + client]);
-        session.steps_begun().for_each(drop);
-        while let Some(done) = session.next_done() {
+        engine.drive(self.now, &mut self.outboxes[NODES + client]);
+        engine.steps_begun().for_each(drop);
+        while let Some(done) = engine.next_done() {
             if matches!(done, Done::Update(_, Ok(Outcome::Committed))) {
                 self.last_commit = self.now;
             }
@@ -145,35 +145,35 @@ impl Cluster {
         node.drive(self.now, &mut self.outboxes[index]).expect("the node goes on");
         for effect in Vec::from_iter(std::iter::from_fn(|| node.next_effect())) {
             match effect {
-                Effect::Answer(CallId(call), mut words) => {
-                    let (caller, tag) = self.calls[call as usize];
-                    self.vandal.damage_message(answers_to(caller), &mut words);
-                    self.answer(caller, tag, Ok(&words));
+                Effect::Response(RpcId(rpc), mut words) => {
+                    let (caller, tag) = self.rpcs[rpc as usize];
+                    self.vandal.damage_message(responses_to(caller), &mut words);
+                    self.on_response(caller, tag, Ok(&words));
                 }
-                Effect::SwapRegister(value) if self.last_read[index] == self.register => {
-                    self.register = *value;
-                    self.read_register(index);
+                Effect::SwapConfiguration(value) if self.last_read[index] == self.config_store => {
+                    self.config_store = *value;
+                    self.read_configuration(index);
                 }
-                Effect::SwapRegister(_) | Effect::ReadRegister => self.read_register(index),
+                Effect::SwapConfiguration(_) | Effect::ReadConfiguration => self.read_configuration(index),
                 _ => {}
             }
         }
     }
 
-    fn read_register(&mut self, index: usize) {
-        self.last_read[index] = self.register.clone();
-        let mut json = serde_json::to_vec(&self.register).expect("it is plain data");
+    fn read_configuration(&mut self, index: usize) {
+        self.last_read[index] = self.config_store.clone();
+        let mut json = serde_json::to_vec(&self.config_store).expect("it is plain data");
         self.vandal.damage_json(&mut json);
         self.nodes[index]
             .iter_mut()
-            .for_each(|(node, _)| node.register_holds(serde_json::from_slice(&json).ok()));
+            .for_each(|(node, _)| node.config_store_holds(serde_json::from_slice(&json).ok()));
     }
 
-    fn answer(&mut self, asker: usize, tag: Tag, result: Result<&[u64], Fault>) {
+    fn on_response(&mut self, asker: usize, tag: Tag, result: Result<&[u64], Fault>) {
         match self.nodes.get_mut(asker) {
-            Some(Some((node, _))) => node.answer(tag, result),
+            Some(Some((node, _))) => node.on_response(tag, result),
             Some(None) => {}
-            None => self.clients[asker - NODES].answer(tag, result),
+            None => self.clients[asker - NODES].on_response(tag, result),
         }
     }
 
@@ -182,24 +182,24 @@ impl Cluster {
         for (header, body) in outbox.frames() {
             let (tag, port) = (Tag(header.tag), outbox.address(Peer(header.peer)).port());
             match self.nodes.get_mut(usize::from(port)).and_then(Option::as_mut) {
-                None => self.answer(sender, tag, Err(Fault::Broken("refused".into()))),
-                Some((node, _)) if header.kind == Header::CALL => {
+                None => self.on_response(sender, tag, Err(Fault::Broken("refused".into()))),
+                Some((node, _)) if header.kind == Header::RPC => {
                     let mut words = body.to_vec();
-                    let channel = if words[0] == IMAGES_MARKER { Channel::Images } else { Channel::Call };
-                    if let Ok(Question::Apply { .. }) = message::decode(body) {
+                    let channel = if words[0] == IMAGES_MARKER { Channel::Images } else { Channel::Rpc };
+                    if let Ok(Request::Apply { .. }) = message::decode(body) {
                         self.vandal.damage(Channel::Cut, body.len().min(10) as u64, &mut words);
                     }
                     self.vandal.damage_message(channel, &mut words);
-                    node.call(CallId(self.calls.len() as u64), &words);
-                    self.calls.push((sender, tag));
+                    node.rpc(RpcId(self.rpcs.len() as u64), &words);
+                    self.rpcs.push((sender, tag));
                 }
                 Some((_, memory)) => {
                     let mut result = serve(memory, Key(header.key), body, &mut self.vandal);
                     // The kinds below 256 are those of calls' answers. These go by their length.
                     result.iter_mut().for_each(|words| {
-                        self.vandal.damage(answers_to(sender), 256 + words.len().min(20) as u64, words)
+                        self.vandal.damage(responses_to(sender), 256 + words.len().min(20) as u64, words)
                     });
-                    self.answer(sender, tag, result.as_deref().map_err(Fault::clone));
+                    self.on_response(sender, tag, result.as_deref().map_err(Fault::clone));
                 }
             }
         }
@@ -208,13 +208,13 @@ impl Cluster {
     }
 }
 
-fn answers_to(asker: usize) -> Channel {
-    if asker < NODES { Channel::AnswerToNode } else { Channel::AnswerToClient }
+fn responses_to(asker: usize) -> Channel {
+    if asker < NODES { Channel::ResponseToNode } else { Channel::ResponseToClient }
 }
 
 /// Does an agent's work, in order.
 fn serve(memory: &Memory, key: Key, body: &[u64], vandal: &mut Vandal) -> Result<Vec<u64>, Fault> {
-    let (registry, mut answer) = (memory.registry(), Vec::new());
+    let (registry, mut response) = (memory.registry(), Vec::new());
     for verb in outbox::parse(body) {
         let verb = verb?;
         let region =
@@ -226,26 +226,26 @@ fn serve(memory: &Memory, key: Key, body: &[u64], vandal: &mut Vandal) -> Result
         match verb.action {
             Action::Read { words, offsets } => {
                 for &offset in offsets {
-                    let start = answer.len();
-                    answer.resize(start + words, 0);
-                    region.read(check(offset, words)?, &mut answer[start..]);
+                    let start = response.len();
+                    response.resize(start + words, 0);
+                    region.read(check(offset, words)?, &mut response[start..]);
                 }
             }
             Action::CompareAndSwap { expected, new, offsets } => {
                 for &offset in offsets {
-                    answer.push(region.compare_and_swap(check(offset, 1)?, expected, new));
+                    response.push(region.compare_and_swap(check(offset, 1)?, expected, new));
                 }
             }
             Action::Write { words, items } => {
                 for item in items.chunks(1 + words) {
                     let mut data = item[1..].to_vec();
                     match (verb.region, &item[1..]) {
-                        (INBOXES, &[_, _, _, parcel_words, ..]) => {
-                            let (entries, parcel) = data.split_at_mut(words - parcel_words as usize);
+                        (INBOXES, &[_, _, _, forwarding_words, ..]) => {
+                            let (entries, forwarding) = data.split_at_mut(words - forwarding_words as usize);
                             vandal.damage(Channel::Entries, 0, entries);
-                            vandal.damage(Channel::Parcel, 0, parcel);
+                            vandal.damage(Channel::ForwardedUpdates, 0, forwarding);
                         }
-                        (BOARD, _) => vandal.damage(Channel::Board, words as u64, &mut data),
+                        (CONTROL, _) => vandal.damage(Channel::Control, words as u64, &mut data),
                         _ => {}
                     }
                     region.write(check(item[0], words)?, &data);
@@ -253,5 +253,5 @@ fn serve(memory: &Memory, key: Key, body: &[u64], vandal: &mut Vandal) -> Result
             }
         }
     }
-    Ok(answer)
+    Ok(response)
 }

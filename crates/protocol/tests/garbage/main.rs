@@ -44,13 +44,13 @@ macro_rules! survives {
 }
 
 survives! {
-    in_calls: Call,
+    in_rpcs: Rpc,
     in_images: Images,
-    in_answers_to_a_node: AnswerToNode,
-    in_answers_to_a_client: AnswerToClient,
+    in_responses_to_a_node: ResponseToNode,
+    in_responses_to_a_client: ResponseToClient,
     in_inbox_entries: Entries,
-    in_parcels: Parcel,
+    in_parcels: ForwardedUpdates,
     in_cuts: Cut,
-    on_the_board: Board,
-    in_the_register: Register,
+    on_the_control: Control,
+    in_the_register: ConfigStore,
 }

@@ -7,21 +7,24 @@ use zerocopy::IntoBytes;
 /// A way by which bytes reach a parser.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Channel {
-    Call,
+    Rpc,
     Images,
-    AnswerToNode,
-    AnswerToClient,
+    ResponseToNode,
+    ResponseToClient,
     Entries,
-    Parcel,
+    ForwardedUpdates,
     Cut,
-    Board,
-    Register,
+    Control,
+    ConfigStore,
 }
 
 impl Channel {
     pub const ALL: [Channel; 9] = {
-        use Channel::{AnswerToClient, AnswerToNode, Board, Call, Cut, Entries, Images, Parcel, Register};
-        [Call, Images, AnswerToNode, AnswerToClient, Entries, Parcel, Cut, Board, Register]
+        use Channel::{
+            ConfigStore, Control, Cut, Entries, ForwardedUpdates, Images, ResponseToClient, ResponseToNode,
+            Rpc,
+        };
+        [Rpc, Images, ResponseToNode, ResponseToClient, Entries, ForwardedUpdates, Cut, Control, ConfigStore]
     };
 }
 
@@ -79,7 +82,7 @@ impl Vandal {
     }
 
     pub fn damage_json(&mut self, json: &mut Vec<u8>) {
-        if self.strikes(Channel::Register, 0) {
+        if self.strikes(Channel::ConfigStore, 0) {
             let start = self.random.usize(..json.len());
             match self.random.u8(..6) {
                 0 => json[start] = self.random.u8(..),

@@ -1,13 +1,13 @@
 //! What a writer does to one lock word, with the test in the place of the record's primary.
 
-use crate::session::{Client, FIRST_OF_EPOCH, SEAT, TOKEN};
+use crate::engine::{Client, FIRST_OF_EPOCH, SEAT, TOKEN};
 use crate::{SHAPE, map};
 use farline_protocol::Time;
 use farline_protocol::client::Done;
 use farline_protocol::model::ids::{BatchNumber, Epoch, Incarnation};
 use farline_protocol::model::slot::Lock;
 use farline_protocol::model::update::{self, Collation, Comparison, Outcome, Span, Step};
-use farline_protocol::wire::layout::board;
+use farline_protocol::wire::layout::control;
 use farline_verbs::outbox::Action;
 
 const REFUSED: Option<Outcome> = Some(Outcome::Refused { condition: 0 });
@@ -26,7 +26,7 @@ impl Story {
         let mut story = Story { client: Client::connect(map(1, &[1, 2, 3], 3)), word, ready: 0 };
         let action = update::Action::Test(Comparison::Equal, Collation::Unsigned);
         let step = Step { place: SHAPE.place(0), operand: required, span: Span::new(0, 8), action };
-        story.client.session.update(TOKEN, story.client.now..Time::MAX, &[step]);
+        story.client.engine.update(TOKEN, story.client.now..Time::MAX, &[step]);
         story.run(2);
         assert_ne!(story.word, Lock::FREE);
         story
@@ -39,21 +39,23 @@ impl Story {
                 self.word = Lock(if found == expected { new } else { found });
                 vec![found]
             }
-            Action::Read { offsets, .. } if offsets == [board::receipt(SEAT)] => vec![self.ready, 0],
-            Action::Write { items: &[offset, _, batch, ..], .. } if offset == board::ready(SEAT) => {
+            Action::Read { offsets, .. } if offsets == [control::acknowledgement(SEAT)] => {
+                vec![self.ready, 0]
+            }
+            Action::Write { items: &[offset, _, batch, ..], .. } if offset == control::ready(SEAT) => {
                 self.ready = batch;
                 Vec::new()
             }
-            action => vec![0; action.answer_words()],
+            action => vec![0; action.response_words()],
         });
     }
 
     /// `None` if the update is with the combiner, which never answers.
     fn finish(&mut self) -> Option<Outcome> {
         self.run(50);
-        let counters = self.client.session.counters();
+        let counters = self.client.engine.counters();
         assert_eq!(counters.evictions, 0);
-        let outcome = self.client.session.next_done().map(|done| match done {
+        let outcome = self.client.engine.next_done().map(|done| match done {
             Done::Update(_, Ok(outcome)) => outcome,
             other => panic!("it ended as {other:?}"),
         });

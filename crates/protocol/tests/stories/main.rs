@@ -1,15 +1,15 @@
 //! Races that a random schedule would seldom find, each told step by step to one state machine.
 
-mod accounts;
-mod founding;
+mod bootstrap;
+mod engine;
 mod inheritance;
 mod locks;
 mod node;
+mod reconfig;
 mod salvage;
-mod session;
+mod session_outcomes;
 mod slow_links;
 mod slow_members;
-mod steward;
 
 use farline_protocol::map::{Lineage, Map, Member, Replicas};
 use farline_protocol::model::ids::{Epoch, MemberIndex, NodeId, TableId};
@@ -46,7 +46,7 @@ fn well(number: u16, epoch: Epoch) -> Condition {
         effort: Effort::default(),
         suspects: Vec::new(),
         laggards: Vec::new(),
-        claiming: None,
+        proposing: None,
     }
 }
 

@@ -1,15 +1,15 @@
-//! What a partial replica keeps when its primary dies. The test plays that primary, the operator and the register.
+//! What a partial replica keeps when its primary dies. The test plays that primary, the operator and the configuration store.
 
 use crate::{CLUSTER, SHAPE, map, member, table, well};
 use farline_protocol::Time;
-use farline_protocol::map::{Loss, Map, Position, Registered};
+use farline_protocol::map::{Configuration, Loss, Map, Position};
 use farline_protocol::model::ids::{BatchNumber, CutNumber, Epoch, ShardId, TableId};
-use farline_protocol::model::ledger::{Advance, Cut, Event, Ledger};
-use farline_protocol::model::limits::COMBINER_SEAT;
+use farline_protocol::model::limits::COMBINER_ID;
+use farline_protocol::model::metadata::{Advance, Cut, Event, Metadata};
 use farline_protocol::model::table::{Shape, TableEntry, TableSpec};
-use farline_protocol::node::{CallId, Effect, Node, Settings};
+use farline_protocol::node::{Effect, Node, RpcId, Settings};
 use farline_protocol::wire::layout;
-use farline_protocol::wire::message::{self, Answer, Question};
+use farline_protocol::wire::message::{self, Request, Response};
 use farline_verbs::outbox::{self, Action, Header};
 use farline_verbs::{Fault, Memory, Outbox, Peer, Tag};
 use std::collections::VecDeque;
@@ -24,7 +24,7 @@ const OLD: Shape = Shape { record_count: 6, ..SHAPE };
 const NEW: Shape = Shape { table: TableId(OLD.table.0 + 1), ..OLD };
 const ALL: [u64; 6] = [0, 1, 2, 3, 4, 5];
 /// The call of the test's own, whose answer goes nowhere.
-const OUTSIDER: CallId = CallId(u64::MAX);
+const OUTSIDER: RpcId = RpcId(u64::MAX);
 
 fn create(shape: Shape) -> Event {
     let spec =
@@ -37,13 +37,13 @@ struct Partial {
     node: Node,
     outbox: Outbox,
     now: Time,
-    registered: Registered,
+    configuration: Configuration,
     last_cut: CutNumber,
     /// The stamps of the slots with which the next READs are answered. Later ones get no answer.
     stamps: VecDeque<[u64; 2]>,
     is_primary_alive: bool,
     is_register_away: bool,
-    /// What the node has asked of the register, and has had no answer to.
+    /// What the node has asked of the configuration store, and has had no answer to.
     asked: Option<Effect>,
 }
 
@@ -55,10 +55,10 @@ impl Partial {
             node: Node::new(member(ME), settings, Memory::default()),
             outbox: Outbox::default(),
             now: Time::ZERO,
-            registered: Registered {
-                claimed: EPOCH,
+            configuration: Configuration {
+                proposed: EPOCH,
                 opened: Some(Map::clone(&new)),
-                ..Registered::default()
+                ..Configuration::default()
             },
             last_cut: CutNumber(BEGAN),
             stamps: VecDeque::new(),
@@ -66,18 +66,18 @@ impl Partial {
             is_register_away: false,
             asked: None,
         };
-        let mut ledger = Ledger::new(CLUSTER);
-        ledger.record(&create(OLD));
-        ledger.cut = partial.last_cut;
+        let mut metadata = Metadata::new(CLUSTER);
+        metadata.record(&create(OLD));
+        metadata.cut = partial.last_cut;
         let last = Cut { number: partial.last_cut, advances: vec![batch()], events: Vec::new() };
-        partial.ask(Question::Seal { node: member(ME).id, epoch: EPOCH, base: map(1, &[PRIMARY, 2, 3], 3) });
-        partial.ask(Question::Settle { epoch: EPOCH, last, ledger: Some(ledger) });
-        partial.ask(Question::Open(new));
+        partial.ask(Request::Seal { node: member(ME).id, epoch: EPOCH, base: map(1, &[PRIMARY, 2, 3], 3) });
+        partial.ask(Request::Settle { epoch: EPOCH, last, metadata: Some(metadata) });
+        partial.ask(Request::Open(new));
         partial
     }
 
-    fn ask(&mut self, question: Question) {
-        self.node.call(OUTSIDER, &message::encode(&question));
+    fn ask(&mut self, request: Request) {
+        self.node.rpc(OUTSIDER, &message::encode(&request));
     }
 
     fn run(&mut self, milliseconds: u32) {
@@ -86,39 +86,41 @@ impl Partial {
             self.node.drive(self.now, &mut self.outbox).expect("the node goes on");
             let mut outbox = std::mem::take(&mut self.outbox);
             for (header, body) in outbox.frames() {
-                if header.kind == Header::CALL && outbox.address(Peer(header.peer)).port() == ME {
-                    self.node.call(CallId(header.tag), body);
+                if header.kind == Header::RPC && outbox.address(Peer(header.peer)).port() == ME {
+                    self.node.rpc(RpcId(header.tag), body);
                 } else {
-                    let answer = self.primarys_answer(header.kind == Header::CALL, body);
-                    self.node
-                        .answer(Tag(header.tag), answer.as_deref().ok_or(Fault::Broken("refused".into())));
+                    let response = self.primarys_response(header.kind == Header::RPC, body);
+                    self.node.on_response(
+                        Tag(header.tag),
+                        response.as_deref().ok_or(Fault::Broken("refused".into())),
+                    );
                 }
             }
             outbox.clear();
             self.outbox = outbox;
             while let Some(effect) = self.node.next_effect() {
                 match effect {
-                    Effect::Answer(call, words) if call != OUTSIDER => {
-                        self.node.answer(Tag(call.0), Ok(&words))
+                    Effect::Response(rpc, words) if rpc != OUTSIDER => {
+                        self.node.on_response(Tag(rpc.0), Ok(&words))
                     }
-                    Effect::ReadRegister | Effect::SwapRegister(_) => self.asked = Some(effect),
+                    Effect::ReadConfiguration | Effect::SwapConfiguration(_) => self.asked = Some(effect),
                     _ => {}
                 }
             }
             if let Some(effect) = self.asked.take_if(|_| !self.is_register_away) {
-                if let Effect::SwapRegister(swapped) = effect {
-                    self.registered = *swapped;
+                if let Effect::SwapConfiguration(swapped) = effect {
+                    self.configuration = *swapped;
                 }
-                self.node.register_holds(Some(self.registered.clone()));
+                self.node.config_store_holds(Some(self.configuration.clone()));
             }
         }
     }
 
-    fn primarys_answer(&mut self, is_call: bool, body: &[u64]) -> Option<Vec<u64>> {
-        if is_call {
+    fn primarys_response(&mut self, is_rpc: bool, body: &[u64]) -> Option<Vec<u64>> {
+        if is_rpc {
             let condition = well(PRIMARY, EPOCH);
-            let is_probe = matches!(message::decode(body), Ok(Question::Probe { .. }));
-            return (is_probe && self.is_primary_alive).then(|| message::encode(&Answer::Alive(condition)));
+            let is_probe = matches!(message::decode(body), Ok(Request::Probe { .. }));
+            return (is_probe && self.is_primary_alive).then(|| message::encode(&Response::Alive(condition)));
         }
         let verb = outbox::parse(body).flatten().next()?;
         let is_stream =
@@ -136,24 +138,24 @@ impl Partial {
     fn apply_cut(&mut self, advances: Vec<Advance>, events: Vec<Event>) {
         self.last_cut = self.last_cut.next();
         let cut = Cut { number: self.last_cut, advances, events };
-        self.ask(Question::Apply { cut, epoch: EPOCH, cluster: CLUSTER });
+        self.ask(Request::Apply { cut, epoch: EPOCH, cluster: CLUSTER });
         self.run(5);
     }
 
     fn lose_primary(&mut self) {
         self.is_primary_alive = false;
         self.run(5000);
-        assert_eq!(self.registered.claimed, EPOCH, "it went on by itself");
+        assert_eq!(self.configuration.proposed, EPOCH, "it went on by itself");
     }
 
     fn give_up(&mut self, number: u16) {
         let given_up = Some(vec![member(number).id]);
-        self.ask(Question::Salvage { node: member(ME).id, epoch: EPOCH, given_up });
+        self.ask(Request::Salvage { node: member(ME).id, epoch: EPOCH, given_up });
         self.run(100);
     }
 
     fn opened(&self) -> &Map {
-        self.registered.opened.as_ref().expect("it was founded")
+        self.configuration.opened.as_ref().expect("it was founded")
     }
 
     /// The lost ids of the old table, once the primary has died and been given up.
@@ -166,7 +168,7 @@ impl Partial {
 }
 
 fn batch() -> Advance {
-    Advance { seat: COMBINER_SEAT, batch: BatchNumber(1), verdicts_taken: 0 }
+    Advance { writer_id: COMBINER_ID, batch: BatchNumber(1), outcomes_taken: 0 }
 }
 
 #[test]
@@ -226,10 +228,10 @@ fn a_slot_that_was_passed_over_for_a_cut_that_nobody_else_holds_is_lost() {
 fn nothing_is_kept_while_images_wait_for_their_memory() {
     let mut partial = Partial::join();
     partial.stream([1, 1]);
-    partial.node.set_touching(true);
+    partial.node.set_prefaulting(true);
     partial.apply_cut(vec![batch()], Vec::new());
     let image = [u64::from(OLD.table.0) << 32, 0, 8, BEGAN + 1, 0, 43, 0, 0, 0, 0, 0];
-    partial.node.call(OUTSIDER, &[&[u64::MAX, EPOCH.0.into(), BEGAN + 1], &image[..]].concat());
+    partial.node.rpc(OUTSIDER, &[&[u64::MAX, EPOCH.0.into(), BEGAN + 1], &image[..]].concat());
     partial.apply_cut(Vec::new(), Vec::new());
     assert_eq!(partial.salvage(), ALL);
 }
@@ -241,9 +243,9 @@ fn an_order_is_void_if_it_comes_too_soon_or_names_others_or_the_member_returns()
     partial.give_up(PRIMARY);
     partial.lose_primary();
     partial.give_up(2);
-    assert_eq!(partial.registered.claimed, EPOCH);
+    assert_eq!(partial.configuration.proposed, EPOCH);
 
-    partial.ask(Question::Salvage {
+    partial.ask(Request::Salvage {
         node: member(ME).id,
         epoch: EPOCH,
         given_up: Some(vec![member(PRIMARY).id]),
@@ -252,5 +254,5 @@ fn an_order_is_void_if_it_comes_too_soon_or_names_others_or_the_member_returns()
     partial.run(500);
     partial.is_register_away = false;
     partial.run(100);
-    assert!(partial.registered.claimed > EPOCH && partial.opened().epoch == EPOCH);
+    assert!(partial.configuration.proposed > EPOCH && partial.opened().epoch == EPOCH);
 }

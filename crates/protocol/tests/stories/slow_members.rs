@@ -1,11 +1,11 @@
 //! A reader, and members that run only now and then. A read should wait for one turn of each, and no more.
 
-use crate::session::Client;
+use crate::engine::Client;
 use crate::{SHAPE, map};
 use farline_protocol::Time;
 use farline_protocol::client::{Done, Failure, Token};
 use farline_protocol::model::table::Shape;
-use farline_protocol::wire::layout::{BOARD, HISTORY, board};
+use farline_protocol::wire::layout::{CONTROL, HISTORY, control};
 use farline_verbs::outbox::{Action, Verb};
 use std::sync::Arc;
 
@@ -21,10 +21,10 @@ fn version(stamp: u64) -> Vec<u64> {
 }
 
 /// The hot record has changed in each cut up to 7.
-fn answer(state: u64, Verb { region, action, .. }: Verb) -> Vec<u64> {
+fn response(state: u64, Verb { region, action, .. }: Verb) -> Vec<u64> {
     match action {
-        Action::Read { offsets: [board::APPLIED], .. } if region == BOARD => vec![state, state],
-        Action::Read { .. } if region == BOARD => vec![0],
+        Action::Read { offsets: [control::APPLIED], .. } if region == CONTROL => vec![state, state],
+        Action::Read { .. } if region == CONTROL => vec![0],
         Action::Read { offsets: &[offset], .. } if region == HISTORY => version(offset / 64),
         Action::Read { offsets, .. } => {
             let stamp = |offset| if offset == TWO_RECORDS.place(HOT).offset() { 7 } else { 2 };
@@ -52,7 +52,7 @@ impl Scene {
 
     fn read(&mut self, id: u64, timeout_ms: u64) {
         let deadline = self.client.now + Time::from_millis(timeout_ms);
-        self.client.session.read(
+        self.client.engine.read(
             Token { serial: self.now_ms, tag: id },
             deadline,
             &[TWO_RECORDS.place(id)],
@@ -68,7 +68,7 @@ impl Scene {
                 let turn = self.turns_ms.get(usize::from(member - 1));
                 turn.is_none_or(|&from| (from..from + self.turn_ms).contains(&phase_ms))
             };
-            self.client.step(is_running, |member, verb| answer(self.states[usize::from(member - 1)], verb));
+            self.client.step(is_running, |member, verb| response(self.states[usize::from(member - 1)], verb));
             self.now_ms += 1;
         }
         let version = |done| match done {
@@ -76,7 +76,7 @@ impl Scene {
             Done::Read(_, Err(Failure::TimedOut(_))) => None,
             other => panic!("it ended as {other:?}"),
         };
-        std::iter::from_fn(|| self.client.session.next_done()).map(version).collect()
+        std::iter::from_fn(|| self.client.engine.next_done()).map(version).collect()
     }
 }
 
@@ -124,7 +124,7 @@ fn a_long_way_back_is_given_up_in_time_though_some_request_is_always_under_way()
     two_shards.shards[1].members.swap(0, 1);
     let mut client = Client::connect(Arc::new(two_shards));
     let places = [0, 1].map(|id| Shape { shard_bits: 1, ..TWO_RECORDS }.place(id));
-    client.session.read(Token { serial: 0, tag: 0 }, client.now + Time::from_secs(30), &places, None);
+    client.engine.read(Token { serial: 0, tag: 0 }, client.now + Time::from_secs(30), &places, None);
     let (waited_ms, done) = (0..30_000)
         .find_map(|now_ms| {
             // The third member answers at once. The primaries answer many cuts later, and never together.
@@ -132,10 +132,10 @@ fn a_long_way_back_is_given_up_in_time_though_some_request_is_always_under_way()
                 member == 3 || (now_ms >= STALL_MS && now_ms % TRIP_MS == u64::from(member - 1) * TRIP_MS / 2)
             };
             client.step(is_running, |_, verb| match verb.action {
-                Action::Read { .. } if ![BOARD, HISTORY].contains(&verb.region) => version(LATEST),
-                _ => answer(if now_ms < STALL_MS { 5 } else { LATEST }, verb),
+                Action::Read { .. } if ![CONTROL, HISTORY].contains(&verb.region) => version(LATEST),
+                _ => response(if now_ms < STALL_MS { 5 } else { LATEST }, verb),
             });
-            Some(now_ms).zip(client.session.next_done())
+            Some(now_ms).zip(client.engine.next_done())
         })
         .expect("it ends");
     let Done::Read(_, Ok(read)) = done else { panic!("it ended as {done:?}") };

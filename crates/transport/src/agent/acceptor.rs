@@ -19,9 +19,9 @@ use std::time::{Duration, Instant};
 use zerocopy::IntoBytes;
 
 /// Beyond this the oldest is dropped, so that idle strangers cannot lock anybody out.
-const STRANGERS_MAX: u64 = 512;
+const UNAUTHENTICATED_MAX: u64 = 512;
 /// Nor may they hold more than one in so many of the descriptors that the process is allowed.
-const DESCRIPTORS_PER_STRANGER: u64 = 4;
+const DESCRIPTORS_PER_UNAUTHENTICATED: u64 = 4;
 /// Few enough that a crowd of real endpoints finishes its handshakes before it is pushed out.
 const ACCEPTS_PER_TURN_MAX: usize = 16;
 /// All the workers of a large cluster may connect at once.
@@ -35,13 +35,13 @@ pub struct Acceptor {
     listener: TcpListener,
     shared: Arc<Shared>,
     advertised: SocketAddr,
-    strangers: VecDeque<Stranger>,
-    strangers_max: usize,
+    unauthenticated: VecDeque<Unauthenticated>,
+    unauthenticated_max: usize,
     denials: Denials,
 }
 
 /// A connection that has proved nothing yet.
-struct Stranger {
+struct Unauthenticated {
     connection: Connection,
     machine: IpAddr,
     accepted: Instant,
@@ -59,23 +59,25 @@ impl Acceptor {
         rustix::net::listen(&listener, LISTEN_BACKLOG)?;
         let advertised = shared.options.advertised.unwrap_or(listener.local_addr()?);
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let strangers_max = STRANGERS_MAX.min(descriptors / DESCRIPTORS_PER_STRANGER) as usize;
-        let (strangers, denials) = Default::default();
-        Ok(Acceptor { listener, shared, advertised, strangers, strangers_max, denials })
+        let unauthenticated_max =
+            UNAUTHENTICATED_MAX.min(descriptors / DESCRIPTORS_PER_UNAUTHENTICATED) as usize;
+        let (unauthenticated, denials) = Default::default();
+        Ok(Acceptor { listener, shared, advertised, unauthenticated, unauthenticated_max, denials })
     }
 
     pub fn run(mut self) {
         loop {
             let own = [self.shared.stop_accepting.interest(), PollFd::new(&self.listener, PollFlags::IN)];
-            let strangers = self.strangers.iter().map(|stranger| stranger.connection.interest());
-            let mut found = wait_for(own.into_iter().chain(strangers), EXPIRY_INTERVAL);
+            let unauthenticated =
+                self.unauthenticated.iter().map(|unauthenticated| unauthenticated.connection.interest());
+            let mut found = wait_for(own.into_iter().chain(unauthenticated), EXPIRY_INTERVAL);
             let mut next_is_readable = || found.next().unwrap_or_default().readable;
             if next_is_readable() {
                 return;
             }
             let someone_knocks = next_is_readable();
-            for stranger in std::mem::take(&mut self.strangers) {
-                self.turn(stranger, next_is_readable());
+            for unauthenticated in std::mem::take(&mut self.unauthenticated) {
+                self.turn(unauthenticated, next_is_readable());
             }
             if someone_knocks && self.accept().is_err() {
                 // Most likely the process is out of descriptors, and the listener stays readable.
@@ -87,33 +89,35 @@ impl Acceptor {
     fn accept(&mut self) -> io::Result<()> {
         for _ in 0..ACCEPTS_PER_TURN_MAX {
             let Some((stream, address)) = unless_blocked(|| self.listener.accept())? else { break };
-            let newcomer = Stranger::new(stream, address.ip())?;
-            if self.strangers.len() == self.strangers_max
-                && let Some(oldest) = self.strangers.pop_front()
+            let newcomer = Unauthenticated::new(stream, address.ip())?;
+            if self.unauthenticated.len() == self.unauthenticated_max
+                && let Some(oldest) = self.unauthenticated.pop_front()
             {
                 self.deny(oldest, &Fault::Broken("too many connections are shaking hands".into()));
             }
-            self.strangers.push_back(newcomer);
+            self.unauthenticated.push_back(newcomer);
         }
         Ok(())
     }
 
-    fn turn(&mut self, mut stranger: Stranger, readable: bool) {
-        let proved = if readable { stranger.advance(&self.shared.options.secret) } else { Ok(false) };
+    fn turn(&mut self, mut unauthenticated: Unauthenticated, readable: bool) {
+        let proved = if readable { unauthenticated.advance(&self.shared.options.secret) } else { Ok(false) };
         match proved {
-            Ok(true) => self.admit(stranger),
-            Ok(false) if stranger.accepted.elapsed() < HANDSHAKE_LIMIT => self.strangers.push_back(stranger),
-            Ok(false) => self.deny(stranger, &Fault::Broken("the handshake took too long".into())),
-            Err(fault) => self.deny(stranger, &fault),
+            Ok(true) => self.admit(unauthenticated),
+            Ok(false) if unauthenticated.accepted.elapsed() < HANDSHAKE_LIMIT => {
+                self.unauthenticated.push_back(unauthenticated)
+            }
+            Ok(false) => self.deny(unauthenticated, &Fault::Broken("the handshake took too long".into())),
+            Err(fault) => self.deny(unauthenticated, &fault),
         }
     }
 
-    fn admit(&self, stranger: Stranger) {
+    fn admit(&self, unauthenticated: Unauthenticated) {
         lock(&self.shared.counters).links_accepted += 1;
         let (mut connection, secret) =
-            (Connection::new(stranger.connection.stream), &self.shared.options.secret);
+            (Connection::new(unauthenticated.connection.stream), &self.shared.options.secret);
         connection.tls = secret.uses_tls.then(|| Box::new(Tls::for_agent(secret, self.advertised)));
-        match stranger.hello.purpose() {
+        match unauthenticated.hello.purpose() {
             Purpose::Relay => self.shared.relay_mailbox.send(connection),
             Purpose::Serve => {
                 let idlest = self.shared.servers.iter().min_by_key(|server| server.load());
@@ -122,28 +126,28 @@ impl Acceptor {
         }
     }
 
-    fn deny(&mut self, mut stranger: Stranger, fault: &Fault) {
+    fn deny(&mut self, mut unauthenticated: Unauthenticated, fault: &Fault) {
         lock(&self.shared.counters).links_denied += 1;
-        self.denials.log(format_args!("a link from {}", stranger.machine), fault);
-        if stranger.expected_proof.is_some() {
-            return stranger.connection.send_closing(fault);
+        self.denials.log(format_args!("a link from {}", unauthenticated.machine), fault);
+        if unauthenticated.expected_proof.is_some() {
+            return unauthenticated.connection.send_closing(fault);
         }
         let (status, text) = frame::encode_fault(fault);
-        stranger
+        unauthenticated
             .connection
             .outbound
             .push_bare(Header { key: status, ..frame::header(frame::CLOSING, 0, 0) }, &text);
-        let _ = stranger.connection.send();
+        let _ = unauthenticated.connection.send();
     }
 }
 
-impl Stranger {
-    fn new(stream: TcpStream, machine: IpAddr) -> io::Result<Stranger> {
+impl Unauthenticated {
+    fn new(stream: TcpStream, machine: IpAddr) -> io::Result<Unauthenticated> {
         stream.set_nonblocking(true)?;
         stream.set_nodelay(true)?;
         sockopt::set_socket_keepalive(&stream, true)?;
         sockopt::set_tcp_keepidle(&stream, KEEPALIVE_AFTER)?;
-        Ok(Stranger {
+        Ok(Unauthenticated {
             connection: Connection::new(stream),
             machine,
             accepted: Instant::now(),

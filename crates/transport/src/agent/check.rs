@@ -15,7 +15,7 @@ pub struct Target {
 
 /// Returns the length of the answer, and adds a target for each run of verbs on one region.
 pub fn check(body: &[u64], registry: &Registry, targets: &mut Vec<Target>) -> Result<usize, Fault> {
-    let mut answer_words = 0usize;
+    let mut response_words = 0usize;
     for (index, verb) in outbox::parse(body).enumerate() {
         let verb = verb?;
         let id = verb.region;
@@ -33,14 +33,14 @@ pub fn check(body: &[u64], registry: &Registry, targets: &mut Vec<Target>) -> Re
             Action::CompareAndSwap { offsets, .. } => check_offsets(offsets.iter(), 1, region_bytes),
         }
         .map_err(invalid)?;
-        answer_words = answer_words.saturating_add(verb.action.answer_words());
-        if answer_words > BODY_WORDS_MAX {
+        response_words = response_words.saturating_add(verb.action.response_words());
+        if response_words > BODY_WORDS_MAX {
             return Err(invalid(format!(
-                "the answer reaches {answer_words} words, and the most is {BODY_WORDS_MAX}"
+                "the answer reaches {response_words} words, and the most is {BODY_WORDS_MAX}"
             )));
         }
     }
-    Ok(answer_words)
+    Ok(response_words)
 }
 
 fn check_offsets<'a>(

@@ -27,7 +27,7 @@ pub struct Suspended {
     header: Header,
     body: Vec<u64>,
     progress: Progress,
-    answer: Vec<u64>,
+    response: Vec<u64>,
     targets: Vec<Target>,
     late: Vec<LateLine>,
 }
@@ -62,11 +62,11 @@ impl Executor {
     ) -> Option<Suspended> {
         self.lines.begin();
         let progress = Progress { verbs_done: 0, hold: self.lines.dice.hold(), park: self.lines.dice.park() };
-        let header = frame::header(frame::ANSWER, header.peer, header.tag);
+        let header = frame::header(frame::RESPONSE, header.peer, header.tag);
         let served = claim.enter().map_err(Stop::Refused).and_then(|pass| {
-            let answer_words = check(body, &pass.registry, &mut self.targets).map_err(Stop::Refused)?;
-            outbound.push_with(header, answer_words, |answer| {
-                self.proceed(pass, (header, body), progress, held, answer)
+            let response_words = check(body, &pass.registry, &mut self.targets).map_err(Stop::Refused)?;
+            outbound.push_with(header, response_words, |response| {
+                self.proceed(pass, (header, body), progress, held, response)
             })
         });
         self.conclude(header, served, outbound)
@@ -80,12 +80,12 @@ impl Executor {
         held: &mut Held,
         outbound: &mut Outbound,
     ) -> Option<Suspended> {
-        let Suspended { header, body, progress, answer: so_far, targets, late, .. } = request;
+        let Suspended { header, body, progress, response: so_far, targets, late, .. } = request;
         (self.targets, self.lines.late, self.lines.pause) = (targets, late, None);
         let served = claim.enter_again().map_err(Stop::Refused).and_then(|pass| {
-            outbound.push_with(header, so_far.len(), |answer| {
-                answer.copy_from_slice(&so_far);
-                self.proceed(pass, (header, &body), progress, held, answer)
+            outbound.push_with(header, so_far.len(), |response| {
+                response.copy_from_slice(&so_far);
+                self.proceed(pass, (header, &body), progress, held, response)
             })
         });
         self.conclude(header, served, outbound)
@@ -110,21 +110,30 @@ impl Executor {
         None
     }
 
-    /// Completes `answer`, or copies all that is needed to go on later.
+    /// Completes `response`, or copies all that is needed to go on later.
     fn proceed(
         &mut self,
         pass: Pass,
         (header, body): (Header, &[u64]),
         mut progress: Progress,
         held: &mut Held,
-        answer: &mut [u64],
+        response: &mut [u64],
     ) -> Result<(), Stop> {
         let key = pass.key();
-        let wait = self.execute(pass, body, &mut progress, held, answer).map_err(Stop::Refused)?;
+        let wait = self.execute(pass, body, &mut progress, held, response).map_err(Stop::Refused)?;
         let Some(due) = wait else { return Ok(()) };
         let (targets, late) = (std::mem::take(&mut self.targets), std::mem::take(&mut self.lines.late));
-        let (body, answer) = (body.to_vec(), answer.to_vec());
-        Err(Stop::Suspended(Box::new(Suspended { due, key, header, body, progress, answer, targets, late })))
+        let (body, response) = (body.to_vec(), response.to_vec());
+        Err(Stop::Suspended(Box::new(Suspended {
+            due,
+            key,
+            header,
+            body,
+            progress,
+            response,
+            targets,
+            late,
+        })))
     }
 
     /// Carries out the verbs that are left. If the request has to wait first, it returns until when.
@@ -134,7 +143,7 @@ impl Executor {
         body: &[u64],
         progress: &mut Progress,
         held: &mut Held,
-        answer: &mut [u64],
+        response: &mut [u64],
     ) -> Result<Option<Instant>, Fault> {
         let Executor { lines, targets } = self;
         lines.all_late = progress.park.is_some();
@@ -142,12 +151,12 @@ impl Executor {
         for (index, verb) in outbox::parse(body).flatten().enumerate() {
             target_index += usize::from(targets[target_index].id != verb.region);
             let (target, position) = (&targets[target_index], end);
-            end += verb.action.answer_words();
+            end += verb.action.response_words();
             if index < progress.verbs_done {
                 continue;
             }
             if verb.fence {
-                pass = lines.finish_reads(pass, targets, answer)?;
+                pass = lines.finish_reads(pass, targets, response)?;
             }
             // The coin lets some of a request's WRITEs land before the first that is held.
             if matches!(verb.action, Action::Write { .. })
@@ -170,17 +179,17 @@ impl Executor {
                     }
                 }
                 (Action::Read { words, offsets }, None) => {
-                    lines.read((target_index, &target.region), words, offsets, answer, position);
+                    lines.read((target_index, &target.region), words, offsets, response, position);
                 }
                 (Action::CompareAndSwap { expected, new, offsets }, None) => {
-                    lines.compare_and_swap(target, expected, new, offsets, &mut answer[position..]);
+                    lines.compare_and_swap(target, expected, new, offsets, &mut response[position..]);
                 }
             }
             progress.verbs_done += 1;
         }
         match progress.park.take() {
             Some(duration) if !lines.late.is_empty() => Ok(Some(Instant::now() + duration)),
-            _ => lines.finish_reads(pass, targets, answer).map(|_| None),
+            _ => lines.finish_reads(pass, targets, response).map(|_| None),
         }
     }
 }

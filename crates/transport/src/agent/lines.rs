@@ -44,7 +44,7 @@ impl Span {
 pub struct LateLine {
     target: usize,
     offset: u64,
-    in_answer: Range<usize>,
+    in_response: Range<usize>,
 }
 
 /// One serving thread's access to lines, and its record of what it did.
@@ -80,21 +80,21 @@ impl Lines {
         self.pause = self.dice.pause();
     }
 
-    /// READs into `answer` from `position` on, except for the lines that it leaves to
+    /// READs into `response` from `position` on, except for the lines that it leaves to
     /// [`finish_reads`](Self::finish_reads). `target` is the region's place among the request's.
     pub fn read(
         &mut self,
         (target, region): (usize, &Region),
         words: usize,
         offsets: &[u64],
-        answer: &mut [u64],
+        response: &mut [u64],
         mut position: usize,
     ) {
         let (mut lines_read, mut reads_shuffled) = (0, 0);
         for offset in prefetching(region, words, offsets) {
             let span = Span { offset, words };
             let line_count = span.line_count();
-            let into = &mut answer[position..][..words];
+            let into = &mut response[position..][..words];
             if self.dice.read_is_late() || self.all_late {
                 self.read_with_gap((target, region), span, into, position);
             } else if let (([first, second], []), 2) = (into.as_chunks_mut(), line_count) {
@@ -139,7 +139,7 @@ impl Lines {
                 self.late.push(LateLine {
                     target,
                     offset,
-                    in_answer: position + part.start..position + part.end,
+                    in_response: position + part.start..position + part.end,
                 });
             } else {
                 region.read(offset, &mut into[part]);
@@ -153,13 +153,13 @@ impl Lines {
         &mut self,
         mut pass: Pass<'a>,
         targets: &[Target],
-        answer: &mut [u64],
+        response: &mut [u64],
     ) -> Result<Pass<'a>, Fault> {
         if !self.late.is_empty() && self.takes_pause() {
             pass = self.stretch(pass)?;
         }
-        for LateLine { target, offset, in_answer } in self.late.drain(..) {
-            targets[target].region.read(offset, &mut answer[in_answer]);
+        for LateLine { target, offset, in_response } in self.late.drain(..) {
+            targets[target].region.read(offset, &mut response[in_response]);
         }
         Ok(pass)
     }

@@ -4,7 +4,6 @@
 //! relay's thread.
 
 mod acceptor;
-mod call;
 mod check;
 mod counters;
 mod execute;
@@ -12,19 +11,20 @@ mod held;
 mod lines;
 mod pass;
 mod queues;
+mod rpc;
 mod server;
 
-pub use call::Call;
 pub use counters::AgentCounters;
+pub use rpc::Rpc;
 
 use crate::connection::Connection;
 use crate::relay::Relay;
 use crate::waker::{Mailbox, lock};
 use crate::{Disorder, Secret, Waker};
 use acceptor::Acceptor;
-use call::Calls;
 use farline_verbs::Memory;
 use pass::Lineages;
+use rpc::Rpcs;
 use server::{Server, ServerHandle};
 use std::io;
 use std::net::{SocketAddr, TcpListener};
@@ -59,7 +59,7 @@ struct Shared {
     memory: Memory,
     node_waker: Waker,
     lineages: Lineages,
-    calls: Mutex<Calls>,
+    rpcs: Mutex<Rpcs>,
     servers: Vec<Arc<ServerHandle>>,
     relay_mailbox: Mailbox<Connection>,
     /// Those of the acceptor and the relay. Each serving thread has its own.
@@ -83,7 +83,7 @@ impl Agent {
             memory,
             node_waker: waker,
             lineages: Lineages::default(),
-            calls: Mutex::default(),
+            rpcs: Mutex::default(),
             relay_mailbox: Mailbox::new()?,
             counters: Mutex::default(),
             stop_accepting: Waker::new()?,
@@ -114,13 +114,13 @@ impl Agent {
     }
 
     /// The oldest call that the node has not yet taken, of those with priority if there are any.
-    pub fn next_call(&self) -> Option<Call> {
-        lock(&self.shared.calls).pop()
+    pub fn next_rpc(&self) -> Option<Rpc> {
+        lock(&self.shared.rpcs).pop()
     }
 
-    /// Whether any call has been [abandoned](Call::is_abandoned) since this was last asked.
+    /// Whether any call has been [abandoned](Rpc::is_abandoned) since this was last asked.
     pub fn take_hang_up(&self) -> bool {
-        std::mem::take(&mut lock(&self.shared.calls).has_hang_up)
+        std::mem::take(&mut lock(&self.shared.rpcs).has_hang_up)
     }
 
     /// What the agent has done since it started.

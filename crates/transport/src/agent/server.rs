@@ -2,7 +2,7 @@
 
 use super::execute::Executor;
 use super::queues::{Queues, has_room};
-use super::{AgentCounters, Call, Shared};
+use super::{AgentCounters, Rpc, Shared};
 use crate::connection::Connection;
 use crate::frame::{self, QueueName};
 use crate::waker::{Mailbox, lock, wait_for};
@@ -26,7 +26,7 @@ const EVENTS_PER_WAIT: usize = 256;
 #[derive(Debug)]
 pub enum Mail {
     Link(Connection),
-    CallAnswer { link: usize, header: Header, outcome: Result<Vec<u64>, Fault> },
+    RpcResponse { link: usize, header: Header, outcome: Result<Vec<u64>, Fault> },
 }
 
 /// A serving thread, as others see it.
@@ -146,10 +146,10 @@ impl Server {
     fn open(&mut self, mail: Mail) {
         match mail {
             Mail::Link(connection) => self.adopt(connection),
-            Mail::CallAnswer { link: token, header, outcome } => {
+            Mail::RpcResponse { link: token, header, outcome } => {
                 let Some(link) = self.links.get_mut(&token) else { return };
                 match outcome {
-                    Ok(answer) => link.connection.outbound.push(header, &answer),
+                    Ok(response) => link.connection.outbound.push(header, &response),
                     Err(fault) => link.connection.outbound.push_fault(header, &fault),
                 }
                 self.ready.push(token);
@@ -180,7 +180,7 @@ impl Server {
     /// The link's held-back WRITEs go with it, and so do the requests behind them and its calls.
     fn close(&mut self, token: usize) {
         if self.links.remove(&token).is_some_and(|link| Arc::weak_count(&link.caller) > 0) {
-            lock(&self.worker.shared.calls).hang_up();
+            lock(&self.worker.shared.rpcs).hang_up();
             self.worker.shared.node_waker.wake();
         }
         self.worker.handle.link_count.fetch_sub(1, Relaxed);
@@ -256,12 +256,12 @@ impl Worker {
                 Header::REQUEST => {
                     link.queues.take(&mut self.executor, &self.shared.memory, (header, body), outbound);
                 }
-                Header::CALL => {
+                Header::RPC => {
                     let has_priority = header.key == Header::PRIORITY;
-                    let header = frame::header(frame::CALL_ANSWER, header.peer, header.tag);
-                    let call =
-                        || Call::new(body, self.handle.clone(), token, Arc::downgrade(&link.caller), header);
-                    match lock(&self.shared.calls).push(has_priority, call) {
+                    let header = frame::header(frame::RPC_RESPONSE, header.peer, header.tag);
+                    let rpc =
+                        || Rpc::new(body, self.handle.clone(), token, Arc::downgrade(&link.caller), header);
+                    match lock(&self.shared.rpcs).push(has_priority, rpc) {
                         Ok(()) => self.executor.lines.doorbell_due = true,
                         Err(fault) => outbound.push_fault(header, &fault),
                     }

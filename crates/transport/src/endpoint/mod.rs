@@ -1,7 +1,7 @@
 //! The endpoint: carries out an [`Outbox`] over links, on the caller's thread.
 
 mod queue;
-mod tardiness;
+mod relay_health;
 
 use crate::handshake::{Purpose, random_words};
 use crate::link::{Link, SILENCE_LIMIT, WATCH_INTERVAL, broken};
@@ -11,10 +11,10 @@ use farline_verbs::outbox::Header;
 use farline_verbs::{BODY_WORDS_MAX, Fault, Outbox, Tag};
 use foldhash::HashMap;
 use queue::{Owed, Queue, Route};
+use relay_health::RelayHealth;
 use std::cell::Cell;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
-use tardiness::Tardiness;
 
 /// How long an endpoint does without a relay that failed it.
 const RELAY_RETRY_AFTER: Duration = Duration::from_secs(3);
@@ -44,8 +44,8 @@ pub struct Endpoint {
     relay_failed: Option<Instant>,
     relay_heard: Option<Instant>,
     relay_trial: Option<Trial>,
-    relay_tardiness: Tardiness,
-    calls_made: u64,
+    relay_health: RelayHealth,
+    rpcs_made: u64,
     wire_bytes: u64,
 }
 
@@ -63,7 +63,7 @@ struct Remote {
     shuns_relay: bool,
     link: Option<Link>,
     /// Outstanding calls by their number on the wire, since tags need not be unique.
-    calls: HashMap<u64, Tag>,
+    rpcs: HashMap<u64, Tag>,
 }
 
 impl Endpoint {
@@ -78,8 +78,8 @@ impl Endpoint {
             relay_failed: None,
             relay_heard: None,
             relay_trial: None,
-            relay_tardiness: Tardiness::default(),
-            calls_made: 0,
+            relay_health: RelayHealth::default(),
+            rpcs_made: 0,
             wire_bytes: 0,
         }
     }
@@ -123,13 +123,13 @@ impl Endpoint {
         &mut self,
         outbox: &mut Outbox,
         wait: Duration,
-        mut on_answer: impl FnMut(Tag, Result<&[u64], Fault>),
+        mut on_response: impl FnMut(Tag, Result<&[u64], Fault>),
     ) {
         let started = Instant::now();
         let delivered = Cell::new(false);
         let deliver = &mut |tag, outcome: Result<&[u64], Fault>| {
             delivered.set(true);
-            on_answer(tag, outcome);
+            on_response(tag, outcome);
         };
         self.meet_peers(outbox);
         self.post(outbox, started, deliver);
@@ -154,7 +154,7 @@ impl Endpoint {
                 queue: Queue::new(address, id),
                 shuns_relay,
                 link: None,
-                calls: HashMap::default(),
+                rpcs: HashMap::default(),
             });
         }
     }
@@ -164,7 +164,7 @@ impl Endpoint {
         for (header, body) in outbox.frames() {
             if header.kind == Header::REQUEST {
                 self.post_request(header, body, route);
-            } else if let Err(fault) = self.post_call(header, body) {
+            } else if let Err(fault) = self.post_rpc(header, body) {
                 deliver(Tag(header.tag), Err(fault));
             }
         }
@@ -194,7 +194,7 @@ impl Endpoint {
             self.relay_link = Link::open(address, &self.secret, Purpose::Relay).ok();
             self.relay_failed = self.relay_link.is_none().then_some(now);
         }
-        let is_usable = self.relay_link.is_some() && !self.relay_tardiness.is_halting();
+        let is_usable = self.relay_link.is_some() && !self.relay_health.is_halting();
         if is_usable { Route::Relayed } else { Route::Direct }
     }
 
@@ -231,16 +231,16 @@ impl Endpoint {
         link.outbound().push(header, sent_body);
     }
 
-    fn post_call(&mut self, header: Header, body: &[u64]) -> Result<(), Fault> {
+    fn post_rpc(&mut self, header: Header, body: &[u64]) -> Result<(), Fault> {
         if body.len() > BODY_WORDS_MAX {
             return Err(queue::oversized("call", body.len()));
         }
-        let Remote { queue, link, calls, .. } = &mut self.remotes[usize::from(header.peer)];
-        self.calls_made += 1;
+        let Remote { queue, link, rpcs, .. } = &mut self.remotes[usize::from(header.peer)];
+        self.rpcs_made += 1;
         open_once(link, queue.address, &self.secret)?
             .outbound()
-            .push(Header { tag: self.calls_made, ..header }, body);
-        calls.insert(self.calls_made, Tag(header.tag));
+            .push(Header { tag: self.rpcs_made, ..header }, body);
+        rpcs.insert(self.rpcs_made, Tag(header.tag));
         Ok(())
     }
 
@@ -284,10 +284,10 @@ impl Endpoint {
         let mut has_answered = false;
         let turned = link.turn(readiness, |header, body| {
             self.relay_heard = Some(looked);
-            has_answered |= header.kind == frame::ANSWER;
+            has_answered |= header.kind == frame::RESPONSE;
             let queue = self.remotes.get_mut(usize::from(header.peer)).map(|remote| &mut remote.queue);
             match (header.kind, queue.filter(is_relayed)) {
-                (frame::ANSWER, Some(queue)) => queue.take_answer(header, body, deliver)?,
+                (frame::RESPONSE, Some(queue)) => queue.take_response(header, body, deliver)?,
                 (frame::QUEUE_BROKEN, Some(queue)) if queue.name.generation == header.tag => {
                     queue.fail(&frame::decode_fault(header, body), deliver);
                 }
@@ -298,22 +298,22 @@ impl Endpoint {
         });
         let relayed = self.remotes.iter_mut().map(|remote| &mut remote.queue).filter(is_relayed);
         let mut relayed: smallvec::SmallVec<[_; 64]> = relayed.collect();
-        let owes_answer = relayed.iter().any(|queue| !queue.owed.is_empty());
+        let owes_response = relayed.iter().any(|queue| !queue.owed.is_empty());
         if let Some(Trial { stalled_since }) = &mut self.relay_trial {
-            *stalled_since = (owes_answer && !has_answered).then(|| stalled_since.unwrap_or(looked));
+            *stalled_since = (owes_response && !has_answered).then(|| stalled_since.unwrap_or(looked));
             if stalled_since.is_some_and(|since| looked > since + FORMER_RELAY_SILENCE_LIMIT) {
                 (self.relay_address, self.relay_trial) = (None, None);
             }
         }
         let is_wanted = self.relay_trial.is_none() && self.relay_address == Some(link.address());
         let limit = if is_wanted { SILENCE_LIMIT } else { FORMER_RELAY_SILENCE_LIMIT };
-        let tardiness = &mut self.relay_tardiness;
-        let is_unused = tardiness.is_halting();
+        let relay_health = &mut self.relay_health;
+        let is_unused = relay_health.is_halting();
         let watched = turned.and_then(|()| {
-            if is_unused { link.keep_vigil(looked) } else { link.watch(limit, owes_answer, looked) }?;
-            tardiness.look(link, looked);
+            if is_unused { link.detect_stalls(looked) } else { link.watch(limit, owes_response, looked) }?;
+            relay_health.look(link, looked);
             let is_left =
-                (tardiness.is_halting() && !is_unused) || (tardiness.keeps_being_late() && !is_wanted);
+                (relay_health.is_halting() && !is_unused) || (relay_health.keeps_being_late() && !is_wanted);
             if is_left { Err(broken(link.address(), "it keeps being late")) } else { Ok(()) }
         });
         if let Err(fault) = watched {
@@ -331,24 +331,24 @@ impl Endpoint {
 
 impl Remote {
     fn turn(&mut self, readiness: Readiness, looked: Instant, deliver: &mut impl Deliver) {
-        let Remote { queue, link: Some(link), calls, .. } = self else { return };
+        let Remote { queue, link: Some(link), rpcs, .. } = self else { return };
         let is_direct = queue.route == Some(Route::Direct);
         let turned = link.turn(readiness, |header, body| match header.kind {
-            frame::ANSWER if is_direct => queue.take_answer(header, body, deliver),
-            frame::CALL_ANSWER => {
-                let tag = calls.remove(&header.tag).ok_or_else(|| frame::unexpected(header))?;
+            frame::RESPONSE if is_direct => queue.take_response(header, body, deliver),
+            frame::RPC_RESPONSE => {
+                let tag = rpcs.remove(&header.tag).ok_or_else(|| frame::unexpected(header))?;
                 deliver(tag, frame::decode_outcome(header, body));
                 Ok(())
             }
             _ => Err(frame::unexpected(header)),
         });
         link.awaits_requests = is_direct && !queue.owed.is_empty();
-        let owes_answer = !calls.is_empty() || link.awaits_requests;
-        if let Err(fault) = turned.and_then(|()| link.watch(SILENCE_LIMIT, owes_answer, looked)) {
+        let owes_response = !rpcs.is_empty() || link.awaits_requests;
+        if let Err(fault) = turned.and_then(|()| link.watch(SILENCE_LIMIT, owes_response, looked)) {
             if is_direct {
                 queue.fail(&fault, deliver);
             }
-            calls.drain().for_each(|(_, tag)| deliver(tag, Err(fault.clone())));
+            rpcs.drain().for_each(|(_, tag)| deliver(tag, Err(fault.clone())));
             self.link = self.link.take().and_then(Link::into_successor);
         }
     }

@@ -17,7 +17,7 @@ pub enum Route {
 /// An answer that is owed.
 #[derive(Clone, Copy, Debug)]
 pub enum Owed {
-    Answer {
+    Response {
         tag: Tag,
         words: usize,
         /// Whether the last verb is a WRITE, if there is any verb.
@@ -37,15 +37,15 @@ impl Owed {
         }
         let (mut words, mut ends_in_write) = (0usize, None);
         for verb in outbox::parse(body).flatten() {
-            words = words.saturating_add(verb.action.answer_words());
+            words = words.saturating_add(verb.action.response_words());
             ends_in_write = Some(matches!(verb.action, Action::Write { .. }));
         }
-        (Owed::Answer { tag, words, ends_in_write }, body)
+        (Owed::Response { tag, words, ends_in_write }, body)
     }
 
     fn tag(self) -> Option<Tag> {
         match self {
-            Owed::Answer { tag, .. } | Owed::Oversized { tag, .. } => Some(tag),
+            Owed::Response { tag, .. } | Owed::Oversized { tag, .. } => Some(tag),
             Owed::Flush => None,
         }
     }
@@ -85,7 +85,7 @@ impl Queue {
     }
 
     /// Delivers the next answer. One that does not fit its request condemns the link.
-    pub fn take_answer(
+    pub fn take_response(
         &mut self,
         header: Header,
         body: &[u64],
@@ -95,16 +95,16 @@ impl Queue {
             (None, _) => return Err(frame::unexpected(header)),
             (Some(Owed::Flush), _) => self.unflushed = false,
             (Some(Owed::Oversized { tag, words }), _) => deliver(tag, Err(oversized("request", words))),
-            (Some(Owed::Answer { tag, .. }), _) if tag.0 != header.tag => {
+            (Some(Owed::Response { tag, .. }), _) if tag.0 != header.tag => {
                 return Err(frame::unexpected(header));
             }
-            (Some(Owed::Answer { words, .. }), Ok(answer)) if answer.len() != words => {
+            (Some(Owed::Response { words, .. }), Ok(response)) if response.len() != words => {
                 return Err(Fault::Broken(format!(
                     "an answer has {} words instead of {words}",
-                    answer.len()
+                    response.len()
                 )));
             }
-            (Some(Owed::Answer { tag, ends_in_write, .. }), outcome) => {
+            (Some(Owed::Response { tag, ends_in_write, .. }), outcome) => {
                 if let (Ok(_), Some(ends_in_write)) = (&outcome, ends_in_write) {
                     self.unflushed = ends_in_write;
                 }

@@ -17,7 +17,7 @@ use crate::{AgentCounters, Secret};
 use farline_verbs::Fault;
 use farline_verbs::outbox::{Header, Tag};
 use foldhash::HashMap;
-use pacing::{AMPLE_BYTES, ANSWER_WRITES_PER_SECOND, PRESSING_GAP, Pacer, UPLINK_WRITES_PER_SECOND};
+use pacing::{AMPLE_BYTES, PRESSING_GAP, Pacer, RESPONSE_WRITES_PER_SECOND, UPLINK_WRITES_PER_SECOND};
 use std::collections::hash_map::Entry;
 use std::net::SocketAddr;
 use std::sync::Mutex;
@@ -34,7 +34,7 @@ pub struct Relay {
     clients_adopted: u64,
     uplinks: Uplinks,
     uplink_pacer: Pacer,
-    answer_pacer: Pacer,
+    response_pacer: Pacer,
     counters: AgentCounters,
 }
 
@@ -76,7 +76,7 @@ impl Relay {
             clients_adopted: 0,
             uplinks: Uplinks { secret, open: HashMap::default(), failed: Vec::new() },
             uplink_pacer: Pacer::new(UPLINK_WRITES_PER_SECOND, Instant::now()),
-            answer_pacer: Pacer::new(ANSWER_WRITES_PER_SECOND, Instant::now()),
+            response_pacer: Pacer::new(RESPONSE_WRITES_PER_SECOND, Instant::now()),
             counters: AgentCounters::default(),
         }
     }
@@ -88,7 +88,7 @@ impl Relay {
             let looked = Instant::now();
             let uplinks = self.uplinks.open.values().map(|uplink| uplink.link.interest());
             let clients = self.clients.values().map(|client| client.connection.interest());
-            // The maps stay as they are until they have been walked again, so the order is the same.
+            // The maps stay as they are until they have been scanned again, so the order is the same.
             let mut found = wait_for(uplinks.chain(clients).chain([mailbox.waker.interest()]), timeout);
             let mut next = || found.next().unwrap_or_default();
             let outstanding = self.uplinks.outstanding();
@@ -97,7 +97,7 @@ impl Relay {
                     self.uplinks.failed.push((address, fault));
                 }
             }
-            self.uplink_pacer.count_answers(outstanding - self.uplinks.outstanding(), Instant::now());
+            self.uplink_pacer.count_responses(outstanding - self.uplinks.outstanding(), Instant::now());
             self.break_failed_queues();
             self.clients.retain(|&id, client| {
                 let turned = client.turn(id, next(), &mut self.uplinks, &mut self.counters);
@@ -109,7 +109,7 @@ impl Relay {
                 let Some(connections) = mailbox.take() else { return };
                 connections.into_iter().for_each(|connection| self.adopt(connection));
             }
-            timeout = self.send_requests().min(self.send_answers());
+            timeout = self.send_requests().min(self.send_responses());
             *lock(totals) += std::mem::take(&mut self.counters);
         }
     }
@@ -163,9 +163,9 @@ impl Relay {
     }
 
     /// As [`send_requests`](Self::send_requests), for the clients.
-    fn send_answers(&mut self) -> Duration {
+    fn send_responses(&mut self) -> Duration {
         let now = Instant::now();
-        let (delay, mut writes) = (self.answer_pacer.delay(now), 0);
+        let (delay, mut writes) = (self.response_pacer.delay(now), 0);
         let mut timeout = Duration::MAX;
         for client in self.clients.values_mut().filter(|client| !client.connection.blocked) {
             let outbound = &mut client.connection.outbound;
@@ -185,7 +185,7 @@ impl Relay {
             }
         }
         if delay.is_zero() {
-            self.answer_pacer.record(writes, now);
+            self.response_pacer.record(writes, now);
         }
         timeout
     }
@@ -286,7 +286,7 @@ impl Uplink {
         clients: &mut HashMap<ClientId, Client>,
     ) -> Result<(), Fault> {
         self.link.turn(readiness, |header, body| {
-            let asker = (header.kind == frame::ANSWER).then(|| self.askers.remove(&header.tag)).flatten();
+            let asker = (header.kind == frame::RESPONSE).then(|| self.askers.remove(&header.tag)).flatten();
             let (asker, Tag(tag)) = asker.ok_or_else(|| frame::unexpected(header))?;
             if let Some(client) = clients.get_mut(&asker) {
                 client.connection.outbound.push(Header { tag, ..header }, body);
@@ -318,7 +318,7 @@ mod tests {
         !relay.uplinks.open[&address].link.can_send()
     }
 
-    fn await_answers(uplink: &mut Uplink) {
+    fn await_responses(uplink: &mut Uplink) {
         while !uplink.askers.is_empty() {
             let looked = Instant::now();
             let readiness = wait_for([uplink.link.interest()].into_iter(), WATCH_INTERVAL).next().unwrap();
@@ -336,7 +336,7 @@ mod tests {
         let agent = Agent::start(listener, options, Memory::default(), Waker::new().unwrap()).unwrap();
         let (mut relay, address) = (Relay::new(secret), agent.address());
         assert!(leaves(&mut relay, address, 1));
-        await_answers(relay.uplinks.to(address).unwrap());
+        await_responses(relay.uplinks.to(address).unwrap());
 
         // Each time is set so that no delay of the test's own can change the outcome.
         relay.uplink_pacer = Pacer::new(UPLINK_WRITES_PER_SECOND, Instant::now() + HOUR);
@@ -350,6 +350,6 @@ mod tests {
         assert!(!leaves_if_written(gap_ago, 4), "the uplink is pressing no longer");
         assert!(!leaves_if_written(gap_ago + HOUR, 5 | Tag::PRESSING));
         assert!(leaves_if_written(gap_ago, 6), "the pressing request is still among those not written");
-        await_answers(relay.uplinks.to(address).unwrap());
+        await_responses(relay.uplinks.to(address).unwrap());
     }
 }

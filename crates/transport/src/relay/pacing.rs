@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 /// For all uplinks together. Each write is answered, and the machine has to answer as many as it sends.
 pub const UPLINK_WRITES_PER_SECOND: u32 = 3_500;
 /// For all local endpoints together. An endpoint's last outstanding answer never waits.
-pub const ANSWER_WRITES_PER_SECOND: u32 = 3_000;
+pub const RESPONSE_WRITES_PER_SECOND: u32 = 3_000;
 /// An uplink with a pressing request is written between sweeps, but at most this often.
 pub const PRESSING_GAP: Duration = Duration::from_millis(7);
 /// With this much waiting for a socket, gathering more would save nothing.
@@ -59,9 +59,9 @@ impl Pacer {
         self.timing.get_or_insert((now, outstanding.div_ceil(2)));
     }
 
-    pub fn count_answers(&mut self, answers: usize, now: Instant) {
+    pub fn count_responses(&mut self, responses: usize, now: Instant) {
         let Some((left, wanted)) = &mut self.timing else { return };
-        *wanted = wanted.saturating_sub(answers);
+        *wanted = wanted.saturating_sub(responses);
         if *wanted == 0 {
             let trip = now - *left;
             self.round_trip = Some((7 * self.round_trip.unwrap_or(trip) + trip) / 8);
@@ -85,7 +85,7 @@ mod tests {
             if pacer.delay(now).is_zero() {
                 pacer.record(63, now);
                 pacer.time(63, now);
-                pacer.count_answers(63, now + round_trip);
+                pacer.count_responses(63, now + round_trip);
                 sweeps += 1;
             } else {
                 waits += 1;

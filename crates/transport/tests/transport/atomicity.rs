@@ -22,8 +22,8 @@ fn remote_read_tears(limit: Duration) -> bool {
     let mut client = node.client();
     let write = |number| node.region.write(0, &[number; 2 * LINE_WORDS]);
     let read = || {
-        let answer = client.ask(|request| request.read(REGION, 2 * LINE_WORDS, [0; 256])).unwrap();
-        answer.chunks(LINE_WORDS).any(is_torn)
+        let response = client.ask(|request| request.read(REGION, 2 * LINE_WORDS, [0; 256])).unwrap();
+        response.chunks(LINE_WORDS).any(is_torn)
     };
     meanwhile(write, || happens_within(limit, read))
 }

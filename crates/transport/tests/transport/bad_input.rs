@@ -13,7 +13,7 @@ use std::net::{Shutdown, TcpStream};
 use zerocopy::IntoBytes;
 
 /// The kind of frame that answers a request, which the fabric keeps to itself.
-const ANSWER: u16 = 3;
+const RESPONSE: u16 = 3;
 
 fn frame(kind: u16, body: &[u64]) -> Vec<u8> {
     let header = Header { body_words: body.len() as u32, kind, peer: 0, tag: 0, key: KEY.0 };
@@ -55,7 +55,7 @@ fn a_bad_verb_stops_its_whole_request_and_no_other() {
     client.post(5).write(REGION, 0, &[1]).read(REGION, whole_region, [0; 33]);
     client.post(6).write(REGION, 0, &vec![1; BODY_WORDS_MAX]);
     client.post(7).read(REGION, 1, [0, REGION_BYTES - 8]);
-    let answers = client.collect(8);
+    let responses = client.collect(8);
     let complaints = [
         "verb 2 on region 9: there is no such region",
         "verb 2 on region 7: offset 12 is not a multiple of 8",
@@ -65,17 +65,17 @@ fn a_bad_verb_stops_its_whole_request_and_no_other() {
         "verb 2 on region 7: the answer reaches 4325376 words",
         "the request has 4194307 words",
     ];
-    for ((_, outcome), complaint) in answers.iter().zip(complaints) {
+    for ((_, outcome), complaint) in responses.iter().zip(complaints) {
         assert_fault(outcome, &format!("invalid request: {complaint}"));
     }
-    assert_eq!(answers[7], (Tag(7), Ok(vec![0, 0])));
+    assert_eq!(responses[7], (Tag(7), Ok(vec![0, 0])));
 }
 
 #[test]
-fn an_oversized_call_is_refused() {
+fn an_oversized_rpc_is_refused() {
     let node = Node::start(Disorder::Mild);
     let mut client = node.client();
-    client.call(0, &vec![0; BODY_WORDS_MAX + 1]);
+    client.rpc(0, &vec![0; BODY_WORDS_MAX + 1]);
     assert_fault(&client.outcome(), "invalid request: the call has 4194305 words");
 }
 
@@ -145,8 +145,10 @@ fn garbage_frames_are_refused_with_the_reason() {
 fn an_answer_of_the_wrong_length_breaks_the_link() {
     let node = Node::start(Disorder::Mild);
     let (mut client, proxy) = intercepted(&node);
-    proxy
-        .send_to_endpoint(&checked(Header { body_words: 2, kind: ANSWER, peer: 0, tag: 0, key: 0 }, &[5, 5]));
+    proxy.send_to_endpoint(&checked(
+        Header { body_words: 2, kind: RESPONSE, peer: 0, tag: 0, key: 0 },
+        &[5, 5],
+    ));
     assert_fault(&client.outcome(), "an answer has 2 words instead of 1");
 }
 
@@ -172,7 +174,7 @@ proptest! {
 }
 
 #[test]
-fn the_agent_answers_any_body() {
+fn the_agent_responses_any_body() {
     let node = Node::start(Disorder::Harsh);
     let (_client, proxy) = intercepted(&node);
     proptest!(|(body in plausible_words())| {

@@ -72,22 +72,22 @@ fn verbs(node: &Node, client: &mut Client, case: &str) -> Outcome {
     let asked = [&[9][..], &WORDS].concat();
     let wrong = (0..).zip(memory).find(|&(index, word)| word != 0 && Some(&word) != asked.get(index));
     assert_eq!(wrong, None, "{case}: memory holds a word that nobody wrote");
-    assert!(outcome.iter().all(|answer| answer[0] == 0 && answer[1..] == WORDS), "{case}: {outcome:?}");
+    assert!(outcome.iter().all(|response| response[0] == 0 && response[1..] == WORDS), "{case}: {outcome:?}");
     outcome
 }
 
 /// Makes a call that the node echoes, and asserts that neither end got anything else.
-fn call(node: &Node, client: &mut Client, case: &str) -> Outcome {
-    client.call(0, &WORDS);
+fn rpc(node: &Node, client: &mut Client, case: &str) -> Outcome {
+    client.rpc(0, &WORDS);
     client.poll_until("the call is answered", |client| {
-        if let Some(call) = node.agent.next_call() {
-            assert_eq!(call.message(), WORDS, "{case}: the node got a call that nobody made");
-            call.answer(&WORDS);
+        if let Some(rpc) = node.agent.next_rpc() {
+            assert_eq!(rpc.message(), WORDS, "{case}: the node got a call that nobody made");
+            rpc.respond(&WORDS);
         }
-        !client.answers.is_empty()
+        !client.responses.is_empty()
     });
     let outcome = client.outcome();
-    assert!(outcome.iter().all(|answer| *answer == WORDS), "{case}: {outcome:?}");
+    assert!(outcome.iter().all(|response| *response == WORDS), "{case}: {outcome:?}");
     outcome
 }
 
@@ -132,7 +132,7 @@ fn no_flipped_bit_passes_on_a_direct_link() {
 
 #[test]
 fn no_flipped_bit_passes_in_a_call() {
-    assert!(flip_every_byte(Stretch::Direct, call).iter().all(|&bytes| bytes > size_of_val(&WORDS)));
+    assert!(flip_every_byte(Stretch::Direct, rpc).iter().all(|&bytes| bytes > size_of_val(&WORDS)));
 }
 
 #[test]

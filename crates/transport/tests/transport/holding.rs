@@ -15,7 +15,7 @@ fn write_is_held(node: &Node, client: &mut Client, number: u64) -> bool {
     let before = node.agent.counters().writes_held;
     let is_held = || node.agent.counters().writes_held > before;
     client.post(0).write(REGION, 0, &[number]).flush(REGION);
-    client.poll_until("the WRITE is held or answered", |client| is_held() || !client.answers.is_empty());
+    client.poll_until("the WRITE is held or answered", |client| is_held() || !client.responses.is_empty());
     is_held()
 }
 

@@ -10,31 +10,31 @@ use std::time::{Duration, Instant};
 fn calls_are_answered_in_any_order_and_hold_up_nothing() {
     let node = Node::start(Disorder::Mild);
     let mut client = node.client();
-    (1..=3).for_each(|tag| client.call(tag, &[10 * tag]));
+    (1..=3).for_each(|tag| client.rpc(tag, &[10 * tag]));
     client.flush().unwrap();
-    let [first, second, third] = std::array::from_fn(|_| node.agent.next_call().unwrap());
+    let [first, second, third] = std::array::from_fn(|_| node.agent.next_rpc().unwrap());
     assert_eq!([first.message(), second.message(), third.message()], [[10], [20], [30]]);
-    assert!(node.agent.next_call().is_none());
+    assert!(node.agent.next_rpc().is_none());
 
-    std::thread::spawn(|| third.answer(&[3, 3]));
+    std::thread::spawn(|| third.respond(&[3, 3]));
     assert_eq!(client.collect(1), [(Tag(3), Ok(vec![3, 3]))]);
     drop(second);
     assert_fault(&client.outcome(), "dropped the call");
     drop(node);
     assert_fault(&client.outcome(), "link broken");
-    first.answer(&[]);
+    first.respond(&[]);
 }
 
 #[test]
 fn a_node_that_takes_no_calls_is_not_buried() {
     let node = Node::start(Disorder::Mild);
     let mut client = node.client();
-    (0..=4096).for_each(|tag| client.call(tag, &[]));
+    (0..=4096).for_each(|tag| client.rpc(tag, &[]));
     assert_fault(&client.outcome(), "4096 calls waiting");
 }
 
 #[test]
-fn calls_and_doorbells_wake_the_node() {
+fn rpcs_and_doorbells_wake_the_node() {
     const BELL: RegionId = RegionId(1);
     let node = Node::start(Disorder::Harsh);
     node.memory.register_with_doorbell(BELL, node.region.clone());
@@ -57,9 +57,9 @@ fn calls_and_doorbells_wake_the_node() {
     }
     client.ask(|request| request.compare_and_swap(BELL, 20, 21, [0])).unwrap();
     sleep_until(&|| node.region.load(0) == 21);
-    client.call(0, &[]);
+    client.rpc(0, &[]);
     client.poll();
-    sleep_until(&|| node.agent.next_call().is_some());
+    sleep_until(&|| node.agent.next_rpc().is_some());
 }
 
 #[test]
@@ -70,7 +70,7 @@ fn a_broken_link_fails_every_tag_and_is_opened_again() {
     client.flush().unwrap();
     proxy.start_capturing();
     (0..3).for_each(|tag| drop(client.post(tag)));
-    client.call(3, &[]);
+    client.rpc(3, &[]);
     client.poll_until("the frames have left", |_| proxy.has_captured());
     proxy.stop_capturing();
     proxy.cut();
@@ -97,20 +97,20 @@ fn silence_breaks_a_link() {
 
 #[test]
 fn late_answers_to_calls_do_not_keep_a_link_whose_requests_are_stuck() {
-    const CALLS: u64 = 20;
+    const RPCS: u64 = 20;
     let node = Node::start(Disorder::Mild);
     let proxy = Proxy::start(node.address());
     let mut client = Client::new(proxy.address);
-    (1..=CALLS).for_each(|tag| client.call(tag, &[]));
+    (1..=RPCS).for_each(|tag| client.rpc(tag, &[]));
     client.flush().unwrap();
     proxy.start_capturing();
     drop(client.post(0));
-    while client.answers.iter().all(|&(tag, _)| tag != Tag(0)) {
-        node.agent.next_call().expect("the link breaks before the calls run out").answer(&[]);
+    while client.responses.iter().all(|&(tag, _)| tag != Tag(0)) {
+        node.agent.next_rpc().expect("the link breaks before the calls run out").respond(&[]);
         std::thread::sleep(Duration::from_millis(300));
         client.poll();
     }
-    assert_fault(&client.answers.pop().unwrap().1, "silent for 3s");
+    assert_fault(&client.responses.pop().unwrap().1, "silent for 3s");
 }
 
 #[test]
@@ -122,7 +122,7 @@ fn an_endpoint_that_was_away_does_not_blame_the_link() {
     for client in &mut clients {
         client.post(0).read(REGION, REGION_BYTES as usize / 8, [0; 16]);
         client.endpoint.poll(&mut client.outbox, Duration::ZERO, |tag, outcome| {
-            client.answers.push((tag, outcome.map(<[u64]>::to_vec)));
+            client.responses.push((tag, outcome.map(<[u64]>::to_vec)));
         });
     }
     std::thread::sleep(Duration::from_millis(3300));
@@ -165,18 +165,18 @@ fn both_ends_count_the_same_bytes() {
 fn a_call_with_priority_passes_a_full_queue_and_the_calls_of_a_closed_link_leave_it() {
     let node = Node::start(Disorder::Mild);
     let (mut crowd, mut member) = (node.client(), node.client());
-    (0..=4096).for_each(|tag| crowd.call(tag, &[0]));
+    (0..=4096).for_each(|tag| crowd.rpc(tag, &[0]));
     assert!(matches!(crowd.outcome(), Err(farline_verbs::Fault::Busy(_))));
     let peer = member.outbox.peer(node.address());
-    member.outbox.priority_call(peer, Tag(0), &[1]);
-    member.call(1, &[2]);
+    member.outbox.priority_rpc(peer, Tag(0), &[1]);
+    member.rpc(1, &[2]);
     assert_fault(&member.outcome(), "nothing was done");
-    let [first, second] = std::array::from_fn(|_| node.agent.next_call().unwrap());
+    let [first, second] = std::array::from_fn(|_| node.agent.next_rpc().unwrap());
     assert_eq!([first.message(), second.message()], [[1], [0]]);
     assert!(!second.is_abandoned());
 
     drop(crowd);
     eventually("the agent notices", || node.agent.take_hang_up());
     assert!(second.is_abandoned() && !first.is_abandoned());
-    assert!(node.agent.next_call().is_none());
+    assert!(node.agent.next_rpc().is_none());
 }

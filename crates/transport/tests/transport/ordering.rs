@@ -19,8 +19,8 @@ fn mild_tears_slots_both_ways_under_a_slow_writer() {
     let (mut first_older, mut second_older) = (false, false);
     meanwhile(rewrite, || {
         eventually("each line has been the older one", || {
-            let answer = client.ask(|request| request.read(REGION, 16, (0..SLOTS).map(|slot| 128 * slot)));
-            for slot in answer.unwrap().chunks(16) {
+            let response = client.ask(|request| request.read(REGION, 16, (0..SLOTS).map(|slot| 128 * slot)));
+            for slot in response.unwrap().chunks(16) {
                 first_older |= slot[0] < slot[8];
                 second_older |= slot[8] < slot[0];
             }
@@ -39,16 +39,16 @@ fn mild_tears_slots_both_ways_under_a_slow_writer() {
 
 /// READs two lines, and then swaps a word in each. Says which of the lines showed the swap.
 fn overtaken_lines(client: &mut Client, before: u64, fenced: bool) -> [bool; 2] {
-    let answer = client.ask(|request| {
+    let response = client.ask(|request| {
         request.read(REGION, 16, [0]);
         if fenced {
             request.fence();
         }
         request.compare_and_swap(REGION, before, before + 1, [0, 64])
     });
-    let answer = answer.unwrap();
-    assert_eq!(answer[16..], [before; 2]);
-    [answer[0] != before, answer[8] != before]
+    let response = response.unwrap();
+    assert_eq!(response[16..], [before; 2]);
+    [response[0] != before, response[8] != before]
 }
 
 #[test]
@@ -108,10 +108,10 @@ fn writes_too_large_to_hold_do_not_overtake_held_ones() {
     let mut client = node.client();
     for number in 1..=20 {
         let large = vec![number; 100_000];
-        let answer = client.ask(|request| {
+        let response = client.ask(|request| {
             request.write(REGION, 8, &[0]).write(REGION, 0, &large).read(REGION, large.len(), [0])
         });
-        assert!(answer.unwrap() == large);
+        assert!(response.unwrap() == large);
     }
 }
 
@@ -143,14 +143,14 @@ fn a_fenced_queue_behaves_like_plain_memory() {
     proptest!(|(requests in prop::collection::vec(prop::collection::vec(step(), 0..6), 1..6))| {
         let (mut client, mut model) = (client.borrow_mut(), [0; 80]);
         client.ask(|request| request.write(REGION, 0, &model)).unwrap();
-        let mut expected_answers = Vec::new();
+        let mut expected_responses = Vec::new();
         for steps in &requests {
-            let (mut request, mut answer) = (client.post(0), Vec::new());
+            let (mut request, mut response) = (client.post(0), Vec::new());
             for step in steps {
                 match *step {
                     Step::Read { word, words } => {
                         request.read(REGION, words, [8 * word as u64]).fence();
-                        answer.extend_from_slice(&model[word..][..words]);
+                        response.extend_from_slice(&model[word..][..words]);
                     }
                     Step::Write { word, ref content } => {
                         request.write(REGION, 8 * word as u64, content);
@@ -158,14 +158,14 @@ fn a_fenced_queue_behaves_like_plain_memory() {
                     }
                     Step::CompareAndSwap { word, expected, new } => {
                         request.compare_and_swap(REGION, expected, new, [8 * word as u64]);
-                        answer.push(model[word]);
+                        response.push(model[word]);
                         model[word] = if model[word] == expected { new } else { model[word] };
                     }
                 }
             }
-            expected_answers.push(Ok(answer));
+            expected_responses.push(Ok(response));
         }
-        let answers: Vec<_> = client.collect(requests.len()).into_iter().map(|(_, outcome)| outcome).collect();
-        prop_assert_eq!(answers, expected_answers);
+        let responses: Vec<_> = client.collect(requests.len()).into_iter().map(|(_, outcome)| outcome).collect();
+        prop_assert_eq!(responses, expected_responses);
     });
 }

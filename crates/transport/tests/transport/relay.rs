@@ -53,18 +53,18 @@ fn changing_routes_under_load_keeps_the_order() {
             client.endpoint.set_relay(routes.next().unwrap());
         }
         post_exchange(&mut client, 0, number);
-        client.poll_until("few are outstanding", |client| client.answers.len() as u64 + 5 > number);
+        client.poll_until("few are outstanding", |client| client.responses.len() as u64 + 5 > number);
     }
     assert_exchanges_in_order(&mut client, COUNT);
     assert!(relays.iter().all(|relay| relay.agent.counters().relayed_requests > 0));
 }
 
 #[test]
-fn calls_go_direct() {
+fn rpcs_go_direct() {
     let (relay, node) = (Node::start(Disorder::Mild), Node::start(Disorder::Mild));
     let mut client = relay.client_of(node.address());
-    client.call(0, &[]);
-    client.poll_until("the call arrives", |_| node.agent.next_call().map(|call| call.answer(&[1])).is_some());
+    client.rpc(0, &[]);
+    client.poll_until("the call arrives", |_| node.agent.next_rpc().map(|rpc| rpc.respond(&[1])).is_some());
     assert_eq!(client.outcome(), Ok(vec![1]));
     assert_eq!(relay.agent.counters().relayed_requests, 0);
 }

@@ -2,7 +2,7 @@
 
 use farline_transport::{Agent, AgentOptions, Disorder, Endpoint, Secret, Waker};
 use farline_verbs::outbox::Header;
-use farline_verbs::{Fault, Key, Memory, Outbox, Region, RegionId, Request, Tag};
+use farline_verbs::{Fault, Key, Memory, Outbox, Region, RegionId, Tag, WorkRequest};
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -80,7 +80,7 @@ pub struct Client {
     /// Where the next request or call goes.
     pub target: SocketAddr,
     pub key: Key,
-    pub answers: Vec<(Tag, Outcome)>,
+    pub responses: Vec<(Tag, Outcome)>,
 }
 
 impl Client {
@@ -90,23 +90,23 @@ impl Client {
             outbox: Outbox::default(),
             target,
             key: KEY,
-            answers: Vec::new(),
+            responses: Vec::new(),
         }
     }
 
-    pub fn post(&mut self, tag: u64) -> Request<'_> {
+    pub fn post(&mut self, tag: u64) -> WorkRequest<'_> {
         let peer = self.outbox.peer(self.target);
         self.outbox.request(peer, self.key, Tag(tag))
     }
 
-    pub fn call(&mut self, tag: u64, message: &[u64]) {
+    pub fn rpc(&mut self, tag: u64, message: &[u64]) {
         let peer = self.outbox.peer(self.target);
-        self.outbox.call(peer, Tag(tag), message);
+        self.outbox.rpc(peer, Tag(tag), message);
     }
 
     pub fn poll(&mut self) {
         self.endpoint.poll(&mut self.outbox, Duration::from_millis(1), |tag, outcome| {
-            self.answers.push((tag, outcome.map(<[u64]>::to_vec)));
+            self.responses.push((tag, outcome.map(<[u64]>::to_vec)));
         });
     }
 
@@ -119,9 +119,9 @@ impl Client {
 
     /// Waits for exactly `count` answers.
     pub fn collect(&mut self, count: usize) -> Vec<(Tag, Outcome)> {
-        self.poll_until("the answers arrive", |client| client.answers.len() >= count);
-        assert_eq!(self.answers.len(), count);
-        std::mem::take(&mut self.answers)
+        self.poll_until("the answers arrive", |client| client.responses.len() >= count);
+        assert_eq!(self.responses.len(), count);
+        std::mem::take(&mut self.responses)
     }
 
     pub fn outcome(&mut self) -> Outcome {
@@ -130,7 +130,7 @@ impl Client {
 
     pub fn ask(
         &mut self,
-        verbs: impl for<'a, 'b> FnOnce(&'a mut Request<'b>) -> &'a mut Request<'b>,
+        verbs: impl for<'a, 'b> FnOnce(&'a mut WorkRequest<'b>) -> &'a mut WorkRequest<'b>,
     ) -> Outcome {
         verbs(&mut self.post(0));
         self.outcome()

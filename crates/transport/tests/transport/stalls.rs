@@ -20,7 +20,7 @@ fn behind_a_proxy(uses_tls: bool) -> (Node, Proxy, Client) {
 }
 
 #[test]
-fn a_stalled_link_is_replaced_by_its_scout_and_nothing_of_it_lands_later() {
+fn a_stalled_link_is_replaced_by_its_standby_and_nothing_of_it_lands_later() {
     for is_relayed in [false, true] {
         let (relay, node) = (Node::start(Disorder::Mild), Node::start(Disorder::Mild));
         let proxy = Proxy::start(node.address());
@@ -51,7 +51,7 @@ fn so_is_a_link_to_a_relay() {
 }
 
 #[test]
-fn a_stalled_link_whose_first_scout_fails_is_replaced_by_the_second() {
+fn a_stalled_link_whose_first_standby_fails_is_replaced_by_the_second() {
     let (_node, proxy, mut client) = behind_a_proxy(false);
     client.flush().unwrap();
     proxy.stall();
@@ -66,7 +66,7 @@ fn a_call_on_a_stalled_link_fails_as_soon_even_under_tls() {
         let (_node, proxy, mut client) = behind_a_proxy(uses_tls);
         client.flush().unwrap();
         proxy.stall();
-        client.call(0, &[]);
+        client.rpc(0, &[]);
         assert_fault(&client.outcome(), STALLED);
         client.flush().unwrap();
     }
@@ -78,12 +78,12 @@ fn a_call_that_takes_long_keeps_its_link_but_not_for_ever() {
     let mut client = node.client();
     client.flush().unwrap();
     let started = Instant::now();
-    client.call(0, &[]);
+    client.rpc(0, &[]);
     client.poll_until("time has passed", |_| started.elapsed() > LONG_WAIT);
-    node.agent.next_call().unwrap().answer(&[1]);
+    node.agent.next_rpc().unwrap().respond(&[1]);
     assert_eq!(client.outcome(), Ok(vec![1]));
 
-    client.call(0, &[]);
+    client.rpc(0, &[]);
     assert_fault(&client.outcome(), "silent for 3s");
 }
 

@@ -104,8 +104,8 @@ fn assert_forgery_is_refused(complaint: &str, wrap: fn(Vec<u8>) -> Vec<u8>) {
     far.write_all(&hello).unwrap();
     far.read_exact(&mut challenge).unwrap();
     // A frame that answers the flush with one word.
-    let answer = checked(Header { body_words: 1, kind: 3, peer: 0, tag: 0, key: 0 }, &[MARK]);
-    near.write_all(&wrap([&challenge[..], &answer].concat())).unwrap();
+    let response = checked(Header { body_words: 1, kind: 3, peer: 0, tag: 0, key: 0 }, &[MARK]);
+    near.write_all(&wrap([&challenge[..], &response].concat())).unwrap();
     assert_fault(&client.outcome(), complaint);
 }
 

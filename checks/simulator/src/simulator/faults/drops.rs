@@ -18,10 +18,10 @@ impl World {
             self.get_a_node_dropped()?;
             self.work_a_little()?;
         }
-        let Some(map) = self.register.holds.opened.clone() else { return Ok(()) };
-        let short = map.shard_ids().filter(|&shard| map.whole_replicas(shard).len() < COPIES);
+        let Some(map) = self.config_store.holds.opened.clone() else { return Ok(()) };
+        let short = map.shard_ids().filter(|&shard| map.complete_replicas(shard).len() < COPIES);
         let Some(shard) = self.stage.dice.choice(short.collect::<Vec<_>>()) else { return Ok(()) };
-        for member in map.whole_replicas(shard) {
+        for member in map.complete_replicas(shard) {
             let node = self.process_of(&map.members[member.index()]).filter(|id| self.hosts.contains_key(id));
             if let Some(node) = node.filter(|_| self.watch.crashed.len() + 1 < COPIES) {
                 self.stage.diary.count("fault: a crash follows a drop");
@@ -57,12 +57,12 @@ impl World {
     }
 
     fn some_member(&mut self) -> Option<ProcessId> {
-        let member = self.stage.dice.choice(self.register.holds.opened.as_ref()?.members.clone())?;
+        let member = self.stage.dice.choice(self.config_store.holds.opened.as_ref()?.members.clone())?;
         self.process_of(&member)
     }
 
     fn await_a_map(&mut self) -> Result<(), Violation> {
-        let epoch = |world: &World| world.register.holds.opened.as_ref().map(|map| map.epoch);
+        let epoch = |world: &World| world.config_store.holds.opened.as_ref().map(|map| map.epoch);
         let before = epoch(self);
         self.run_until(DROPPED_WITHIN, |world| epoch(world) != before).map(drop)
     }

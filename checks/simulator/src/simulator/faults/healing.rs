@@ -52,8 +52,8 @@ impl World {
             Remedy::Reconnect(partition) => self.network.paths.lower(partition),
             Remedy::EndFlapping => self.network.flapping -= 1,
             Remedy::EndFraying => self.network.fraying -= 1,
-            Remedy::StartRegister => self.register.outages -= 1,
-            Remedy::MendRegister => self.register.flaws -= 1,
+            Remedy::StartRegister => self.config_store.outages -= 1,
+            Remedy::MendRegister => self.config_store.flaws -= 1,
         }
         self.network.try_parked(&mut self.stage);
         self.watch.reconsider();

@@ -87,7 +87,7 @@ impl World {
         self.cut_off(&side, severance, until);
     }
 
-    /// Half the time they keep the register.
+    /// Half the time they keep the configuration store.
     pub(super) fn cut_off(&mut self, side: &[Machine], severance: Severance, until: Time) {
         let dice = &mut self.stage.dice;
         let mut others: Vec<_> = (0..self.plan.nodes_max).map(Machine).chain([WORKERS]).collect();

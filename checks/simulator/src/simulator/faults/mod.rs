@@ -54,7 +54,7 @@ pub enum Strike {
     /// A machine is cut off from about a third of the others.
     CutPartly,
     StopRegister,
-    /// The register loses some of its answers.
+    /// The configuration store loses some of its answers.
     FlawRegister,
     AddNode,
     DrainNode,
@@ -66,13 +66,13 @@ pub enum Strike {
     LosePeersAndCrashTwo,
     /// The workers' links are reset in bursts, and what they carried is slow to land.
     FrayLinks,
-    /// A worker dies as it posts, and the agents get to that only when another writer has its seat.
+    /// A worker dies as it posts, and the agents get to that only when another writer has its writer id.
     StrandPost,
     /// The sequencer dies as it sends a cut, so that only some members get it.
     CrashInMidCut,
     /// The sequencer's machine is cut off for long enough that the others go on without it.
     IsolateSequencer,
-    /// Up to three live nodes are dropped in turn, and then the whole replicas of a short shard crash.
+    /// Up to three live nodes are dropped in turn, and then the complete replicas of an under-replicated shard crash.
     DropAndCrashTwo,
 }
 
@@ -137,12 +137,12 @@ impl World {
             Strike::CutPartly => self.cut_off_victims(Severance::FromSome, until),
             Strike::StopRegister => {
                 self.disturb("fault: register down", format_args!("until {until:?}"));
-                self.register.outages += 1;
+                self.config_store.outages += 1;
                 self.heal_at(until, Remedy::StartRegister);
             }
             Strike::FlawRegister => {
                 self.disturb("fault: register loses answers", format_args!("until {until:?}"));
-                self.register.flaws += 1;
+                self.config_store.flaws += 1;
                 self.heal_at(until, Remedy::MendRegister);
             }
             Strike::AddNode => self.add_node_if_room(),
@@ -207,7 +207,7 @@ impl World {
 
     /// By the last map that opened. It may be dead.
     fn sequencer(&self) -> Option<ProcessId> {
-        let map = self.register.holds.opened.as_ref()?;
+        let map = self.config_store.holds.opened.as_ref()?;
         self.process_of(&map.members[map.sequencer().index()])
     }
 }

@@ -7,7 +7,7 @@ use crate::simulator::stage::{Health, Machine, ProcessId};
 use crate::simulator::world::World;
 use farline_protocol::Time;
 use farline_protocol::map::COPIES;
-use farline_protocol::wire::message::Question;
+use farline_protocol::wire::message::Request;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -107,7 +107,7 @@ impl World {
         {
             self.disturb("fault: node asked to drain", format_args!("at {address}"));
             self.addresses = staying;
-            self.direct(worker, |worker| worker.ask(Some(address), Question::Drain));
+            self.direct(worker, |worker| worker.ask(Some(address), Request::Drain));
         }
     }
 }

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 /// How long a fault waits for its moment.
 const AMBUSH_MAX: Duration = millis(200);
-/// By then a dead writer's seat is free.
+/// By then a dead writer's writer id is free.
 const EVICTED_WITHIN: Duration = millis(1200);
 
 impl World {
@@ -25,7 +25,7 @@ impl World {
         self.heal_at(until, Remedy::EndFraying);
     }
 
-    /// For R1: only its revoked key keeps the old post from landing on a batch of the seat's next writer.
+    /// For R1: only its revoked key keeps the old post from landing on a batch of the writer id's next writer.
     pub(super) fn strand_post(&mut self) -> Result<(), Violation> {
         self.run_until(AMBUSH_MAX, |world| world.posting_worker().is_some())?;
         let Some(worker) = self.posting_worker() else { return Ok(()) };

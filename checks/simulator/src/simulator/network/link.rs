@@ -3,8 +3,8 @@
 use super::service::Service;
 use crate::simulator::stage::{Input, ProcessId, Stage};
 use farline_protocol::Time;
-use farline_protocol::node::CallId;
-use farline_transport::vigil::Vigil;
+use farline_protocol::node::RpcId;
+use farline_transport::stall_detector::StallDetector;
 use farline_verbs::{Fault, Key, Tag};
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -49,15 +49,15 @@ impl IndexMut<LinkId> for Links {
 #[derive(Debug)]
 pub enum Outward {
     Request(Key, Vec<u64>),
-    Call(CallId, Vec<u64>),
+    Rpc(RpcId, Vec<u64>),
     Ping,
 }
 
 #[derive(Debug)]
 pub enum Homeward {
     /// To the oldest request.
-    Answer(Result<Vec<u64>, Fault>),
-    CallAnswer(CallId, Vec<u64>),
+    Response(Result<Vec<u64>, Fault>),
+    RpcResponse(RpcId, Vec<u64>),
     Pong,
     Reset,
 }
@@ -83,16 +83,16 @@ pub struct Link {
     /// Each request's tag, and whether it ends in a WRITE.
     pub owed: VecDeque<(Tag, bool)>,
     /// The calls that have yet to be answered.
-    pub calls: Vec<(CallId, Tag)>,
+    pub rpcs: Vec<(RpcId, Tag)>,
     /// Since when the next move has been the other side's.
     pub silent_since: Time,
     /// Whether a check of its silence is on the agenda.
     pub is_timed: bool,
     /// `None` whenever a frame has come.
-    pub vigil: Option<Vigil>,
-    /// Whether the next step of its vigil is on the agenda.
+    pub stall_detector: Option<StallDetector>,
+    /// Whether the next step of its stall detector is on the agenda.
     pub is_watched: bool,
-    pub scout: Option<LinkId>,
+    pub standby: Option<LinkId>,
     /// How many pings it has sent, and how many of them have been answered.
     pub pings: u32,
     pub pongs: u32,
@@ -115,12 +115,12 @@ impl Link {
             service_due: Time::ZERO,
             unread_until: Time::ZERO,
             owed: VecDeque::new(),
-            calls: Vec::new(),
+            rpcs: Vec::new(),
             silent_since: Time::ZERO,
             is_timed: false,
-            vigil: None,
+            stall_detector: None,
             is_watched: false,
-            scout: None,
+            standby: None,
             pings: 0,
             pongs: 0,
             is_broken: false,
@@ -128,8 +128,8 @@ impl Link {
         }
     }
 
-    pub fn owes_answer(&self) -> bool {
-        !self.owed.is_empty() || !self.calls.is_empty()
+    pub fn owes_response(&self) -> bool {
+        !self.owed.is_empty() || !self.rpcs.is_empty()
     }
 
     /// Whether anything that was sent on it may yet touch memory.
@@ -142,24 +142,24 @@ impl Link {
         let breaks_silence = match frame {
             Homeward::Pong => false,
             // A call may be answered long after it was taken, which says nothing of the requests behind it.
-            Homeward::CallAnswer(..) => self.owed.is_empty(),
-            Homeward::Answer(_) | Homeward::Reset => true,
+            Homeward::RpcResponse(..) => self.owed.is_empty(),
+            Homeward::Response(_) | Homeward::Reset => true,
         };
         if breaks_silence {
             self.silent_since = stage.now;
         }
-        self.vigil = None;
+        self.stall_detector = None;
         match frame {
             _ if self.is_broken => {}
-            Homeward::Answer(outcome) => {
+            Homeward::Response(outcome) => {
                 let (tag, ends_in_write) = self.owed.pop_front().expect("only requests are answered");
                 self.unflushed = if outcome.is_ok() { ends_in_write } else { self.unflushed };
-                stage.give(self.caller, Input::Answer(tag, outcome));
+                stage.give(self.caller, Input::Response(tag, outcome));
             }
-            Homeward::CallAnswer(call, answer) => {
-                let index = self.calls.iter().position(|&(made, _)| made == call);
-                let (_, tag) = self.calls.remove(index.expect("a node answers each call once"));
-                stage.give(self.caller, Input::Answer(tag, Ok(answer)));
+            Homeward::RpcResponse(rpc, response) => {
+                let index = self.rpcs.iter().position(|&(made, _)| made == rpc);
+                let (_, tag) = self.rpcs.remove(index.expect("a node answers each call once"));
+                stage.give(self.caller, Input::Response(tag, Ok(response)));
             }
             Homeward::Pong => self.pongs += 1,
             Homeward::Reset => self.fail(stage, "reset"),
@@ -171,10 +171,10 @@ impl Link {
         self.is_broken = true;
         // If a request fails here, the caller knows of the break.
         self.unflushed &= self.owed.is_empty();
-        for tag in self.owed.drain(..).map(|(tag, _)| tag).chain(self.calls.drain(..).map(|(_, tag)| tag)) {
+        for tag in self.owed.drain(..).map(|(tag, _)| tag).chain(self.rpcs.drain(..).map(|(_, tag)| tag)) {
             stage.give(
                 self.caller,
-                Input::Answer(tag, Err(Fault::Broken(format!("{}: {why}", self.address)))),
+                Input::Response(tag, Err(Fault::Broken(format!("{}: {why}", self.address)))),
             );
         }
     }

@@ -14,7 +14,7 @@ pub use damage::Farewell;
 use super::diary::Detail;
 use super::stage::{Event, Health, Input, ProcessId, Stage};
 use farline_protocol::Time;
-use farline_protocol::node::CallId;
+use farline_protocol::node::RpcId;
 use farline_transport::{SILENCE_LIMIT, WATCH_INTERVAL};
 use farline_verbs::outbox::{self, Action, Header};
 use farline_verbs::rules::Rule;
@@ -34,7 +34,7 @@ pub enum LinkEvent {
     /// A frame may have reached the endpoint.
     Homeward(LinkId),
     CheckSilence(LinkId),
-    KeepVigil(LinkId),
+    DetectStalls(LinkId),
 }
 
 #[derive(Debug, Default)]
@@ -52,7 +52,7 @@ pub struct Network {
     /// The latest node at each address. Where there is none, not even a reset comes back.
     listeners: HashMap<SocketAddr, ProcessId>,
     /// The link that each call came on.
-    calls: Vec<LinkId>,
+    rpcs: Vec<LinkId>,
     /// What waits for a path to heal or a process to wake.
     parked: Vec<LinkEvent>,
 }
@@ -76,8 +76,10 @@ impl Network {
             if header.kind == Header::REQUEST && (lost_write.is_some() || failing.contains(&peer)) {
                 lost_write.into_iter().for_each(|id| self.links[id].unflushed = false);
                 failing.push(peer);
-                stage
-                    .give(caller, Input::Answer(tag, Err(Fault::Broken(format!("{address}: lost a WRITE")))));
+                stage.give(
+                    caller,
+                    Input::Response(tag, Err(Fault::Broken(format!("{address}: lost a WRITE")))),
+                );
                 continue;
             }
             let id = latest
@@ -99,14 +101,14 @@ impl Network {
 
     fn post(&mut self, stage: &mut Stage, id: LinkId, header: Header, body: &[u64]) {
         let link = &mut self.links[id];
-        if !link.owes_answer() {
+        if !link.owes_response() {
             link.silent_since = stage.now;
         }
         if !std::mem::replace(&mut link.is_timed, true) {
             stage.schedule(stage.now + SILENCE_LIMIT, Event::Link(LinkEvent::CheckSilence(id)));
         }
         if !std::mem::replace(&mut link.is_watched, true) {
-            stage.schedule(stage.now + WATCH_INTERVAL, Event::Link(LinkEvent::KeepVigil(id)));
+            stage.schedule(stage.now + WATCH_INTERVAL, Event::Link(LinkEvent::DetectStalls(id)));
         }
         let frame = if header.kind == Header::REQUEST {
             let last = outbox::parse(body).flatten().last();
@@ -114,10 +116,10 @@ impl Network {
             link.owed.push_back((Tag(header.tag), ends_in_write));
             Outward::Request(Key(header.key), body.to_vec())
         } else {
-            let call = CallId(self.calls.len() as u64);
-            self.calls.push(id);
-            link.calls.push((call, Tag(header.tag)));
-            Outward::Call(call, body.to_vec())
+            let rpc = RpcId(self.rpcs.len() as u64);
+            self.rpcs.push(id);
+            link.rpcs.push((rpc, Tag(header.tag)));
+            Outward::Rpc(rpc, body.to_vec())
         };
         self.dispatch(stage, id, frame);
     }
@@ -132,8 +134,8 @@ impl Network {
         link.outward.push_back((arrival, frame));
     }
 
-    pub fn answer_call(&mut self, stage: &mut Stage, call: CallId, answer: Vec<u64>) {
-        self.reply(stage, self.calls[call.0 as usize], Homeward::CallAnswer(call, answer));
+    pub fn response_rpc(&mut self, stage: &mut Stage, rpc: RpcId, response: Vec<u64>) {
+        self.reply(stage, self.rpcs[rpc.0 as usize], Homeward::RpcResponse(rpc, response));
     }
 
     fn reply(&mut self, stage: &mut Stage, id: LinkId, frame: Homeward) {
@@ -151,7 +153,7 @@ impl Network {
             LinkEvent::Serve(id) => self.serve(stage, id),
             LinkEvent::Homeward(id) => self.carry_homeward(stage, id),
             LinkEvent::CheckSilence(id) => self.check_silence(stage, id),
-            LinkEvent::KeepVigil(id) => self.keep_vigil(stage, id),
+            LinkEvent::DetectStalls(id) => self.detect_stalls(stage, id),
         };
         if !could_go_on {
             self.parked.push(event);
@@ -182,7 +184,7 @@ impl Network {
         while let Some((_, frame)) = self.links[id].outward.pop_front_if(|(arrival, _)| *arrival <= stage.now)
         {
             match frame {
-                Outward::Call(call, message) => stage.give(callee, Input::Call(call, message)),
+                Outward::Rpc(rpc, message) => stage.give(callee, Input::Rpc(rpc, message)),
                 Outward::Ping => self.reply(stage, id, Homeward::Pong),
                 Outward::Request(key, body) => {
                     self.revoke_predecessors(stage, id);
@@ -220,15 +222,15 @@ impl Network {
             link.service_due = due;
             stage.schedule(due, Event::Link(LinkEvent::Serve(id)));
         }
-        while let Some(answer) = self.links[id].service.next_answer() {
-            self.reply(stage, id, Homeward::Answer(answer));
+        while let Some(response) = self.links[id].service.next_response() {
+            self.reply(stage, id, Homeward::Response(response));
         }
         true
     }
 
     fn carry_homeward(&mut self, stage: &mut Stage, id: LinkId) -> bool {
         let link = &mut self.links[id];
-        if !self.paths.carry_answers(stage[link.caller].machine, machine_of(link.address)) {
+        if !self.paths.carry_responses(stage[link.caller].machine, machine_of(link.address)) {
             return link.is_broken;
         }
         while let Some((_, frame)) = link.homeward.pop_front_if(|(arrival, _)| *arrival <= stage.now) {

@@ -3,7 +3,7 @@
 use crate::simulator::stage::Machine;
 use std::net::{IpAddr, SocketAddr};
 
-/// Where the register runs.
+/// Where the configuration store runs.
 pub const REGISTER: Machine = Machine(255);
 /// Where workers run that have no node beside them.
 pub const WORKERS: Machine = Machine(254);
@@ -61,12 +61,12 @@ impl Paths {
         self.lack([Barrier::Packets(caller, callee), Barrier::Links(caller, callee)])
     }
 
-    pub fn carry_answers(&self, caller: Machine, callee: Machine) -> bool {
+    pub fn carry_responses(&self, caller: Machine, callee: Machine) -> bool {
         self.lack([Barrier::Packets(callee, caller), Barrier::Links(caller, callee)])
     }
 
     /// Whether `caller` gets answers from `callee`.
     pub fn reach(&self, caller: Machine, callee: Machine) -> bool {
-        self.carry_requests(caller, callee) && self.carry_answers(caller, callee)
+        self.carry_requests(caller, callee) && self.carry_responses(caller, callee)
     }
 }

@@ -70,7 +70,7 @@ impl Service {
     /// Takes a request that has arrived.
     pub fn accept(&mut self, stage: &mut Stage, registry: &Registry, key: Key, body: &[u64]) {
         let (request, before) = (self.answered + self.unanswered.len(), self.instructions.len());
-        let (mut answer_words, mut may_hold) = (0, stage.dice.one_in(stage.weather.gap_one_in));
+        let (mut response_words, mut may_hold) = (0, stage.dice.one_in(stage.weather.gap_one_in));
         let taken = if registry.admits(key) {
             outbox::parse(body).try_for_each(|verb| {
                 let verb = verb?;
@@ -79,8 +79,8 @@ impl Service {
                     self.instructions
                         .push_back(Instruction::Hold(stage.dice.time(micros(5), stage.weather.gap)));
                 }
-                self.take_apart(&mut stage.dice, registry, (request, key), verb, answer_words)?;
-                answer_words += verb.action.answer_words();
+                self.take_apart(&mut stage.dice, registry, (request, key), verb, response_words)?;
+                response_words += verb.action.response_words();
                 Ok(())
             })
         } else {
@@ -95,7 +95,7 @@ impl Service {
             !matches!(instruction, Instruction::Fence | Instruction::Hold(_) | Instruction::Write(..))
         };
         let missing = self.instructions.range(before..).filter(awaited).count();
-        self.unanswered.push_back(Unanswered { outcome: taken.map(|()| vec![0; answer_words]), missing });
+        self.unanswered.push_back(Unanswered { outcome: taken.map(|()| vec![0; response_words]), missing });
         if stage.dice.one_in(stage.weather.gap_one_in) {
             self.gaps += stage.dice.usize(1..=3);
         }
@@ -255,11 +255,11 @@ impl Service {
         }
         match (&instruction, unanswered.map(|unanswered| &mut unanswered.outcome)) {
             (Instruction::Write(_, line), None | Some(Ok(_))) => region.write_words(offset, &line[..words]),
-            (&Instruction::Read(_, position), Some(Ok(answer))) => {
-                return region.read(offset, &mut answer[position..][..words]);
+            (&Instruction::Read(_, position), Some(Ok(response))) => {
+                return region.read(offset, &mut response[position..][..words]);
             }
-            (&Instruction::Swap { expected, new, position, .. }, Some(Ok(answer))) => {
-                answer[position] = region.compare_and_swap(offset, expected, new);
+            (&Instruction::Swap { expected, new, position, .. }, Some(Ok(response))) => {
+                response[position] = region.compare_and_swap(offset, expected, new);
             }
             _ => return,
         }
@@ -269,7 +269,7 @@ impl Service {
     }
 
     /// The answer to the oldest request, if it is complete.
-    pub fn next_answer(&mut self) -> Option<Result<Vec<u64>, Fault>> {
+    pub fn next_response(&mut self) -> Option<Result<Vec<u64>, Fault>> {
         let complete = self.unanswered.pop_front_if(|request| request.missing == 0)?;
         self.answered += 1;
         Some(complete.outcome)

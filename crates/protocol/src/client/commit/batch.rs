@@ -5,17 +5,17 @@
 //! already false, and otherwise tries again, and after a few losses goes to the combiner.
 
 use super::policy::{SLOW_TRIP, SMALL_BATCH_MAX};
-use super::request::Request;
+use super::request::BatchPart;
 use super::{PREFETCH_AHEAD, Pending, Queues};
 use crate::Time;
 use crate::client::commit::policy::{LOSSES_BEFORE_FORWARDING, RACE_LOSSES_BEFORE_FORWARDING, REPEATS_MAX};
 use crate::client::{Failure, Shared, View};
-use crate::model::activity::Testimony;
+use crate::model::activity::Statistics;
 use crate::model::ids::{BatchNumber, Incarnation, MemberIndex, TableId};
 use crate::model::slot::{self, LOCK_OFFSET, Lock};
 use crate::model::update::{Action, Change, Outcome, failed_condition, is_a_race};
 use crate::wire::fanout::Fanout;
-use crate::wire::inbox::{Changes, Posts, Stay};
+use crate::wire::inbox::{Changes, Posts, Session};
 use crate::wire::layout;
 use farline_verbs::{LINE_WORDS, Outbox, prefetch_all};
 use smallvec::SmallVec;
@@ -66,7 +66,7 @@ pub struct Batch {
     lock: Lock,
     unanswered: usize,
     /// The unanswered requests whose links have broken, and how many there have been.
-    to_repeat: Vec<Request>,
+    to_repeat: Vec<BatchPart>,
     repeats: u8,
     admitted: Vec<Admitted>,
     /// Empty, and kept for its capacity.
@@ -82,7 +82,7 @@ pub struct Batch {
     fetch_words: SmallVec<[(TableId, usize); 4]>,
     fanout: Fanout,
     /// The updates that it takes to the combiner.
-    pub parcel: Vec<u64>,
+    pub forwarding: Vec<u64>,
     posts: Posts,
 }
 
@@ -98,7 +98,7 @@ impl Batch {
         self.wanted.clear();
         self.slots.clear();
         self.fetch_words.clear();
-        self.parcel.clear();
+        self.forwarding.clear();
     }
 
     pub fn updates(&self) -> usize {
@@ -161,21 +161,22 @@ impl Batch {
     }
 
     /// CASes each lock word, and READs the lines behind it.
-    pub fn lock(&mut self, view: &View, outbox: &mut Outbox, stay: Stay) {
+    pub fn lock(&mut self, view: &View, outbox: &mut Outbox, session: Session) {
         self.fanout.clear();
         for (index, Wanted { place, .. }) in (0..).zip(&self.wanted) {
             self.fanout.push(view.map().primary(place.shard), *place, place.offset, index);
         }
-        self.lock = Lock::held_by(stay.incarnation, self.number);
+        self.lock = Lock::held_by(session.incarnation, self.number);
         self.unanswered = self.fanout.parts().len();
-        (0..self.unanswered).for_each(|index| self.request_locks(view, outbox, stay, index));
+        (0..self.unanswered).for_each(|index| self.request_locks(view, outbox, session, index));
     }
 
     #[inline]
-    fn request_locks(&self, view: &View, outbox: &mut Outbox, stay: Stay, index: usize) {
-        let (part, key) = (&self.fanout.parts()[index], view.map().writer_key(stay.incarnation));
+    fn request_locks(&self, view: &View, outbox: &mut Outbox, session: Session, index: usize) {
+        let (part, key) = (&self.fanout.parts()[index], view.map().writer_key(session.incarnation));
         let (region, words) = (layout::table_region(part.place.table), self.fetch_words(part.place.table));
-        let mut request = outbox.request(view.peer(part.member), key, Request::Lock(index).tag(self.serial));
+        let mut request =
+            outbox.request(view.peer(part.member), key, BatchPart::Lock(index).tag(self.serial));
         let offsets = part.offsets.iter().map(|offset| offset + LOCK_OFFSET);
         request.compare_and_swap(region, Lock::FREE.0, self.lock.0, offsets);
         if words > 0 {
@@ -184,15 +185,21 @@ impl Batch {
     }
 
     #[inline]
-    fn post(&self, view: &View, outbox: &mut Outbox, stay: Stay, member: MemberIndex) {
-        let (key, tag) = (view.map().writer_key(stay.incarnation), Request::Post(member).tag(self.serial));
-        self.posts.post(member, stay.seat, self.number, &mut outbox.request(view.peer(member), key, tag));
+    fn post(&self, view: &View, outbox: &mut Outbox, session: Session, member: MemberIndex) {
+        let (key, tag) =
+            (view.map().writer_key(session.incarnation), BatchPart::Post(member).tag(self.serial));
+        self.posts.post(
+            member,
+            session.writer_id,
+            self.number,
+            &mut outbox.request(view.peer(member), key, tag),
+        );
     }
 
     /// A request's link has broken. Returns whether the batch can go on. By R1, whatever lands of that
     /// request does so before its repetition.
-    pub fn survives_broken(&mut self, request: Request) -> bool {
-        if request == Request::FreeVoid {
+    pub fn survives_broken(&mut self, request: BatchPart) -> bool {
+        if request == BatchPart::FreeStale {
             // Nothing depends on it, and the next try meets that lock again.
             self.unanswered -= 1;
             return true;
@@ -202,20 +209,20 @@ impl Batch {
         self.repeats <= REPEATS_MAX
     }
 
-    pub fn repeat_broken(&mut self, view: &View, outbox: &mut Outbox, stay: Stay) {
+    pub fn repeat_broken(&mut self, view: &View, outbox: &mut Outbox, session: Session) {
         while let Some(request) = self.to_repeat.pop() {
             match request {
-                Request::Lock(index) => self.request_locks(view, outbox, stay, index),
-                Request::Post(member) => self.post(view, outbox, stay, member),
-                Request::GiveBack(index) => self.give_back(view, outbox, stay, index),
-                Request::FreeVoid => unreachable!("it is never repeated"),
+                BatchPart::Lock(index) => self.request_locks(view, outbox, session, index),
+                BatchPart::Post(member) => self.post(view, outbox, session, member),
+                BatchPart::GiveBack(index) => self.give_back(view, outbox, session, index),
+                BatchPart::FreeStale => unreachable!("it is never repeated"),
             }
         }
     }
 
-    pub fn answer(&mut self, request: Request, words: &[u64]) {
+    pub fn on_response(&mut self, request: BatchPart, words: &[u64]) {
         self.unanswered -= 1;
-        let Request::Lock(index) = request else { return };
+        let BatchPart::Lock(index) = request else { return };
         let part = &self.fanout.parts()[index];
         let (found, slots) = words.split_at(part.items.len());
         let stride = self.fetch_words(part.place.table);
@@ -233,7 +240,7 @@ impl Batch {
         shared: &mut Shared,
         view: &View,
         outbox: &mut Outbox,
-        stay: Stay,
+        session: Session,
         queues: &mut Queues,
     ) {
         if self.is_short_of_time(shared.now) && self.wanted.iter().any(|wanted| wanted.found != Lock::FREE) {
@@ -248,7 +255,7 @@ impl Batch {
                 .into_iter()
                 .for_each(|later| prefetch_all(&later.pending.steps));
             if self.decide(shared, &mut update) {
-                queues.forward(shared, &mut self.parcel, update.pending);
+                queues.forward(shared, &mut self.forwarding, update.pending);
             } else {
                 self.admitted.push(update);
             }
@@ -263,20 +270,20 @@ impl Batch {
                 queues.hot.note(wanted.place);
             }
         }
-        self.posts.encode(view.map(), stay.incarnation, self.number, &self.changes, &self.parcel);
+        self.posts.encode(view.map(), session.incarnation, self.number, &self.changes, &self.forwarding);
         self.stage = Stage::Posting;
         for member in self.posts.members() {
-            self.post(view, outbox, stay, member);
+            self.post(view, outbox, session, member);
             self.unanswered += 1;
         }
     }
 
     /// Gives back at once the locks that no update turned out to need. Most who lock a hot record are
     /// refused, and if each kept it for a whole commit, the one that can go on would seldom find it free.
-    pub fn free_needless_locks(&mut self, view: &View, outbox: &mut Outbox, stay: Stay) {
+    pub fn free_needless_locks(&mut self, view: &View, outbox: &mut Outbox, session: Session) {
         for index in 0..self.fanout.parts().len() {
             if self.needless_locks(index).next().is_some() {
-                self.give_back(view, outbox, stay, index);
+                self.give_back(view, outbox, session, index);
                 self.unanswered += 1;
             }
         }
@@ -289,31 +296,32 @@ impl Batch {
         needless.map(|wanted| wanted.place.offset + LOCK_OFFSET)
     }
 
-    fn give_back(&self, view: &View, outbox: &mut Outbox, stay: Stay, index: usize) {
-        let (part, key) = (&self.fanout.parts()[index], view.map().writer_key(stay.incarnation));
+    fn give_back(&self, view: &View, outbox: &mut Outbox, session: Session, index: usize) {
+        let (part, key) = (&self.fanout.parts()[index], view.map().writer_key(session.incarnation));
         let (region, combiners) =
             (layout::table_region(part.place.table), Lock::combiner(Incarnation::combiner(view.map().epoch)));
         // The combiner's mark is never taken off again, so one of the two succeeds.
         outbox
-            .request(view.peer(part.member), key, Request::GiveBack(index).tag(self.serial))
+            .request(view.peer(part.member), key, BatchPart::GiveBack(index).tag(self.serial))
             .compare_and_swap(region, self.lock.0, Lock::FREE.0, self.needless_locks(index))
             .compare_and_swap(region, self.lock.wanted().0, combiners.0, self.needless_locks(index));
     }
 
     /// Frees the locks that it met which were taken in earlier epochs, for its next try. A failover leaves
     /// hundreds of thousands behind, which the combiner alone would take seconds to clear.
-    pub fn free_void_locks(
+    pub fn free_stale_locks(
         &mut self,
         view: &View,
         outbox: &mut Outbox,
-        stay: Stay,
+        session: Session,
         first_of_epoch: Incarnation,
     ) {
-        let is_void = |wanted: &&Wanted| wanted.found != Lock::FREE && wanted.found.holder() < first_of_epoch;
-        for Wanted { place, found, .. } in self.wanted.iter().filter(is_void) {
+        let is_stale =
+            |wanted: &&Wanted| wanted.found != Lock::FREE && wanted.found.holder() < first_of_epoch;
+        for Wanted { place, found, .. } in self.wanted.iter().filter(is_stale) {
             let (peer, key) =
-                (view.peer(view.map().primary(place.shard)), view.map().writer_key(stay.incarnation));
-            outbox.request(peer, key, Request::FreeVoid.tag(self.serial)).compare_and_swap(
+                (view.peer(view.map().primary(place.shard)), view.map().writer_key(session.incarnation));
+            outbox.request(peer, key, BatchPart::FreeStale.tag(self.serial)).compare_and_swap(
                 layout::table_region(place.table),
                 found.0,
                 Lock::FREE.0,
@@ -404,10 +412,10 @@ impl Batch {
     }
 
     /// Counts the updates that it has decided.
-    pub fn testify(&self, testimony: &mut Testimony) {
+    pub fn add_statistics(&self, statistics: &mut Statistics) {
         for Admitted { outcome, .. } in &self.admitted {
-            testimony.committed += u64::from(*outcome == Some(Outcome::Committed));
-            testimony.refused += u64::from(matches!(outcome, Some(Outcome::Refused { .. })));
+            statistics.committed += u64::from(*outcome == Some(Outcome::Committed));
+            statistics.refused += u64::from(matches!(outcome, Some(Outcome::Refused { .. })));
         }
     }
 

@@ -1,35 +1,35 @@
 //! A writer: it locks, posts, says that it is ready, and waits for its cut to close.
 //!
 //! This file forms batches and outlives evictions. `batch` takes the locks and decides, `request` tells its
-//! answers apart, `hot` says which locks are not worth trying, and `receipt` is the exchange with the sequencer.
+//! answers apart, `hot` says which locks are not worth trying, and `acknowledgement` is the exchange with the sequencer.
 
+mod acknowledgement;
 mod batch;
 mod hot;
 mod policy;
-mod receipt;
 mod request;
 mod spare;
 
 use super::{Done, Failure, PREFETCH_AHEAD, Shared, Token, View, purpose};
-use crate::client::calls;
 use crate::client::commit::policy::UNDER_WAY_PER_WAITING_MAX;
-use crate::model::account::{Account, Verdict};
-use crate::model::ids::{BatchNumber, Epoch, Incarnation, Ticket};
+use crate::client::rpcs;
+use crate::model::ids::{BatchNumber, Epoch, Incarnation, RequestId};
 use crate::model::limits::{BATCHES_IN_FLIGHT, FORWARDED_MAX, FORWARDED_STEPS_MAX};
+use crate::model::session_outcome::{RequestOutcome, SessionOutcome};
 use crate::model::update::{BatchRoom, Outcome, Step, is_a_race};
-use crate::timing::{CLIENT_RETRY_INTERVAL, STALL_BEFORE_DOUBT};
-use crate::wire::inbox::Stay;
-use crate::wire::message::{self, Answer, Description, Order, Question, TOO_FEW_MACHINES};
-use crate::wire::parcel;
+use crate::timing::{CLIENT_RETRY_INTERVAL, VIEW_STALE_AFTER};
+use crate::wire::forwarding;
+use crate::wire::inbox::Session;
+use crate::wire::message::{self, ClientMetadata, Command, Request, Response, TOO_FEW_MACHINES};
 use crate::wire::tags::{self, Label};
 use crate::{HashMap, Time};
+use acknowledgement::Acknowledgements;
 use batch::{Batch, Stage};
 use farline_verbs::rules::Rule;
 use farline_verbs::{Fault, Outbox, prefetch_all};
 use hot::HotRecords;
 use policy::SMALL_BATCH_MAX;
-use receipt::Receipts;
-use request::Request;
+use request::BatchPart;
 use spare::SpareSteps;
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -103,7 +103,7 @@ struct Queues {
     /// Bound for the combiner, in order, once this writer has fewer updates with it.
     overflow: VecDeque<Pending>,
     /// With the combiner.
-    forwarded: HashMap<Ticket, Pending>,
+    forwarded: HashMap<RequestId, Pending>,
     forwarded_steps: usize,
     hot: HotRecords,
     spare_steps: SpareSteps,
@@ -134,29 +134,29 @@ impl Queues {
         self.forwarded.len() < FORWARDED_MAX && self.forwarded_steps < FORWARDED_STEPS_MAX
     }
 
-    /// Puts an update in `parcel`, or else behind those that wait for their turn.
+    /// Puts an update in `forwarding`, or else behind those that wait for their turn.
     #[inline]
-    fn forward(&mut self, shared: &mut Shared, parcel: &mut Vec<u64>, pending: Pending) {
+    fn forward(&mut self, shared: &mut Shared, forwarding: &mut Vec<u64>, pending: Pending) {
         if self.overflow.is_empty() && self.may_forward() {
-            self.pack(shared, parcel, pending)
+            self.pack(shared, forwarding, pending)
         } else {
             self.overflow.push_back(pending)
         }
     }
 
     #[inline]
-    fn pack(&mut self, shared: &mut Shared, parcel: &mut Vec<u64>, pending: Pending) {
+    fn pack(&mut self, shared: &mut Shared, forwarding: &mut Vec<u64>, pending: Pending) {
         shared.counters.forwarded += 1;
-        let ticket = Ticket(shared.serials.take(purpose::TICKET));
-        parcel::push(parcel, ticket, &pending.steps);
+        let request_id = RequestId(shared.serials.take(purpose::TICKET));
+        forwarding::push(forwarding, request_id, &pending.steps);
         self.forwarded_steps += pending.steps.len();
-        self.forwarded.insert(ticket, pending);
+        self.forwarded.insert(request_id, pending);
     }
 
-    fn take_verdict(&mut self, shared: &mut Shared, verdict: Verdict) {
-        if let Some(pending) = self.forwarded.remove(&verdict.ticket) {
+    fn take_outcome(&mut self, shared: &mut Shared, request_outcome: RequestOutcome) {
+        if let Some(pending) = self.forwarded.remove(&request_outcome.request_id) {
             self.forwarded_steps -= pending.steps.len();
-            pending.report(shared, verdict.outcome);
+            pending.report(shared, request_outcome.outcome);
             self.spare_steps.keep(pending.steps);
         }
     }
@@ -164,14 +164,14 @@ impl Queues {
 
 #[derive(Debug, Default)]
 pub struct Writer {
-    stay: Option<Stay>,
+    session: Option<Session>,
     /// The latest incarnation, and the one before it.
     incarnations: [Option<Incarnation>; 2],
     /// The epoch in which it last joined.
     epoch: Epoch,
     first_of_epoch: Incarnation,
     /// The call that is under way, and the description that it named.
-    joining: Option<(u32, Description)>,
+    joining: Option<(u32, ClientMetadata)>,
     next_join: Time,
     /// Whether the waiting updates have yet to be checked against the tables that there are.
     just_joined: bool,
@@ -180,7 +180,7 @@ pub struct Writer {
     /// Oldest first. With no stay, these wait to learn what became of them.
     batches: VecDeque<Batch>,
     spare_batches: Vec<Batch>,
-    receipts: Receipts,
+    acknowledgements: Acknowledgements,
     steps_begun: Vec<CommitStep>,
 }
 
@@ -213,9 +213,10 @@ impl Writer {
 
     pub fn expire(&mut self, shared: &mut Shared) {
         let (now, passed) = (shared.now, shared.passed);
-        shared.doubt |= self.batches.front().is_some_and(|batch| now > batch.started + STALL_BEFORE_DOUBT);
-        shared.doubt |= self.joining.is_some() && now > self.next_join + STALL_BEFORE_DOUBT;
-        shared.doubt |= !self.queues.forwarded.is_empty() && self.receipts.is_stalled(now);
+        shared.is_view_stale |=
+            self.batches.front().is_some_and(|batch| now > batch.started + VIEW_STALE_AFTER);
+        shared.is_view_stale |= self.joining.is_some() && now > self.next_join + VIEW_STALE_AFTER;
+        shared.is_view_stale |= !self.queues.forwarded.is_empty() && self.acknowledgements.is_stalled(now);
         self.queues.retain_unsent(|pending| {
             let late = pending.deadline <= passed;
             if late {
@@ -245,83 +246,89 @@ impl Writer {
         for pending in batched.chain(self.queues.forwarded.values_mut()) {
             is_under_way |= pending.lapse_if_before(moment);
         }
-        // If cuts stood still meanwhile, it still has its seat. Joining again evicts it either way, and tells
+        // If cuts stood still meanwhile, it still has its writer id. Joining again evicts it either way, and tells
         // it which of them happened.
-        self.stay = self.stay.filter(|_| !is_under_way);
+        self.session = self.session.filter(|_| !is_under_way);
     }
 
     /// A new epoch has evicted every writer that did not join in it.
     pub fn restart(&mut self, epoch: Epoch) {
         if self.epoch < epoch {
-            (self.stay, self.joining) = (None, None);
+            (self.session, self.joining) = (None, None);
         }
     }
 
-    pub fn answer(&mut self, shared: &mut Shared, label: Label, result: Result<&[u64], Fault>) {
+    pub fn on_response(&mut self, shared: &mut Shared, label: Label, result: Result<&[u64], Fault>) {
         shared.counters.late_writes_rejected += u64::from(result == Err(Fault::KeyRejected));
         let is_for = |purpose, serial| (label.purpose, label.serial) == (purpose, serial);
         let batch = self.batches.iter_mut().find(|batch| is_for(purpose::BATCH, batch.serial));
-        let is_for_receipts = is_for(purpose::RECEIPT, self.receipts.serial);
+        let is_for_acknowledgements = is_for(purpose::ACKNOWLEDGEMENT, self.acknowledgements.serial);
         match (result, batch) {
-            (Ok(words), Some(batch)) => batch.answer(Request::of(label.part), words),
-            (Ok(words), None) if is_for_receipts => {
-                self.receipts.answer(shared, label.part, words, &mut self.queues)
+            (Ok(words), Some(batch)) => batch.on_response(BatchPart::of(label.part), words),
+            (Ok(words), None) if is_for_acknowledgements => {
+                self.acknowledgements.on_response(shared, label.part, words, &mut self.queues)
             }
             (Err(Fault::Broken(_)), Some(batch)) => {
-                let survives = batch.survives_broken(Request::of(label.part));
-                self.stay = self.stay.filter(|_| survives);
+                let survives = batch.survives_broken(BatchPart::of(label.part));
+                self.session = self.session.filter(|_| survives);
             }
-            (Err(Fault::Broken(_)), None) if is_for_receipts => self.receipts.ask_again(shared, label.part),
+            (Err(Fault::Broken(_)), None) if is_for_acknowledgements => {
+                self.acknowledgements.ask_again(shared, label.part)
+            }
             // Whatever else went wrong, being evicted settles it: nothing that this writer posted can land
             // afterwards, and it is told which batches happened.
-            (Err(_), batch) if batch.is_some() || is_for_receipts => self.stay = None,
+            (Err(_), batch) if batch.is_some() || is_for_acknowledgements => self.session = None,
             _ => {}
         }
     }
 
-    pub fn answer_join(
+    pub fn response_join(
         &mut self,
         shared: &mut Shared,
         label: Label,
         result: Result<&[u64], Fault>,
-    ) -> Option<Description> {
+    ) -> Option<ClientMetadata> {
         let (_, held) = self.joining.take_if(|(serial, _)| *serial == label.serial)?;
-        let Answer::Joined { description, seat, incarnation, first_of_epoch, account } =
-            calls::parse(shared, result)?.in_full(held)
+        let Response::Joined { description, writer_id, incarnation, first_of_epoch, session_outcome } =
+            rpcs::parse(shared, result)?.in_full(held)
         else {
             return None;
         };
-        self.settle(shared, account);
-        self.stay = Some(Stay { seat, incarnation });
+        self.settle(shared, session_outcome);
+        self.session = Some(Session { writer_id, incarnation });
         self.first_of_epoch = first_of_epoch;
         self.incarnations = [Some(incarnation), self.incarnations[0]];
         (self.last_batch, self.just_joined, self.next_join) = (BatchNumber(0), true, Time::ZERO);
-        (self.receipts, self.epoch) = (Receipts::new(shared), description.map.epoch);
+        (self.acknowledgements, self.epoch) = (Acknowledgements::new(shared), description.map.epoch);
         Some(description)
     }
 
     /// Reports what the last incarnation did, and queues the rest afresh unless they have lapsed, so that no
-    /// update happens twice. `account` is `None` if the cluster has forgotten.
-    fn settle(&mut self, shared: &mut Shared, account: Option<Account>) {
+    /// update happens twice. `session_outcome` is `None` if the cluster has forgotten.
+    fn settle(&mut self, shared: &mut Shared, session_outcome: Option<SessionOutcome>) {
         let was_under_way = !self.batches.is_empty() || !self.queues.forwarded.is_empty();
         shared.counters.evictions += u64::from(was_under_way);
-        if account.is_none() && was_under_way {
+        if session_outcome.is_none() && was_under_way {
             shared.trouble = "this client was away for so long that the cluster has forgotten it".into();
         }
         for mut batch in self.batches.drain(..).rev() {
-            match account.as_ref().map(|account| batch.number <= account.last_batch) {
+            match session_outcome.as_ref().map(|session_outcome| batch.number <= session_outcome.last_batch) {
                 Some(true) => batch.report(shared, &mut self.queues),
                 None if batch.stage == Stage::Ready => batch.give_up(shared, &mut self.queues),
                 _ => batch.undo(shared, &mut self.queues),
             }
         }
-        account
+        session_outcome
             .iter()
-            .flat_map(|account| &account.verdicts)
-            .for_each(|&verdict| self.queues.take_verdict(shared, verdict));
+            .flat_map(|session_outcome| &session_outcome.outcomes)
+            .for_each(|&request_outcome| self.queues.take_outcome(shared, request_outcome));
         self.queues.forwarded_steps = 0;
         for (_, mut pending) in std::mem::take(&mut self.queues.forwarded) {
-            if account.is_some() { self.queues.try_again(shared, pending) } else { pending.give_up(shared) }
+            if session_outcome.is_some() {
+                self.queues.try_again(shared, pending)
+            } else {
+                pending.give_up(shared)
+            }
         }
     }
 
@@ -337,28 +344,31 @@ impl Writer {
         }
         if !view.takes_updates {
             if !self.is_idle() {
-                (shared.trouble, shared.doubt) = (TOO_FEW_MACHINES.into(), true);
+                (shared.trouble, shared.is_view_stale) = (TOO_FEW_MACHINES.into(), true);
             }
             return;
         }
-        let Some(stay) = self.stay else { return self.join(shared, view, outbox) };
-        while let Some(mut batch) = self.batches.pop_front_if(|batch| batch.number <= self.receipts.closed) {
-            self.receipts.testimony.commit_microseconds = (shared.now - batch.started).as_micros() as u64;
+        let Some(session) = self.session else { return self.join(shared, view, outbox) };
+        while let Some(mut batch) =
+            self.batches.pop_front_if(|batch| batch.number <= self.acknowledgements.closed)
+        {
+            self.acknowledgements.statistics.commit_microseconds =
+                (shared.now - batch.started).as_micros() as u64;
             batch.report(shared, &mut self.queues);
             self.spare_batches.push(batch);
         }
         if self.may_start_batch() {
-            self.start_batch(shared, view, outbox, stay);
+            self.start_batch(shared, view, outbox, session);
         }
         let mut all_posted = true;
         for batch in &mut self.batches {
-            batch.repeat_broken(view, outbox, stay);
+            batch.repeat_broken(view, outbox, session);
             if batch.stage == Stage::Locking && batch.is_answered() {
                 let conflicts = shared.counters.lock_conflicts;
-                batch.decide_and_post(shared, view, outbox, stay, &mut self.queues);
-                batch.free_needless_locks(view, outbox, stay);
-                batch.free_void_locks(view, outbox, stay, self.first_of_epoch);
-                self.receipts.testimony.lock_conflicts += shared.counters.lock_conflicts - conflicts;
+                batch.decide_and_post(shared, view, outbox, session, &mut self.queues);
+                batch.free_needless_locks(view, outbox, session);
+                batch.free_stale_locks(view, outbox, session, self.first_of_epoch);
+                self.acknowledgements.statistics.lock_conflicts += shared.counters.lock_conflicts - conflicts;
                 self.steps_begun.push(CommitStep::Post);
                 shared.wake = if self.queues.waiting.is_empty() { shared.wake } else { shared.now };
             }
@@ -366,17 +376,17 @@ impl Writer {
             all_posted &= batch.stage != Stage::Locking && (batch.is_answered() || !Rule::R4.holds());
             if all_posted && batch.stage == Stage::Posting {
                 batch.stage = Stage::Ready;
-                self.receipts.ready = batch.number;
-                batch.testify(&mut self.receipts.testimony);
+                self.acknowledgements.ready = batch.number;
+                batch.add_statistics(&mut self.acknowledgements.statistics);
                 batch.release_losers(shared, &mut self.queues);
             }
         }
         let busy = !self.is_idle();
-        self.steps_begun.extend(self.receipts.drive(
+        self.steps_begun.extend(self.acknowledgements.drive(
             shared,
             view,
             outbox,
-            stay,
+            session,
             busy,
             !self.queues.forwarded.is_empty(),
         ));
@@ -397,7 +407,7 @@ impl Writer {
         (self.queues.waiting.len() + self.queues.overflow.len()) * UNDER_WAY_PER_WAITING_MAX >= under_way
     }
 
-    fn start_batch(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox, stay: Stay) {
+    fn start_batch(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox, session: Session) {
         self.last_batch = self.last_batch.next();
         let mut batch = self.spare_batches.pop().unwrap_or_default();
         batch.begin(shared, self.last_batch);
@@ -405,7 +415,7 @@ impl Writer {
         while queues.may_forward()
             && let Some(pending) = queues.overflow.pop_front_if(|next| room.take(next.steps.len()))
         {
-            queues.pack(shared, &mut batch.parcel, pending);
+            queues.pack(shared, &mut batch.forwarding, pending);
         }
         queues.hot.expire(shared.now);
         let all_are_hot = queues.hot.are_all(shared.now, queues.updates());
@@ -417,12 +427,12 @@ impl Writer {
                 queues.hot.are_locked_by(&pending.steps) && !is_a_race(&pending.steps)
             };
             if is_for_combiner {
-                queues.forward(shared, &mut batch.parcel, pending)
+                queues.forward(shared, &mut batch.forwarding, pending)
             } else {
                 batch.admit(pending)
             }
         }
-        batch.lock(view, outbox, stay);
+        batch.lock(view, outbox, session);
         self.steps_begun.push(CommitStep::Lock);
         self.batches.push_back(batch);
     }
@@ -432,11 +442,11 @@ impl Writer {
             let [previous, forget] = self.incarnations;
             let serial = shared.serials.take(purpose::JOIN);
             self.joining = Some((serial, view.description.clone()));
-            let order = Order::Join { cluster: view.map().cluster, previous, forget };
-            outbox.call(
+            let command = Command::Join { cluster: view.map().cluster, previous, forget };
+            outbox.rpc(
                 view.sequencer(),
                 tags::tag(purpose::JOIN, serial, 0),
-                &message::encode(&Question::OrderHolding(order, view.description.edition())),
+                &message::encode(&Request::CommandHolding(command, view.description.metadata_version())),
             );
             self.next_join = shared.now + CLIENT_RETRY_INTERVAL;
         }

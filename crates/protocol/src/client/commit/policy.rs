@@ -26,13 +26,13 @@ pub const SLOW_TRIP_MEMORY: Duration = Duration::from_secs(3);
 /// looks cost little, and a timer and the sleep that it ends would be a large part of the wait.
 pub const PAUSE_MIN: Duration = Duration::from_micros(300);
 pub const PAUSE_MAX: Duration = Duration::from_millis(10);
-/// How many looks there are in a usual wait: at the sequencer, and at the neighbour.
-pub const LOOKS_PER_WAIT: u32 = 3;
-pub const NEARBY_LOOKS_PER_WAIT: u32 = 10;
-/// When the neighbour has been first with the news so often in a row, cuts are following each other with no
+/// How many looks there are in a usual wait: at the sequencer, and at the local node.
+pub const POLLS_PER_WAIT: u32 = 3;
+pub const LOCAL_POLLS_PER_WAIT: u32 = 10;
+/// When the local node has been first with the news so often in a row, cuts are following each other with no
 /// gap, and the sequencer is left alone. Only it knows of the last cut before a lull, so not for long.
 pub const NEARBY_FIRSTS_TO_RELY_ON: u64 = 4;
 pub const USUAL_WAITS_RELYING: u32 = 2;
-/// A neighbour with no rival is always first, even if it only hears of each cut from the idle one that
+/// A local node with no rival is always first, even if it only hears of each cut from the idle one that
 /// follows, and that wait then becomes the usual one. So in one wait of this many, both are asked.
 pub const WAITS_PER_CONTEST: u64 = 8;

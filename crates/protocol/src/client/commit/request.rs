@@ -9,7 +9,7 @@ use farline_verbs::Tag;
 const INDEX_BITS: u32 = PART_BITS - 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Request {
+pub enum BatchPart {
     /// Takes the locks in this part of the batch's fanout.
     Lock(usize),
     /// Writes the batch to this member's inbox.
@@ -17,18 +17,18 @@ pub enum Request {
     /// Gives back the needless locks in this part of the fanout.
     GiveBack(usize),
     /// Frees a lock of an earlier epoch.
-    FreeVoid,
+    FreeStale,
 }
 
-impl Request {
+impl BatchPart {
     /// Its tag, in the batch with this serial.
     #[inline]
     pub fn tag(self, serial: u32) -> Tag {
         let (kind, index) = match self {
-            Request::Lock(index) => (0, index),
-            Request::Post(member) => (1, member.index()),
-            Request::GiveBack(index) => (2, index),
-            Request::FreeVoid => (3, 0),
+            BatchPart::Lock(index) => (0, index),
+            BatchPart::Post(member) => (1, member.index()),
+            BatchPart::GiveBack(index) => (2, index),
+            BatchPart::FreeStale => (3, 0),
         };
         debug_assert!(index < 1 << INDEX_BITS);
         tags::tag(purpose::BATCH, serial, kind << INDEX_BITS | index)
@@ -36,13 +36,13 @@ impl Request {
 
     /// The request whose tag has this part.
     #[inline]
-    pub fn of(part: usize) -> Request {
+    pub fn of(part: usize) -> BatchPart {
         let index = part % (1 << INDEX_BITS);
         match part >> INDEX_BITS {
-            0 => Request::Lock(index),
-            1 => Request::Post(MemberIndex(index as u16)),
-            2 => Request::GiveBack(index),
-            _ => Request::FreeVoid,
+            0 => BatchPart::Lock(index),
+            1 => BatchPart::Post(MemberIndex(index as u16)),
+            2 => BatchPart::GiveBack(index),
+            _ => BatchPart::FreeStale,
         }
     }
 }

@@ -9,17 +9,17 @@ mod round;
 use super::fetched::Buffer;
 use super::{Done, Failure, Shared, Token, View, purpose};
 use crate::Time;
-use crate::client::calls;
 use crate::client::read::policy::{
     ALL_ROUNDS_IN_FLIGHT, CALM_AFTER_PAUSE, FAILING_PER_PAUSE, LONG_READ_WORDS, LONG_TRIP, PAUSE_AFTER_FAULT,
     PAUSE_AFTER_FAULT_MAX, ROUNDS_IN_FLIGHT, SHORT_READ_RECORDS, SPARE_BUFFER_WORDS_MAX, SPARE_BUFFERS_MAX,
     STALLED_TRIP,
 };
+use crate::client::rpcs;
 use crate::model::ids::CutNumber;
-use crate::model::ledger::Keep;
+use crate::model::metadata::Pin;
 use crate::model::table::Place;
-use crate::timing::{CLIENT_RETRY_INTERVAL, STALL_BEFORE_DOUBT};
-use crate::wire::message::{self, Answer, Order, Question};
+use crate::timing::{CLIENT_RETRY_INTERVAL, VIEW_STALE_AFTER};
+use crate::wire::message::{self, Command, Request, Response};
 use crate::wire::snapshot::Snapshot;
 use crate::wire::tags::{self, Label};
 use added::Added;
@@ -45,16 +45,16 @@ struct Read {
 
 /// A long read that waits for the sequencer to keep a state for it.
 #[derive(Debug)]
-struct Keeping {
+struct Pinning {
     read: Read,
-    call: Option<u32>,
+    rpc: Option<u32>,
     next_try: Time,
 }
 
 #[derive(Debug, Default)]
 pub struct Reader {
     waiting: VecDeque<Read>,
-    keeping: Vec<Keeping>,
+    pinning: Vec<Pinning>,
     rounds: Vec<Round>,
     spare_rounds: Vec<Round>,
     spare_buffers: VecDeque<Arc<Buffer>>,
@@ -73,12 +73,12 @@ pub struct Reader {
 }
 
 impl Read {
-    fn keep(&self) -> Keep {
+    fn pin(&self) -> Pin {
         match self.places.split_first() {
             Some((first, rest)) if rest.iter().all(|place| place.table == first.table) => {
-                Keep::Table(first.table)
+                Pin::Table(first.table)
             }
-            _ => Keep::ALL,
+            _ => Pin::ALL,
         }
     }
 }
@@ -100,23 +100,24 @@ impl Reader {
             && places.len() > SHORT_READ_RECORDS
             && places.iter().map(|place| place.slot_words()).sum::<usize>() > LONG_READ_WORDS
         {
-            self.keeping.push(Keeping { read, call: None, next_try: Time::ZERO });
+            self.pinning.push(Pinning { read, rpc: None, next_try: Time::ZERO });
         } else {
             self.waiting.push_back(read);
         }
     }
 
     pub fn is_idle(&self) -> bool {
-        self.waiting.is_empty() && self.rounds.is_empty() && self.keeping.is_empty()
+        self.waiting.is_empty() && self.rounds.is_empty() && self.pinning.is_empty()
     }
 
     pub fn expire(&mut self, shared: &mut Shared) {
         let (now, passed, trouble) = (shared.now, shared.passed, shared.trouble.clone());
-        shared.doubt |= self.rounds.first().is_some_and(|round| now > round.started + STALL_BEFORE_DOUBT);
-        shared.doubt |= self
-            .keeping
+        shared.is_view_stale |=
+            self.rounds.first().is_some_and(|round| now > round.started + VIEW_STALE_AFTER);
+        shared.is_view_stale |= self
+            .pinning
             .iter()
-            .any(|keeping| keeping.call.is_some() && now > keeping.next_try + STALL_BEFORE_DOUBT);
+            .any(|pinning| pinning.rpc.is_some() && now > pinning.next_try + VIEW_STALE_AFTER);
         if self.first_deadline <= passed {
             let mut first = Time::MAX;
             self.fail(shared, |read| {
@@ -136,7 +137,7 @@ impl Reader {
             failure(read).map(|failure| shared.done.push_back(Done::Read(read.token, Err(failure)))).is_none()
         };
         self.waiting.retain(&mut survives);
-        self.keeping.retain(|keeping| survives(&keeping.read));
+        self.pinning.retain(|pinning| survives(&pinning.read));
         self.rounds.iter_mut().for_each(|round| round.reads.retain(|(read, _)| survives(read)));
     }
 
@@ -145,7 +146,7 @@ impl Reader {
         while let Some(mut round) = self.rounds.pop() {
             self.queue_again(&mut round);
         }
-        self.keeping.iter_mut().for_each(|keeping| keeping.call = None);
+        self.pinning.iter_mut().for_each(|pinning| pinning.rpc = None);
         // The node at fault may have been dropped, so this pause ends, and the next is short again.
         self.paused_until = Time::ZERO;
     }
@@ -162,16 +163,16 @@ impl Reader {
         round.reads.drain(..).rev().for_each(|(read, _)| self.waiting.push_front(read));
     }
 
-    pub fn answer(&mut self, shared: &mut Shared, label: Label, result: Result<&[u64], Fault>) {
+    pub fn on_response(&mut self, shared: &mut Shared, label: Label, result: Result<&[u64], Fault>) {
         if label.purpose == purpose::ROUND {
             if let Some(round) = self.rounds.iter_mut().find(|round| round.serial == label.serial) {
-                round.answer(shared, label.part, result);
+                round.on_response(shared, label.part, result);
             }
-        } else if let Some(index) = self.keeping.iter().position(|keeping| keeping.call == Some(label.serial))
+        } else if let Some(index) = self.pinning.iter().position(|pinning| pinning.rpc == Some(label.serial))
         {
-            self.keeping[index].call = None;
-            if let Some(Answer::Kept(snapshot)) = calls::parse(shared, result) {
-                self.waiting.push_back(Read { at: Some(snapshot), ..self.keeping.remove(index).read });
+            self.pinning[index].rpc = None;
+            if let Some(Response::Pinned(snapshot)) = rpcs::parse(shared, result) {
+                self.waiting.push_back(Read { at: Some(snapshot), ..self.pinning.remove(index).read });
             }
         }
     }
@@ -192,18 +193,18 @@ impl Reader {
                 }
             }
         }
-        for keeping in self.keeping.iter_mut().filter(|keeping| keeping.call.is_none()) {
-            if shared.is_due(keeping.next_try) {
-                let serial = *keeping.call.insert(shared.serials.take(purpose::KEEP));
-                let question = message::encode(&Question::Order(Order::Keep(keeping.read.keep())));
-                outbox.call(view.sequencer(), tags::tag(purpose::KEEP, serial, 0), &question);
-                keeping.next_try = shared.now + CLIENT_RETRY_INTERVAL;
+        for pinning in self.pinning.iter_mut().filter(|pinning| pinning.rpc.is_none()) {
+            if shared.is_due(pinning.next_try) {
+                let serial = *pinning.rpc.insert(shared.serials.take(purpose::PIN));
+                let request = message::encode(&Request::Command(Command::Pin(pinning.read.pin())));
+                outbox.rpc(view.sequencer(), tags::tag(purpose::PIN, serial, 0), &request);
+                pinning.next_try = shared.now + CLIENT_RETRY_INTERVAL;
             }
         }
         while !self.waiting.is_empty() && self.may_start_round(shared) && shared.is_due(self.paused_until) {
             if self.waiting[0].at.is_some_and(|at| at.epoch > view.map().epoch) {
                 // Another client took the snapshot, under a map that this one has yet to learn.
-                shared.doubt = true;
+                shared.is_view_stale = true;
                 break;
             }
             let Some(reads_max) = self.room(shared, updates) else { break };
@@ -274,7 +275,7 @@ impl Reader {
                     if read.chosen {
                         shared.done.push_back(Done::Read(read.token, Err(Failure::SnapshotTooOld)));
                     } else if read.at.is_some() || read.places.len() > SHORT_READ_RECORDS {
-                        self.keeping.push(Keeping { read, call: None, next_try: Time::ZERO });
+                        self.pinning.push(Pinning { read, rpc: None, next_try: Time::ZERO });
                     } else {
                         self.waiting.push_back(read);
                     }

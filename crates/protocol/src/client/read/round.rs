@@ -17,9 +17,9 @@ use crate::map::Map;
 use crate::model::ids::{CutNumber, MemberIndex, ShardId};
 use crate::model::slot::{self, Ring};
 use crate::model::table::Place;
-use crate::timing::{SNAPSHOT_WAIT_MAX, WAY_BACK_MAX};
+use crate::timing::{SNAPSHOT_WAIT_MAX, VERSION_CHAIN_MAX};
 use crate::wire::fanout::{Fanout, Part};
-use crate::wire::layout::{self, BOARD, HISTORY, board};
+use crate::wire::layout::{self, CONTROL, HISTORY, control};
 use crate::wire::snapshot::Snapshot;
 use crate::wire::tags;
 use farline_verbs::rules::Rule;
@@ -232,8 +232,8 @@ impl Round {
     }
 
     fn ring(&self, place: Place) -> Ring {
-        if self.at.and_then(|at| at.kept).is_some_and(|kept| kept.covers(place.table)) {
-            Ring::Kept
+        if self.at.and_then(|at| at.pinned).is_some_and(|pinned| pinned.covers(place.table)) {
+            Ring::Pinned
         } else {
             Ring::Recent
         }
@@ -276,20 +276,20 @@ impl Round {
             tags::tag(purpose::ROUND, self.serial, index),
         );
         if self.finds_state(index) {
-            request.read(BOARD, 2, [board::APPLIED]).fence();
+            request.read(CONTROL, 2, [control::APPLIED]).fence();
         }
         let Some(part) = self.part(index) else { return };
         let offsets = part.offsets.iter().copied();
         if self.fetches[index] == Some(Fetch::Back) {
             // Read afterwards, the horizon shows that nothing was overwritten meanwhile.
             request.read(HISTORY, part.slot_words, offsets).fence();
-            request.read(BOARD, 1, [board::horizon(self.ring(part.place))]);
+            request.read(CONTROL, 1, [control::horizon(self.ring(part.place))]);
         } else {
             request.read(layout::table_region(part.place.table), part.slot_words, offsets);
         }
     }
 
-    pub fn answer(&mut self, shared: &mut Shared, index: usize, words: Result<&[u64], Fault>) {
+    pub fn on_response(&mut self, shared: &mut Shared, index: usize, words: Result<&[u64], Fault>) {
         let is_back = self.fetches[index] == Some(Fetch::Back);
         let mut words = match words {
             Ok(words) => words,
@@ -407,7 +407,7 @@ impl Round {
         }
         if self.trips <= UNTIMED_TRIPS {
             self.timed_from = shared.now;
-        } else if shared.now > self.timed_from + WAY_BACK_MAX || self.is_overdue(shared.now) {
+        } else if shared.now > self.timed_from + VERSION_CHAIN_MAX || self.is_overdue(shared.now) {
             self.end = Some(Progress::TooOld);
             return;
         }

@@ -1,7 +1,7 @@
 //! Older versions of records, in two rings that readers fetch from one-sidedly.
 //!
 //! Every version that is replaced goes in the recent ring, which serves reads that take milliseconds.
-//! A version that belongs to a kept state goes in the kept ring as well. That ring takes each record
+//! A version that belongs to a pinned snapshot goes in the pinned ring as well. That ring takes each record
 //! at most once for each such state, so it lasts far longer, and the way back through it is short.
 //!
 //! A reader of state *s* only follows links that were made in cuts after *s*. So one word for each
@@ -11,7 +11,7 @@
 use crate::model::ids::CutNumber;
 use crate::model::slot::{self, Ring};
 use crate::node::context::{Effect, Settings, Shared};
-use crate::wire::layout::{HISTORY, board};
+use crate::wire::layout::{HISTORY, control};
 use farline_verbs::{LINE_BYTES, Memory, Region};
 use std::io;
 use std::sync::Arc;
@@ -38,9 +38,9 @@ struct Writing {
 #[derive(Debug)]
 pub struct History {
     region: Arc<Region>,
-    board: Arc<Region>,
+    control: Arc<Region>,
     recent: Writing,
-    kept: Writing,
+    pinned: Writing,
 }
 
 impl Writing {
@@ -67,21 +67,21 @@ impl Writing {
         self.segment_start(self.last_cuts.len())
     }
 
-    fn raise_horizon(&self, board: &Region, cut: CutNumber) {
+    fn raise_horizon(&self, control: &Region, cut: CutNumber) {
         // Other lanes raise it too.
-        let horizon = board::horizon(self.ring);
+        let horizon = control::horizon(self.ring);
         let word = (horizon % LINE_BYTES / 8) as usize;
-        board.change_line(horizon, |line| line[word] = line[word].max(cut.0));
+        control.change_line(horizon, |line| line[word] = line[word].max(cut.0));
     }
 
     #[inline]
-    fn save(&mut self, region: &Region, board: &Region, slot: &[u64], cut: CutNumber) -> u64 {
+    fn save(&mut self, region: &Region, control: &Region, slot: &[u64], cut: CutNumber) -> u64 {
         let bytes = 8 * slot.len() as u64;
         if self.head + bytes > self.limit {
             self.segment = (self.segment + 1) % self.last_cuts.len();
             (self.head, self.limit) =
                 (self.segment_start(self.segment), self.segment_start(self.segment + 1));
-            self.raise_horizon(board, self.last_cuts[self.segment]);
+            self.raise_horizon(control, self.last_cuts[self.segment]);
         }
         self.last_cuts[self.segment] = cut;
         region.prefetch_to_change(self.head + 16 * LINE_BYTES);
@@ -94,7 +94,11 @@ impl Writing {
 
 impl History {
     /// Each lane of the applier gets an equal part of both rings.
-    pub fn for_lanes(memory: &Memory, board: &Arc<Region>, settings: &Settings) -> io::Result<Vec<History>> {
+    pub fn for_lanes(
+        memory: &Memory,
+        control: &Arc<Region>,
+        settings: &Settings,
+    ) -> io::Result<Vec<History>> {
         let (lanes, mut end) = (settings.applier_lanes as u64, 0);
         let mut part = |ring, bytes: u64| {
             let writing = Writing::new(ring, end, bytes / lanes);
@@ -102,7 +106,10 @@ impl History {
             writing
         };
         let both = |_| {
-            (part(Ring::Recent, settings.recent_history_bytes), part(Ring::Kept, settings.kept_history_bytes))
+            (
+                part(Ring::Recent, settings.recent_history_bytes),
+                part(Ring::Pinned, settings.pinned_history_bytes),
+            )
         };
         let parts: Vec<_> = (0..lanes).map(both).collect();
         if end > Ring::BYTES_MAX {
@@ -114,36 +121,40 @@ impl History {
         // With a segment to spare, so that a link that has gone stale still leads inside the region.
         let region = Arc::new(Region::new(end + SEGMENT_BYTES_MIN)?);
         memory.register(HISTORY, Arc::clone(&region));
-        let history =
-            |(recent, kept)| History { region: Arc::clone(&region), board: Arc::clone(board), recent, kept };
+        let history = |(recent, pinned)| History {
+            region: Arc::clone(&region),
+            control: Arc::clone(control),
+            recent,
+            pinned,
+        };
         Ok(parts.into_iter().map(history).collect())
     }
 
     /// Puts every state before `cut` out of reach, and every state that was kept so far.
     pub fn forget_up_to(&mut self, cut: CutNumber) {
-        self.recent.raise_horizon(&self.board, cut);
-        self.kept.raise_horizon(&self.board, cut.next());
+        self.recent.raise_horizon(&self.control, cut);
+        self.pinned.raise_horizon(&self.control, cut.next());
     }
 
     /// Saves the version in `slot`, which `cut` is about to replace, and links `slot` to it.
     #[inline]
-    pub fn save(&mut self, slot: &mut [u64], is_kept: bool, cut: CutNumber) {
+    pub fn save(&mut self, slot: &mut [u64], is_pinned: bool, cut: CutNumber) {
         let mut links = slot::links(slot);
-        links = Ring::Recent.linked_to(links, self.recent.save(&self.region, &self.board, slot, cut));
-        if is_kept {
-            links = Ring::Kept.linked_to(links, self.kept.save(&self.region, &self.board, slot, cut));
+        links = Ring::Recent.linked_to(links, self.recent.save(&self.region, &self.control, slot, cut));
+        if is_pinned {
+            links = Ring::Pinned.linked_to(links, self.pinned.save(&self.region, &self.control, slot, cut));
         }
         slot::set_links(slot, links);
     }
 
     /// A ring costs memory only as it comes into use, and the applier should not be the one to wait.
-    pub fn touch_ahead(&mut self, shared: &mut Shared) {
-        for writing in [&mut self.recent, &mut self.kept] {
+    pub fn prefault_ahead(&mut self, shared: &mut Shared) {
+        for writing in [&mut self.recent, &mut self.pinned] {
             let well_begun = writing.head - writing.start > writing.segment_bytes / 8;
             let wanted = if well_begun { (4 * writing.segment + 4).min(writing.last_cuts.len()) } else { 0 };
             if wanted > writing.touched {
                 let range = writing.segment_start(writing.touched)..writing.segment_start(wanted);
-                shared.effects.push_back(Effect::Touch(Arc::clone(&self.region), range));
+                shared.effects.push_back(Effect::Prefault(Arc::clone(&self.region), range));
                 writing.touched = wanted;
             }
         }

@@ -92,7 +92,7 @@ impl Applier {
     /// last cut that this node has applied. Returns the offset of the first that was torn or too new.
     pub fn install(&mut self, table: TableId, offset: u64, slots: &[u64]) -> Option<u64> {
         let Store { shape, region, .. } = &self.stores[find_store(&self.stores, table)?];
-        let (slot_bytes, last, mut passed_over) = (shape.slot_bytes(), self.ledger.cut.0, None);
+        let (slot_bytes, last, mut passed_over) = (shape.slot_bytes(), self.metadata.cut.0, None);
         let offsets = (offset..=region.bytes() - slot_bytes).step_by(slot_bytes as usize);
         for (slot, offset) in slots.chunks_exact(slot_bytes as usize / 8).zip(offsets) {
             let Some(stamp) = slot::stamp(slot).filter(|&stamp| stamp <= last) else {
@@ -141,12 +141,12 @@ impl Applier {
 
     /// The same in a copy of some slots, for the last cut of this epoch. Another heir may not have that cut yet.
     pub(super) fn hide_open_images(&self, passage: Passage, words: &mut [u64]) {
-        let is_open = self.ledger.cut > self.epoch_began;
+        let is_open = self.metadata.cut > self.epoch_began;
         for (store, offset, slot) in self.superseded().filter(|_| is_open) {
             let start = offset.checked_sub(passage.offset).filter(|_| store.shape == passage.shape);
             let copy = start.and_then(|start| words.get_mut(start as usize / 8..)?.get_mut(..slot.len()));
             if let Some(copy) =
-                copy.filter(|copy| !(slot[STAMP_WORD]..self.ledger.cut.0).contains(&copy[STAMP_WORD]))
+                copy.filter(|copy| !(slot[STAMP_WORD]..self.metadata.cut.0).contains(&copy[STAMP_WORD]))
             {
                 copy.copy_from_slice(slot);
             }

@@ -6,7 +6,7 @@ use super::{Store, find_store};
 use crate::model::ids::{CutNumber, Incarnation};
 use crate::model::slot::{self, LOCK_WORD, Lock, STAMP_WORD};
 use crate::node::context::Role;
-use crate::node::walk::Handover;
+use crate::node::scan::Handover;
 use crate::wire::inbox::{self, Posted};
 use farline_verbs::{LINE_BYTES, Region};
 
@@ -15,7 +15,7 @@ use farline_verbs::{LINE_BYTES, Region};
 const PREFETCH_BURST: usize = 32;
 
 /// What all lanes need to know of the cut that is being applied.
-pub struct Job<'a> {
+pub struct CutWork<'a> {
     pub role: &'a Role,
     pub cut: CutNumber,
     /// The batches that concern this node, in order.
@@ -59,30 +59,30 @@ impl Lane {
     }
 
     /// Applies some more of this lane's part of the cut.
-    pub fn step(&mut self, job: &Job) {
+    pub fn step(&mut self, work: &CutWork) {
         let done = self.done.unwrap_or_else(|| {
-            self.plan.make(job);
+            self.plan.make(work);
             self.replaced.clear();
             0
         });
-        let end = self.plan.records().len().min(done + job.step_records);
+        let end = self.plan.records().len().min(done + work.step_records);
         for first in (done..end).step_by(PREFETCH_BURST) {
             let burst = first..end.min(first + PREFETCH_BURST);
-            self.plan.records()[burst.clone()].iter().for_each(|record| prefetch(job, record));
-            burst.for_each(|index| self.apply(job, index));
+            self.plan.records()[burst.clone()].iter().for_each(|record| prefetch(work, record));
+            burst.for_each(|index| self.apply(work, index));
         }
         self.done = Some(end);
     }
 
     #[inline]
-    fn apply(&mut self, job: &Job, index: usize) {
-        let (record, map) = (&self.plan.records()[index], &job.role.map);
-        if job.role.is_being_sent(record.shard) {
+    fn apply(&mut self, work: &CutWork, index: usize) {
+        let (record, map) = (&self.plan.records()[index], &work.role.map);
+        if work.role.is_being_sent(record.shard) {
             // R13: it may lack the version that the edits are meant for. They stay in the plan.
             return;
         }
-        let Store { shape, region, kept } = &job.stores[usize::from(record.store)];
-        let is_primary = map.primary(record.shard) == job.role.me;
+        let Store { shape, region, pinned } = &work.stores[usize::from(record.store)];
+        let is_primary = map.primary(record.shard) == work.role.me;
         let next_lock = |word: u64| match Lock(word) {
             lock if !is_primary || record.lock_holder != Some(lock.holder()) => lock.0,
             lock if lock.is_wanted() => Lock::combiner(Incarnation::combiner(map.epoch)).0,
@@ -96,11 +96,11 @@ impl Lane {
         let slot = &mut self.slot[..];
         region.read_settled(record.offset, slot);
         let _held_until_written =
-            job.handover.and_then(|handover| handover.offer(shape.table, record.offset, slot));
+            work.handover.and_then(|handover| handover.offer(shape.table, record.offset, slot));
         // Only the primary is read, so only it keeps older versions.
         if is_primary {
-            let is_kept = kept.is_some_and(|kept| slot[STAMP_WORD] <= kept.0);
-            self.history.save(slot, is_kept, job.cut);
+            let is_pinned = pinned.is_some_and(|pinned| slot[STAMP_WORD] <= pinned.0);
+            self.history.save(slot, is_pinned, work.cut);
         }
         let mut replacing = |position: usize, value| {
             self.replaced.push(Replaced { record: index as u32, position: position as u32, value })
@@ -109,7 +109,7 @@ impl Lane {
         for edits in self.plan.edits(record) {
             inbox::apply_edits(self.plan.bytes(), edits, record_words, slot, &mut replacing);
         }
-        slot::set_stamp(slot, job.cut.0);
+        slot::set_stamp(slot, work.cut.0);
         // The line with the lock word goes last, so that the next holder finds the whole record.
         region.write_around(record.offset, slot.as_chunks().0, LOCK_WORD, next_lock);
     }
@@ -138,8 +138,8 @@ impl Lane {
 }
 
 #[inline]
-fn prefetch(job: &Job, record: &Planned) {
-    let Store { shape, region, .. } = &job.stores[usize::from(record.store)];
+fn prefetch(work: &CutWork, record: &Planned) {
+    let Store { shape, region, .. } = &work.stores[usize::from(record.store)];
     region.prefetch_to_change(record.offset);
     if shape.slot_bytes() > LINE_BYTES {
         region.prefetch_to_change(record.offset + LINE_BYTES);

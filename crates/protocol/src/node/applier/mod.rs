@@ -11,23 +11,23 @@ mod lane;
 mod plan;
 mod relic;
 mod rescue;
+mod scans;
 mod unconfirmed;
-mod walks;
 
 pub use images::Changed;
 pub use relic::Relic;
 
 use crate::model::ids::{BatchNumber, CutNumber, Incarnation, ShardId, TableId};
-use crate::model::ledger::{Advance, Cut, Event, Ledger};
-use crate::node::context::{Crew, Role, Settings, Shared};
+use crate::model::metadata::{Advance, Cut, Event, Metadata};
+use crate::node::context::{Role, Settings, Shared, ThreadPool};
+use crate::node::scan::Handover;
 use crate::node::store::{Store, find_store};
-use crate::node::walk::Handover;
 use crate::wire::excerpt::Deferred;
-use crate::wire::inbox::{Posted, Stay};
-use crate::wire::layout::{self, BOARD, INBOXES, INBOXES_BYTES, board};
+use crate::wire::inbox::{Posted, Session};
+use crate::wire::layout::{self, CONTROL, INBOXES, INBOXES_BYTES, control};
 use farline_verbs::{Memory, Region};
 use history::History;
-use lane::{Job, Lane};
+use lane::{CutWork, Lane};
 use plan::Plan;
 use relic::Undoing;
 use std::collections::BTreeMap;
@@ -41,16 +41,16 @@ const DISCARD_STEP_BYTES: u64 = 8 << 20;
 
 #[derive(Debug)]
 pub struct Applier {
-    pub ledger: Ledger,
-    /// The last cut that went into the ledger.
+    pub metadata: Metadata,
+    /// The last cut that went into the metadata.
     pub last_cut: Cut,
-    pub board: Arc<Region>,
+    pub control: Arc<Region>,
     pub inboxes: Arc<Region>,
     memory: Memory,
     /// By rising table id.
     stores: Vec<Store>,
     lanes: Vec<Lane>,
-    crew: Option<Arc<dyn Crew>>,
+    thread_pool: Option<Arc<dyn ThreadPool>>,
     /// A cut that it holds, and has yet to start on.
     next_cut: Option<Cut>,
     /// The cut that is being applied, and those of its batches that concern this node.
@@ -66,38 +66,42 @@ pub struct Applier {
     epoch_began: CutNumber,
     /// R10: a cut that is applied after the seal grants no key.
     sealed: bool,
-    /// Present while a walk needs the versions that are overwritten.
+    /// Present while a scan needs the versions that are overwritten.
     handover: Option<Arc<Handover>>,
 }
 
 impl Applier {
-    /// An applier that has the tables of `ledger`, and no records but the older versions in its `relic`.
+    /// An applier that has the tables of `metadata`, and no records but the older versions in its `relic`.
     pub fn new(
         memory: &Memory,
         settings: &Settings,
-        ledger: Ledger,
+        metadata: Metadata,
         last_cut: Cut,
         relic: Option<&Relic>,
     ) -> io::Result<Applier> {
-        let board = Arc::new(Region::new(board::BYTES)?);
+        let control = Arc::new(Region::new(control::BYTES)?);
         let inboxes = Arc::new(Region::sparse(INBOXES_BYTES)?);
-        memory.register_with_doorbell(BOARD, Arc::clone(&board));
+        memory.register_with_doorbell(CONTROL, Arc::clone(&control));
         memory.register(INBOXES, Arc::clone(&inboxes));
         let lane = |(index, history)| Lane::new(Plan::new(index, settings.applier_lanes), history);
         Ok(Applier {
-            lanes: History::for_lanes(memory, &board, settings)?.into_iter().enumerate().map(lane).collect(),
-            crew: settings.crew.clone(),
-            stores: ledger
+            lanes: History::for_lanes(memory, &control, settings)?
+                .into_iter()
+                .enumerate()
+                .map(lane)
+                .collect(),
+            thread_pool: settings.thread_pool.clone(),
+            stores: metadata
                 .tables
                 .values()
                 .map(|entry| {
                     Store::new(memory, entry.shape, relic.and_then(|relic| relic.store(entry.shape)))
                 })
                 .collect::<io::Result<_>>()?,
-            epoch_began: ledger.cut,
-            ledger,
+            epoch_began: metadata.cut,
+            metadata,
             last_cut,
-            board,
+            control,
             inboxes,
             memory: memory.clone(),
             next_cut: None,
@@ -114,7 +118,7 @@ impl Applier {
 
     /// Takes up this node's place in a map that has opened, after `old`.
     pub fn begin(&mut self, shared: &mut Shared, old: Option<&Role>, role: &Role) {
-        self.end_walk("the map has changed");
+        self.end_scan("the map has changed");
         let holds = |role: &Role, shard| role.map.replicas(shard).contains(&role.me);
         for shard in role.map.shard_ids() {
             match (old.is_some_and(|old| holds(old, shard)), holds(role, shard)) {
@@ -128,17 +132,20 @@ impl Applier {
             }
         }
         // Every writer leaves with its epoch, and no key is granted yet.
-        self.ledger.seats.keys().for_each(|&seat| self.inboxes.discard(layout::inbox_range(seat)));
-        self.ledger.begin(role.map.epoch);
-        (self.epoch_began, self.sealed) = (self.ledger.cut, false);
+        self.metadata
+            .sessions
+            .keys()
+            .for_each(|&writer_id| self.inboxes.discard(layout::inbox_range(writer_id)));
+        self.metadata.begin(role.map.epoch);
+        (self.epoch_began, self.sealed) = (self.metadata.cut, false);
         self.make_last_cut_final(shared);
         old.into_iter().for_each(|old| self.note_unconfirmed(old));
-        let is_whole = |shard| role.map.whole_replicas(shard).contains(&role.me);
+        let is_whole = |shard| role.map.complete_replicas(shard).contains(&role.me);
         unconfirmed::apply_deferred(&mut self.unconfirmed, &self.stores, is_whole);
         // A shard that this node did not lead before has no older versions here.
-        self.lanes.iter_mut().for_each(|lane| lane.history.forget_up_to(self.ledger.cut));
-        self.stores.iter_mut().for_each(|store| store.kept = None);
-        self.board.store(board::APPLIED, self.ledger.cut.0);
+        self.lanes.iter_mut().for_each(|lane| lane.history.forget_up_to(self.metadata.cut));
+        self.stores.iter_mut().for_each(|store| store.pinned = None);
+        self.control.store(control::APPLIED, self.metadata.cut.0);
     }
 
     /// Marks a shard's memory for [`discard_some`](Self::discard_some).
@@ -182,10 +189,10 @@ impl Applier {
     /// Applies the whole of the cut that this node holds, and then `last` if that comes next.
     pub fn catch_up(&mut self, shared: &mut Shared, role: &Role, mut last: Option<Cut>) -> io::Result<()> {
         self.sealed = true;
-        self.end_walk("the map has changed");
+        self.end_scan("the map has changed");
         loop {
             if !self.step(shared, role)? && self.applying.is_none() {
-                let Some(cut) = last.take_if(|cut| self.ledger.can_take(cut, &role.map)) else {
+                let Some(cut) = last.take_if(|cut| self.metadata.can_take(cut, &role.map)) else {
                     return Ok(());
                 };
                 self.start(role, cut);
@@ -200,9 +207,9 @@ impl Applier {
         self.handover.take_if(|handover| handover.has_ended());
         self.batches.clear();
         for advance in &cut.advances {
-            let (incarnation, account) = &self.ledger.seats[&advance.seat];
-            let writer = Stay { seat: advance.seat, incarnation: *incarnation };
-            let numbers = (account.last_batch.0 + 1..=advance.batch.0).map(BatchNumber);
+            let (incarnation, session_outcome) = &self.metadata.sessions[&advance.writer_id];
+            let writer = Session { writer_id: advance.writer_id, incarnation: *incarnation };
+            let numbers = (session_outcome.last_batch.0 + 1..=advance.batch.0).map(BatchNumber);
             self.batches.extend(numbers.filter_map(|number| {
                 Some((writer.incarnation, Posted::find(&self.inboxes, writer, number)?))
             }));
@@ -213,7 +220,7 @@ impl Applier {
 
     /// The last cut that it holds, applied or not.
     pub fn latest_cut(&self) -> CutNumber {
-        self.next_cut.as_ref().or(self.applying.as_ref()).map_or(self.ledger.cut, |held| held.number)
+        self.next_cut.as_ref().or(self.applying.as_ref()).map_or(self.metadata.cut, |held| held.number)
     }
 
     /// Takes a cut of this epoch, unless it has it already, and returns whether it has it now. Garbage is
@@ -222,20 +229,20 @@ impl Applier {
         if cut.number <= self.latest_cut() {
             return true;
         }
-        let follows = self.ledger.can_take(&cut, &role.map);
+        let follows = self.metadata.can_take(&cut, &role.map);
         if follows {
-            self.issue_receipts();
+            self.issue_acknowledgements();
             self.next_cut = Some(cut);
         }
         follows
     }
 
     /// R5: a cut is made only when the last has closed, so its coming is news of that for the writers
-    /// beside this node. The last cut of an earlier epoch may not have closed, but its writers have no seats.
-    fn issue_receipts(&self) {
-        for &Advance { seat, .. } in &self.last_cut.advances {
-            if let Some((_, account)) = self.ledger.seats.get(&seat) {
-                self.board.store(board::receipt(seat), account.last_batch.0);
+    /// beside this node. The last cut of an earlier epoch may not have closed, but its writers have no writer ids.
+    fn issue_acknowledgements(&self) {
+        for &Advance { writer_id, .. } in &self.last_cut.advances {
+            if let Some((_, session_outcome)) = self.metadata.sessions.get(&writer_id) {
+                self.control.store(control::acknowledgement(writer_id), session_outcome.last_batch.0);
             }
         }
     }
@@ -248,7 +255,7 @@ impl Applier {
         }
         let Some(cut) = self.applying.take() else { return Ok(false) };
         self.step_lanes(role, cut.number);
-        self.lanes.iter_mut().for_each(|lane| lane.history.touch_ahead(shared));
+        self.lanes.iter_mut().for_each(|lane| lane.history.prefault_ahead(shared));
         if !self.lanes.iter().all(Lane::is_finished) {
             (self.applying, shared.wake) = (Some(cut), shared.now);
             return Ok(false);
@@ -258,10 +265,10 @@ impl Applier {
             shared.hottest.note(shared.now, plan.sample(role));
         }
         self.make_last_cut_final(shared);
-        cut.advances.iter().for_each(|&advance| self.ledger.advance(advance));
+        cut.advances.iter().for_each(|&advance| self.metadata.advance(advance));
         cut.events.iter().try_for_each(|event| self.apply_event(shared, role, cut.number, event))?;
-        self.ledger.cut = cut.number;
-        self.board.store(board::APPLIED, cut.number.0);
+        self.metadata.cut = cut.number;
+        self.control.store(control::APPLIED, cut.number.0);
         self.last_cut = cut;
         Ok(true)
     }
@@ -269,13 +276,16 @@ impl Applier {
     fn step_lanes(&mut self, role: &Role, cut: CutNumber) {
         let (batches, inboxes, stores) = (&self.batches, &self.inboxes, &self.stores);
         let handover = self.handover.as_deref();
-        let job = &Job { role, cut, batches, inboxes, stores, handover, step_records: self.step_records };
+        let work =
+            &CutWork { role, cut, batches, inboxes, stores, handover, step_records: self.step_records };
         let is_large =
             batches.iter().map(|(_, posted)| posted.entry_bytes).sum::<usize>() >= SHARED_FROM_BYTES;
         let lanes = self.lanes.iter_mut().filter(|lane| !lane.is_finished());
-        match self.crew.as_ref().filter(|_| is_large) {
-            Some(crew) => crew.run(&mut lanes.map(|lane| Box::new(move || lane.step(job)) as _)),
-            None => lanes.for_each(|lane| lane.step(job)),
+        match self.thread_pool.as_ref().filter(|_| is_large) {
+            Some(thread_pool) => {
+                thread_pool.run(&mut lanes.map(|lane| Box::new(move || lane.step(work)) as _))
+            }
+            None => lanes.for_each(|lane| lane.step(work)),
         }
     }
 
@@ -287,21 +297,23 @@ impl Applier {
         event: &Event,
     ) -> io::Result<()> {
         if matches!(event, Event::Create(_) | Event::Drop(_) | Event::Restored(..)) {
-            self.undoing.tables.get_or_insert_with(|| (self.ledger.tables.clone(), self.ledger.next_table));
+            self.undoing
+                .tables
+                .get_or_insert_with(|| (self.metadata.tables.clone(), self.metadata.next_table));
         }
         match *event {
-            Event::Join(seat, writer) if !self.sealed => {
-                // The seat's last holder left its receipt.
-                self.board.store(board::receipt(seat), 0);
+            Event::Join(writer_id, writer) if !self.sealed => {
+                // The writer id's last holder left its acknowledgement.
+                self.control.store(control::acknowledgement(writer_id), 0);
                 self.memory.grant(role.map.writer_key(writer));
             }
-            Event::Evict(seat) => {
-                self.memory.revoke(role.map.writer_key(self.ledger.seats[&seat].0));
-                // Its last batches are applied, and the seat's next writer has no key yet.
-                self.inboxes.discard(layout::inbox_range(seat));
+            Event::Evict(writer_id) => {
+                self.memory.revoke(role.map.writer_key(self.metadata.sessions[&writer_id].0));
+                // Its last batches are applied, and the writer id's next writer has no key yet.
+                self.inboxes.discard(layout::inbox_range(writer_id));
             }
             Event::Create(ref entry) => {
-                self.make_room_beside_walk(shared, role, entry.shape);
+                self.make_room_beside_scan(shared, role, entry.shape);
                 let store = Store::new(&self.memory, entry.shape, None)?;
                 role.map.shards_of(role.me).for_each(|shard| store.touch(shared, shard));
                 self.stores.push(store);
@@ -310,19 +322,19 @@ impl Applier {
                 let dropped = self.stores.extract_if(.., |store| store.shape.table == table);
                 self.undoing.dropped.extend(dropped.inspect(|store| store.withdraw(&self.memory)));
             }
-            Event::Keep(keep) => self
+            Event::Pin(pin) => self
                 .stores
                 .iter_mut()
-                .filter(|store| keep.covers(store.shape.table))
-                .for_each(|store| store.kept = Some(cut)),
-            Event::Walk(order) if !self.sealed => self.start_walk(shared, role, cut, order),
+                .filter(|store| pin.covers(store.shape.table))
+                .for_each(|store| store.pinned = Some(cut)),
+            Event::Scan(command) if !self.sealed => self.start_scan(shared, role, cut, command),
             Event::Join(..)
             | Event::Decided(..)
             | Event::Forget(_)
-            | Event::Walk(_)
+            | Event::Scan(_)
             | Event::Restored(..) => {}
         }
-        self.ledger.record(event);
+        self.metadata.record(event);
         Ok(())
     }
 }

@@ -1,6 +1,6 @@
 //! Gathers one lane's part of a cut from the inboxes, record by record.
 
-use super::lane::Job;
+use super::lane::CutWork;
 use super::{Changed, Store, find_store};
 use crate::index::Index;
 use crate::model::ids::{Incarnation, ShardId, TableId};
@@ -110,23 +110,23 @@ impl Plan {
         self.tables.clear();
     }
 
-    pub fn make(&mut self, job: &Job) {
+    pub fn make(&mut self, work: &CutWork) {
         self.clear();
-        self.tables.extend(job.stores.iter().map(|store| store.shape.table));
+        self.tables.extend(work.stores.iter().map(|store| store.shape.table));
         let (mut words, mut mine) = (std::mem::take(&mut self.words), std::mem::take(&mut self.mine));
         words.clear();
         let (lane, lanes) = self.lane;
         let is_mine =
             |entry: &Entry| ((entry.offset.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32) * lanes) >> 32 == lane;
-        for &(writer, posted) in job.batches {
-            let range = posted.copy_entries(job.inboxes, &mut words);
+        for &(writer, posted) in work.batches {
+            let range = posted.copy_entries(work.inboxes, &mut words);
             for entry in inbox::entries(words.as_bytes(), range) {
                 // Taking it back needs no branch, and one here would go wrong every other time.
-                let kept = mine.len() + usize::from(is_mine(&entry));
+                let pinned = mine.len() + usize::from(is_mine(&entry));
                 mine.push(entry);
-                mine.truncate(kept);
+                mine.truncate(pinned);
             }
-            mine.drain(..).for_each(|entry| self.add(entry, writer, job.stores));
+            mine.drain(..).for_each(|entry| self.add(entry, writer, work.stores));
         }
         (self.words, self.mine) = (words, mine);
     }

@@ -6,9 +6,9 @@
 use super::images::Superseded;
 use super::{Applier, Changed, Store};
 use crate::map::{Holder, Parting};
-use crate::model::errand::StateId;
 use crate::model::ids::{CutNumber, Epoch, ShardId, TableId};
-use crate::model::ledger::Ledger;
+use crate::model::job::StateId;
+use crate::model::metadata::Metadata;
 use crate::model::slot;
 use crate::model::table::{Shape, TableEntry};
 use crate::node::context::{Role, Shared};
@@ -40,7 +40,7 @@ pub struct Relic {
 pub struct Undoing {
     pub superseded: Superseded,
     pub dropped: Vec<Store>,
-    /// The ledger's `tables` and `next_table` before it, if it changed them.
+    /// The metadata's `tables` and `next_table` before it, if it changed them.
     pub tables: Option<(Tables, TableId)>,
 }
 
@@ -108,15 +108,15 @@ impl Applier {
         role: Option<&Role>,
         (parting, holder): (&Parting, &Holder),
     ) -> io::Result<Option<Relic>> {
-        self.end_walk("the node has been left out");
+        self.end_scan("the node has been left out");
         // With no role it never heard that its map had opened, so no cut closed and no writer joined.
         if let Some(role) = role.filter(|_| Rule::R14.holds()) {
-            if self.ledger.cut > parting.cut {
-                tracing::info!(cut = %self.ledger.cut, "undoing a cut that the others never had");
+            if self.metadata.cut > parting.cut {
+                tracing::info!(cut = %self.metadata.cut, "undoing a cut that the others never had");
                 self.undo_last_cut(parting.cut);
-            } else if self.ledger.cut < parting.cut && !parting.batches.is_empty() {
+            } else if self.metadata.cut < parting.cut && !parting.batches.is_empty() {
                 self.catch_up(shared, role, Some(parting.last_cut()))?;
-                if self.ledger.cut < parting.cut {
+                if self.metadata.cut < parting.cut {
                     self.release(shared);
                     return Ok(None);
                 }
@@ -125,8 +125,9 @@ impl Applier {
         }
         self.stores.iter().for_each(|store| store.withdraw(&self.memory));
         self.bring_dropped_tables_back();
-        let Applier { stores, unconfirmed, ledger: Ledger { tables, next_table, restored_from, .. }, .. } =
-            self;
+        let Applier {
+            stores, unconfirmed, metadata: Metadata { tables, next_table, restored_from, .. }, ..
+        } = self;
         Ok(Some(Relic {
             stores,
             tables,
@@ -140,8 +141,8 @@ impl Applier {
     /// For a node that is left out with nothing that heirs need. An older relic may share its memory, and pass
     /// that on to its next tables. Nobody says whether its last cut stands, and an older version does no harm.
     pub fn abandon(mut self, shared: &mut Shared) {
-        if self.ledger.cut > self.epoch_began && Rule::R14.holds() {
-            self.undo_last_cut(CutNumber(self.ledger.cut.0 - 1));
+        if self.metadata.cut > self.epoch_began && Rule::R14.holds() {
+            self.undo_last_cut(CutNumber(self.metadata.cut.0 - 1));
         }
         self.release(shared);
     }
@@ -150,7 +151,7 @@ impl Applier {
     fn undo_last_cut(&mut self, last: CutNumber) {
         self.bring_dropped_tables_back();
         if let Some(before) = self.undoing.tables.take() {
-            (self.ledger.tables, self.ledger.next_table) = before;
+            (self.metadata.tables, self.metadata.next_table) = before;
         }
         self.lanes.iter_mut().for_each(|lane| lane.undo(&self.stores));
         self.undo_images(last);
@@ -171,7 +172,7 @@ impl Applier {
         }
         for (offset, deferred) in unconfirmed {
             let record = Changed { table, shard, offset };
-            if self.has(record) && offset.is_multiple_of(LINE_BYTES) && deferred.cut <= self.ledger.cut {
+            if self.has(record) && offset.is_multiple_of(LINE_BYTES) && deferred.cut <= self.metadata.cut {
                 deferred.apply(&self.stores, record);
                 self.add_unconfirmed(record);
             }

@@ -4,20 +4,20 @@ use super::images::write_unlocked;
 use super::unconfirmed::apply_deferred;
 use super::{Applier, Changed, Relic, Store};
 use crate::model::ids::ShardId;
-use crate::model::ledger::Ledger;
+use crate::model::metadata::Metadata;
 use crate::model::slot;
 use crate::model::table::TableEntry;
 use crate::node::context::{Effect, Shared};
-use crate::node::walk::{HANDED_BYTES_MAX, Walk};
+use crate::node::scan::{HANDED_BYTES_MAX, Scan};
 use crate::wire::excerpt::{Excerpt, Passage};
-use crate::wire::message::Answer;
+use crate::wire::message::Response;
 use crate::wire::rescue::{Inventory, Saving, Step};
 use farline_verbs::{LINE_BYTES, LINE_WORDS, Region};
 use std::sync::Arc;
 
 const TOO_NEW: &str = "those records are newer than the node's last cut";
 
-fn walk(saving: &Saving, stores: &[Store], inventory: &Inventory) -> Result<Box<Walk>, String> {
+fn scan(saving: &Saving, stores: &[Store], inventory: &Inventory) -> Result<Box<Scan>, String> {
     let Saving { state, tables, shards, .. } = saving;
     if tables.iter().any(|entry| inventory.has_dropped(entry.shape.table)) {
         return Err("a table has been dropped meanwhile".into());
@@ -37,58 +37,58 @@ fn walk(saving: &Saving, stores: &[Store], inventory: &Inventory) -> Result<Box<
         Ok((Arc::clone(entry), region))
     };
     let tables = tables.iter().map(with_region).collect::<Result<_, String>>()?;
-    Ok(Box::new(Walk::new(*state, tables, shards.clone(), HANDED_BYTES_MAX / 8)))
+    Ok(Box::new(Scan::new(*state, tables, shards.clone(), HANDED_BYTES_MAX / 8)))
 }
 
 impl Applier {
     /// It has all of the `shards`, but for its deferred edits. Its map must take no updates.
-    pub fn rescue(&mut self, shared: &mut Shared, shards: Vec<ShardId>, step: Step) -> Answer {
-        let Ledger { cut, ref tables, next_table, .. } = self.ledger;
+    pub fn rescue(&mut self, shared: &mut Shared, shards: Vec<ShardId>, step: Step) -> Response {
+        let Metadata { cut, ref tables, next_table, .. } = self.metadata;
         let inventory = Inventory { cut, tables: tables.values().cloned().collect(), next_table, shards };
         match step {
-            Step::Survey => return Answer::Inventory(inventory),
+            Step::Survey => return Response::Inventory(inventory),
             Step::Merge(passage, excerpt) => {
                 self.unheld.retain(|(_, unheld, _)| *unheld != passage.shard);
                 if !self.inherit(passage, excerpt) {
-                    return Answer::NotNow(TOO_NEW.into());
+                    return Response::NotNow(TOO_NEW.into());
                 }
             }
-            Step::Save(_) if self.is_walking() => return Answer::NotNow("a walk is under way".into()),
+            Step::Save(_) if self.is_scanning() => return Response::NotNow("a scan is under way".into()),
             Step::Save(saving) => {
                 apply_deferred(&mut self.unconfirmed, &self.stores, |shard| saving.shards.contains(&shard));
-                let mut walk = walk(&saving, &self.stores, &inventory);
-                if let Ok(walk) = &mut walk {
+                let mut scan = scan(&saving, &self.stores, &inventory);
+                if let Ok(scan) = &mut scan {
                     // So that it fails if the cluster goes on after all.
-                    self.handover = Some(Arc::clone(&walk.handover));
-                    walk.restored_from = self.ledger.restored_from;
+                    self.handover = Some(Arc::clone(&scan.handover));
+                    scan.restored_from = self.metadata.restored_from;
                 }
-                shared.effects.push_back(Effect::Walk(saving.order, walk));
+                shared.effects.push_back(Effect::Scan(saving.command, scan));
             }
         }
-        Answer::Done
+        Response::Done
     }
 }
 
 impl Relic {
-    pub fn rescue(&mut self, shared: &mut Shared, step: Step) -> Answer {
+    pub fn rescue(&mut self, shared: &mut Shared, step: Step) -> Response {
         let (tables, shards) =
             (self.tables.values().cloned().collect(), self.shards.iter().copied().collect());
         let inventory = Inventory { cut: self.cut, tables, next_table: self.next_table, shards };
         match step {
-            Step::Survey => return Answer::Inventory(inventory),
+            Step::Survey => return Response::Inventory(inventory),
             Step::Merge(passage, excerpt) => {
                 if !self.merge(passage, excerpt) {
-                    return Answer::NotNow(TOO_NEW.into());
+                    return Response::NotNow(TOO_NEW.into());
                 }
             }
             Step::Save(saving) => {
                 apply_deferred(&mut self.unconfirmed, &self.stores, |shard| saving.shards.contains(&shard));
-                let mut walk = walk(&saving, &self.stores, &inventory);
-                walk.iter_mut().for_each(|walk| walk.restored_from = self.restored_from);
-                shared.effects.push_back(Effect::Walk(saving.order, walk));
+                let mut scan = scan(&saving, &self.stores, &inventory);
+                scan.iter_mut().for_each(|scan| scan.restored_from = self.restored_from);
+                shared.effects.push_back(Effect::Scan(saving.command, scan));
             }
         }
-        Answer::Done
+        Response::Done
     }
 
     /// As [`Applier::inherit`], where no cut is open.

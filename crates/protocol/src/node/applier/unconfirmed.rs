@@ -48,7 +48,7 @@ impl Applier {
     pub(super) fn note_unconfirmed(&mut self, role: &Role) {
         for lane in &mut self.lanes {
             for (record, planned) in lane.plan.changed() {
-                let mut deferred = Deferred { cut: self.ledger.cut, edits: Vec::new() };
+                let mut deferred = Deferred { cut: self.metadata.cut, edits: Vec::new() };
                 if role.is_being_sent(record.shard) {
                     deferred.edits.extend(PADDING);
                     deferred.edits.extend(lane.plan.edits(planned).flat_map(|run| &lane.plan.bytes()[run]));

@@ -5,22 +5,22 @@
 
 use super::holdings::{HoldingIndex, Holdings};
 use crate::Time;
-use crate::model::account::Verdict;
-use crate::model::ids::{BatchNumber, Incarnation, Ticket};
-use crate::model::ledger::Ledger;
+use crate::model::ids::{BatchNumber, Incarnation, RequestId};
+use crate::model::metadata::Metadata;
+use crate::model::session_outcome::RequestOutcome;
 use crate::model::table::{Place, Shape};
 use crate::model::update::{BatchRoom, Outcome, STEPS_MAX, Step, failed_condition};
 use crate::node::busiest;
-use crate::wire::inbox::{Changes, Stay};
-use crate::wire::parcel;
+use crate::wire::forwarding;
+use crate::wire::inbox::{Changes, Session};
 use std::collections::{BTreeMap, VecDeque};
 
-/// The verdicts of some batches, by writer.
-pub type Decided = BTreeMap<Stay, Vec<Verdict>>;
+/// The outcomes of some batches, by writer.
+pub type Decided = BTreeMap<Session, Vec<RequestOutcome>>;
 
 #[derive(Debug)]
-struct Parcel {
-    writer: Stay,
+struct ForwardedUpdates {
+    writer: Session,
     words: Vec<u64>,
     /// Where its next update begins.
     position: usize,
@@ -29,8 +29,8 @@ struct Parcel {
 /// An update that lacks a lock. Those that it has are not let go, so it only ever gains.
 #[derive(Debug)]
 struct Blocked {
-    writer: Stay,
-    ticket: Ticket,
+    writer: Session,
+    request_id: RequestId,
     steps: Vec<Step>,
     wanted: Vec<HoldingIndex>,
     /// So many of `wanted`, from the start, are held.
@@ -41,7 +41,7 @@ struct Blocked {
 #[derive(Debug, Default)]
 pub struct Backlog {
     /// Both in order of arrival.
-    parcels: VecDeque<Parcel>,
+    forwardings: VecDeque<ForwardedUpdates>,
     blocked: Vec<Blocked>,
     /// Whether a blocked update may have all its locks now.
     pub lock_won: bool,
@@ -53,7 +53,7 @@ pub struct Backlog {
 pub struct Making<'a> {
     number: BatchNumber,
     now: Time,
-    ledger: &'a Ledger,
+    metadata: &'a Metadata,
     holdings: &'a mut Holdings,
     changes: &'a mut Changes,
     room: BatchRoom,
@@ -70,14 +70,14 @@ enum Attempt {
 }
 
 impl Backlog {
-    pub fn push(&mut self, writer: Stay, words: Vec<u64>) {
+    pub fn push(&mut self, writer: Session, words: Vec<u64>) {
         if !words.is_empty() {
-            self.parcels.push_back(Parcel { writer, words, position: 0 });
+            self.forwardings.push_back(ForwardedUpdates { writer, words, position: 0 });
         }
     }
 
     pub fn abandon(&mut self, writer: Incarnation, holdings: &mut Holdings) {
-        self.parcels.retain(|parcel| parcel.writer.incarnation != writer);
+        self.forwardings.retain(|forwarding| forwarding.writer.incarnation != writer);
         for update in self.blocked.extract_if(.., |update| update.writer.incarnation == writer) {
             update.wanted.into_iter().for_each(|index| holdings.leave(index));
         }
@@ -85,7 +85,7 @@ impl Backlog {
 
     /// Whether [`decide`](Self::decide) has anything to look at.
     pub fn has_news(&self) -> bool {
-        self.lock_won || !self.parcels.is_empty()
+        self.lock_won || !self.forwardings.is_empty()
     }
 
     /// Runs the updates that have all their locks, oldest first, until the batch is full.
@@ -96,13 +96,13 @@ impl Backlog {
         }
         // An update that found no room is not overtaken by smaller ones.
         while !self.lock_won
-            && let Some(mut parcel) = self.parcels.pop_front()
+            && let Some(mut forwarding) = self.forwardings.pop_front()
         {
-            let mut verdicts = decided.remove(&parcel.writer).unwrap_or_default();
-            let finished = self.decide_parcel(&mut batch, &mut parcel, &mut verdicts);
-            decided.extend((!verdicts.is_empty()).then_some((parcel.writer, verdicts)));
+            let mut outcomes = decided.remove(&forwarding.writer).unwrap_or_default();
+            let finished = self.decide_forwarding(&mut batch, &mut forwarding, &mut outcomes);
+            decided.extend((!outcomes.is_empty()).then_some((forwarding.writer, outcomes)));
             if !finished {
-                self.parcels.push_front(parcel);
+                self.forwardings.push_front(forwarding);
                 break;
             }
         }
@@ -110,7 +110,7 @@ impl Backlog {
     }
 
     fn decide_blocked(&mut self, batch: &mut Making, decided: &mut Decided) {
-        self.blocked.retain_mut(|Blocked { writer, ticket, steps, wanted, held }| {
+        self.blocked.retain_mut(|Blocked { writer, request_id, steps, wanted, held }| {
             *held += wanted[*held..].iter().take_while(|&&index| batch.holdings.is_held(index)).count();
             if *held < wanted.len() {
                 return true;
@@ -120,7 +120,7 @@ impl Backlog {
                 return true;
             }
             if let Attempt::Over(outcome) = batch.attempt(steps) {
-                decided.entry(*writer).or_default().push(Verdict { ticket: *ticket, outcome });
+                decided.entry(*writer).or_default().push(RequestOutcome { request_id: *request_id, outcome });
             }
             wanted.iter().for_each(|&index| batch.holdings.leave(index));
             false
@@ -128,30 +128,32 @@ impl Backlog {
     }
 
     /// Returns whether the batch had room for all of it.
-    fn decide_parcel(
+    fn decide_forwarding(
         &mut self,
         batch: &mut Making,
-        parcel: &mut Parcel,
-        verdicts: &mut Vec<Verdict>,
+        forwarding: &mut ForwardedUpdates,
+        outcomes: &mut Vec<RequestOutcome>,
     ) -> bool {
         let mut steps = Vec::new();
-        while let Some((ticket, words)) = parcel::first_update(&parcel.words[parcel.position..], &mut steps) {
+        while let Some((request_id, words)) =
+            forwarding::first_update(&forwarding.words[forwarding.position..], &mut steps)
+        {
             if !batch.room.take(steps.len()) {
                 return false;
             }
-            parcel.position += words;
-            if busiest::is_sampled(ticket.0) {
+            forwarding.position += words;
+            if busiest::is_sampled(request_id.0) {
                 let runs = steps.chunk_by(|one, next| one.place == next.place);
                 self.sampled
                     .extend(runs.filter(|run| run.iter().any(Step::needs_lock)).map(|run| run[0].place));
             }
             match batch.attempt(&steps) {
-                Attempt::Over(outcome) => verdicts.push(Verdict { ticket, outcome }),
+                Attempt::Over(outcome) => outcomes.push(RequestOutcome { request_id, outcome }),
                 Attempt::LacksLock => {
                     let locked = steps.iter().filter(|step| step.needs_lock());
                     let wanted = locked.map(|step| batch.holdings.want(step.place)).collect();
-                    let (writer, steps) = (parcel.writer, steps.clone());
-                    self.blocked.push(Blocked { writer, ticket, steps, wanted, held: 0 });
+                    let (writer, steps) = (forwarding.writer, steps.clone());
+                    self.blocked.push(Blocked { writer, request_id, steps, wanted, held: 0 });
                 }
                 Attempt::Malformed => {}
             }
@@ -164,17 +166,17 @@ impl<'a> Making<'a> {
     pub fn new(
         number: BatchNumber,
         now: Time,
-        ledger: &'a Ledger,
+        metadata: &'a Metadata,
         holdings: &'a mut Holdings,
         changes: &'a mut Changes,
     ) -> Making<'a> {
         let room = BatchRoom::default();
-        Making { number, now, ledger, holdings, changes, room, found: Vec::new(), last_shape: None }
+        Making { number, now, metadata, holdings, changes, room, found: Vec::new(), last_shape: None }
     }
 
     fn exists(&mut self, place: Place) -> bool {
         if self.last_shape.is_none_or(|shape| shape.table != place.table) {
-            self.last_shape = self.ledger.tables.get(&place.table).map(|entry| entry.shape);
+            self.last_shape = self.metadata.tables.get(&place.table).map(|entry| entry.shape);
         }
         self.last_shape.is_some_and(|shape| shape.has(place))
     }

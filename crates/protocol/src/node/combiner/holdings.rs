@@ -1,6 +1,6 @@
 //! The locks that the combiner holds or is after, with its copy of the slots behind them.
 //!
-//! It takes a free or void lock by CAS. One that a writer holds it marks as wanted, also by CAS, and
+//! It takes a free or stale lock by CAS. One that a writer holds it marks as wanted, also by CAS, and
 //! the applier then hands it over instead of freeing it. So it waits for each lock at most one commit.
 
 use crate::model::ids::{BatchNumber, Incarnation, TableId};
@@ -20,7 +20,7 @@ use std::time::Duration;
 /// A lock that is being shared is kept for this long after its last commit.
 const LINGER: Duration = Duration::from_millis(50);
 /// Locks change hands in cuts, so a look without one is only a precaution against a failed request.
-const LOOK_INTERVAL: Duration = Duration::from_millis(20);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The most locks that one batch frees, beside its updates.
 const FREED_PER_BATCH: usize = 1 << 14;
 
@@ -70,7 +70,7 @@ pub struct Holdings {
     idle: BinaryHeap<Reverse<(Time, HoldingIndex)>>,
     leaving: VecDeque<(BatchNumber, HoldingIndex)>,
     /// When to look at every lock that is sought. A cut that closes makes that now.
-    next_look: Time,
+    next_poll: Time,
     /// A request has failed, so nothing is sent before the next look.
     failed: bool,
     /// The round of CASes that is under way.
@@ -93,7 +93,7 @@ impl Holdings {
             sought: Vec::new(),
             idle: BinaryHeap::new(),
             leaving: VecDeque::new(),
-            next_look: Time::ZERO,
+            next_poll: Time::ZERO,
             failed: false,
             serial: None,
             unanswered: 0,
@@ -210,7 +210,7 @@ impl Holdings {
     }
 
     pub fn cut_closed(&mut self, last_batch: BatchNumber) {
-        self.next_look = Time::ZERO;
+        self.next_poll = Time::ZERO;
         while let Some((_, index)) = self.leaving.pop_front_if(|(batch, _)| *batch <= last_batch) {
             let holding = &mut self.all[index.0 as usize];
             if holding.waiters == 0 {
@@ -265,7 +265,7 @@ impl Holdings {
         if self.sought.is_empty() {
             return;
         }
-        let look_again = shared.is_due(self.next_look);
+        let look_again = shared.is_due(self.next_poll);
         self.fanout.clear();
         self.swaps.clear();
         for &HoldingIndex(index) in &self.sought {
@@ -289,7 +289,7 @@ impl Holdings {
         }
         if look_again {
             self.failed = false;
-            self.next_look = shared.now + LOOK_INTERVAL;
+            self.next_poll = shared.now + POLL_INTERVAL;
         }
         let serial = *self.serial.insert(shared.serials.take(purpose::LOCK));
         self.unanswered = self.fanout.parts().len();
@@ -309,7 +309,7 @@ impl Holdings {
     }
 
     /// Returns whether a lock was won.
-    pub fn answer(&mut self, label: Label, words: Option<&[u64]>) -> bool {
+    pub fn on_response(&mut self, label: Label, words: Option<&[u64]>) -> bool {
         if Some(label.serial) != self.serial {
             return false;
         }

@@ -11,11 +11,11 @@ mod holdings;
 
 use crate::Time;
 use crate::model::ids::{BatchNumber, Epoch, Incarnation, MemberIndex, TableId};
-use crate::model::ledger::Ledger;
-use crate::model::limits::{BATCHES_IN_FLIGHT, COMBINER_SEAT};
+use crate::model::limits::{BATCHES_IN_FLIGHT, COMBINER_ID};
+use crate::model::metadata::Metadata;
 use crate::node::context::{Role, Shared, purpose};
 use crate::timing::RETRY_INTERVAL;
-use crate::wire::inbox::{Changes, Posts, Stay};
+use crate::wire::inbox::{Changes, Posts, Session};
 use crate::wire::tags::{self, Label};
 use backlog::{Backlog, Decided, Making};
 use farline_verbs::Outbox;
@@ -69,8 +69,8 @@ impl Combiner {
     }
 
     /// Takes the updates that a writer forwarded in a batch.
-    pub fn take_parcel(&mut self, writer: Stay, parcel: Vec<u64>) {
-        self.backlog.push(writer, parcel);
+    pub fn take_forwarding(&mut self, writer: Session, forwarding: Vec<u64>) {
+        self.backlog.push(writer, forwarding);
     }
 
     /// Drops what an evicted writer forwarded and is not decided, so that it never happens.
@@ -78,7 +78,7 @@ impl Combiner {
         self.backlog.abandon(writer, &mut self.holdings);
     }
 
-    /// Whether verdicts for any such writer are still on their way to a cut.
+    /// Whether outcomes for any such writer are still on their way to a cut.
     pub fn owes(&self, chosen: impl Fn(Incarnation) -> bool) -> bool {
         self.posting.iter().flat_map(|batch| batch.decided.keys()).any(|writer| chosen(writer.incarnation))
     }
@@ -96,14 +96,14 @@ impl Combiner {
         self.posting.front().is_some_and(Posting::is_ready)
     }
 
-    /// The last batch that is in memory on every replica with all before it (R4), and their verdicts.
+    /// The last batch that is in memory on every replica with all before it (R4), and their outcomes.
     pub fn take_ready_batches(&mut self) -> Option<(BatchNumber, Decided)> {
         let mut taken = self.posting.pop_front_if(|batch| batch.is_ready())?;
         while let Some(next) = self.posting.pop_front_if(|batch| batch.is_ready()) {
             taken.number = next.number;
             next.decided
                 .into_iter()
-                .for_each(|(writer, verdicts)| taken.decided.entry(writer).or_default().extend(verdicts));
+                .for_each(|(writer, outcomes)| taken.decided.entry(writer).or_default().extend(outcomes));
         }
         Some((taken.number, taken.decided))
     }
@@ -113,9 +113,9 @@ impl Combiner {
         self.holdings.cut_closed(last_batch);
     }
 
-    pub fn answer(&mut self, shared: &Shared, label: Label, words: Option<&[u64]>) {
+    pub fn on_response(&mut self, shared: &Shared, label: Label, words: Option<&[u64]>) {
         if label.purpose == purpose::LOCK {
-            self.backlog.lock_won |= self.holdings.answer(label, words);
+            self.backlog.lock_won |= self.holdings.on_response(label, words);
         } else if let Some(batch) = self.posting.iter_mut().find(|batch| batch.serial == label.serial) {
             batch.unanswered -= 1;
             if words.is_none() {
@@ -130,7 +130,7 @@ impl Combiner {
         shared: &mut Shared,
         role: &Role,
         outbox: &mut Outbox,
-        ledger: &Ledger,
+        metadata: &Metadata,
         standing: &BTreeSet<Incarnation>,
         running: Duration,
     ) {
@@ -138,7 +138,7 @@ impl Combiner {
         if (self.is_behind || self.posting.back().is_none_or(Posting::is_ready))
             && self.last_batch.0 - self.closed_batch.0 < BATCHES_IN_FLIGHT as u64
         {
-            self.start_batch(shared, role, ledger);
+            self.start_batch(shared, role, metadata);
             self.is_behind = self.backlog.has_news();
         }
         self.holdings.pursue(shared, role, outbox, standing, running);
@@ -147,7 +147,7 @@ impl Combiner {
                 let tag = tags::tag(purpose::POST, batch.serial, member.index());
                 batch.posts.post(
                     member,
-                    COMBINER_SEAT,
+                    COMBINER_ID,
                     batch.number,
                     &mut outbox.request(role.peer(member), role.map.member_key(), tag),
                 );
@@ -156,13 +156,13 @@ impl Combiner {
         }
     }
 
-    fn start_batch(&mut self, shared: &mut Shared, role: &Role, ledger: &Ledger) {
+    fn start_batch(&mut self, shared: &mut Shared, role: &Role, metadata: &Metadata) {
         let number = self.last_batch.next();
         self.changes.clear();
         let decided = self.backlog.decide(Making::new(
             number,
             shared.now,
-            ledger,
+            metadata,
             &mut self.holdings,
             &mut self.changes,
         ));

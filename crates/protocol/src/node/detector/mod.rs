@@ -16,19 +16,19 @@ use crate::timing::{
     APPLICANT_GAP_MAX, BRISK, CARRIED_SILENCE_MAX, LAG_LIMIT, NEWS_LIMIT, OVERWORKED, PROBATION,
     PROBE_INTERVAL_MIN, PROBE_SPACING, PROMPT, PROMPT_LAG_LIMIT, REFUSAL_LIMIT, SILENCE_LIMIT,
 };
-use crate::wire::message::{self, Answer, Applicant, Condition, Question, Standing};
+use crate::wire::message::{self, Applicant, Condition, Request, Response, Standing};
 use crate::wire::tags::{self, Label};
 use farline_verbs::Outbox;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// Tells `nodes` that the register records `map` as opened. Nobody waits for their answers.
+/// Tells `nodes` that the configuration store records `map` as opened. Nobody waits for their answers.
 pub fn announce(outbox: &mut Outbox, map: &Arc<Map>, nodes: impl IntoIterator<Item = SocketAddr>) {
-    let message = message::encode(&Question::Open(Arc::clone(map)));
+    let message = message::encode(&Request::Open(Arc::clone(map)));
     for address in nodes {
         let peer = outbox.peer(address);
-        outbox.priority_call(peer, tags::tag(purpose::ANNOUNCE, 0, 0), &message);
+        outbox.priority_rpc(peer, tags::tag(purpose::ANNOUNCE, 0, 0), &message);
     }
 }
 
@@ -99,7 +99,7 @@ impl Watched {
 }
 
 #[derive(Debug)]
-pub struct Watch {
+pub struct FailureDetector {
     pub map: Arc<Map>,
     /// The same, with each heir counted as whole for what it says that it has completed.
     pub effective_map: Arc<Map>,
@@ -108,7 +108,7 @@ pub struct Watch {
     has_seen_lag: bool,
     /// Until when this node counts itself as slow.
     slow_until: Time,
-    last_look: Time,
+    last_poll: Time,
     /// Since when every member has been answering promptly.
     all_well_since: Option<Time>,
     /// For how long they had been, up to this map. Otherwise each node that joins would start the long probations
@@ -116,16 +116,16 @@ pub struct Watch {
     well_before: Duration,
 }
 
-impl Watch {
+impl FailureDetector {
     /// Lag and silence carry over from the `old` map, or each change would hide a failing member anew.
     /// Only a node that has just joined starts afresh, since the trouble that it saw may have been its own.
-    pub fn new(shared: &Shared, map: Arc<Map>, old: Option<&Watch>) -> Watch {
+    pub fn new(shared: &Shared, map: Arc<Map>, old: Option<&FailureDetector>) -> FailureDetector {
         let slow_until = old.map_or(Time::ZERO, |old| old.slow_until);
         let includes_me = |map: &Map| map.index_of(shared.me.id).is_some();
         let old = old.filter(|old| includes_me(&old.map) || !includes_me(&map));
         let carried = |id| {
             let Watched { lag, unheard, crawling_until, .. } = old?.members[old?.map.index_of(id)?.index()];
-            // The claimant has just heard from it, so it gets another chance.
+            // The coordinator has just heard from it, so it gets another chance.
             let (lag, unheard) = (lag.min(LAG_LIMIT - PROMPT), unheard.min(CARRIED_SILENCE_MAX));
             if !includes_me(&old?.map) {
                 // An applicant's lag may have been its own, and a short silence only a probe on its way.
@@ -140,7 +140,7 @@ impl Watch {
             })
         };
         let well_before = old.filter(|old| !includes_me(&old.map)).map_or(Duration::ZERO, |old| {
-            old.well_before + old.all_well_since.map_or(Duration::ZERO, |since| old.last_look - since)
+            old.well_before + old.all_well_since.map_or(Duration::ZERO, |since| old.last_poll - since)
         });
         let has_many_machines = machines(&map.members) > COPIES;
         let watched = |member: &Member| {
@@ -149,26 +149,26 @@ impl Watch {
             Watched { is_surplus, ..carried(member.id).unwrap_or_default() }
         };
         let members = map.members.iter().map(watched).collect();
-        Watch {
+        FailureDetector {
             effective_map: Arc::clone(&map),
             map,
             members,
             began: shared.now,
             has_seen_lag: shared.now < slow_until,
             slow_until,
-            last_look: shared.now,
+            last_poll: shared.now,
             all_well_since: None,
             well_before,
         }
     }
 
-    pub fn answer(&mut self, label: Label, answer: Option<Answer>) {
+    pub fn on_response(&mut self, label: Label, response: Option<Response>) {
         let is_asked =
             |watched: &&mut Watched| watched.probe.is_some_and(|(serial, _)| serial == label.serial);
         let Some(watched) = self.members.get_mut(label.part).filter(is_asked) else { return };
         (watched.probe, watched.is_late) = (None, false);
-        match answer {
-            Some(Answer::Alive(condition)) if condition.member.is(&self.map.members[label.part]) => {
+        match response {
+            Some(Response::Alive(condition)) if condition.member.is(&self.map.members[label.part]) => {
                 let known = watched.condition.as_ref().map_or(&[][..], |known| &known.completed);
                 let has_completed = condition.completed != known;
                 (watched.condition, watched.unheard, watched.refused) =
@@ -191,8 +191,8 @@ impl Watch {
         let is_member = self.map.index_of(shared.me.id).is_some();
         // Slowness on either side keeps a node out, unless updates are waiting for it.
         let is_choosy = is_member || self.map.takes_updates();
-        let was_away = is_choosy && shared.now > self.last_look + APPLICANT_GAP_MAX;
-        self.last_look = shared.now;
+        let was_away = is_choosy && shared.now > self.last_poll + APPLICANT_GAP_MAX;
+        self.last_poll = shared.now;
         let all_are_well = !was_away && self.members.iter().all(|watched| watched.is_well(is_choosy));
         if !all_are_well && (self.all_well_since.is_some() || shared.now > self.began + PROBATION) {
             self.well_before = Duration::ZERO;
@@ -230,8 +230,8 @@ impl Watch {
         let (watched, member, epoch) = (&mut self.members[index], &self.map.members[index], self.map.epoch);
         let (serial, peer) = (shared.serials.take(purpose::PROBE), outbox.peer(member.address));
         let applicant = standing.map(|standing| Applicant { member: shared.me.clone(), standing, epoch });
-        let question = Question::Probe { applicant };
-        outbox.priority_call(peer, tags::tag(purpose::PROBE, serial, index), &message::encode(&question));
+        let request = Request::Probe { applicant };
+        outbox.priority_rpc(peer, tags::tag(purpose::PROBE, serial, index), &message::encode(&request));
         let awaits_news = |condition: &Condition| condition.sealed == epoch && condition.serving.is_none();
         if shared.now > self.began + NEWS_LIMIT && watched.condition.as_ref().is_some_and(awaits_news) {
             announce(outbox, &self.map, [member.address]);
@@ -252,7 +252,7 @@ impl Watch {
         self.suspects().any(|suspect| suspect == id)
     }
 
-    /// The shards whose whole replicas are all suspects.
+    /// The shards whose complete replicas are all suspects.
     pub fn orphans(&self) -> Vec<ShardId> {
         let may_be_any = self.suspects().next().is_some();
         let orphans = || self.map.shards_without(|member| !self.members[member.index()].suspected).collect();

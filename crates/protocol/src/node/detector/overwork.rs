@@ -3,7 +3,7 @@
 //! Dropping the first would cost a copy and gain nothing: its work would go to a machine that is no quicker,
 //! with a rebuild on top. That is above all the sequencer's lot, and would then be its successor's.
 
-use super::Watch;
+use super::FailureDetector;
 use crate::model::ids::NodeId;
 use crate::wire::message::{Condition, Effort};
 
@@ -54,7 +54,7 @@ fn is_overworked(&Condition { effort, has_gaps, .. }: &Condition, usual: Usual, 
     }
 }
 
-impl Watch {
+impl FailureDetector {
     fn usual(&self) -> Option<Usual> {
         let heard = self.members.iter().filter(|watched| !watched.is_gone());
         let efforts: Vec<_> = heard.filter_map(|watched| Some(watched.condition.as_ref()?.effort)).collect();

@@ -1,6 +1,6 @@
 //! From what the members say of each other, which of them the next map should keep.
 
-use super::{Watch, Watched};
+use super::{FailureDetector, Watched};
 use crate::map::{COPIES, Map, Member, machines};
 use crate::model::ids::{MemberIndex, NodeId, ShardId};
 use crate::wire::message::Condition;
@@ -17,12 +17,12 @@ struct Quarrel {
     is_over_lag: bool,
 }
 
-/// Whether the other members that are `kept` have a whole replica of every shard.
+/// Whether the other members that are `kept` have a complete replica of every shard.
 pub fn is_spare(map: &Map, kept: &[bool], index: usize) -> bool {
     map.shards_without(|member| kept[member.index()] && member.index() != index).next().is_none()
 }
 
-impl Watch {
+impl FailureDetector {
     /// What the members that are not suspected last said.
     fn conditions(&self) -> impl Iterator<Item = (usize, &Condition)> {
         self.members
@@ -68,10 +68,10 @@ impl Watch {
         self.accusers().into_iter().filter(|count| 2 * count > self.members.len()).count()
     }
 
-    /// How many members a claimant is waiting for, if it is prompt itself and still answers.
-    pub fn claiming(&self, claimant: NodeId) -> Option<usize> {
-        let watched = &self.members[self.map.index_of(claimant)?.index()];
-        watched.condition.as_ref().filter(|_| watched.is_prompt() && !watched.suspected)?.claiming
+    /// How many members a coordinator is waiting for, if it is prompt itself and still answers.
+    pub fn proposing(&self, coordinator: NodeId) -> Option<usize> {
+        let watched = &self.members[self.map.index_of(coordinator)?.index()];
+        watched.condition.as_ref().filter(|_| watched.is_prompt() && !watched.suspected)?.proposing
     }
 
     /// Whether a member keeps being late and admits it, while this node has no gaps of its own.
@@ -114,7 +114,7 @@ impl Watch {
     }
 
     /// The members that `me` would keep, and how many others have a better choice, which leaves it out.
-    /// Those may be unable to reach the register, so nobody waits for them for ever.
+    /// Those may be unable to reach the configuration store, so nobody waits for them for ever.
     pub fn choice(&self, me: NodeId) -> (Result<Vec<Member>, String>, usize) {
         match (self.survivors(), self.survivors_around(self.map.index_of(me))) {
             // The accusers of a node that knows itself to be slow are right.
@@ -158,7 +158,7 @@ impl Watch {
                 former => format!(", or for the older copies on {former:?}"),
             };
             return Err(format!(
-                "no whole replica of shards {stranded:?} can be reached, so the cluster waits for one of the nodes {missing:?}{or_former}"
+                "no complete replica of shards {stranded:?} can be reached, so the cluster waits for one of the nodes {missing:?}{or_former}"
             ));
         }
         Ok(self.map.indexes().filter(is_kept).map(|member| self.latest(member)).collect())
@@ -168,8 +168,8 @@ impl Watch {
     /// a member that is prompt to this node is not dropped too, if updates would then have to wait.
     fn is_one_too_many(&self, kept: &[bool], index: usize) -> bool {
         let machines_without = |gone: Option<usize>| {
-            let stay = (0..kept.len()).filter(|&other| kept[other] && Some(other) != gone);
-            machines(stay.map(|other| &self.map.members[other]))
+            let session = (0..kept.len()).filter(|&other| kept[other] && Some(other) != gone);
+            machines(session.map(|other| &self.map.members[other]))
         };
         kept.contains(&false)
             && self.members[index].is_prompt()

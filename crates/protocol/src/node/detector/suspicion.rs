@@ -1,7 +1,7 @@
 //! Which members are gone or too slow, and whether this node is slow itself.
 
 use super::survivors::is_spare;
-use super::{Watch, Watched};
+use super::{FailureDetector, Watched};
 use crate::Time;
 use crate::map::{COPIES, Member, machines};
 use crate::model::ids::NodeId;
@@ -74,10 +74,10 @@ fn outweigh(prompt: &[&Member], late: &[&Member]) -> bool {
     (theirs < COPIES && are_apart) || prompt.len() + usize::from(ours >= theirs) >= late.len()
 }
 
-impl Watch {
+impl FailureDetector {
     /// Charges the time since the last look to the members that owe an answer.
     pub fn time_probes(&mut self, now: Time, me: NodeId) {
-        let elapsed = (now - self.last_look).min(OWN_GAP_MAX);
+        let elapsed = (now - self.last_poll).min(OWN_GAP_MAX);
         self.note_overwork(me);
         for watched in &mut self.members {
             watched.charge(elapsed);
@@ -182,12 +182,12 @@ impl Watch {
 
     /// A node that is short of a core, or is being stopped, sees gaps in its own time.
     pub fn has_gaps(&self) -> bool {
-        self.last_look < self.slow_until
+        self.last_poll < self.slow_until
     }
 
     /// A node that wakes answers probes before it next looks at the time.
     pub fn is_in_a_gap(&self, now: Time) -> bool {
-        now > self.last_look + NOTABLE_GAP
+        now > self.last_poll + NOTABLE_GAP
     }
 
     /// It has gaps, or else has a slow network, and finds all others late.

@@ -1,4 +1,4 @@
-//! Makes a rebuilding replica whole from relics, once no whole replica of its shard can be reached (R14).
+//! Makes a rebuilding replica whole from relics, once no complete replica of its shard can be reached (R14).
 //!
 //! The heir has every change since it began. It asks the nodes that were left out for the earlier ones, oldest
 //! stretch first, and keeps the higher stamp as ever. The map cannot say which of those nodes are alive, so all
@@ -7,13 +7,13 @@
 use crate::Time;
 use crate::map::{Holder, Parting, WHOLE};
 use crate::model::ids::{Epoch, NodeId, ShardId, TableId};
-use crate::model::ledger::Ledger;
+use crate::model::metadata::Metadata;
 use crate::node::applier::Applier;
 use crate::node::context::{Role, Shared, purpose};
 use crate::node::detector::announce;
 use crate::timing::{INHERIT_RETRY_INTERVAL, PROGRESS_LASTS};
 use crate::wire::excerpt::Passage;
-use crate::wire::message::{self, Answer, Question};
+use crate::wire::message::{self, Request, Response};
 use crate::wire::tags::{self, Label};
 use farline_verbs::Outbox;
 use std::collections::{BTreeMap, BTreeSet};
@@ -42,7 +42,7 @@ struct Source {
 /// It lasts for one map, and goes on while the node is sealed.
 #[derive(Debug, Default)]
 pub struct Inheritance {
-    /// The shards that have no whole replica within reach.
+    /// The shards that have no complete replica within reach.
     pub orphans: Vec<ShardId>,
     /// For some of them, the epoch up to which all changes have been merged.
     merged: BTreeMap<ShardId, Epoch>,
@@ -56,7 +56,13 @@ impl Inheritance {
         now < self.advancing_until
     }
 
-    pub fn answer(&mut self, shared: &Shared, applier: &mut Applier, label: Label, words: Option<&[u64]>) {
+    pub fn on_response(
+        &mut self,
+        shared: &Shared,
+        applier: &mut Applier,
+        label: Label,
+        words: Option<&[u64]>,
+    ) {
         for Source { fetches, next_try, needs_news } in self.sources.values_mut() {
             let Some(fetch) = fetches.get_mut(&ShardId(label.part as u16)) else { continue };
             let Some((_, passage)) = fetch.asked.take_if(|(serial, _)| *serial == label.serial) else {
@@ -65,8 +71,8 @@ impl Inheritance {
             let Passage { shape, shard, offset, .. } = passage;
             let (end, next_table) = (offset + passage.bytes(), (shape.table.next(), 0));
             match words.map(message::decode) {
-                Some(Ok(Answer::Excerpt(excerpt))) if excerpt.slots.is_empty() => fetch.next = next_table,
-                Some(Ok(Answer::Excerpt(excerpt))) if 8 * excerpt.slots.len() as u64 == passage.bytes() => {
+                Some(Ok(Response::Excerpt(excerpt))) if excerpt.slots.is_empty() => fetch.next = next_table,
+                Some(Ok(Response::Excerpt(excerpt))) if 8 * excerpt.slots.len() as u64 == passage.bytes() => {
                     if !applier.inherit(passage, excerpt) {
                         *next_try = shared.now + INHERIT_RETRY_INTERVAL;
                         continue;
@@ -76,7 +82,7 @@ impl Inheritance {
                     self.advancing_until = shared.now + PROGRESS_LASTS;
                 }
                 other => {
-                    *needs_news = matches!(other, Some(Ok(Answer::NoNews)));
+                    *needs_news = matches!(other, Some(Ok(Response::NoNews)));
                     *next_try = shared.now + INHERIT_RETRY_INTERVAL;
                 }
             }
@@ -88,7 +94,7 @@ impl Inheritance {
         &mut self,
         shared: &mut Shared,
         role: &Role,
-        ledger: &Ledger,
+        metadata: &Metadata,
         outbox: &mut Outbox,
         completed: &mut BTreeSet<ShardId>,
     ) {
@@ -105,12 +111,12 @@ impl Inheritance {
                     && parting.continues(holder, shard, merged_of(&self.merged, shard))
             });
             for (shard, _) in
-                source.fetches.extract_if(.., |&shard, fetch| fetch.passage(shard, ledger).is_none())
+                source.fetches.extract_if(.., |&shard, fetch| fetch.passage(shard, metadata).is_none())
             {
                 self.merged.insert(shard, parting.until);
                 shared.wake = shared.now;
             }
-            source.ask(shared, role, ledger, outbox, (parting, holder));
+            source.ask(shared, role, metadata, outbox, (parting, holder));
         }
         for shard in self.orphans.extract_if(.., |&mut shard| is_merged(&self.merged, heir, shard)) {
             tracing::warn!(%shard, "inherited a shard from nodes that were left out");
@@ -143,7 +149,7 @@ impl Source {
         &mut self,
         shared: &mut Shared,
         role: &Role,
-        ledger: &Ledger,
+        metadata: &Metadata,
         outbox: &mut Outbox,
         (parting, holder): (&Parting, &Holder),
     ) {
@@ -154,18 +160,18 @@ impl Source {
             announce(outbox, &role.map, [holder.address]);
         }
         for (&shard, fetch) in self.fetches.iter_mut().filter(|(_, fetch)| fetch.asked.is_none()) {
-            let Some(passage) = fetch.passage(shard, ledger) else { continue };
+            let Some(passage) = fetch.passage(shard, metadata) else { continue };
             let (serial, peer) = (shared.serials.take(purpose::INHERIT), outbox.peer(holder.address));
-            let question = Question::Excerpt {
+            let request = Request::Excerpt {
                 node: holder.node,
                 epoch: role.map.epoch,
                 parting: parting.epoch,
                 passage,
             };
-            outbox.priority_call(
+            outbox.priority_rpc(
                 peer,
                 tags::tag(purpose::INHERIT, serial, shard.index()),
-                &message::encode(&question),
+                &message::encode(&request),
             );
             fetch.asked = Some((serial, passage));
         }
@@ -174,9 +180,9 @@ impl Source {
 
 impl Fetch {
     /// What to ask for next, or `None` once all the tables have come.
-    fn passage(&self, shard: ShardId, ledger: &Ledger) -> Option<Passage> {
+    fn passage(&self, shard: ShardId, metadata: &Metadata) -> Option<Passage> {
         let (table, offset) = self.next;
-        let shape = ledger.tables.range(table..).next()?.1.shape;
+        let shape = metadata.tables.range(table..).next()?.1.shape;
         let start = shape.shard_range(shard).start;
         Some(Passage::at(shape, shard, if shape.table == table { offset.max(start) } else { start }))
     }

@@ -12,10 +12,10 @@ use crate::Time;
 use crate::map::{Position, Streamed};
 use crate::model::ids::{CutNumber, Epoch, MemberIndex, ShardId, TableId};
 use crate::node::applier::Applier;
-use crate::node::context::{CallId, Role, Settings, Shared, purpose};
+use crate::node::context::{Role, RpcId, Settings, Shared, purpose};
 use crate::timing::RETRY_INTERVAL;
 use crate::wire::layout;
-use crate::wire::message::{self, Answer};
+use crate::wire::message::{self, Response};
 use crate::wire::tags::{self, Label};
 use farline_verbs::Outbox;
 use farline_verbs::rules::Rule;
@@ -77,7 +77,7 @@ pub struct Rebuild {
     epoch: Epoch,
     owed: Vec<Owed>,
     /// Images of a cut that this node has not applied yet.
-    early: Vec<(CallId, Vec<u64>)>,
+    early: Vec<(RpcId, Vec<u64>)>,
     backlog: Backlog,
     backlog_words: usize,
     unfetched: VecDeque<Unfetched>,
@@ -88,7 +88,7 @@ pub struct Rebuild {
     /// all come once this node has applied this cut.
     complete_from: CutNumber,
     complete: bool,
-    /// The short shards, in the stream's order. Each that has been fetched has its own such cut.
+    /// The under-replicated shards, in the stream's order. Each that has been fetched has its own such cut.
     short: VecDeque<(ShardId, Option<CutNumber>)>,
     /// See [`Streamed`].
     began: CutNumber,
@@ -100,7 +100,7 @@ impl Rebuild {
     pub fn new(role: &Role, applier: &Applier, settings: &Settings, backlog: Backlog) -> Rebuild {
         let shards = role.map.shard_ids().filter(|&shard| role.is_being_sent(shard));
         let short = role.map.lineage.heir(role.map.members[role.me.index()].id);
-        let tables = applier.ledger.tables.values().map(|entry| entry.shape);
+        let tables = applier.metadata.tables.values().map(|entry| entry.shape);
         let parts = |shard| {
             tables.clone().map(move |shape| Unfetched {
                 table: shape.table,
@@ -118,11 +118,11 @@ impl Rebuild {
             chunk_records: settings.apply_step_records as u64,
             fetching: None,
             next_fetch: Time::ZERO,
-            complete_from: applier.ledger.cut.next().next(),
+            complete_from: applier.metadata.cut.next().next(),
             complete: false,
             short: short.iter().flat_map(|heir| &heir.shards).map(|&(shard, _)| (shard, None)).collect(),
-            began: applier.ledger.cut,
-            new_tables: applier.ledger.next_table,
+            began: applier.metadata.cut,
+            new_tables: applier.metadata.next_table,
             passed_over: None,
         }
     }
@@ -132,8 +132,8 @@ impl Rebuild {
         self.complete
     }
 
-    /// The short shards that are complete by the cut `applied`, each once. With its deferred edits, the node
-    /// can stand in for their whole replicas at any time, whatever becomes of the rest of its stream (R14).
+    /// The under-replicated shards that are complete by the cut `applied`, each once. With its deferred edits, the node
+    /// can stand in for their complete replicas at any time, whatever becomes of the rest of its stream (R14).
     pub fn take_completed(&mut self, applied: CutNumber) -> impl Iterator<Item = ShardId> {
         let fetching = self.unfetched.front().map(|part| part.shard);
         let fetched =
@@ -144,7 +144,7 @@ impl Rebuild {
         std::iter::from_fn(move || self.short.pop_front_if(is_complete)).map(|(shard, _)| shard)
     }
 
-    /// How far it has come, in case the whole replicas are lost before it is complete.
+    /// How far it has come, in case the complete replicas are lost before it is complete.
     pub fn streamed(&self) -> Streamed {
         let reached = self.unfetched.front().map_or(Position::END, |part| part.position(part.range.start));
         Streamed { began: self.began, new_tables: self.new_tables, reached, passed_over: self.passed_over }
@@ -163,7 +163,7 @@ impl Rebuild {
         if !role.is_rebuilding || !Rule::R13.holds() {
             return;
         }
-        let heading = images_heading(self.epoch, applier.ledger.cut);
+        let heading = images_heading(self.epoch, applier.metadata.cut);
         let mut filling = BTreeMap::<MemberIndex, Vec<u64>>::new();
         let mut owe = |member, words| {
             self.owed.push(Owed {
@@ -189,17 +189,23 @@ impl Rebuild {
     }
 
     /// Takes images from a primary, unless they are of another epoch.
-    pub fn offer(&mut self, call: CallId, words: &[u64]) -> bool {
+    pub fn offer(&mut self, rpc: RpcId, words: &[u64]) -> bool {
         let is_current = words[1] == u64::from(self.epoch.0);
-        self.early.extend(is_current.then(|| (call, words.to_vec())));
+        self.early.extend(is_current.then(|| (rpc, words.to_vec())));
         is_current
     }
 
-    pub fn answer(&mut self, shared: &Shared, applier: &mut Applier, label: Label, words: Option<&[u64]>) {
+    pub fn on_response(
+        &mut self,
+        shared: &Shared,
+        applier: &mut Applier,
+        label: Label,
+        words: Option<&[u64]>,
+    ) {
         if label.purpose == purpose::IMAGES {
             let Some(index) = self.owed.iter().position(|owed| owed.serial == label.serial) else { return };
             match words.map(message::decode) {
-                Some(Ok(Answer::Done)) => drop(self.owed.swap_remove(index)),
+                Some(Ok(Response::Done)) => drop(self.owed.swap_remove(index)),
                 _ => self.owed[index].send_at = Some(shared.now + RETRY_INTERVAL),
             }
         } else if self.fetching.take_if(|serial| *serial == label.serial).is_some() {
@@ -209,20 +215,20 @@ impl Rebuild {
             };
             // Slots that were passed over for a cut that this node has since applied are left to its images.
             if let Some(offset) = applier.install(part.table, part.range.start, slots)
-                && self.passed_over.is_none_or(|(cut, _)| cut <= applier.ledger.cut)
+                && self.passed_over.is_none_or(|(cut, _)| cut <= applier.metadata.cut)
             {
-                self.passed_over = Some((applier.ledger.cut.next(), part.position(offset)));
+                self.passed_over = Some((applier.metadata.cut.next(), part.position(offset)));
             }
             part.range.start += 8 * slots.len() as u64;
             // The primary was at most one cut ahead, and that cut has closed when the next one comes.
-            self.complete_from = applier.ledger.cut.next().next();
+            self.complete_from = applier.metadata.cut.next().next();
         }
     }
 
     pub fn drive(&mut self, shared: &mut Shared, role: &Role, applier: &mut Applier, outbox: &mut Outbox) {
         for owed in &mut self.owed {
             if owed.send_at.take_if(|&mut moment| shared.is_due(moment)).is_some() {
-                outbox.priority_call(
+                outbox.priority_rpc(
                     role.peer(owed.member),
                     tags::tag(purpose::IMAGES, owed.serial, 0),
                     &owed.words,
@@ -231,12 +237,12 @@ impl Rebuild {
         }
         // It takes nothing stamped above the last cut it holds, so that at Seal it reports every cut
         // that it has images of.
-        for (call, words) in self.early.extract_if(.., |(_, words)| words[2] <= applier.ledger.cut.0) {
-            shared.answer(call, &Answer::Done);
+        for (rpc, words) in self.early.extract_if(.., |(_, words)| words[2] <= applier.metadata.cut.0) {
+            shared.respond(rpc, &Response::Done);
             self.backlog_words += words.len();
             self.backlog.push_back(words);
         }
-        let may_wait = if shared.touching { BACKLOG_WORDS_MAX } else { 0 };
+        let may_wait = if shared.prefaulting { BACKLOG_WORDS_MAX } else { 0 };
         let keep = may_wait.max(self.backlog_words.saturating_sub(4 * MESSAGE_WORDS)).min(BACKLOG_WORDS_MAX);
         self.install_backlog(role, applier, keep);
         if self.backlog_words > may_wait {
@@ -245,19 +251,20 @@ impl Rebuild {
         if self.fetching.is_none() {
             self.fetch(shared, role, applier, outbox);
         }
-        self.complete |=
-            self.unfetched.is_empty() && self.backlog.is_empty() && applier.ledger.cut >= self.complete_from;
+        self.complete |= self.unfetched.is_empty()
+            && self.backlog.is_empty()
+            && applier.metadata.cut >= self.complete_from;
     }
 
     fn fetch(&mut self, shared: &mut Shared, role: &Role, applier: &Applier, outbox: &mut Outbox) {
-        let tables = &applier.ledger.tables;
+        let tables = &applier.metadata.tables;
         while self
             .unfetched
             .pop_front_if(|part| part.range.is_empty() || !tables.contains_key(&part.table))
             .is_some()
         {}
         let Some(Unfetched { table, shard, range }) = self.unfetched.front() else { return };
-        if !shared.touching && shared.is_due(self.next_fetch) {
+        if !shared.prefaulting && shared.is_due(self.next_fetch) {
             let slot_bytes = tables[table].shape.slot_bytes();
             let bytes =
                 (self.chunk_records.min(CHUNK_BYTES / slot_bytes) * slot_bytes).min(range.end - range.start);
@@ -282,8 +289,8 @@ impl Rebuild {
     pub fn stop(mut self, shared: &mut Shared, role: &Role, applier: &mut Applier) -> (bool, Backlog) {
         self.early
             .drain(..)
-            .for_each(|(call, _)| shared.answer(call, &Answer::NotNow("the node has been sealed".into())));
-        if self.complete || !shared.touching {
+            .for_each(|(rpc, _)| shared.respond(rpc, &Response::NotNow("the node has been sealed".into())));
+        if self.complete || !shared.prefaulting {
             self.install_backlog(role, applier, 0);
         }
         (self.complete, self.backlog)

@@ -72,7 +72,7 @@ impl Relics {
             .copied()
             .filter(|shard| !is_held(shard))
             .collect();
-        let bytes = applier.ledger.shard_bytes().saturating_mul(role.shard_count + extra.len() as u64);
+        let bytes = applier.metadata.shard_bytes().saturating_mul(role.shard_count + extra.len() as u64);
         if !extra.is_empty() && bytes > shared.me.memory_bytes {
             tracing::warn!(shards = ?extra, "giving up copies from before it was left out, for lack of memory");
             self.kept.iter_mut().for_each(|relic| relic.shards.retain(is_held));

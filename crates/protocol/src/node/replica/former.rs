@@ -1,17 +1,17 @@
 //! What a node does with its tables when a map leaves it out, and how heirs and operators come by them (R14).
 
-use super::{Membership, not_now};
+use super::{Replica, not_now};
 use crate::map::Map;
 use crate::model::ids::{CutNumber, Epoch, ShardId};
 use crate::node::applier::{Applier, Relic};
 use crate::node::context::Shared;
 use crate::node::recovery::rebuild;
 use crate::wire::excerpt::Passage;
-use crate::wire::message::Answer;
+use crate::wire::message::Response;
 use crate::wire::rescue::{Holding, Step};
 use std::io;
 
-impl Membership {
+impl Replica {
     /// R12: it comes back as a new member. R14: what it held is kept for heirs. It must have stopped.
     pub(super) fn retire(&mut self, shared: &mut Shared, map: &Map) -> io::Result<()> {
         let held = self.role.iter().flat_map(|role| role.map.shards_of(role.me));
@@ -46,14 +46,14 @@ impl Membership {
         self.role.as_ref().map_or(self.relics.left_out, |role| role.map.epoch)
     }
 
-    pub fn excerpt(&mut self, parting: Epoch, passage: Passage) -> Answer {
+    pub fn excerpt(&mut self, parting: Epoch, passage: Passage) -> Response {
         let excerpt =
             self.relics.get_mut(parting).and_then(|relic| relic.excerpt(passage, self.applier.as_ref()));
-        excerpt.map_or_else(|| not_now("the node does not have that"), Answer::Excerpt)
+        excerpt.map_or_else(|| not_now("the node does not have that"), Response::Excerpt)
     }
 
     /// Takes a step of an operator's rescue under the map of `epoch`.
-    pub fn rescue(&mut self, shared: &mut Shared, epoch: Epoch, holding: Holding, step: Step) -> Answer {
+    pub fn rescue(&mut self, shared: &mut Shared, epoch: Epoch, holding: Holding, step: Step) -> Response {
         if self.latest_map() != epoch || self.role.as_ref().is_some_and(|role| role.takes_updates) {
             return not_now("the node is not at rest in that epoch");
         }
@@ -64,7 +64,7 @@ impl Membership {
             }
             (Holding::Member, Some(role), Some(applier)) => {
                 let has_all = |shard: &ShardId| {
-                    role.map.whole_replicas(*shard).contains(&role.me) || self.completed.contains(shard)
+                    role.map.complete_replicas(*shard).contains(&role.me) || self.completed.contains(shard)
                 };
                 applier.rescue(shared, role.map.shard_ids().filter(has_all).collect(), step)
             }

@@ -10,12 +10,12 @@ use super::sequencer::Sequencer;
 use crate::map::{Map, Streamed};
 use crate::model::activity::Activity;
 use crate::model::ids::{CutNumber, Epoch, NodeId, ShardId};
-use crate::model::ledger::{Cut, Ledger};
-use crate::node::context::{CallId, Role, Settings, Shared, purpose};
+use crate::model::metadata::{Cut, Metadata};
+use crate::node::context::{Role, RpcId, Settings, Shared, purpose};
 use crate::node::recovery::inheritance::Inheritance;
 use crate::node::recovery::rebuild::{Backlog, Rebuild};
 use crate::node::recovery::relics::Relics;
-use crate::wire::message::{Answer, Description, Order, Sealed, Version};
+use crate::wire::message::{ClientMetadata, Command, Response, Sealed, Version};
 use crate::wire::tags::Label;
 use farline_verbs::rules::Rule;
 use farline_verbs::{Memory, Outbox};
@@ -29,11 +29,11 @@ struct Serving {
     sequencer: Option<Sequencer>,
     rebuild: Rebuild,
     /// The sequencer's calls, each of which is answered when its cut counts as applied.
-    awaiting: Vec<(CallId, CutNumber)>,
+    awaiting: Vec<(RpcId, CutNumber)>,
 }
 
 #[derive(Debug)]
-pub struct Membership {
+pub struct Replica {
     memory: Memory,
     settings: Settings,
     /// R10: it ignores every step of an earlier epoch than this.
@@ -55,13 +55,13 @@ pub struct Membership {
     relics: Relics,
 }
 
-fn not_now(reason: &str) -> Answer {
-    Answer::NotNow(reason.into())
+fn not_now(reason: &str) -> Response {
+    Response::NotNow(reason.into())
 }
 
-impl Membership {
-    pub fn new(memory: Memory, settings: Settings) -> Membership {
-        Membership {
+impl Replica {
+    pub fn new(memory: Memory, settings: Settings) -> Replica {
+        Replica {
             memory,
             settings,
             sealed: Epoch(0),
@@ -83,8 +83,8 @@ impl Membership {
         self.serving.as_ref().and(self.role.as_ref()).map(|role| role.map.epoch)
     }
 
-    pub fn ledger(&self) -> Option<&Ledger> {
-        self.applier.as_ref().map(|applier| &applier.ledger)
+    pub fn metadata(&self) -> Option<&Metadata> {
+        self.applier.as_ref().map(|applier| &applier.metadata)
     }
 
     pub fn latest_cut(&self) -> Option<CutNumber> {
@@ -95,11 +95,11 @@ impl Membership {
     /// would end a checkpoint, so one that merely evens things out waits.
     pub fn is_rebuilt(&self) -> bool {
         let may_wait = || self.role.as_ref().is_some_and(|role| role.map.short_shards() == 0);
-        let holds_back = self.applier.as_ref().is_some_and(Applier::is_walking) && may_wait();
+        let holds_back = self.applier.as_ref().is_some_and(Applier::is_scanning) && may_wait();
         self.serving.as_ref().is_some_and(|serving| serving.rebuild.is_complete()) && !holds_back
     }
 
-    /// Says which shards of the map of `epoch` have no whole replica within reach.
+    /// Says which shards of the map of `epoch` have no complete replica within reach.
     pub fn set_orphans(&mut self, epoch: Epoch, orphans: Vec<ShardId>) {
         if self.role.as_ref().is_some_and(|role| role.map.epoch == epoch) {
             self.inheritance.orphans = orphans;
@@ -120,27 +120,31 @@ impl Membership {
             takes_updates: role.takes_updates,
             short_shards: role.map.short_shards() as u64,
             writers: serving.sequencer.as_ref().map(Sequencer::writer_count),
-            table_bytes: applier.ledger.shard_bytes().saturating_mul(role.shard_count),
+            table_bytes: applier.metadata.shard_bytes().saturating_mul(role.shard_count),
             rebuild_left_bytes: serving.rebuild.left_bytes(),
             ..Activity::default()
         }
     }
 
-    pub fn describe(&self, known: Option<Version>) -> Answer {
+    pub fn describe(&self, known: Option<Version>) -> Response {
         let (Some(_), Some(role), Some(applier)) = (&self.serving, &self.role, &self.applier) else {
             return not_now("the node is waiting for a map that includes it");
         };
-        let is_news = Some((role.map.epoch, applier.ledger.table_changes)) > known;
-        if is_news { Answer::Described(Description::new(&role.map, &applier.ledger)) } else { Answer::NoNews }
+        let is_news = Some((role.map.epoch, applier.metadata.table_changes)) > known;
+        if is_news {
+            Response::Described(ClientMetadata::new(&role.map, &applier.metadata))
+        } else {
+            Response::NoNews
+        }
     }
 
-    pub fn order(&mut self, call: CallId, order: Order) -> Option<Answer> {
+    pub fn command(&mut self, rpc: RpcId, command: Command) -> Option<Response> {
         let Some(sequencer) = self.sequencer() else { return Some(not_now("the node is not the sequencer")) };
-        sequencer.order(call, order)
+        sequencer.command(rpc, command)
     }
 
     /// `None` means that the answer comes when the cut has been applied.
-    pub fn take_cut(&mut self, call: CallId, cut: Cut, epoch: Epoch, cluster: u64) -> Option<Answer> {
+    pub fn take_cut(&mut self, rpc: RpcId, cut: Cut, epoch: Epoch, cluster: u64) -> Option<Response> {
         // R10: a call has no key to revoke, so this is what keeps an earlier epoch's cuts out.
         let role = self.role.as_ref().filter(|role| (role.map.epoch, role.map.cluster) == (epoch, cluster));
         let (Some(serving), Some(role), Some(applier)) = (&mut self.serving, role, &mut self.applier) else {
@@ -150,27 +154,29 @@ impl Membership {
         if !applier.take_cut(role, cut) {
             return Some(not_now("that cut does not follow from what the node has applied"));
         }
-        serving.awaiting.push((call, number));
+        serving.awaiting.push((rpc, number));
         None
     }
 
-    pub fn take_images(&mut self, shared: &mut Shared, call: CallId, words: &[u64]) {
-        let taken = self.serving.as_mut().is_some_and(|serving| serving.rebuild.offer(call, words));
+    pub fn take_images(&mut self, shared: &mut Shared, rpc: RpcId, words: &[u64]) {
+        let taken = self.serving.as_mut().is_some_and(|serving| serving.rebuild.offer(rpc, words));
         if !taken {
-            shared.answer(call, &not_now("the node is not serving in that epoch"));
+            shared.respond(rpc, &not_now("the node is not serving in that epoch"));
         }
     }
 
-    pub fn answer(&mut self, shared: &Shared, label: Label, words: Option<&[u64]>) {
+    pub fn on_response(&mut self, shared: &Shared, label: Label, words: Option<&[u64]>) {
         let Some(applier) = &mut self.applier else { return };
         if label.purpose == purpose::INHERIT {
-            return self.inheritance.answer(shared, applier, label, words);
+            return self.inheritance.on_response(shared, applier, label, words);
         }
         let Some(serving) = &mut self.serving else { return };
         match (label.purpose, &mut serving.sequencer) {
-            (purpose::IMAGES | purpose::STREAM, _) => serving.rebuild.answer(shared, applier, label, words),
+            (purpose::IMAGES | purpose::STREAM, _) => {
+                serving.rebuild.on_response(shared, applier, label, words)
+            }
             (purpose::CUT | purpose::POST | purpose::LOCK, Some(sequencer)) => {
-                sequencer.answer(shared, label, words)
+                sequencer.on_response(shared, label, words)
             }
             _ => {}
         }
@@ -178,20 +184,20 @@ impl Membership {
 
     pub fn drive(&mut self, shared: &mut Shared, outbox: &mut Outbox) -> io::Result<()> {
         let (Some(role), Some(applier)) = (&self.role, &mut self.applier) else { return Ok(()) };
-        self.inheritance.drive(shared, role, &applier.ledger, outbox, &mut self.completed);
+        self.inheritance.drive(shared, role, &applier.metadata, outbox, &mut self.completed);
         let Some(serving) = &mut self.serving else { return Ok(()) };
         if applier.step(shared, role)? {
             serving.rebuild.cut_applied(shared, role, applier);
             self.relics.make_room(shared, role, applier);
         }
         serving.rebuild.drive(shared, role, applier, outbox);
-        self.completed.extend(serving.rebuild.take_completed(applier.ledger.cut));
+        self.completed.extend(serving.rebuild.take_completed(applier.metadata.cut));
         applier.discard_some(shared);
         // R13: a cut counts as applied only once the rebuilding replicas have its images.
         if serving.rebuild.owes_nothing() {
-            let applied = applier.ledger.cut;
-            for (call, _) in serving.awaiting.extract_if(.., |(_, cut)| *cut <= applied) {
-                shared.answer(call, &Answer::Done);
+            let applied = applier.metadata.cut;
+            for (rpc, _) in serving.awaiting.extract_if(.., |(_, cut)| *cut <= applied) {
+                shared.respond(rpc, &Response::Done);
             }
             serving.sequencer.iter_mut().for_each(|sequencer| sequencer.applied_here = applied);
         }
@@ -210,8 +216,8 @@ impl Membership {
         else {
             return Ok(());
         };
-        for (call, _) in serving.awaiting {
-            shared.answer(call, &not_now("the node has been sealed"));
+        for (rpc, _) in serving.awaiting {
+            shared.respond(rpc, &not_now("the node has been sealed"));
         }
         self.closed = serving.sequencer.map(|sequencer| sequencer.resign(shared));
         let streamed = serving.rebuild.streamed();
@@ -227,7 +233,7 @@ impl Membership {
         node: NodeId,
         epoch: Epoch,
         base: Arc<Map>,
-    ) -> io::Result<Answer> {
+    ) -> io::Result<Response> {
         if node != shared.me.id {
             return Ok(not_now("the node has restarted"));
         }
@@ -252,7 +258,7 @@ impl Membership {
             self.adopt(shared, outbox, base)?;
         }
         let last = self.applier.as_ref().map(|applier| applier.last_cut.clone());
-        Ok(Answer::Sealed(Sealed {
+        Ok(Response::Sealed(Sealed {
             last,
             closed: self.closed,
             rebuilt: self.rebuilt,
@@ -261,36 +267,36 @@ impl Membership {
         }))
     }
 
-    /// R11: applies up to `last` in its role under the old map. A newcomer takes the `ledger` instead.
+    /// R11: applies up to `last` in its role under the old map. A newcomer takes the `metadata` instead.
     pub fn settle(
         &mut self,
         shared: &mut Shared,
         epoch: Epoch,
         last: Cut,
-        ledger: Option<Ledger>,
-    ) -> io::Result<Answer> {
+        metadata: Option<Metadata>,
+    ) -> io::Result<Response> {
         if epoch != self.sealed || self.serving() == Some(epoch) {
             return Ok(not_now("a later step has come first"));
         }
-        match (&mut self.applier, &self.role, ledger) {
+        match (&mut self.applier, &self.role, metadata) {
             (Some(applier), Some(role), _) if Rule::R11.holds() => {
                 let number = last.number;
                 applier.catch_up(shared, role, Some(last))?;
-                if applier.ledger.cut < number {
+                if applier.metadata.cut < number {
                     return Ok(not_now("that cut does not follow from what the node has applied"));
                 }
             }
-            (None, _, Some(ledger)) => {
+            (None, _, Some(metadata)) => {
                 self.applier =
-                    Some(Applier::new(&self.memory, &self.settings, ledger, last, self.relics.newest())?)
+                    Some(Applier::new(&self.memory, &self.settings, metadata, last, self.relics.newest())?)
             }
-            (None, _, None) => return Ok(not_now("the node has no ledger")),
+            (None, _, None) => return Ok(not_now("the node has no metadata")),
             (Some(_), ..) => {}
         }
-        Ok(Answer::Done)
+        Ok(Response::Done)
     }
 
-    /// Acts on a map that the register records as opened.
+    /// Acts on a map that the configuration store records as opened.
     pub fn open(&mut self, shared: &mut Shared, outbox: &mut Outbox, map: Arc<Map>) -> io::Result<()> {
         if map.epoch < self.sealed || self.role.as_ref().is_some_and(|role| role.map.epoch >= map.epoch) {
             return Ok(());
@@ -322,7 +328,7 @@ impl Membership {
     }
 
     fn can_adopt(&self, map: &Map) -> bool {
-        self.ledger().is_none_or(|ledger| ledger.suits(map))
+        self.metadata().is_none_or(|metadata| metadata.suits(map))
     }
 
     fn adopt(&mut self, shared: &mut Shared, outbox: &mut Outbox, map: Arc<Map>) -> io::Result<()> {
@@ -336,7 +342,7 @@ impl Membership {
             none => none.insert(Applier::new(
                 &self.memory,
                 &self.settings,
-                Ledger::new(map.cluster),
+                Metadata::new(map.cluster),
                 Cut::default(),
                 None,
             )?),

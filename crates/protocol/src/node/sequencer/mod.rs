@@ -10,15 +10,15 @@ mod tables;
 use super::applier::Applier;
 use super::combiner::Combiner;
 use crate::Time;
-use crate::model::activity::Testimony;
-use crate::model::ids::{CutNumber, Incarnation, MemberIndex, Seat};
-use crate::model::ledger::{Cut, Event, Keep, Ledger};
-use crate::model::limits::COMBINER_SEAT;
-use crate::node::context::{CallId, Role, Shared, purpose};
+use crate::model::activity::Statistics;
+use crate::model::ids::{CutNumber, Incarnation, MemberIndex, WriterId};
+use crate::model::limits::COMBINER_ID;
+use crate::model::metadata::{Cut, Event, Metadata, Pin};
+use crate::node::context::{Role, RpcId, Shared, purpose};
 use crate::timing::{CUT_TIME_MAX, RETRY_INTERVAL};
-use crate::wire::inbox::Stay;
-use crate::wire::layout::{self, VERDICTS, VERDICTS_BYTES, board};
-use crate::wire::message::{self, Answer, Description, Order, Question};
+use crate::wire::inbox::Session;
+use crate::wire::layout::{self, OUTCOMES, OUTCOMES_BYTES, control};
+use crate::wire::message::{self, ClientMetadata, Command, Request, Response};
 use crate::wire::snapshot::Snapshot;
 use crate::wire::tags::{self, Label};
 use evictions::Evictions;
@@ -30,14 +30,14 @@ use std::time::Duration;
 
 /// The most orders that wait for a cut. After a change of map every writer joins at once, and there is room for
 /// as many others.
-const ORDERS_MAX: usize = 2 * crate::model::limits::SEATS;
+const COMMANDS_MAX: usize = 2 * crate::model::limits::WRITERS_MAX;
 
 /// What to tell a caller when the cut closes.
 #[derive(Debug)]
 enum Owed {
-    Description,
-    Snapshot(Keep),
-    Seat { stay: Stay, previous: Option<Incarnation> },
+    ClientMetadata,
+    Snapshot(Pin),
+    WriterId { session: Session, previous: Option<Incarnation> },
 }
 
 #[derive(Debug)]
@@ -46,7 +46,7 @@ struct OpenCut {
     serial: u32,
     made: Time,
     message: Vec<u64>,
-    owed: Vec<(CallId, Owed)>,
+    owed: Vec<(RpcId, Owed)>,
     /// The members to which it has yet to be sent, and when.
     unsent: Vec<(MemberIndex, Time)>,
     /// How many of the other members have yet to say that they have applied it.
@@ -59,28 +59,28 @@ struct Watched {
     incarnation: Incarnation,
     /// The incarnation before, until the writer shows that it has been told what became of that.
     previous: Option<Incarnation>,
-    pulse: u64,
-    /// When the pulse last changed, by `Sequencer::running`.
+    heartbeat: u64,
+    /// When the heartbeat last changed, by `Sequencer::running`.
     heard: Duration,
-    verdicts_issued: u64,
-    testimony: Testimony,
+    outcomes_issued: u64,
+    statistics: Statistics,
 }
 
 #[derive(Debug)]
 pub struct Sequencer {
     /// With the open cut in it.
-    ledger: Ledger,
-    board: Arc<Region>,
+    metadata: Metadata,
+    control: Arc<Region>,
     inboxes: Arc<Region>,
-    verdicts: Arc<Region>,
+    outcomes: Arc<Region>,
     combiner: Combiner,
     open: Option<OpenCut>,
     /// The last cut that counts as applied on this node.
     pub applied_here: CutNumber,
-    orders: VecDeque<(CallId, Order)>,
-    writers: BTreeMap<Seat, Watched>,
+    commands: VecDeque<(RpcId, Command)>,
+    writers: BTreeMap<WriterId, Watched>,
     evictions: Evictions,
-    /// When a writer last came back for a new seat, and so began its updates again.
+    /// When a writer last came back for a new writer id, and so began its updates again.
     pub last_rejoin: Option<Time>,
     /// R8: the writers whose locks stand. One leaves only when the cut that evicts it has closed.
     standing: BTreeSet<Incarnation>,
@@ -100,18 +100,18 @@ impl Sequencer {
         applier: &Applier,
         memory: &Memory,
     ) -> std::io::Result<Sequencer> {
-        let verdicts = Arc::new(Region::sparse(VERDICTS_BYTES)?);
-        memory.register(VERDICTS, Arc::clone(&verdicts));
-        applier.board.store(board::CLOSED, applier.ledger.cut.0);
+        let outcomes = Arc::new(Region::sparse(OUTCOMES_BYTES)?);
+        memory.register(OUTCOMES, Arc::clone(&outcomes));
+        applier.control.store(control::CLOSED, applier.metadata.cut.0);
         Ok(Sequencer {
-            ledger: applier.ledger.clone(),
-            board: Arc::clone(&applier.board),
+            metadata: applier.metadata.clone(),
+            control: Arc::clone(&applier.control),
             inboxes: Arc::clone(&applier.inboxes),
-            verdicts,
+            outcomes,
             combiner: Combiner::new(role.map.epoch),
             open: None,
-            applied_here: applier.ledger.cut,
-            orders: VecDeque::new(),
+            applied_here: applier.metadata.cut,
+            commands: VecDeque::new(),
             writers: BTreeMap::new(),
             evictions: Evictions::default(),
             last_rejoin: None,
@@ -120,24 +120,24 @@ impl Sequencer {
             last_closed_at: shared.now,
             paused: false,
             has_just_dropped: false,
-            first_of_epoch: applier.ledger.next_incarnation,
+            first_of_epoch: applier.metadata.next_incarnation,
         })
     }
 
     /// `None` means that the answer comes later.
-    pub fn order(&mut self, call: CallId, order: Order) -> Option<Answer> {
-        if self.orders.len() >= ORDERS_MAX {
-            return Some(Answer::Busy(format!("the sequencer has {ORDERS_MAX} orders waiting already")));
+    pub fn command(&mut self, rpc: RpcId, command: Command) -> Option<Response> {
+        if self.commands.len() >= COMMANDS_MAX {
+            return Some(Response::Busy(format!("the sequencer has {COMMANDS_MAX} orders waiting already")));
         }
-        self.orders.push_back((call, order));
+        self.commands.push_back((rpc, command));
         None
     }
 
-    pub fn drop_abandoned(&mut self, shared: &mut Shared, is_abandoned: impl Fn(CallId) -> bool) {
-        self.orders.retain(|&(call, _)| {
-            let is_dropped = is_abandoned(call);
+    pub fn drop_abandoned(&mut self, shared: &mut Shared, is_abandoned: impl Fn(RpcId) -> bool) {
+        self.commands.retain(|&(rpc, _)| {
+            let is_dropped = is_abandoned(rpc);
             if is_dropped {
-                shared.answer(call, &Answer::NotNow("the caller has gone".into()));
+                shared.respond(rpc, &Response::NotNow("the caller has gone".into()));
             }
             !is_dropped
         });
@@ -156,19 +156,19 @@ impl Sequencer {
     /// Ends with the epoch, and returns the last cut that closed.
     pub fn resign(mut self, shared: &mut Shared) -> CutNumber {
         self.evictions.log();
-        let waiting = self.open.into_iter().flat_map(|open| open.owed).map(|(call, _)| call);
-        for call in waiting.chain(self.orders.into_iter().map(|(call, _)| call)) {
-            shared.answer(call, &Answer::NotNow("the map is changing".into()));
+        let waiting = self.open.into_iter().flat_map(|open| open.owed).map(|(rpc, _)| rpc);
+        for rpc in waiting.chain(self.commands.into_iter().map(|(rpc, _)| rpc)) {
+            shared.respond(rpc, &Response::NotNow("the map is changing".into()));
         }
-        CutNumber(self.board.load(board::CLOSED))
+        CutNumber(self.control.load(control::CLOSED))
     }
 
-    pub fn answer(&mut self, shared: &Shared, label: Label, words: Option<&[u64]>) {
+    pub fn on_response(&mut self, shared: &Shared, label: Label, words: Option<&[u64]>) {
         if label.purpose != purpose::CUT {
-            self.combiner.answer(shared, label, words);
+            self.combiner.on_response(shared, label, words);
         } else if let Some(open) = self.open.as_mut().filter(|open| open.serial == label.serial) {
             match words.map(message::decode) {
-                Some(Ok(Answer::Done)) => open.unapplied -= 1,
+                Some(Ok(Response::Done)) => open.unapplied -= 1,
                 _ => open.unsent.push((MemberIndex(label.part as u16), shared.now + RETRY_INTERVAL)),
             }
         }
@@ -193,7 +193,7 @@ impl Sequencer {
         }
         if let Some(OpenCut { serial, message, unsent, .. }) = &mut self.open {
             for (member, _) in unsent.extract_if(.., |&mut (_, moment)| shared.is_due(moment)) {
-                outbox.priority_call(
+                outbox.priority_rpc(
                     role.peer(member),
                     tags::tag(purpose::CUT, *serial, member.index()),
                     message,
@@ -201,7 +201,7 @@ impl Sequencer {
             }
         }
         self.evictions.log_if_due(shared.now);
-        self.combiner.drive(shared, role, outbox, &self.ledger, &self.standing, self.running);
+        self.combiner.drive(shared, role, outbox, &self.metadata, &self.standing, self.running);
         if self.open.is_none() && !self.paused && self.combiner.has_ready_batch() {
             shared.wake = shared.now;
         }
@@ -211,67 +211,75 @@ impl Sequencer {
         shared.totals.cuts.note(shared.now - made);
         self.running += (shared.now - self.last_closed_at).min(CUT_TIME_MAX);
         self.last_closed_at = shared.now;
-        // Before any receipt, so that a read that follows an acknowledgement sees the update.
-        self.board.store(board::CLOSED, cut.number.0);
-        self.issue_receipts(&cut);
-        self.combiner.cut_closed(self.ledger.seats[&COMBINER_SEAT].1.last_batch);
+        // Before any acknowledgement, so that a read that follows an acknowledgement sees the update.
+        self.control.store(control::CLOSED, cut.number.0);
+        self.issue_acknowledgements(&cut);
+        self.combiner.cut_closed(self.metadata.sessions[&COMBINER_ID].1.last_batch);
         if cut.events.iter().any(|event| matches!(event, Event::Join(..) | Event::Evict(_))) {
             self.standing = self.writers.values().map(|watched| watched.incarnation).collect();
         }
-        for (call, owed) in owed {
-            let description = || Description::new(&role.map, &self.ledger);
-            let answer = match owed {
-                Owed::Description => Answer::Described(description()),
-                Owed::Snapshot(keep) => Answer::Kept(Snapshot::new(&role.map, cut.number, Some(keep))),
-                Owed::Seat { stay: Stay { seat, incarnation }, previous } => {
-                    let account = previous.and_then(|previous| self.ledger.departed.account(previous));
-                    Answer::Joined {
+        for (rpc, owed) in owed {
+            let description = || ClientMetadata::new(&role.map, &self.metadata);
+            let response = match owed {
+                Owed::ClientMetadata => Response::Described(description()),
+                Owed::Snapshot(pin) => Response::Pinned(Snapshot::new(&role.map, cut.number, Some(pin))),
+                Owed::WriterId { session: Session { writer_id, incarnation }, previous } => {
+                    let session_outcome =
+                        previous.and_then(|previous| self.metadata.departed.session_outcome(previous));
+                    Response::Joined {
                         description: description(),
-                        seat,
+                        writer_id,
                         incarnation,
                         first_of_epoch: self.first_of_epoch,
-                        account,
+                        session_outcome,
                     }
                 }
             };
-            shared.answer(call, &answer);
+            shared.respond(rpc, &response);
         }
     }
 
-    fn issue_receipts(&mut self, cut: &Cut) {
-        let mut seats: Vec<Seat> = cut.advances.iter().map(|advance| advance.seat).collect();
+    fn issue_acknowledgements(&mut self, cut: &Cut) {
+        let mut sessions: Vec<WriterId> = cut.advances.iter().map(|advance| advance.writer_id).collect();
         for event in &cut.events {
             match *event {
-                Event::Join(seat, _) => seats.push(seat),
-                Event::Decided(seat, writer, ref verdicts) => {
+                Event::Join(writer_id, _) => sessions.push(writer_id),
+                Event::Decided(writer_id, writer, ref outcomes) => {
                     let Some(watched) =
-                        self.writers.get_mut(&seat).filter(|watched| watched.incarnation == writer)
+                        self.writers.get_mut(&writer_id).filter(|watched| watched.incarnation == writer)
                     else {
                         continue;
                     };
-                    for verdict in verdicts {
-                        self.verdicts
-                            .store(layout::verdict_offset(seat, watched.verdicts_issued), verdict.to_word());
-                        watched.verdicts_issued += 1;
+                    for request_outcome in outcomes {
+                        self.outcomes.store(
+                            layout::outcome_offset(writer_id, watched.outcomes_issued),
+                            request_outcome.to_word(),
+                        );
+                        watched.outcomes_issued += 1;
                     }
-                    seats.push(seat);
+                    sessions.push(writer_id);
                 }
                 _ => {}
             }
         }
-        // The seat's last holder can no longer read these: its key is revoked everywhere by now.
-        for (seat, watched) in seats.into_iter().filter_map(|seat| Some((seat, self.writers.get(&seat)?))) {
-            self.board.write_words(
-                board::receipt(seat),
-                &board::receipt_words(self.ledger.seats[&seat].1.last_batch, watched.verdicts_issued),
+        // The writer id's last holder can no longer read these: its key is revoked everywhere by now.
+        for (writer_id, watched) in
+            sessions.into_iter().filter_map(|writer_id| Some((writer_id, self.writers.get(&writer_id)?)))
+        {
+            self.control.write_words(
+                control::acknowledgement(writer_id),
+                &control::acknowledgement_words(
+                    self.metadata.sessions[&writer_id].1.last_batch,
+                    watched.outcomes_issued,
+                ),
             );
         }
     }
 
-    fn open(&mut self, shared: &mut Shared, role: &Role, cut: Cut, owed: Vec<(CallId, Owed)>) -> OpenCut {
-        self.ledger.cut = cut.number;
+    fn open(&mut self, shared: &mut Shared, role: &Role, cut: Cut, owed: Vec<(RpcId, Owed)>) -> OpenCut {
+        self.metadata.cut = cut.number;
         let (epoch, cluster) = (role.map.epoch, role.map.cluster);
-        let message = message::encode(&Question::Apply { cut: cut.clone(), epoch, cluster });
+        let message = message::encode(&Request::Apply { cut: cut.clone(), epoch, cluster });
         let others = role.map.indexes().filter(|&member| member != role.me);
         let unsent: Vec<_> = others.map(|member| (member, shared.now)).collect();
         OpenCut {

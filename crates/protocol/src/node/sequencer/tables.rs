@@ -2,47 +2,47 @@
 
 use crate::map::Map;
 use crate::model::ids::TableId;
-use crate::model::ledger::Ledger;
+use crate::model::metadata::Metadata;
 use crate::model::schema;
 use crate::model::table::{Shape, TableEntry, TableSpec};
 use crate::wire::message::{self, Rejection};
 
 /// Keeps the description of the cluster, which every client fetches, small.
 const TABLES_MAX: usize = 1024;
-/// A description or a ledger that outgrew a frame would stop every client and every newcomer.
+/// A description or a metadata that outgrew a frame would stop every client and every newcomer.
 const SPECS_WORDS_MAX: usize = farline_verbs::BODY_WORDS_MAX / 4;
 
 /// The table to create, or `None` if this very order has created it already.
-pub fn admit(map: &Map, ledger: &Ledger, spec: TableSpec) -> Result<Option<TableEntry>, Rejection> {
+pub fn admit(map: &Map, metadata: &Metadata, spec: TableSpec) -> Result<Option<TableEntry>, Rejection> {
     let name = &spec.name;
     schema::check_name("table", name).map_err(Rejection::Invalid)?;
     spec.schema.check().map_err(|reason| Rejection::Invalid(format!("table {name:?}: {reason}")))?;
-    if let Some(entry) = ledger.tables.values().find(|entry| entry.spec.name == *name) {
+    if let Some(entry) = metadata.tables.values().find(|entry| entry.spec.name == *name) {
         return if entry.spec == spec { Ok(None) } else { Err(Rejection::TableExists(spec.name)) };
     }
-    if ledger.tables.len() >= TABLES_MAX {
+    if metadata.tables.len() >= TABLES_MAX {
         return Err(Rejection::TooLarge(format!(
             "table {name:?}: the cluster has {TABLES_MAX} tables already"
         )));
     }
-    if ledger.next_table == TableId(u32::MAX) {
+    if metadata.next_table == TableId(u32::MAX) {
         return Err(Rejection::TooLarge(format!(
             "table {name:?}: the cluster has used up its table ids, so restore a checkpoint into a new one"
         )));
     }
-    if message::encode(&(&ledger.tables, &spec)).len() > SPECS_WORDS_MAX {
+    if message::encode(&(&metadata.tables, &spec)).len() > SPECS_WORDS_MAX {
         return Err(Rejection::TooLarge(format!(
             "table {name:?}: the schemas of all tables together may take {} MiB",
             SPECS_WORDS_MAX >> 17
         )));
     }
     let shape = Shape {
-        table: ledger.next_table,
+        table: metadata.next_table,
         record_bytes: spec.schema.record_bytes() as u16,
         shard_bits: map.shard_bits(),
         record_count: spec.record_count,
     };
-    let shard_bytes_in_use = ledger.shard_bytes();
+    let shard_bytes_in_use = metadata.shard_bytes();
     for (index, member) in map.indexes().zip(&map.members) {
         let shards = map.shards_of(index).count() as u64;
         let free_bytes = member.memory_bytes.saturating_sub(shards * shard_bytes_in_use);
@@ -60,15 +60,16 @@ pub fn admit(map: &Map, ledger: &Ledger, spec: TableSpec) -> Result<Option<Table
 }
 
 /// Whether these tables may take these names.
-pub fn admit_names(ledger: &Ledger, names: &[(TableId, String)]) -> Result<(), Rejection> {
+pub fn admit_names(metadata: &Metadata, names: &[(TableId, String)]) -> Result<(), Rejection> {
     for (index, (table, name)) in names.iter().enumerate() {
         schema::check_name("table", name).map_err(Rejection::Invalid)?;
-        if !ledger.tables.contains_key(table) {
+        if !metadata.tables.contains_key(table) {
             return Err(Rejection::Invalid(format!(
                 "table {name:?} was dropped while it was being restored"
             )));
         }
-        let is_taken = ledger.tables.iter().any(|(other, entry)| other != table && entry.spec.name == *name);
+        let is_taken =
+            metadata.tables.iter().any(|(other, entry)| other != table && entry.spec.name == *name);
         if is_taken || names[..index].iter().any(|(_, earlier)| earlier == name) {
             return Err(Rejection::TableExists(name.clone()));
         }
@@ -81,7 +82,7 @@ mod tests {
     use super::*;
     use crate::map::Replicas;
     use crate::model::ids::Epoch;
-    use crate::model::ledger::Event;
+    use crate::model::metadata::Event;
     use crate::model::schema::{NAME_BYTES_MAX, Schema, Type};
     use farline_verbs::BODY_WORDS_MAX;
 
@@ -98,26 +99,26 @@ mod tests {
 
     #[test]
     fn tables_are_refused_before_their_ids_wrap() {
-        let (map, mut ledger) = (map(), Ledger::new(7));
-        ledger.next_table = TableId(u32::MAX - 1);
+        let (map, mut metadata) = (map(), Metadata::new(7));
+        metadata.next_table = TableId(u32::MAX - 1);
         let schema = Schema::new().plain("value", Type::U8);
         let spec =
             |name: &str| TableSpec { name: name.into(), schema: schema.clone(), record_count: 1, nonce: 0 };
-        ledger.record(&Event::Create(admit(&map, &ledger, spec("last")).unwrap().unwrap().into()));
-        assert!(matches!(admit(&map, &ledger, spec("more")), Err(Rejection::TooLarge(_))));
+        metadata.record(&Event::Create(admit(&map, &metadata, spec("last")).unwrap().unwrap().into()));
+        assert!(matches!(admit(&map, &metadata, spec("more")), Err(Rejection::TooLarge(_))));
     }
 
     #[test]
-    fn tables_are_refused_before_the_ledger_outgrows_a_frame() {
+    fn tables_are_refused_before_the_metadata_outgrows_a_frame() {
         let map = map();
         let long_name = |field: u32| format!("{field:0NAME_BYTES_MAX$}");
         let schema = (0..4096).fold(Schema::new(), |schema, field| schema.plain(long_name(field), Type::U8));
-        let mut ledger = Ledger::new(map.cluster);
+        let mut metadata = Metadata::new(map.cluster);
         let rejection = (0..).find_map(|nonce: u64| {
-            assert!(message::encode(&ledger).len() < BODY_WORDS_MAX);
+            assert!(message::encode(&metadata).len() < BODY_WORDS_MAX);
             let spec = TableSpec { name: nonce.to_string(), schema: schema.clone(), record_count: 1, nonce };
             let create = |entry: Option<TableEntry>| Event::Create(entry.expect("the name is new").into());
-            admit(&map, &ledger, spec).map(|entry| ledger.record(&create(entry))).err()
+            admit(&map, &metadata, spec).map(|entry| metadata.record(&create(entry))).err()
         });
         assert!(matches!(rejection, Some(Rejection::TooLarge(_))));
     }

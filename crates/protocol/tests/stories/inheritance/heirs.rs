@@ -5,7 +5,7 @@ use super::*;
 #[test]
 fn an_heir_that_becomes_whole_has_installed_the_images_that_waited_for_memory() {
     let mut heir = Heir::join(1 << 30);
-    heir.node.set_touching(true);
+    heir.node.set_prefaulting(true);
     heir.apply_cut(Vec::new());
     heir.take_image(6, 60);
     heir.inherit();
@@ -16,11 +16,11 @@ fn an_heir_that_becomes_whole_has_installed_the_images_that_waited_for_memory() 
 fn an_heir_passes_on_a_cut_that_only_the_relic_had_before_its_writer_is_told() {
     let mut heir = Heir::join(1 << 30);
     heir.inherit();
-    let (alone, epoch) = (heir.opened(), heir.registered.claimed.0 + 1);
-    heir.ask(Question::Seal { node: member(ME).id, epoch: Epoch(epoch), base: alone });
+    let (alone, epoch) = (heir.opened(), heir.configuration.proposed.0 + 1);
+    heir.ask(Request::Seal { node: member(ME).id, epoch: Epoch(epoch), base: alone });
     heir.open(&map(epoch, &[ME, 4, 5], 1));
     heir.run(200, |_, _| None);
-    assert!(heir.calls.iter().any(|call| call[0] == u64::MAX && call.ends_with(&slot(BEGAN, 50))));
+    assert!(heir.rpcs.iter().any(|rpc| rpc[0] == u64::MAX && rpc.ends_with(&slot(BEGAN, 50))));
 }
 
 #[test]
@@ -28,21 +28,21 @@ fn no_map_opens_on_the_word_of_an_heir_that_takes_it_back_when_it_seals() {
     for is_true in [false, true] {
         let mut heir = Heir::join(1 << 30);
         heir.open(&map(3, &[PRIMARY, ME, 4], 1));
-        heir.run(5000, |number, question| {
+        heir.run(5000, |number, request| {
             let completed = vec![ShardId(0)];
             let last = Some(Cut { number: CutNumber(BEGAN), ..Cut::default() });
-            (number == 4).then(|| match question {
-                Question::Probe { .. } => {
-                    Answer::Alive(Condition { completed, rebuilt: false, ..well(4, Epoch(3)) })
+            (number == 4).then(|| match request {
+                Request::Probe { .. } => {
+                    Response::Alive(Condition { completed, rebuilt: false, ..well(4, Epoch(3)) })
                 }
-                Question::Seal { .. } => {
+                Request::Seal { .. } => {
                     let completed = if is_true { completed } else { Vec::new() };
-                    Answer::Sealed(Sealed { last, closed: None, rebuilt: false, completed, streamed: None })
+                    Response::Sealed(Sealed { last, closed: None, rebuilt: false, completed, streamed: None })
                 }
-                _ => Answer::Done,
+                _ => Response::Done,
             })
         });
-        assert!(heir.registered.claimed > Epoch(3));
+        assert!(heir.configuration.proposed > Epoch(3));
         assert_eq!(heir.opened().epoch > Epoch(3), is_true);
     }
 }
@@ -67,11 +67,11 @@ fn an_applicant_that_is_maps_behind_is_told_of_the_map_and_not_taken() {
     let is_told = std::cell::Cell::new(false);
     for (epoch, is_taken) in [(3, false), (4, true)] {
         let applicant = Applicant { member: member(7), standing: Standing::ReachesAll, epoch: Epoch(epoch) };
-        sequencer.ask(Question::Probe { applicant: Some(applicant) });
-        sequencer.run(400, |number, question| {
-            is_told.set(is_told.get() || (number == 7 && matches!(question, Question::Open(_))));
-            Some(Answer::Alive(well(number, Epoch(5))))
+        sequencer.ask(Request::Probe { applicant: Some(applicant) });
+        sequencer.run(400, |number, request| {
+            is_told.set(is_told.get() || (number == 7 && matches!(request, Request::Open(_))));
+            Some(Response::Alive(well(number, Epoch(5))))
         });
-        assert!(is_told.get() && (sequencer.registered.claimed > Epoch(5)) == is_taken);
+        assert!(is_told.get() && (sequencer.configuration.proposed > Epoch(5)) == is_taken);
     }
 }

@@ -1,4 +1,4 @@
-//! A node as a relic and as an heir, where the simulator seldom goes. The test plays all other nodes, and the register.
+//! A node as a relic and as an heir, where the simulator seldom goes. The test plays all other nodes, and the configuration store.
 
 mod heirs;
 mod relics;
@@ -6,13 +6,13 @@ mod rescue;
 
 use crate::{CLUSTER, SHAPE, map, member, table, well};
 use farline_protocol::Time;
-use farline_protocol::map::{Holder, Lineage, Map, Member, Parting, Registered};
+use farline_protocol::map::{Configuration, Holder, Lineage, Map, Member, Parting};
 use farline_protocol::model::ids::{CutNumber, Epoch, ShardId};
-use farline_protocol::model::ledger::{Cut, Event, Ledger};
-use farline_protocol::node::{CallId, Effect, Node, Settings};
+use farline_protocol::model::metadata::{Cut, Event, Metadata};
+use farline_protocol::node::{Effect, Node, RpcId, Settings};
 use farline_protocol::wire::excerpt::{Deferred, Excerpt, Passage};
 use farline_protocol::wire::layout;
-use farline_protocol::wire::message::{self, Answer, Applicant, Condition, Question, Sealed, Standing};
+use farline_protocol::wire::message::{self, Applicant, Condition, Request, Response, Sealed, Standing};
 use farline_protocol::wire::rescue::{Holding, Step};
 use farline_verbs::outbox::Header;
 use farline_verbs::{Fault, Memory, Outbox, Peer, Tag};
@@ -26,7 +26,7 @@ const DROPPED: u16 = 3;
 const BEGAN: u64 = 5;
 const RECORD: Passage = Passage { shape: SHAPE, shard: ShardId(0), offset: 0, slots: 1 };
 /// The call of the test's own.
-const OUTSIDER: CallId = CallId(u64::MAX);
+const OUTSIDER: RpcId = RpcId(u64::MAX);
 
 fn slot(stamp: u64, value: u64) -> Vec<u64> {
     vec![stamp, 0, value, 0, 0, 0, 0, 0]
@@ -55,12 +55,12 @@ struct Heir {
     memory: Memory,
     outbox: Outbox,
     now: Time,
-    registered: Registered,
+    configuration: Configuration,
     last_cut: u64,
-    last_answer: Option<Answer>,
+    last_response: Option<Response>,
     released_regions: usize,
     /// The calls that it has made to others.
-    calls: Vec<Vec<u64>>,
+    rpcs: Vec<Vec<u64>>,
     /// What the next READ of its stream finds. All others fail.
     streamed: Option<Vec<u64>>,
 }
@@ -73,11 +73,11 @@ impl Heir {
             memory,
             outbox: Outbox::default(),
             now: Time::ZERO,
-            registered: Registered::default(),
+            configuration: Configuration::default(),
             last_cut: BEGAN,
-            last_answer: None,
+            last_response: None,
             released_regions: 0,
-            calls: Vec::new(),
+            rpcs: Vec::new(),
             streamed: None,
         }
     }
@@ -90,37 +90,37 @@ impl Heir {
     }
 
     fn be_taken(&mut self, base: &Arc<Map>, new: &Arc<Map>) {
-        let (mut ledger, epoch) = (Ledger::new(CLUSTER), new.epoch);
-        ledger.record(&Event::Create(table()));
-        ledger.cut = CutNumber(self.last_cut);
-        self.ask(Question::Seal { node: member(ME).id, epoch, base: Arc::clone(base) });
-        let last = Cut { number: ledger.cut, ..Cut::default() };
-        self.ask(Question::Settle { epoch, last, ledger: Some(ledger) });
+        let (mut metadata, epoch) = (Metadata::new(CLUSTER), new.epoch);
+        metadata.record(&Event::Create(table()));
+        metadata.cut = CutNumber(self.last_cut);
+        self.ask(Request::Seal { node: member(ME).id, epoch, base: Arc::clone(base) });
+        let last = Cut { number: metadata.cut, ..Cut::default() };
+        self.ask(Request::Settle { epoch, last, metadata: Some(metadata) });
         self.open(new);
     }
 
     fn open(&mut self, map: &Arc<Map>) {
-        self.registered =
-            Registered { claimed: map.epoch, opened: Some(Map::clone(map)), ..Registered::default() };
-        self.ask(Question::Open(Arc::clone(map)));
+        self.configuration =
+            Configuration { proposed: map.epoch, opened: Some(Map::clone(map)), ..Configuration::default() };
+        self.ask(Request::Open(Arc::clone(map)));
     }
 
-    fn ask(&mut self, question: Question) -> Option<Answer> {
-        self.node.call(OUTSIDER, &message::encode(&question));
+    fn ask(&mut self, request: Request) -> Option<Response> {
+        self.node.rpc(OUTSIDER, &message::encode(&request));
         self.run(1, |_, _| None);
-        self.last_answer.take()
+        self.last_response.take()
     }
 
     fn apply_cut(&mut self, events: Vec<Event>) {
         self.last_cut += 1;
         let cut = Cut { number: CutNumber(self.last_cut), events, ..Cut::default() };
-        self.ask(Question::Apply { cut, epoch: self.registered.claimed, cluster: CLUSTER });
+        self.ask(Request::Apply { cut, epoch: self.configuration.proposed, cluster: CLUSTER });
     }
 
     fn take_image(&mut self, stamp: u64, value: u64) {
         let heading =
-            [u64::MAX, self.registered.claimed.0.into(), stamp, u64::from(SHAPE.table.0) << 32, 0, 8];
-        self.node.call(OUTSIDER, &[&heading[..], &slot(stamp, value)].concat());
+            [u64::MAX, self.configuration.proposed.0.into(), stamp, u64::from(SHAPE.table.0) << 32, 0, 8];
+        self.node.rpc(OUTSIDER, &[&heading[..], &slot(stamp, value)].concat());
         self.run(1, |_, _| None);
     }
 
@@ -133,61 +133,64 @@ impl Heir {
     }
 
     fn excerpt(&mut self, passage: Passage) -> Option<Vec<u64>> {
-        match self.ask(Question::Excerpt { node: member(ME).id, epoch: Epoch(3), parting: Epoch(3), passage })
+        match self.ask(Request::Excerpt { node: member(ME).id, epoch: Epoch(3), parting: Epoch(3), passage })
         {
-            Some(Answer::Excerpt(excerpt)) => Some(excerpt.slots),
+            Some(Response::Excerpt(excerpt)) => Some(excerpt.slots),
             _ => None,
         }
     }
 
     /// `others` answers its calls to other nodes, or has them refused.
-    fn run(&mut self, milliseconds: u32, others: impl Fn(u16, Question) -> Option<Answer>) {
+    fn run(&mut self, milliseconds: u32, others: impl Fn(u16, Request) -> Option<Response>) {
         for _ in 0..milliseconds {
             self.now += Time::from_millis(1);
             self.node.drive(self.now, &mut self.outbox).expect("the node goes on");
             for (header, body) in self.outbox.frames() {
                 let number = self.outbox.address(Peer(header.peer)).port();
                 if number == ME {
-                    self.node.call(CallId(header.tag), body);
+                    self.node.rpc(RpcId(header.tag), body);
                     continue;
                 }
-                self.calls.push(body.to_vec());
-                let question = message::decode(body).ok().filter(|_| header.kind == Header::CALL);
-                let answer = question
-                    .and_then(|question| others(number, question))
-                    .map(|answer| message::encode(&answer));
-                let answer = answer.or_else(|| self.streamed.take_if(|_| header.kind != Header::CALL));
-                self.node.answer(Tag(header.tag), answer.as_deref().ok_or(Fault::Broken("refused".into())));
+                self.rpcs.push(body.to_vec());
+                let request = message::decode(body).ok().filter(|_| header.kind == Header::RPC);
+                let response = request
+                    .and_then(|request| others(number, request))
+                    .map(|response| message::encode(&response));
+                let response = response.or_else(|| self.streamed.take_if(|_| header.kind != Header::RPC));
+                self.node
+                    .on_response(Tag(header.tag), response.as_deref().ok_or(Fault::Broken("refused".into())));
             }
             self.outbox.clear();
             while let Some(effect) = self.node.next_effect() {
                 match effect {
-                    Effect::Answer(OUTSIDER, words) => self.last_answer = message::decode(&words).ok(),
-                    Effect::Answer(call, words) => self.node.answer(Tag(call.0), Ok(&words)),
+                    Effect::Response(OUTSIDER, words) => self.last_response = message::decode(&words).ok(),
+                    Effect::Response(rpc, words) => self.node.on_response(Tag(rpc.0), Ok(&words)),
                     Effect::Release(_) => self.released_regions += 1,
-                    Effect::SwapRegister(swapped) => {
-                        self.registered = *swapped;
-                        self.node.register_holds(Some(self.registered.clone()));
+                    Effect::SwapConfiguration(swapped) => {
+                        self.configuration = *swapped;
+                        self.node.config_store_holds(Some(self.configuration.clone()));
                     }
-                    Effect::ReadRegister => self.node.register_holds(Some(self.registered.clone())),
+                    Effect::ReadConfiguration => {
+                        self.node.config_store_holds(Some(self.configuration.clone()))
+                    }
                     _ => {}
                 }
             }
         }
     }
 
-    /// Both whole replicas die, and the dropped node has the record from the last cut of epoch 1.
+    /// Both complete replicas die, and the dropped node has the record from the last cut of epoch 1.
     fn inherit(&mut self) {
         let excerpt = Excerpt { slots: slot(BEGAN, 50), unconfirmed: vec![(0, Deferred::default())] };
-        self.run(5000, |number, question| {
-            (number == DROPPED && matches!(question, Question::Excerpt { .. }))
-                .then(|| Answer::Excerpt(excerpt.clone()))
+        self.run(5000, |number, request| {
+            (number == DROPPED && matches!(request, Request::Excerpt { .. }))
+                .then(|| Response::Excerpt(excerpt.clone()))
         });
         assert_eq!(self.opened().members, [member(ME)]);
     }
 
     fn opened(&self) -> Arc<Map> {
-        Arc::new(self.registered.opened.clone().expect("it was founded"))
+        Arc::new(self.configuration.opened.clone().expect("it was founded"))
     }
 
     fn value(&self) -> u64 {

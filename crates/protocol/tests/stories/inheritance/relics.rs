@@ -4,14 +4,14 @@ use super::*;
 
 #[test]
 fn a_relic_has_the_newest_image_up_to_the_settled_cut_in_whatever_order_they_came() {
-    for (order, is_waiting_for_memory) in [([6, 7], false), ([7, 6], false), ([6, 7], true)] {
+    for (command, is_waiting_for_memory) in [([6, 7], false), ([7, 6], false), ([6, 7], true)] {
         for (settled, expected) in [(6, slot(6, 60)), (7, slot(7, 70))] {
             let mut heir = Heir::join(1 << 30);
-            heir.node.set_touching(is_waiting_for_memory);
+            heir.node.set_prefaulting(is_waiting_for_memory);
             (0..2).for_each(|_| heir.apply_cut(Vec::new()));
-            order.into_iter().for_each(|stamp| heir.take_image(stamp, 10 * stamp));
+            command.into_iter().for_each(|stamp| heir.take_image(stamp, 10 * stamp));
             heir.be_left_out(settled);
-            assert_eq!(heir.excerpt(RECORD), Some(expected), "of {order:?}");
+            assert_eq!(heir.excerpt(RECORD), Some(expected), "of {command:?}");
         }
     }
 }
@@ -29,8 +29,8 @@ fn a_table_outlasts_the_cut_that_drops_it_in_case_that_is_undone() {
     heir.be_left_out(6);
     assert_eq!((heir.excerpt(RECORD), heir.released_regions), (Some(slot(6, 60)), 0));
     let (node, holding) = (member(ME).id, Holding::Relic(Epoch(3)));
-    let found = heir.ask(Question::Rescue { node, epoch: Epoch(3), holding, step: Step::Survey });
-    assert!(matches!(found, Some(Answer::Inventory(inventory)) if inventory.tables == [table()]));
+    let found = heir.ask(Request::Rescue { node, epoch: Epoch(3), holding, step: Step::Survey });
+    assert!(matches!(found, Some(Response::Inventory(inventory)) if inventory.tables == [table()]));
 
     let mut heir = with_table_dropped();
     heir.apply_cut(Vec::new());
@@ -68,8 +68,8 @@ fn a_node_that_has_been_taken_back_shows_other_heirs_no_version_that_may_yet_be_
     assert_eq!(heir.excerpt(RECORD), Some(slot(6, 60)));
 
     let of_a_later_map =
-        Question::Excerpt { node: member(ME).id, epoch: Epoch(5), parting: Epoch(3), passage: RECORD };
-    assert_eq!(heir.ask(of_a_later_map), Some(Answer::NoNews));
+        Request::Excerpt { node: member(ME).id, epoch: Epoch(5), parting: Epoch(3), passage: RECORD };
+    assert_eq!(heir.ask(of_a_later_map), Some(Response::NoNews));
 }
 
 #[test]

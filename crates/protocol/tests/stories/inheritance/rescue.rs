@@ -1,33 +1,33 @@
 //! A node refuses the steps of a rescue that would make a wrong checkpoint, or harm its records.
 
 use super::*;
-use farline_protocol::model::errand::{StateId, WalkOrder};
-use farline_protocol::model::ids::ErrandId;
+use farline_protocol::model::ids::JobId;
+use farline_protocol::model::job::{ScanCommand, StateId};
 use farline_protocol::wire::rescue::Saving;
 
 impl Heir {
     /// The values that it would write to disk, or why it would not.
     fn save(&mut self, holding: Holding) -> Result<Vec<u64>, String> {
-        let (node, epoch) = (member(ME).id, self.registered.claimed);
+        let (node, epoch) = (member(ME).id, self.configuration.proposed);
         let state = StateId { unix_milliseconds: 1, cluster: CLUSTER, epoch, cut: CutNumber(self.last_cut) };
-        let order = WalkOrder { errand: ErrandId(1), save: true, unix_milliseconds: 1 };
+        let command = ScanCommand { job: JobId(1), save: true, unix_milliseconds: 1 };
         let step =
-            Step::Save(Box::new(Saving { state, order, tables: vec![table()], shards: vec![ShardId(0)] }));
-        self.node.call(OUTSIDER, &message::encode(&Question::Rescue { node, epoch, holding, step }));
+            Step::Save(Box::new(Saving { state, command, tables: vec![table()], shards: vec![ShardId(0)] }));
+        self.node.rpc(OUTSIDER, &message::encode(&Request::Rescue { node, epoch, holding, step }));
         self.node.drive(self.now, &mut self.outbox).expect("the node goes on");
-        let walk = std::iter::from_fn(|| self.node.next_effect()).find_map(|effect| match effect {
-            Effect::Walk(_, walk) => Some(walk),
+        let scan = std::iter::from_fn(|| self.node.next_effect()).find_map(|effect| match effect {
+            Effect::Scan(_, scan) => Some(scan),
             _ => None,
         });
         let mut saved = Vec::new();
-        walk.expect("it starts an errand")?.step(|visited| saved.push(visited.record[0]))?;
+        scan.expect("it starts a job")?.step(|visited| saved.push(visited.record[0]))?;
         Ok(saved)
     }
 
     fn merge(&mut self, epoch: u32, holding: Holding, slots: Vec<u64>) -> bool {
         let step = Step::Merge(RECORD, Excerpt { slots, unconfirmed: Vec::new() });
-        self.ask(Question::Rescue { node: member(ME).id, epoch: Epoch(epoch), holding, step })
-            == Some(Answer::Done)
+        self.ask(Request::Rescue { node: member(ME).id, epoch: Epoch(epoch), holding, step })
+            == Some(Response::Done)
     }
 }
 
@@ -93,7 +93,7 @@ fn garbage_in_merges_and_passages_panics_nothing() {
             Excerpt { slots: (0..odd() % 40).map(|_| odd()).collect(), unconfirmed: vec![(odd(), deferred)] };
         let (node, epoch, parting) = (member(ME).id, Epoch(4), Epoch(3));
         let holding = if odd() == 0 { Holding::Relic(parting) } else { Holding::Member };
-        heir.ask(Question::Rescue { node, epoch, holding, step: Step::Merge(passage, excerpt) });
-        heir.ask(Question::Excerpt { node, epoch, parting, passage });
+        heir.ask(Request::Rescue { node, epoch, holding, step: Step::Merge(passage, excerpt) });
+        heir.ask(Request::Excerpt { node, epoch, parting, passage });
     }
 }

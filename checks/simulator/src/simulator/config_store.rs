@@ -1,0 +1,83 @@
+//! The simulated register, with each process's thread that talks to it.
+
+use super::dice::{micros, millis};
+use super::network::paths::{Paths, REGISTER};
+use super::stage::{Event, Input, Machine, ProcessId, Stage};
+use farline_protocol::map::Configuration;
+use foldhash::HashMap;
+
+/// A request to the configuration store, or its answer on the way back.
+#[derive(Debug)]
+pub enum Visit {
+    /// With a value to swap in, if any.
+    Arriving(ProcessId, Option<Box<Configuration>>),
+    /// With the version and its value, unless there is no answer.
+    Returning(ProcessId, Option<(u64, Box<Configuration>)>),
+}
+
+#[derive(Debug, Default)]
+pub struct ConfigStore {
+    pub holds: Configuration,
+    pub version: u64,
+    /// How many faults keep it down, and how many make it lose answers.
+    pub outages: usize,
+    pub flaws: usize,
+    /// The version that each process was last given.
+    known: HashMap<ProcessId, u64>,
+}
+
+impl ConfigStore {
+    pub fn is_reached(&self, paths: &Paths, from: Machine) -> bool {
+        self.outages == 0 && paths.reach(from, REGISTER)
+    }
+
+    /// Whether it has told anybody what it now holds. A swap whose answer is lost leaves that a secret.
+    pub fn is_known(&self) -> bool {
+        self.known.values().any(|&version| version == self.version)
+    }
+
+    /// Returns what the configuration store held before, if that has changed.
+    pub fn handle(&mut self, stage: &mut Stage, paths: &Paths, visit: Visit) -> Option<Configuration> {
+        let mut before = None;
+        match visit {
+            Visit::Arriving(process, value) => {
+                let is_reached = self.is_reached(paths, stage[process].machine);
+                let is_current = self.known.get(&process).copied().unwrap_or(0) == self.version;
+                let is_lost = self.flaws > 0 && stage.dice.one_in(3);
+                match value.filter(|_| is_reached) {
+                    Some(value) if is_current => {
+                        stage.diary.add("register: swap made and its answer lost", is_lost.into());
+                        before = Some(std::mem::replace(&mut self.holds, *value));
+                        self.version += 1;
+                    }
+                    Some(_) => stage.diary.count("register: swap lost to a rival"),
+                    None => {}
+                }
+                if is_reached && !is_lost {
+                    travel(
+                        stage,
+                        Visit::Returning(process, Some((self.version, Box::new(self.holds.clone())))),
+                    );
+                } else {
+                    let timeout = stage.now + stage.dice.time(millis(1), millis(1000));
+                    stage.schedule(timeout, Event::ConfigStore(Box::new(Visit::Returning(process, None))));
+                }
+            }
+            Visit::Returning(process, response) => {
+                self.known.extend(response.as_ref().map(|&(version, _)| (process, version)));
+                stage.give(process, Input::ConfigStore(response.map(|(_, value)| value)));
+            }
+        }
+        before
+    }
+}
+
+/// Sends a request: to swap `value` in, or else only to read.
+pub fn ask(stage: &mut Stage, process: ProcessId, value: Option<Box<Configuration>>) {
+    travel(stage, Visit::Arriving(process, value));
+}
+
+fn travel(stage: &mut Stage, visit: Visit) {
+    let arrival = stage.now + stage.dice.time(micros(200), millis(15)) + stage.hiccup();
+    stage.schedule(arrival, Event::ConfigStore(Box::new(visit)));
+}

@@ -1,0 +1,14 @@
+//! `farline reaper`, hidden: the process that removes a local cluster if its owner dies.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    directory: PathBuf,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    farline_node::local::serve_as_reaper(&arguments.directory)
+}

@@ -1,0 +1,282 @@
+//! The configuration store's contract, in a directory and in a real etcd.
+
+mod etcd_server;
+
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+use std::{env, fs, thread};
+
+use etcd_server::{EtcdServer, cluster_in, free_endpoint, put_leader_first};
+use farline_config::{ClusterName, ConfigStore, Error, Version};
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+fn directory() -> (TempDir, ClusterName) {
+    let folder = tempfile::tempdir().unwrap();
+    let name = ClusterName::Directory(folder.path().to_owned());
+    (folder, name)
+}
+
+fn only_the_current_version_can_be_replaced(name: &ClusterName) {
+    let (mut config_store, mut other) = (name.config_store(), name.config_store());
+    assert_eq!(config_store.read().unwrap(), None);
+    assert_eq!(config_store.swap(Some(Version(1)), b"early").unwrap(), None);
+    let mut versions = vec![config_store.swap(None, b"").unwrap().unwrap()];
+    assert_eq!(other.read().unwrap(), Some((versions[0], Vec::new())));
+
+    // The same bytes each time, so only the version can tell a stale swap from a fresh one.
+    let value: Vec<u8> = (0..=255).collect();
+    for round in 0..20 {
+        versions.push(config_store.swap(Some(versions[round]), &value).unwrap().unwrap());
+    }
+    assert!(versions.is_sorted_by(|earlier, later| earlier < later));
+    let current = versions.pop().unwrap();
+    for wrong in versions.into_iter().map(Some).chain([None, Some(Version(current.0 + 1))]) {
+        assert_eq!(other.swap(wrong, b"stale").unwrap(), None, "{wrong:?}");
+    }
+    assert_eq!(other.read().unwrap(), Some((current, value)));
+}
+
+/// The configuration store holds a count. The value is long, so that a half-written one would be noticed.
+fn read_count(config_store: &mut ConfigStore) -> (Option<Version>, u64) {
+    let Some((version, value)) = config_store.read().unwrap() else { return (None, 0) };
+    let count = u64::from_le_bytes(value[..8].try_into().unwrap());
+    assert!(value == count_value(count), "the value is damaged");
+    (Some(version), count)
+}
+
+fn count_value(count: u64) -> Vec<u8> {
+    count.to_le_bytes().repeat(1000)
+}
+
+/// Returns the count that this call wrote.
+fn increment(config_store: &mut ConfigStore) -> u64 {
+    loop {
+        let (version, count) = read_count(config_store);
+        if config_store.swap(version, &count_value(count + 1)).unwrap().is_some() {
+            assert!(read_count(config_store).1 > count, "a read missed a finished swap");
+            return count + 1;
+        }
+    }
+}
+
+fn each_race_has_one_winner(name: &ClusterName, rounds: u64) {
+    let race = || {
+        let mut config_store = name.config_store();
+        (0..rounds).map(|_| increment(&mut config_store)).collect::<Vec<_>>()
+    };
+    let mut written: Vec<u64> = thread::scope(|scope| {
+        [(); 4].map(|()| scope.spawn(race)).into_iter().flat_map(|racer| racer.join().unwrap()).collect()
+    });
+    written.sort_unstable();
+    assert_eq!(written, (1..=4 * rounds).collect::<Vec<_>>());
+}
+
+#[test]
+fn a_directory_replaces_only_the_current_version() {
+    only_the_current_version_can_be_replaced(&directory().1);
+}
+
+#[test]
+fn etcd_replaces_only_the_current_version_and_keeps_clusters_apart() {
+    let etcd = EtcdServer::start();
+    only_the_current_version_can_be_replaced(&etcd.cluster("one"));
+    only_the_current_version_can_be_replaced(&etcd.cluster("two"));
+}
+
+#[test]
+fn each_race_in_a_directory_has_one_winner_and_leaves_no_litter() {
+    let (folder, name) = directory();
+    each_race_has_one_winner(&name, 300);
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
+    assert_eq!(fs::read_dir(folder.path().join("register")).unwrap().count(), 2);
+}
+
+#[test]
+fn each_race_in_etcd_has_one_winner() {
+    each_race_has_one_winner(&EtcdServer::start().cluster("race"), 20);
+}
+
+#[test]
+fn a_removed_directory_is_never_made_again() {
+    let (folder, name) = directory();
+    let mut config_store = name.config_store();
+    let version = config_store.swap(None, b"map").unwrap();
+    fs::remove_dir_all(folder.path()).unwrap();
+    assert!(matches!(config_store.read(), Err(Error::NoCluster(_))));
+    assert!(matches!(config_store.swap(version, b"map"), Err(Error::NoCluster(_))));
+    assert!(matches!(config_store.swap(None, b"map"), Err(Error::NoCluster(_))));
+    assert!(name.create_secret().is_err());
+    assert!(!folder.path().exists());
+}
+
+/// This test's own program, swapping as fast as it can.
+struct Rival(Child);
+
+impl Rival {
+    const VARIABLE: &str = "FARLINE_TEST_RIVAL_IN";
+
+    fn start(name: &ClusterName) -> Self {
+        let mut command = Command::new(env::current_exe().unwrap());
+        command.arg("a_directory_outlasts").env(Self::VARIABLE, name.to_string()).stdout(Stdio::null());
+        Self(command.spawn().unwrap())
+    }
+
+    /// Returns at some instant of the rival's work.
+    fn let_run(&mut self, config_store: &mut ConfigStore) {
+        let before = read_count(config_store).1;
+        while read_count(config_store).1 == before {
+            assert_eq!(self.0.try_wait().unwrap(), None, "the rival failed");
+        }
+        thread::sleep(Duration::from_micros(fastrand::u64(..500)));
+    }
+
+    fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.0), signal).unwrap();
+    }
+}
+
+impl Drop for Rival {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+#[test]
+fn a_directory_outlasts_processes_stopped_and_killed_at_any_instant() {
+    if let Ok(name) = env::var(Rival::VARIABLE) {
+        let mut config_store = name.parse::<ClusterName>().unwrap().config_store();
+        loop {
+            increment(&mut config_store);
+        }
+    }
+    let (_folder, name) = directory();
+    let mut config_store = name.config_store();
+    for _ in 0..10 {
+        let mut rival = Rival::start(&name);
+        for _ in 0..20 {
+            rival.let_run(&mut config_store);
+            rival.signal(Signal::STOP);
+            // Far enough that the version which the rival was about to write has come and gone.
+            let count = (0..4).map(|_| increment(&mut config_store)).last().unwrap();
+            rival.signal(Signal::CONT);
+            rival.let_run(&mut config_store);
+            let (version, later) = read_count(&mut config_store);
+            assert!(later > count && version == Some(Version(later)), "a stale swap went through");
+        }
+    }
+    increment(&mut config_store);
+}
+
+#[test]
+fn etcd_is_reached_past_a_closed_and_a_silent_endpoint() {
+    let etcd = EtcdServer::start();
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (closed, silent) = (free_endpoint(), silent.local_addr().unwrap());
+    let name: ClusterName = format!("etcd://{closed},{silent},{}/test", etcd.endpoint).parse().unwrap();
+    let version = name.config_store().swap(None, b"map").unwrap().unwrap();
+    assert_eq!(name.config_store().read().unwrap(), Some((version, b"map".to_vec())));
+
+    let nowhere: ClusterName = format!("etcd://{closed}/test").parse().unwrap();
+    assert!(nowhere.config_store().read().unwrap_err().to_string().contains(&closed));
+}
+
+#[test]
+fn a_swap_whose_answer_is_lost_is_not_reported_as_beaten() {
+    let etcd = EtcdServer::start();
+    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+    let name = format!("etcd://{},{}/test", proxy.local_addr().unwrap(), etcd.endpoint);
+    let mut upstream = TcpStream::connect(&etcd.endpoint).unwrap();
+    // Passes the request on, and hangs up when the answer comes.
+    thread::spawn(move || {
+        let (client, _) = proxy.accept().unwrap();
+        let (mut from, mut to) = (client.try_clone().unwrap(), upstream.try_clone().unwrap());
+        thread::spawn(move || io::copy(&mut from, &mut to));
+        upstream.read_exact(&mut [0]).unwrap();
+        client.shutdown(std::net::Shutdown::Both).unwrap();
+    });
+    let mut config_store = name.parse::<ClusterName>().unwrap().config_store();
+    assert!(matches!(config_store.swap(None, b"map"), Err(Error::Etcd(_))));
+    assert_eq!(config_store.read().unwrap().unwrap().1, b"map");
+}
+
+#[test]
+fn a_swap_gets_past_two_silent_members_and_through_an_election() {
+    let mut members = EtcdServer::start_group(5);
+    put_leader_first(&mut members);
+    let mut config_store = cluster_in(&members).parse::<ClusterName>().unwrap().config_store();
+    let before = config_store.swap(None, b"old").unwrap();
+    members[..2].iter().for_each(EtcdServer::silence);
+
+    // A copy that was in doubt may land at any time, so only a read can tell.
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while config_store.read().ok().flatten().is_none_or(|(_, value)| value != b"new") {
+        assert!(Instant::now() < deadline, "the swap never happened");
+        let _ = config_store.swap(before, b"new");
+    }
+    // A new register begins with the silent members.
+    let mut other = cluster_in(&members).parse::<ClusterName>().unwrap().config_store();
+    let (version, _) = other.read().unwrap().unwrap();
+    assert_eq!(Some(version.0), before.map(|before| before.0 + 1), "the swap happened more than once");
+    assert_eq!(other.swap(before, b"stale").unwrap(), None);
+}
+
+/// Takes the next connection, and the request that comes on it.
+fn take_request(listener: &TcpListener) -> (TcpStream, Vec<u8>) {
+    let (mut client, mut request) = (listener.accept().unwrap().0, Vec::new());
+    let count = |request: &[u8], brace: u8| request.iter().filter(|&&byte| byte == brace).count();
+    while count(&request, b'{') == 0 || count(&request, b'{') > count(&request, b'}') {
+        let mut byte = [0];
+        client.read_exact(&mut byte).unwrap();
+        request.extend(byte);
+    }
+    (client, request)
+}
+
+/// Passes a request on, and returns once its answer has begun.
+fn pass_on(request: &[u8], etcd: &EtcdServer) -> TcpStream {
+    let mut upstream = TcpStream::connect(&etcd.endpoint).unwrap();
+    upstream.write_all(request).unwrap();
+    upstream.peek(&mut [0]).unwrap();
+    upstream
+}
+
+#[test]
+fn a_swap_that_is_sent_again_and_loses_to_itself_still_succeeds() {
+    let (etcd, proxy) = (EtcdServer::start(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let name: ClusterName = format!("etcd://{}/test", proxy.local_addr().unwrap()).parse().unwrap();
+    let swap = thread::spawn(move || name.config_store().swap(None, b"map"));
+    let (first, request) = take_request(&proxy);
+    let won = pass_on(&request, &etcd);
+    let (second, request) = take_request(&proxy);
+    let lost = pass_on(&request, &etcd);
+    for (mut upstream, mut client) in [(lost, second), (won, first)] {
+        thread::spawn(move || io::copy(&mut upstream, &mut client));
+        thread::sleep(Duration::from_millis(20));
+    }
+    let version = swap.join().unwrap().unwrap().unwrap();
+    assert_eq!(etcd.cluster("test").config_store().read().unwrap(), Some((version, b"map".to_vec())));
+}
+
+#[test]
+fn members_are_asked_only_as_needed_and_a_bounded_number_of_times() {
+    let etcd = EtcdServer::start();
+    let silent = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let [first, second] = silent.each_ref().map(|listener| listener.local_addr().unwrap());
+    let times_asked = |listener: &TcpListener| {
+        listener.set_nonblocking(true).unwrap();
+        listener.incoming().take_while(Result::is_ok).count()
+    };
+    let nowhere: ClusterName = format!("etcd://{first},{second}/test").parse().unwrap();
+    assert!(nowhere.config_store().read().unwrap_err().to_string().contains(&format!("{second}: ")));
+    assert!(silent.iter().all(|listener| (1..=3).contains(&times_asked(listener))));
+
+    let name: ClusterName = format!("etcd://{first},{}/test", etcd.endpoint).parse().unwrap();
+    let mut config_store = name.config_store();
+    (0..20).for_each(|_| assert_eq!(config_store.read().unwrap(), None));
+    // Once, unless the machine is so busy that etcd seems silent too.
+    assert!((1..10).contains(&times_asked(&silent[0])));
+}

@@ -1,0 +1,157 @@
+//! A node's data directory, which has a folder `checkpoint-STATE` for each checkpoint.
+//!
+//! A folder is marked as confirmed only when every node has synced its own, and a confirmed one is
+//! removed only when every node has marked a later one. So a crash at any point leaves one that is good.
+
+use super::format::{CONFIRMED, Manifest};
+use crate::predecessor;
+use anyhow::{Context, Result, ensure};
+use farline_protocol::model::job::{Folder, JobResult, StateId};
+use std::collections::BTreeSet;
+use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+const PREFIX: &str = "checkpoint-";
+
+pub struct DataDirectory {
+    path: PathBuf,
+    /// Locked against other nodes. The mutex keeps a folder from being removed while it is marked.
+    handle: Mutex<File>,
+}
+
+/// For writing a file that only its owner can read. The data directory may be open to others, and a
+/// file may be copied out of its folder.
+pub fn private() -> OpenOptions {
+    let mut options = File::options();
+    options.write(true).mode(0o600);
+    options
+}
+
+/// Makes the names in a folder last.
+pub fn sync(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
+}
+
+impl DataDirectory {
+    pub fn open(path: &Path) -> Result<DataDirectory> {
+        let open = || {
+            DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+            let handle = File::open(path)?;
+            predecessor::outwait(path.display(), || Ok(handle.try_lock()?))
+                .context("another node is using it")?;
+            anyhow::Ok(DataDirectory { path: path.canonicalize()?, handle: Mutex::new(handle) })
+        };
+        open().with_context(|| format!("cannot use {} as the data directory", path.display()))
+    }
+
+    fn lock(&self) -> MutexGuard<'_, File> {
+        self.handle.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn folder(&self, state: StateId) -> PathBuf {
+        self.path.join(format!("{PREFIX}{state}"))
+    }
+
+    /// Makes the folder of a new checkpoint, in the room of any that were never confirmed.
+    pub fn begin(&self, state: StateId) -> Result<PathBuf> {
+        self.remove(|_, folder| !is_confirmed(folder))?;
+        let folder = self.folder(state);
+        DirBuilder::new()
+            .mode(0o700)
+            .create(&folder)
+            .and_then(|()| sync(&self.path))
+            .with_context(|| format!("cannot make {}", folder.display()))?;
+        // The data directory may be new itself. What is above it need not be ours to open.
+        self.path.ancestors().skip(1).for_each(|above| _ = sync(above));
+        Ok(folder)
+    }
+
+    pub fn discard(&self, state: StateId) -> Result<()> {
+        self.remove(|other, folder| other == state && !is_confirmed(folder))
+    }
+
+    pub fn confirm(&self, state: StateId) -> Result<()> {
+        let (_lock, folder) = (self.lock(), self.folder(state));
+        Manifest::read(&folder)?;
+        private()
+            .create(true)
+            .open(folder.join(CONFIRMED))
+            .and_then(|mark| mark.sync_all())
+            .and_then(|()| sync(&folder))
+            .with_context(|| format!("cannot mark {}", folder.display()))
+    }
+
+    /// Removes only what `state` descends from. A cluster that was founded anew and never restored must
+    /// not cost its predecessor's last checkpoint.
+    pub fn supersede(&self, state: StateId) -> Result<()> {
+        let folder = self.folder(state);
+        ensure!(is_confirmed(&folder), "{} is not confirmed", folder.display());
+        let restored_from = Manifest::read(&folder)?.restored_from;
+        self.remove(|other, _| {
+            let leads_to = |later: StateId| other.cluster == later.cluster && other.cut <= later.cut;
+            other != state && (leads_to(state) || restored_from.is_some_and(leads_to))
+        })
+    }
+
+    fn remove(&self, goes: impl Fn(StateId, &Path) -> bool) -> Result<()> {
+        let _lock = self.lock();
+        for (_, folder) in folders(&self.path)?.into_iter().filter(|(state, folder)| goes(*state, folder)) {
+            // The mark goes first, so that half a folder is not taken for a damaged checkpoint.
+            let unmarked =
+                if is_confirmed(&folder) { fs::remove_file(folder.join(CONFIRMED)) } else { Ok(()) };
+            unmarked
+                .and_then(|()| fs::remove_dir_all(&folder))
+                .with_context(|| format!("cannot remove {}", folder.display()))?;
+        }
+        Ok(())
+    }
+}
+
+/// In doubt it is, since only what is not confirmed is removed lightly.
+fn is_confirmed(folder: &Path) -> bool {
+    folder.join(CONFIRMED).try_exists().unwrap_or(true)
+}
+
+/// The checkpoints' folders in a directory; none if it is missing, or a file.
+fn folders(directory: &Path) -> Result<Vec<(StateId, PathBuf)>> {
+    let paths: io::Result<Vec<_>> =
+        fs::read_dir(directory).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
+    let named = |path: PathBuf| Some((path.file_name()?.to_str()?.strip_prefix(PREFIX)?.parse().ok()?, path));
+    match paths {
+        Err(cause) if matches!(cause.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+            Ok(Vec::new())
+        }
+        paths => {
+            let paths = paths.with_context(|| format!("cannot list {}", directory.display()))?;
+            Ok(paths.into_iter().filter_map(named).filter(|(_, path)| path.is_dir()).collect())
+        }
+    }
+}
+
+/// The checkpoints that are marked as confirmed in a data directory.
+pub fn confirmed_checkpoints(directory: &Path) -> Result<impl Iterator<Item = StateId> + use<>> {
+    Ok(folders(directory)?.into_iter().filter(|(_, folder)| is_confirmed(folder)).map(|(state, _)| state))
+}
+
+/// What there is in the node's own directory, and in those of `others` that are on this machine.
+pub fn list(own: Option<&DataDirectory>, mut others: Vec<PathBuf>) -> Result<JobResult> {
+    others.retain(|directory| directory.is_dir());
+    let own = own.map(|own| Ok(own.path.clone()));
+    let directories: BTreeSet<_> =
+        others.iter().map(fs::canonicalize).chain(own).collect::<io::Result<_>>()?;
+    let mut found = Vec::new();
+    for directory in directories {
+        for (state, path) in folders(&directory)? {
+            let contents = Manifest::read(&path).and_then(|manifest| {
+                ensure!(manifest.state == state, "{} holds checkpoint {}", path.display(), manifest.state);
+                Ok(manifest.contents)
+            });
+            let contents = contents.map_err(|error| format!("{error:#}"));
+            found.push(Folder { confirmed: is_confirmed(&path), path, state, contents });
+        }
+    }
+    Ok(JobResult::Listed { folders: found, directories: others })
+}

@@ -1,0 +1,90 @@
+//! Reads a checkpoint's blocks: to check them, and to load them into a cluster as any client would.
+
+use super::Tracker;
+use super::format::{self, Block, Manifest, RECORDS};
+use anyhow::{Context, Result, ensure};
+use farline::Client;
+use farline_protocol::model::ids::ShardId;
+use farline_protocol::model::job::Part;
+use rustix::fs::{Advice, fadvise};
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// A loader mostly waits for its commits, so there are several.
+const LOADERS: usize = 4;
+
+/// A block that is to be read.
+struct Wanted {
+    path: PathBuf,
+    block: Block,
+    offset: u64,
+}
+
+impl Wanted {
+    /// Only bytes that match their hash come out.
+    fn read(&self) -> Result<Vec<u8>> {
+        let Wanted { path, block, offset } = self;
+        let mut bytes = vec![0; block.bytes as usize];
+        let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+        let damaged =
+            || format!("{} is damaged in shard {}, from byte {offset}", path.display(), block.shard);
+        file.read_exact_at(&mut bytes, *offset).with_context(damaged)?;
+        // The tables are about to need the memory.
+        fadvise(&file, 0, std::num::NonZero::new(offset + u64::from(block.bytes)), Advice::DontNeed)?;
+        ensure!(blake3::hash(&bytes) == block.hash, "{}: it does not match its checksum", damaged());
+        Ok(bytes)
+    }
+}
+
+fn wanted(parts: &[Part], tracker: &Tracker) -> Result<Vec<Wanted>> {
+    let mut wanted = Vec::new();
+    for Part { folder, shards } in parts {
+        let manifest = Manifest::read(folder)?;
+        let has_all = shards.iter().all(|shard| manifest.contents.shards.contains(shard));
+        ensure!(has_all, "{} has changed since it was listed", folder.display());
+        for (block, offset) in manifest.placed_blocks().filter(|(block, _)| shards.contains(&block.shard)) {
+            tracker.total_bytes.fetch_add(block.bytes.into(), Relaxed);
+            wanted.push(Wanted { path: folder.join(RECORDS), block: block.clone(), offset });
+        }
+    }
+    Ok(wanted)
+}
+
+/// The shards that are damaged, and how.
+pub fn check(parts: &[Part], tracker: &Tracker) -> Result<Vec<(ShardId, String)>> {
+    let mut damaged = BTreeMap::new();
+    for wanted in wanted(parts, tracker)? {
+        if let Err(error) = wanted.read() {
+            damaged.entry(wanted.block.shard).or_insert_with(|| format!("{error:#}"));
+        }
+        tracker.advance(wanted.block.bytes.into())?;
+    }
+    Ok(damaged.into_iter().collect())
+}
+
+/// Succeeds only when every update has been acknowledged, so none can land after the restore has ended.
+pub fn load(cluster: &str, parts: &[Part], names: &[String], tracker: &Tracker) -> Result<()> {
+    let (wanted, next) = (wanted(parts, tracker)?, AtomicUsize::new(0));
+    let work = || -> Result<()> {
+        let mut client = Client::connect(cluster)?;
+        let known = client.tables()?;
+        let tables: Vec<_> =
+            names.iter().map(|name| known.iter().find(|table| table.name() == name)).collect();
+        while let Some(wanted) = wanted.get(next.fetch_add(1, Relaxed)) {
+            let table = tables.get(wanted.block.table).copied().flatten();
+            let table = table.context("a table was dropped while it was being restored")?;
+            client.load_scattered(table, format::records(&wanted.read()?, table.record_bytes()))?;
+            tracker.advance(wanted.block.bytes.into())?;
+        }
+        Ok(())
+    };
+    let loader = || work().inspect_err(|_| next.store(wanted.len(), Relaxed));
+    std::thread::scope(|scope| {
+        let loaders: Vec<_> = (0..LOADERS.min(wanted.len())).map(|_| scope.spawn(loader)).collect();
+        loaders.into_iter().try_for_each(|loader| loader.join().expect("a loader does not panic"))
+    })
+}

@@ -1,0 +1,140 @@
+//! The checkpoint store runs jobs: it saves, finds, checks and loads checkpoints.
+//!
+//! Each job has a thread of its own, so the node's thread never waits for a disk. `format` says what
+//! is in the files, and `folders` where they are and when they go.
+
+mod folders;
+mod format;
+mod load;
+mod save;
+
+pub(crate) use folders::confirmed_checkpoints;
+
+use anyhow::{Context, Result, ensure};
+use farline_config::ClusterName;
+use farline_protocol::model::ids::JobId;
+use farline_protocol::model::job::{Job, JobResult, Progress, ScanCommand};
+use farline_protocol::node::Scan;
+use folders::DataDirectory;
+use std::collections::VecDeque;
+use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
+
+/// The most jobs that run, or are remembered.
+const JOBS_MAX: usize = 64;
+
+/// What a job's thread shares with the node's.
+#[derive(Default)]
+struct Tracker {
+    done_bytes: AtomicU64,
+    total_bytes: AtomicU64,
+    abandoned: AtomicBool,
+    result: OnceLock<Result<JobResult, String>>,
+}
+
+impl Tracker {
+    fn advance(&self, done_bytes: u64) -> Result<()> {
+        self.done_bytes.fetch_add(done_bytes, Relaxed);
+        ensure!(!self.abandoned.load(Relaxed), "it was abandoned");
+        Ok(())
+    }
+}
+
+pub struct CheckpointStore {
+    cluster: ClusterName,
+    data: Option<Arc<DataDirectory>>,
+    /// The oldest first.
+    jobs: VecDeque<(JobId, Arc<Tracker>)>,
+}
+
+fn required(data: Option<Arc<DataDirectory>>) -> Result<Arc<DataDirectory>> {
+    data.context("it has no data directory; start it with --data")
+}
+
+impl CheckpointStore {
+    pub fn new(cluster: ClusterName, data: Option<&Path>) -> Result<CheckpointStore> {
+        let data = data.map(DataDirectory::open).transpose()?.map(Arc::new);
+        Ok(CheckpointStore { cluster, data, jobs: VecDeque::new() })
+    }
+
+    pub fn scan(&mut self, command: ScanCommand, scan: Result<Box<Scan>, String>) {
+        let data = self.data.clone();
+        self.start(command.job, move |tracker| {
+            let mut scan = scan.map_err(anyhow::Error::msg)?;
+            let saved_bytes = if command.save {
+                save::save(&mut scan, &*required(data)?, tracker)?
+            } else {
+                while save::step(&mut scan, tracker, |_| {})? {}
+                0
+            };
+            Ok(JobResult::Scanned {
+                state: scan.state,
+                digests: std::mem::take(&mut scan.digests),
+                saved_bytes,
+            })
+        });
+    }
+
+    /// How a job is going, after starting `job` if the id is new.
+    pub fn progress(&mut self, id: JobId, job: Option<Job>) -> Progress {
+        if let Some(job) = job {
+            let (cluster, data) = (self.cluster.to_string(), self.data.clone());
+            let walker = if let Job::Abandon(scan) = job { self.find(scan).cloned() } else { None };
+            self.start(id, move |tracker| {
+                match job {
+                    Job::Abandon(_) => walker.map_or(Ok(()), |walker| abandon(&walker, data))?,
+                    Job::Confirm(state) => required(data)?.confirm(state)?,
+                    Job::Supersede(state) => required(data)?.supersede(state)?,
+                    Job::List(others) => return folders::list(data.as_deref(), others),
+                    Job::Check(parts) => return load::check(&parts, tracker).map(JobResult::Checked),
+                    Job::Load { parts, tables } => load::load(&cluster, &parts, &tables, tracker)?,
+                }
+                Ok(JobResult::Done)
+            });
+        }
+        let Some(tracker) = self.find(id) else {
+            return Progress::Over(Err("it has restarted, or has too much to do".into()));
+        };
+        let (done_bytes, total_bytes) = (tracker.done_bytes.load(Relaxed), tracker.total_bytes.load(Relaxed));
+        tracker.result.get().cloned().map_or(Progress::Running { done_bytes, total_bytes }, Progress::Over)
+    }
+
+    fn find(&self, id: JobId) -> Option<&Arc<Tracker>> {
+        self.jobs.iter().find(|(known, _)| *known == id).map(|(_, tracker)| tracker)
+    }
+
+    fn start(&mut self, id: JobId, work: impl FnOnce(&Tracker) -> Result<JobResult> + Send + 'static) {
+        if self.find(id).is_some() {
+            return;
+        }
+        if self.jobs.len() == JOBS_MAX {
+            let over = self.jobs.iter().position(|(_, tracker)| tracker.result.get().is_some());
+            let Some(oldest) = over else { return };
+            self.jobs.remove(oldest);
+        }
+        let tracker = Arc::new(Tracker::default());
+        self.jobs.push_back((id, Arc::clone(&tracker)));
+        let shared = Arc::clone(&tracker);
+        let spawned = std::thread::Builder::new().name("errand".into()).spawn(move || {
+            let result = work(&shared).map_err(|error| format!("{error:#}"));
+            if let Err(reason) = &result {
+                tracing::warn!(reason, "a job has failed");
+            }
+            shared.result.get_or_init(|| result);
+        });
+        if let Err(error) = spawned {
+            tracker.result.get_or_init(|| Err(format!("cannot start a thread: {error}")));
+        }
+    }
+}
+
+/// A scan that fails removes its own files, so only one that had finished leaves any.
+fn abandon(walker: &Tracker, data: Option<Arc<DataDirectory>>) -> Result<()> {
+    walker.abandoned.store(true, Relaxed);
+    match (walker.result.wait(), data) {
+        (Ok(JobResult::Scanned { state, .. }), Some(data)) => data.discard(*state),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,117 @@
+//! Writes a scan's records to a folder.
+
+use super::Tracker;
+use super::folders::{self, DataDirectory};
+use super::format::{BLOCK_BYTES_MAX, Block, ID_BYTES, MANIFEST, Manifest, RECORDS};
+use anyhow::{Context, Result};
+use farline_protocol::model::job::Contents;
+use farline_protocol::node::{Scan, Visited};
+use rustix::fs::{Advice, fadvise};
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
+use zerocopy::IntoBytes;
+
+/// About the most that the blocks being filled take together. Records come for every shard at once.
+const FILLING_BYTES_MAX: usize = 32 << 20;
+/// The most that is in the page cache. A node has no memory to spare, and a long sync would leave the
+/// old versions to pile up.
+const UNSYNCED_BYTES_MAX: u64 = 8 << 20;
+
+/// One step of a scan. Returns whether there are more.
+pub fn step(scan: &mut Scan, tracker: &Tracker, visit: impl FnMut(Visited<'_>)) -> Result<bool> {
+    let (before_bytes, total_bytes) = scan.progress_bytes();
+    tracker.total_bytes.store(total_bytes, Relaxed);
+    let more = scan.step(visit).map_err(anyhow::Error::msg)?;
+    tracker.advance(scan.progress_bytes().0 - before_bytes)?;
+    Ok(more)
+}
+
+/// Returns how much it wrote, once that is synced. After a failure it leaves nothing.
+pub fn save(scan: &mut Scan, data: &DataDirectory, tracker: &Tracker) -> Result<u64> {
+    let folder = data.begin(scan.state)?;
+    let result = fill(scan, &folder, tracker).with_context(|| format!("cannot save {}", folder.display()));
+    if result.is_err() {
+        // If this fails too, the next checkpoint tries again.
+        let _ = data.discard(scan.state);
+    }
+    result
+}
+
+struct Writer {
+    file: File,
+    manifest: Manifest,
+    written_bytes: u64,
+    synced_bytes: u64,
+}
+
+impl Writer {
+    /// Writes and empties the block that was being filled for the table and shard at `index`.
+    fn write(&mut self, index: usize, block: &mut Vec<u8>) -> io::Result<()> {
+        let shards = &self.manifest.contents.shards;
+        let (table, shard) = (index / shards.len(), shards[index % shards.len()]);
+        let (bytes, hash) = (block.len() as u32, blake3::hash(block).into());
+        self.manifest.blocks.push(Block { table, shard, bytes, hash });
+        self.file.write_all(block)?;
+        self.written_bytes += u64::from(bytes);
+        block.clear();
+        if self.written_bytes - self.synced_bytes >= UNSYNCED_BYTES_MAX { self.sync() } else { Ok(()) }
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.file.sync_data()?;
+        // From the start, since a page that straddles the range would be kept.
+        fadvise(&self.file, 0, None, Advice::DontNeed)?;
+        self.synced_bytes = self.written_bytes;
+        Ok(())
+    }
+}
+
+fn fill(scan: &mut Scan, folder: &Path, tracker: &Tracker) -> Result<u64> {
+    let contents = Contents {
+        tables: scan.tables.iter().map(|entry| entry.spec.clone()).collect(),
+        shard_count: scan.tables.first().map_or(1, |entry| 1 << entry.shape.shard_bits),
+        shards: scan.shards.clone(),
+    };
+    let record_bytes: Vec<usize> = scan.tables.iter().map(|entry| entry.shape.record_bytes.into()).collect();
+    let manifest =
+        Manifest { state: scan.state, restored_from: scan.restored_from, contents, blocks: Vec::new() };
+    let create = |name| folders::private().create_new(true).open(folder.join(name));
+    let file = create(RECORDS)?;
+    let mut writer = Writer { file, manifest, written_bytes: 0, synced_bytes: 0 };
+
+    let (shard_count, mut filling) = (scan.shards.len(), vec![Vec::new(); scan.digests.len()]);
+    let block_bytes = (FILLING_BYTES_MAX / filling.len().max(1)).min(BLOCK_BYTES_MAX);
+    let mut more = true;
+    while more {
+        let (finished, mut written) = (scan.finished(), Ok(()));
+        more = step(scan, tracker, |Visited { table, shard, id, record }| {
+            if written.is_err() || record.iter().all(|&word| word == 0) {
+                return;
+            }
+            let (index, record) = (table * shard_count + shard, &record.as_bytes()[..record_bytes[table]]);
+            let block = &mut filling[index];
+            if block.is_empty() {
+                block.reserve_exact(block_bytes);
+            }
+            block.extend(id.to_le_bytes());
+            block.extend_from_slice(record);
+            if block.len() + ID_BYTES + record.len() > block_bytes {
+                written = writer.write(index, block);
+            }
+        })?;
+        written?;
+        // At once, so that a file that loses its end does not lose a piece of every shard.
+        if scan.finished() > finished && !filling[finished].is_empty() {
+            writer.write(finished, &mut std::mem::take(&mut filling[finished]))?;
+        }
+    }
+    writer.sync()?;
+
+    let (bytes, mut file) = (writer.manifest.encode(), create(MANIFEST)?);
+    file.write_all(&bytes)?;
+    file.sync_all()?;
+    folders::sync(folder)?;
+    Ok(writer.written_bytes + bytes.len() as u64)
+}

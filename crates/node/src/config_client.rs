@@ -1,0 +1,89 @@
+//! Talks to the configuration store on a thread of its own, so that a slow register never holds the node up.
+
+use farline_config::{ConfigStore, Version};
+use farline_protocol::map::Configuration;
+use farline_protocol::wire::version::Unusable;
+use farline_transport::Waker;
+use std::sync::mpsc::{Receiver, Sender, channel};
+
+/// The node asks one thing at a time, which bounds both channels.
+pub struct ConfigClient {
+    /// A value to swap in, if any, before reading.
+    requests: Sender<Option<Box<Configuration>>>,
+    responses: Receiver<anyhow::Result<Option<Configuration>>>,
+}
+
+impl ConfigClient {
+    pub fn start(mut config_store: ConfigStore, waker: Waker) -> std::io::Result<ConfigClient> {
+        let ((requests, asked), (response, responses)) = (channel::<Option<Box<Configuration>>>(), channel());
+        std::thread::Builder::new().name("registrar".into()).spawn(move || {
+            let (mut version, mut has_found_a_value, mut logged) = (None, false, None);
+            for value in asked {
+                let result = exchange(&mut config_store, &mut version, value.as_deref());
+                has_found_a_value |= version.is_some();
+                let _node_may_be_gone = response.send(match result {
+                    Ok(configuration) => {
+                        logged = None;
+                        Ok(Some(configuration))
+                    }
+                    // A node that has been in a cluster may hold records, and stays.
+                    Err(error) if is_of_other_versions(&error) && !has_found_a_value => Err(error),
+                    Err(error) => {
+                        let kind = is_of_other_versions(&error);
+                        if logged.replace(kind) != Some(kind) {
+                            tracing::warn!("cannot use the configuration store: {error:#}");
+                        }
+                        Ok(None)
+                    }
+                });
+                waker.wake();
+            }
+        })?;
+        Ok(ConfigClient { requests, responses })
+    }
+
+    pub fn read(&self) {
+        self.requests.send(None).expect("the config client runs as long as the node");
+    }
+
+    pub fn swap(&self, value: Box<Configuration>) {
+        self.requests.send(Some(value)).expect("the config client runs as long as the node");
+    }
+
+    /// An answer is what the configuration store holds, or `None` if it could not be used. An error means that this
+    /// node can never join.
+    pub fn next_response(&self) -> anyhow::Result<Option<Option<Configuration>>> {
+        self.responses.try_recv().ok().transpose()
+    }
+}
+
+fn is_of_other_versions(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Unusable::OtherVersions(_)))
+}
+
+/// Returns what the configuration store holds afterwards. `version` is that of the value last returned.
+fn exchange(
+    config_store: &mut ConfigStore,
+    version: &mut Option<Version>,
+    value: Option<&Configuration>,
+) -> anyhow::Result<Configuration> {
+    let mut doubt = None;
+    if let Some(value) = value {
+        match config_store.swap(*version, &value.to_stored()) {
+            Ok(Some(new)) => {
+                *version = Some(new);
+                return Ok(value.clone());
+            }
+            Ok(None) => {}
+            Err(error) => doubt = Some(error),
+        }
+    }
+    let found = config_store.read()?;
+    // A swap in doubt is over once the configuration store has moved on, and the node sees from the value whose it is.
+    if let Some(error) = doubt.filter(|_| found.as_ref().map(|(version, _)| *version) == *version) {
+        return Err(error.into());
+    }
+    let configuration = found.as_ref().map(|(_, bytes)| Configuration::from_stored(bytes)).transpose()?;
+    *version = found.map(|(version, _)| version);
+    Ok(configuration.unwrap_or_default())
+}

@@ -1,0 +1,228 @@
+//! A writer's exchange with the sequencer, all of it one-sided: it WRITEs its ready line, and READs
+//! its acknowledgement and the combiner's outcomes.
+//!
+//! A node on the writer's own machine has the acknowledgement too, once the next cut has reached it. A look there
+//! needs no network and waits for no sweep of the relay, so under load it is the first to bring the news.
+
+use super::{CommitStep, Queues};
+use crate::Time;
+use crate::client::commit::policy::{
+    LOCAL_POLLS_PER_WAIT, NEARBY_FIRSTS_TO_RELY_ON, PAUSE_MAX, PAUSE_MIN, POLLS_PER_WAIT,
+    USUAL_WAITS_RELYING, WAITS_PER_CONTEST,
+};
+use crate::client::{Shared, View, purpose};
+use crate::model::activity::Statistics;
+use crate::model::ids::{BatchNumber, WriterId};
+use crate::model::limits::FORWARDED_MAX;
+use crate::model::session_outcome::RequestOutcome;
+use crate::timing::{HEARTBEAT_INTERVAL, VIEW_STALE_AFTER};
+use crate::wire::inbox::Session;
+use crate::wire::layout::{self, CONTROL, OUTCOMES, control};
+use crate::wire::tags;
+use farline_verbs::{Key, Outbox, Peer};
+use std::time::Duration;
+
+/// The part of a tag, for the three kinds of request.
+const TELL: usize = 0;
+const POLL: usize = 1;
+const POLL_LOCAL: usize = 2;
+
+#[derive(Debug, Default)]
+pub struct Acknowledgements {
+    /// Stays the same for an incarnation.
+    pub serial: u32,
+    /// The last batch that is in memory everywhere.
+    pub ready: BatchNumber,
+    /// The last batch whose cut has closed.
+    pub closed: BatchNumber,
+    pub statistics: Statistics,
+    outcomes_issued: u64,
+    outcomes_taken: u64,
+    /// What the ready line last said.
+    told_ready: BatchNumber,
+    told_outcomes_taken: u64,
+    next_heartbeat: Time,
+    heartbeat: u64,
+    polling: bool,
+    next_poll: Time,
+    polling_locally: bool,
+    polled_locally: Time,
+    /// How often in a row the local node has been first with the news.
+    nearby_firsts: u64,
+    /// Since when it has been waiting without news.
+    waiting_since: Time,
+    /// How long it usually does.
+    usual_wait: Duration,
+    /// The last batch for which `drive` has returned [`CommitStep::Wait`].
+    announced_wait: BatchNumber,
+}
+
+impl Acknowledgements {
+    pub fn new(shared: &mut Shared) -> Acknowledgements {
+        Acknowledgements {
+            serial: shared.serials.take(purpose::ACKNOWLEDGEMENT),
+            next_heartbeat: shared.now + HEARTBEAT_INTERVAL,
+            ..Acknowledgements::default()
+        }
+    }
+
+    /// Silence is not the only sign: a sequencer that does not know that it was dropped still answers.
+    pub fn is_stalled(&self, now: Time) -> bool {
+        now > self.waiting_since + VIEW_STALE_AFTER
+    }
+
+    pub fn on_response(&mut self, shared: &mut Shared, part: usize, words: &[u64], queues: &mut Queues) {
+        match (part, words) {
+            (POLL, [closed, outcomes_issued, outcomes @ ..]) => {
+                outcomes
+                    .iter()
+                    .for_each(|&word| queues.take_outcome(shared, RequestOutcome::from_word(word)));
+                self.outcomes_taken += outcomes.len() as u64;
+                self.nearby_firsts = if *closed > self.closed.0 { 0 } else { self.nearby_firsts };
+                self.learn(shared.now, BatchNumber(*closed), *outcomes_issued);
+                self.polling = false;
+                self.plan_poll(shared.now);
+            }
+            (POLL_LOCAL, &[closed]) => {
+                self.nearby_firsts += u64::from(closed > self.closed.0);
+                self.learn(shared.now, BatchNumber(closed), self.outcomes_issued);
+                self.polling_locally = false;
+            }
+            _ => {}
+        }
+    }
+
+    /// Either source may be behind the other.
+    fn learn(&mut self, now: Time, closed: BatchNumber, outcomes_issued: u64) {
+        if closed > self.closed || outcomes_issued > self.outcomes_issued {
+            self.usual_wait =
+                (7 * self.usual_wait + now.saturating_sub(self.waiting_since).min(8 * PAUSE_MAX)) / 8;
+            self.waiting_since = now;
+        }
+        (self.closed, self.outcomes_issued) = (self.closed.max(closed), outcomes_issued);
+    }
+
+    /// A request's link has broken. Any kind can be sent twice, which costs far less than joining again.
+    pub fn ask_again(&mut self, shared: &Shared, part: usize) {
+        let later = shared.now + PAUSE_MAX;
+        match part {
+            POLL => (self.polling, self.next_poll) = (false, later),
+            POLL_LOCAL => (self.polling_locally, self.polled_locally) = (false, later),
+            _ => self.next_heartbeat = self.next_heartbeat.min(later),
+        }
+    }
+
+    fn pause(&self, now: Time, polls_per_wait: u32) -> Duration {
+        (self.usual_wait.max(now.saturating_sub(self.waiting_since)) / polls_per_wait).min(PAUSE_MAX)
+    }
+
+    /// Looking more often than a few times for each cut would only load the sequencer's agent.
+    fn plan_poll(&mut self, now: Time) {
+        let pause = self.pause(now, POLLS_PER_WAIT);
+        self.next_poll =
+            if pause < PAUSE_MIN || self.outcomes_issued > self.outcomes_taken { now } else { now + pause };
+    }
+
+    /// Tells and looks as is due, and returns the step of a commit that this begins. The writer is `busy` if it
+    /// has work under way, and has `forwarded` if it waits for outcomes.
+    pub fn drive(
+        &mut self,
+        shared: &mut Shared,
+        view: &View,
+        outbox: &mut Outbox,
+        session: Session,
+        busy: bool,
+        forwarded: bool,
+    ) -> Option<CommitStep> {
+        let (key, now) = (view.map().writer_key(session.incarnation), shared.now);
+        let newly_ready = self.ready > self.told_ready;
+        if newly_ready && self.told_ready == self.closed && !forwarded {
+            self.waiting_since = now;
+            self.plan_poll(now);
+        }
+        // Saying at the end that all outcomes were taken lets the metadata forget them.
+        let is_due = if busy {
+            shared.is_due(self.next_heartbeat)
+        } else {
+            self.outcomes_taken > self.told_outcomes_taken
+        };
+        if newly_ready || is_due {
+            self.tell(now, view.sequencer(), outbox, key, session);
+        }
+        if newly_ready {
+            shared.wake = shared.wake.min(self.next_poll.max(now));
+            return Some(CommitStep::Ready);
+        }
+        let is_waiting = self.ready > self.closed;
+        if let Some(local_node) = view.local_node.filter(|_| is_waiting) {
+            self.poll_locally(shared, local_node, outbox, key, session.writer_id);
+        }
+        if forwarded || (is_waiting && !self.relies_on_local_node(shared)) {
+            self.poll(shared, view.sequencer(), outbox, key, session.writer_id);
+        }
+        let has_begun = (self.polling || self.polling_locally) && self.announced_wait < self.ready;
+        has_begun.then(|| {
+            self.announced_wait = self.ready;
+            CommitStep::Wait
+        })
+    }
+
+    /// Writes the ready line. With a new batch in it, a cut is waiting for it, and the relay should not.
+    fn tell(&mut self, now: Time, sequencer: Peer, outbox: &mut Outbox, key: Key, session: Session) {
+        let tag = tags::tag(purpose::ACKNOWLEDGEMENT, self.serial, TELL);
+        let tag = if self.ready > self.told_ready { tags::pressing(tag) } else { tag };
+        (self.told_ready, self.told_outcomes_taken) = (self.ready, self.outcomes_taken);
+        (self.next_heartbeat, self.heartbeat) = (now + HEARTBEAT_INTERVAL, self.heartbeat + 1);
+        let line =
+            self.statistics.ready_line(session.incarnation, self.ready, self.outcomes_taken, self.heartbeat);
+        outbox
+            .request(sequencer, key, tag)
+            .write(CONTROL, control::ready(session.writer_id), &line)
+            .flush(CONTROL);
+    }
+
+    fn relies_on_local_node(&self, shared: &mut Shared) -> bool {
+        self.nearby_firsts >= NEARBY_FIRSTS_TO_RELY_ON
+            && !self.nearby_firsts.is_multiple_of(WAITS_PER_CONTEST)
+            && !shared.is_due(self.waiting_since + USUAL_WAITS_RELYING * self.usual_wait)
+    }
+
+    fn poll(
+        &mut self,
+        shared: &mut Shared,
+        sequencer: Peer,
+        outbox: &mut Outbox,
+        key: Key,
+        writer_id: WriterId,
+    ) {
+        if self.polling || !shared.is_due(self.next_poll) {
+            return;
+        }
+        self.polling = true;
+        let mut request =
+            outbox.request(sequencer, key, tags::tag(purpose::ACKNOWLEDGEMENT, self.serial, POLL));
+        request.read(CONTROL, 2, [control::acknowledgement(writer_id)]);
+        if self.outcomes_issued > self.outcomes_taken {
+            let before_wrapping = FORWARDED_MAX - self.outcomes_taken as usize % FORWARDED_MAX;
+            let count = before_wrapping.min((self.outcomes_issued - self.outcomes_taken) as usize);
+            request.read(OUTCOMES, count, [layout::outcome_offset(writer_id, self.outcomes_taken)]);
+        }
+    }
+
+    /// Where cuts are quick, the sequencer is looked at without a pause, and knows sooner.
+    fn poll_locally(
+        &mut self,
+        shared: &mut Shared,
+        local_node: Peer,
+        outbox: &mut Outbox,
+        key: Key,
+        writer_id: WriterId,
+    ) {
+        let pause = self.pause(shared.now, LOCAL_POLLS_PER_WAIT);
+        if !self.polling_locally && pause >= PAUSE_MIN && shared.is_due(self.polled_locally + pause) {
+            (self.polling_locally, self.polled_locally) = (true, shared.now);
+            let tag = tags::tag(purpose::ACKNOWLEDGEMENT, self.serial, POLL_LOCAL);
+            outbox.request(local_node, key, tag).read(CONTROL, 1, [control::acknowledgement(writer_id)]);
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! Jobs: the long work of checkpoints, which a node's host does on threads of its own.
+//!
+//! A call must be answered at once, so a client starts a job and then asks how it is going.
+
+use crate::model::ids::{CutNumber, Epoch, JobId, ShardId, TableId};
+use crate::model::table::TableSpec;
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::path::PathBuf;
+use std::str::FromStr;
+use twox_hash::XxHash3_64;
+use zerocopy::IntoBytes;
+
+/// Names one committed state, and the checkpoint that holds it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StateId {
+    /// When it was asked for, by the asker's clock. This only ranks the states of different clusters.
+    pub unix_milliseconds: u64,
+    /// The cluster, which has a new number whenever it is founded.
+    pub cluster: u64,
+    /// The map in force.
+    pub epoch: Epoch,
+    /// The last cut in it.
+    pub cut: CutNumber,
+}
+
+impl fmt::Display for StateId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{:016x}-{}-{}", self.unix_milliseconds, self.cluster, self.epoch, self.cut)
+    }
+}
+
+impl FromStr for StateId {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<StateId, String> {
+        let parse = || {
+            let mut parts = text.split('-');
+            let state = StateId {
+                unix_milliseconds: parts.next()?.parse().ok()?,
+                cluster: u64::from_str_radix(parts.next()?, 16).ok()?,
+                epoch: Epoch(parts.next()?.parse().ok()?),
+                cut: CutNumber(parts.next()?.parse().ok()?),
+            };
+            (state.to_string() == text).then_some(state)
+        };
+        parse().ok_or_else(|| format!("{text:?} is not the name of a checkpoint"))
+    }
+}
+
+/// Has every node scan over its complete replicas, as they are after the cut that carries this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScanCommand {
+    /// The job that it becomes on each node.
+    pub job: JobId,
+    /// Whether the records go to disk, as well as into digests.
+    pub save: bool,
+    /// See [`StateId::unix_milliseconds`].
+    pub unix_milliseconds: u64,
+}
+
+/// What a client can start on one node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Job {
+    /// Stop this scan, and remove what it has saved.
+    Abandon(JobId),
+    /// Mark a checkpoint that every node has synced.
+    Confirm(StateId),
+    /// Remove the checkpoints that this one, which every node has marked, takes the place of.
+    Supersede(StateId),
+    /// Find the checkpoints in the node's data directory and in these.
+    List(Vec<PathBuf>),
+    /// Compare shards with their checksums.
+    Check(Vec<Part>),
+    /// Load shards into the cluster.
+    Load {
+        /// Where they are.
+        parts: Vec<Part>,
+        /// The table to load into, for each table of the checkpoint.
+        tables: Vec<String>,
+    },
+}
+
+/// Some shards in one node's folder of a checkpoint.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Part {
+    /// The folder.
+    pub folder: PathBuf,
+    /// The shards, as the cluster that saved them counted.
+    pub shards: Vec<ShardId>,
+}
+
+/// How a job is going.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Progress {
+    /// It is under way.
+    Running {
+        /// How much is behind it.
+        done_bytes: u64,
+        /// How much there is in all, once that is known.
+        total_bytes: u64,
+    },
+    /// It is over, with this result or for this reason.
+    Over(Result<JobResult, String>),
+}
+
+/// What a job ends with.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum JobResult {
+    /// It has been done, and there is nothing to tell.
+    Done,
+    /// A scan has ended, and whatever it saved is synced.
+    Scanned {
+        /// What it scanned over.
+        state: StateId,
+        /// One for each table in each complete replica.
+        digests: Vec<Digest>,
+        /// How much went to disk.
+        saved_bytes: u64,
+    },
+    /// See [`Job::List`].
+    Listed {
+        /// The checkpoints' folders.
+        folders: Vec<Folder>,
+        /// Which of the directories that were named are on this machine.
+        directories: Vec<PathBuf>,
+    },
+    /// See [`Job::Check`]: the shards that are damaged, and how.
+    Checked(Vec<(ShardId, String)>),
+}
+
+/// Sums up one table's records and stamps in one replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Digest {
+    pub table: TableId,
+    pub shard: ShardId,
+    pub sum: u64,
+}
+
+impl Digest {
+    /// What one record adds to the sum. `words` are its id, its stamp and the record. Different builds compare
+    /// their sums, so the hash is one with a specified output: XXH3, of 64 bits.
+    pub(crate) fn term(words: &[u64]) -> u64 {
+        XxHash3_64::oneshot(words.as_bytes())
+    }
+}
+
+/// What one node saved of one checkpoint.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Folder {
+    /// Where it is, on the machine that found it.
+    pub path: PathBuf,
+    /// The checkpoint.
+    pub state: StateId,
+    /// Whether it has the mark that every node had synced its folder.
+    pub confirmed: bool,
+    /// What it holds, or why that is not known.
+    #[serde(with = "ContentsOrReason")]
+    pub contents: Result<Contents, String>,
+}
+
+/// Encodes as a `Result` does. The version's fingerprint tells types apart by name, and [`Progress`] has another.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Result<Contents, String>")]
+enum ContentsOrReason {
+    Ok(Contents),
+    Err(String),
+}
+
+/// What a folder holds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Contents {
+    /// Every table of the checkpoint.
+    pub tables: Vec<TableSpec>,
+    /// How many shards the cluster had.
+    pub shard_count: u16,
+    /// Those that are here, in rising order.
+    pub shards: Vec<ShardId>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The values come from xxHash's own library, in C.
+    #[test]
+    fn a_digest_is_made_of_known_values() {
+        for (words, term) in [
+            (3, 0x7c68b4906e7ea780),
+            (14, 0x2a13ca5c177e04d9),
+            (22, 0x7d27a942d00dce00),
+            (514, 0x401fc4522241a741),
+        ] {
+            assert_eq!(Digest::term(&Vec::from_iter(1..=words)), term, "{words} words");
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! Cuts, and the metadata: the tables and writers that every node knows of after applying them.
+
+use crate::model::departed::Departed;
+use crate::model::ids::{BatchNumber, CutNumber, Epoch, Incarnation, TableId, WriterId};
+use crate::model::job::{ScanCommand, StateId};
+use crate::model::limits::{COMBINER_ID, FIRST_TABLE};
+use crate::model::session_outcome::{RequestOutcome, SessionOutcome};
+use crate::model::table::TableEntry;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// Which tables a snapshot's older versions are kept for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pin {
+    /// Only this one.
+    Table(TableId),
+    /// All with a lower id: those that existed at the time.
+    Before(TableId),
+}
+
+impl Pin {
+    /// Every table. The sequencer narrows it to those that exist.
+    pub const ALL: Pin = Pin::Before(TableId(u32::MAX));
+
+    /// Whether `table` is among them.
+    pub fn covers(self, table: TableId) -> bool {
+        match self {
+            Pin::Table(pinned) => table == pinned,
+            Pin::Before(next) => table < next,
+        }
+    }
+}
+
+/// A change to the metadata. It takes effect after the batches of its cut.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Event {
+    /// A writer takes a writer id, and its key is granted.
+    Join(WriterId, Incarnation),
+    /// The combiner decided these updates of a writer, in batches that are in this cut.
+    Decided(WriterId, Incarnation, Vec<RequestOutcome>),
+    /// A writer's key is revoked. Its batches up to this cut happened, and later ones never will.
+    Evict(WriterId),
+    /// A writer has learnt what became of an earlier incarnation.
+    Forget(Incarnation),
+    /// A table comes into being, full of zeros.
+    Create(Arc<TableEntry>),
+    /// A table goes.
+    Drop(TableId),
+    /// The state after this cut is to stay readable for long.
+    Pin(Pin),
+    /// Every node scans over the state after this cut.
+    Scan(ScanCommand),
+    /// These tables hold the whole of this checkpoint, and take these names.
+    Restored(StateId, Vec<(TableId, String)>),
+}
+
+/// How far a cut takes one writer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Advance {
+    /// The writer.
+    pub writer_id: WriterId,
+    /// The last batch included.
+    pub batch: BatchNumber,
+    /// How many of the combiner's outcomes it has fetched.
+    pub outcomes_taken: u64,
+}
+
+/// A numbered list of batches and events, which every node applies in the same order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    /// One more than the cut before.
+    pub number: CutNumber,
+    /// The writers that have new batches in it.
+    pub advances: Vec<Advance>,
+    /// What else happens in it.
+    pub events: Vec<Event>,
+}
+
+/// What the cuts so far add up to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Metadata {
+    /// The last cut that went into it.
+    pub cut: CutNumber,
+    /// The tables that exist.
+    pub tables: BTreeMap<TableId, Arc<TableEntry>>,
+    /// How many times tables have been created, dropped or renamed.
+    pub table_changes: u64,
+    /// The id of the next table.
+    pub next_table: TableId,
+    /// The writers.
+    pub sessions: BTreeMap<WriterId, (Incarnation, SessionOutcome)>,
+    /// The number of the next writer to join.
+    pub next_incarnation: Incarnation,
+    /// Evicted writers, which may wake and ask.
+    pub departed: Departed,
+    /// The checkpoint that the cluster was last restored from.
+    pub restored_from: Option<StateId>,
+}
+
+impl Metadata {
+    /// The metadata of a new cluster.
+    pub fn new(cluster: u64) -> Metadata {
+        Metadata {
+            cut: CutNumber(0),
+            tables: BTreeMap::new(),
+            table_changes: 0,
+            // So that a table opened on one cluster is not taken for a table of another.
+            next_table: TableId(FIRST_TABLE.0 + (cluster >> 34) as u32),
+            sessions: BTreeMap::new(),
+            next_incarnation: Incarnation(1),
+            departed: Departed::default(),
+            restored_from: None,
+        }
+    }
+
+    /// An epoch begins with every writer evicted, and a new combiner.
+    pub fn begin(&mut self, epoch: Epoch) {
+        self.evict_all();
+        self.sessions.insert(COMBINER_ID, (Incarnation::combiner(epoch), SessionOutcome::default()));
+    }
+
+    /// Empties every writer id. That packs the accounts, so that the metadata fits in a message.
+    pub fn evict_all(&mut self) {
+        self.sessions.remove(&COMBINER_ID);
+        while let Some((&writer_id, _)) = self.sessions.first_key_value() {
+            self.record(&Event::Evict(writer_id));
+        }
+    }
+
+    /// The memory that one replica of one shard takes, over all tables.
+    pub fn shard_bytes(&self) -> u64 {
+        self.tables.values().map(|entry| entry.shape.shard_bytes()).sum()
+    }
+
+    /// The writer id of an incarnation that still has one.
+    pub fn writer_id_of(&self, incarnation: Incarnation) -> Option<WriterId> {
+        self.sessions.iter().find(|(_, (holder, _))| *holder == incarnation).map(|(&writer_id, _)| writer_id)
+    }
+
+    /// Records that a writer's batches are in a cut.
+    pub fn advance(&mut self, advance: Advance) {
+        let (_, session_outcome) =
+            self.sessions.get_mut(&advance.writer_id).expect("only a seated writer has batches");
+        session_outcome.last_batch = advance.batch;
+        let taken = advance
+            .outcomes_taken
+            .saturating_sub(session_outcome.outcomes_taken)
+            .min(session_outcome.outcomes.len() as u64);
+        session_outcome.outcomes.drain(..taken as usize);
+        session_outcome.outcomes_taken += taken;
+    }
+
+    /// Records one event.
+    pub fn record(&mut self, event: &Event) {
+        match event {
+            &Event::Join(writer_id, incarnation) => {
+                let before = self.sessions.insert(writer_id, (incarnation, SessionOutcome::default()));
+                assert!(before.is_none(), "writer id {writer_id} was given twice");
+                self.next_incarnation = incarnation.next();
+            }
+            Event::Decided(writer_id, writer, outcomes) => {
+                if let Some((_, session_outcome)) =
+                    self.sessions.get_mut(writer_id).filter(|(holder, _)| holder == writer)
+                {
+                    session_outcome.outcomes.extend(outcomes);
+                } else {
+                    self.departed.extend(*writer, outcomes);
+                }
+            }
+            Event::Evict(writer_id) => {
+                let (writer, session_outcome) =
+                    self.sessions.remove(writer_id).expect("only a seated writer is evicted");
+                self.departed.insert(writer, session_outcome);
+            }
+            Event::Forget(writer) => self.departed.forget(*writer),
+            Event::Create(entry) => {
+                self.next_table = entry.shape.table.next();
+                self.tables.insert(entry.shape.table, Arc::clone(entry));
+                self.table_changes += 1;
+            }
+            Event::Drop(table) => self.table_changes += u64::from(self.tables.remove(table).is_some()),
+            Event::Restored(state, names) => {
+                for (table, name) in names {
+                    let entry = self.tables.get_mut(table).expect("only a table that exists is renamed");
+                    Arc::make_mut(entry).spec.name.clone_from(name);
+                }
+                (self.restored_from, self.table_changes) = (Some(*state), self.table_changes + 1);
+            }
+            Event::Pin(_) | Event::Scan(_) => {}
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! A client, with the test in the place of the nodes.
+
+mod reads;
+mod rpcs;
+mod updates;
+
+use crate::{CLUSTER, SHAPE, map, member, table};
+use farline_protocol::Time;
+use farline_protocol::client::{ClientEngine, CommitStep, Done, Failure, Token};
+use farline_protocol::map::Map;
+use farline_protocol::model::ids::{CutNumber, Epoch, Incarnation, WriterId};
+use farline_protocol::model::limits::{FORWARDED_MAX, FORWARDED_STEPS_MAX};
+use farline_protocol::model::slot::{self, Lock, Ring};
+use farline_protocol::model::table::Shape;
+use farline_protocol::model::update::{self, Change, Comparison, Outcome, Span, Step};
+use farline_protocol::wire::layout::{CONTROL, HISTORY, control};
+use farline_protocol::wire::message::{self, ClientMetadata, Command, Request, Response};
+use farline_protocol::wire::snapshot::Snapshot;
+use farline_verbs::outbox::{self, Action, Header, Verb};
+use farline_verbs::{Fault, Outbox, Peer, Tag};
+use std::sync::Arc;
+
+pub const TOKEN: Token = Token { serial: 1, tag: 0 };
+pub const SEAT: WriterId = WriterId(1);
+/// The first writer of the epoch, which is not the client.
+pub const FIRST_OF_EPOCH: Incarnation = Incarnation(4);
+
+pub struct Client {
+    pub engine: ClientEngine,
+    outbox: Outbox,
+    pub now: Time,
+    /// What has been sent to members that have not run since.
+    unserved: Vec<(Header, Vec<u64>)>,
+    /// What the nodes say when they are asked for the map.
+    map: Arc<Map>,
+    /// The node that each request has gone to.
+    requested: Vec<u16>,
+    /// Whether the table has been dropped.
+    dropped: bool,
+    /// How many answers have carried a description.
+    descriptions_sent: usize,
+}
+
+impl Client {
+    pub fn connect(map: Arc<Map>) -> Client {
+        Client::connect_with(ClientEngine::new(0), map)
+    }
+
+    fn connect_with(engine: ClientEngine, map: Arc<Map>) -> Client {
+        let outbox = Outbox::default();
+        let mut client = Client {
+            engine,
+            outbox,
+            now: Time::ZERO,
+            unserved: Vec::new(),
+            map,
+            requested: Vec::new(),
+            dropped: false,
+            descriptions_sent: 0,
+        };
+        client.engine.introduce(vec![member(1).address]);
+        client.engine.ask(TOKEN, Time::MAX, None, &Request::Command(Command::Describe));
+        client.run(10);
+        assert!(matches!(client.engine.next_done(), Some(Done::Asked(_, Ok(_)))));
+        client
+    }
+
+    /// Every request succeeds. The combiner has every lock, and a writer's first batch closes.
+    fn run(&mut self, milliseconds: u32) {
+        self.run_with(milliseconds, response_verb);
+    }
+
+    /// `agent` gives the words that answer each verb.
+    pub fn run_with(&mut self, milliseconds: u32, mut agent: impl FnMut(Verb) -> Vec<u64>) {
+        (0..milliseconds).for_each(|_| self.step(|_| true, |_, verb| agent(verb)));
+    }
+
+    /// One millisecond, in which only some members run.
+    pub fn step(&mut self, is_running: impl Fn(u16) -> bool, mut agent: impl FnMut(u16, Verb) -> Vec<u64>) {
+        self.now += Time::from_millis(1);
+        self.engine.drive(self.now, &mut self.outbox);
+        self.unserved.extend(self.outbox.frames().map(|(header, body)| (header, body.to_vec())));
+        self.outbox.clear();
+        for (header, body) in std::mem::take(&mut self.unserved) {
+            let member = self.outbox.address(Peer(header.peer)).port();
+            let response = if !is_running(member) {
+                self.unserved.push((header, body));
+                continue;
+            } else if header.kind == Header::RPC {
+                let response = self.response_rpc(message::decode(&body).expect("it is a question"));
+                self.descriptions_sent +=
+                    usize::from(matches!(response, Response::Described(_) | Response::Joined { .. }));
+                message::encode(&response)
+            } else {
+                self.requested.push(member);
+                outbox::parse(&body).flatten().flat_map(|verb| agent(member, verb)).collect()
+            };
+            self.engine.on_response(Tag(header.tag), Ok(&response));
+        }
+    }
+
+    /// Nothing is answered for so long, and then the links break.
+    pub fn lose_links_after(&mut self, silence: Time) {
+        self.fail_after(silence, &Fault::Broken("silent".into()));
+    }
+
+    fn fail_after(&mut self, silence: Time, fault: &Fault) {
+        self.engine.drive(self.now, &mut self.outbox);
+        self.now += silence;
+        for (header, _) in self.outbox.frames() {
+            self.engine.on_response(Tag(header.tag), Err(fault.clone()));
+        }
+        self.outbox.clear();
+    }
+
+    /// Every request fails at once, while calls are answered. Gives how long each failure was followed by no request.
+    fn pauses_between_failures_ms(&mut self, milliseconds: u32) -> Vec<u32> {
+        let (mut failed_ms, mut pauses_ms) = (None, Vec::new());
+        for now_ms in 0..milliseconds {
+            self.now += Time::from_millis(1);
+            self.engine.drive(self.now, &mut self.outbox);
+            for (header, body) in self.outbox.frames() {
+                if header.kind == Header::RPC {
+                    let response = self.response_rpc(message::decode(body).expect("it is a question"));
+                    self.engine.on_response(Tag(header.tag), Ok(&message::encode(&response)));
+                } else {
+                    self.engine.on_response(Tag(header.tag), Err(Fault::Broken("reset".into())));
+                    // The session learns of a failure when it is next driven.
+                    pauses_ms.extend(failed_ms.replace(now_ms + 1).map(|failed_ms| now_ms - failed_ms));
+                }
+            }
+            self.outbox.clear();
+        }
+        pauses_ms
+    }
+
+    fn response_rpc(&self, request: Request) -> Response {
+        let mut table = table();
+        Arc::make_mut(&mut table).shape.shard_bits = self.map.shard_bits();
+        let (changes, tables) = if self.dropped { (2, Vec::new()) } else { (1, vec![table]) };
+        let description =
+            ClientMetadata { version: (self.map.epoch, changes), map: Arc::clone(&self.map), tables };
+        match request {
+            Request::CommandHolding(command, held) => {
+                let response = self.response_rpc(Request::Command(command));
+                response.abridged(held).unwrap_or(response)
+            }
+            Request::Command(Command::Join { .. }) => Response::Joined {
+                description,
+                writer_id: SEAT,
+                incarnation: Incarnation(5),
+                first_of_epoch: FIRST_OF_EPOCH,
+                session_outcome: None,
+            },
+            _ => Response::Described(description),
+        }
+    }
+
+    fn count_tables(&mut self) -> usize {
+        self.engine.ask(TOKEN, Time::MAX, None, &Request::Command(Command::Describe));
+        self.run(10);
+        let Some(Done::Asked(_, Ok(response))) = self.engine.next_done() else { panic!("it is answered") };
+        let Response::Described(description) = *response else { panic!("it is answered with {response:?}") };
+        description.tables.len()
+    }
+
+    /// Submits an update that needs the record's lock.
+    fn update(&mut self, steps: usize) {
+        let action = update::Action::Plain(Change::Set);
+        let step = Step { place: SHAPE.place(0), operand: 1, span: Span::new(0, 8), action };
+        self.engine.update(TOKEN, self.now..Time::MAX, &vec![step; steps]);
+    }
+
+    fn read_at(&mut self, cluster: u64, epoch: u32) -> Option<Done> {
+        self.begin_read_at(cluster, epoch);
+        self.run(100);
+        self.engine.next_done()
+    }
+
+    /// Submits a read of the state of cut 100.
+    fn begin_read_at(&mut self, cluster: u64, epoch: u32) {
+        let snapshot = Snapshot { cluster, epoch: Epoch(epoch), cut: CutNumber(100), pinned: None };
+        self.engine.read(TOKEN, Time::MAX, &[SHAPE.place(0)], Some(snapshot));
+    }
+}
+
+/// A line of zeros with a stamp.
+fn stamped(stamp: u64) -> Vec<u64> {
+    vec![stamp, 0, 0, 0, 0, 0, 0, 0]
+}
+
+fn response_verb(Verb { action, .. }: Verb) -> Vec<u64> {
+    match action {
+        Action::CompareAndSwap { offsets, .. } => {
+            vec![Lock::combiner(Incarnation::combiner(Epoch(1))).0; offsets.len()]
+        }
+        Action::Read { offsets, .. } if offsets == [control::acknowledgement(SEAT)] => vec![1, 0],
+        _ => vec![0; action.response_words()],
+    }
+}

@@ -1,0 +1,132 @@
+//! Tells a link that has stalled from a peer that has. There is no I/O here, so the simulator runs it too.
+//!
+//! One connection can stall while both its ends are well: its packets take a bad path, or TCP is still backing
+//! off after a loss. A link that owes an answer and is quiet gets a *ping*, which an agent answers without its
+//! node's help. If that brings nothing either, a second link, the *standby*, is opened and pinged. An agent that
+//! answers the standby is not to blame, so the standby takes the link's place. One that answers neither may only be
+//! slow or paused, and keeps its link until the [`SILENCE_LIMIT`](crate::SILENCE_LIMIT).
+
+use std::time::Duration;
+
+/// How long a link is quiet before it is pinged, and before a standby is opened.
+const PING_AFTER: Duration = Duration::from_millis(300);
+const STANDBY_AFTER: Duration = Duration::from_millis(500);
+const STANDBY_AGAIN_AFTER: Duration = Duration::from_millis(200);
+/// TCP gets over two losses in a row within this, which costs less than repeating all that a link owes.
+const REPLACE_AFTER: Duration = Duration::from_secs(1);
+/// An agent that wakes finds both links waiting, and may turn to the standby first.
+const HEAD_START: Duration = Duration::from_millis(200);
+
+/// What the owner of a link is to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// Send a ping on the link.
+    Ping,
+    /// Open a standby, and ping that.
+    Standby,
+    /// Give the link up as broken.
+    Replace,
+}
+
+/// The watch over one spell of quiet on a link. Times are from any fixed moment.
+#[derive(Clone, Copy, Debug)]
+pub struct StallDetector {
+    quiet_since: Duration,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Stage {
+    Listening,
+    /// A standby is to be opened then.
+    Pinged(Duration),
+    Scouting,
+    /// The standby was answered then.
+    Outrun(Duration),
+}
+
+impl StallDetector {
+    /// For a link that owes an answer. It is to be dropped, with any standby, as soon as a byte moves on the link.
+    pub fn begin(now: Duration) -> StallDetector {
+        StallDetector { quiet_since: now, stage: Stage::Listening }
+    }
+
+    /// For how long the link had been quiet at `looked`.
+    pub fn quiet_for(&self, looked: Duration) -> Duration {
+        looked.saturating_sub(self.quiet_since)
+    }
+
+    /// Whether a standby has been asked for, and has not been lost.
+    pub fn has_standby(&self) -> bool {
+        matches!(self.stage, Stage::Scouting | Stage::Outrun(_))
+    }
+
+    /// The standby's ping has been answered.
+    pub fn hear_standby(&mut self, now: Duration) {
+        if let Stage::Scouting = self.stage {
+            self.stage = Stage::Outrun(now);
+        }
+    }
+
+    /// The standby has failed.
+    pub fn lose_standby(&mut self, now: Duration) {
+        self.stage = Stage::Pinged(now + STANDBY_AGAIN_AFTER);
+    }
+
+    /// What to do about a link that was still quiet at `looked`.
+    pub fn step(&mut self, looked: Duration) -> Option<Step> {
+        let quiet = self.quiet_for(looked);
+        let step;
+        (step, self.stage) = match self.stage {
+            Stage::Listening if quiet >= PING_AFTER => {
+                (Step::Ping, Stage::Pinged(self.quiet_since + STANDBY_AFTER))
+            }
+            Stage::Pinged(moment) if looked >= moment => (Step::Standby, Stage::Scouting),
+            Stage::Outrun(answered) if quiet >= REPLACE_AFTER && looked >= answered + HEAD_START => {
+                (Step::Replace, self.stage)
+            }
+            _ => return None,
+        };
+        Some(step)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Looks every 100 ms for 5 s, and returns each step with its time.
+    fn steps(standby_answered_ms: Option<u64>) -> Vec<(u64, Step)> {
+        let (mut stall_detector, mut steps) = (StallDetector::begin(Duration::ZERO), Vec::new());
+        for now_ms in (0..5000).step_by(100) {
+            if standby_answered_ms.is_some_and(|answered_ms| answered_ms <= now_ms) {
+                stall_detector.hear_standby(Duration::from_millis(now_ms));
+            }
+            steps.extend(stall_detector.step(Duration::from_millis(now_ms)).map(|step| (now_ms, step)));
+        }
+        steps.truncate(3);
+        steps
+    }
+
+    #[test]
+    fn a_link_is_replaced_only_if_its_standby_is_answered() {
+        assert_eq!(steps(None), [(300, Step::Ping), (500, Step::Standby)]);
+        assert_eq!(steps(Some(600))[2], (1000, Step::Replace));
+    }
+
+    #[test]
+    fn a_standby_that_fails_is_soon_followed_by_another() {
+        let (mut stall_detector, at) = (StallDetector::begin(Duration::ZERO), Duration::from_millis);
+        assert_eq!(
+            [300, 500].map(|now_ms| stall_detector.step(at(now_ms))),
+            [Some(Step::Ping), Some(Step::Standby)]
+        );
+        stall_detector.lose_standby(at(600));
+        assert_eq!([700, 800].map(|now_ms| stall_detector.step(at(now_ms))), [None, Some(Step::Standby)]);
+    }
+
+    #[test]
+    fn an_agent_that_wakes_has_time_to_answer_the_old_link() {
+        assert_eq!(steps(Some(2000))[2], (2200, Step::Replace));
+    }
+}
