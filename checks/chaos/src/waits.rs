@@ -1,7 +1,7 @@
 //! The promises about time: nothing waits over 5 s during a failover, or over 2 s for a stopped writer.
 
+use farline_history::SETTLED_WITHIN;
 use farline_protocol::Time;
-use farline_simulator::history::SETTLED_WITHIN;
 use std::ops::Range;
 use std::time::Duration;
 

@@ -7,8 +7,8 @@ use farline::{
     Client, Comparison, Completion, Error, Field, Options, Outcome, Route, Schema, Table, Type, Update,
     UpdateId,
 };
+use farline_history::{Cell, Condition};
 use farline_protocol::Time;
-use farline_simulator::history::{Cell, Condition};
 use farline_workloads::workers::Parent;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};

@@ -1,8 +1,84 @@
-//! Evidence that farline keeps its promises.
+//! A deterministic simulator. It runs the state machines that ship, on one thread, with a simulated
+//! fabric, register and clock. A seed picks the cluster, the workload, every delay and every fault.
 //!
-//! [`history`] records what clients sent and got back, and checks that for strict serializability.
-//! [`simulator`] makes such histories by running the shipped state machines through faults, on a
-//! simulated fabric and clock. One seed replays a run exactly.
+//! Start with `script`, the course of a run. The rest is:
+//!
+//! - what a seed picks: `plan`, `tables` and `workload`, all by `dice`;
+//! - the `world` and its `stage`: `host` and `worker` are the processes, and `network` and `config_store`
+//!   connect them;
+//! - the `faults` that strike those;
+//! - the checks: [`History`](farline_history::History) for what clients saw, `audit` for what they cannot
+//!   see, and `progress` for their waits, given the `outlook`;
+//! - what is told of it: `diary` for one run, and `sweep` for many.
 
-pub mod history;
-pub mod simulator;
+mod audit;
+mod config_store;
+mod diary;
+mod dice;
+mod faults;
+mod host;
+mod network;
+mod outlook;
+mod plan;
+mod progress;
+mod script;
+mod stage;
+mod sweep;
+mod tables;
+mod worker;
+mod workload;
+mod world;
+
+pub use diary::{Counts, Detail};
+pub use plan::{DROPPING_SEEDS, LARGE_SEEDS, LIMPING_SEEDS, RACING_SEEDS, SLUGGISH_SEEDS, STALLING_SEEDS};
+pub use sweep::{Summary, sweep};
+
+use std::hash::BuildHasher;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+/// A broken promise, in words.
+pub type Violation = String;
+
+/// How one run went.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// What replays it.
+    pub seed: u64,
+    /// The first broken promise that was found.
+    pub violation: Option<Violation>,
+    /// Its operations, faults and rare branches.
+    pub counts: Counts,
+    /// How long it took in simulated time.
+    pub simulated: Duration,
+    /// The longest that an operation waited after a fault, while the cluster was able to serve it.
+    pub longest_stall: Duration,
+    /// A hash of its history, times included.
+    pub fingerprint: u64,
+}
+
+/// Runs one seed on the calling thread, and prints as much of it as `detail` says.
+pub fn run(seed: u64, detail: Detail) -> Report {
+    let mut world = world::World::new(seed, detail);
+    // A failed assertion in the protocol is one more violation, and must not end the sweep.
+    let played = catch_unwind(AssertUnwindSafe(|| {
+        tracing::subscriber::with_default(diary::Listener, || world.play())
+    }));
+    let played = played.unwrap_or_else(|panic| {
+        let text =
+            panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        Err(format!("panic: {}", text.unwrap_or_default()))
+    });
+    let stopped = played.map_err(|violation| format!("at {:?}: {violation}", world.stage.now));
+    world.workers.values().for_each(|worker| worker.enter_counters(&mut world.stage.diary));
+    world.stage.diary.add("simulator: events", world.stage.scheduled);
+    Report {
+        seed,
+        // A wrong history says more than the stall that it may have led to.
+        violation: world.history.check().and(stopped).err(),
+        simulated: world.stage.now,
+        longest_stall: world.watch.longest_stall,
+        fingerprint: foldhash::fast::FixedState::default().hash_one(&world.history),
+        counts: world.stage.diary.into_counts(),
+    }
+}

@@ -1,7 +1,7 @@
 //! The simulator's seeds: fixed ones, those that ever failed, and a few new ones. With the `sabotage`
 //! feature, also that every rule is needed.
 
-use farline_simulator::simulator::{
+use farline_simulator::{
     DROPPING_SEEDS, Detail, LARGE_SEEDS, LIMPING_SEEDS, RACING_SEEDS, Report, SLUGGISH_SEEDS, STALLING_SEEDS,
     Summary, run, sweep,
 };

@@ -1,7 +1,7 @@
 //! Runs a range of simulator seeds, or replays one.
 
 use clap::Parser;
-use farline_simulator::simulator::{self, Detail};
+use farline_simulator::{self as simulator, Detail};
 use std::num::NonZeroUsize;
 use std::process::ExitCode;
 

@@ -1,9 +1,9 @@
 //! Workers are paused or killed, mostly just as they begin a step of a commit.
 
 use super::Remedy;
-use crate::simulator::network::Farewell;
-use crate::simulator::stage::{Health, ProcessId};
-use crate::simulator::world::World;
+use crate::network::Farewell;
+use crate::stage::{Health, ProcessId};
+use crate::world::World;
 use farline_protocol::Time;
 use farline_protocol::client::CommitStep;
 

@@ -13,7 +13,7 @@ use super::progress::Watch;
 use super::stage::{Event, Machine, ProcessId, Stage};
 use super::worker::Worker;
 use super::workload::Workload;
-use crate::history::History;
+use farline_history::History;
 use farline_protocol::map::Member;
 use farline_protocol::model::ids::NodeId;
 use farline_protocol::wire::message::{Command, Request};

@@ -5,7 +5,7 @@ use super::Violation;
 use super::network::paths::machine_of;
 use super::stage::ProcessId;
 use super::world::World;
-use crate::history::{Operation, OperationId, Request};
+use farline_history::{Operation, OperationId, Request};
 use farline_protocol::map::{COPIES, Configuration, Map};
 use farline_protocol::model::ids::{NodeId, ShardId, TableId};
 use farline_protocol::model::slot;

@@ -2,8 +2,8 @@
 
 use super::Network;
 use super::link::{Homeward, LinkId};
-use crate::simulator::diary::Detail;
-use crate::simulator::stage::{Health, ProcessId, Stage};
+use crate::diary::Detail;
+use crate::stage::{Health, ProcessId, Stage};
 use farline_protocol::Time;
 use farline_verbs::Peer;
 use std::time::Duration;

@@ -2,7 +2,7 @@
 
 use super::dice::Dice;
 use super::tables::{Record, Tables};
-use crate::history::{Cell, Condition, OperationId};
+use farline_history::{Cell, Condition, OperationId};
 use farline_protocol::model::metadata::Pin;
 use farline_protocol::model::table::Place;
 use farline_protocol::wire::snapshot::Snapshot;

@@ -7,7 +7,7 @@ use super::network::paths::machine_of;
 use super::stage::{Input, ProcessId, Stage};
 use super::tables::draw_spec;
 use super::workload::{Task, Workload};
-use crate::history::{self, History, OperationId, Reply};
+use farline_history::{self as history, History, OperationId, Reply};
 use farline_protocol::Time;
 use farline_protocol::client::{ClientEngine, CommitStep, Done, Failure, Token};
 use farline_protocol::model::table::Place;

@@ -1,11 +1,11 @@
 //! Links lag and are reset, and machines are cut off from each other.
 
 use super::{Remedy, Strike};
-use crate::simulator::Violation;
-use crate::simulator::dice::{Dice, millis};
-use crate::simulator::network::paths::{Barrier, REGISTER, WORKERS};
-use crate::simulator::stage::Machine;
-use crate::simulator::world::World;
+use crate::Violation;
+use crate::dice::{Dice, millis};
+use crate::network::paths::{Barrier, REGISTER, WORKERS};
+use crate::stage::Machine;
+use crate::world::World;
 use farline_protocol::Time;
 
 /// How a machine is cut off.

@@ -1,6 +1,6 @@
 //! Which machines can reach which.
 
-use crate::simulator::stage::Machine;
+use crate::stage::Machine;
 use std::net::{IpAddr, SocketAddr};
 
 /// Where the configuration store runs.

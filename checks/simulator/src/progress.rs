@@ -9,7 +9,7 @@ use super::stage::{Event, Machine, ProcessId, Stage};
 use super::worker::Open;
 use super::workload::Task;
 use super::world::World;
-use crate::history::{History, SETTLED_WITHIN};
+use farline_history::{History, SETTLED_WITHIN};
 use farline_protocol::Time;
 use foldhash::HashMap;
 use std::collections::BTreeSet;

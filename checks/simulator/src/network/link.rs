@@ -1,7 +1,7 @@
 //! One connection: what is on its way in each direction, and what its endpoint is owed.
 
 use super::service::Service;
-use crate::simulator::stage::{Input, ProcessId, Stage};
+use crate::stage::{Input, ProcessId, Stage};
 use farline_protocol::Time;
 use farline_protocol::node::RpcId;
 use farline_transport::stall_detector::StallDetector;

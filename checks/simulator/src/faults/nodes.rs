@@ -1,10 +1,10 @@
 //! Nodes crash, fall ill, are added and are drained.
 
 use super::Remedy;
-use crate::simulator::dice::{Dice, millis};
-use crate::simulator::network::{Farewell, paths};
-use crate::simulator::stage::{Health, Machine, ProcessId};
-use crate::simulator::world::World;
+use crate::dice::{Dice, millis};
+use crate::network::{Farewell, paths};
+use crate::stage::{Health, Machine, ProcessId};
+use crate::world::World;
 use farline_protocol::Time;
 use farline_protocol::map::COPIES;
 use farline_protocol::wire::message::Request;

@@ -2,10 +2,10 @@
 
 use super::links::Severance;
 use super::nodes::Extent;
-use crate::simulator::Violation;
-use crate::simulator::dice::{micros, millis};
-use crate::simulator::stage::{Health, ProcessId};
-use crate::simulator::world::World;
+use crate::Violation;
+use crate::dice::{micros, millis};
+use crate::stage::{Health, ProcessId};
+use crate::world::World;
 use farline_protocol::map::COPIES;
 use std::time::Duration;
 

@@ -3,8 +3,8 @@
 //! Requests are taken apart into instructions. Those are *issued* in order, but an issued READ or WRITE
 //! touches memory only when the dice say so, and the rest of the world runs in the gaps.
 
-use crate::simulator::dice::{Dice, micros};
-use crate::simulator::stage::{ProcessId, Stage};
+use crate::dice::{Dice, micros};
+use crate::stage::{ProcessId, Stage};
 use farline_protocol::Time;
 use farline_verbs::outbox::{self, Action, Verb};
 use farline_verbs::rules::Rule;

@@ -7,7 +7,7 @@ use super::stage::Event;
 use super::tables::draw_spec;
 use super::workload::Task;
 use super::world::World;
-use crate::history::SETTLED_WITHIN;
+use farline_history::SETTLED_WITHIN;
 use farline_protocol::map::COPIES;
 use farline_protocol::wire::message::{Command, Request};
 use std::time::Duration;

@@ -2,8 +2,8 @@
 
 use super::link::{Link, LinkId, Outward};
 use super::{LinkEvent, Network};
-use crate::simulator::diary::Detail;
-use crate::simulator::stage::{Event, Health, Stage};
+use crate::diary::Detail;
+use crate::stage::{Event, Health, Stage};
 use farline_transport::stall_detector::{StallDetector, Step};
 use farline_transport::{SILENCE_LIMIT, WATCH_INTERVAL};
 

@@ -1,7 +1,7 @@
 //! The tables of a run, and the way between the history's cells and the protocol's places and steps.
 
 use super::dice::Dice;
-use crate::history::{Cell, Condition};
+use farline_history::{Cell, Condition};
 use farline_protocol::client::Fetched;
 use farline_protocol::model::schema::{Schema, Type};
 use farline_protocol::model::table::{Place, Shape, TableSpec};

@@ -1,9 +1,9 @@
 //! How faults end. Every one that lasts puts its remedy on the agenda as it strikes.
 
-use crate::simulator::diary::Detail;
-use crate::simulator::network::paths::PartitionId;
-use crate::simulator::stage::{Event, Health, ProcessId};
-use crate::simulator::world::World;
+use crate::diary::Detail;
+use crate::network::paths::PartitionId;
+use crate::stage::{Event, Health, ProcessId};
+use crate::world::World;
 use farline_protocol::Time;
 use std::net::SocketAddr;
 
