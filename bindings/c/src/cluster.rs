@@ -3,7 +3,8 @@
 use crate::arguments::{array, given, invalid, text};
 use crate::client::{FarlineClient, enter};
 use crate::error::{FarlineError, c_text, give, guard};
-use farline::{Client, Progress, Restore, Result};
+use farline::Result;
+use farline_admin::{Admin, Progress, Restore};
 use std::ffi::{CString, c_char, c_void};
 use std::mem::MaybeUninit;
 
@@ -122,6 +123,6 @@ pub unsafe extern "C" fn farline_restore(
             nodes: (nodes > 0).then_some(nodes),
             force,
         };
-        Client::restore(text("cluster", cluster)?, &restore, observer(observe, context))
+        farline_admin::restore(text("cluster", cluster)?, &restore, observer(observe, context))
     })
 }

@@ -2,7 +2,7 @@
 
 use crate::error::FailedError;
 use crate::guarded::Guarded;
-use farline_node::local::{self, Plan};
+use farline_admin::local::{self, Plan};
 use pyo3::prelude::*;
 use std::path::PathBuf;
 

@@ -10,7 +10,7 @@ use crate::{Settings, now, to_pid};
 use anyhow::Result;
 use farline_history::SETTLED_WITHIN;
 use farline_protocol::Time;
-use farline_workloads::workers::{Event, Launcher, Workers};
+use farline_workers::{Event, Launcher, Workers};
 use foldhash::HashMap;
 use rustix::process::{Signal, kill_process};
 use std::net::Ipv4Addr;

@@ -24,7 +24,7 @@ pub use worker::run as run_worker;
 use anyhow::{Context, Result};
 use conductor::Conductor;
 use farline_protocol::Time;
-use farline_workloads::workers::Launcher;
+use farline_workers::Launcher;
 use machines::Machines;
 use nemesis::Nemesis;
 use pages::Pages;

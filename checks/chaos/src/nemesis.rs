@@ -7,6 +7,7 @@ use crate::machines::Machines;
 use crate::network::Path;
 use crate::{Burst, Settings, now};
 use anyhow::{Context, Result, anyhow, ensure};
+use farline_admin::Admin;
 use farline_protocol::Time;
 use farline_protocol::map::Map;
 use fastrand::Rng;

@@ -9,7 +9,7 @@ use farline::{
 };
 use farline_history::{Cell, Condition};
 use farline_protocol::Time;
-use farline_workloads::workers::Parent;
+use farline_workers::Parent;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use std::net::Ipv4Addr;

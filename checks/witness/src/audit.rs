@@ -4,6 +4,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use farline::Client;
+use farline_admin::Admin;
 
 use crate::plan::WHOLE_BOOK;
 use crate::recording::{Event, Heading, Recorder, Span};

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use farline::{Client, Completion, Error, Outcome, Schema, Type, Update};
+use farline_admin::Admin;
 
 use crate::loss::{Loss, ROLES};
 use crate::plan::Shape;

@@ -5,7 +5,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use farline_node::local::Plan;
+use farline_admin::local::Plan;
 use farline_transport::Disorder;
 use serde::Serialize;
 

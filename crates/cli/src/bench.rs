@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anstream::println;
 use anyhow::{Result, ensure};
-use farline_workloads::bench::{self, Plant, Settings, Workload};
-use farline_workloads::workers::Launcher;
+use farline_bench::{self as bench, Plant, Settings, Workload};
+use farline_workers::Launcher;
 
 use crate::arguments::new_seed;
 use crate::cluster::ClusterArguments;

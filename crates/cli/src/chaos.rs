@@ -10,9 +10,9 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::value_parser;
 use farline_chaos::{Burst, Settings};
 use farline_config::ClusterName;
-use farline_workloads::interruption;
-use farline_workloads::output::Destination;
-use farline_workloads::workers::Launcher;
+use farline_workers::Launcher;
+use farline_workers::interruption;
+use farline_workers::output::Destination;
 
 use crate::arguments::new_seed;
 use crate::cluster::ClusterArguments;

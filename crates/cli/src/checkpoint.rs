@@ -5,7 +5,7 @@ use std::time::Instant;
 use anstream::println;
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
-use farline::Checkpoint;
+use farline_admin::{Admin, Checkpoint};
 
 use crate::arguments::Reporting;
 use crate::progress;

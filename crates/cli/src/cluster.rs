@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use farline::{Client, Options};
+use farline_admin::local::{LocalCluster, Plan};
 use farline_config::ClusterName;
-use farline_node::local::{LocalCluster, Plan};
 
 #[derive(clap::Args, Clone, Debug)]
 pub struct ClusterArguments {

@@ -2,7 +2,7 @@
 
 use anstream::println;
 use anyhow::Result;
-use farline_node::local::ClusterDirectory;
+use farline_admin::local::ClusterDirectory;
 
 use crate::cluster::ClusterArguments;
 

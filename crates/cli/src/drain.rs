@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anstream::println;
 use anyhow::{Result, ensure};
+use farline_admin::Admin;
 
 use crate::arguments::resolve;
 use crate::cluster::ClusterArguments;

@@ -11,8 +11,8 @@ use std::sync::atomic::Ordering;
 use anstream::println;
 use anyhow::{Context, Result, ensure};
 use farline::{Client, Options, Schema, Table, Type};
-use farline_workloads::interruption;
-use farline_workloads::output::Destination;
+use farline_workers::interruption;
+use farline_workers::output::Destination;
 use signal_hook::consts::SIGXFSZ;
 
 use crate::arguments::TableFile;

@@ -6,10 +6,10 @@ use std::path::PathBuf;
 
 use anstream::println;
 use anyhow::{Context, Result, ensure};
-use farline_workloads::interruption;
-use farline_workloads::louvain::{self, Columns, Layout, Options, Planted, Separator, Source, Summary};
-use farline_workloads::output::Destination;
-use farline_workloads::workers::Launcher;
+use farline_graph::{self as louvain, Columns, Layout, Options, Planted, Separator, Source, Summary};
+use farline_workers::Launcher;
+use farline_workers::interruption;
+use farline_workers::output::Destination;
 
 use crate::arguments::new_seed;
 use crate::cluster::ClusterArguments;

@@ -119,11 +119,11 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Secret(arguments) => secret::run(arguments),
         Command::Bench(arguments) => bench::run(arguments),
         Command::Completions { shell } => print_completions(shell),
-        Command::BenchWorker => farline_workloads::bench::run_worker(),
+        Command::BenchWorker => farline_bench::run_worker(),
         Command::Chaos(arguments) => chaos::run(arguments),
         Command::ChaosWorker => farline_chaos::run_worker(),
         Command::Reaper(arguments) => reaper::run(arguments),
-        Command::LouvainWorker => farline_workloads::louvain::run_worker(),
+        Command::LouvainWorker => farline_graph::run_worker(),
     };
     result.map(|()| ExitCode::SUCCESS)
 }

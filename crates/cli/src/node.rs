@@ -8,8 +8,8 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use farline_admin::local::{ClusterDirectory, Plan};
 use farline_config::ClusterName;
-use farline_node::local::{ClusterDirectory, Plan};
 use tracing_subscriber::EnvFilter;
 
 use crate::arguments::{Tuning, parse_bytes, resolve};

@@ -1,6 +1,6 @@
 //! A progress bar for the long work that the nodes do. It shows only on a terminal.
 
-use farline::Progress;
+use farline_admin::Progress;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 /// A bar whose figures are shown by `template`, and that goes when it is dropped.

@@ -10,5 +10,5 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    farline_node::local::serve_as_reaper(&arguments.directory)
+    farline_admin::local::serve_as_reaper(&arguments.directory)
 }

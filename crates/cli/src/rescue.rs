@@ -3,14 +3,15 @@
 use anstream::println;
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
-use farline::{Checkpoint, Client};
+use farline_admin::Checkpoint;
 
 use crate::arguments::Reporting;
 use crate::progress;
 
 pub fn run(arguments: Reporting) -> Result<()> {
     let cluster = arguments.cluster.required()?.to_string();
-    let checkpoint = Client::rescue(&cluster, progress::observer()).context("no checkpoint is confirmed")?;
+    let checkpoint =
+        farline_admin::rescue(&cluster, progress::observer()).context("no checkpoint is confirmed")?;
     arguments.print(&checkpoint, |Checkpoint { name, bytes }| {
         println!(
             "checkpoint {name} has every acknowledged update, with each shard on one disk: {}",

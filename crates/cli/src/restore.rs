@@ -5,9 +5,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anstream::println;
 use anyhow::Result;
-use farline::{Client, Restore};
+use farline_admin::Restore;
+use farline_admin::local::ClusterDirectory;
 use farline_config::ClusterName;
-use farline_node::local::ClusterDirectory;
 use indicatif::HumanDuration;
 
 use crate::arguments::Reporting;
@@ -39,7 +39,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         from.extend(ClusterDirectory::new(path).data_directories()?);
     }
     let restore = Restore { checkpoint, from, nodes, force };
-    let restored = Client::restore(&cluster.to_string(), &restore, progress::observer())?;
+    let restored = farline_admin::restore(&cluster.to_string(), &restore, progress::observer())?;
     restored.damage.iter().for_each(|damage| eprintln!("farline: another copy was used: {damage}"));
     reporting.print(&restored, |restored| {
         let taken = SystemTime::UNIX_EPOCH + Duration::from_millis(restored.unix_milliseconds);

@@ -5,7 +5,8 @@ use std::net::SocketAddr;
 
 use anstream::println;
 use anyhow::{Context, Result};
-use farline::{Client, Fate, Shortfall, Status, StrandedShard};
+use farline::Client;
+use farline_admin::{Admin, Fate, Shortfall, Status, StrandedShard};
 use serde::Serialize;
 
 use crate::arguments::{Reporting, resolve};
@@ -37,9 +38,9 @@ struct Salvaged {
 pub fn run(Arguments { reporting, give_up, confirm_ended }: Arguments) -> Result<()> {
     let cluster = reporting.cluster.required()?.to_string();
     if give_up.is_empty() {
-        return reporting.print(&Client::shortfall(&cluster)?, print_shortfall);
+        return reporting.print(&farline_admin::shortfall(&cluster)?, print_shortfall);
     }
-    Client::salvage(&cluster, &give_up, if confirm_ended { Fate::Ended } else { Fate::Unknown })?;
+    farline_admin::salvage(&cluster, &give_up, if confirm_ended { Fate::Ended } else { Fate::Unknown })?;
     let salvaged = count_losses(&cluster)
         .map_err(farline::Error::into_partial)
         .context("a new map has opened, but the lost records were not counted")?;

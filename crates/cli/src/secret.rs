@@ -2,8 +2,8 @@
 
 use anstream::println;
 use anyhow::Result;
+use farline_admin::local::ClusterDirectory;
 use farline_config::ClusterName;
-use farline_node::local::ClusterDirectory;
 
 use crate::cluster::ClusterArguments;
 

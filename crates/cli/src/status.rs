@@ -5,7 +5,8 @@ use std::time::Duration;
 use anstream::println;
 use anyhow::Result;
 use bytesize::ByteSize;
-use farline::{Options, Status};
+use farline::Options;
+use farline_admin::{Admin, Status};
 
 use crate::arguments::Reporting;
 use crate::salvage;

@@ -2,7 +2,7 @@
 
 use anstream::println;
 use anyhow::Result;
-use farline_node::local::{ClusterDirectory, LocalCluster, Plan};
+use farline_admin::local::{ClusterDirectory, LocalCluster, Plan};
 
 use crate::arguments::{Tuning, parse_bytes};
 use crate::cluster::{ClusterArguments, this_program};

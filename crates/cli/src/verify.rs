@@ -2,7 +2,7 @@
 
 use anstream::println;
 use anyhow::{Result, ensure};
-use farline::Verification;
+use farline_admin::{Admin, Verification};
 
 use crate::arguments::Reporting;
 use crate::{progress, salvage};

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use common::bench::{Run, number};
 use common::{FARLINE, cluster_with, connect, signal, stop, wait_until};
-use farline_node::local::{LocalCluster, Plan};
-use farline_workloads::bench::updates_in_doubt;
+use farline_admin::local::{LocalCluster, Plan};
+use farline_bench::updates_in_doubt;
 use rustix::process::Signal;
 use serde_json::Value;
 

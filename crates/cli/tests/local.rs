@@ -14,7 +14,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 
 use common::{FARLINE, Sandbox, assert_serves, fail, json, signal, stop, succeed, wait_until};
-use farline_node::local::{LocalCluster, Plan};
+use farline_admin::local::{LocalCluster, Plan};
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use signal_hook::consts::SIGINT;
 

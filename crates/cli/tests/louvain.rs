@@ -10,7 +10,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::{Child, Stdio};
 
 use common::Sandbox;
-use farline_node::local::LocalCluster;
+use farline_admin::local::LocalCluster;
 use farline_transport::Disorder;
 use rustix::process::Signal;
 use serde_json::Value;

@@ -12,6 +12,7 @@ use std::process::{Command, Stdio};
 use common::{Sandbox, assert_serves, fail, json, signal, succeed, wait_until};
 use etcd_server::EtcdServer;
 use farline::Client;
+use farline_admin::Admin;
 use farline_config::TLS_VARIABLE;
 use rustix::process::Signal;
 

@@ -1,5 +1,6 @@
 //! Loading and exporting whole tables.
 
+use crate::rpc::Rpc;
 use crate::{Client, Error, Result, Snapshot, Table, Update};
 use std::collections::VecDeque;
 use std::io;

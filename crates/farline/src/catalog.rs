@@ -1,10 +1,11 @@
 //! Creating, opening, listing and dropping tables.
 
+use crate::rpc::Rpc;
 use crate::{Client, Error, Result, Schema, Table, random};
 use farline_protocol::client::{Done, Token};
 use farline_protocol::model::ids::TableId;
 use farline_protocol::model::table::TableSpec;
-use farline_protocol::wire::message::{ClientMetadata, Command, Request, Response};
+use farline_protocol::wire::message::{Command, Response};
 use std::time::{Duration, Instant};
 
 impl Client {
@@ -41,22 +42,10 @@ impl Client {
         self.command(Command::Drop(table.shape().table)).map(drop)
     }
 
-    /// Has the sequencer carry out an order, and returns the tables that there are afterwards.
-    pub(crate) fn command(&mut self, command: Command) -> Result<Vec<Table>> {
-        match self.ask_sequencer(command)? {
-            Response::Described(description) => {
-                let tables: Vec<_> = description.tables.into_iter().map(Table).collect();
-                self.known_tables.extend(tables.iter().map(|table| (table.shape().table, table.clone())));
-                Ok(tables)
-            }
-            other => Err(Error::unexpected(other)),
-        }
-    }
-
-    pub(crate) fn ask_sequencer(&mut self, command: Command) -> Result<Response> {
-        let (token, deadline) = (self.awaited_token(), self.connection.deadline());
-        self.connection.engine.ask(token, deadline, None, &Request::Command(command));
-        self.await_response(token)
+    /// Whether any node has yet to back all of a new table with real memory.
+    fn is_touching_memory(&mut self) -> bool {
+        let map = self.description().map.clone();
+        self.reports(&map.members).into_iter().flatten().any(|report| report.untouched_bytes > 0)
     }
 
     pub(crate) fn await_response(&mut self, token: Token) -> Result<Response> {
@@ -64,11 +53,6 @@ impl Client {
             unreachable!("the token is a question's")
         };
         self.explain(result, None).map(|response| *response)
-    }
-
-    #[inline]
-    pub(crate) fn description(&self) -> &ClientMetadata {
-        self.connection.engine.description().expect("a client is described the cluster as it connects")
     }
 
     #[inline]

@@ -93,7 +93,7 @@ impl Client {
 
     /// As [`connect`](Self::connect), with other options than the defaults.
     pub fn connect_with(cluster: &str, options: Options) -> Result<Client> {
-        let mut client = Client::open(cluster, options)?;
+        let mut client = Client::new(cluster, options)?;
         match client.tables() {
             Err(Error::TimedOut(mut reason)) => {
                 if let Some(failure) = client.connection.config_store_failure {
@@ -105,8 +105,7 @@ impl Client {
         }
     }
 
-    /// A client that has yet to hear from a node, and so can only put questions.
-    pub(crate) fn open(cluster: &str, options: Options) -> Result<Client> {
+    pub(crate) fn new(cluster: &str, options: Options) -> Result<Client> {
         Ok(Client {
             connection: Connection::open(cluster, options)?,
             known_tables: BTreeMap::new(),

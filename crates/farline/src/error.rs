@@ -109,7 +109,8 @@ impl Error {
     }
 
     /// For an order that changes nothing, so that it does not matter whether it happened.
-    pub(crate) fn harmless(self) -> Error {
+    #[doc(hidden)]
+    pub fn harmless(self) -> Error {
         match self {
             Error::Unknown { reason, .. } => Error::TimedOut(reason),
             other => other,
@@ -117,7 +118,8 @@ impl Error {
     }
 
     /// For any answer but the one that was hoped for.
-    pub(crate) fn unexpected(response: Response) -> Error {
+    #[doc(hidden)]
+    pub fn unexpected(response: Response) -> Error {
         match response {
             Response::Rejected(Rejection::TableExists(name)) => Error::TableExists(name),
             Response::Rejected(Rejection::TooLarge(reason)) => Error::TooLarge(reason),

@@ -23,10 +23,11 @@
 //!
 //! The blocking calls wait for one operation. For speed, keep thousands in flight with
 //! [`Client::submit_read`], [`Client::submit_update`] and [`Client::poll`].
+//!
+//! Status, checkpoints and the rest of administration are in the crate `farline-admin`.
 
 mod bulk;
 mod catalog;
-mod checkpoint;
 mod client;
 mod clock;
 mod connection;
@@ -34,37 +35,29 @@ mod error;
 mod field;
 mod handover;
 mod interrupt;
-mod jobs;
 mod lookup;
+mod lost;
 mod random;
 mod records;
-mod rescue;
-mod restore;
 mod route;
-mod salvage;
+#[doc(hidden)]
+pub mod rpc;
 mod snapshot;
-mod status;
 mod table;
 mod transaction;
 mod update;
 
-pub use checkpoint::{Checkpoint, Difference, Verification};
 pub use client::{Client, Completion, Counters};
 pub use connection::{CLUSTER_VARIABLE, Options};
 pub use error::{Error, Result, UpdateId};
 pub use farline_protocol::client::CommitStep;
-pub use farline_protocol::model::activity::{Activity, BusyRecord, Eviction, Totals, Waits};
 pub use farline_protocol::model::schema::{FieldSpec, Schema, Type};
 pub use farline_protocol::model::update::{Comparison, Outcome};
 pub use field::{Bytes, Field, FieldType, Number, Untyped};
 pub use handover::Handover;
-pub use jobs::Progress;
 pub use records::Records;
-pub use restore::{Restore, Restored};
 pub use route::{ROUTE_VARIABLE, Route};
-pub use salvage::{Fate, Shortfall, StrandedShard};
 pub use snapshot::Snapshot;
-pub use status::{NodeStatus, Status};
 pub use table::{RecordId, Table};
 pub use transaction::Transaction;
 pub use update::Update;

@@ -2,6 +2,6 @@
 //! so draw the same nonces and ids as its parent.
 
 /// Any number. It costs a system call.
-pub(crate) fn draw() -> u64 {
+pub fn draw() -> u64 {
     getrandom::u64().expect("the operating system supplies randomness")
 }

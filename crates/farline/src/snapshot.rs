@@ -1,8 +1,9 @@
 //! Several reads from one committed state.
 
+use crate::rpc::Rpc;
 use crate::{Client, Error, RecordId, Records, Result, Table};
 use farline_protocol::model::metadata::Pin;
-use farline_protocol::wire::message::{Command, Response};
+use farline_protocol::wire::message::{Command, Request, Response};
 
 /// One committed state, which any client of the cluster can read for as long as the nodes keep it.
 ///
@@ -39,7 +40,7 @@ impl Client {
     }
 
     fn keep(&mut self, keep: Pin) -> Result<Snapshot> {
-        match self.ask_sequencer(Command::Pin(keep)).map_err(Error::harmless)? {
+        match self.ask(None, &Request::Command(Command::Pin(keep))).map_err(Error::harmless)? {
             Response::Pinned(snapshot) => Ok(Snapshot(snapshot)),
             other => Err(Error::unexpected(other)),
         }

@@ -74,7 +74,8 @@ impl Table {
     }
 
     #[inline]
-    pub(crate) fn shape(&self) -> Shape {
+    #[doc(hidden)]
+    pub fn shape(&self) -> Shape {
         self.0.shape
     }
 

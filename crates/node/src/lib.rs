@@ -1,15 +1,15 @@
 //! The process around an agent: it gives the protocol's node a clock, sockets, threads and a configuration store.
 
-pub mod local;
+pub mod machine;
 
 mod checkpoint_store;
 mod config_client;
 mod effort;
 mod host;
-mod machine;
 mod metrics;
 mod predecessor;
 mod prefaulter;
 mod thread_pool;
 
+pub use checkpoint_store::confirmed_checkpoints;
 pub use host::{Options, run};

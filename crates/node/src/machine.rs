@@ -6,6 +6,7 @@ use rustix::time::{ClockId, clock_gettime};
 /// Left for the node's own needs, the workers beside it and the system, on all but small machines.
 const MEMORY_RESERVE_BYTES: u64 = 2 << 30;
 
+/// How many cores this process may use.
 pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, Into::into)
 }
@@ -27,13 +28,13 @@ fn control_group_limit_bytes() -> Option<u64> {
     std::path::Path::new("/sys/fs/cgroup").join(group).ancestors().filter_map(limit).min()
 }
 
-pub fn cpu_seconds_used() -> f64 {
+pub(crate) fn cpu_seconds_used() -> f64 {
     let time = clock_gettime(ClockId::ProcessCPUTime);
     time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
 }
 
 /// The usual soft limit of 1,024 open files is too few for a large cluster's clients.
-pub fn allow_many_links() {
+pub(crate) fn allow_many_links() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");

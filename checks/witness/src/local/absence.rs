@@ -6,7 +6,8 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use farline::{Client, Status};
+use farline::Client;
+use farline_admin::{Admin, Status};
 use rustix::process::{Signal, kill_process};
 
 use super::cluster::Program::Node;

@@ -9,7 +9,8 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use farline::{Client, Options, Status};
+use farline::{Client, Options};
+use farline_admin::{Admin, Status};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::network::{Network, machine_name};

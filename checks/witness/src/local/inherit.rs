@@ -7,7 +7,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use farline::Client;
 use rustix::process::Signal;
 
 use super::absence::{Absences, Watcher, Way, is_member};
@@ -206,7 +205,7 @@ impl Stage<'_> {
         let end = Instant::now() + Duration::from_secs(3);
         while Instant::now() < end {
             rest(250);
-            let Ok(shortfall) = Client::shortfall(&self.cluster.name) else { continue };
+            let Ok(shortfall) = farline_admin::shortfall(&self.cluster.name) else { continue };
             if shortfall.missing.iter().all(|node| killed.contains(&node.to_string())) {
                 return shortfall.shards.len();
             }

@@ -21,6 +21,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use farline::Client;
+use farline_admin::Admin;
 use rustix::process::Signal;
 
 use crate::annals::Annals;

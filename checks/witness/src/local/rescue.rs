@@ -3,7 +3,7 @@
 use std::fs;
 
 use anyhow::{Context, Result};
-use farline::Status;
+use farline_admin::Status;
 
 use super::absence::{Absences, Watcher, is_member};
 use super::cluster::Cluster;

@@ -6,7 +6,8 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use farline::{Client, Shortfall};
+use farline::Client;
+use farline_admin::{Admin, Shortfall};
 use rustix::process::Signal;
 
 use super::cluster::Program::Node;
@@ -127,7 +128,7 @@ impl Stage<'_> {
             let stranded = self.lose(&victims, disaster)?;
             let end = Instant::now() + Duration::from_secs(6);
             let shortfall = loop {
-                match Client::shortfall(&self.cluster.name) {
+                match farline_admin::shortfall(&self.cluster.name) {
                     Err(_) if Instant::now() < end => rest(200),
                     last => break last.ok(),
                 }
@@ -137,7 +138,7 @@ impl Stage<'_> {
             {
                 // Longer than any wait may be, to see that nothing but the order ends this one.
                 rest(LONG_MS);
-                return Ok((victims, stranded, Client::shortfall(&self.cluster.name)?));
+                return Ok((victims, stranded, farline_admin::shortfall(&self.cluster.name)?));
             }
             self.cluster.signal(Node, &victims, Signal::CONT)?;
             self.cluster.start_all(Node)?;

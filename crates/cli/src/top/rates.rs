@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use farline::{Activity, BusyRecord, Eviction, NodeStatus, Status, Totals, Waits};
+use farline_admin::{Activity, BusyRecord, Eviction, NodeStatus, Status, Totals, Waits};
 use serde::Serialize;
 
 const LISTED_MAX: usize = 10;

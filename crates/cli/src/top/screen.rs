@@ -1,7 +1,7 @@
 //! Draws a cluster's rates, for a terminal or as plain text.
 
 use bytesize::ByteSize;
-use farline::{BusyRecord, Eviction};
+use farline_admin::{BusyRecord, Eviction};
 use ratatui::buffer::Buffer;
 use ratatui::layout::Constraint::{Fill, Length, Max, Min};
 use ratatui::layout::{Layout, Rect};

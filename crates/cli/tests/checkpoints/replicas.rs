@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
-use farline::Difference;
+use farline_admin::{Admin, Difference};
 use farline_config::ClusterName;
 use farline_protocol::model::ids::ShardId;
 use farline_protocol::wire::layout::table_region;

@@ -5,7 +5,8 @@ use std::path::Path;
 use std::process::{Child, Stdio};
 use std::time::Duration;
 
-use farline::{Client, Error, Options, Restore};
+use farline::{Client, Error, Options};
+use farline_admin::{Admin, Restore};
 use farline_protocol::model::ids::ShardId;
 use rustix::process::Signal;
 
@@ -55,7 +56,7 @@ fn an_interrupted_restore_shows_no_table_and_can_be_run_again() {
     lab.up(4);
     let interrupted = std::panic::catch_unwind(|| {
         let mut has_begun = false;
-        Client::restore(&lab.name(), &Restore::default(), |progress| {
+        farline_admin::restore(&lab.name(), &Restore::default(), |progress| {
             if progress.stage == "loading" && std::mem::replace(&mut has_begun, true) {
                 std::panic::resume_unwind(Box::new("interrupted"));
             }

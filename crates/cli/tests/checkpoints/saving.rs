@@ -3,7 +3,8 @@
 use std::fs;
 use std::sync::atomic::Ordering::SeqCst;
 
-use farline::{Error, Progress};
+use farline::Error;
+use farline_admin::{Admin, Progress};
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 
 use crate::common::{fail, json, signal, succeed, wait_until};

@@ -4,7 +4,8 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use farline::{Bytes, Client, Comparison, Field, Schema, Table, Type, Update};
-use farline_node::local::{LocalCluster, Plan};
+use farline_admin::Admin;
+use farline_admin::local::{LocalCluster, Plan};
 use farline_transport::Disorder;
 
 use crate::common::{PATIENCE, assert_serves, cluster_with, connect, export};

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 
 use farline::{Client, Comparison, Completion, Field, Outcome, Schema, Type, Update};
-use farline_node::local::LocalCluster;
+use farline_admin::local::LocalCluster;
 use farline_transport::Disorder;
 
 use crate::common::bank::Bank;

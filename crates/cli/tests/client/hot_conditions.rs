@@ -5,7 +5,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use farline::{Client, Comparison, Completion, Field, Outcome, Schema, Table, Type, Update};
-use farline_node::local::LocalCluster;
+use farline_admin::local::LocalCluster;
 use farline_protocol::model::limits::FORWARDED_MAX;
 use farline_transport::Disorder;
 

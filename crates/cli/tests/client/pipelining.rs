@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use farline::{Client, Completion, Options, Outcome, Schema, Type, Update};
+use farline_admin::Admin;
 use farline_transport::Disorder;
 use rustix::process::Signal;
 

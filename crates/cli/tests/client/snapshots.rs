@@ -1,7 +1,7 @@
 //! Several reads, or an export, from one state while updates go on; and what happens when it is too old.
 
 use farline::{Client, Error, Outcome, Snapshot, Update};
-use farline_node::local::{LocalCluster, Plan};
+use farline_admin::local::{LocalCluster, Plan};
 use farline_transport::Disorder;
 
 use crate::common::bank::Bank;

@@ -1,7 +1,7 @@
 //! What a transaction may read, and what it sees. Those that race are in `concurrency`.
 
 use farline::{Error, Field, Outcome, Schema, Table, Type, Update};
-use farline_node::local::LocalCluster;
+use farline_admin::local::LocalCluster;
 use farline_transport::Disorder;
 
 use crate::common::{cluster, connect};

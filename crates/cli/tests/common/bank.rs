@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::thread;
 
 use farline::{Client, Comparison, Completion, Field, Outcome, Schema, Snapshot, Table, Type, Update};
-use farline_node::local::LocalCluster;
+use farline_admin::local::LocalCluster;
 
 use super::{SetOnDrop, complete, connect, wait_until};
 

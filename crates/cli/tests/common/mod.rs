@@ -16,8 +16,8 @@ use std::time::{Duration, Instant};
 use std::{env, fs};
 
 use farline::{Client, CommitStep, Completion, Options, Outcome, Schema, Table, Type, Update};
+use farline_admin::local::{LocalCluster, Plan};
 use farline_config::ClusterName;
-use farline_node::local::{LocalCluster, Plan};
 use farline_protocol::map::{Configuration, Map};
 use farline_transport::Disorder;
 use rustix::process::{Pid, Signal, kill_process};

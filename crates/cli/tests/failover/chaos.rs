@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use farline_node::local::Plan;
+use farline_admin::local::Plan;
 use farline_transport::Disorder;
 
 use crate::common::bench::number;

@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 use std::thread;
 use std::time::Duration;
 
-use farline::Client;
 use farline_config::ClusterName;
 use farline_protocol::map::Map;
 use farline_protocol::wire::message::{self, Command, Request, Response};
@@ -89,7 +88,7 @@ fn a_crowd_of_clients_does_not_keep_a_cluster_from_recovering_when_a_rack_comes_
     second.press();
     let name = cluster.name();
     thread::scope(|scope| {
-        let is_right = || Client::shortfall(name).is_ok_and(|shortfall| shortfall.missing.len() == 3);
+        let is_right = || farline_admin::shortfall(name).is_ok_and(|shortfall| shortfall.missing.len() == 3);
         let salvage =
             scope.spawn(move || wait_until("salvage misses only the nodes that are away", is_right));
         while !salvage.is_finished() {

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use farline::Client;
-use farline_node::local::{LocalCluster, Plan};
+use farline_admin::Admin;
+use farline_admin::local::{LocalCluster, Plan};
 use farline_protocol::map::{Map, Member};
 use farline_protocol::model::ids::ShardId;
 use rustix::process::Signal;
@@ -85,7 +86,7 @@ fn the_cluster_waits_for_a_dropped_node_and_then_goes_on_from_its_copies() {
     let (_turn, mut scene) = (share_processors(), Dropped::from(5, None));
     scene.settle();
     scene.kill_the_other_two();
-    wait_until("the others miss them", || Client::shortfall(scene.cluster.name()).is_ok());
+    wait_until("the others miss them", || farline_admin::shortfall(scene.cluster.name()).is_ok());
     let preview = succeed(farline(&scene.cluster).arg("salvage"));
     assert!(preview.contains(&format!("left out earlier: {}", scene.sleeper.address)), "{preview}");
     fail(farline(&scene.cluster).arg("restore"), "could still recover");

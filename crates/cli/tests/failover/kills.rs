@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use farline_node::local::{LocalCluster, Plan, Site};
+use farline_admin::local::{LocalCluster, Plan, Site};
 use farline_transport::Disorder;
 
 use crate::common::{FARLINE, cluster, connect, map, wait_until};

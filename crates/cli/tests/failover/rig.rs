@@ -4,7 +4,7 @@ use std::process::Command;
 use std::sync::{PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use farline::{Client, Field, Outcome, Result, Schema, Table, Type, Update};
-use farline_node::local::LocalCluster;
+use farline_admin::local::LocalCluster;
 use farline_protocol::map::Map;
 use rustix::process::Signal;
 use serde_json::Value;

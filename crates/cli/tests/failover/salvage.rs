@@ -6,8 +6,9 @@ use std::process::Command;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use farline::{Client, CommitStep, Comparison, Error, Fate, Options, Update};
-use farline_node::local::{LocalCluster, Plan};
+use farline::{Client, CommitStep, Comparison, Error, Options, Update};
+use farline_admin::local::{LocalCluster, Plan};
+use farline_admin::{Admin, Fate};
 use farline_protocol::map::{Map, Member};
 use farline_protocol::model::ids::{MemberIndex, ShardId};
 use farline_protocol::wire::layout;
@@ -50,7 +51,7 @@ impl Tally {
 
 fn give_up(cluster: &LocalCluster, gone: &[Member], flags: &[&str]) -> serde_json::Value {
     wait_until("the others miss them", || {
-        Client::shortfall(cluster.name()).is_ok_and(|shortfall| shortfall.missing.len() == gone.len())
+        farline_admin::shortfall(cluster.name()).is_ok_and(|shortfall| shortfall.missing.len() == gone.len())
     });
     json(order_to_give_up(cluster, gone).args(flags))
 }
@@ -219,13 +220,16 @@ fn only_an_operator_gives_shards_up_and_nothing_then_takes_their_records_for_zer
     assert_eq!(tally.settle(&mut client, 100), 0);
     gone.iter().for_each(|member| stop(member.pid));
     (100..1100).for_each(|number| tally.submit(&mut client, number));
-    wait_until("the others miss them", || Client::shortfall(cluster.name()).is_ok());
+    wait_until("the others miss them", || farline_admin::shortfall(cluster.name()).is_ok());
     let preview = succeed(farline(&cluster).arg("salvage"));
     assert!(preview.contains("shard 0: all its records") && preview.contains("if only cut off"), "{preview}");
     fail(farline(&cluster).args(["salvage", "--give-up", &first]), "the missing members are");
     fail(&mut order_to_give_up(&cluster, &gone), "make sure that they have ended");
     let addresses: Vec<_> = gone.iter().map(|member| member.address).collect();
-    assert!(matches!(Client::salvage(cluster.name(), &addresses, Fate::Unknown), Err(Error::Invalid(_))));
+    assert!(matches!(
+        farline_admin::salvage(cluster.name(), &addresses, Fate::Unknown),
+        Err(Error::Invalid(_))
+    ));
     assert_eq!(map(cluster.name()), before);
 
     // The operator is wrong. Both clients still have the old map, and those nodes come back with their bytes.

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use farline::{Client, Completion, Error, Schema, Table, Type};
-use farline_node::local::{Plan, Site};
+use farline_admin::Admin;
+use farline_admin::local::{Plan, Site};
 use farline_protocol::map::Map;
 use farline_protocol::model::ids::ShardId;
 use rustix::process::Pid;

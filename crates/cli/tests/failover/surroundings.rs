@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use farline_node::local::{LocalCluster, Plan};
+use farline_admin::local::{LocalCluster, Plan};
 use farline_transport::Disorder;
 use rustix::process::Signal;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};

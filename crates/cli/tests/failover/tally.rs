@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use farline::{Client, Completion, Error, Field, Options, Outcome, Schema, Table, Type, Update};
-use farline_node::local::LocalCluster;
+use farline_admin::local::LocalCluster;
 
 use crate::common::{PATIENCE, complete};
 

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::thread;
 use std::time::Duration;
 
-use farline_node::local::Site;
+use farline_admin::local::Site;
 
 /// For each link. One READ of a stream then takes a quarter of a second, which gets nobody suspected.
 const BYTES_PER_SECOND: u32 = 2 << 20;

@@ -4,7 +4,7 @@ use std::sync::mpsc::channel;
 use std::time::Duration;
 
 use farline::{Client, CommitStep, Error, Options, Outcome};
-use farline_node::local::Site;
+use farline_admin::local::Site;
 use farline_transport::Disorder;
 use rustix::process::{Pid, Signal};
 

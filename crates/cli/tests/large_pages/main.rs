@@ -8,6 +8,7 @@ use std::process::Command;
 
 use common::{Sandbox, export, succeed, wait_until};
 use farline::{Client, Schema, Table, Type};
+use farline_admin::Admin;
 
 /// A shard is then several pages long, and ends in the middle of one.
 const RECORDS: u64 = 300_000;

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use farline_node::local::{LocalCluster, Plan};
+use farline_admin::local::{LocalCluster, Plan};
 
 use crate::common::{Sandbox, cluster_with, succeed};
 

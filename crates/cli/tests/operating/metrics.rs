@@ -7,6 +7,7 @@ use std::path::Path;
 use std::thread;
 
 use farline::{Client, Comparison, Outcome, Update};
+use farline_admin::Admin;
 use rustix::process::Signal;
 
 use crate::common::{PATIENCE, assert_serves, connect, pausing_with_locks, signal, wait_until};

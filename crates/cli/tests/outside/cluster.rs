@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use farline::{Client, Options, Route, Status};
+use farline::{Client, Options, Route};
+use farline_admin::{Admin, Status};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::proxy::Proxies;

@@ -9,6 +9,7 @@ use std::time::Duration;
 use std::{env, fs};
 
 use farline::{Options, Route};
+use farline_admin::Admin;
 use fastrand::Rng;
 use rustix::process::Signal;
 

@@ -9,7 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use farline::{Client, CommitStep, Completion, Outcome, Schema, Type};
-use farline_node::local::LocalCluster;
+use farline_admin::local::LocalCluster;
 use farline_transport::Disorder;
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};

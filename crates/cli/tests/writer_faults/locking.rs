@@ -9,7 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use farline::{Client, CommitStep, Comparison, Completion, Outcome, Schema, Table, Type, Update};
-use farline_node::local::LocalCluster;
+use farline_admin::local::LocalCluster;
 use farline_protocol::map::Map;
 use farline_protocol::model::ids::TableId;
 use farline_protocol::model::slot::{LOCK_OFFSET, Lock};

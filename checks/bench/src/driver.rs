@@ -1,0 +1,329 @@
+//! The one way by which a worker reaches the store. It times every operation, enters every update
+//! in the ledger and checks every record, and it is where faults are planted.
+
+use std::fs::File;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::Result;
+use farline::{Client, Completion, Counters, Outcome, Records, Update};
+use signal_hook::consts::SIGCONT;
+
+use crate::clock::{self, SECOND_NS};
+use crate::dataset::Dataset;
+use crate::ledger::{Ledger, Ticket};
+use crate::record::{Change, LINE_WORDS, Record, RecordTable};
+use crate::settings::{Plant, Workload};
+use crate::tables::{self, Receipts};
+use crate::tally::{Count, Second, Stall, Tally, Violation};
+use crate::worker::{Assignment, Schedule};
+
+/// Which waits an operation's wait is counted among.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Move,
+    Read,
+    /// A large read, of this many records.
+    SetRead(u64),
+    ProbeUpdate,
+}
+
+pub enum Answer {
+    /// The records must each go through [`Driver::check`].
+    Read(Records),
+    Committed,
+    Refused,
+    Failed,
+}
+
+#[derive(Clone, Copy)]
+struct Flight {
+    kind: Kind,
+    due_ns: u64,
+    ticket: Ticket,
+}
+
+pub struct Driver<'run> {
+    pub dataset: &'run Dataset,
+    pub tally: Tally,
+    /// When the last poll returned. The clock is read once for all that a poll brings.
+    pub now_ns: u64,
+    schedule: Schedule,
+    measuring: bool,
+    client: Client,
+    records: RecordTable,
+    receipts: Receipts,
+    worker: usize,
+    ledger: Ledger,
+    /// By tag.
+    flights: Vec<Option<Flight>>,
+    in_flight: usize,
+    /// Records below this id are accounts, which must never be overdrawn.
+    accounts: u64,
+    continued: Arc<AtomicBool>,
+    /// When this process last woke from being stopped.
+    continued_ns: u64,
+    /// What the last poll brought, until it goes into the tally.
+    brought: Second,
+    plant: Option<Plant>,
+    /// The tag of the update in flight that carries the plant.
+    planted: Option<usize>,
+    counters_taken: Counters,
+    cpu_taken_ns: u64,
+}
+
+impl<'run> Driver<'run> {
+    pub fn connect(assignment: &Assignment, dataset: &'run Dataset) -> Result<Self> {
+        let settings = &assignment.settings;
+        let mut client = farline_workers::connect(&assignment.cluster)?;
+        let (records, receipts) = tables::open(&mut client, &assignment.run, settings)?;
+        let ledger = Ledger::new(File::options().write(true).open(&assignment.ledger)?, receipts.per_worker);
+        let continued = Arc::new(AtomicBool::new(false));
+        signal_hook::flag::register(SIGCONT, continued.clone())?;
+        Ok(Self {
+            dataset,
+            tally: Tally::default(),
+            now_ns: clock::now_ns(),
+            schedule: Schedule::default(),
+            measuring: false,
+            records: RecordTable::new(records, dataset.keys)?,
+            receipts,
+            worker: assignment.worker,
+            ledger,
+            flights: vec![None; tables::most_in_flight(settings)],
+            in_flight: 0,
+            accounts: if settings.workload == Workload::Contended { dataset.vertices } else { 0 },
+            continued,
+            continued_ns: 0,
+            brought: Second::default(),
+            plant: settings.plant.filter(|_| assignment.worker == 0),
+            planted: None,
+            counters_taken: client.counters(),
+            cpu_taken_ns: 0,
+            client,
+        })
+    }
+
+    pub fn start(&mut self, schedule: Schedule) {
+        self.schedule = schedule;
+        self.now_ns = clock::now_ns();
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.in_flight == 0
+    }
+
+    /// Whether new operations may still be started.
+    pub fn is_running(&self) -> bool {
+        self.now_ns < self.schedule.end_ns
+    }
+
+    /// Adds to a count from which a rate is worked out, if the run is being measured.
+    #[inline]
+    pub fn measure(&mut self, count: Count, amount: u64) {
+        self.tally[count] += amount * u64::from(self.measuring);
+    }
+
+    #[inline]
+    pub fn read(
+        &mut self,
+        tag: usize,
+        kind: Kind,
+        due_ns: u64,
+        ids: impl Iterator<Item = u64>,
+    ) -> Result<()> {
+        self.client.submit_read(tag as u64, ids.map(|id| self.records.table.record(id)))?;
+        self.take_off(tag, Flight { kind, due_ns, ticket: Ticket::default() });
+        Ok(())
+    }
+
+    #[inline]
+    pub fn update(&mut self, tag: usize, kind: Kind, due_ns: u64, change: Change) -> Result<()> {
+        let ticket = self.ledger.enter(self.dataset.keys.effect(change))?;
+        let mut update = Update::new();
+        self.records.add_condition(&mut update, change);
+        for _ in 0..self.copies_to_send(tag, kind) {
+            self.records.add_writes(&mut update, change);
+            update.add(self.receipts.id(self.worker, ticket.page), self.receipts.bits, ticket.bit());
+        }
+        self.client.submit_update(tag as u64, update)?;
+        self.take_off(tag, Flight { kind, due_ns, ticket });
+        Ok(())
+    }
+
+    fn take_off(&mut self, tag: usize, flight: Flight) {
+        assert!(self.flights[tag].replace(flight).is_none(), "tag {tag} is in use");
+        self.in_flight += 1;
+    }
+
+    /// Sends what is queued, and waits for an answer or until `until_ns`.
+    pub fn poll(&mut self, until_ns: u64) -> Result<()> {
+        self.ledger.save()?;
+        self.enter_brought();
+        self.client.poll(Duration::from_nanos(until_ns.saturating_sub(clock::now_ns())));
+        self.now_ns = clock::now_ns();
+        if self.continued.swap(false, Ordering::Relaxed) {
+            self.continued_ns = clock::now_ns();
+        }
+        let measuring = (self.schedule.measure_ns..self.schedule.end_ns).contains(&self.now_ns);
+        if measuring != self.measuring {
+            self.take_cpu();
+            self.measuring = measuring;
+        }
+        Ok(())
+    }
+
+    #[inline]
+    pub fn next_answer(&mut self) -> Option<(usize, Answer)> {
+        let completion = self.client.next_completion()?;
+        let (Completion::Read { tag, .. } | Completion::Update { tag, .. }) = completion;
+        let tag = tag as usize;
+        let flight = self.flights[tag].take().expect("an operation is answered once");
+        self.in_flight -= 1;
+        let answer = match completion {
+            Completion::Read { result: Ok(records), .. } => {
+                self.measure(Count::RecordsRead, records.len() as u64);
+                Answer::Read(records)
+            }
+            Completion::Update { result: Ok(outcome), .. } => {
+                let committed = matches!(outcome, Outcome::Committed);
+                self.ledger.answer(flight.ticket, committed);
+                if committed { Answer::Committed } else { Answer::Refused }
+            }
+            Completion::Update { result: Err(error), .. } if error.may_have_happened() => {
+                self.tally[Count::Unknown] += 1;
+                Answer::Failed
+            }
+            Completion::Update { result: Err(_), .. } => {
+                self.ledger.answer(flight.ticket, false);
+                self.tally[Count::Failed] += 1;
+                Answer::Failed
+            }
+            Completion::Read { result: Err(_), .. } => {
+                self.tally[Count::Failed] += 1;
+                Answer::Failed
+            }
+        };
+        if self.planted.take_if(|planted| *planted == tag).is_some() && matches!(answer, Answer::Committed) {
+            self.plant = None;
+        }
+        self.record_waits(flight.kind, flight.due_ns, 1, !matches!(answer, Answer::Failed));
+        Some((tag, answer))
+    }
+
+    /// Counts operations that have waited from `due_ns` until now, unless the warm-up is still on.
+    #[inline]
+    pub fn record_waits(&mut self, kind: Kind, due_ns: u64, operations: u64, finished: bool) {
+        if self.now_ns < self.schedule.measure_ns {
+            return;
+        }
+        let wait_ns = self.now_ns.saturating_sub(due_ns);
+        let Self { tally, brought, .. } = self;
+        if due_ns > self.continued_ns {
+            let longest_ns = match kind {
+                Kind::Read | Kind::SetRead(_) => &mut brought.longest_read_ns,
+                Kind::Move | Kind::ProbeUpdate => &mut brought.longest_update_ns,
+            };
+            *longest_ns = wait_ns.max(*longest_ns);
+        }
+        let waits = match kind {
+            Kind::Move => &mut tally.move_waits,
+            Kind::Read => &mut tally.read_waits,
+            Kind::ProbeUpdate => &mut tally.probe_waits,
+            Kind::SetRead(size) => {
+                let waits = tally.set_waits.entry(size).or_default();
+                waits.record(wait_ns, operations);
+                waits.unfinished += u64::from(!finished || self.now_ns >= self.schedule.end_ns);
+                &mut tally.read_waits
+            }
+        };
+        waits.record(wait_ns, operations);
+        waits.unfinished += if finished { 0 } else { operations };
+    }
+
+    /// Counts the moves that the last poll brought.
+    pub fn record_moves(&mut self, moves: u64) {
+        self.measure(Count::Moves, moves);
+        self.brought.moves += moves * u64::from(self.measuring);
+    }
+
+    fn enter_brought(&mut self) {
+        let brought = std::mem::take(&mut self.brought);
+        let wait_ns = brought.longest_read_ns.max(brought.longest_update_ns);
+        if wait_ns > 0 || brought.moves > 0 {
+            let end_ns = self.now_ns - self.schedule.measure_ns;
+            let stall = Stall { wait_ns, end_ns, is_read: wait_ns == brought.longest_read_ns };
+            self.tally.add_stall(self.worker, stall);
+            self.tally.add_to_timeline(end_ns / SECOND_NS, brought);
+        }
+    }
+
+    /// The record at `index`, if it is a whole state of `id`. `opening` is the fault that the
+    /// caller is able to catch, and so the one that may be planted here.
+    #[inline]
+    pub fn check(&mut self, records: &Records, index: usize, id: u64, opening: Plant) -> Option<Record> {
+        let mut record = Record(records.words(index).try_into().expect("a record has twelve words"));
+        if self.plant == Some(opening) && self.measuring {
+            self.turn_back(id, &mut record);
+        }
+        if !self.dataset.keys.is_whole(id, &record) {
+            self.tally.find(Violation::TornRecord, format!("record {id} was read as {:x?}", record.0));
+            return None;
+        }
+        if id < self.accounts && record.balance().cast_signed() < 0 {
+            self.tally
+                .find(Violation::Overdrawn, format!("account {id} held {}", record.balance().cast_signed()));
+        }
+        Some(record)
+    }
+
+    /// Gives up on what is in flight: each operation counts with its whole wait so far, and each
+    /// update stays in doubt.
+    pub fn abandon(&mut self) -> Result<()> {
+        for flight in std::mem::take(&mut self.flights).into_iter().flatten() {
+            self.record_waits(flight.kind, flight.due_ns, 1, false);
+        }
+        Ok(self.ledger.save()?)
+    }
+
+    /// All that has been counted since the last call.
+    pub fn take_tally(&mut self) -> Tally {
+        self.take_cpu();
+        self.enter_brought();
+        let before = std::mem::replace(&mut self.counters_taken, self.client.counters());
+        self.tally[Count::TornReadsCaught] += self.counters_taken.torn_reads - before.torn_reads;
+        self.tally[Count::Evictions] += self.counters_taken.evictions - before.evictions;
+        std::mem::take(&mut self.tally)
+    }
+
+    fn take_cpu(&mut self) {
+        let before_ns = std::mem::replace(&mut self.cpu_taken_ns, clock::cpu_ns());
+        self.measure(Count::CpuNanoseconds, self.cpu_taken_ns - before_ns);
+    }
+
+    /// One, unless this update is to be lost or doubled. It is tried again if this one is refused.
+    #[inline]
+    fn copies_to_send(&mut self, tag: usize, kind: Kind) -> usize {
+        let copies = match self.plant {
+            Some(Plant::LostUpdate) => 0,
+            Some(Plant::DoubledUpdate) => 2,
+            _ => return 1,
+        };
+        if kind != Kind::Move || self.planted.is_some() || !self.measuring {
+            return 1;
+        }
+        self.planted = Some(tag);
+        copies
+    }
+
+    /// Plants a fault by putting back all or half of the record's first state, if it has left it.
+    #[cold]
+    fn turn_back(&mut self, id: u64, record: &mut Record) {
+        let first = self.dataset.first_state(id);
+        if first != *record {
+            let from = if self.plant.take() == Some(Plant::TornRecord) { LINE_WORDS } else { 0 };
+            record.0[from..].copy_from_slice(&first.0[from..]);
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! `farline bench`: six workloads, with every answer checked. See `docs/benchmarks.md`.
+//!
+//! This file is a run from start to finish, as one part sees it.
+
+mod audit;
+mod clock;
+mod crew;
+mod dataset;
+mod driver;
+mod grapevine;
+mod ledger;
+mod meeting;
+mod moves;
+mod part;
+mod probes;
+mod record;
+mod report;
+mod scramble;
+mod settings;
+mod tables;
+mod tally;
+mod usage;
+mod worker;
+mod zipf;
+
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use farline_admin::Admin;
+
+pub use ledger::updates_in_doubt;
+pub use report::Report;
+pub use settings::{Plant, Settings, Workload};
+pub use worker::run_worker;
+
+use audit::Books;
+use crew::{Crew, Remains};
+use farline_workers::Launcher;
+use meeting::Meeting;
+use part::Part;
+use tally::{Count, Tally};
+use usage::Meter;
+use worker::Schedule;
+
+/// Runs part `number` of a benchmark, with workers that `launcher` starts and that call
+/// [`run_worker`]. Part 0 gets the figures of the whole run. Another part gets `None`, or an error
+/// if it saw a violation itself.
+pub fn run(cluster: &str, settings: &Settings, number: usize, launcher: &Launcher) -> Result<Option<Report>> {
+    let part = Part::new(cluster, settings, number)?;
+    Meeting::refuse_restart(&part)?;
+    let owner = (number == 0).then(|| tables::Owner::create(cluster, settings, part.dataset.record_count));
+    let owner = owner.transpose()?;
+    let (mut meeting, run) = match &owner {
+        Some(owner) => (Meeting::host(&part, &owner.run)?, owner.run.clone()),
+        None => Meeting::join(&part)?,
+    };
+    for (other, theirs) in meeting.exchange(settings.clone())?.iter().enumerate() {
+        ensure!(theirs == settings, "part {other} was given {theirs:?}, but this one {settings:?}");
+    }
+
+    let mut client = farline_workers::connect(cluster)?;
+    let (records, receipts) = tables::open(&mut client, &run, settings)?;
+    let loading = Instant::now();
+    let mut books = audit::load(&part, &records, &meeting.parts)?;
+    eprintln!("loaded in {:.1} s", loading.elapsed().as_secs_f64());
+
+    let node = client.status()?.nodes.first().context("the cluster has no nodes")?.address;
+    let (crew, addresses) = Crew::prepare(&part, launcher, &run, node)?;
+    let metering_client = (number == 0).then(|| farline_workers::connect(cluster)).transpose()?;
+    let addresses = meeting.exchange(addresses)?.concat();
+    ensure!(meeting.parts.len() == settings.parts, "a part was lost before the run began");
+
+    let (start_ns, cpu_before_ns) = (clock::now_ns(), clock::cpu_ns());
+    let measure_ns = start_ns + settings.warm_up.as_nanos() as u64;
+    let schedule =
+        Schedule { start_ns, measure_ns, end_ns: measure_ns + settings.duration.as_nanos() as u64 };
+    let meter = metering_client.map(|client| Meter::start(client, schedule));
+    let Remains { mut tally, ledgers } = crew.run(schedule, addresses)?;
+    tally[Count::CpuNanoseconds] += clock::cpu_ns() - cpu_before_ns;
+    let usage = meter.map(Meter::finish).transpose()?.unwrap_or_default();
+
+    // The table is at rest only when every part's workers have ended.
+    meeting.exchange(())?;
+    eprintln!("auditing");
+    let auditors = meeting.parts.clone();
+    for ledger in &ledgers {
+        audit::settle(&part, &mut client, &receipts, ledger, &mut books, &mut tally)?;
+    }
+    audit::inspect(&part, &records, &auditors, &mut books, &mut tally)?;
+
+    let first_finding = tally.findings.values().next().map(|finding| finding.first.clone());
+    let Some(results) = meeting.gather((books, tally))? else {
+        meeting.leave();
+        return first_finding.map_or(Ok(None), |finding| Err(anyhow::anyhow!("violation: {finding}")));
+    };
+    ensure!(meeting.parts == auditors, "a part was lost during the audit, so some records went unchecked");
+    let (mut books, mut tally) = (Books::default(), Tally::default());
+    for (more_books, more_tally) in results {
+        books.merge(more_books);
+        tally.merge(more_tally);
+    }
+    let parts_lost = settings.parts - auditors.len();
+    books.close(parts_lost == 0, &mut tally);
+    Ok(Some(Report::new(settings, tally, usage, parts_lost)))
+}

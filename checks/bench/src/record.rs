@@ -1,0 +1,235 @@
+//! The 96-byte record, the check that ties its two lines, and the two changes made to it.
+//!
+//! ```text
+//! line 0   label        total        count          balance  parent  weight
+//! line 1   label_check  total_check  balance_check  degree   filler  seal
+//! ```
+//!
+//! Every check depends on the record's id, so another record's bytes fail it too. Those of the
+//! totals are linear, so that additions can keep them true. All arithmetic wraps.
+
+use std::num::Wrapping;
+
+use farline::{Comparison, Field, Schema, Table, Type, Update};
+
+use crate::scramble::mix;
+use crate::settings::Workload;
+
+pub type Word = Wrapping<u64>;
+
+pub const WORDS: usize = 12;
+pub const LINE_WORDS: usize = 6;
+
+const TOTAL_FACTOR: Word = Wrapping(0x9e37_79b9_7f4a_7c15);
+const COUNT_FACTOR: Word = Wrapping(0xc2b2_ae3d_27d4_eb4f);
+
+/// A record's fields, in the order in which they are stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Record(pub [u64; WORDS]);
+
+/// The fields that are chosen freely; the rest follow from them.
+pub struct Contents {
+    pub label: u64,
+    pub weight: u64,
+    pub total: u64,
+    pub count: u64,
+    pub balance: u64,
+}
+
+impl Record {
+    pub fn label(&self) -> u64 {
+        self.0[0]
+    }
+
+    pub fn total(&self) -> u64 {
+        self.0[1]
+    }
+
+    pub fn count(&self) -> u64 {
+        self.0[2]
+    }
+
+    pub fn balance(&self) -> u64 {
+        self.0[3]
+    }
+
+    pub fn weight(&self) -> u64 {
+        self.0[5]
+    }
+}
+
+/// An update, as the workloads think of it.
+#[derive(Clone, Copy)]
+pub enum Change {
+    /// On condition that the vertex is still in `from`.
+    Move { vertex: u64, weight: u64, from: u64, to: u64 },
+    /// From one balance to another; if `guarded`, on condition that the source holds enough.
+    Transfer { from: u64, to: u64, amount: u64, guarded: bool },
+}
+
+/// The run's secret, from which each record's key and checks follow.
+#[derive(Clone, Copy)]
+pub struct Keys(pub u64);
+
+impl Keys {
+    #[inline]
+    fn of(self, id: u64) -> Word {
+        Wrapping(mix(id ^ self.0))
+    }
+
+    pub fn build(self, id: u64, contents: Contents) -> Record {
+        let Contents { label, weight, total, count, balance } = contents;
+        let key = self.of(id);
+        let (parent, degree, filler) = (id, 1 + key.0 % 1000, mix(key.0));
+        let mut record = Record([label, total, count, balance, parent, weight, 0, 0, 0, degree, filler, 0]);
+        [record.0[6], record.0[7], record.0[8], record.0[11]] = checks(key, &record);
+        record
+    }
+
+    /// Whether all twelve words belong to one state of this record.
+    #[inline]
+    pub fn is_whole(self, id: u64, record: &Record) -> bool {
+        checks(self.of(id), record) == [record.0[6], record.0[7], record.0[8], record.0[11]]
+    }
+
+    /// A record's term in the table's fingerprint, which is the sum of these.
+    pub fn fingerprint(self, id: u64, record: &Record) -> Word {
+        let key = self.of(id);
+        label_check(key, record.label()) + key * (Wrapping(record.total()) + Wrapping(record.balance()))
+    }
+
+    /// What a change adds to the table's fingerprint if it commits.
+    #[inline]
+    pub fn effect(self, change: Change) -> Word {
+        let shift = |from, to, amount| (self.of(to) - self.of(from)) * Wrapping(amount);
+        match change {
+            Change::Move { vertex, weight, from, to } => {
+                let key = self.of(vertex);
+                label_check(key, to) - label_check(key, from) + shift(from, to, weight)
+            }
+            Change::Transfer { from, to, amount, .. } => shift(from, to, amount),
+        }
+    }
+
+    /// What a record claims as a community, less what it gives to its own as a vertex. Over all
+    /// vertices this adds up to zero if every total and count agrees with the labels.
+    pub fn imbalance(self, id: u64, record: &Record) -> Word {
+        self.of(id) * holding(record.total(), record.count())
+            - self.of(record.label()) * holding(record.weight(), 1)
+    }
+}
+
+#[inline]
+fn label_check(key: Word, label: u64) -> Word {
+    Wrapping(mix(key.0 ^ label))
+}
+
+#[inline]
+fn holding(total: u64, count: u64) -> Word {
+    Wrapping(total) * TOTAL_FACTOR + Wrapping(count) * COUNT_FACTOR
+}
+
+/// What `label_check`, `total_check`, `balance_check` and `seal` must be.
+#[inline]
+fn checks(key: Word, record: &Record) -> [u64; 4] {
+    let [label, total, count, balance, parent, weight, _, _, _, degree, filler, _] = record.0;
+    let seal = key + holding(parent, weight) + holding(degree, filler) * TOTAL_FACTOR * TOTAL_FACTOR;
+    [label_check(key, label).0, (key + holding(total, count)).0, (key + holding(balance, 0)).0, seal.0]
+}
+
+pub fn schema(workload: Workload) -> Schema {
+    // Only a plain field may appear in a condition.
+    let balance = |schema: Schema, name| match workload {
+        Workload::Contended => schema.plain(name, Type::U64),
+        _ => schema.counter(name, Type::U64),
+    };
+    let schema =
+        Schema::new().plain("label", Type::U64).counter("total", Type::U64).counter("count", Type::U64);
+    let schema = balance(schema, "balance").plain("parent", Type::U64).plain("weight", Type::U64);
+    let schema = schema.plain("label_check", Type::U64).counter("total_check", Type::U64);
+    balance(schema, "balance_check")
+        .plain("degree", Type::U64)
+        .plain("filler", Type::U64)
+        .plain("seal", Type::U64)
+}
+
+/// The table of records, and its fields that change.
+pub struct RecordTable {
+    pub table: Table,
+    keys: Keys,
+    label: Field<u64>,
+    label_check: Field<u64>,
+    total: Field<u64>,
+    count: Field<u64>,
+    total_check: Field<u64>,
+    balance: Field<u64>,
+    balance_check: Field<u64>,
+}
+
+impl RecordTable {
+    pub fn new(table: Table, keys: Keys) -> farline::Result<Self> {
+        Ok(Self {
+            keys,
+            label: table.field("label")?,
+            label_check: table.field("label_check")?,
+            total: table.field("total")?,
+            count: table.field("count")?,
+            total_check: table.field("total_check")?,
+            balance: table.field("balance")?,
+            balance_check: table.field("balance_check")?,
+            table,
+        })
+    }
+
+    #[inline]
+    pub fn add_condition(&self, update: &mut Update, change: Change) {
+        match change {
+            Change::Move { vertex, from, .. } => {
+                update.require(vertex, self.label, Comparison::Equal, from);
+            }
+            Change::Transfer { from, amount, guarded: true, .. } => {
+                update.require(from, self.balance, Comparison::GreaterOrEqual, amount);
+            }
+            Change::Transfer { guarded: false, .. } => {}
+        }
+    }
+
+    #[inline]
+    pub fn add_writes(&self, update: &mut Update, change: Change) {
+        let mut shift = |from, to, field, amount: u64| {
+            update.add(from, field, amount.wrapping_neg());
+            update.add(to, field, amount);
+        };
+        match change {
+            Change::Move { vertex, weight, from, to } => {
+                shift(from, to, self.total, weight);
+                shift(from, to, self.count, 1);
+                shift(from, to, self.total_check, holding(weight, 1).0);
+                let check = label_check(self.keys.of(vertex), to).0;
+                update.set(vertex, self.label, to).set(vertex, self.label_check, check);
+            }
+            Change::Transfer { from, to, amount, .. } => {
+                shift(from, to, self.balance, amount);
+                shift(from, to, self.balance_check, holding(amount, 0).0);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_fails_its_check_if_any_bit_is_wrong_or_it_is_anothers() {
+        let keys = Keys(7);
+        let record = keys.build(5, Contents { label: 3, weight: 9, total: 40, count: 2, balance: 100 });
+        assert!(keys.is_whole(5, &record));
+        assert!(!keys.is_whole(6, &record));
+        for bit in 0..WORDS * 64 {
+            let mut wrong = record;
+            wrong.0[bit / 64] ^= 1 << (bit % 64);
+            assert!(!keys.is_whole(5, &wrong), "bit {bit}");
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Administration of a farline cluster: its status, checkpoints, recovery, and clusters on one machine.
+//!
+//! What needs a connection is a method of [`Admin`]. What is meant for a cluster that may not be serving is a
+//! function that takes the cluster's name: [`restore()`], [`shortfall`] and [`salvage()`].
+//!
+//! ```no_run
+//! use farline_admin::Admin;
+//!
+//! let mut client = farline::Client::from_environment()?;
+//! if client.status()?.short_shards == 0 {
+//!     println!("saved {}", client.checkpoint(|_| {})?.name);
+//! }
+//! # Ok::<(), farline::Error>(())
+//! ```
+
+#[cfg(feature = "local")]
+pub mod local;
+
+mod checkpoint;
+mod jobs;
+mod rescue;
+mod restore;
+mod salvage;
+mod status;
+
+pub use checkpoint::{Checkpoint, Difference, Verification};
+pub use farline_protocol::model::activity::{Activity, BusyRecord, Eviction, Totals, Waits};
+pub use jobs::Progress;
+pub use rescue::rescue;
+pub use restore::{Restore, Restored, restore};
+pub use salvage::{Fate, Shortfall, StrandedShard, salvage, shortfall};
+pub use status::{NodeStatus, Status};
+
+use farline::{Client, Result};
+use std::net::SocketAddr;
+
+/// What an operator does with a [`Client`].
+pub trait Admin {
+    /// Asks the cluster how it is.
+    fn status(&mut self) -> Result<Status>;
+
+    /// Has the member at `address` hand its shards over to the others while it goes on serving. It leaves
+    /// the map, and its process ends, when they have them.
+    fn drain(&mut self, address: SocketAddr) -> Result<()>;
+
+    /// Writes one committed state of all tables to the nodes' disks, while updates go on. The state has
+    /// every update that was acknowledged before this call.
+    ///
+    /// It returns when every shard is synced on three machines, and only then removes the checkpoint
+    /// before. It fails if the map changes, a disk is full or too slow, or replicas differ; the
+    /// checkpoint before is then as good as it was. It has no deadline while the nodes answer.
+    fn checkpoint(&mut self, observe: impl FnMut(Progress)) -> Result<Checkpoint>;
+
+    /// Compares the records and stamps of all complete replicas at one committed state, while updates go
+    /// on. It fails if the map changes meanwhile.
+    fn verify(&mut self, observe: impl FnMut(Progress)) -> Result<Verification>;
+}
+
+impl Admin for Client {
+    fn status(&mut self) -> Result<Status> {
+        status::status(self)
+    }
+
+    fn drain(&mut self, address: SocketAddr) -> Result<()> {
+        status::drain(self, address)
+    }
+
+    fn checkpoint(&mut self, observe: impl FnMut(Progress)) -> Result<Checkpoint> {
+        checkpoint::checkpoint(self, observe)
+    }
+
+    fn verify(&mut self, observe: impl FnMut(Progress)) -> Result<Verification> {
+        checkpoint::verify(self, observe)
+    }
+}

@@ -1,0 +1,239 @@
+//! A local cluster's directory: making it, listing its processes, and removing both.
+//!
+//! ```text
+//! farline-cluster   marks the directory as ours, and says whether we made the directory itself
+//! secret, register/ see farline-register
+//! processes/        an empty file for each node process ever started, named after it
+//! logs/             a file for each node that `LocalCluster` started
+//! data/             the data directory of each such node, which outlives it
+//! ```
+
+use std::collections::BTreeSet;
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use farline_config::ClusterName;
+use farline_protocol::model::job::StateId;
+use rustix::process::Pid;
+
+use super::process::Process;
+
+const MARK: &str = "farline-cluster";
+const PROCESSES: &str = "processes";
+const LOGS: &str = "logs";
+const DATA: &str = "data";
+/// The configuration store's files. It drafts each as `NAME.` and six random letters.
+const REGISTER_FILES: [&str; 2] = ["secret", "register"];
+
+const MADE_DIRECTORY: &str = "`farline down` removes this directory.\n";
+const FOUND_DIRECTORY: &str = "`farline down` empties this directory.\n";
+
+/// A killed node with many gigabytes takes seconds to give them back.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The directory of a cluster on this machine, which may not exist.
+#[derive(Clone, Debug)]
+pub struct ClusterDirectory {
+    path: PathBuf,
+}
+
+impl ClusterDirectory {
+    /// Touches nothing.
+    pub fn new(path: &Path) -> Self {
+        Self { path: path.to_owned() }
+    }
+
+    /// Lays out a new cluster with no nodes. The directory must be missing, empty, or left by a cluster
+    /// whose processes have all ended. Nobody else can create a cluster there while the result is open.
+    pub fn create(&self) -> Result<File> {
+        self.lay_out().with_context(|| format!("cannot make a cluster at {}", self.path.display()))
+    }
+
+    fn lay_out(&self) -> Result<File> {
+        let made = !self.path.exists();
+        DirBuilder::new().recursive(true).mode(0o700).create(&self.path)?;
+        let lock = File::open(&self.path)?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => bail!("it is in use by another farline command"),
+            other => other?,
+        }
+        let marked = self.path.join(MARK).exists();
+        if let Some(foreign) = list(&self.path)?.iter().find(|name| !(marked && is_ours(name))) {
+            bail!("it holds {foreign:?}, which is not farline's; name a new or empty directory");
+        }
+        let running = self.processes()?.iter().filter(|process| process.is_running()).count();
+        ensure!(running == 0, "it is in use by {running} nodes; `farline down` stops them");
+
+        if marked {
+            self.remove_contents()?;
+        } else {
+            fs::write(self.path.join(MARK), if made { MADE_DIRECTORY } else { FOUND_DIRECTORY })?;
+        }
+        ClusterName::Directory(self.path.clone()).create_secret()?;
+        // A directory that was there before may be open to others.
+        DirBuilder::new().mode(0o700).create(self.path.join(LOGS))?;
+        DirBuilder::new().mode(0o700).create(self.path.join(PROCESSES))?;
+        Ok(lock)
+    }
+
+    /// Puts a node's process on the list of those that [`Self::tear_down`] stops, and returns its entry,
+    /// which lasts as long as the cluster. This fails once the cluster is being removed.
+    pub fn enrol(&self, pid: Pid) -> Result<PathBuf> {
+        let process = Process::running(pid).context("the node has ended")?;
+        let entry = self.path.join(PROCESSES).join(process.to_string());
+        match File::create(&entry) {
+            Ok(_) => Ok(entry),
+            Err(cause) if cause.kind() == ErrorKind::NotFound => {
+                Err(farline_config::Error::NoCluster(self.path.clone()).into())
+            }
+            Err(cause) => Err(cause).with_context(|| format!("cannot write {}", entry.display())),
+        }
+    }
+
+    /// Whether the process with this id is running, and is a node of this cluster.
+    pub fn has_node(&self, pid: Pid) -> bool {
+        Process::running(pid)
+            .is_some_and(|process| self.path.join(PROCESSES).join(process.to_string()).exists())
+    }
+
+    /// Copies the nodes' logs into `folder`, which is made if it is missing.
+    pub fn copy_logs(&self, folder: &Path) -> io::Result<()> {
+        fs::create_dir_all(folder)?;
+        let logs = self.path.join(LOGS);
+        list(&logs)?.iter().try_for_each(|name| fs::copy(logs.join(name), folder.join(name)).map(drop))
+    }
+
+    /// Makes the log of a new node, and returns the node's number, which no other has had.
+    pub(super) fn create_log(&self) -> Result<(usize, File)> {
+        let mut number = 0;
+        loop {
+            match File::options().append(true).create_new(true).open(self.log_path(number)) {
+                Ok(file) => return Ok((number, file)),
+                Err(cause) if cause.kind() == ErrorKind::AlreadyExists => number += 1,
+                Err(cause) => {
+                    return Err(cause)
+                        .with_context(|| format!("cannot make a log in {}", self.path.display()));
+                }
+            }
+        }
+    }
+
+    pub(super) fn log_path(&self, number: usize) -> PathBuf {
+        self.path.join(LOGS).join(format!("node-{number}.log"))
+    }
+
+    pub(super) fn data_path(&self, number: usize) -> PathBuf {
+        self.path.join(DATA).join(format!("node-{number}"))
+    }
+
+    /// The data directories of all the nodes that have been started here.
+    pub fn data_directories(&self) -> Result<Vec<PathBuf>> {
+        let folder = self.path.join(DATA);
+        let names = list(&folder).with_context(|| format!("cannot list {}", folder.display()))?;
+        Ok(names.iter().map(|name| folder.join(name)).filter(|path| path.is_dir()).collect())
+    }
+
+    /// The confirmed checkpoints of which any part is here.
+    pub fn checkpoints(&self) -> Result<BTreeSet<StateId>> {
+        let mut states = BTreeSet::new();
+        for directory in self.data_directories()? {
+            states.extend(farline_node::confirmed_checkpoints(&directory)?);
+        }
+        Ok(states)
+    }
+
+    /// Kills every node, waits until they are gone, and removes the cluster's files but nobody else's.
+    /// The data directories stay if they hold a confirmed checkpoint, unless that is to be discarded.
+    /// Returns how many nodes were running, or `None` if there was no cluster.
+    pub fn tear_down(&self, discard_checkpoints: bool) -> Result<Option<usize>> {
+        self.stop_and_remove(discard_checkpoints)
+            .with_context(|| format!("cannot remove the cluster at {}", self.path.display()))
+    }
+
+    fn stop_and_remove(&self, discard_checkpoints: bool) -> Result<Option<usize>> {
+        let mark = match fs::read_to_string(self.path.join(MARK)) {
+            Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(None),
+            other => other?,
+        };
+        let stopped = self.stop_processes()?;
+        self.remove_contents()?;
+        if !discard_checkpoints && !self.checkpoints()?.is_empty() {
+            return Ok(Some(stopped));
+        }
+        remove(&self.path.join(DATA))?;
+        // The mark goes last, so that a removal that is cut short can be done again.
+        remove(&self.path.join(MARK))?;
+        if mark == MADE_DIRECTORY && list(&self.path)?.is_empty() {
+            unless_missing(fs::remove_dir(&self.path))?;
+        }
+        Ok(Some(stopped))
+    }
+
+    /// Ends by removing the list, which succeeds only if no node has enrolled meanwhile. None can afterwards.
+    fn stop_processes(&self) -> Result<usize> {
+        let folder = self.path.join(PROCESSES);
+        let deadline = Instant::now() + EXIT_TIMEOUT;
+        let mut stopped = 0;
+        loop {
+            let entries = list(&folder)?;
+            let processes = entries.iter().filter_map(|entry| Process::parse(entry));
+            let running: Vec<Process> = processes.filter(Process::is_running).collect();
+            for process in &running {
+                process.kill().with_context(|| format!("cannot kill process {process}"))?;
+            }
+            while let Some(process) = running.iter().find(|process| process.is_running()) {
+                ensure!(Instant::now() < deadline, "process {process} was killed, but has not ended");
+                thread::sleep(Duration::from_millis(2));
+            }
+            stopped += running.len();
+            entries.iter().try_for_each(|entry| remove(&folder.join(entry)))?;
+            match unless_missing(fs::remove_dir(&folder)) {
+                Err(cause) if cause.kind() == ErrorKind::DirectoryNotEmpty => {}
+                other => return Ok(other.map(|()| stopped)?),
+            }
+        }
+    }
+
+    fn processes(&self) -> io::Result<Vec<Process>> {
+        Ok(list(&self.path.join(PROCESSES))?.iter().filter_map(|entry| Process::parse(entry)).collect())
+    }
+
+    /// Removes all our files but the mark and the data directories.
+    fn remove_contents(&self) -> io::Result<()> {
+        let names =
+            list(&self.path)?.into_iter().filter(|name| is_ours(name) && name != MARK && name != DATA);
+        names.map(|name| self.path.join(name)).try_for_each(|path| remove(&path))
+    }
+}
+
+fn is_ours(name: &str) -> bool {
+    let is_draft = |(stem, letters): (&str, &str)| REGISTER_FILES.contains(&stem) && letters.len() == 6;
+    [MARK, PROCESSES, LOGS, DATA].contains(&name)
+        || REGISTER_FILES.contains(&name)
+        || name.split_once('.').is_some_and(is_draft)
+}
+
+/// The names in a folder; none if it is missing.
+fn list(folder: &Path) -> io::Result<Vec<String>> {
+    let names = fs::read_dir(folder).and_then(|entries| {
+        entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    });
+    unless_missing(names)
+}
+
+fn remove(path: &Path) -> io::Result<()> {
+    unless_missing(if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) })
+}
+
+/// Two processes may remove a cluster at once, so anything may be gone already.
+fn unless_missing<T: Default>(result: io::Result<T>) -> io::Result<T> {
+    match result {
+        Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(T::default()),
+        other => other,
+    }
+}

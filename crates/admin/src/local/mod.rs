@@ -1,0 +1,238 @@
+//! A cluster of separate processes on this machine, which leaves nothing behind but confirmed checkpoints.
+
+mod directory;
+mod process;
+mod reaper;
+
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use farline_node::machine;
+use farline_transport::Disorder;
+use rustix::process::Pid;
+
+pub use self::directory::ClusterDirectory;
+use self::reaper::Reaper;
+pub use self::reaper::serve_as_reaper;
+
+const START_TIMEOUT: Duration = Duration::from_secs(60);
+/// How much of a failed node's log goes into the error.
+const LOG_TAIL_LINES: usize = 5;
+
+/// What kind of local cluster to run.
+#[derive(Clone, Copy, Debug)]
+pub struct Plan {
+    /// How many nodes found it. Each counts as a machine.
+    pub nodes: usize,
+    /// How much their agents reorder and delay.
+    pub disorder: Disorder,
+    /// Each node's budget for tables. By default the nodes share what one node would take.
+    pub memory_bytes: Option<u64>,
+    /// Each node's room for the older versions that snapshots read, if not the default.
+    pub history_bytes: Option<u64>,
+}
+
+impl Default for Plan {
+    fn default() -> Self {
+        Self { nodes: 5, disorder: Disorder::default(), memory_bytes: None, history_bytes: None }
+    }
+}
+
+/// Where a node is. What is left out is as for any node of a local cluster.
+#[derive(Clone, Debug, Default)]
+pub struct Site {
+    /// The machine that it counts as being on.
+    pub machine: Option<String>,
+    /// Where it listens.
+    pub listen: Option<SocketAddr>,
+    /// Where others reach it.
+    pub advertise: Option<SocketAddr>,
+    /// Where its own links leave from.
+    pub source: Option<Ipv4Addr>,
+}
+
+/// The name is drawn from the operating system, so that forked children do not all choose the same.
+fn temporary_directory() -> Result<PathBuf> {
+    let tag = getrandom::u64().map_err(anyhow::Error::msg)?;
+    Ok(std::env::temp_dir().join(format!("farline-{tag:016x}")))
+}
+
+/// A running cluster. Its processes and files are removed when this is dropped or this process dies,
+/// unless it has been [detached](Self::detach).
+#[derive(Debug)]
+pub struct LocalCluster {
+    program: PathBuf,
+    plan: Plan,
+    name: String,
+    directory: ClusterDirectory,
+    /// The nodes that this process started, each with the number of its log.
+    nodes: Vec<(usize, Child)>,
+    /// Present while the cluster is ours to remove.
+    reaper: Option<Reaper>,
+    /// Whether its checkpoints go with it.
+    is_temporary: bool,
+}
+
+impl LocalCluster {
+    /// Starts a cluster in a new temporary directory, whose checkpoints go with it. `program` is the
+    /// `farline` command.
+    pub fn temporary(program: &Path, plan: Plan) -> Result<Self> {
+        let mut cluster = Self::start(program, &temporary_directory()?, plan)?;
+        cluster.is_temporary = true;
+        Ok(cluster)
+    }
+
+    /// A cluster in a new temporary directory, whose founders the caller is to add.
+    pub fn without_nodes(program: &Path, plan: Plan) -> Result<Self> {
+        let mut cluster = Self::create(program, &temporary_directory()?, plan)?;
+        cluster.is_temporary = true;
+        Ok(cluster)
+    }
+
+    fn create(program: &Path, directory: &Path, plan: Plan) -> Result<Self> {
+        ensure!(plan.nodes >= 3, "a cluster needs 3 nodes to hold an update, not {}", plan.nodes);
+        let mut cluster = Self::attach(program, directory, plan)?;
+        cluster.reaper = Some(Reaper::start(program, Path::new(&cluster.name))?);
+        Ok(cluster)
+    }
+
+    /// Starts a cluster in a directory that is missing, empty, or left by one that has ended, and
+    /// returns once it serves. It has no tables, whatever checkpoints are there.
+    pub fn start(program: &Path, directory: &Path, plan: Plan) -> Result<Self> {
+        let mut cluster = Self::create(program, directory, plan)?;
+        for _ in 0..plan.nodes {
+            cluster.add_node()?;
+        }
+        cluster.wait_until_serving()?;
+        Ok(cluster)
+    }
+
+    /// A handle for adding nodes to a cluster that someone else started, and will remove.
+    pub fn attach(program: &Path, directory: &Path, plan: Plan) -> Result<Self> {
+        let path = std::path::absolute(directory)?;
+        let name = path.to_str().with_context(|| format!("{} is not UTF-8", path.display()))?.to_owned();
+        let directory = ClusterDirectory::new(&path);
+        Ok(Self {
+            program: program.to_owned(),
+            plan,
+            name,
+            directory,
+            nodes: Vec::new(),
+            reaper: None,
+            is_temporary: false,
+        })
+    }
+
+    /// The cluster's name, which is its directory.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// The processes started through this handle, oldest first. An id stays reserved, even after its
+    /// process has ended, until the handle is dropped; so it is safe to signal.
+    pub fn pids(&self) -> Vec<u32> {
+        self.nodes.iter().map(|(_, child)| child.id()).collect()
+    }
+
+    /// Starts one more node, as a machine of its own, and returns its process id without waiting for it
+    /// to join.
+    pub fn add_node(&mut self) -> Result<u32> {
+        self.add_node_at(Site::default())
+    }
+
+    /// As [`add_node`](Self::add_node), in a given place.
+    pub fn add_node_at(&mut self, site: Site) -> Result<u32> {
+        let Plan { nodes, disorder, memory_bytes, history_bytes } = self.plan;
+        let memory_bytes = memory_bytes.unwrap_or_else(|| machine::memory_for_tables_bytes() / nodes as u64);
+        let (number, log) = self.directory.create_log()?;
+        let child = Command::new(&self.program)
+            .args(["node", "--detach", "--cluster", &self.name])
+            .args(["--nodes", &nodes.to_string()])
+            .args(["--machine", &site.machine.unwrap_or_else(|| format!("local-{number}"))])
+            .args(site.listen.map(|address| format!("--listen={address}")))
+            .args(site.advertise.map(|address| format!("--advertise={address}")))
+            .args(site.source.map(|address| format!("--source={address}")))
+            .args(["--memory", &memory_bytes.to_string()])
+            .args(history_bytes.map(|bytes| format!("--history={bytes}")))
+            // Each counts twice, since the applier gets as many, and the workers need cores too.
+            .args(["--agent-threads", &(machine::cores() / (3 * nodes)).max(1).to_string()])
+            .args(["--disorder", &disorder.to_string()])
+            .args(["--metrics", "127.0.0.1:0"])
+            .arg("--data")
+            .arg(self.directory.data_path(number))
+            .stdin(Stdio::null())
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            .spawn()
+            .with_context(|| format!("cannot start {}", self.program.display()))?;
+        let pid = Pid::from_child(&child);
+        self.nodes.push((number, child));
+        // The node enrols itself as well, but might be stopped before it gets that far.
+        self.directory.enrol(pid).with_context(|| self.failure_of(number))?;
+        Ok(pid.as_raw_pid().unsigned_abs())
+    }
+
+    /// The cluster's files.
+    pub fn directory(&self) -> &ClusterDirectory {
+        &self.directory
+    }
+
+    /// Leaves the cluster running, for `farline down` to remove.
+    pub fn detach(mut self) {
+        self.reaper = None;
+    }
+
+    /// Fails if a node ends first, or after a minute.
+    pub fn wait_until_serving(&mut self) -> Result<()> {
+        let deadline = Instant::now() + START_TIMEOUT;
+        // Short at first, to notice a dead node soon; then longer, to let a busy machine get through.
+        let mut timeout = Duration::from_millis(500);
+        loop {
+            let options = farline::Options { timeout, ..Default::default() };
+            let Err(error) = farline::Client::connect_with(&self.name, options) else { return Ok(()) };
+            if let Some(number) = self.ended_node() {
+                bail!(self.failure_of(number));
+            }
+            let left = deadline.saturating_duration_since(Instant::now());
+            ensure!(!left.is_zero(), "the cluster did not serve within {START_TIMEOUT:?}: {error}");
+            timeout = (timeout * 2).min(left);
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    }
+
+    fn ended_node(&mut self) -> Option<usize> {
+        self.nodes.iter_mut().find_map(|(number, child)| child.try_wait().ok()?.map(|_| *number))
+    }
+
+    /// Quotes the log, since it is about to be removed.
+    fn failure_of(&self, number: usize) -> String {
+        let log = fs::read_to_string(self.directory.log_path(number)).unwrap_or_default();
+        let lines: Vec<&str> = log.lines().collect();
+        let tail = lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n");
+        format!("node {number} did not start; its log ends:\n{tail}")
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        if self.reaper.is_none() {
+            for (_, child) in &mut self.nodes {
+                let _ = child.try_wait();
+            }
+            return;
+        }
+        for (_, child) in &mut self.nodes {
+            let _ = child.kill();
+        }
+        if let Err(error) = self.directory.tear_down(self.is_temporary) {
+            eprintln!("farline: {error:#}");
+        }
+        for (_, child) in &mut self.nodes {
+            let _ = child.wait();
+        }
+    }
+}

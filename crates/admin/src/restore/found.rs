@@ -1,0 +1,142 @@
+//! Founds a cluster anew, when its map names nodes that are gone.
+//!
+//! After a power cut the configuration store still holds the old map, and the restarted nodes wait for its members.
+//! Clearing that map makes every node that looks at the configuration store drop what it holds and found a new one.
+
+use super::Restore;
+use crate::jobs::Progress;
+use farline::rpc::{self, Rpc, draw_random};
+use farline::{Client, Error, Options, Result};
+use farline_config::{ClusterName, ConfigStore, Version};
+use farline_protocol::map::{COPIES, Configuration, Holder, Map};
+use farline_protocol::wire::message::{Request, Response};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
+use std::net::{SocketAddr, TcpStream};
+use std::time::{Duration, Instant};
+
+/// Twice what a failover may take.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
+const FOUNDING_TIMEOUT: Duration = Duration::from_secs(30);
+const KNOCK_TIMEOUT: Duration = Duration::from_secs(2);
+const RESCUE_FIRST: &str =
+    "; run `farline rescue` first, since nodes that were left out may have every update";
+
+fn failed(error: impl std::fmt::Display) -> Error {
+    Error::Failed(format!("cannot use the configuration store: {error}"))
+}
+
+pub fn read_configuration(config_store: &mut ConfigStore) -> Result<(Option<Version>, Configuration)> {
+    let Some((version, bytes)) = config_store.read().map_err(failed)? else { return Ok(Default::default()) };
+    Ok((Some(version), Configuration::from_stored(&bytes).map_err(failed)?))
+}
+
+/// Returns whether the configuration store was still at `version`.
+fn swap(
+    config_store: &mut ConfigStore,
+    version: Option<Version>,
+    configuration: &Configuration,
+) -> Result<bool> {
+    Ok(config_store.swap(version, &configuration.to_stored()).map_err(failed)?.is_some())
+}
+
+/// A client of the cluster as it is, if that serves, or else of a new one. It sets `has_changed` before
+/// it gives the old one up.
+pub fn serving_cluster(
+    cluster: &str,
+    restore: &Restore,
+    has_changed: &mut bool,
+    observe: &mut dyn FnMut(Progress),
+) -> Result<Client> {
+    if let Some(nodes) = restore.nodes.filter(|&nodes| nodes < COPIES) {
+        return Err(Error::Invalid(format!("a cluster needs {COPIES} nodes to hold an update, not {nodes}")));
+    }
+    let name = cluster.parse::<ClusterName>().map_err(|error| Error::Invalid(error.to_string()))?;
+    let mut config_store = name.config_store();
+    let (version, configuration) = read_configuration(&mut config_store)?;
+    if let Some(map) = &configuration.opened {
+        let mut client = rpc::open(cluster, Options { timeout: RECOVERY_TIMEOUT, ..Options::default() })?;
+        if !has_lost_a_shard(&mut client, map)? {
+            match client.tables() {
+                Ok(_) => return Client::connect(cluster),
+                Err(Error::TimedOut(_)) if restore.force => {}
+                Err(Error::TimedOut(reason)) => {
+                    let advice = if map.takes_updates() { "" } else { RESCUE_FIRST };
+                    return Err(Error::Invalid(format!(
+                        "the cluster is not serving, but could still recover; only a forced restore \
+                         gives it up ({reason}){advice}"
+                    )));
+                }
+                Err(other) => return Err(other),
+            }
+        }
+        let cleared = Configuration { founders: Vec::new(), opened: None, ..configuration };
+        // A swap that gets no answer may have been made.
+        *has_changed = true;
+        if !swap(&mut config_store, version, &cleared)? {
+            *has_changed = false;
+            return Err(Error::Failed("the map has just changed, so nothing was done".into()));
+        }
+    }
+    observe(Progress { stage: "founding", done_bytes: 0, total_bytes: 0 });
+    await_founders(&mut config_store, restore.nodes, has_changed)?;
+    Client::connect(cluster)
+}
+
+/// Whether every complete replica of some shard is known to have ended, and every node that was left out with
+/// one. Silence proves nothing: the node may be paused, or cut off.
+fn has_lost_a_shard(client: &mut Client, map: &Map) -> Result<bool> {
+    let relics = || map.lineage.relics().map(|(_, holder)| holder);
+    let members = map.members.iter().map(|member| (member.id, member.address));
+    let nodes: BTreeMap<_, _> = members.chain(relics().map(|holder| (holder.node, holder.address))).collect();
+    let responses =
+        client.ask_each(nodes.values().map(|&address| (address, Request::Probe { applicant: None })));
+    let has_ended = std::thread::scope(|scope| {
+        let verdicts = nodes.iter().zip(responses).map(|((&node, &address), response)| {
+            scope.spawn(move || match response {
+                Ok(Response::Alive(condition)) => Ok((node, condition.member.id != node)),
+                Err(denied @ Error::Connect { .. }) => Err(denied),
+                _ => Ok((node, nothing_listens_at(address))),
+            })
+        });
+        let verdicts: Vec<_> = verdicts.collect();
+        verdicts
+            .into_iter()
+            .map(|verdict| verdict.join().expect("it only connects"))
+            .collect::<Result<BTreeMap<_, _>>>()
+    })?;
+    let in_relics: BTreeSet<_> =
+        relics().filter(|holder| !has_ended[&holder.node]).flat_map(Holder::whole_shards).collect();
+    let mut orphans = map.shards_without(|member| !has_ended[&map.members[member.index()].id]);
+    Ok(orphans.any(|shard| !in_relics.contains(&shard)))
+}
+
+fn nothing_listens_at(address: SocketAddr) -> bool {
+    TcpStream::connect_timeout(&address, KNOCK_TIMEOUT)
+        .is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
+}
+
+/// The nodes draw the first map when as many have come as they were told to wait for.
+fn await_founders(
+    config_store: &mut ConfigStore,
+    enough: Option<usize>,
+    has_changed: &mut bool,
+) -> Result<()> {
+    let started = Instant::now();
+    loop {
+        let (version, mut configuration) = read_configuration(config_store)?;
+        let count = configuration.founders.len();
+        if configuration.opened.is_some() {
+            return Ok(());
+        } else if enough.is_some_and(|enough| count >= enough) {
+            configuration.open_first_map(draw_random());
+            *has_changed = true;
+            swap(config_store, version, &configuration)?;
+        } else if started.elapsed() > FOUNDING_TIMEOUT {
+            return Err(Error::Failed(format!(
+                "only {count} nodes have come to found the cluster anew: start more, or say how many will do"
+            )));
+        }
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}

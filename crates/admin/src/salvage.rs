@@ -1,0 +1,169 @@
+//! Going on without the members that held a shard's last complete replica, and saying which records that cost.
+
+use crate::restore::read_configuration;
+use farline::rpc::{self, Rpc};
+use farline::{Client, Error, Options, Result};
+use farline_protocol::map::{Map, Member};
+use farline_protocol::model::ids::{MemberIndex, NodeId, ShardId};
+use farline_protocol::wire::message::{ClientMetadata, Request, Response};
+use serde::Serialize;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+/// An order starts one claim at most, and that may fail.
+const ORDER_INTERVAL: Duration = Duration::from_millis(100);
+
+/// What a cluster is waiting for, when some shard has no complete replica within reach.
+#[derive(Clone, Debug, Serialize)]
+pub struct Shortfall {
+    /// The members that nobody reaches.
+    pub missing: Vec<SocketAddr>,
+    /// The shards whose complete replicas are all among them.
+    pub shards: Vec<StrandedShard>,
+    /// How many shards there are in all.
+    pub shard_count: usize,
+    /// Whether every replica of shard 0 is missing. Then nothing can stop those members from serving old
+    /// records to the clients that reach them, if they are only cut off or paused. So a salvage needs
+    /// [`Fate::Ended`].
+    pub missing_may_serve: bool,
+    /// Nodes that were left out earlier, with copies of those shards. If they are alive and can be reached
+    /// again, the cluster may go on by itself, and lose nothing.
+    pub left_out: Vec<SocketAddr>,
+}
+
+/// A shard with no complete replica within reach.
+#[derive(Clone, Debug, Serialize)]
+pub struct StrandedShard {
+    /// Its number.
+    pub shard: u16,
+    /// The members that were being sent it, and may have a part.
+    pub partial: Vec<SocketAddr>,
+}
+
+/// What an operator knows of the members that are given up. The cluster cannot find it out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// They may be only cut off or paused.
+    Unknown,
+    /// Their processes have ended, or their machines are off.
+    Ended,
+}
+
+/// What the members of the last opened map agree on.
+struct Survey {
+    client: Client,
+    map: Map,
+    missing: Vec<NodeId>,
+}
+
+impl Survey {
+    fn take(cluster: &str) -> Result<Survey> {
+        let mut client = rpc::open(cluster, Options::default())?;
+        let map = opened_map(&client)?;
+        let responses = client.ask_each(map.members.iter().map(|member| request(&map, member, None)));
+        let (mut missing, mut opinions) = (Vec::new(), Vec::new());
+        for (member, response) in map.members.iter().zip(responses) {
+            match response {
+                Ok(Response::Missing(members)) => opinions.push((member.address, members)),
+                Ok(other) => {
+                    let (address, reason) = (member.address, Error::unexpected(other));
+                    return Err(Error::Invalid(format!(
+                        "there is nothing to salvage, says {address}: {reason}"
+                    )));
+                }
+                Err(denied @ Error::Connect { .. }) => return Err(denied),
+                Err(_) => missing.push(member.id),
+            }
+        }
+        if opinions.is_empty() {
+            return Err(Error::Failed("no member answers, so only a checkpoint is left to restore; `farline rescue` may be able to make one".into()));
+        }
+        // A member that some can still reach may be brought back with all that it holds.
+        if let Some((address, _)) = opinions.iter().find(|(_, members)| *members != missing) {
+            return Err(Error::Failed(format!(
+                "{address} and this machine do not miss the same members: mend the network, or try again"
+            )));
+        }
+        Ok(Survey { client, map, missing })
+    }
+
+    fn shortfall(&self) -> Shortfall {
+        let Survey { map, missing, .. } = self;
+        let is_left = |member: MemberIndex| !missing.contains(&map.members[member.index()].id);
+        let address = |member: MemberIndex| map.members[member.index()].address;
+        let orphans: Vec<_> = map.shards_without(is_left).collect();
+        let stranded = orphans.iter().map(|&shard| {
+            let partial = map.rebuilding_replicas(shard).iter().copied().filter(|&member| is_left(member));
+            StrandedShard { shard: shard.0, partial: partial.map(address).collect() }
+        });
+        Shortfall {
+            left_out: map.lineage.nodes_left_with(orphans.iter().copied()),
+            missing: map.indexes().filter(|&member| !is_left(member)).map(address).collect(),
+            shards: stranded.collect(),
+            shard_count: map.shards.len(),
+            missing_may_serve: !map.replicas(ShardId(0)).iter().any(|&member| is_left(member)),
+        }
+    }
+}
+
+pub(crate) fn opened_map(client: &Client) -> Result<Map> {
+    let (_, configuration) = read_configuration(&mut client.config_store())?;
+    configuration.opened.ok_or_else(|| Error::Failed("the cluster is being founded anew".into()))
+}
+
+fn request(map: &Map, member: &Member, given_up: Option<Vec<NodeId>>) -> (SocketAddr, Request) {
+    (member.address, Request::Salvage { node: member.id, epoch: map.epoch, given_up })
+}
+
+/// For each table that has lost records, how many.
+pub(crate) fn lost_records(ClientMetadata { map, tables, .. }: &ClientMetadata) -> BTreeMap<String, u64> {
+    let counts = tables.iter().map(|entry| (&entry.spec.name, map.lost_count(entry.shape)));
+    counts.filter(|&(_, count)| count > 0).map(|(name, count)| (name.clone(), count)).collect()
+}
+
+/// What [`salvage`] would give up. It changes nothing, and fails unless the cluster is
+/// waiting for a complete replica of some shard.
+pub fn shortfall(cluster: &str) -> Result<Shortfall> {
+    Ok(Survey::take(cluster)?.shortfall())
+}
+
+/// Has the cluster go on without the members `given_up`, which must be those that it is waiting for.
+/// This cannot be undone, even if they come back.
+///
+/// Of the shards that they leave with no complete replica, it keeps the records that a partial replica is
+/// known to have right. Reads and updates of the others fail with [`Error::Lost`].
+///
+/// If those members [could go on serving](Shortfall::missing_may_serve), it is refused unless their `fate`
+/// is [`Fate::Ended`]. Should that be untrue, clients beside them may read stale records.
+pub fn salvage(cluster: &str, given_up: &[SocketAddr], fate: Fate) -> Result<()> {
+    let survey = Survey::take(cluster)?;
+    let Shortfall { missing: addresses, missing_may_serve, .. } = survey.shortfall();
+    if BTreeSet::from_iter(given_up) != BTreeSet::from_iter(&addresses) {
+        return Err(Error::Invalid(format!("the missing members are {addresses:?}, and not {given_up:?}")));
+    }
+    // This cannot go out of date: a node obeys the order only under this map, and for these very members.
+    if missing_may_serve && fate != Fate::Ended {
+        return Err(Error::Invalid(format!(
+            "{addresses:?} hold every replica of shard 0, so they may serve old records if they are only cut \
+             off or paused: make sure that they have ended, and say so (--confirm-ended, or Fate::Ended)"
+        )));
+    }
+    let (Survey { mut client, map, missing }, started) = (survey, Instant::now());
+    let coordinator =
+        map.members.iter().find(|member| !missing.contains(&member.id)).expect("one has answered");
+    let command = request(&map, coordinator, Some(missing));
+    loop {
+        // Whatever it answers, only the configuration store can say whether a map has opened.
+        client.ask_each([command.clone()]);
+        std::thread::sleep(ORDER_INTERVAL);
+        let reason = match opened_map(&client) {
+            Ok(opened) if opened.epoch > map.epoch => return Ok(()),
+            Ok(_) => format!("{} has opened no new map, and its log may say why", coordinator.address),
+            Err(error) => error.to_string(),
+        };
+        if started.elapsed() >= client.timeout() {
+            return Err(Error::Unknown { reason, update: None });
+        }
+    }
+}

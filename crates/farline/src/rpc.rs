@@ -1,0 +1,109 @@
+//! Requests to the nodes. Tables are managed with these, and `farline-admin` is built on them.
+//!
+//! They expose the protocol's messages, which change with its version, so they are no part of the stable API.
+
+pub use crate::random::draw as draw_random;
+
+use crate::{Client, Error, Options, Result, Table};
+use farline_config::ConfigStore;
+use farline_protocol::map::Member;
+use farline_protocol::wire::message::{ClientMetadata, Command, Report, Request, Response};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+/// How long a node has to answer, when many are asked and some may be down.
+const RPC_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A client that has yet to hear from a node, and so has no [`description`](Rpc::description).
+pub fn open(cluster: &str, options: Options) -> Result<Client> {
+    Client::new(cluster, options)
+}
+
+/// What a [`Client`] can do beyond a worker's needs.
+pub trait Rpc {
+    /// Sends a request to a node, or else to the sequencer, and waits for up to the client's timeout.
+    fn ask(&mut self, node: Option<SocketAddr>, request: &Request) -> Result<Response>;
+
+    /// Sends a request to each node at once, and does not wait long for those that are silent.
+    fn ask_each(
+        &mut self,
+        requests: impl IntoIterator<Item = (SocketAddr, Request)>,
+    ) -> Vec<Result<Response>>;
+
+    /// Has the sequencer carry out a command, and returns the tables that there are afterwards.
+    fn command(&mut self, command: Command) -> Result<Vec<Table>>;
+
+    /// What each member says of itself, if it answers.
+    fn reports(&mut self, members: &[Member]) -> Vec<Option<Report>>;
+
+    /// The map and the tables, as last heard of.
+    fn description(&self) -> &ClientMetadata;
+
+    /// Where the cluster's map is kept.
+    fn config_store(&self) -> ConfigStore;
+
+    /// See [`Options::timeout`].
+    fn timeout(&self) -> Duration;
+
+    /// See [`Options::is_interrupted`].
+    fn is_interrupted(&mut self) -> bool;
+}
+
+impl Rpc for Client {
+    fn ask(&mut self, node: Option<SocketAddr>, request: &Request) -> Result<Response> {
+        let (token, deadline) = (self.awaited_token(), self.connection.deadline());
+        self.connection.engine.ask(token, deadline, node, request);
+        self.await_response(token)
+    }
+
+    fn ask_each(
+        &mut self,
+        requests: impl IntoIterator<Item = (SocketAddr, Request)>,
+    ) -> Vec<Result<Response>> {
+        let deadline = self.connection.deadline().min(self.connection.now() + RPC_TIMEOUT);
+        let ask = |(address, request)| {
+            let token = self.awaited_token();
+            self.connection.engine.ask(token, deadline, Some(address), &request);
+            token
+        };
+        let tokens: Vec<_> = requests.into_iter().map(ask).collect();
+        tokens.into_iter().map(|token| self.await_response(token)).collect()
+    }
+
+    fn command(&mut self, command: Command) -> Result<Vec<Table>> {
+        match self.ask(None, &Request::Command(command))? {
+            Response::Described(description) => {
+                let tables: Vec<_> = description.tables.into_iter().map(Table).collect();
+                self.known_tables.extend(tables.iter().map(|table| (table.shape().table, table.clone())));
+                Ok(tables)
+            }
+            other => Err(Error::unexpected(other)),
+        }
+    }
+
+    fn reports(&mut self, members: &[Member]) -> Vec<Option<Report>> {
+        let responses = self.ask_each(members.iter().map(|member| (member.address, Request::Report)));
+        let report = |response| match response {
+            Ok(Response::Reported(report)) => Some(report),
+            _ => None,
+        };
+        responses.into_iter().map(report).collect()
+    }
+
+    #[inline]
+    fn description(&self) -> &ClientMetadata {
+        self.connection.engine.description().expect("a client is described the cluster as it connects")
+    }
+
+    fn config_store(&self) -> ConfigStore {
+        self.connection.name.config_store()
+    }
+
+    fn timeout(&self) -> Duration {
+        self.connection.options.timeout
+    }
+
+    fn is_interrupted(&mut self) -> bool {
+        self.connection.is_interrupted()
+    }
+}

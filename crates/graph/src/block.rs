@@ -1,0 +1,213 @@
+//! Visits in blocks: read the labels around some vertices, read the totals that their choices turn
+//! on, decide, and commit the moves. No label or total that a block has read outlives it.
+
+use std::iter::Peekable;
+use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use farline::{Client, Completion, Error, Outcome, Records, Snapshot, Update};
+
+use crate::level::Level;
+use crate::numbering::{Numbering, Tally};
+use crate::share::Share;
+
+/// The most visits that one read or snapshot may serve.
+const VISITS_MAX: usize = 4096;
+/// A small block stays in the cache. But every trip is a message to each node, so a block grows with
+/// the run, up to what an ordinary read takes. Only a single vertex may have more links.
+const BLOCK_LINKS: RangeInclusive<usize> = 16_384..=60_000;
+const BLOCK_LINKS_PER_WORKER: usize = 512;
+const LANES_MAX: usize = 3;
+const VERTICES_IN_FLIGHT_MAX: usize = 16_384;
+
+/// Some vertices, and what one state of the store says of their neighbourhoods.
+#[derive(Default)]
+pub struct Block {
+    /// Those that are not over.
+    visits: Vec<Visit>,
+    /// For each vertex in turn, its own place and then its neighbours'.
+    rows: Vec<u32>,
+    /// A record has one place, and is fetched once, as a vertex and as a community alike.
+    places: Numbering,
+    /// The state that the labels were read from. The totals come from the same one.
+    snapshot: Option<Snapshot>,
+    /// By place, as far as they have been read.
+    labels: Vec<u32>,
+    totals: Vec<i64>,
+    moves: Vec<Update>,
+}
+
+/// One vertex of a block.
+pub struct Visit {
+    pub vertex: u32,
+    /// Those of the share's links that the visit follows.
+    pub links: Range<usize>,
+    row_start: usize,
+}
+
+/// How a visitor leaves a visit.
+#[derive(PartialEq)]
+pub enum Step {
+    Over,
+    /// It is to be called again, when the totals that it [asked for](Block::total) have come.
+    Waiting,
+}
+
+impl Block {
+    pub fn label(&self, visit: &Visit) -> u32 {
+        self.labels[self.rows[visit.row_start] as usize]
+    }
+
+    /// The label at the far end of each of the visit's links.
+    pub fn labels_around(&self, visit: &Visit) -> impl Iterator<Item = u32> {
+        let places = &self.rows[visit.row_start + 1..][..visit.links.len()];
+        places.iter().map(|&place| self.labels[place as usize])
+    }
+
+    /// Sums the visit's links by community. The vertex's own comes first.
+    pub fn count(&self, visit: &Visit, share: &Share, tally: &mut Tally) {
+        tally.reset(1 + visit.links.len());
+        tally.add(self.label(visit), 0);
+        for (label, link) in self.labels_around(visit).zip(visit.links.clone()) {
+            tally.add(label, share.weight(link));
+        }
+    }
+
+    /// The total of a community that is some vertex's label here. If it has not been read, the next
+    /// read will fetch it.
+    #[inline]
+    pub fn total(&mut self, community: u32) -> Option<i64> {
+        self.totals.get(self.places.number(community)).copied()
+    }
+
+    /// Moves a vertex between communities whose totals have been read. Later visits see it.
+    pub fn commit_move(&mut self, level: &Level, visit: &Visit, degree: u64, to: u32) {
+        let from = std::mem::replace(&mut self.labels[self.rows[visit.row_start] as usize], to);
+        self.totals[self.places.number(from)] -= degree as i64;
+        self.totals[self.places.number(to)] += degree as i64;
+        self.moves.push(level.movement(visit.vertex, degree, from, to));
+    }
+
+    /// Takes vertices until it has `most_visits`, or the next would take it to `most_links`.
+    fn fill(
+        &mut self,
+        waiting: &mut Peekable<impl Iterator<Item = (u32, Range<usize>)>>,
+        most_visits: usize,
+        most_links: usize,
+    ) {
+        let mut row_words = 0;
+        while self.visits.len() < most_visits
+            && let Some((vertex, links)) =
+                waiting.next_if(|(_, links)| row_words == 0 || row_words + links.len() < most_links)
+        {
+            row_words += 1 + links.len();
+            self.visits.push(Visit { vertex, links, row_start: 0 });
+        }
+    }
+
+    /// Forgets all that was read, and lists the records around the visits that are not over.
+    fn begin(&mut self, share: &Share) {
+        self.rows.clear();
+        self.labels.clear();
+        self.totals.clear();
+        self.snapshot = None;
+        // Each record may name one more, as its label.
+        self.places.reset(2 * self.visits.iter().map(|visit| 1 + visit.links.len()).sum::<usize>());
+        for visit in &mut self.visits {
+            visit.row_start = self.rows.len();
+            self.rows.push(self.places.number(visit.vertex) as u32);
+            let neighbours = share.neighbours(visit.links.clone());
+            self.rows.extend(neighbours.iter().map(|&id| self.places.number(id) as u32));
+        }
+    }
+
+    fn absorb(&mut self, level: &mut Level, records: &Records) {
+        self.snapshot = Some(records.snapshot());
+        for entry in level.entries(records) {
+            self.labels.push(entry.label);
+            self.totals.push(entry.total);
+        }
+    }
+
+    /// Asks for the records that the block still lacks, unless all its visits are over.
+    fn request(&self, client: &mut Client, level: &Level, tag: u64) -> Result<()> {
+        let records = self.places.keys()[self.labels.len()..].iter().map(|&id| level.record(id));
+        match self.snapshot {
+            _ if self.visits.is_empty() => {}
+            Some(snapshot) => client.submit_read_at(tag, snapshot, records)?,
+            None => client.submit_read(tag, records)?,
+        }
+        Ok(())
+    }
+
+    fn visit_all(&mut self, mut visitor: impl FnMut(&mut Block, &Visit) -> Step) {
+        let mut visits = std::mem::take(&mut self.visits);
+        visits.retain(|visit| visitor(self, visit) == Step::Waiting);
+        self.visits = visits;
+    }
+}
+
+/// Visits each vertex once, along the links that come with it, with at most `at_once` vertices
+/// between their read and their move. Returns when every move has been acknowledged.
+pub fn visit(
+    client: &mut Client,
+    level: &mut Level,
+    share: &Share,
+    vertices: impl Iterator<Item = (u32, Range<usize>)>,
+    at_once: usize,
+    mut visitor: impl FnMut(&Level, &mut Block, &Visit) -> Step,
+) -> Result<()> {
+    // Visits in one block see each other's moves and visits in two do not, so a second lane opens
+    // only when blocks are large enough to be worth overlapping.
+    let at_once = at_once.clamp(1, VERTICES_IN_FLIGHT_MAX);
+    let lane_count = (at_once / 1024).clamp(1, LANES_MAX);
+    let block_visits = (at_once / lane_count).min(VISITS_MAX);
+    let most_links =
+        (share.owners.count * BLOCK_LINKS_PER_WORKER).clamp(*BLOCK_LINKS.start(), *BLOCK_LINKS.end());
+    let mut lanes: Vec<Block> = (0..lane_count).map(|_| Block::default()).collect();
+    let mut waiting = vertices.peekable();
+    let mut moves_in_flight = 0;
+    loop {
+        let mut in_flight = moves_in_flight + lanes.iter().map(|block| block.visits.len()).sum::<usize>();
+        for (block, tag) in lanes.iter_mut().zip(0..).filter(|(block, _)| block.visits.is_empty()) {
+            if in_flight + block_visits > at_once || waiting.peek().is_none() {
+                break;
+            }
+            block.fill(&mut waiting, block_visits, most_links);
+            in_flight += block.visits.len();
+            block.begin(share);
+            block.request(client, level, tag)?;
+            // The nodes can start on this block while the next is made.
+            client.poll(Duration::ZERO);
+        }
+        if in_flight == 0 {
+            return Ok(());
+        }
+        client.poll(Duration::from_millis(100));
+        while let Some(completion) = client.next_completion() {
+            match completion {
+                Completion::Read { tag, result } => {
+                    let block = &mut lanes[tag as usize];
+                    if let Err(Error::SnapshotTooOld) = result {
+                        block.begin(share);
+                    } else {
+                        block.absorb(level, &result?);
+                        block.visit_all(|block, visit| visitor(level, block, visit));
+                    }
+                    block.request(client, level, tag)?;
+                    moves_in_flight += block.moves.len();
+                    block.moves.drain(..).try_for_each(|update| client.submit_update(tag, update))?;
+                }
+                Completion::Update { result, .. } => {
+                    // Only its owner moves a vertex, and not before its last move was acknowledged.
+                    ensure!(
+                        result? == Outcome::Committed,
+                        "violation: a label was not as its owner had read it"
+                    );
+                    moves_in_flight -= 1;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! A part's edges, and how the parts agree on vertex numbers and a unit of weight.
+//!
+//! Edges have no direction, and a repeated edge adds its weight.
+
+use anyhow::{Context, Result, ensure};
+use foldhash::HashMap;
+use smallvec::SmallVec;
+use twox_hash::XxHash3_64;
+
+use crate::group::Group;
+use crate::share::Edge;
+
+/// Fractional weights are scaled to integers that sum to this, which a float still holds exactly.
+const SCALED_WEIGHT: f64 = (1u64 << 51) as f64;
+
+/// A vertex as the file spells it.
+pub type Name = SmallVec<[u8; 16]>;
+
+/// One file's edges, with its vertices numbered as they first appear.
+#[derive(Debug, Default)]
+pub struct EdgeList {
+    numbers: HashMap<Name, u32>,
+    pub edges: Vec<(u32, u32, f64)>,
+}
+
+/// One part's edges, in the numbers of the whole graph.
+pub struct Numbered {
+    pub vertices: u32,
+    pub edges: Vec<Edge>,
+    /// The vertices that this part answers for in the output: consecutive, from `first_named`.
+    pub names: Vec<Name>,
+    pub first_named: u32,
+}
+
+impl EdgeList {
+    /// A vertex's number, which is the next one if it is new.
+    #[inline(always)]
+    pub fn number(&mut self, name: &[u8]) -> Result<u32> {
+        number(&mut self.numbers, name)
+    }
+
+    pub fn has(&self, name: &[u8]) -> bool {
+        self.numbers.contains_key(name)
+    }
+
+    pub fn names(&self) -> impl ExactSizeIterator<Item = &[u8]> {
+        self.numbers.keys().map(Name::as_slice)
+    }
+
+    /// A name's hash picks the part that numbers it, so no part holds all the names.
+    pub fn agree(self, parts: &mut Group) -> Result<Numbered> {
+        let scale = self.agree_on_scale(parts)?;
+        let (mut asked, mut askers) = (vec![Vec::new(); parts.size], vec![Vec::new(); parts.size]);
+        let mut global = vec![0; self.numbers.len()];
+        for (name, local) in self.numbers {
+            let home = home(&name, parts.size);
+            asked[home].push(name);
+            askers[home].push(local);
+        }
+
+        // Names come in a hash map's order, so their numbers owe nothing to the file's.
+        let mut numbers = HashMap::default();
+        let answer = |names: Vec<Name>| names.iter().map(|name| number(&mut numbers, name)).collect();
+        let answers: Vec<Vec<u32>> = parts.exchange(asked)?.into_iter().map(answer).collect::<Result<_>>()?;
+        let counts = parts.meet(numbers.len() as u64)?;
+        let vertices =
+            u32::try_from(counts.iter().sum::<u64>()).context("the graph has too many vertices")?;
+        ensure!(vertices > 0, "the graph has no edges");
+        let first_of = |part: usize| counts[..part].iter().sum::<u64>() as u32;
+        for (home, answers) in parts.exchange(answers)?.into_iter().enumerate() {
+            let first = first_of(home);
+            askers[home]
+                .iter()
+                .zip(answers)
+                .for_each(|(&local, number)| global[local as usize] = first + number);
+        }
+
+        let mut names = vec![Name::new(); numbers.len()];
+        numbers.into_iter().for_each(|(name, number)| names[number as usize] = name);
+        let edges = self.edges.into_iter().map(|(from, to, weight)| Edge {
+            from: global[from as usize],
+            to: global[to as usize],
+            weight: scale(weight).round() as u64,
+        });
+        Ok(Numbered { vertices, edges: edges.collect(), names, first_named: first_of(parts.rank) })
+    }
+
+    /// Modularity does not change when every weight is multiplied alike.
+    fn agree_on_scale(&self, parts: &mut Group) -> Result<impl Fn(f64) -> f64 + use<>> {
+        let weights = || self.edges.iter().map(|&(_, _, weight)| weight);
+        let shares = parts.gather((weights().sum::<f64>(), weights().all(|weight| weight.fract() == 0.0)))?;
+        let sum: f64 = shares.iter().map(|&(sum, _)| sum).sum();
+        ensure!(sum.is_finite(), "the weights are too large to add up");
+        let as_they_are = sum <= SCALED_WEIGHT && shares.iter().all(|&(_, whole)| whole);
+        Ok(move |weight| if as_they_are { weight } else { weight / sum * SCALED_WEIGHT })
+    }
+}
+
+#[inline(always)]
+fn number(numbers: &mut HashMap<Name, u32>, name: &[u8]) -> Result<u32> {
+    numbers.get(name).copied().map_or_else(|| number_new(numbers, name), Ok)
+}
+
+fn number_new(numbers: &mut HashMap<Name, u32>, name: &[u8]) -> Result<u32> {
+    let next = u32::try_from(numbers.len()).context("the graph has too many vertices")?;
+    numbers.insert(Name::from_slice(name), next);
+    Ok(next)
+}
+
+/// The part that numbers a vertex. Parts may be different builds, so the hash is one with a specified output.
+fn home(name: &[u8], parts: usize) -> usize {
+    (XxHash3_64::oneshot(name) % parts as u64) as usize
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The values come from xxHash's own library, in C.
+    #[test]
+    fn a_name_has_the_same_home_in_every_build() {
+        assert_eq!(["7", "a-vertex-with-a-long-name"].map(|name| home(name.as_bytes(), 1000)), [674, 547]);
+    }
+}

@@ -1,0 +1,269 @@
+//! The parent process of one part: it reads the input, runs the workers, shows their progress,
+//! writes the result, and drops the run's tables however it ends.
+
+use std::cell::{Cell, OnceCell};
+use std::io::{BufWriter, Write};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use farline::Client;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+
+use crate::edge_list::{Name, Numbered};
+use crate::group::{Check, Group};
+use crate::level::Level;
+use crate::pulse::{Latecomer, PATIENCE, Pulse};
+use crate::worker::{self, Edges, Order, Report};
+use crate::{Options, Source, Summary, input};
+use farline_workers::output::{Destination, Draft};
+use farline_workers::{Event, Launcher, Workers};
+
+const TICK: Duration = Duration::from_millis(100);
+const PARTS_WINDOW_BYTES: usize = 1 << 20;
+/// A worker's window has a byte for each of its edges, so dealing them out takes about 10 windows.
+/// A larger one would make a long read, whose state the nodes would have to keep.
+const WORKER_WINDOW_BYTES: std::ops::RangeInclusive<u64> = (32 << 10)..=(2 << 20);
+
+/// Runs one part. `launcher` must start a process that calls [`work`](super::work). Setting
+/// `interrupted` ends the run with an error.
+pub fn run(options: &Options, launcher: &Launcher, interrupted: &AtomicBool) -> Result<Summary> {
+    let Options { run, part, parts, workers, .. } = options;
+    ensure!(part < parts, "there is no part {part} among {parts}; they are numbered from zero");
+    ensure!(*workers > 0, "a part needs at least one worker");
+    let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || byte == b'_';
+    ensure!(run.bytes().all(is_plain), "the run's name {run:?} may hold only letters, digits and `_`");
+
+    let prefix = format!("louvain-{run}-");
+    let mut client = farline_workers::connect(&options.cluster)?;
+    let in_use = client.tables()?.iter().any(|table| table.name().starts_with(&prefix));
+    let has_met = Cell::new(false);
+    let result = if *part == 0 && in_use {
+        Err(anyhow!(Latecomer))
+    } else {
+        Part { options, prefix: &prefix, has_met: &has_met }.run(launcher, &|| {
+            ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
+            Ok(())
+        })
+    };
+    let result = match result {
+        // The run may be well, and this process a mistake, so the tables are left to its parts.
+        Err(error) if error.is::<Latecomer>() => {
+            // Without the mark they still notice a loss, only later.
+            let _ = Pulse::challenge(&mut client, &prefix, *part);
+            return Err(error);
+        }
+        Err(error) if *parts > 1 && has_met.get() && Pulse::is_gone(&mut client, &prefix) => {
+            Err(error.context("another part has failed or was lost, which ends the run"))
+        }
+        other => other,
+    };
+    // A part that fails drops the tables too, which stops the others.
+    let dropped = if *part == 0 || result.is_err() { drop_tables(&mut client, &prefix) } else { Ok(()) };
+    let summary = result?;
+    dropped.map(|()| summary)
+}
+
+fn drop_tables(client: &mut Client, prefix: &str) -> Result<()> {
+    let mut outcome = Ok(());
+    for table in client.tables()?.iter().filter(|table| table.name().starts_with(prefix)) {
+        outcome =
+            outcome.and(client.drop_table(table).with_context(|| format!("cannot drop {}", table.name())));
+    }
+    outcome
+}
+
+struct Part<'a> {
+    options: &'a Options,
+    prefix: &'a str,
+    /// Whether the run's tables have been seen.
+    has_met: &'a Cell<bool>,
+}
+
+/// This part's share of the graph, on its way to the workers.
+struct Input {
+    vertices: u32,
+    edge_count: u64,
+    /// One for each worker.
+    edges: Vec<Edges>,
+    output: Output,
+}
+
+/// The vertices whose labels this part writes.
+struct Output {
+    vertices: std::ops::Range<u32>,
+    /// Without names, a vertex goes by its number.
+    names: Option<Vec<Name>>,
+}
+
+impl Part<'_> {
+    fn run(&self, launcher: &Launcher, uninterrupted: Check) -> Result<Summary> {
+        let started = Instant::now();
+        let options = self.options;
+        let name = format!("{}parts", self.prefix);
+        let client = self.open(&name, uninterrupted)?;
+        self.has_met.set(true);
+        let pulse = OnceCell::<Pulse>::new();
+        let check = &|| uninterrupted().and_then(|()| pulse.get().map_or(Ok(()), Pulse::check));
+        let mut parts = Group::join(client, &name, options.part, check)?;
+        ensure!(parts.size == options.parts, "part 0 was told that there are {} parts", parts.size);
+        if options.parts > 1 {
+            let _ = pulse.set(Pulse::start(&options.cluster, self.prefix, options.part)?);
+        }
+        let destination = options.out.as_deref().map(Destination::check).transpose()?;
+        let plans = parts.gather((options.workers, matches!(options.source, Source::File(..))))?;
+        ensure!(
+            plans.iter().all(|plan| *plan == plans[0]),
+            "all parts need the same number of workers, and either all or none a file"
+        );
+
+        refuse_shared_output(&mut parts, destination.as_ref())?;
+
+        let Input { vertices, edge_count, edges, output } = self.input(&mut parts, check)?;
+        if options.part == 0 {
+            let size = options.parts * options.workers;
+            let window =
+                (edge_count / size as u64).clamp(*WORKER_WINDOW_BYTES.start(), *WORKER_WINDOW_BYTES.end());
+            Group::create(&mut parts.client, &worker::group_name(self.prefix), size, window as usize)?;
+        }
+        parts.barrier()?;
+
+        let mut workers = Workers::spawn(launcher, options.workers)?;
+        for (worker, edges) in edges.into_iter().enumerate() {
+            let (cluster, prefix) = (options.cluster.clone(), self.prefix.to_owned());
+            let rank = options.part * options.workers + worker;
+            let sent = workers.send(worker, &Order { cluster, prefix, rank, vertices, edges });
+            check()?;
+            sent.with_context(|| format!("worker {worker} died"))?;
+        }
+        let summary = supervise(workers, started, check)?;
+
+        let write = |destination| self.write(&mut parts.client, output, destination);
+        let draft = destination.map(write).transpose().context("cannot write the communities")?;
+        // No part replaces its old output until all have a new one.
+        check()?;
+        parts.barrier()?;
+        draft.map(Draft::publish).transpose().context("cannot write the communities")?;
+        // Part 0 drops the tables once all are here, so only it is sure to see that they were.
+        let farewell = parts.barrier();
+        if options.part == 0 { farewell.map(|()| summary) } else { Ok(summary) }
+    }
+
+    /// Part 0 creates the tables in which the parts meet, and the others wait for them.
+    fn open(&self, name: &str, check: Check) -> Result<Client> {
+        let Options { cluster, part, parts, .. } = self.options;
+        let mut client = farline_workers::connect(cluster)?;
+        if *part == 0 {
+            Pulse::create(&mut client, self.prefix, *parts)?;
+            Group::create(&mut client, name, *parts, if *parts > 1 { PARTS_WINDOW_BYTES } else { 0 })?;
+        }
+        let started = Instant::now();
+        while !Group::exists(&mut client, name)? {
+            check()?;
+            ensure!(started.elapsed() < PATIENCE, "part 0 did not start within {PATIENCE:?}");
+            std::thread::sleep(TICK);
+        }
+        Ok(client)
+    }
+
+    fn input(&self, parts: &mut Group, check: Check) -> Result<Input> {
+        let workers = self.options.workers;
+        match &self.options.source {
+            Source::File(path, layout) => {
+                let bar = progress("reading {wide_bar} {bytes} of {total_bytes}");
+                let (list, notes) = input::read(path, *layout, &bar, check)?;
+                bar.finish_and_clear();
+                notes.iter().for_each(|note| eprintln!("{}: {note}", path.display()));
+                let Numbered { vertices, edges, names, first_named } = list.agree(parts)?;
+                let start = |worker| edges.len() * worker / workers;
+                let slice = |worker| Edges::Listed(edges[start(worker)..start(worker + 1)].to_vec());
+                Ok(Input {
+                    vertices,
+                    edge_count: parts.meet(edges.len() as u64)?.iter().sum(),
+                    edges: (0..workers).map(slice).collect(),
+                    output: Output {
+                        vertices: first_named..first_named + names.len() as u32,
+                        names: Some(names),
+                    },
+                })
+            }
+            Source::Planted(planted) => {
+                let planted = parts.gather(*planted)?[0];
+                planted.check()?;
+                eprintln!("generating {planted}");
+                let start = |part| (u64::from(planted.vertices) * part as u64 / parts.size as u64) as u32;
+                Ok(Input {
+                    vertices: planted.vertices,
+                    edge_count: planted.edges,
+                    edges: (0..workers).map(|_| Edges::Planted(planted)).collect(),
+                    output: Output { vertices: start(parts.rank)..start(parts.rank + 1), names: None },
+                })
+            }
+        }
+    }
+
+    fn write(&self, client: &mut Client, output: Output, destination: Destination) -> Result<Draft> {
+        let entries = Level::open(client, self.prefix, 0)?.read(client, output.vertices.clone())?;
+        let draft = destination.draft()?;
+        let mut file = BufWriter::new(draft.file());
+        for (row, (vertex, entry)) in output.vertices.zip(entries).enumerate() {
+            match &output.names {
+                Some(names) => file.write_all(&names[row])?,
+                None => write!(file, "{vertex}")?,
+            }
+            writeln!(file, " {}", entry.label)?;
+        }
+        file.flush()?;
+        drop(file);
+        Ok(draft)
+    }
+}
+
+/// Of parts that write one file, only the last one's share would be left.
+fn refuse_shared_output(parts: &mut Group, destination: Option<&Destination>) -> Result<()> {
+    if parts.size == 1 {
+        return Ok(());
+    }
+    let own = fastrand::u64(..);
+    let _mark = destination.map(|destination| destination.mark(own)).transpose()?;
+    let tags = parts.meet(own)?;
+    let is_shared =
+        |&tag: &u64| tag != own && destination.is_some_and(|destination| destination.is_marked(tag));
+    let verdicts = parts.meet(tags.iter().any(is_shared).into())?;
+    match verdicts.iter().position(|&is_shared| is_shared != 0) {
+        Some(part) => {
+            bail!("part {part} has the same --out as another, and each part needs a file of its own")
+        }
+        None => Ok(()),
+    }
+}
+
+/// Shows the workers' progress until all are done or one is lost.
+fn supervise(mut workers: Workers<Order, Report>, started: Instant, check: Check) -> Result<Summary> {
+    let bar = progress("{spinner} {elapsed} {wide_msg}");
+    let mut input_seconds = 0.0;
+    let mut done = vec![None; workers.count()];
+    while done.iter().any(Option::is_none) {
+        let event = workers.receive(TICK)?;
+        // Ctrl-C reaches the workers too, and is the better explanation of their end.
+        check()?;
+        bar.tick();
+        match event {
+            Some((0, Event::Report(Report::Started))) => input_seconds = started.elapsed().as_secs_f64(),
+            Some((0, Event::Report(Report::Progress(text)))) => bar.set_message(text),
+            Some((0, Event::Report(Report::Milestone(text)))) => bar.suspend(|| eprintln!("{text}")),
+            Some((worker, Event::Report(Report::Done(summary)))) => done[worker] = Some(summary),
+            Some((worker, Event::Report(Report::Failed(error)))) => bail!("worker {worker} failed: {error}"),
+            Some((worker, Event::Exited(status))) if done[worker].is_none() => {
+                bail!("worker {worker} died ({status})")
+            }
+            _ => {}
+        }
+    }
+    Ok(Summary { input_seconds, ..done.swap_remove(0).expect("all are done") })
+}
+
+fn progress(template: &str) -> ProgressBar {
+    let style = ProgressStyle::with_template(template).expect("the template is valid");
+    ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear)
+}

@@ -1,0 +1,117 @@
+//! How the parts of a run notice that one of them has died or given up.
+//!
+//! A part's state dies with its process, so each part's place can be taken only once. A second
+//! process that comes for it leaves a mark and goes away. The next beat of a living part clears the
+//! mark, and one that stays tells the others that they need not wait long.
+
+use std::fmt;
+use std::sync::{Arc, OnceLock, Weak};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use farline::{Client, Comparison, Outcome, Schema, Table, Type, Update};
+
+const BEAT: Duration = Duration::from_millis(500);
+/// How long a part may take to start, or stay silent. It is well above the time of a failover.
+pub const PATIENCE: Duration = Duration::from_secs(30);
+/// How long a part may stay silent once another process has come for its place.
+const PATIENCE_WHEN_CHALLENGED: Duration = Duration::from_secs(3);
+
+/// The states of a part's place.
+const FREE: u64 = 0;
+const TAKEN: u64 = 1;
+const CHALLENGED: u64 = 2;
+
+/// The error of a process that came for a place in a run that is not its own.
+#[derive(Debug)]
+pub struct Latecomer;
+
+impl fmt::Display for Latecomer {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(
+            "a part cannot join a run that has begun, and the cluster holds the tables of one with this \
+             name; if it has lost a part, start every part again with another --run",
+        )
+    }
+}
+
+/// A thread that beats for this part and listens to the others, until this is dropped.
+pub struct Pulse {
+    failure: Arc<OnceLock<anyhow::Error>>,
+}
+
+impl Pulse {
+    pub fn create(client: &mut Client, prefix: &str, parts: usize) -> Result<()> {
+        let schema = Schema::new().counter("beats", Type::U64).plain("place", Type::U64);
+        client.create_table(&table_name(prefix), &schema, parts as u64)?;
+        Ok(())
+    }
+
+    /// Whether a part has dropped the run's tables, of which this is the first to go.
+    pub fn is_gone(client: &mut Client, prefix: &str) -> bool {
+        matches!(client.open_table(&table_name(prefix)), Err(farline::Error::NoSuchTable(_)))
+    }
+
+    /// Tells the run that another process has come for this part's place.
+    pub fn challenge(client: &mut Client, prefix: &str, part: usize) -> Result<()> {
+        let table = client.open_table(&table_name(prefix))?;
+        let mut update = Update::new();
+        update.set(part as u64, table.field::<u64>("place")?, CHALLENGED);
+        let _unconditional = client.update(update)?;
+        Ok(())
+    }
+
+    /// Fails with [`Latecomer`] if this part has been started before.
+    pub fn start(cluster: &str, prefix: &str, part: usize) -> Result<Self> {
+        let mut client = farline_workers::connect(cluster)?;
+        let table = client.open_table(&table_name(prefix))?;
+        let (place, mut update) = (table.field::<u64>("place")?, Update::new());
+        update.require(part as u64, place, Comparison::Equal, FREE).set(part as u64, place, TAKEN);
+        ensure!(client.update(update)? == Outcome::Committed, Latecomer);
+        let failure = Arc::new(OnceLock::new());
+        let owner = Arc::downgrade(&failure);
+        thread::Builder::new().name("pulse".to_owned()).spawn(move || {
+            if let (Err(error), Some(failure)) = (beat(client, &table, part, &owner), owner.upgrade()) {
+                failure.get_or_init(|| error);
+            }
+        })?;
+        Ok(Self { failure })
+    }
+
+    /// Fails once a part has fallen silent, or has failed and dropped the run's tables.
+    pub fn check(&self) -> Result<()> {
+        match self.failure.get() {
+            Some(error) => bail!("lost touch with the other parts: {error:#}"),
+            None => Ok(()),
+        }
+    }
+}
+
+fn table_name(prefix: &str) -> String {
+    format!("{prefix}pulse")
+}
+
+fn beat(mut client: Client, table: &Table, part: usize, owner: &Weak<OnceLock<anyhow::Error>>) -> Result<()> {
+    let (beats, place) = (table.field::<u64>("beats")?, table.field::<u64>("place")?);
+    let parts: Vec<u64> = (0..table.record_count()).collect();
+    let mut heard = vec![(0, Instant::now()); parts.len()];
+    while owner.strong_count() > 0 {
+        let mut update = Update::new();
+        update.add(part as u64, beats, 1).set(part as u64, place, TAKEN);
+        let _unconditional = client.update(update)?;
+        let records = client.read(table, &parts)?;
+        for (other, (count, when)) in heard.iter_mut().enumerate() {
+            if records.get(other, beats) != *count {
+                (*count, *when) = (records.get(other, beats), Instant::now());
+            }
+            ensure!(
+                records.get(other, place) != CHALLENGED || when.elapsed() < PATIENCE_WHEN_CHALLENGED,
+                "part {other} was lost and started again, but cannot rejoin; start every part again"
+            );
+            ensure!(when.elapsed() < PATIENCE, "part {other} has been silent for {PATIENCE:?}");
+        }
+        client.poll(BEAT);
+    }
+    Ok(())
+}
