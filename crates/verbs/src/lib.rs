@@ -18,9 +18,11 @@
 
 mod memory;
 pub mod outbox;
+mod peers;
 mod region;
 pub mod rules;
 
 pub use memory::{Key, Memory, RegionId, Registry};
 pub use outbox::{BODY_WORDS_MAX, Fault, Outbox, Peer, Tag, WorkRequest};
+pub use peers::Destination;
 pub use region::{LINE_BYTES, LINE_WORDS, Line, Region, prefetch_all};

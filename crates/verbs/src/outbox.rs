@@ -14,6 +14,7 @@
 //! A verb with a count of *n* is *n* operations that share a heading, and promises nothing more.
 //! On a link, each frame also has a checksum before its body (`checksum.rs`).
 
+use crate::peers::{Destination, Peers};
 use crate::{Key, RegionId};
 use std::net::SocketAddr;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
@@ -101,39 +102,30 @@ impl Header {
 /// Work for the fabric, in the order posted. All that goes to one peer is one queue.
 #[derive(Debug, Default)]
 pub struct Outbox {
-    /// Where each peer listens, and whether it is reached only directly.
-    peers: Vec<(SocketAddr, bool)>,
+    peers: Peers,
     frames: Vec<u64>,
 }
 
 impl Outbox {
-    /// The number for the agent at `address`. It stays the same for the life of the outbox.
+    /// The number for the agent at `address`. It stays the same, unless it goes unused while all 65,535 others are used.
     pub fn peer(&mut self, address: SocketAddr) -> Peer {
-        self.number((address, false))
+        self.peers.number((address, false))
     }
 
     /// Another number for that agent, and so a second queue, whose requests never wait in a relay.
     pub fn direct_peer(&mut self, address: SocketAddr) -> Peer {
-        self.number((address, true))
-    }
-
-    fn number(&mut self, peer: (SocketAddr, bool)) -> Peer {
-        let index = self.peers.iter().position(|&known| known == peer).unwrap_or_else(|| {
-            self.peers.push(peer);
-            self.peers.len() - 1
-        });
-        Peer(index.try_into().expect("an outbox talks to at most 65,536 addresses"))
+        self.peers.number((address, true))
     }
 
     /// Where `peer` listens.
     pub fn address(&self, peer: Peer) -> SocketAddr {
-        self.peers[usize::from(peer.0)].0
+        self.peers.destination(peer).0
     }
 
-    /// In the order of their numbers.
-    /// Every peer's address, and whether its queue must not go through a relay.
-    pub fn peers(&self) -> &[(SocketAddr, bool)] {
-        &self.peers
+    /// The numbers that have been given to an address since this was last asked. Those that had never been
+    /// used come in rising order.
+    pub fn take_newly_numbered(&mut self) -> impl Iterator<Item = (Peer, Destination)> {
+        self.peers.take_newly_numbered()
     }
 
     /// Posts a frame taken from another outbox with the same numbering.
@@ -160,6 +152,7 @@ impl Outbox {
     }
 
     fn start(&mut self, kind: u16, peer: Peer, key: Key, tag: Tag) -> WorkRequest<'_> {
+        self.peers.note_use(peer);
         let start = self.frames.len();
         self.frames.extend(Header { body_words: 0, kind, peer: peer.0, tag: tag.0, key: key.0 }.words());
         WorkRequest { frames: &mut self.frames, start, fence: 0 }

@@ -131,7 +131,7 @@ impl Endpoint {
             delivered.set(true);
             on_response(tag, outcome);
         };
-        self.meet_peers(outbox);
+        self.meet_peers(outbox, deliver);
         self.post(outbox, started, deliver);
         outbox.clear();
         self.send();
@@ -147,15 +147,19 @@ impl Endpoint {
         }
     }
 
-    fn meet_peers(&mut self, outbox: &Outbox) {
-        for &(address, shuns_relay) in &outbox.peers()[self.remotes.len()..] {
+    fn meet_peers(&mut self, outbox: &mut Outbox, deliver: &mut impl Deliver) {
+        for (peer, (address, shuns_relay)) in outbox.take_newly_numbered() {
             let [id] = random_words();
-            self.remotes.push(Remote {
-                queue: Queue::new(address, id),
-                shuns_relay,
-                link: None,
-                rpcs: HashMap::default(),
-            });
+            let remote =
+                Remote { queue: Queue::new(address, id), shuns_relay, link: None, rpcs: HashMap::default() };
+            let Some(former) = self.remotes.get_mut(usize::from(peer.0)) else {
+                self.remotes.push(remote);
+                continue;
+            };
+            let Remote { mut queue, rpcs, .. } = std::mem::replace(former, remote);
+            let fault = broken(queue.address, "its number has gone to another address");
+            queue.fail(&fault, deliver);
+            rpcs.into_values().for_each(|tag| deliver(tag, Err(fault.clone())));
         }
     }
 

@@ -4,6 +4,7 @@ use crate::proxy::Proxy;
 use crate::rig::{Client, Node, PATIENCE, REGION, REGION_BYTES, assert_fault, eventually, listener};
 use farline_transport::{Disorder, Endpoint};
 use farline_verbs::{Outbox, RegionId, Tag};
+use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
 #[test]
@@ -179,4 +180,35 @@ fn a_call_with_priority_passes_a_full_queue_and_the_calls_of_a_closed_link_leave
     eventually("the agent notices", || node.agent.take_hang_up());
     assert!(second.is_abandoned() && !first.is_abandoned());
     assert!(node.agent.next_rpc().is_none());
+}
+
+#[test]
+fn an_endpoint_outlives_more_addresses_than_there_are_numbers_for_peers() {
+    let [kept, forgotten, newcomer, relay] = std::array::from_fn(|_| Node::start(Disorder::Mild));
+    for (mark, node) in (1..).zip([&kept, &forgotten, &newcomer]) {
+        node.region.store(0, mark);
+    }
+    let read_mark = |client: &mut Client| client.ask(|request| request.read(REGION, 1, [0])).unwrap()[0];
+    for mut client in [forgotten.client(), relay.client_of(forgotten.address())] {
+        let kept_peer = client.outbox.peer(kept.address());
+        assert_eq!(read_mark(&mut client), 2);
+        client.rpc(7, &[0]);
+        client.poll();
+        for number in 2..1 << 16 {
+            client.outbox.peer((Ipv4Addr::from_bits(number), 1).into());
+        }
+        // Posting alone keeps a number, since the protocol holds on to those of a map's members.
+        client.outbox.request(kept_peer, client.key, Tag(0)).flush(REGION);
+        client.outcome().unwrap();
+
+        client.target = newcomer.address();
+        client.post(8).read(REGION, 1, [0]);
+        let responses = client.collect(2);
+        assert_eq!(responses[0].0, Tag(7));
+        assert_fault(&responses[0].1, "another address");
+        assert_eq!(responses[1], (Tag(8), Ok(vec![3])));
+        assert_eq!(client.outbox.address(kept_peer), kept.address());
+        client.target = forgotten.address();
+        assert_eq!(read_mark(&mut client), 2);
+    }
 }
