@@ -45,5 +45,5 @@ writer is paused again and again, for under 1.1 s each time, can land more than 
 
 ## What is left
 
-The client reads the monotonic clock, which stands still while a whole machine is suspended. Such a writer is evicted, so its late writes are rejected, but
-it takes its pause for a short one and sends its updates again. Orders, such as dropping a table, are not updates, and are repeated until their deadline.
+The client at first read the monotonic clock, which stands still while a whole machine is suspended. That was [fixed later](review-fixes.md#two-more).
+Orders, such as dropping a table, are not updates, and are repeated until their deadline.

@@ -1,33 +1,107 @@
 //! A client's clock, with a cheaper reading for deadlines, of which it may take millions a second.
+//!
+//! It runs on while the machine is suspended, since to the rest of the cluster that is a pause like any other.
 
 use farline_protocol::Time;
 use rustix::time::{ClockId, Timespec, clock_getres, clock_gettime};
+use std::cell::Cell;
 use std::time::Duration;
 
-pub(crate) struct Clock {
+/// The kernel's clocks. A test has its own, since it cannot suspend the machine.
+pub(crate) trait Kernel {
+    fn read(&self, clock: ClockId) -> Duration;
+}
+
+pub(crate) struct Linux;
+
+impl Kernel for Linux {
+    #[inline]
+    fn read(&self, clock: ClockId) -> Duration {
+        duration(clock_gettime(clock))
+    }
+}
+
+pub(crate) struct Clock<K = Linux> {
+    kernel: K,
     origin: Duration,
     /// How far the coarse clock may lag: one tick of the kernel's.
     lag: Duration,
+    /// The coarse clock's last reading, and the time at some moment while it showed that.
+    last_tick: Cell<(Duration, Time)>,
 }
 
 impl Clock {
     pub fn start() -> Clock {
-        let origin = duration(clock_gettime(ClockId::MonotonicCoarse));
-        Clock { origin, lag: duration(clock_getres(ClockId::MonotonicCoarse)) }
+        Clock::on(Linux, duration(clock_getres(ClockId::MonotonicCoarse)))
+    }
+}
+
+impl<K: Kernel> Clock<K> {
+    fn on(kernel: K, lag: Duration) -> Clock<K> {
+        let last_tick = Cell::new((kernel.read(ClockId::MonotonicCoarse), Time::ZERO));
+        Clock { origin: kernel.read(ClockId::Boottime), kernel, lag, last_tick }
     }
 
     pub fn now(&self) -> Time {
-        duration(clock_gettime(ClockId::Monotonic)) - self.origin
+        self.kernel.read(ClockId::Boottime) - self.origin
     }
 
     /// Up to a tick late, which is finer than deadlines are looked at.
+    ///
+    /// No coarse clock counts suspension, so the coarse one only says when to read the exact one again. Going to
+    /// sleep and waking take longer than a tick.
     #[inline]
     pub fn roughly_now(&self) -> Time {
-        duration(clock_gettime(ClockId::MonotonicCoarse)) - self.origin + self.lag
+        let tick = self.kernel.read(ClockId::MonotonicCoarse);
+        if tick != self.last_tick.get().0 {
+            self.last_tick.set((tick, self.now()));
+        }
+        self.last_tick.get().1 + self.lag
     }
 }
 
 #[inline]
 fn duration(time: Timespec) -> Duration {
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TICK: Duration = Duration::from_millis(4);
+
+    #[derive(Default)]
+    struct Machine {
+        awake: Cell<Duration>,
+        suspended: Cell<Duration>,
+    }
+
+    impl Kernel for &Machine {
+        fn read(&self, clock: ClockId) -> Duration {
+            let awake = self.awake.get();
+            match clock {
+                ClockId::Boottime => awake + self.suspended.get(),
+                ClockId::Monotonic => awake,
+                ClockId::MonotonicCoarse => TICK * (awake.as_nanos() / TICK.as_nanos()) as u32,
+                _ => unreachable!("no other clock is steady"),
+            }
+        }
+    }
+
+    #[test]
+    fn both_readings_count_the_time_for_which_the_machine_was_suspended() {
+        let machine = Machine::default();
+        let clock = Clock::on(&machine, TICK);
+        for step in 1..100 {
+            let suspends = step % 10 == 0;
+            machine.awake.update(|awake| awake + if suspends { TICK } else { TICK / 3 });
+            machine.suspended.update(|before| before + Duration::from_secs(3) * u32::from(suspends));
+            let truth = machine.awake.get() + machine.suspended.get();
+            // The rough reading comes first, as when an update is submitted on waking, before any poll.
+            let rough = clock.roughly_now();
+            assert!((truth..=truth + TICK).contains(&rough), "it is {truth:?}, and not about {rough:?}");
+            assert_eq!(clock.now(), truth);
+        }
+    }
 }
