@@ -19,7 +19,7 @@ impl Reaper {
     /// Returns once the directory is laid out and watched.
     pub(super) fn start(program: &Path, directory: &Path) -> Result<Self> {
         let mut command = Command::new(program);
-        command.arg("janitor").arg(directory).stdin(Stdio::piped()).stdout(Stdio::piped());
+        command.arg("reaper").arg(directory).stdin(Stdio::piped()).stdout(Stdio::piped());
         // With our standard error in its hands, whoever reads that to its end also waits for the clean-up.
         let spawned = command.spawn().with_context(|| format!("cannot start {}", program.display()))?;
         let mut reaper = Self(spawned);
