@@ -6,7 +6,7 @@ use crate::effort::Gauge;
 use crate::metrics::Metrics;
 use crate::prefaulter::Prefaulter;
 use crate::thread_pool::Threads;
-use crate::{machine, predecessor};
+use crate::{fail_stop, machine, predecessor};
 use anyhow::{Context, ensure};
 use farline_config::{ClusterName, host_name};
 use farline_protocol::map::Member;
@@ -58,7 +58,10 @@ pub struct Options {
 }
 
 /// Runs a node. It returns when the node has been drained, or with an error.
+///
+/// From this call on, a panic on any thread ends the whole process.
 pub fn run(options: Options) -> anyhow::Result<()> {
+    fail_stop::end_process_on_panic();
     ensure!((1..=MEMBERS_MAX).contains(&options.founders), "a cluster has from 1 to {MEMBERS_MAX} nodes");
     let mut settings = Settings { founders: options.founders, ..Settings::default() };
     if let Some(bytes) = options.history_bytes {

@@ -5,6 +5,7 @@ pub mod machine;
 mod checkpoint_store;
 mod config_client;
 mod effort;
+mod fail_stop;
 mod host;
 mod metrics;
 mod predecessor;

@@ -25,7 +25,7 @@ fn the_frames_have_not_changed_without_a_new_version() {
     assert!(
         last == (VERSION, fingerprint),
         "The handshake, a frame or a verb is not as in version {}, or VERSION has moved. In crates/transport/src:\n\
-         1. set VERSION in handshake.rs to {next};\n\
+         1. set VERSION in ../../verbs/src/lib.rs to {next};\n\
          2. add the line ({next}, \"{fingerprint}\"), at the end of FINGERPRINTS in fingerprint.rs, and change no other.",
         last.0,
         next = VERSION.max(last.0 + 1)

@@ -15,13 +15,12 @@
 //! Damage to a hello or a challenge spoils the proofs.
 
 use farline_verbs::Fault;
+use farline_verbs::VERSION;
 use std::fmt;
 use std::time::Duration;
 use zerocopy::IntoBytes;
 
 const MAGIC: u64 = u64::from_le_bytes(*b"farline\n");
-/// The version of the handshake, the frames and the verbs.
-pub const VERSION: u64 = 7;
 /// Set beside the purpose by an endpoint that uses TLS.
 const TLS_FLAG: u64 = 1 << 8;
 /// The upper half of the purpose's word is the version of the protocol.

@@ -25,6 +25,7 @@ pub use agent::{Agent, AgentCounters, AgentOptions, Rpc};
 pub use denials::Denials;
 pub use disorder::Disorder;
 pub use endpoint::Endpoint;
-pub use handshake::{Secret, VERSION};
+pub use farline_verbs::VERSION;
+pub use handshake::Secret;
 pub use link::{SILENCE_LIMIT, WATCH_INTERVAL, set_source_address};
 pub use waker::Waker;

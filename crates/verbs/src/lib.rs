@@ -26,3 +26,6 @@ pub use memory::{Key, Memory, RegionId, Registry};
 pub use outbox::{BODY_WORDS_MAX, Fault, Outbox, Peer, Tag, WorkRequest};
 pub use peers::Destination;
 pub use region::{LINE_BYTES, LINE_WORDS, Line, Region, prefetch_all};
+
+/// The version of the verbs, and of the handshake and the frames in which the transport carries them.
+pub const VERSION: u64 = 7;

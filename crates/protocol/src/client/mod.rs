@@ -4,169 +4,28 @@
 //! operations. The commit path is all inside `read` and `commit`; `rpcs` keeps the view fresh.
 
 mod commit;
+mod context;
 mod fetched;
+mod operation;
 mod read;
 mod rpcs;
 
 pub use commit::CommitStep;
 pub use fetched::{Fetched, READ_WORDS_MAX};
+pub use operation::{Counters, Done, Failure, Token};
 
 use crate::Time;
-use crate::map::Map;
-use crate::model::ids::{MemberIndex, TableId};
 use crate::model::table::Place;
-use crate::model::update::{Outcome, Step};
+use crate::model::update::Step;
 use crate::timing::{EXPIRY_INTERVAL, PAUSE_MAX};
-use crate::wire::message::{BOOTSTRAPPED_ANEW, ClientMetadata, Request, Response};
+use crate::wire::message::{BOOTSTRAPPED_ANEW, ClientMetadata, Request};
 use crate::wire::snapshot::Snapshot;
 use crate::wire::tags;
-use farline_verbs::{Fault, Outbox, Peer, Tag};
+use context::{PREFETCH_AHEAD, Shared, View, purpose};
+use farline_verbs::{Fault, Outbox, Tag};
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::ops::Range;
-
-/// Thousands of operations in flight do not fit the cache, so each pass over them asks for their memory
-/// this many ahead.
-const PREFETCH_AHEAD: usize = 4;
-
-/// What the tags of a session's requests and calls say they are for.
-mod purpose {
-    pub const DESCRIBE: u8 = 1;
-    pub const ASK: u8 = 2;
-    pub const ROUND: u8 = 3;
-    pub const PIN: u8 = 4;
-    pub const JOIN: u8 = 5;
-    pub const BATCH: u8 = 6;
-    pub const ACKNOWLEDGEMENT: u8 = 7;
-    /// Not in any tag, but counted in the same way.
-    pub const TICKET: u8 = 8;
-}
-
-/// The caller's name for an operation, which comes back when it is done.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Token {
-    /// Unique within the session.
-    pub serial: u64,
-    /// Anything.
-    pub tag: u64,
-}
-
-/// Why an operation has no result.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Failure {
-    /// The deadline passed, and nothing has happened or will. It holds the last trouble seen.
-    TimedOut(String),
-    /// The deadline passed in the middle of a commit. It holds the last trouble seen.
-    Unknown(String),
-    /// The session was not driven for over [`PAUSE_MAX`] while it had this update, which has not happened and never will.
-    Paused,
-    /// The table has been dropped.
-    NoSuchTable(TableId),
-    /// An operator has given up the record with this id.
-    Lost(TableId, u64),
-    /// An older version that the snapshot needs has been overwritten, or it is another cluster's.
-    SnapshotTooOld,
-    /// A node will not talk to this client.
-    Denied(String),
-}
-
-/// An operation that is over.
-#[derive(Debug)]
-pub enum Done {
-    /// See [`ClientEngine::read`].
-    Read(Token, Result<Fetched, Failure>),
-    /// See [`ClientEngine::update`].
-    Update(Token, Result<Outcome, Failure>),
-    /// An update that ended as [`Failure::Unknown`] had this outcome, or with `None` did not happen.
-    Late(Token, Option<Outcome>),
-    /// See [`ClientEngine::ask`].
-    Asked(Token, Result<Box<Response>, Failure>),
-}
-
-/// What a session has seen so far.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Counters {
-    /// Slots whose stamps disagreed, and that were fetched again.
-    pub torn_reads: u64,
-    /// Trips that rounds of reads made after their first.
-    pub extra_trips: u64,
-    /// Updates that were handed to the combiner.
-    pub forwarded: u64,
-    /// Times that an update found a lock taken.
-    pub lock_conflicts: u64,
-    /// Times that this writer had to join again with batches under way.
-    pub evictions: u64,
-    /// Requests of this writer that an agent rejected because it had been evicted.
-    pub late_writes_rejected: u64,
-}
-
-/// The cluster as this client knows it.
-#[derive(Debug)]
-struct View {
-    description: ClientMetadata,
-    /// The agent of each member.
-    peers: Vec<Peer>,
-    /// A direct queue to a member on this client's machine. Reads keep to `peers`, since a round whose
-    /// first request came early would find an older state, and have to go back for it more often.
-    local_node: Option<Peer>,
-    takes_updates: bool,
-    /// Whether any table has lost records.
-    has_losses: bool,
-}
-
-impl View {
-    fn map(&self) -> &Map {
-        &self.description.map
-    }
-
-    fn peer(&self, member: MemberIndex) -> Peer {
-        self.peers[member.index()]
-    }
-
-    fn sequencer(&self) -> Peer {
-        self.peer(self.map().sequencer())
-    }
-
-    /// Why an operation on these records can never succeed, if their table is gone or one of them is lost.
-    fn unusable(&self, mut places: impl Iterator<Item = Place>) -> Option<Failure> {
-        places.find_map(|place| {
-            let Some(entry) = self.description.table(place.table) else {
-                return Some(Failure::NoSuchTable(place.table));
-            };
-            let is_lost = self.has_losses && self.map().is_lost(place);
-            is_lost.then(|| Failure::Lost(place.table, entry.shape.occupant(place.offset).1))
-        })
-    }
-}
-
-/// What the parts of a session all use.
-#[derive(Debug)]
-struct Shared {
-    now: Time,
-    wake: Time,
-    /// While looking at deadlines: those up to this one have passed.
-    passed: Time,
-    random: fastrand::Rng,
-    serials: tags::Serials,
-    done: VecDeque<Done>,
-    counters: Counters,
-    /// Set by whoever has a reason to think that the view is out of date.
-    is_view_stale: bool,
-    /// The last thing that went wrong, to explain a timeout.
-    trouble: String,
-    /// Why the cluster cannot go on, if a node has said that it cannot. It explains more.
-    obstacle: Option<String>,
-}
-
-impl Shared {
-    /// Whether `moment` has come. If not, the session asks to be driven then.
-    fn is_due(&mut self, moment: Time) -> bool {
-        if moment > self.now {
-            self.wake = self.wake.min(moment);
-        }
-        moment <= self.now
-    }
-}
 
 /// One client's state.
 #[derive(Debug)]
@@ -319,6 +178,7 @@ impl ClientEngine {
     /// Does all that can be done at `now`, and returns when to be driven again at the latest.
     /// The clock must have been read after the last [`response`](Self::response): see [`crate::timing`].
     pub fn drive(&mut self, now: Time, outbox: &mut Outbox) -> Time {
+        assert!(now >= self.shared.now, "the clock has gone back");
         let was_away = now.saturating_sub(self.shared.now) > PAUSE_MAX;
         (self.shared.now, self.shared.wake) = (now, Time::MAX);
         if let Some(description) = self.rpcs.take_learnt() {

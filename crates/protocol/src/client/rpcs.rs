@@ -1,6 +1,7 @@
 //! A client's calls: keeping its view of the cluster fresh, and putting questions to nodes.
 
-use super::{Done, Failure, Shared, Token, View, purpose};
+use super::context::{Shared, View, purpose};
+use super::operation::{Done, Failure, Token};
 use crate::Time;
 use crate::timing::{CLIENT_RETRY_INTERVAL, VIEW_STALE_AFTER};
 use crate::wire::message::{self, ClientMetadata, Request, Response};
@@ -143,6 +144,7 @@ impl Rpcs {
             self.learn(description.clone());
         }
         let Some(index) = index else { return };
+        assert!(self.asking[index].is_sent(), "a response came to an RPC that was never sent");
         self.asking[index].rpcs_in_doubt -= u64::from(is_turned_away);
         if is_turned_away || (response.is_none() && self.asking[index].node.is_none()) {
             self.asking[index].serial = None;

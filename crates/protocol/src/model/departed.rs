@@ -87,6 +87,11 @@ impl Departed {
         {
             self.forget(oldest.writer);
         }
+        assert_eq!(
+            self.positions.len(),
+            self.session_outcomes.len(),
+            "each evicted writer has one session outcome"
+        );
     }
 }
 

@@ -108,6 +108,7 @@ impl Ring {
     /// `links`, with this ring's half pointing at `offset`.
     #[inline]
     pub fn linked_to(self, links: u64, offset: u64) -> u64 {
+        assert!(offset < Ring::BYTES_MAX, "an older version lies beyond the reach of a link");
         let shift = 32 * self as u32;
         links & !(0xFFFF_FFFF << shift) | (offset / LINE_BYTES) << shift
     }

@@ -102,7 +102,10 @@ impl Span {
     /// The `bytes` bytes from `offset` in the record, which must not cross into the next word.
     #[inline]
     pub fn new(offset: usize, bytes: usize) -> Span {
-        debug_assert!(offset < 4096 && bytes > 0 && offset % 8 + bytes <= 8);
+        assert!(
+            offset < 4096 && bytes > 0 && offset % 8 + bytes <= 8,
+            "a span lies within one word of a record"
+        );
         Span((offset << 3 | (bytes - 1)) as u16)
     }
 

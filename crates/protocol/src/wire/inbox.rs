@@ -153,6 +153,7 @@ impl Posts {
         changes: &Changes,
         forwarding: &[u64],
     ) {
+        assert!(batch.0 > 0, "batches are numbered from 1");
         self.by_member.resize_with(map.members.len(), Vec::new);
         self.by_member.iter_mut().for_each(|bytes| {
             bytes.clear();
@@ -196,9 +197,9 @@ impl Posts {
         batch: BatchNumber,
         request: &mut WorkRequest,
     ) {
-        request
-            .write_bytes(INBOXES, layout::batch_offset(writer_id, batch), &self.by_member[member.index()])
-            .flush(CONTROL);
+        let bytes = &self.by_member[member.index()];
+        assert!(bytes.len() as u64 <= BATCH_BYTES, "a batch would overrun its place in the inbox");
+        request.write_bytes(INBOXES, layout::batch_offset(writer_id, batch), bytes).flush(CONTROL);
     }
 }
 

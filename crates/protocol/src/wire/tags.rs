@@ -18,7 +18,7 @@ pub struct Label {
 
 #[inline]
 pub fn tag(purpose: u8, serial: u32, part: usize) -> Tag {
-    debug_assert!(part < 1 << PART_BITS);
+    assert!(part < 1 << PART_BITS, "a part must not reach into the serial");
     let purpose = u64::from(purpose) << 56;
     assert!(purpose & Tag::PRESSING == 0, "a purpose must leave the relay's bit clear");
     Tag(purpose | u64::from(serial) << PART_BITS | part as u64)

@@ -19,7 +19,7 @@ pub struct Versions {
     protocol: u32,
 }
 
-const OURS: Versions = Versions { fabric: farline_transport::VERSION, protocol: PROTOCOL };
+const OURS: Versions = Versions { fabric: farline_verbs::VERSION, protocol: PROTOCOL };
 
 impl fmt::Display for Versions {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

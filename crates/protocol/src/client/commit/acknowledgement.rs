@@ -4,13 +4,14 @@
 //! A node on the writer's own machine has the acknowledgement too, once the next cut has reached it. A look there
 //! needs no network and waits for no sweep of the relay, so under load it is the first to bring the news.
 
-use super::{CommitStep, Queues};
-use crate::Time;
-use crate::client::commit::policy::{
+use super::policy::{
     LOCAL_POLLS_PER_WAIT, NEARBY_FIRSTS_TO_RELY_ON, PAUSE_MAX, PAUSE_MIN, POLLS_PER_WAIT,
     USUAL_WAITS_RELYING, WAITS_PER_CONTEST,
 };
-use crate::client::{Shared, View, purpose};
+use super::queues::Queues;
+use super::step::CommitStep;
+use crate::Time;
+use crate::client::context::{Shared, View, purpose};
 use crate::model::activity::Statistics;
 use crate::model::ids::{BatchNumber, WriterId};
 use crate::model::limits::FORWARDED_MAX;
@@ -135,6 +136,7 @@ impl Acknowledgements {
         forwarded: bool,
     ) -> Option<CommitStep> {
         let (key, now) = (view.map().writer_key(session.incarnation), shared.now);
+        assert!(self.told_ready <= self.ready, "the last ready batch never goes back");
         let newly_ready = self.ready > self.told_ready;
         if newly_ready && self.told_ready == self.closed && !forwarded {
             self.waiting_since = now;

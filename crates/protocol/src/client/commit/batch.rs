@@ -4,15 +4,18 @@
 //! batch. A batch never waits for a lock. An update that misses one is refused if its condition is
 //! already false, and otherwise tries again, and after a few losses goes to the combiner.
 
-use super::policy::{SLOW_TRIP, SMALL_BATCH_MAX};
+use super::policy::{
+    LOSSES_BEFORE_FORWARDING, RACE_LOSSES_BEFORE_FORWARDING, REPEATS_MAX, SLOW_TRIP, SMALL_BATCH_MAX,
+};
+use super::queues::{Pending, Queues};
 use super::request::BatchPart;
-use super::{PREFETCH_AHEAD, Pending, Queues};
 use crate::Time;
-use crate::client::commit::policy::{LOSSES_BEFORE_FORWARDING, RACE_LOSSES_BEFORE_FORWARDING, REPEATS_MAX};
-use crate::client::{Failure, Shared, View};
+use crate::client::context::{PREFETCH_AHEAD, Shared, View, purpose};
+use crate::client::operation::Failure;
 use crate::model::activity::Statistics;
 use crate::model::ids::{BatchNumber, Incarnation, MemberIndex, TableId};
 use crate::model::slot::{self, LOCK_OFFSET, Lock};
+use crate::model::table::Place;
 use crate::model::update::{Action, Change, Outcome, failed_condition, is_a_race};
 use crate::wire::fanout::Fanout;
 use crate::wire::inbox::{Changes, Posts, Session};
@@ -34,7 +37,7 @@ pub enum Stage {
 /// A record that the batch tries to lock.
 #[derive(Debug)]
 struct Wanted {
-    place: crate::model::table::Place,
+    place: Place,
     /// Its number in `Batch::changes`.
     record: u32,
     /// Where the copy of its slot is in `Batch::slots`.
@@ -88,8 +91,11 @@ pub struct Batch {
 
 impl Batch {
     pub fn begin(&mut self, shared: &mut Shared, number: BatchNumber) {
-        (self.number, self.serial, self.started, self.stage) =
-            (number, shared.serials.take(crate::client::purpose::BATCH), shared.now, Stage::Locking);
+        assert!(self.admitted.is_empty(), "a batch is reused only when all its updates have been reported");
+        self.number = number;
+        self.serial = shared.serials.take(purpose::BATCH);
+        self.started = shared.now;
+        self.stage = Stage::Locking;
         self.repeats = 0;
         self.to_repeat.clear();
         self.changes.clear();
@@ -221,8 +227,10 @@ impl Batch {
     }
 
     pub fn on_response(&mut self, request: BatchPart, words: &[u64]) {
+        assert!(self.unanswered > 0, "a batch got more responses than it made requests");
         self.unanswered -= 1;
         let BatchPart::Lock(index) = request else { return };
+        assert_eq!(self.stage, Stage::Locking, "a lock's response came after the batch was decided");
         let part = &self.fanout.parts()[index];
         let (found, slots) = words.split_at(part.items.len());
         let stride = self.fetch_words(part.place.table);
@@ -243,6 +251,8 @@ impl Batch {
         session: Session,
         queues: &mut Queues,
     ) {
+        assert_eq!(self.stage, Stage::Locking, "a batch is decided once");
+        assert!(self.is_answered(), "a batch is decided only when every CAS has returned");
         if self.is_short_of_time(shared.now) && self.wanted.iter().any(|wanted| wanted.found != Lock::FREE) {
             queues.hot.note_slow_miss(shared.now);
         }
@@ -265,6 +275,11 @@ impl Batch {
         for wanted in &self.wanted {
             // Such a lock must last until the changes are in, so it is the applier that frees it.
             if wanted.needed {
+                assert_eq!(
+                    wanted.found,
+                    Lock::FREE,
+                    "an update committed under a lock that its batch did not win"
+                );
                 self.changes.free_lock(wanted.record);
             } else if wanted.found.involves_combiner() {
                 queues.hot.note(wanted.place);

@@ -1,7 +1,7 @@
 //! The records whose updates a writer forwards without a CAS: those that it has lately found in the combiner's
 //! hands, or all, once it has missed a lock on a slow trip. It is only a hint: the combiner can run any update.
 
-use crate::client::commit::policy::{HINTS_MAX, LIFETIME, SLOW_TRIP_MEMORY, SMALL_BATCH_MAX};
+use super::policy::{HINTS_MAX, LIFETIME, SLOW_TRIP_MEMORY, SMALL_BATCH_MAX};
 use crate::model::table::Place;
 use crate::model::update::Step;
 use crate::{HashMap, Time};

@@ -7,160 +7,34 @@ mod acknowledgement;
 mod batch;
 mod hot;
 mod policy;
+mod queues;
 mod request;
 mod spare;
+mod step;
 
-use super::{Done, Failure, PREFETCH_AHEAD, Shared, Token, View, purpose};
-use crate::client::commit::policy::UNDER_WAY_PER_WAITING_MAX;
+pub use step::CommitStep;
+
+use crate::Time;
+use crate::client::context::{PREFETCH_AHEAD, Shared, View, purpose};
+use crate::client::operation::{Done, Failure, Token};
 use crate::client::rpcs;
-use crate::model::ids::{BatchNumber, Epoch, Incarnation, RequestId};
-use crate::model::limits::{BATCHES_IN_FLIGHT, FORWARDED_MAX, FORWARDED_STEPS_MAX};
-use crate::model::session_outcome::{RequestOutcome, SessionOutcome};
-use crate::model::update::{BatchRoom, Outcome, Step, is_a_race};
+use crate::model::ids::{BatchNumber, Epoch, Incarnation};
+use crate::model::limits::BATCHES_IN_FLIGHT;
+use crate::model::session_outcome::SessionOutcome;
+use crate::model::update::{BatchRoom, Step, is_a_race};
 use crate::timing::{CLIENT_RETRY_INTERVAL, VIEW_STALE_AFTER};
-use crate::wire::forwarding;
 use crate::wire::inbox::Session;
 use crate::wire::message::{self, ClientMetadata, Command, Request, Response, TOO_FEW_MACHINES};
 use crate::wire::tags::{self, Label};
-use crate::{HashMap, Time};
 use acknowledgement::Acknowledgements;
 use batch::{Batch, Stage};
 use farline_verbs::rules::Rule;
 use farline_verbs::{Fault, Outbox, prefetch_all};
-use hot::HotRecords;
-use policy::SMALL_BATCH_MAX;
+use policy::{SMALL_BATCH_MAX, UNDER_WAY_PER_WAITING_MAX};
+use queues::{Pending, Queues};
 use request::BatchPart;
-use spare::SpareSteps;
 use std::collections::VecDeque;
 use std::ops::Range;
-
-/// The steps of a commit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum CommitStep {
-    /// Take the locks, and read the fields behind them.
-    Lock,
-    /// Write the changes to this writer's inbox on every replica.
-    Post,
-    /// Tell the sequencer that the batch is in memory.
-    Ready,
-    /// Ask whether its cut has closed.
-    Wait,
-}
-
-impl CommitStep {
-    /// All of them, in order.
-    pub const ALL: [CommitStep; 4] =
-        [CommitStep::Lock, CommitStep::Post, CommitStep::Ready, CommitStep::Wait];
-}
-
-/// An update that is not over.
-#[derive(Debug)]
-struct Pending {
-    token: Token,
-    handed_over: Time,
-    deadline: Time,
-    steps: Vec<Step>,
-    /// How often it has found a lock taken.
-    losses: u8,
-    /// The caller has been told that the outcome is unknown, so it must never be tried again.
-    overdue: bool,
-    /// Its writer was paused for too long. What has happened stands, but it must never be tried again.
-    lapsed: bool,
-}
-
-impl Pending {
-    #[inline]
-    fn report(&self, shared: &mut Shared, outcome: Outcome) {
-        shared.done.push_back(if self.overdue {
-            Done::Late(self.token, Some(outcome))
-        } else {
-            Done::Update(self.token, Ok(outcome))
-        });
-    }
-
-    fn fail(&self, shared: &mut Shared, failure: fn(String) -> Failure) {
-        shared.done.push_back(Done::Update(self.token, Err(failure(shared.trouble.clone()))));
-    }
-
-    /// Marks it if it was handed over before `moment`, and returns whether it has lapsed.
-    fn lapse_if_before(&mut self, moment: Time) -> bool {
-        self.lapsed |= self.handed_over < moment;
-        self.lapsed
-    }
-
-    /// For an update that others may already be carrying out.
-    fn give_up(&mut self, shared: &mut Shared) {
-        if !std::mem::replace(&mut self.overdue, true) {
-            self.fail(shared, Failure::Unknown);
-        }
-    }
-}
-
-/// Where updates are while they are in no batch.
-#[derive(Debug, Default)]
-struct Queues {
-    waiting: VecDeque<Pending>,
-    /// Bound for the combiner, in order, once this writer has fewer updates with it.
-    overflow: VecDeque<Pending>,
-    /// With the combiner.
-    forwarded: HashMap<RequestId, Pending>,
-    forwarded_steps: usize,
-    hot: HotRecords,
-    spare_steps: SpareSteps,
-}
-
-impl Queues {
-    fn updates(&self) -> usize {
-        self.waiting.len() + self.overflow.len() + self.forwarded.len()
-    }
-
-    /// For an update that is known not to have happened.
-    fn try_again(&mut self, shared: &mut Shared, pending: Pending) {
-        if pending.overdue {
-            shared.done.push_back(Done::Late(pending.token, None))
-        } else if pending.lapsed {
-            shared.done.push_back(Done::Update(pending.token, Err(Failure::Paused)))
-        } else {
-            self.waiting.push_front(pending)
-        }
-    }
-
-    fn retain_unsent(&mut self, mut keep: impl FnMut(&Pending) -> bool) {
-        self.waiting.retain(|pending| keep(pending));
-        self.overflow.retain(|pending| keep(pending));
-    }
-
-    fn may_forward(&self) -> bool {
-        self.forwarded.len() < FORWARDED_MAX && self.forwarded_steps < FORWARDED_STEPS_MAX
-    }
-
-    /// Puts an update in `forwarding`, or else behind those that wait for their turn.
-    #[inline]
-    fn forward(&mut self, shared: &mut Shared, forwarding: &mut Vec<u64>, pending: Pending) {
-        if self.overflow.is_empty() && self.may_forward() {
-            self.pack(shared, forwarding, pending)
-        } else {
-            self.overflow.push_back(pending)
-        }
-    }
-
-    #[inline]
-    fn pack(&mut self, shared: &mut Shared, forwarding: &mut Vec<u64>, pending: Pending) {
-        shared.counters.forwarded += 1;
-        let request_id = RequestId(shared.serials.take(purpose::TICKET));
-        forwarding::push(forwarding, request_id, &pending.steps);
-        self.forwarded_steps += pending.steps.len();
-        self.forwarded.insert(request_id, pending);
-    }
-
-    fn take_outcome(&mut self, shared: &mut Shared, request_outcome: RequestOutcome) {
-        if let Some(pending) = self.forwarded.remove(&request_outcome.request_id) {
-            self.forwarded_steps -= pending.steps.len();
-            pending.report(shared, request_outcome.outcome);
-            self.spare_steps.keep(pending.steps);
-        }
-    }
-}
 
 #[derive(Debug, Default)]
 pub struct Writer {
@@ -375,6 +249,7 @@ impl Writer {
             // R4: a batch is ready only when it, and all before it, are in memory on every replica.
             all_posted &= batch.stage != Stage::Locking && (batch.is_answered() || !Rule::R4.holds());
             if all_posted && batch.stage == Stage::Posting {
+                assert!(batch.number > self.acknowledgements.ready, "batches become ready in order");
                 batch.stage = Stage::Ready;
                 self.acknowledgements.ready = batch.number;
                 batch.add_statistics(&mut self.acknowledgements.statistics);
@@ -408,6 +283,14 @@ impl Writer {
     }
 
     fn start_batch(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox, session: Session) {
+        assert!(
+            self.batches.len() < BATCHES_IN_FLIGHT,
+            "a batch would overwrite an earlier one in the inbox"
+        );
+        assert!(
+            self.batches.back().is_none_or(|batch| batch.number == self.last_batch),
+            "batches are numbered without gaps"
+        );
         self.last_batch = self.last_batch.next();
         let mut batch = self.spare_batches.pop().unwrap_or_default();
         batch.begin(shared, self.last_batch);

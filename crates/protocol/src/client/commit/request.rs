@@ -1,6 +1,6 @@
 //! The kinds of request that a batch makes, and how each is told from its tag when the answer comes.
 
-use crate::client::purpose;
+use crate::client::context::purpose;
 use crate::model::ids::MemberIndex;
 use crate::wire::tags::{self, PART_BITS};
 use farline_verbs::Tag;
@@ -30,7 +30,7 @@ impl BatchPart {
             BatchPart::GiveBack(index) => (2, index),
             BatchPart::FreeStale => (3, 0),
         };
-        debug_assert!(index < 1 << INDEX_BITS);
+        assert!(index < 1 << INDEX_BITS, "a batch has more requests than its tags can number");
         tags::tag(purpose::BATCH, serial, kind << INDEX_BITS | index)
     }
 

@@ -4,19 +4,15 @@
 mod added;
 mod pace;
 mod policy;
+mod request;
 mod round;
 
+use super::context::{Shared, View, purpose};
 use super::fetched::Buffer;
-use super::{Done, Failure, Shared, Token, View, purpose};
+use super::operation::{Done, Failure, Token};
 use crate::Time;
-use crate::client::read::policy::{
-    ALL_ROUNDS_IN_FLIGHT, CALM_AFTER_PAUSE, FAILING_PER_PAUSE, LONG_READ_WORDS, LONG_TRIP, PAUSE_AFTER_FAULT,
-    PAUSE_AFTER_FAULT_MAX, ROUNDS_IN_FLIGHT, SHORT_READ_RECORDS, SPARE_BUFFER_WORDS_MAX, SPARE_BUFFERS_MAX,
-    STALLED_TRIP,
-};
 use crate::client::rpcs;
 use crate::model::ids::CutNumber;
-use crate::model::metadata::Pin;
 use crate::model::table::Place;
 use crate::timing::{CLIENT_RETRY_INTERVAL, VIEW_STALE_AFTER};
 use crate::wire::message::{self, Command, Request, Response};
@@ -25,23 +21,16 @@ use crate::wire::tags::{self, Label};
 use added::Added;
 use farline_verbs::{Fault, Outbox};
 use pace::Pace;
+use policy::{
+    ALL_ROUNDS_IN_FLIGHT, CALM_AFTER_PAUSE, FAILING_PER_PAUSE, LONG_READ_WORDS, LONG_TRIP, PAUSE_AFTER_FAULT,
+    PAUSE_AFTER_FAULT_MAX, ROUNDS_IN_FLIGHT, SHORT_READ_RECORDS, SPARE_BUFFER_WORDS_MAX, SPARE_BUFFERS_MAX,
+    STALLED_TRIP,
+};
+use request::Read;
 use round::{Progress, Round};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::sync::Arc;
-
-#[derive(Debug)]
-struct Read {
-    token: Token,
-    deadline: Time,
-    places: SmallVec<[Place; 8]>,
-    /// The state to read, once it is fixed.
-    at: Option<Snapshot>,
-    /// Whether the caller chose the state. If not, a newer one will do when it grows too old.
-    chosen: bool,
-    /// When the session was first driven after the caller chose a state.
-    asked: Option<Time>,
-}
 
 /// A long read that waits for the sequencer to keep a state for it.
 #[derive(Debug)]
@@ -70,17 +59,6 @@ pub struct Reader {
     has_undated: bool,
     /// No read's deadline is earlier, so until then a long queue need not be looked through.
     first_deadline: Time,
-}
-
-impl Read {
-    fn pin(&self) -> Pin {
-        match self.places.split_first() {
-            Some((first, rest)) if rest.iter().all(|place| place.table == first.table) => {
-                Pin::Table(first.table)
-            }
-            _ => Pin::ALL,
-        }
-    }
 }
 
 impl Reader {

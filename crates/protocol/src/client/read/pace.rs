@@ -4,7 +4,7 @@
 //! read and the update made from it. There it grows stale, and is refused. Before the read it does no harm.
 
 use crate::Time;
-use crate::client::Shared;
+use crate::client::context::Shared;
 use std::time::Duration;
 
 /// So many operations keep a client busy, where trips are short.

@@ -3,16 +3,16 @@
 //! R6: the round's state is the least of the sequencer's `closed` and of `applied` on each node that
 //! it asks. A slot with a later stamp is followed back through its older versions to that state.
 
-use super::Read;
 use super::added::Added;
 use super::policy::{
-    ALL_ROUNDS_IN_FLIGHT, LONG_TRIP, PAUSE_AFTER_FAULT, ROUND_RECORDS, ROUNDS_IN_FLIGHT, SHORT_READ_RECORDS,
-    STALLED_TRIP,
+    ALL_ROUNDS_IN_FLIGHT, HURRIED_PARTS_MAX, LONG_TRIP, PAUSE_AFTER_FAULT, ROUND_RECORDS, ROUNDS_IN_FLIGHT,
+    SHORT_READ_RECORDS, STALLED_TRIP, UNANSWERED_WORDS_MAX, UNTIMED_TRIPS,
 };
+use super::request::Read;
 use crate::Time;
+use crate::client::context::{Shared, View, purpose};
 use crate::client::fetched::{Buffer, Entry, Fetched};
-use crate::client::read::policy::{HURRIED_PARTS_MAX, UNANSWERED_WORDS_MAX, UNTIMED_TRIPS};
-use crate::client::{Done, Shared, View, purpose};
+use crate::client::operation::Done;
 use crate::map::Map;
 use crate::model::ids::{CutNumber, MemberIndex, ShardId};
 use crate::model::slot::{self, Ring};
@@ -113,6 +113,7 @@ pub struct Round {
 
 impl Round {
     pub fn begin(&mut self, shared: &mut Shared, at: Option<Snapshot>, closed: CutNumber, buffer: Buffer) {
+        assert!(self.reads.is_empty(), "a round is reused only when all its reads have left it");
         (self.started, self.at, self.buffer, self.end) = (shared.now, at, buffer, None);
         (self.floor, self.state) = at.map_or((closed, CutNumber(u64::MAX)), |at| (at.cut, at.cut));
         self.buffer.entries.clear();
@@ -290,6 +291,10 @@ impl Round {
     }
 
     pub fn on_response(&mut self, shared: &mut Shared, index: usize, words: Result<&[u64], Fault>) {
+        assert!(
+            index < self.posted && self.fetches[index].is_some(),
+            "a response came to a request that is not under way"
+        );
         let is_back = self.fetches[index] == Some(Fetch::Back);
         let mut words = match words {
             Ok(words) => words,
@@ -391,6 +396,10 @@ impl Round {
     }
 
     fn plan_next_trip(&mut self, shared: &mut Shared, map: &Map) {
+        assert!(
+            self.fetches.iter().all(Option::is_none),
+            "a trip is over only when every request has returned"
+        );
         self.floor = self.state;
         self.unsettled.retain(|record| record.need(self.floor).is_some());
         let snapshot = self.at.unwrap_or(Snapshot::new(map, self.state, None));
@@ -440,6 +449,10 @@ impl Round {
     }
 
     pub fn deliver(&mut self, shared: &mut Shared, snapshot: Snapshot) -> Arc<Buffer> {
+        assert!(
+            self.reads.is_empty() || self.unsettled.is_empty(),
+            "a torn or too new record was about to be delivered"
+        );
         let buffer = Arc::new(Buffer { snapshot, ..std::mem::take(&mut self.buffer) });
         self.reads.drain(..).for_each(|read| hand_over(shared, &buffer, read));
         buffer

@@ -119,7 +119,12 @@ impl Backlog {
             if self.lock_won {
                 return true;
             }
-            if let Attempt::Over(outcome) = batch.attempt(steps) {
+            let attempt = batch.attempt(steps);
+            assert!(
+                !matches!(attempt, Attempt::LacksLock),
+                "a blocked update keeps the locks that it has won"
+            );
+            if let Attempt::Over(outcome) = attempt {
                 decided.entry(*writer).or_default().push(RequestOutcome { request_id: *request_id, outcome });
             }
             wanted.iter().for_each(|&index| batch.holdings.leave(index));

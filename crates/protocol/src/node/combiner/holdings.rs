@@ -117,6 +117,8 @@ impl Holdings {
                 listed_idle: false,
             };
             let index = self.vacant.pop().unwrap_or(HoldingIndex(self.all.len() as u32));
+            let is_free = self.all.get(index.0 as usize).is_none_or(|old| old.state == State::Vacant);
+            assert!(is_free, "two records would share one holding");
             match self.all.get_mut(index.0 as usize) {
                 Some(vacant) => *vacant = holding,
                 None => self.all.push(holding),
@@ -131,7 +133,8 @@ impl Holdings {
     /// Takes a waiter away.
     #[inline]
     pub fn leave(&mut self, index: HoldingIndex) {
-        self.all[index.0 as usize].waiters -= 1;
+        let waiters = &mut self.all[index.0 as usize].waiters;
+        *waiters = waiters.checked_sub(1).expect("only an update that waits for a lock stops waiting");
         self.list_if_idle(index);
     }
 
@@ -182,6 +185,10 @@ impl Holdings {
     #[inline]
     pub fn committed(&mut self, index: HoldingIndex, with_others: bool, now: Time) {
         let holding = &mut self.all[index.0 as usize];
+        assert!(
+            matches!(holding.state, State::Held),
+            "an update committed under a lock that the combiner does not hold"
+        );
         holding.commits = holding.commits.saturating_add(1);
         if with_others || holding.commits > 2 {
             holding.keep_until = now + LINGER;
@@ -199,6 +206,7 @@ impl Holdings {
             let holding = &mut self.all[index.0 as usize];
             holding.listed_idle = false;
             if holding.waiters == 0 && holding.keep_until <= shared.now {
+                assert_eq!(holding.state, State::Held, "the combiner frees only a lock that it holds");
                 let record = changes.record(holding.place);
                 changes.free_lock(record);
                 holding.state = State::Leaving;
@@ -213,6 +221,7 @@ impl Holdings {
         self.next_poll = Time::ZERO;
         while let Some((_, index)) = self.leaving.pop_front_if(|(batch, _)| *batch <= last_batch) {
             let holding = &mut self.all[index.0 as usize];
+            assert_eq!(holding.state, State::Leaving, "a lock that is being freed is not used meanwhile");
             if holding.waiters == 0 {
                 self.vacate(index);
             } else {
@@ -313,6 +322,7 @@ impl Holdings {
         if Some(label.serial) != self.serial {
             return false;
         }
+        assert!(self.unanswered > 0, "a round of CASes got more responses than it made requests");
         self.unanswered -= 1;
         let Some(words) = words else {
             self.failed = true;

@@ -100,6 +100,7 @@ impl Combiner {
     pub fn take_ready_batches(&mut self) -> Option<(BatchNumber, Decided)> {
         let mut taken = self.posting.pop_front_if(|batch| batch.is_ready())?;
         while let Some(next) = self.posting.pop_front_if(|batch| batch.is_ready()) {
+            assert_eq!(next.number, taken.number.next(), "the combiner's batches become ready in order");
             taken.number = next.number;
             next.decided
                 .into_iter()
@@ -109,6 +110,12 @@ impl Combiner {
     }
 
     pub fn cut_closed(&mut self, last_batch: BatchNumber) {
+        assert!(last_batch >= self.closed_batch, "the combiner's last closed batch never goes back");
+        assert!(last_batch <= self.last_batch, "a cut has a batch that the combiner never made");
+        assert!(
+            self.posting.front().is_none_or(|batch| batch.number > last_batch),
+            "a cut has a batch that is still being posted"
+        );
         self.closed_batch = last_batch;
         self.holdings.cut_closed(last_batch);
     }
@@ -117,6 +124,7 @@ impl Combiner {
         if label.purpose == purpose::LOCK {
             self.backlog.lock_won |= self.holdings.on_response(label, words);
         } else if let Some(batch) = self.posting.iter_mut().find(|batch| batch.serial == label.serial) {
+            assert!(batch.unanswered > 0, "a batch got more responses than it made requests");
             batch.unanswered -= 1;
             if words.is_none() {
                 batch.unsent.push((MemberIndex(label.part as u16), shared.now + RETRY_INTERVAL));
@@ -157,6 +165,10 @@ impl Combiner {
     }
 
     fn start_batch(&mut self, shared: &mut Shared, role: &Role, metadata: &Metadata) {
+        assert!(
+            self.posting.len() < BATCHES_IN_FLIGHT,
+            "a batch would overwrite an earlier one in the inbox"
+        );
         let number = self.last_batch.next();
         self.changes.clear();
         let decided = self.backlog.decide(Making::new(

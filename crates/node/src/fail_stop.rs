@@ -1,0 +1,59 @@
+//! A node that finds an invariant broken stops, and does not answer.
+//!
+//! The agent serves reads on threads of its own. If a panic ended only the thread that it happened on, the
+//! agent would go on serving memory that nobody vouches for. The cluster survives a node that is gone.
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+/// The same as for a panic on the main thread of any Rust program.
+const EXIT_STATUS: i32 = 101;
+
+/// A pipe that can be written to takes this much without blocking.
+const MESSAGE_BYTES_MAX: usize = 4096;
+
+/// Makes a panic on any thread end the process, with no unwinding. There is no backtrace and no core dump,
+/// since the agent would serve during the one, and its sockets would stay open during the other.
+pub fn end_process_on_panic() {
+    std::panic::set_hook(Box::new(|panic| {
+        let thread = std::thread::current();
+        log_without_waiting(&format!("the node stops: thread {} {panic}\n", thread.name().unwrap_or("?")));
+        signal_hook::low_level::exit(EXIT_STATUS)
+    }));
+}
+
+/// Neither a full pipe nor another thread that holds the lock of standard error may keep the node alive.
+fn log_without_waiting(message: &str) {
+    let log = std::io::stderr();
+    if poll(&mut [PollFd::new(&log, PollFlags::OUT)], Some(&Timespec::default())) == Ok(1) {
+        let _ = rustix::io::write(&log, &message.as_bytes()[..message.len().min(MESSAGE_BYTES_MAX)]);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::thread_pool::Threads;
+    use farline_protocol::node::ThreadPool;
+    use std::process::Command;
+    use std::time::Duration;
+
+    const IN_CHILD: &str = "FARLINE_TEST_PANICKING_LANE";
+
+    /// Left to itself, the pool would catch the panic and hold it until the other lanes are done.
+    #[test]
+    fn a_panic_in_one_lane_does_not_wait_for_the_others() {
+        if std::env::var_os(IN_CHILD).is_some() {
+            super::end_process_on_panic();
+            let outlive = || {
+                std::thread::sleep(Duration::from_secs(20));
+                std::process::exit(0)
+            };
+            let lanes: [Box<dyn FnOnce() + Send>; 2] = [Box::new(outlive), Box::new(|| panic!("broken"))];
+            return Threads::start(2).unwrap().run(&mut lanes.into_iter());
+        }
+        let mut child = Command::new(std::env::current_exe().unwrap());
+        let output = child.arg(std::thread::current().name().unwrap()).env(IN_CHILD, "").output().unwrap();
+        let log = String::from_utf8_lossy(&output.stderr);
+        assert!(log.contains("the node stops: thread applier-0 panicked"), "{log}");
+        assert_eq!(output.status.code(), Some(super::EXIT_STATUS));
+    }
+}

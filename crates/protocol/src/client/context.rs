@@ -1,0 +1,96 @@
+//! What the reader, the writer and the RPCs of one client all work with.
+
+use super::operation::{Counters, Done, Failure};
+use crate::Time;
+use crate::map::Map;
+use crate::model::ids::MemberIndex;
+use crate::model::table::Place;
+use crate::wire::message::ClientMetadata;
+use crate::wire::tags;
+use farline_verbs::Peer;
+use std::collections::VecDeque;
+
+/// Thousands of operations in flight do not fit the cache, so each pass over them asks for their memory
+/// this many ahead.
+pub const PREFETCH_AHEAD: usize = 4;
+
+/// What the tags of a session's requests and calls say they are for.
+pub mod purpose {
+    pub const DESCRIBE: u8 = 1;
+    pub const ASK: u8 = 2;
+    pub const ROUND: u8 = 3;
+    pub const PIN: u8 = 4;
+    pub const JOIN: u8 = 5;
+    pub const BATCH: u8 = 6;
+    pub const ACKNOWLEDGEMENT: u8 = 7;
+    /// Not in any tag, but counted in the same way.
+    pub const TICKET: u8 = 8;
+}
+
+/// The cluster as this client knows it.
+#[derive(Debug)]
+pub struct View {
+    pub description: ClientMetadata,
+    /// The agent of each member.
+    pub peers: Vec<Peer>,
+    /// A direct queue to a member on this client's machine. Reads keep to `peers`, since a round whose
+    /// first request came early would find an older state, and have to go back for it more often.
+    pub local_node: Option<Peer>,
+    pub takes_updates: bool,
+    /// Whether any table has lost records.
+    pub has_losses: bool,
+}
+
+impl View {
+    pub fn map(&self) -> &Map {
+        &self.description.map
+    }
+
+    pub fn peer(&self, member: MemberIndex) -> Peer {
+        self.peers[member.index()]
+    }
+
+    pub fn sequencer(&self) -> Peer {
+        self.peer(self.map().sequencer())
+    }
+
+    /// Why an operation on these records can never succeed, if their table is gone or one of them is lost.
+    pub fn unusable(&self, mut places: impl Iterator<Item = Place>) -> Option<Failure> {
+        places.find_map(|place| {
+            let Some(entry) = self.description.table(place.table) else {
+                return Some(Failure::NoSuchTable(place.table));
+            };
+            let is_lost = self.has_losses && self.map().is_lost(place);
+            is_lost.then(|| Failure::Lost(place.table, entry.shape.occupant(place.offset).1))
+        })
+    }
+}
+
+/// What the parts of a session all use.
+#[derive(Debug)]
+pub struct Shared {
+    pub now: Time,
+    pub wake: Time,
+    /// While looking at deadlines: those up to this one have passed.
+    pub passed: Time,
+    pub random: fastrand::Rng,
+    pub serials: tags::Serials,
+    pub done: VecDeque<Done>,
+    pub counters: Counters,
+    /// Set by whoever has a reason to think that the view is out of date.
+    pub is_view_stale: bool,
+    /// The last thing that went wrong, to explain a timeout.
+    pub trouble: String,
+    /// Why the cluster cannot go on, if a node has said that it cannot. It explains more.
+    pub obstacle: Option<String>,
+}
+
+impl Shared {
+    /// Whether `moment` has come. If not, the session asks to be driven then.
+    pub fn is_due(&mut self, moment: Time) -> bool {
+        if moment > self.now {
+            self.wake = self.wake.min(moment);
+        }
+        moment <= self.now
+    }
+}

@@ -1,0 +1,64 @@
+//! What a caller sees of its operations: their names, their results, and why they fail.
+
+use super::fetched::Fetched;
+use crate::model::ids::TableId;
+use crate::model::update::Outcome;
+use crate::wire::message::Response;
+
+/// The caller's name for an operation, which comes back when it is done.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Token {
+    /// Unique within the session.
+    pub serial: u64,
+    /// Anything.
+    pub tag: u64,
+}
+
+/// Why an operation has no result.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Failure {
+    /// The deadline passed, and nothing has happened or will. It holds the last trouble seen.
+    TimedOut(String),
+    /// The deadline passed in the middle of a commit. It holds the last trouble seen.
+    Unknown(String),
+    /// The session was not driven for over [`PAUSE_MAX`](crate::timing::PAUSE_MAX) while it had this update, which has not happened and never will.
+    Paused,
+    /// The table has been dropped.
+    NoSuchTable(TableId),
+    /// An operator has given up the record with this id.
+    Lost(TableId, u64),
+    /// An older version that the snapshot needs has been overwritten, or it is another cluster's.
+    SnapshotTooOld,
+    /// A node will not talk to this client.
+    Denied(String),
+}
+
+/// An operation that is over.
+#[derive(Debug)]
+pub enum Done {
+    /// See [`read`](super::ClientEngine::read).
+    Read(Token, Result<Fetched, Failure>),
+    /// See [`update`](super::ClientEngine::update).
+    Update(Token, Result<Outcome, Failure>),
+    /// An update that ended as [`Failure::Unknown`] had this outcome, or with `None` did not happen.
+    Late(Token, Option<Outcome>),
+    /// See [`ask`](super::ClientEngine::ask).
+    Asked(Token, Result<Box<Response>, Failure>),
+}
+
+/// What a session has seen so far.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Counters {
+    /// Slots whose stamps disagreed, and that were fetched again.
+    pub torn_reads: u64,
+    /// Trips that rounds of reads made after their first.
+    pub extra_trips: u64,
+    /// Updates that were handed to the combiner.
+    pub forwarded: u64,
+    /// Times that an update found a lock taken.
+    pub lock_conflicts: u64,
+    /// Times that this writer had to join again with batches under way.
+    pub evictions: u64,
+    /// Requests of this writer that an agent rejected because it had been evicted.
+    pub late_writes_rejected: u64,
+}

@@ -1,0 +1,32 @@
+//! One read, from when the caller hands it over until its records are delivered.
+
+use crate::Time;
+use crate::client::operation::Token;
+use crate::model::metadata::Pin;
+use crate::model::table::Place;
+use crate::wire::snapshot::Snapshot;
+use smallvec::SmallVec;
+
+#[derive(Debug)]
+pub struct Read {
+    pub token: Token,
+    pub deadline: Time,
+    pub places: SmallVec<[Place; 8]>,
+    /// The state to read, once it is fixed.
+    pub at: Option<Snapshot>,
+    /// Whether the caller chose the state. If not, a newer one will do when it grows too old.
+    pub chosen: bool,
+    /// When the session was first driven after the caller chose a state.
+    pub asked: Option<Time>,
+}
+
+impl Read {
+    pub fn pin(&self) -> Pin {
+        match self.places.split_first() {
+            Some((first, rest)) if rest.iter().all(|place| place.table == first.table) => {
+                Pin::Table(first.table)
+            }
+            _ => Pin::ALL,
+        }
+    }
+}
