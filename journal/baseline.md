@@ -1,6 +1,6 @@
 # The baseline: design A, measured
 
-The tag `baseline` is commit `51cda9fb7bab90d0adb0f5978a521119e6ebd017`. It is design A: writers lock, log
+The baseline is commit `51cda9fb7bab90d0adb0f5978a521119e6ebd017`. It is design A: writers lock, log
 and install, and readers fetch and then validate. It is batched and pipelined, the updates of a batch share
 their locks, and losers back off at random. Every later version is measured against it.
 
@@ -67,5 +67,5 @@ None of these brings `moves` near the bound of 20 ms. Beyond 1,024, the wait gro
   3.8 times these rates under skew.
 - It has no failover. After a node is lost, an update's error may say "the key is not granted" instead of
   naming the node.
-- The tests that stop a writer at each step of a commit were written after the tag. They pass on the branch
-  `design-a`, whose commit and repair are by default the same.
+- The tests that stop a writer at each step of a commit were written after it, in `59a0fa3`. They pass at
+  `3b51eda`, whose commit and repair are by default the same.

@@ -8,12 +8,12 @@ remedy raises that to 44,000. Most moves then still wait for seconds.
 
 | commit | what it is |
 | --- | --- |
-| `51cda9f` | the tag `baseline`; see [baseline.md](baseline.md) |
+| `51cda9f` | the baseline; see [baseline.md](baseline.md) |
 | `882e9b6` | the same with shared links: the rows below that name no remedy |
 | `50c0b8a` | remedies, each behind an environment variable (`client/tuning.rs`) |
 | `3b51eda` | also the scout |
 
-The last three are on the branch `design-a`.
+All four are in the history of `main`. The last three came in by the merge `ea7deab`, which keeps them for the record.
 
 ## On separate machines
 

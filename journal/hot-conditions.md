@@ -73,6 +73,6 @@ refused many by themselves. Now the combiner decides nearly all, once, and is ch
 
 ## An export under load
 
-On the same branch, `crates/cli/examples/export_check.rs` exported the 10 million records of a running `bench moves`
+At `4bcc6c8`, `crates/cli/examples/export_check.rs` exported the 10 million records of a running `bench moves`
 three times, in 2.1 to 2.2 s each. Every community's total and count matched the labels, so each was one state. The
 machine was shared, and the moves ran at 0.85 to 1.05 million a second meanwhile, against 1.3 before and after.

@@ -93,7 +93,7 @@ else: five nodes, default settings (16 workers), every run.
 
 | | seconds | PLM at the same time | modularity | records read | CPU seconds |
 | --- | --- | --- | --- | --- | --- |
-| design A (`baseline`), one run | first level unfinished at 62 | | | | |
+| design A (`51cda9f`), one run | first level unfinished at 62 | | | | |
 | design B, before | 11.9, 10.3, 11.4 | 2.9, 2.7, 3.3 | 0.6988 | 380 M | 243 |
 | steps 1 to 7 | 6.6, 7.0, 6.1 | the same | 0.6988 | 225 M | 138 |
 | **and step 8** | **5.2, 4.9, 4.9** | 2.3, 3.2, 2.8 | 0.6988 | 194 M | 116 |

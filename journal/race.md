@@ -6,7 +6,7 @@ the records in cuts, and readers follow older versions. Only one was to stay.
 
 **B is kept.** It wins wherever there is load. A is better for one update at a time.
 
-A is the tag `baseline`, and with its remedies the branch `design-a`. B is commit `5271301`.
+A is commit `51cda9f`, and with its remedies `3b51eda`. B is commit `5271301`.
 
 ## One machine
 
