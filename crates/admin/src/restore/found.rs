@@ -89,22 +89,22 @@ fn has_lost_a_shard(client: &mut Client, map: &Map) -> Result<bool> {
     let relics = || map.lineage.relics().map(|(_, holder)| holder);
     let members = map.members.iter().map(|member| (member.id, member.address));
     let nodes: BTreeMap<_, _> = members.chain(relics().map(|holder| (holder.node, holder.address))).collect();
+    // The knock comes first. A new node that began to listen between a failed probe and the knock would pass for
+    // the old one, alive and silent.
+    let vacant: Vec<bool> = std::thread::scope(|scope| {
+        let knocks: Vec<_> =
+            nodes.values().map(|&address| scope.spawn(move || nothing_listens_at(address))).collect();
+        knocks.into_iter().map(|knock| knock.join().expect("it only connects")).collect()
+    });
     let responses =
         client.ask_each(nodes.values().map(|&address| (address, Request::Probe { applicant: None })));
-    let has_ended = std::thread::scope(|scope| {
-        let verdicts = nodes.iter().zip(responses).map(|((&node, &address), response)| {
-            scope.spawn(move || match response {
-                Ok(Response::Alive(condition)) => Ok((node, condition.member.id != node)),
-                Err(denied @ Error::Connect { .. }) => Err(denied),
-                _ => Ok((node, nothing_listens_at(address))),
-            })
+    let verdicts =
+        nodes.keys().zip(responses).zip(vacant).map(|((&node, response), was_vacant)| match response {
+            Ok(Response::Alive(condition)) => Ok((node, condition.member.id != node)),
+            Err(denied @ Error::Connect { .. }) => Err(denied),
+            _ => Ok((node, was_vacant)),
         });
-        let verdicts: Vec<_> = verdicts.collect();
-        verdicts
-            .into_iter()
-            .map(|verdict| verdict.join().expect("it only connects"))
-            .collect::<Result<BTreeMap<_, _>>>()
-    })?;
+    let has_ended = verdicts.collect::<Result<BTreeMap<_, _>>>()?;
     let in_relics: BTreeSet<_> =
         relics().filter(|holder| !has_ended[&holder.node]).flat_map(Holder::whole_shards).collect();
     let mut orphans = map.shards_without(|member| !has_ended[&map.members[member.index()].id]);
