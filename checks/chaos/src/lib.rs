@@ -17,6 +17,7 @@ mod waits;
 mod worker;
 
 pub use burst::Burst;
+pub use network::{Gate, Network};
 pub use report::Report;
 pub use timeline::Timeline;
 pub use worker::run as run_worker;

@@ -3,7 +3,7 @@
 //! Each machine has an address of its own in 127/8, which its processes' links leave from. Each node
 //! advertises a *gate*, a proxy that passes real connections on to it. So a gate knows both ends of
 //! every connection. Across a cut no byte moves and no end is told, and when the cut heals the bytes that
-//! were held arrive late, as TCP's would.
+//! were held arrive late, as TCP's would. A gate can also flip a bit.
 
 use rustix::net::sockopt::set_socket_linger;
 use std::collections::BTreeSet;
@@ -16,18 +16,22 @@ use std::thread;
 use std::time::Duration;
 
 const BUFFER_BYTES: usize = 64 << 10;
+/// Fewer bytes than this hold no records.
+const FLIPPED_BYTES_MIN: usize = 256;
 /// Beyond this, a gate turns connections away.
 const CONNECTIONS_MAX: usize = 2048;
 
 /// From one machine to another.
 pub type Path = (usize, usize);
 
+/// The cuts in force, and the connections through all gates.
 #[derive(Debug)]
 pub struct Network {
     /// Drawn at random, so that several runs can share a computer.
     subnet: [u8; 2],
     state: Mutex<State>,
     healed: Condvar,
+    flips_next: AtomicBool,
 }
 
 #[derive(Debug, Default)]
@@ -54,6 +58,7 @@ struct Connection {
 /// A node's public address. Connections to it are refused once this is dropped.
 #[derive(Debug)]
 pub struct Gate {
+    /// What the node is to advertise.
     pub outside: SocketAddr,
     /// Where the node is to listen.
     pub inside: SocketAddr,
@@ -67,11 +72,18 @@ impl Drop for Gate {
 }
 
 impl Network {
+    /// With no gates and no cuts.
     pub fn new() -> Arc<Network> {
         let subnet = [fastrand::u8(1..255), fastrand::u8(..)];
-        Arc::new(Network { subnet, state: Mutex::default(), healed: Condvar::new() })
+        Arc::new(Network {
+            subnet,
+            state: Mutex::default(),
+            healed: Condvar::new(),
+            flips_next: AtomicBool::new(false),
+        })
     }
 
+    /// Where that machine's links must leave from.
     pub fn address_of(&self, machine: usize) -> Ipv4Addr {
         Ipv4Addr::new(127, self.subnet[0], self.subnet[1], 1 + machine as u8)
     }
@@ -81,6 +93,7 @@ impl Network {
         (0..127).find(|&machine| address == self.address_of(machine)).unwrap_or(usize::MAX)
     }
 
+    /// Starts the proxy for that machine's node.
     pub fn open_gate(self: &Arc<Self>, machine: usize) -> io::Result<Gate> {
         let listener = Arc::new(TcpListener::bind((self.address_of(machine), 0))?);
         let outside = listener.local_addr()?;
@@ -96,10 +109,12 @@ impl Network {
         Ok(gate)
     }
 
+    /// Holds all bytes on these paths, until the network heals.
     pub fn cut(&self, paths: impl IntoIterator<Item = Path>) {
         self.state().cuts.extend(paths);
     }
 
+    /// Ends all cuts and stalls.
     pub fn heal(&self) {
         let mut state = self.state();
         state.cuts.clear();
@@ -123,6 +138,11 @@ impl Network {
                 let _ = stream.shutdown(Shutdown::Read);
             }
         }
+    }
+
+    /// Flips one bit in the next bytes that any gate carries and that are enough to hold records.
+    pub fn flip_a_bit(&self) {
+        self.flips_next.store(true, Relaxed);
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -172,6 +192,9 @@ impl Network {
             if bytes == 0 {
                 let _ = sink.shutdown(Shutdown::Both);
                 return;
+            }
+            if bytes >= FLIPPED_BYTES_MIN && self.flips_next.swap(false, Relaxed) {
+                buffer[fastrand::usize(..bytes)] ^= 1 << fastrand::u8(..8);
             }
             // If the sink has gone, the other direction finds that out and tells the source.
             let _ = sink.write_all(&buffer[..bytes]);

@@ -10,7 +10,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use farline::{Client, Error, Outcome, Schema, Table, Type, Update};
+use farline::{Client, Error, Options, Outcome, Route, Schema, Table, Type, Update};
 use serde::{Deserialize, Serialize};
 
 use crate::recording::{Clock, Event, Heading, Recorder, Span};
@@ -22,6 +22,9 @@ const BEACONS: u64 = 24;
 /// An onlooker that gets no answer tries anew after so long.
 const PATIENCE: Duration = Duration::from_millis(700);
 const BETWEEN_GLANCES: Duration = Duration::from_millis(20);
+/// The sequencer leads this beacon, and so could answer for it alone. Its client has links of its own, tries more
+/// often, and has its waits recorded.
+const EAGER_BEACON: u64 = 0;
 
 pub fn create(client: &mut Client) -> Result<Table> {
     Ok(client.create_table(TABLE, &Schema::new().plain(FIELD, Type::U64), BEACONS)?)
@@ -53,23 +56,40 @@ impl Onlooker {
         let (recorder, is_over) =
             (&Recorder::create(&self.recording, self.heading)?, &AtomicBool::new(false));
         let connect = |id| -> Result<_> {
-            let mut client = Client::connect(&self.cluster)?;
+            let route = if id == EAGER_BEACON { Route::Direct } else { Options::default().route };
+            let mut client = Client::connect_with(&self.cluster, Options { route, ..Options::default() })?;
             Ok((id, client.open_table(TABLE)?, client))
         };
         let clients = (0..BEACONS).map(connect).collect::<Result<Vec<_>>>()?;
         let watch = |(id, table, mut client): (u64, Table, Client)| -> Result<()> {
             let (field, clock) = (table.field::<u64>(FIELD)?, self.heading.clock);
-            client.set_timeout(PATIENCE);
+            let mut waiting_since = None;
             while !is_over.load(Relaxed) {
+                let (patience, between) = match id {
+                    EAGER_BEACON if fastrand::u8(..8) == 0 => {
+                        (Duration::from_millis(300), Duration::from_millis(2))
+                    }
+                    EAGER_BEACON => (Duration::from_millis(20), Duration::from_millis(2)),
+                    _ => (PATIENCE, BETWEEN_GLANCES),
+                };
+                client.set_timeout(patience);
                 let from = clock.now();
                 let (result, span) = (client.read(&table, &[id]), clock.since(from));
+                if id == EAGER_BEACON {
+                    let since = *waiting_since.get_or_insert(from);
+                    if result.is_ok() {
+                        recorder.note_wait(clock.since(since));
+                        waiting_since = None;
+                    }
+                }
                 recorder.note(&match result {
                     Ok(records) => Event::Glance { id, span, lit: Some(records.get(0, field) as i64) },
                     Err(Error::TimedOut(_)) => Event::Glance { id, span, lit: None },
                     Err(error) => Event::Unexpected(error.to_string()),
                 });
-                thread::sleep(BETWEEN_GLANCES);
+                thread::sleep(between);
             }
+            waiting_since.into_iter().for_each(|since| recorder.note_wait(clock.since(since)));
             Ok(())
         };
         thread::scope(|scope| {

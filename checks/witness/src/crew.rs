@@ -39,6 +39,17 @@ pub struct Crew {
     /// The mean time between faults of this machine's workers
     #[arg(long, default_value_t = 20.0)]
     pub seconds_between_faults: f64,
+    /// The impatient workers give up after 100 to 600 ms, and now and then after less than 3 ms
+    #[arg(long)]
+    pub hasty: bool,
+}
+
+/// What a scene has done to a crew's first worker, wherever that happens to be.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Order {
+    Kill,
+    Pause,
+    Wake,
 }
 
 /// What becomes of a stopped worker: after so many milliseconds it is killed, or else wakes.
@@ -68,14 +79,20 @@ impl Drop for Process {
     }
 }
 
-fn is_stopped(child: &Child) -> Result<bool> {
+pub fn is_stopped(child: &Child) -> Result<bool> {
     let status = fs::read_to_string(format!("/proc/{}/stat", child.id()))?;
     Ok(status.rsplit_once(") ").is_some_and(|(_, rest)| rest.starts_with('T')))
 }
 
 impl Crew {
     /// Runs until `is_over`. `command` makes this program's command on the right machine.
-    pub fn run(&self, clock: Clock, command: impl Fn() -> Command, is_over: impl Fn() -> bool) -> Result<()> {
+    pub fn run(
+        &self,
+        clock: Clock,
+        command: impl Fn() -> Command,
+        is_over: impl Fn() -> bool,
+        next_order: impl Fn() -> Option<Order>,
+    ) -> Result<()> {
         ensure!(self.hosts.len() == usize::from(self.shape.machines), "give one host for each machine");
         fs::create_dir_all(&self.recording)?;
         let start = |worker, life| -> Result<Process> {
@@ -103,8 +120,16 @@ impl Crew {
                 let victim = random.usize(..processes.len());
                 processes[victim].order_to_stop(random.usize(..=CommitStep::ALL.len()))?;
             }
+            if let Some(order) = next_order()
+                && let Some(process) = processes.iter_mut().min_by_key(|process| process.worker)
+            {
+                process.obey(order, clock)?;
+            }
             for mut process in std::mem::take(&mut processes) {
                 if over {
+                    if process.stopped.as_ref().is_some_and(|stopped| stopped.until == FOREVER) {
+                        process.obey(Order::Wake, clock)?;
+                    }
                     process.child.stdin.take();
                 }
                 match process.child.try_wait()? {
@@ -148,6 +173,17 @@ impl Crew {
 }
 
 impl Process {
+    fn obey(&mut self, order: Order, clock: Clock) -> Result<()> {
+        if order == Order::Pause {
+            kill_process(Pid::from_child(&self.child), Signal::STOP)?;
+        }
+        let now = clock.now();
+        let since = self.stopped.as_ref().map_or(now, |stopped| stopped.since);
+        let until = if order == Order::Pause { FOREVER } else { now };
+        (self.stopped, self.step) = (Some(Stopped { since, until, kill: order == Order::Kill }), None);
+        Ok(())
+    }
+
     /// Stops the worker at that step of its next commit, or at once if there is no such step.
     fn order_to_stop(&mut self, step: usize) -> Result<()> {
         if self.stopped.is_some() {

@@ -13,6 +13,7 @@ mod plant;
 mod probe;
 mod recording;
 mod scan;
+mod stops;
 mod tables;
 mod worker;
 
@@ -66,6 +67,8 @@ enum Task {
     Worker { orders: String },
     #[command(hide = true)]
     Onlooker { orders: String },
+    #[command(hide = true)]
+    Sleeper { orders: String },
 }
 
 #[derive(clap::Args)]
@@ -102,6 +105,9 @@ fn judge(evidence: &Evidence, excerpt: Option<PathBuf>) -> Result<bool> {
 
 /// Says whether all was well.
 fn perform(task: Task) -> Result<bool> {
+    if let Ok(source) = std::env::var(local::SOURCE_VARIABLE) {
+        farline_transport::set_source_address(source.parse()?);
+    }
     match task {
         Task::Local(local) => {
             let ran = local.run();
@@ -119,7 +125,7 @@ fn perform(task: Task) -> Result<bool> {
         Task::Prepare(run) => tables::Tables::create(&mut Client::connect(&run.cluster)?, &run.shape)?,
         Task::Crew { crew, seconds } => {
             let (program, end) = (std::env::current_exe()?, Instant::now() + Duration::from_secs(seconds));
-            crew.run(Clock::start(), || Command::new(&program), || Instant::now() > end)?;
+            crew.run(Clock::start(), || Command::new(&program), || Instant::now() > end, || None)?;
         }
         Task::Audit { run, recording } => {
             let heading = Heading { shape: run.shape, role: Role::Audit, clock: Clock::start() };
@@ -129,6 +135,7 @@ fn perform(task: Task) -> Result<bool> {
             let (crew, lane, clock) = serde_json::from_str(&orders)?;
             worker::run(crew, lane, clock)?;
         }
+        Task::Sleeper { orders } => serde_json::from_str::<stops::Sleeper>(&orders)?.run()?,
         Task::Onlooker { orders } => serde_json::from_str::<beacons::Onlooker>(&orders)?.run()?,
     }
     Ok(true)

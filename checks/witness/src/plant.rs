@@ -9,6 +9,7 @@ use crate::recording::{
     Answer, Attempt, Event, FOREVER, Fault, Harm, Log, MILLISECOND_NS, News, Read, Recording, Role,
     SECOND_NS, Salvage, Span, Waiter,
 };
+use crate::stops::{SLEEPERS_MARK, Stop};
 
 /// Changes a recording, or gives `None` if that has nothing to change in this way.
 type Doctor = fn(&mut Recording) -> Option<()>;
@@ -89,11 +90,55 @@ const SALVAGE_PLANTS: [(&str, Violation, Doctor); 6] = [
     }),
 ];
 
+/// These need the recording of `stop-writers`.
+const DRILL_PLANTS: [(&str, Violation, Doctor); 8] = [
+    ("a sleeper held its rival up for over 2 s", Violation::HeldUp, |recording| {
+        stop(recording, true).map(|stop| stop.rival.to = stop.stopped + 2 * SECOND_NS + 1)
+    }),
+    ("a sleeper and its rival both won", Violation::ConditionIgnored, |recording| {
+        stop(recording, true).map(|stop| stop.sleeper_won = Some(true))
+    }),
+    ("a sleeper's late write changed one line", Violation::WrongContents, |recording| {
+        stop(recording, true)?.readings.last_mut().map(|(_, ends)| ends[5] += SLEEPERS_MARK)
+    }),
+    ("a rival's update was lost", Violation::Stale, |recording| {
+        stop(recording, true)?.readings.last_mut().map(|(_, ends)| *ends = [0; 6])
+    }),
+    ("a sleeper's update appeared late", Violation::LateWrite, |recording| {
+        stop(recording, false)
+            .map(|stop| stop.readings.iter_mut().rev().skip(1).for_each(|(_, ends)| *ends = [0; 6]))
+    }),
+    ("a wait passed a drill's limit, with a second fault in its middle", Violation::Stalled, |recording| {
+        stall(recording, Harm::Cluster, Waiter::Read, 5001)?;
+        let from = recording.faults.last()?.span.from;
+        add_fault(recording, Harm::Cluster, from + 2 * SECOND_NS, FOREVER)?;
+        add_event(recording, Event::Limit { span: Span { from, to: FOREVER }, milliseconds: 5000 })
+    }),
+    ("a worker had long been waiting when it was killed", Violation::Stalled, |recording| {
+        let killed = recording.faults.iter_mut().find(|fault| fault.span.to == FOREVER)?;
+        killed.span.from += 100 * SECOND_NS;
+        Some(())
+    }),
+    ("an update failed although its worker had time", Violation::Unexpected, |recording| {
+        let at = stop(recording, true)?.stopped;
+        let (_, log) = workers(recording).find(|(lane, _)| worker_of(*lane) == 4)?;
+        let failure = Attempt {
+            answer: Answer::NeverHappened,
+            span: Span { from: at, to: at },
+            ..commits(log).next()?.clone()
+        };
+        log.events.retain(|event| !matches!(event, Event::Frozen(_)));
+        log.events.push(Event::Attempt(failure));
+        Some(())
+    }),
+];
+
 /// Says whether all were caught. One book of the recording is enough.
 pub fn run(mut recording: Recording, skew_ns: i64) -> Result<bool> {
     let salvage = recording.salvage().filter(|salvage| !salvage.loss.is_empty());
     let chosen = salvage.and_then(|salvage| salvage.loss.books_left(&recording.shape).next()).unwrap_or(0);
     let plants = PLANTS.into_iter().chain(salvage.map(|_| SALVAGE_PLANTS).into_iter().flatten());
+    let plants = plants.chain(stop(&mut recording, true).map(|_| DRILL_PLANTS).into_iter().flatten());
     recording
         .logs
         .iter_mut()
@@ -285,6 +330,12 @@ fn commit_on_two(recording: &mut Recording) -> Option<()> {
 
 fn fail_oddly(recording: &mut Recording) -> Option<()> {
     add_event(recording, Event::Unexpected("no such table".into()))
+}
+
+fn stop(recording: &mut Recording, rival_won: bool) -> Option<&mut Stop> {
+    let events = recording.logs.iter_mut().flat_map(|log| &mut log.events);
+    let mut stops = events.filter_map(|event| if let Event::Stop(stop) = event { Some(stop) } else { None });
+    stops.find(|stop| stop.rival_won == rival_won)
 }
 
 fn salvage(recording: &mut Recording) -> Option<&mut Salvage> {

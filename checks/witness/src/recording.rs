@@ -13,9 +13,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::loss::Loss;
 use crate::plan::Shape;
+use crate::stops::Stop;
 
 pub const MILLISECOND_NS: i64 = 1_000_000;
 pub const SECOND_NS: i64 = 1000 * MILLISECOND_NS;
+
+/// Shorter waits and pauses are not recorded.
+pub const NOTABLE_NS: i64 = 200 * MILLISECOND_NS;
 
 /// Unix nanoseconds that never jump. Processes that share `offset` on one machine agree exactly.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]
@@ -204,6 +208,12 @@ pub enum Event {
         records: usize,
         wrong: Vec<u64>,
     },
+    /// No wait that touches this span may take longer in all.
+    Limit {
+        span: Span,
+        milliseconds: i64,
+    },
+    Stop(Stop),
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
@@ -272,6 +282,13 @@ impl Recorder {
 
     pub fn note(&self, event: &Event) {
         postcard::to_io(event, &mut *self.0.lock().unwrap()).expect("the recording cannot be written");
+    }
+
+    /// For a client that is no worker, whose reads and updates are judged alike.
+    pub fn note_wait(&self, span: Span) {
+        if span.to - span.from > NOTABLE_NS {
+            self.note(&Event::Stall { span, waiter: Waiter::Read });
+        }
     }
 
     pub fn flush(&self) {

@@ -1,5 +1,5 @@
 //! The short form: one run with faults, its recording doctored in every way, one with lasting faults, a few
-//! seconds of scanning, a split with and without R7, and two crashes just after two drops.
+//! seconds of scanning, a split with and without R7, two crashes just after two drops, and the drills.
 
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
@@ -168,6 +168,60 @@ fn two_crashes_just_after_two_live_nodes_were_dropped_lose_nothing() {
         assert!(number(&report["counts"], name) >= least, "too few {name}: {report}");
     }
     std::fs::remove_dir_all(scratch).unwrap();
+}
+
+/// Plays a drill, with little history so that snapshots do grow too old. `further` is given the report and the recording.
+fn drill(arguments: &str, further: impl FnOnce(&Value, &Path)) {
+    let (_cores, scratch) = (CORES.lock(), tempfile::tempdir().unwrap().keep());
+    let mut command = Command::new(WITNESS);
+    command.args(["local", "--books", "32", "--hasty", "--seconds-between-faults", "1000000", "--no-etcd"]);
+    command.args(["--memory", "256MiB", "--history", "16MiB", "--agent-threads", "0"]);
+    command.args(["--direct-machines", "2"]).env(farline::ROUTE_VARIABLE, "shared");
+    command.args(arguments.split_whitespace());
+    let report = run_locally(command, &scratch.join("run"));
+    println!("{report:#}");
+    further(&report, &scratch.join("run"));
+    std::fs::remove_dir_all(scratch).unwrap();
+}
+
+/// A run in which one of these never came up has not checked what it means.
+fn require_every_answer(report: &Value, _recording: &Path) {
+    for name in
+        ["updates_committed", "updates_refused", "updates_that_never_happened", "outcomes_asked_later"]
+    {
+        assert!(number(&report["counts"], name) > 0, "no {name}: {report}");
+    }
+}
+
+#[test]
+fn writers_stop_holding_locks() {
+    drill("--scenes stop-writers --loopback", |report, recording| {
+        assert_eq!(number(&report["counts"], "sleepers_watched"), 12, "{report}");
+        assert!(witness("plant", recording).status.success(), "see {}", recording.display());
+    });
+}
+
+#[test]
+fn any_two_nodes_crash() {
+    drill("--scenes every-pair --loopback --disorder mild", require_every_answer);
+}
+
+#[test]
+fn nodes_fail_during_recovery() {
+    drill("--scenes in-recovery --loopback", require_every_answer);
+}
+
+#[test]
+fn nodes_are_cut_off_with_clients() {
+    drill("--scenes cut-with-clients --gates", |report, recording| {
+        require_every_answer(report, recording);
+        assert!(number(&report["counts"], "glances_from_behind_a_cut") > 0, "{report}");
+    });
+}
+
+#[test]
+fn the_network_flips_bits() {
+    drill("--scenes flip-bits --gates --disorder mild", |_, _| ());
 }
 
 #[test]

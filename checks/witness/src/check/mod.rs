@@ -1,16 +1,18 @@
 //! The checker. It judges each book by itself, and then the waits of all.
 //!
 //! `replay` finds a book's sequence of states and checks the contents of its reads, `order` holds that sequence
-//! against the clock, `waits` checks the bounds on time, `salvage` what was given up, and
-//! `annals`, `beacons` and `duels` the records of those names.
+//! against the clock, `waits` and `limits` check the bounds on time, `salvage` what was given up, and
+//! `annals`, `beacons`, `duels` and `stops` the records of those names.
 
 mod annals;
 mod beacons;
 mod duels;
+mod limits;
 mod order;
 mod replay;
 mod report;
 mod salvage;
+mod stops;
 mod waits;
 
 use std::collections::HashMap;
@@ -76,6 +78,8 @@ pub fn check(recording: &Recording, skew_ns: i64) -> Report {
     annals::check(recording, &mut report);
     beacons::check(recording, &mut report);
     duels::check(recording, &mut report);
+    stops::check(recording, &mut report);
+    limits::check(recording, &mut report);
     for fault in &recording.faults {
         *report.faults.entry(fault.name.clone()).or_default() += 1;
     }

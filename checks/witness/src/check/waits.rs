@@ -6,7 +6,7 @@ use crate::recording::{
     Answer, Event, Fault, Harm, MILLISECOND_NS, Recording, Role, SECOND_NS, Span, Waiter,
 };
 
-const WRITER_BOUND_NS: i64 = 2 * SECOND_NS;
+pub const WRITER_BOUND_NS: i64 = 2 * SECOND_NS;
 const FAILOVER_BOUND_NS: i64 = 5 * SECOND_NS;
 
 /// From 2 s after a writer stopped until it wakes, its lane must stand still, and show every earlier update

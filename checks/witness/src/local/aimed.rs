@@ -20,7 +20,7 @@ const OUTDATED_NS: i64 = 3 * SECOND_NS;
 
 impl Stage<'_> {
     /// Starts an onlooker on that machine, or else here, where both sides of a cut can be reached.
-    fn start_onlooker(&self, machine: Option<usize>) -> Result<Child> {
+    pub(super) fn start_onlooker(&self, machine: Option<usize>) -> Result<Child> {
         let role = Role::Onlooker { machine: machine.map(|machine| machine as u16), since: self.clock.now() };
         let heading = Heading { shape: self.shape, role, clock: self.clock };
         let orders =

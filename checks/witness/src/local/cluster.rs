@@ -25,7 +25,13 @@ pub enum Program {
     Etcd,
 }
 
-/// Every machine has a node and a member of etcd.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Register {
+    Etcd { has_pre_vote: bool },
+    Directory,
+}
+
+/// Every machine has a node and, unless the register is a directory, a member of etcd.
 pub struct Cluster {
     pub name: String,
     pub network: Network,
@@ -33,7 +39,7 @@ pub struct Cluster {
     farline: PathBuf,
     /// What every node is told beside its place.
     node_options: Vec<String>,
-    has_pre_vote: bool,
+    register: Register,
     running: Vec<(Program, usize, Child)>,
 }
 
@@ -43,14 +49,21 @@ impl Cluster {
         directory: PathBuf,
         farline: PathBuf,
         node_options: Vec<String>,
-        has_pre_vote: bool,
+        register: Register,
     ) -> Result<Cluster> {
         let members: Vec<String> = network.hosts.iter().map(|host| format!("{host}:{ETCD_PORT}")).collect();
-        let name = format!("etcd://{}/witness", members.join(","));
+        let name = if register == Register::Directory {
+            fs::create_dir(directory.join("cluster"))?;
+            directory.join("cluster").display().to_string()
+        } else {
+            format!("etcd://{}/witness", members.join(","))
+        };
         let mut cluster =
-            Cluster { name, network, directory, farline, node_options, has_pre_vote, running: vec![] };
-        cluster.start_all(Program::Etcd)?;
-        cluster.await_etcd()?;
+            Cluster { name, network, directory, farline, node_options, register, running: vec![] };
+        if register != Register::Directory {
+            cluster.start_all(Program::Etcd)?;
+            cluster.await_etcd()?;
+        }
         cluster.farline(&["secret"])?;
         cluster.start_all(Program::Node)?;
         cluster.await_health()?;
@@ -86,14 +99,20 @@ impl Cluster {
         self.directory.join(format!("disk-{machine}"))
     }
 
+    pub fn log(&self, program: Program, machine: usize) -> PathBuf {
+        self.directory.join(format!("{program:?}-{machine}.log").to_lowercase())
+    }
+
     /// Starts the program wherever it is not running.
     pub fn start_all(&mut self, program: Program) -> Result<()> {
+        if (program, self.register) == (Program::Etcd, Register::Directory) {
+            return Ok(());
+        }
         for machine in 0..self.machines() {
             if !self.running.iter().any(|running| (running.0, running.1) == (program, machine)) {
                 let mut command =
                     if program == Program::Node { self.node(machine) } else { self.etcd(machine) };
-                let log = self.directory.join(format!("{program:?}-{machine}.log").to_lowercase());
-                let log = OpenOptions::new().create(true).append(true).open(log)?;
+                let log = OpenOptions::new().create(true).append(true).open(self.log(program, machine))?;
                 self.running.push((program, machine, command.stdout(Stdio::null()).stderr(log).spawn()?));
             }
         }
@@ -103,9 +122,13 @@ impl Cluster {
     fn node(&self, machine: usize) -> Command {
         let mut command = self.network.command(machine, &self.farline);
         command.args(["node", "--cluster", &self.name, "--nodes", &self.machines().to_string()]);
-        command.args(["--listen", &self.address(machine)]);
+        if let Some(gate) = self.network.gate(machine) {
+            command.args(["--listen", &gate.inside.to_string(), "--advertise", &gate.outside.to_string()]);
+            command.args(["--source", &self.network.hosts[machine]]);
+        } else {
+            command.args(["--listen", &self.address(machine)]);
+        }
         command.args(["--machine", &machine_name(machine)]).args(&self.node_options);
-        command.args(["--history", "128MiB", "--agent-threads", "1"]);
         command.arg("--data").arg(self.disk(machine));
         command
     }
@@ -119,7 +142,7 @@ impl Cluster {
         command.args(["--listen-client-urls", &for_clients, "--advertise-client-urls", &for_clients]);
         command.args(["--listen-peer-urls", &for_peers, "--initial-advertise-peer-urls", &for_peers]);
         command.args(["--initial-cluster", &(0..self.machines()).map(member).collect::<Vec<_>>().join(",")]);
-        command.args(self.has_pre_vote.then_some("--pre-vote"));
+        command.args((self.register == Register::Etcd { has_pre_vote: true }).then_some("--pre-vote"));
         command.arg("--data-dir").arg(self.directory.join(format!("etcd-{machine}")));
         command
     }
@@ -166,6 +189,18 @@ impl Cluster {
                 _ => sleep(Duration::from_millis(200)),
             }
         }
+    }
+
+    /// Waits until a node listens behind every gate. Until then a gate looks like a node that lives and is silent.
+    pub fn await_gates(&self) -> Result<()> {
+        let began = Instant::now();
+        for gate in (0..self.machines()).filter_map(|machine| self.network.gate(machine)) {
+            while TcpStream::connect(gate.inside).is_err() {
+                ensure!(began.elapsed() < Duration::from_secs(60), "no node listens at {}", gate.inside);
+                sleep(Duration::from_millis(20));
+            }
+        }
+        Ok(())
     }
 
     /// Waits until some member of etcd says that it is healthy, which takes a quorum.

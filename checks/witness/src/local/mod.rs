@@ -3,6 +3,7 @@
 mod absence;
 mod aimed;
 mod cluster;
+mod drills;
 mod inherit;
 mod lasting;
 mod network;
@@ -16,6 +17,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::{self, Sender};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -26,12 +28,13 @@ use rustix::process::Signal;
 
 use crate::annals::Annals;
 use crate::audit;
-use crate::crew::Crew;
+use crate::crew::{Crew, Order};
 use crate::plan::Shape;
 use crate::recording::{Clock, Heading, Role, Span};
 use crate::tables::Tables;
-use cluster::{Cluster, Program};
+use cluster::{Cluster, Program, Register};
 use network::Network;
+pub use network::SOURCE_VARIABLE;
 use rescue::Decline;
 use salvage::Disaster;
 use scenes::{Scene, Stage};
@@ -79,6 +82,21 @@ pub struct Local {
     /// Use no namespaces, and so cut no links
     #[arg(long)]
     loopback: bool,
+    /// Use no namespaces, but put a proxy before each node, for `cut-with-clients` and `flip-bits`
+    #[arg(long, conflicts_with = "loopback")]
+    gates: bool,
+    /// Keep the register in a directory, for scenes that do not harm etcd
+    #[arg(long)]
+    no_etcd: bool,
+    /// As for `farline node`
+    #[arg(long, default_value = "128MiB")]
+    history: String,
+    /// As for `farline node`; with 0 the node chooses
+    #[arg(long, default_value_t = 1)]
+    agent_threads: usize,
+    /// As for `crew`
+    #[arg(long)]
+    hasty: bool,
 }
 
 /// Makes the run's directory the home of all its processes, so that the cluster's secret goes there.
@@ -117,16 +135,23 @@ impl Local {
         move_home(&directory)?;
         let network = if self.loopback {
             Network::loopback(self.shape.machines.into())
+        } else if self.gates {
+            Network::gated(self.shape.machines.into())?
         } else {
             network::enter_namespace()?;
             Network::routed(self.shape.machines.into())?
         };
         fs::create_dir(&directory).context("making the run's directory")?;
-        let node_options = ["--disorder", &self.disorder, "--memory", &self.memory].map(String::from).into();
+        let mut node_options: Vec<String> =
+            ["--disorder", &self.disorder, "--memory", &self.memory, "--history", &self.history]
+                .map(String::from)
+                .into();
+        node_options
+            .extend((self.agent_threads > 0).then(|| format!("--agent-threads={}", self.agent_threads)));
         // These scenes need a new map just as a machine comes back, which without it upsets etcd for seconds.
         let has_pre_vote = self.scenes.iter().any(|scene| scene.inherits());
-        let mut cluster =
-            Cluster::start(network, directory, self.farline.clone(), node_options, has_pre_vote)?;
+        let register = if self.no_etcd { Register::Directory } else { Register::Etcd { has_pre_vote } };
+        let mut cluster = Cluster::start(network, directory, self.farline.clone(), node_options, register)?;
         Tables::create(&mut Client::connect(&cluster.name)?, &self.shape)?;
 
         let clock = Clock::start();
@@ -148,6 +173,7 @@ impl Local {
             // A checkpoint is on three machines, so two may lose their disks as well.
             (0..2).try_for_each(|machine| fs::remove_dir_all(cluster.disk(machine)))?;
             cluster.start_all(Program::Node)?;
+            cluster.await_gates()?;
             cluster.farline(&["restore"])?;
         }
         audit::run(&cluster.name, &self.directory, heading(Role::Restored), Some(last_checkpoint))
@@ -167,7 +193,7 @@ impl Local {
         let (program, is_over) = (&std::env::current_exe()?, &AtomicBool::new(false));
         let port = fastrand::u16(13_000..30_000);
         std::thread::scope(|scope| {
-            let mut crews = Vec::new();
+            let (mut crews, mut senders) = (Vec::new(), Vec::new());
             for machine in 0..self.shape.machines {
                 let crew = Crew {
                     cluster: cluster.name.clone(),
@@ -177,6 +203,7 @@ impl Local {
                     port,
                     recording: self.directory.clone(),
                     seconds_between_faults: self.seconds_between_faults,
+                    hasty: self.hasty,
                 };
                 let launcher = cluster.network.launcher(machine.into());
                 let command = move || {
@@ -186,16 +213,26 @@ impl Local {
                     );
                     command
                 };
-                crews.push(scope.spawn(move || crew.run(clock, command, || is_over.load(Relaxed))));
+                let (sender, orders) = mpsc::channel();
+                senders.push(sender);
+                crews.push(scope.spawn(move || {
+                    crew.run(clock, command, || is_over.load(Relaxed), || orders.try_recv().ok())
+                }));
             }
-            let played = self.play(cluster, clock, annals);
+            let played = self.play(cluster, &senders, clock, annals);
             is_over.store(true, Relaxed);
             crews.into_iter().try_for_each(|crew| crew.join().expect("a crew panicked"))?;
             played
         })
     }
 
-    fn play(&self, cluster: &mut Cluster, clock: Clock, annals: &mut Option<Annals>) -> Result<Option<Span>> {
+    fn play(
+        &self,
+        cluster: &mut Cluster,
+        crews: &[Sender<Order>],
+        clock: Clock,
+        annals: &mut Option<Annals>,
+    ) -> Result<Option<Span>> {
         let mut scenes = self.scenes.clone();
         if scenes.is_empty() {
             scenes.extend(Scene::value_variants().iter().filter(|scene| scene.is_played_by_default()));
@@ -204,6 +241,7 @@ impl Local {
         let random = fastrand::Rng::with_seed(self.shape.seed);
         let mut stage = Stage {
             cluster,
+            crews,
             shape: self.shape,
             recording: &self.directory,
             clock,

@@ -1,16 +1,21 @@
 //! Makes one machine look like several. Each gets a network namespace and a host name of its own, and
 //! all traffic between them is routed through this process's namespace, where it can be dropped in silence.
+//! Or else all share the loopback device, perhaps behind the *gates* of `farline chaos`, which need no privilege.
 
 use std::ffi::OsStr;
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use farline_chaos::Gate;
 
 /// Set once this program has moved into a network namespace of its own.
 const INSIDE_VARIABLE: &str = "FARLINE_WITNESS_INSIDE";
+/// The address that a client's links leave from, by which the gates know it.
+pub const SOURCE_VARIABLE: &str = "FARLINE_WITNESS_SOURCE";
 /// This process's address, through which the machines reach each other.
 const HUB: &str = "10.9.0.254";
 
@@ -20,6 +25,8 @@ pub struct Network {
     pub hosts: Vec<String>,
     /// Those of the cuts in force.
     rules: Vec<String>,
+    /// One for each node.
+    gates: Option<(Arc<farline_chaos::Network>, Vec<Gate>)>,
 }
 
 /// A TCP connection, as the machine that opened it sees it.
@@ -67,11 +74,38 @@ impl Network {
     pub fn loopback(machines: usize) -> Network {
         let prefix = format!("127.{}.{}", fastrand::u8(1..255), fastrand::u8(..));
         let hosts = (1..=machines).map(|machine| format!("{prefix}.{machine}")).collect();
-        Network { holders: vec![], hosts, rules: vec![] }
+        Network { holders: vec![], hosts, rules: vec![], gates: None }
+    }
+
+    /// Every node is reached through a proxy. To those, a machine's clients are apart from its node.
+    pub fn gated(machines: usize) -> Result<Network> {
+        let network = farline_chaos::Network::new();
+        let hosts = (0..machines).map(|machine| network.address_of(machine).to_string()).collect();
+        let gates = (0..machines).map(|machine| network.open_gate(machine)).collect::<Result<_, _>>()?;
+        Ok(Network { holders: vec![], hosts, rules: vec![], gates: Some((network, gates)) })
+    }
+
+    pub fn gate(&self, machine: usize) -> Option<&Gate> {
+        self.gates.as_ref().map(|(_, gates)| &gates[machine])
+    }
+
+    pub fn gates(&self) -> Result<&farline_chaos::Network> {
+        Ok(&self.gates.as_ref().context("this scene needs `--gates`")?.0)
+    }
+
+    /// Has the gates part these machines' nodes, and those machines' clients, from everybody else.
+    pub fn part(&self, nodes: &[usize], clients: &[usize]) -> Result<()> {
+        let machines = self.hosts.len();
+        let near: Vec<usize> =
+            clients.iter().map(|client| machines + client).chain(nodes.iter().copied()).collect();
+        // To the gates, this process is on the last of all machines.
+        let far = (0..=2 * machines).chain([usize::MAX]).filter(|far| !near.contains(far));
+        self.gates()?.cut(far.flat_map(|far| near.iter().flat_map(move |&near| [(near, far), (far, near)])));
+        Ok(())
     }
 
     pub fn routed(machines: usize) -> Result<Network> {
-        let mut network = Network { holders: vec![], hosts: vec![], rules: vec![] };
+        let mut network = Network { holders: vec![], hosts: vec![], rules: vec![], gates: None };
         run_script(Command::new("sh"), &format!("ip link set lo up; ip address add {HUB}/32 dev lo"))?;
         fs::write("/proc/sys/net/ipv4/ip_forward", "1")?;
         for machine in 0..machines {
@@ -110,7 +144,13 @@ impl Network {
             Some(holder) => {
                 ["nsenter", "--net", "--uts", "--target", &holder.id().to_string()].map(String::from).into()
             }
-            None => vec!["env".into()],
+            None => {
+                let source = self.gates().map(|gates| gates.address_of(self.hosts.len() + machine));
+                ["env".into()]
+                    .into_iter()
+                    .chain(source.map(|source| format!("{SOURCE_VARIABLE}={source}")))
+                    .collect()
+            }
         }
     }
 

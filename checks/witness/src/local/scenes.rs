@@ -4,6 +4,7 @@
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::sync::mpsc::Sender;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use super::cluster::Cluster;
 use super::cluster::Program::{Etcd, Node};
 use super::lasting::Opener;
 use crate::annals::Annals;
+use crate::crew::Order;
 use crate::plan::Shape;
 use crate::recording::{Clock, Fault, Harm, Span};
 
@@ -60,6 +62,16 @@ pub enum Scene {
     RestartPause,
     /// Writers finish their commits just as they are evicted, while a node keeps the cuts open
     Duels,
+    /// Twelve writers stop at once, at each step of a commit, while one worker is killed and another pauses
+    StopWriters,
+    /// Each pair of nodes is killed, one pair after another
+    EveryPair,
+    /// The sequencer is killed, restarted or paused, and a second node fails during the recovery
+    InRecovery,
+    /// The sequencer, another node or both are cut off, with a worker and with clients that read one record each
+    CutWithClients,
+    /// The network flips 200 bits
+    FlipBits,
     /// A live node is dropped, two others are killed in the rebuild, and it comes back seconds later
     InheritOne,
     /// The same at once, to a sequencer that can only receive, and so makes a cut that nobody else gets
@@ -110,6 +122,8 @@ pub const LONG_MS: u64 = 6500;
 /// What scenes are played on.
 pub struct Stage<'a> {
     pub cluster: &'a mut Cluster,
+    /// By machine.
+    pub crews: &'a [Sender<Order>],
     pub shape: Shape,
     pub recording: &'a Path,
     pub clock: Clock,
@@ -214,6 +228,11 @@ impl Stage<'_> {
             Scene::SplitTwo => self.split(&machines, sequencer, 2)?,
             Scene::RestartPause => self.restart_beside_pause(first, second)?,
             Scene::Duels => self.duel(&machines, sequencer)?,
+            Scene::StopWriters => return self.drill(2000, |drill| drill.stop_writers()),
+            Scene::EveryPair => return self.drill(5000, |drill| drill.kill_every_pair()),
+            Scene::InRecovery => return self.drill(5000, |drill| drill.fail_in_recovery()),
+            Scene::CutWithClients => return self.drill(5000, |drill| drill.cut_off_with_clients()),
+            Scene::FlipBits => return self.drill(5000, |drill| drill.flip_bits()),
             Scene::InheritOne
             | Scene::InheritMuted
             | Scene::InheritChain

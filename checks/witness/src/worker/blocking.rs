@@ -56,6 +56,7 @@ fn persist<T>(
     let began = worker.clock.now();
     let result = loop {
         let sent = worker.clock.now();
+        worker.draw_timeout();
         match call(worker) {
             Ok(value) => break Some((value, worker.clock.since(sent))),
             Err(Error::SnapshotTooOld) => {
@@ -87,7 +88,10 @@ fn read_latest(worker: &mut Worker, book: u16, number: u32) -> Option<Held> {
 /// Whether the snapshot still served.
 fn read_at(worker: &mut Worker, held: Held, book: u16) -> bool {
     let pick = if fastrand::u8(..8) == 0 { WHOLE_BOOK } else { fastrand::u16(..) };
-    let call = |worker: &mut Worker| worker.client.read_at(held.snapshot, worker.tables.select(book, pick));
+    let call = |worker: &mut Worker| {
+        let client = worker.guest.as_mut().filter(|_| fastrand::bool()).unwrap_or(&mut worker.client);
+        client.read_at(held.snapshot, worker.tables.select(book, pick))
+    };
     let Some((records, _)) = persist(worker, Waiter::Read, Some(book), call) else { return false };
     let read = worker.tables.summarise(book, pick, held.taken, &records);
     worker.recorder.note(&Event::Read(Read { snapshot: Some(held.number), ..read }));

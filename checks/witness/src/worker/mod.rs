@@ -18,12 +18,10 @@ use rustix::process::{Signal, getpid, kill_process};
 use crate::crew::Crew;
 use crate::plan::{is_blocking, worker_of};
 use crate::recording::{
-    Answer, Clock, Event, Heading, MILLISECOND_NS, News, Recorder, Role, SECOND_NS, Span, Waiter,
+    Answer, Clock, Event, Heading, NOTABLE_NS, News, Recorder, Role, SECOND_NS, Span, Waiter,
 };
 use crate::tables::Tables;
 
-/// Shorter waits and pauses are not recorded.
-const NOTABLE_NS: i64 = 200 * MILLISECOND_NS;
 /// How long answers are awaited once the run is over.
 const PATIENCE_AT_END_NS: i64 = 20 * SECOND_NS;
 const NO_STEP: u8 = u8::MAX;
@@ -39,6 +37,8 @@ struct Worker {
     lane: u16,
     clock: Clock,
     client: Client,
+    /// A second client, which reads at the snapshots that the first has taken.
+    guest: Option<Client>,
     tables: Tables,
     recorder: Recorder,
     socket: UdpSocket,
@@ -67,8 +67,8 @@ pub fn run(crew: Crew, lane: u16, clock: Clock) -> Result<()> {
         .collect::<Result<_>>()?;
 
     let began = clock.now();
-    let (mut client, tables) = loop {
-        match connect(&crew) {
+    let (client, guest, tables) = loop {
+        match connect(&crew, worker) {
             Ok(connected) => break connected,
             Err(Error::TimedOut(_) | Error::Connect { .. }) if !ENDING.load(Relaxed) => {
                 thread::sleep(Duration::from_millis(100));
@@ -82,8 +82,9 @@ pub fn run(crew: Crew, lane: u16, clock: Clock) -> Result<()> {
             Err(error) => return Err(error.into()),
         }
     };
-    client.set_timeout(timeout_of(lane));
-    let mut this = Worker { crew, lane, clock, client, tables, recorder, socket, peers, give_up_at: None };
+    let mut this =
+        Worker { crew, lane, clock, client, guest, tables, recorder, socket, peers, give_up_at: None };
+    this.draw_timeout();
     this.note_wait(began, Waiter::Read);
     if is_blocking(worker) {
         blocking::run(&mut this)?;
@@ -95,11 +96,11 @@ pub fn run(crew: Crew, lane: u16, clock: Clock) -> Result<()> {
 }
 
 /// Half of the workers give up early, so that failovers end in `TimedOut` and `Unknown`.
-fn timeout_of(lane: u16) -> Duration {
-    if worker_of(lane) % 2 == 1 { Duration::from_millis(700) } else { Options::default().timeout }
+pub fn is_impatient(worker: u16) -> bool {
+    worker % 2 == 1
 }
 
-fn connect(crew: &Crew) -> farline::Result<(Client, Tables)> {
+fn connect(crew: &Crew, worker: u16) -> farline::Result<(Client, Option<Client>, Tables)> {
     let stop_if_told = |step| {
         if CommitStep::ALL.get(usize::from(STOP_AT_STEP.load(Relaxed))) == Some(&step) {
             STOP_AT_STEP.store(NO_STEP, Relaxed);
@@ -109,7 +110,8 @@ fn connect(crew: &Crew) -> farline::Result<(Client, Tables)> {
     let options = Options { on_commit_step: Some(Box::new(stop_if_told)), ..Options::default() };
     let mut client = Client::connect_with(&crew.cluster, options)?;
     let tables = Tables::open(&mut client, &crew.shape)?;
-    Ok((client, tables))
+    let guest = is_blocking(worker).then(|| Client::connect(&crew.cluster)).transpose()?;
+    Ok((client, guest, tables))
 }
 
 fn take_orders() {
@@ -141,6 +143,18 @@ fn rest_if_told() {
 }
 
 impl Worker {
+    /// For the operations that are sent from now on.
+    fn draw_timeout(&mut self) {
+        let timeout = match (is_impatient(worker_of(self.lane)), self.crew.hasty) {
+            (false, _) => Options::default().timeout,
+            (true, false) => Duration::from_millis(700),
+            (true, true) if fastrand::u8(..8) == 0 => Duration::from_micros(fastrand::u64(..3000)),
+            (true, true) => Duration::from_millis(fastrand::u64(100..600)),
+        };
+        self.client.set_timeout(timeout);
+        self.guest.iter_mut().for_each(|guest| guest.set_timeout(timeout));
+    }
+
     fn is_ending(&self) -> bool {
         ENDING.load(Relaxed)
     }
@@ -194,7 +208,7 @@ impl Worker {
     fn ask(&mut self, update: UpdateId) -> Option<Answer> {
         self.client.set_timeout(Duration::from_millis(20));
         let result = self.client.outcome(update);
-        self.client.set_timeout(timeout_of(self.lane));
+        self.draw_timeout();
         match result {
             Ok(Some(outcome)) => self.interpret(Ok(outcome)).ok(),
             Ok(None) => Some(Answer::NeverHappened),

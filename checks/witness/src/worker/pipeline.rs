@@ -118,6 +118,7 @@ impl Pipeline<'_> {
         }
         worker.tables.change(&mut update, book, worker.lane, &plan);
         progress.without_lost = !worker.tables.loss.is_empty();
+        worker.draw_timeout();
         worker.client.submit_update(book.into(), update)?;
         // Nothing leaves before the next poll, and by now the update has surely been handed over.
         progress.sent = worker.clock.now();
@@ -186,6 +187,7 @@ impl Pipeline<'_> {
             return Ok(());
         }
         self.last_tag += 1;
+        self.worker.draw_timeout();
         self.reads.insert(self.last_tag, PendingRead { book, pick, sent, waiting_since, then_update });
         Ok(self.worker.client.submit_read(self.last_tag, self.worker.tables.select(book, pick))?)
     }

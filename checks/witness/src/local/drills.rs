@@ -1,0 +1,222 @@
+//! Drills: fixed series of faults, each of which lasts only until the cluster has got over it. Beacons are lit and
+//! watched throughout, and every wait is held to a limit as a whole (`check/limits.rs`).
+
+use std::fs;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use farline::{Client, Options, Route};
+use farline_admin::{Admin, Status};
+use rustix::process::Signal;
+
+use super::cluster::Program::Node;
+use super::network::machine_name;
+use super::scenes::{Stage, rest};
+use crate::crew::Order;
+use crate::recording::{Event, Harm, Heading, Recorder, Role};
+use crate::{beacons, stops};
+
+/// For the cluster to drop a node, or to become whole.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+pub struct Drill<'a, 'b> {
+    stage: &'a mut Stage<'b>,
+    client: Client,
+    recorder: &'a Recorder,
+}
+
+impl<'b> Stage<'b> {
+    pub(super) fn drill(
+        &mut self,
+        limit_ms: i64,
+        play: impl FnOnce(&mut Drill<'_, 'b>) -> Result<()>,
+    ) -> Result<()> {
+        let connect = || {
+            Client::connect_with(&self.cluster.name, Options { route: Route::Direct, ..Options::default() })
+        };
+        let (clock, mut lighter, client) = (self.clock, connect()?, connect()?);
+        let heading = Heading { shape: self.shape, role: Role::Player { since: clock.now() }, clock };
+        let (table, recorder) = (beacons::create(&mut lighter)?, &Recorder::create(self.recording, heading)?);
+        beacons::light(&mut lighter, &table, clock, recorder)?;
+        // On a machine of its own, which can be put on either side of a cut.
+        let mut onlooker = self.start_onlooker(Some(self.cluster.machines()))?;
+        let (from, is_over) = (clock.now(), AtomicBool::new(false));
+        let played = std::thread::scope(|scope| {
+            let lighting = scope.spawn(|| {
+                while !is_over.load(Relaxed) {
+                    let span = beacons::light(&mut lighter, &table, clock, recorder)?;
+                    recorder.note_wait(span);
+                    rest(5);
+                }
+                Ok(())
+            });
+            let mut drill = Drill { stage: self, client, recorder };
+            let played = play(&mut drill).and_then(|()| drill.recover());
+            is_over.store(true, Relaxed);
+            played.and(lighting.join().expect("the lighter panicked"))
+        });
+        recorder.note(&Event::Limit { span: clock.since(from), milliseconds: limit_ms });
+        recorder.finish();
+        ensure!(onlooker.wait()?.success(), "an onlooker failed");
+        played?;
+        Ok(lighter.drop_table(&table)?)
+    }
+}
+
+impl Drill<'_, '_> {
+    pub fn stop_writers(&mut self) -> Result<()> {
+        self.rest(300..600);
+        // These two stop wherever they happen to be, on the hot gates.
+        self.order(3, Order::Kill)?;
+        self.order(0, Order::Pause)?;
+        stops::run(&self.stage.cluster.name, self.stage.clock, self.recorder)?;
+        self.order(0, Order::Wake)
+    }
+
+    pub fn kill_every_pair(&mut self) -> Result<()> {
+        let machines = self.stage.cluster.machines();
+        for ranks in (0..machines).flat_map(|first| (first + 1..machines).map(move |second| [first, second]))
+        {
+            let members = self.recover()?;
+            let pair = ranks.map(|rank| members[rank]);
+            self.harm("a pair of nodes killed", &pair, Signal::KILL)?;
+            if ranks == [0, 2] {
+                self.order(1, Order::Kill)?;
+            }
+            self.outlast(&pair)?;
+        }
+        Ok(())
+    }
+
+    pub fn fail_in_recovery(&mut self) -> Result<()> {
+        // The heir dies about when it claims the map, or once it has and is rebuilding.
+        for has_claimed in [false, true, false] {
+            let members = self.recover()?;
+            self.harm("the sequencer killed", &members[..1], Signal::KILL)?;
+            let heir = if has_claimed {
+                self.await_drop(&members[..1])?[0]
+            } else {
+                self.rest(240..360);
+                members[1]
+            };
+            self.harm("its heir killed", &[heir], Signal::KILL)?;
+            self.outlast(&[members[0], heir])?;
+        }
+
+        // `recover` starts them again, at their addresses, before anybody has missed them.
+        let (members, rank) = (self.recover()?, self.draw_rank());
+        self.harm("the sequencer and another restarted at once", &[members[0], members[rank]], Signal::KILL)?;
+
+        let members = self.recover()?;
+        self.harm("the sequencer paused briefly", &members[..1], Signal::STOP)?;
+        self.rest(300..1000);
+        self.stage.cluster.signal(Node, &members[..1], Signal::CONT)?;
+
+        let (members, rank) = (self.recover()?, self.draw_rank());
+        self.order(0, Order::Pause)?;
+        self.harm("the sequencer and a worker asleep through a failover", &members[..1], Signal::STOP)?;
+        self.rest(0..1800);
+        self.harm("another node killed meanwhile", &[members[rank]], Signal::KILL)?;
+        self.outlast(&[members[0], members[rank]])?;
+        self.stage.cluster.signal(Node, &members[..1], Signal::CONT)?;
+        self.order(0, Order::Wake)
+    }
+
+    pub fn cut_off_with_clients(&mut self) -> Result<()> {
+        let (other, onlooker) = (self.draw_rank(), self.stage.cluster.machines());
+        for (ranks, worker) in [(vec![0], 1), (vec![0, other], 1), (vec![other], 3)] {
+            let members = self.recover()?;
+            let nodes: Vec<usize> = ranks.into_iter().map(|rank| members[rank]).collect();
+            let from = self.stage.clock.now();
+            self.stage.cluster.network.part(&nodes, &[worker, onlooker])?;
+            self.outlast(&nodes)?;
+            // Time for the clients that are cut off to be given a stale answer.
+            self.rest(500..1000);
+            self.stage.cluster.network.gates()?.heal();
+            self.stage.note("nodes cut off with clients", Harm::Cluster, &[worker, onlooker], from)?;
+        }
+        Ok(())
+    }
+
+    pub fn flip_bits(&mut self) -> Result<()> {
+        let from = self.stage.clock.now();
+        for _ in 0..200 {
+            self.stage.cluster.network.gates()?.flip_a_bit();
+            self.rest(10..30);
+        }
+        self.stage.note("bits flipped", Harm::Cluster, &[], from)?;
+        let log = |machine| fs::read_to_string(self.stage.cluster.log(Node, machine));
+        let logs = (0..self.stage.cluster.machines()).map(log).collect::<Result<String, _>>()?;
+        for sign in ["arrived damaged", "reached the other side damaged"] {
+            ensure!(logs.contains(sign), "no node has logged a frame that {sign}");
+        }
+        Ok(())
+    }
+
+    fn rest(&mut self, milliseconds: Range<u64>) {
+        rest(self.stage.random.u64(milliseconds));
+    }
+
+    /// Any place among the members but the sequencer's.
+    fn draw_rank(&mut self) -> usize {
+        self.stage.random.usize(1..self.stage.cluster.machines())
+    }
+
+    fn order(&self, machine: usize, order: Order) -> Result<()> {
+        self.stage.crews[machine].send(order).context("a crew has ended")
+    }
+
+    fn harm(&mut self, name: &str, machines: &[usize], signal: Signal) -> Result<()> {
+        let from = self.stage.clock.now();
+        self.stage.cluster.signal(Node, machines, signal)?;
+        self.stage.note(name, Harm::Cluster, &[], from)
+    }
+
+    /// Waits for such a status, and gives its members' machines, the sequencer's first.
+    fn members_when(&mut self, what: &str, holds: impl Fn(&Status, &[usize]) -> bool) -> Result<Vec<usize>> {
+        let (began, machines) = (Instant::now(), self.stage.cluster.machines());
+        loop {
+            if let Ok(status) = self.client.status() {
+                let place = |name: &String| (0..machines).find(|&machine| machine_name(machine) == *name);
+                let members: Vec<usize> =
+                    status.nodes.iter().filter_map(|node| place(&node.machine)).collect();
+                if holds(&status, &members) {
+                    return Ok(members);
+                }
+            }
+            ensure!(began.elapsed() < PATIENCE, "waited in vain until {what}");
+            rest(5);
+        }
+    }
+
+    fn await_drop(&mut self, nodes: &[usize]) -> Result<Vec<usize>> {
+        self.members_when("the nodes were dropped", |_, members| {
+            !nodes.iter().any(|node| members.contains(node))
+        })
+    }
+
+    /// A fault lasts until the cluster serves without these nodes, so that its end cannot be what ends the stall.
+    fn outlast(&mut self, nodes: &[usize]) -> Result<()> {
+        self.await_drop(nodes)?;
+        self.client.snapshot()?;
+        self.rest(200..400);
+        Ok(())
+    }
+
+    /// Starts the nodes that were killed, and lets the whole cluster serve for a moment. Gives its members.
+    fn recover(&mut self) -> Result<Vec<usize>> {
+        let cluster = &mut *self.stage.cluster;
+        cluster.start_all(Node)?;
+        let pid = |machine| Ok(cluster.node_id(machine)?.as_raw_pid() as u32);
+        let pids = (0..cluster.machines()).map(pid).collect::<Result<Vec<_>>>()?;
+        let is_whole = |status: &Status, members: &[usize]| {
+            let all_serve = status.nodes.iter().all(|node| node.answering && pids.contains(&node.pid));
+            all_serve && members.len() == pids.len() && status.short_shards == 0 && !status.rebuilding
+        };
+        self.members_when("the cluster was whole", is_whole)?;
+        self.rest(100..300);
+        self.members_when("the cluster was whole", is_whole)
+    }
+}
