@@ -6,7 +6,7 @@
 use super::Restore;
 use crate::jobs::Progress;
 use farline::rpc::{self, Rpc, draw_random};
-use farline::{Client, Error, Options, Result};
+use farline::{Client, Error, Options, Result, Route};
 use farline_config::{ClusterName, ConfigStore, Version};
 use farline_protocol::map::{COPIES, Configuration, Holder, Map};
 use farline_protocol::wire::message::{Request, Response};
@@ -55,7 +55,9 @@ pub fn serving_cluster(
     let mut config_store = name.config_store();
     let (version, configuration) = read_configuration(&mut config_store)?;
     if let Some(map) = &configuration.opened {
-        let mut client = rpc::open(cluster, Options { timeout: RECOVERY_TIMEOUT, ..Options::default() })?;
+        // Through a relay, one node that does not answer would silence the probes of all.
+        let options = Options { timeout: RECOVERY_TIMEOUT, route: Route::Direct, ..Options::default() };
+        let mut client = rpc::open(cluster, options)?;
         if !has_lost_a_shard(&mut client, map)? {
             match client.tables() {
                 Ok(_) => return Client::connect(cluster),
