@@ -1,7 +1,7 @@
 //! Administration of a farline cluster: its status, checkpoints, recovery, and clusters on one machine.
 //!
 //! What needs a connection is a method of [`Admin`]. What is meant for a cluster that may not be serving is a
-//! function that takes the cluster's name: [`restore()`], [`shortfall`] and [`salvage()`].
+//! function that takes the cluster's name: [`status()`], [`restore()`], [`shortfall`] and [`salvage()`].
 //!
 //! ```no_run
 //! use farline_admin::Admin;
@@ -29,14 +29,15 @@ pub use jobs::Progress;
 pub use rescue::rescue;
 pub use restore::{Restore, Restored, restore};
 pub use salvage::{Fate, Shortfall, StrandedShard, salvage, shortfall};
-pub use status::{NodeStatus, Status};
+pub use status::{NodeStatus, Status, status};
 
 use farline::{Client, Result};
 use std::net::SocketAddr;
 
 /// What an operator does with a [`Client`].
 pub trait Admin {
-    /// Asks the cluster how it is.
+    /// Asks the nodes how they are. It needs no cut, so it also answers while the cluster does not serve, and
+    /// fails only if no node answers. A member that is silent delays it by two seconds.
     fn status(&mut self) -> Result<Status>;
 
     /// Has the member at `address` hand its shards over to the others while it goes on serving. It leaves
@@ -58,7 +59,7 @@ pub trait Admin {
 
 impl Admin for Client {
     fn status(&mut self) -> Result<Status> {
-        status::status(self)
+        status::survey(self)
     }
 
     fn drain(&mut self, address: SocketAddr) -> Result<()> {

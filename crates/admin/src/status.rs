@@ -1,14 +1,18 @@
 //! What the cluster says of itself.
 
 use crate::{Activity, salvage};
-use farline::rpc::Rpc;
-use farline::{Client, Error, Result};
-use farline_protocol::map::{COPIES, Member};
+use farline::rpc::{self, Rpc};
+use farline::{Client, Error, Options, Result};
+use farline_protocol::map::{COPIES, Map, Member};
 use farline_protocol::model::ids::MemberIndex;
-use farline_protocol::wire::message::{Report, Request};
+use farline_protocol::wire::message::{ClientMetadata, Report, Request, Response};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::sync::Arc;
+
+/// Each node that is asked by a client with no description sends the whole map, so only so many are asked.
+const FIRST_DESCRIBERS_MAX: usize = 8;
 
 /// The state of a cluster.
 #[derive(Clone, Debug, Serialize)]
@@ -21,7 +25,8 @@ pub struct Status {
     pub rebuilding: bool,
     /// The members, the sequencer first.
     pub nodes: Vec<NodeStatus>,
-    /// For each table that has lost records in a [salvage](crate::salvage()), how many.
+    /// For each table that has lost records in a [salvage](crate::salvage()), how many. Only a node that
+    /// serves names the tables, so this is empty if the client has yet to hear from one.
     pub lost_records: BTreeMap<String, u64>,
 }
 
@@ -60,25 +65,97 @@ pub struct NodeStatus {
     pub activity: Activity,
 }
 
-pub(crate) fn status(client: &mut Client) -> Result<Status> {
-    client.tables()?;
-    let (map, lost_records) = (client.description().map.clone(), salvage::lost_records(client.description()));
-    let describe = |(index, report): (MemberIndex, _)| {
-        node_status(&map.members[index.index()], map.shards_of(index).count(), report)
+/// What the nodes have said. Any node answers these requests from its own memory, without waiting for a cut.
+#[derive(Default)]
+struct Survey {
+    /// The newest that the client or a node has.
+    description: Option<ClientMetadata>,
+    /// Whether a node that serves has sent that, or knows of nothing newer.
+    is_confirmed: bool,
+    reports: BTreeMap<SocketAddr, Result<Response>>,
+}
+
+impl Survey {
+    /// Asks those of `nodes` that have not been asked, all at once, so that silent ones cost one wait together.
+    fn ask(&mut self, client: &mut Client, mut nodes: Vec<SocketAddr>) {
+        nodes.retain(|address| !self.reports.contains_key(address));
+        let known = self.description.as_ref().map(|description| description.version);
+        let describers = nodes.iter().take(if known.is_some() { nodes.len() } else { FIRST_DESCRIBERS_MAX });
+        let reports = nodes.iter().map(|&address| (address, Request::Report));
+        let descriptions = describers.map(|&address| (address, Request::Describe(known)));
+        let mut responses = client.ask_each(reports.chain(descriptions));
+        for response in responses.split_off(nodes.len()).into_iter().flatten() {
+            self.is_confirmed |= matches!(response, Response::Described(_) | Response::NoNews);
+            if let Response::Described(news) = response
+                && self.description.as_ref().is_none_or(|known| known.version < news.version)
+            {
+                self.description = Some(news);
+            }
+        }
+        self.reports.extend(nodes.into_iter().zip(responses));
+    }
+
+    /// The map that the nodes serve in, or else the last that was opened.
+    fn map(&self, client: &Client) -> Result<Arc<Map>> {
+        match self.description.as_ref().map(|description| Arc::clone(&description.map)) {
+            Some(map) if self.is_confirmed => Ok(map),
+            known => salvage::opened_map(client).map(Arc::new).or_else(|error| known.ok_or(error)),
+        }
+    }
+
+    /// Fails if no node has answered. Being refused says more than silence does.
+    fn require_answer(&mut self) -> Result<()> {
+        if self.reports.values().any(Result::is_ok) {
+            return Ok(());
+        }
+        let errors = std::mem::take(&mut self.reports).into_values().filter_map(Result::err);
+        let telling = errors.max_by_key(|error| matches!(error, Error::Connect { .. }));
+        Err(telling.map_or_else(|| Error::Failed("no node is known".into()), Error::harmless))
+    }
+}
+
+/// As [`Admin::status`](crate::Admin::status), without connecting first, which needs a cluster that serves.
+pub fn status(cluster: &str, options: Options) -> Result<Status> {
+    survey(&mut rpc::open(cluster, options)?)
+}
+
+pub(crate) fn survey(client: &mut Client) -> Result<Status> {
+    let addresses = |map: &Map| map.members.iter().map(|member| member.address).collect();
+    let (description, nodes) = match client.description_or_addresses() {
+        Ok(description) => (Some(description.clone()), addresses(&description.map)),
+        Err(nodes) => (None, nodes.to_vec()),
     };
-    let mut nodes: Vec<_> = map.indexes().zip(client.reports(&map.members)).map(describe).collect();
+    let mut survey = Survey { description, ..Survey::default() };
+    survey.ask(client, nodes);
+    let map = survey.map(client);
+    if let Ok(map) = &map {
+        survey.ask(client, addresses(map));
+    }
+    survey.require_answer()?;
+    let map = map?;
+    let describe = |index: MemberIndex| {
+        let member = &map.members[index.index()];
+        let report = match survey.reports.remove(&member.address) {
+            Some(Ok(Response::Reported(report))) => Some(report),
+            _ => None,
+        };
+        node_status(member, map.shards_of(index).count(), report)
+    };
+    let mut nodes: Vec<_> = map.indexes().map(describe).collect();
     nodes[..=map.sequencer().index()].rotate_right(1);
     Ok(Status {
         epoch: map.epoch.0.into(),
         short_shards: map.short_shards(),
         rebuilding: map.is_rebuilding(),
         nodes,
-        lost_records,
+        lost_records: survey.description.as_ref().map(salvage::lost_records).unwrap_or_default(),
     })
 }
 
 pub(crate) fn drain(client: &mut Client, address: SocketAddr) -> Result<()> {
-    let nodes = status(client)?.nodes;
+    // Whether a member can be spared must be judged by a map that is known to serve.
+    client.tables()?;
+    let nodes = survey(client)?.nodes;
     if nodes.iter().all(|node| node.address != address) {
         return Err(Error::Invalid(format!("no member listens at {address}")));
     }

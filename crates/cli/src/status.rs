@@ -6,7 +6,7 @@ use anstream::println;
 use anyhow::Result;
 use bytesize::ByteSize;
 use farline::Options;
-use farline_admin::{Admin, Status};
+use farline_admin::Status;
 
 use crate::arguments::Reporting;
 use crate::salvage;
@@ -15,9 +15,11 @@ use crate::salvage;
 const TIMEOUT: Duration = Duration::from_secs(10);
 
 pub fn run(arguments: Reporting) -> Result<()> {
-    let options = Options { timeout: TIMEOUT, ..Options::default() };
-    let status = arguments.cluster.connect_with(options)?.status()?;
-    arguments.print(&status, print_table)
+    let options = || Options { timeout: TIMEOUT, ..Options::default() };
+    let status = farline_admin::status(&arguments.cluster.required()?.to_string(), options())?;
+    arguments.print(&status, print_table)?;
+    // Scripts learn from the exit status whether the cluster serves, and an operator from the error why it does not.
+    arguments.cluster.connect_with(options()).map(drop)
 }
 
 fn print_table(status: &Status) {

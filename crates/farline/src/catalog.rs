@@ -5,7 +5,7 @@ use crate::{Client, Error, Result, Schema, Table, random};
 use farline_protocol::client::{Done, Token};
 use farline_protocol::model::ids::TableId;
 use farline_protocol::model::table::TableSpec;
-use farline_protocol::wire::message::{Command, Response};
+use farline_protocol::wire::message::{Command, Request, Response};
 use std::time::{Duration, Instant};
 
 impl Client {
@@ -45,7 +45,9 @@ impl Client {
     /// Whether any node has yet to back all of a new table with real memory.
     fn is_touching_memory(&mut self) -> bool {
         let map = self.description().map.clone();
-        self.reports(&map.members).into_iter().flatten().any(|report| report.untouched_bytes > 0)
+        self.ask_each(map.members.iter().map(|member| (member.address, Request::Report)))
+            .iter()
+            .any(|response| matches!(response, Ok(Response::Reported(report)) if report.untouched_bytes > 0))
     }
 
     pub(crate) fn await_response(&mut self, token: Token) -> Result<Response> {

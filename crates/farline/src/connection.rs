@@ -13,6 +13,7 @@ use farline_protocol::model::ids::Epoch;
 use farline_protocol::wire::version::PROTOCOL;
 use farline_transport::{Endpoint, Secret};
 use farline_verbs::Outbox;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 /// The environment variable that names a cluster.
@@ -57,6 +58,8 @@ pub(crate) struct Connection {
     pub options: Options,
     pub name: ClusterName,
     pub attendance: Attendance,
+    /// Where the nodes were said to be when this was opened.
+    pub first_addresses: Vec<SocketAddr>,
     /// Why the nodes were looked for where they had last been seen, if they were.
     pub config_store_failure: Option<String>,
     /// A question to the configuration store that has yet to be answered.
@@ -111,7 +114,7 @@ impl Connection {
         let mut engine = ClientEngine::new(random::draw())
             .on_machine(host_name())
             .resending_after_pause(options.resend_after_pause);
-        engine.introduce(addresses);
+        engine.introduce(addresses.clone());
         let (endpoint, outbox) = (Endpoint::new(secret), Outbox::default());
         Ok(Connection {
             engine,
@@ -119,6 +122,7 @@ impl Connection {
             options,
             name,
             attendance: Attendance::default(),
+            first_addresses: addresses,
             config_store_failure,
             lookup,
             interrupt,

@@ -6,8 +6,7 @@ pub use crate::random::draw as draw_random;
 
 use crate::{Client, Error, Options, Result, Table};
 use farline_config::ConfigStore;
-use farline_protocol::map::Member;
-use farline_protocol::wire::message::{ClientMetadata, Command, Report, Request, Response};
+use farline_protocol::wire::message::{ClientMetadata, Command, Request, Response};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -33,11 +32,11 @@ pub trait Rpc {
     /// Has the sequencer carry out a command, and returns the tables that there are afterwards.
     fn command(&mut self, command: Command) -> Result<Vec<Table>>;
 
-    /// What each member says of itself, if it answers.
-    fn reports(&mut self, members: &[Member]) -> Vec<Option<Report>>;
-
     /// The map and the tables, as last heard of.
     fn description(&self) -> &ClientMetadata;
+
+    /// The same, for a client that may not have heard yet. It then has only the nodes' addresses.
+    fn description_or_addresses(&self) -> Result<&ClientMetadata, &[SocketAddr]>;
 
     /// Where the cluster's map is kept.
     fn config_store(&self) -> ConfigStore;
@@ -81,18 +80,13 @@ impl Rpc for Client {
         }
     }
 
-    fn reports(&mut self, members: &[Member]) -> Vec<Option<Report>> {
-        let responses = self.ask_each(members.iter().map(|member| (member.address, Request::Report)));
-        let report = |response| match response {
-            Ok(Response::Reported(report)) => Some(report),
-            _ => None,
-        };
-        responses.into_iter().map(report).collect()
-    }
-
     #[inline]
     fn description(&self) -> &ClientMetadata {
         self.connection.engine.description().expect("a client is described the cluster as it connects")
+    }
+
+    fn description_or_addresses(&self) -> Result<&ClientMetadata, &[SocketAddr]> {
+        self.connection.engine.description().ok_or(&self.connection.first_addresses)
     }
 
     fn config_store(&self) -> ConfigStore {

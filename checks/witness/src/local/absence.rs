@@ -63,7 +63,7 @@ impl Watcher {
     pub fn await_status(&mut self, seconds: u64, is_wanted: impl Fn(&Status) -> bool) -> Option<Status> {
         let end = Instant::now() + Duration::from_secs(seconds);
         while Instant::now() < end {
-            match self.0.status() {
+            match self.0.tables().and_then(|_| self.0.status()) {
                 Ok(status) if is_wanted(&status) => return Some(status),
                 _ => rest(2),
             }

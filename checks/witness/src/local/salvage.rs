@@ -159,7 +159,7 @@ impl Stage<'_> {
                 fs::write(&rest_file, "")?;
             }
             // The streams begin when the next map serves.
-            while client.status()?.nodes.len() > self.cluster.machines() - 2 {
+            while client.tables().and_then(|_| client.status())?.nodes.len() > self.cluster.machines() - 2 {
                 rest(2);
             }
             let gap_ms = self.random.u64(..60);

@@ -9,4 +9,5 @@ mod lab;
 mod metrics;
 mod readme;
 mod records;
+mod status;
 mod top;

@@ -110,7 +110,7 @@ impl Cluster {
     fn members_when(&mut self, what: &str, holds: impl Fn(&Status, &[usize]) -> bool) -> Vec<usize> {
         let mut members = Vec::new();
         wait_until(what, || {
-            let Ok(status) = self.client.status() else { return false };
+            let Ok(status) = self.client.tables().and_then(|_| self.client.status()) else { return false };
             members = status.nodes.iter().map(|node| node.machine[1..].parse().unwrap()).collect();
             holds(&status, &members)
         });
