@@ -3,7 +3,7 @@
 use crate::error::{InvalidError, UpdateId, exception};
 use crate::flights::{Flights, Read, UpdateArray, code};
 use crate::guarded::{Guarded, Interruption};
-use crate::steps::{Given, Step};
+use crate::steps::{ArrayStep, Given};
 use crate::table::{Declaration, Table, schema};
 use crate::transaction;
 use farline::{Options, Result, Update};
@@ -55,8 +55,8 @@ fn json(report: impl serde::Serialize) -> String {
     serde_json::to_string(&report).expect("a report is plain data")
 }
 
-fn steps<'a>(given: &'a [Given<'_>]) -> PyResult<Vec<Step<'a>>> {
-    given.iter().map(Step::new).collect()
+fn steps<'a>(given: &'a [Given<'_>]) -> PyResult<Vec<ArrayStep<'a>>> {
+    given.iter().map(ArrayStep::new).collect()
 }
 
 #[pymethods]

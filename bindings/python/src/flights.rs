@@ -2,7 +2,7 @@
 
 use crate::client::Snapshot;
 use crate::error::{UpdateId, exception_like};
-use crate::steps::Step;
+use crate::steps::ArrayStep;
 use farline::{Completion, Error, Outcome, RecordId, Records, Result, Update};
 use numpy::PyArray1;
 use parking_lot::Mutex;
@@ -154,7 +154,7 @@ impl Flights {
 
     /// Returns once the last row is in flight, or one has failed. The rows differ only in their values
     /// and in ids that have been checked, so a mistake shows in the first, and is returned as an error.
-    pub fn submit_array(&mut self, array: &UpdateArray, steps: &[Step<'_>]) -> Result<()> {
+    pub fn submit_array(&mut self, array: &UpdateArray, steps: &[ArrayStep<'_>]) -> Result<()> {
         let count = array.0.lock().codes.len();
         let (first_tag, mut row) = (self.take_tags(count), 0);
         let handover = self.client.hand_over();

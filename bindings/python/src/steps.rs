@@ -17,15 +17,15 @@ enum Action {
 }
 
 /// One condition or change. An array of one item stands for as many of them as are needed.
-pub struct Step<'a> {
+pub struct ArrayStep<'a> {
     action: Action,
     field: farline::Field<Untyped>,
     ids: &'a [u64],
     values: &'a [u8],
 }
 
-impl<'a> Step<'a> {
-    pub fn new((action, field, ids, values): &'a Given<'_>) -> PyResult<Step<'a>> {
+impl<'a> ArrayStep<'a> {
+    pub fn new((action, field, ids, values): &'a Given<'_>) -> PyResult<ArrayStep<'a>> {
         let action = match action.as_str() {
             "set" => Action::Set,
             "add" => Action::Add,
@@ -41,7 +41,7 @@ impl<'a> Step<'a> {
                 )));
             }
         };
-        Ok(Step { action, field: field.get().0, ids: ids.as_slice()?, values: values.as_slice()? })
+        Ok(ArrayStep { action, field: field.get().0, ids: ids.as_slice()?, values: values.as_slice()? })
     }
 
     #[inline]

@@ -3,7 +3,7 @@
 
 use crate::error::{InvalidError, exception, from_callback};
 use crate::guarded::Interruption;
-use crate::steps::{Given, Step};
+use crate::steps::{ArrayStep, Given};
 use crate::table::{Field, Table};
 use numpy::{PyArray1, PyReadonlyArray1};
 use pyo3::prelude::*;
@@ -89,7 +89,7 @@ impl Transaction {
     }
 
     fn change(&self, python: Python<'_>, given: Given<'_>) -> PyResult<()> {
-        let step = Step::new(&given)?;
+        let step = ArrayStep::new(&given)?;
         self.with(python, |transaction| {
             step.change(transaction);
             Ok(())

@@ -1,4 +1,4 @@
-//! The two passes over the whole table: loading it, and auditing it against the ledgers. Both
+//! The two passes over the whole table: loading it, and auditing it against the intent logs. Both
 //! stream, and all that they keep is sums, which add up over threads and parts.
 
 use std::ops::Range;
@@ -8,7 +8,7 @@ use farline::{Client, Table};
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
-use crate::ledger::Page;
+use crate::intent_log::Page;
 use crate::part::Part;
 use crate::record::{Record, Word};
 use crate::settings::Workload;
@@ -32,9 +32,9 @@ impl Books {
         self.imbalance += other.imbalance;
     }
 
-    /// Gives the verdict. The fingerprint can be judged only with every part's ledgers.
-    pub fn close(self, has_every_ledger: bool, tally: &mut Tally) {
-        if has_every_ledger && self.fingerprint.0 != 0 {
+    /// Gives the verdict. The fingerprint can be judged only with every part's intent logs.
+    pub fn close(self, has_every_log: bool, tally: &mut Tally) {
+        if has_every_log && self.fingerprint.0 != 0 {
             let description = "the table is not what was loaded plus the updates that committed";
             tally.find(Violation::WrongFingerprint, description.to_owned());
         }
@@ -69,7 +69,7 @@ pub fn load(part: &Part, table: &Table, parts: &[usize]) -> Result<Books> {
     Ok(Books { fingerprint: fingerprints.into_iter().sum(), ..Books::default() })
 }
 
-/// Checks a worker's receipts against its ledger, and enters the updates that committed.
+/// Checks a worker's receipts against its intent log, and enters the updates that committed.
 pub fn settle(
     part: &Part,
     client: &mut Client,

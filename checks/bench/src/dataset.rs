@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use rand::rngs::SmallRng;
+use fastrand::Rng;
 
 use crate::record::{Contents, Keys, Record};
 use crate::scramble::{Scramble, mix};
@@ -77,13 +77,13 @@ impl Dataset {
 
     /// A vertex, and whether it is among the 1% that are drawn most.
     #[inline]
-    pub fn draw_vertex(&self, random: &mut SmallRng) -> (u64, bool) {
+    pub fn draw_vertex(&self, random: &mut Rng) -> (u64, bool) {
         let rank = self.vertex_ranks.draw(random);
         (self.vertex_ids.apply(rank), rank * 100 < self.vertices)
     }
 
     #[inline]
-    pub fn draw_community(&self, random: &mut SmallRng) -> u64 {
+    pub fn draw_community(&self, random: &mut Rng) -> u64 {
         self.community_ids.apply(self.community_ranks.draw(random))
     }
 

@@ -1,5 +1,5 @@
 //! The one way by which a worker reaches the store. It times every operation, enters every update
-//! in the ledger and checks every record, and it is where faults are planted.
+//! in the intent log and checks every record, and it is where faults are planted.
 
 use std::fs::File;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use signal_hook::consts::SIGCONT;
 
 use crate::clock::{self, SECOND_NS};
 use crate::dataset::Dataset;
-use crate::ledger::{Ledger, Ticket};
+use crate::intent_log::{IntentLog, Ticket};
 use crate::record::{Change, LINE_WORDS, Record, RecordTable};
 use crate::settings::{Plant, Workload};
 use crate::tables::{self, Receipts};
@@ -55,7 +55,7 @@ pub struct Driver<'run> {
     records: RecordTable,
     receipts: Receipts,
     worker: usize,
-    ledger: Ledger,
+    log: IntentLog,
     /// By tag.
     flights: Vec<Option<Flight>>,
     in_flight: usize,
@@ -78,7 +78,7 @@ impl<'run> Driver<'run> {
         let settings = &assignment.settings;
         let mut client = farline_workers::connect(&assignment.cluster)?;
         let (records, receipts) = tables::open(&mut client, &assignment.run, settings)?;
-        let ledger = Ledger::new(File::options().write(true).open(&assignment.ledger)?, receipts.per_worker);
+        let log = IntentLog::new(File::options().write(true).open(&assignment.log)?, receipts.per_worker);
         let continued = Arc::new(AtomicBool::new(false));
         signal_hook::flag::register(SIGCONT, continued.clone())?;
         Ok(Self {
@@ -90,7 +90,7 @@ impl<'run> Driver<'run> {
             records: RecordTable::new(records, dataset.keys)?,
             receipts,
             worker: assignment.worker,
-            ledger,
+            log,
             flights: vec![None; tables::most_in_flight(settings)],
             in_flight: 0,
             accounts: if settings.workload == Workload::Contended { dataset.vertices } else { 0 },
@@ -140,7 +140,7 @@ impl<'run> Driver<'run> {
 
     #[inline]
     pub fn update(&mut self, tag: usize, kind: Kind, due_ns: u64, change: Change) -> Result<()> {
-        let ticket = self.ledger.enter(self.dataset.keys.effect(change))?;
+        let ticket = self.log.enter(self.dataset.keys.effect(change))?;
         let mut update = Update::new();
         self.records.add_condition(&mut update, change);
         for _ in 0..self.copies_to_send(tag, kind) {
@@ -159,7 +159,7 @@ impl<'run> Driver<'run> {
 
     /// Sends what is queued, and waits for an answer or until `until_ns`.
     pub fn poll(&mut self, until_ns: u64) -> Result<()> {
-        self.ledger.save()?;
+        self.log.save()?;
         self.enter_brought();
         self.client.poll(Duration::from_nanos(until_ns.saturating_sub(clock::now_ns())));
         self.now_ns = clock::now_ns();
@@ -188,7 +188,7 @@ impl<'run> Driver<'run> {
             }
             Completion::Update { result: Ok(outcome), .. } => {
                 let committed = matches!(outcome, Outcome::Committed);
-                self.ledger.answer(flight.ticket, committed);
+                self.log.answer(flight.ticket, committed);
                 if committed { Answer::Committed } else { Answer::Refused }
             }
             Completion::Update { result: Err(error), .. } if error.may_have_happened() => {
@@ -196,7 +196,7 @@ impl<'run> Driver<'run> {
                 Answer::Failed
             }
             Completion::Update { result: Err(_), .. } => {
-                self.ledger.answer(flight.ticket, false);
+                self.log.answer(flight.ticket, false);
                 self.tally[Count::Failed] += 1;
                 Answer::Failed
             }
@@ -284,7 +284,7 @@ impl<'run> Driver<'run> {
         for flight in std::mem::take(&mut self.flights).into_iter().flatten() {
             self.record_waits(flight.kind, flight.due_ns, 1, false);
         }
-        Ok(self.ledger.save()?)
+        Ok(self.log.save()?)
     }
 
     /// All that has been counted since the last call.

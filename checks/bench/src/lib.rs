@@ -4,14 +4,14 @@
 
 mod audit;
 mod clock;
-mod crew;
 mod dataset;
 mod driver;
 mod grapevine;
-mod ledger;
+mod intent_log;
 mod meeting;
 mod moves;
 mod part;
+mod pool;
 mod probes;
 mod record;
 mod report;
@@ -27,17 +27,17 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use farline_admin::Admin;
+use farline_workers::Launcher;
 
-pub use ledger::updates_in_doubt;
+pub use intent_log::updates_in_doubt;
 pub use report::Report;
 pub use settings::{Plant, Settings, Workload};
 pub use worker::run_worker;
 
 use audit::Books;
-use crew::{Crew, Remains};
-use farline_workers::Launcher;
 use meeting::Meeting;
 use part::Part;
+use pool::{Pool, Remains};
 use tally::{Count, Tally};
 use usage::Meter;
 use worker::Schedule;
@@ -65,7 +65,7 @@ pub fn run(cluster: &str, settings: &Settings, number: usize, launcher: &Launche
     eprintln!("loaded in {:.1} s", loading.elapsed().as_secs_f64());
 
     let node = client.status()?.nodes.first().context("the cluster has no nodes")?.address;
-    let (crew, addresses) = Crew::prepare(&part, launcher, &run, node)?;
+    let (pool, addresses) = Pool::prepare(&part, launcher, &run, node)?;
     let metering_client = (number == 0).then(|| farline_workers::connect(cluster)).transpose()?;
     let addresses = meeting.exchange(addresses)?.concat();
     ensure!(meeting.parts.len() == settings.parts, "a part was lost before the run began");
@@ -75,7 +75,7 @@ pub fn run(cluster: &str, settings: &Settings, number: usize, launcher: &Launche
     let schedule =
         Schedule { start_ns, measure_ns, end_ns: measure_ns + settings.duration.as_nanos() as u64 };
     let meter = metering_client.map(|client| Meter::start(client, schedule));
-    let Remains { mut tally, ledgers } = crew.run(schedule, addresses)?;
+    let Remains { mut tally, logs } = pool.run(schedule, addresses)?;
     tally[Count::CpuNanoseconds] += clock::cpu_ns() - cpu_before_ns;
     let usage = meter.map(Meter::finish).transpose()?.unwrap_or_default();
 
@@ -83,8 +83,8 @@ pub fn run(cluster: &str, settings: &Settings, number: usize, launcher: &Launche
     meeting.exchange(())?;
     eprintln!("auditing");
     let auditors = meeting.parts.clone();
-    for ledger in &ledgers {
-        audit::settle(&part, &mut client, &receipts, ledger, &mut books, &mut tally)?;
+    for log in &logs {
+        audit::settle(&part, &mut client, &receipts, log, &mut books, &mut tally)?;
     }
     audit::inspect(&part, &records, &auditors, &mut books, &mut tally)?;
 

@@ -2,8 +2,7 @@
 //! It uses the tags below the window's size.
 
 use anyhow::Result;
-use rand::RngExt;
-use rand::rngs::SmallRng;
+use fastrand::Rng;
 
 use crate::clock::SECOND_NS;
 use crate::dataset::{Dataset, FIRST_BALANCE};
@@ -41,7 +40,7 @@ impl Arrivals {
 
 pub struct Moves {
     workload: Workload,
-    random: SmallRng,
+    random: Rng,
     /// By tag.
     visits: Vec<Visit>,
     free_tags: Vec<usize>,
@@ -56,13 +55,7 @@ pub struct Moves {
 }
 
 impl Moves {
-    pub fn new(
-        settings: &Settings,
-        dataset: &Dataset,
-        worker: usize,
-        start_ns: u64,
-        random: SmallRng,
-    ) -> Self {
+    pub fn new(settings: &Settings, dataset: &Dataset, worker: usize, start_ns: u64, random: Rng) -> Self {
         let arrivals = settings.rate.map(|rate| {
             // The workers take turns, so that the run's arrivals are evenly spaced.
             let step_ns = SECOND_NS as f64 / rate as f64;
@@ -133,7 +126,7 @@ impl Moves {
             to = driver.dataset.draw_vertex(&mut self.random).0;
         }
         self.visits[tag] = Visit { of_top_vertex, to_hottest: to == self.hottest, ..Visit::default() };
-        let amount = self.random.random_range(1..=FIRST_BALANCE);
+        let amount = self.random.u64(1..=FIRST_BALANCE);
         driver.update(tag, Kind::Move, due_ns, Change::Transfer { from, to, amount, guarded: true })
     }
 

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use farline::Client;
+use farline_workers::interruption;
 
 use crate::dataset::Dataset;
 use crate::settings::Settings;
-use farline_workers::interruption;
 
 /// An operation may fail during a failover, so one that is safe to repeat gets this many tries.
 const TRIES: usize = 4;

@@ -6,8 +6,7 @@
 
 use anyhow::Result;
 use farline::Records;
-use rand::RngExt;
-use rand::rngs::SmallRng;
+use fastrand::Rng;
 
 use crate::clock::{MILLISECOND_NS, SECOND_NS};
 use crate::dataset::{ClosedSet, FIRST_BALANCE, GROUP_SIZE};
@@ -52,11 +51,11 @@ pub struct Probes {
     /// The least that this worker's beacon can hold, given what was acknowledged.
     beacon_balance: u64,
     grapevine: Grapevine,
-    random: SmallRng,
+    random: Rng,
 }
 
 impl Probes {
-    pub fn new(assignment: &Assignment, start_ns: u64, grapevine: Grapevine, random: SmallRng) -> Self {
+    pub fn new(assignment: &Assignment, start_ns: u64, grapevine: Grapevine, random: Rng) -> Self {
         let Assignment { settings, worker, set_size, .. } = assignment;
         let tasks = match *set_size {
             Some(size) => vec![(Task::Sum(ClosedSet::Vertices(size)), REST_NS + size * REST_PER_RECORD_NS)],
@@ -82,12 +81,12 @@ impl Probes {
                 continue;
             }
             let random = &mut self.random;
-            let group = ClosedSet::Group(random.random_range(0..self.groups));
+            let group = ClosedSet::Group(random.usize(0..self.groups));
             let mut stir = |set, first, end| {
-                let from = random.random_range(first..end);
-                let to = first + (from - first + random.random_range(1..end - first)) % (end - first);
+                let from = random.u64(first..end);
+                let to = first + (from - first + random.u64(1..end - first)) % (end - first);
                 let (from, to) = (dataset.member(set, from), dataset.member(set, to));
-                Change::Transfer { from, to, amount: random.random(), guarded: false }
+                Change::Transfer { from, to, amount: random.u64(..), guarded: false }
             };
             let now_ns = driver.now_ns;
             match &mut lane.task {

@@ -40,7 +40,7 @@ pub fn most_in_flight(settings: &Settings) -> usize {
     settings.window + LANES_MAX
 }
 
-/// The ledgers' receipts: a counter for each page that any worker may use.
+/// The intent logs' receipts: a counter for each page that any worker may use.
 pub struct Receipts {
     pub table: Table,
     pub bits: Field<u64>,

@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
-use rand::SeedableRng;
-use rand::rngs::SmallRng;
+use farline_workers::Parent;
+use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::{MILLISECOND_NS, SECOND_NS};
@@ -17,7 +17,6 @@ use crate::probes::Probes;
 use crate::scramble::mix;
 use crate::settings::Settings;
 use crate::tally::Tally;
-use farline_workers::Parent;
 
 /// How long answers are awaited after the end: a little more than a failover may take.
 pub const DRAIN_NS: u64 = 6 * SECOND_NS;
@@ -39,7 +38,7 @@ pub struct Assignment {
     pub worker: usize,
     /// Set if it does nothing but read the set of this size.
     pub set_size: Option<u64>,
-    pub ledger: PathBuf,
+    pub log: PathBuf,
     /// Any node's address, to tell which interface the other workers can reach.
     pub node: SocketAddr,
 }
@@ -59,29 +58,29 @@ pub enum Order {
 }
 
 #[derive(Serialize, Deserialize)]
-pub enum Progress {
+pub enum WorkerReport {
     Ready(SocketAddr),
     Counted(Box<Tally>),
 }
 
-/// Runs as one of the workers that [`super::run`] starts.
+/// Runs as one of the workers that [`crate::run`] starts.
 pub fn run_worker() -> Result<()> {
-    let mut parent = Parent::<Order, Progress>::attach()?;
+    let mut parent = Parent::<Order, WorkerReport>::attach()?;
     let Order::Prepare(assignment) = parent.receive()? else { bail!("a worker was started unprepared") };
     work(&mut parent, &assignment).with_context(|| format!("worker {}", assignment.worker))
 }
 
-fn work(parent: &mut Parent<Order, Progress>, assignment: &Assignment) -> Result<()> {
+fn work(parent: &mut Parent<Order, WorkerReport>, assignment: &Assignment) -> Result<()> {
     let Assignment { settings, worker, .. } = assignment;
     let dataset = Dataset::new(settings);
     let mut driver = Driver::connect(assignment, &dataset)?;
     let socket =
         grapevine::open_socket(assignment.node).context("cannot open a socket for acknowledgements")?;
-    parent.send(&Progress::Ready(socket.local_addr()?))?;
+    parent.send(&WorkerReport::Ready(socket.local_addr()?))?;
 
     let Order::Start { schedule, workers } = parent.receive()? else { bail!("a worker was prepared twice") };
     driver.start(schedule);
-    let mut random = SmallRng::seed_from_u64(mix(settings.seed) ^ *worker as u64);
+    let mut random = Rng::with_seed(mix(settings.seed) ^ *worker as u64);
     let mut probes =
         Probes::new(assignment, schedule.start_ns, Grapevine::new(socket, workers), random.fork());
     let mut moves = assignment
@@ -100,11 +99,11 @@ fn work(parent: &mut Parent<Order, Progress>, assignment: &Assignment) -> Result
         probes.start_due(&mut driver)?;
         if !driver.is_running() && (driver.is_idle() || driver.now_ns > schedule.end_ns + DRAIN_NS) {
             driver.abandon()?;
-            return parent.send(&Progress::Counted(Box::new(driver.take_tally())));
+            return parent.send(&WorkerReport::Counted(Box::new(driver.take_tally())));
         }
         // A violation is reported at once, so that it cannot die with this process.
         if driver.now_ns >= report_ns || !driver.tally.findings.is_empty() {
-            parent.send(&Progress::Counted(Box::new(driver.take_tally())))?;
+            parent.send(&WorkerReport::Counted(Box::new(driver.take_tally())))?;
             report_ns = driver.now_ns + REPORT_PERIOD_NS;
         }
 

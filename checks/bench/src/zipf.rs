@@ -5,8 +5,7 @@
 
 use std::ops::Range;
 
-use rand::Rng;
-use rand::rngs::SmallRng;
+use fastrand::Rng;
 
 /// Ranks `0..size`, where rank `r` has weight `(r + 1)^-exponent`.
 pub struct Zipf {
@@ -61,11 +60,11 @@ impl Zipf {
     }
 
     #[inline]
-    pub fn draw(&self, random: &mut SmallRng) -> u64 {
-        let (column, chance) = scale(random.next_u64(), self.columns.len() as u64);
+    pub fn draw(&self, random: &mut Rng) -> u64 {
+        let (column, chance) = scale(random.u64(..), self.columns.len() as u64);
         let column = &self.columns[column as usize];
         let band = column.bands[usize::from(chance >= column.threshold)] as usize;
-        self.bounds[band] + scale(random.next_u64(), self.bounds[band + 1] - self.bounds[band]).0
+        self.bounds[band] + scale(random.u64(..), self.bounds[band + 1] - self.bounds[band]).0
     }
 
     /// Deals `0..members` out to the ranks in proportion to their weights.
@@ -117,7 +116,6 @@ fn length(range: &Range<u64>) -> u128 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use rand::SeedableRng;
 
     #[test]
     fn draws_and_deals_follow_the_exact_law() {
@@ -126,7 +124,7 @@ mod tests {
         for exponent in [0.0, 0.74, 0.9, 0.99] {
             let zipf = Zipf::new(SIZE, exponent);
             let deal = zipf.deal(DRAWS as u64);
-            let mut random = SmallRng::seed_from_u64(1);
+            let mut random = Rng::with_seed(1);
             let draws: Vec<u64> = (0..DRAWS).map(|_| zipf.draw(&mut random)).collect();
             let weight_below = |rank: u64| (1..=rank).map(|rank| (rank as f64).powf(-exponent)).sum::<f64>();
             for rank in [1, 10, 1000, 50_000, SIZE] {

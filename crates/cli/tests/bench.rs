@@ -138,8 +138,9 @@ fn a_doubled_update_is_caught() {
 /// moments its whole window is reads.
 fn catch_with_updates_in_flight(worker: u32) -> u32 {
     let mut files = fs::read_dir(format!("/proc/{worker}/fd")).unwrap().map(|entry| entry.unwrap().path());
-    let metadata = files
-        .find(|path| fs::read_link(path).is_ok_and(|name| name.to_string_lossy().contains("farline-ledger")));
+    let metadata = files.find(|path| {
+        fs::read_link(path).is_ok_and(|name| name.to_string_lossy().contains("farline-intent-log"))
+    });
     let (metadata, mut in_doubt) = (File::open(metadata.unwrap()).unwrap(), 0);
     wait_until("the worker has updates in flight", || {
         stop(worker);

@@ -48,7 +48,7 @@ pub struct Visit {
 
 /// How a visitor leaves a visit.
 #[derive(PartialEq)]
-pub enum Step {
+pub enum VisitState {
     Over,
     /// It is to be called again, when the totals that it [asked for](Block::total) have come.
     Waiting,
@@ -141,9 +141,9 @@ impl Block {
         Ok(())
     }
 
-    fn visit_all(&mut self, mut visitor: impl FnMut(&mut Block, &Visit) -> Step) {
+    fn visit_all(&mut self, mut visitor: impl FnMut(&mut Block, &Visit) -> VisitState) {
         let mut visits = std::mem::take(&mut self.visits);
-        visits.retain(|visit| visitor(self, visit) == Step::Waiting);
+        visits.retain(|visit| visitor(self, visit) == VisitState::Waiting);
         self.visits = visits;
     }
 }
@@ -156,7 +156,7 @@ pub fn visit(
     share: &Share,
     vertices: impl Iterator<Item = (u32, Range<usize>)>,
     at_once: usize,
-    mut visitor: impl FnMut(&Level, &mut Block, &Visit) -> Step,
+    mut visitor: impl FnMut(&Level, &mut Block, &Visit) -> VisitState,
 ) -> Result<()> {
     // Visits in one block see each other's moves and visits in two do not, so a second lane opens
     // only when blocks are large enough to be worth overlapping.

@@ -5,7 +5,7 @@
 //!
 //! | file | role |
 //! | --- | --- |
-//! | `part`, `pulse` | the parent: input, workers, progress, output, and watching the other parts |
+//! | `part`, `heartbeat` | the parent: input, workers, progress, output, and watching the other parts |
 //! | `input`, `edge_list`, `planted` | graphs from a file, and generated ones |
 //! | `worker` | the way up through the levels, and back down |
 //! | `moving` | sweeps of visits and moves |
@@ -19,13 +19,13 @@ mod block;
 mod dealing;
 mod edge_list;
 mod group;
+mod heartbeat;
 mod input;
 mod level;
 mod moving;
 mod numbering;
 mod part;
 mod planted;
-mod pulse;
 mod share;
 mod worker;
 

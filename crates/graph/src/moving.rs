@@ -6,7 +6,7 @@ use std::ops::Range;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
-use crate::block::{self, Block, Step, Visit};
+use crate::block::{self, Block, Visit, VisitState};
 use crate::group::Group;
 use crate::level::Level;
 use crate::numbering::Tally;
@@ -123,9 +123,9 @@ impl<'a> Mover<'a> {
         vertices.sort_by_cached_key(|&vertex| self.turns[self.share.row(vertex)]);
     }
 
-    fn visit(&mut self, level: &Level, block: &mut Block, visit: &Visit) -> Step {
+    fn visit(&mut self, level: &Level, block: &mut Block, visit: &Visit) -> VisitState {
         block.count(visit, self.share, &mut self.tally);
-        let Some((to, gain)) = self.choose(block, visit) else { return Step::Waiting };
+        let Some((to, gain)) = self.choose(block, visit) else { return VisitState::Waiting };
         let (from, row) = (block.label(visit), self.share.row(visit.vertex));
         self.sweep.visits += 1;
         self.sweep.gain += gain;
@@ -152,7 +152,7 @@ impl<'a> Mover<'a> {
                 );
             }
         }
-        Step::Over
+        VisitState::Over
     }
 
     /// The tallied community that adds most to the modularity, and how much; the vertex's own if

@@ -8,16 +8,16 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use farline::Client;
+use farline_workers::output::{Destination, Draft};
+use farline_workers::{Event, Launcher, Workers};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 use crate::edge_list::{Name, Numbered};
 use crate::group::{Check, Group};
+use crate::heartbeat::{Heartbeat, Latecomer, PATIENCE};
 use crate::level::Level;
-use crate::pulse::{Latecomer, PATIENCE, Pulse};
 use crate::worker::{self, Edges, Order, Report};
 use crate::{Options, Source, Summary, input};
-use farline_workers::output::{Destination, Draft};
-use farline_workers::{Event, Launcher, Workers};
 
 const TICK: Duration = Duration::from_millis(100);
 const PARTS_WINDOW_BYTES: usize = 1 << 20;
@@ -50,10 +50,10 @@ pub fn run(options: &Options, launcher: &Launcher, interrupted: &AtomicBool) -> 
         // The run may be well, and this process a mistake, so the tables are left to its parts.
         Err(error) if error.is::<Latecomer>() => {
             // Without the mark they still notice a loss, only later.
-            let _ = Pulse::challenge(&mut client, &prefix, *part);
+            let _ = Heartbeat::challenge(&mut client, &prefix, *part);
             return Err(error);
         }
-        Err(error) if *parts > 1 && has_met.get() && Pulse::is_gone(&mut client, &prefix) => {
+        Err(error) if *parts > 1 && has_met.get() && Heartbeat::is_gone(&mut client, &prefix) => {
             Err(error.context("another part has failed or was lost, which ends the run"))
         }
         other => other,
@@ -103,12 +103,12 @@ impl Part<'_> {
         let name = format!("{}parts", self.prefix);
         let client = self.open(&name, uninterrupted)?;
         self.has_met.set(true);
-        let pulse = OnceCell::<Pulse>::new();
-        let check = &|| uninterrupted().and_then(|()| pulse.get().map_or(Ok(()), Pulse::check));
+        let heartbeat = OnceCell::<Heartbeat>::new();
+        let check = &|| uninterrupted().and_then(|()| heartbeat.get().map_or(Ok(()), Heartbeat::check));
         let mut parts = Group::join(client, &name, options.part, check)?;
         ensure!(parts.size == options.parts, "part 0 was told that there are {} parts", parts.size);
         if options.parts > 1 {
-            let _ = pulse.set(Pulse::start(&options.cluster, self.prefix, options.part)?);
+            let _ = heartbeat.set(Heartbeat::start(&options.cluster, self.prefix, options.part)?);
         }
         let destination = options.out.as_deref().map(Destination::check).transpose()?;
         let plans = parts.gather((options.workers, matches!(options.source, Source::File(..))))?;
@@ -154,7 +154,7 @@ impl Part<'_> {
         let Options { cluster, part, parts, .. } = self.options;
         let mut client = farline_workers::connect(cluster)?;
         if *part == 0 {
-            Pulse::create(&mut client, self.prefix, *parts)?;
+            Heartbeat::create(&mut client, self.prefix, *parts)?;
             Group::create(&mut client, name, *parts, if *parts > 1 { PARTS_WINDOW_BYTES } else { 0 })?;
         }
         let started = Instant::now();

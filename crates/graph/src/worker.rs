@@ -4,18 +4,18 @@
 use std::time::Instant;
 
 use anyhow::{Result, bail};
+use farline_workers::Parent;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::Summary;
-use crate::block::{self, Block, Step, Visit};
+use crate::block::{self, Block, Visit, VisitState};
 use crate::group::Group;
 use crate::level::{Audited, Level};
 use crate::moving::{self, Start};
 use crate::numbering::Tally;
 use crate::planted::Planted;
 use crate::share::{Edge, Share};
-use farline_workers::Parent;
 
 /// While coarsening, sums are set aside at this many, so that their table stays in the cache.
 const OPEN_SUMS_MAX: usize = 14_000;
@@ -170,7 +170,7 @@ fn visit_edges(
     let vertices = vertices.into_iter().map(|vertex| (vertex, share.leading_links(vertex)));
     block::visit(&mut group.client, level, share, vertices, usize::MAX, |_, block, visit| {
         visitor(block, visit);
-        Step::Over
+        VisitState::Over
     })
 }
 

@@ -20,8 +20,9 @@ pub fn memory_for_tables_bytes() -> u64 {
 }
 
 fn control_group_limit_bytes() -> Option<u64> {
-    let groups = std::fs::read_to_string("/proc/self/cgroup").ok()?;
-    let group = groups.lines().find_map(|line| line.strip_prefix("0::/"))?;
+    let groups = procfs::process::Process::myself().ok()?.cgroups().ok()?.0;
+    // Hierarchy 0 is that of version 2.
+    let group = groups.iter().find(|group| group.hierarchy == 0)?.pathname.strip_prefix('/')?;
     let limit = |folder: &std::path::Path| {
         std::fs::read_to_string(folder.join("memory.max")).ok()?.trim().parse().ok()
     };

@@ -1,7 +1,6 @@
 //! Names for processes that stay right after a process id has been given to someone else.
 
 use std::fmt;
-use std::fs;
 use std::io;
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -17,16 +16,12 @@ pub(super) struct Process {
 impl Process {
     /// The process that now has this id, or `None` if there is none or only its exit status is left.
     pub(super) fn running(pid: Pid) -> Option<Self> {
-        let stat = fs::read_to_string(format!("/proc/{}/stat", pid.as_raw_pid())).ok()?;
-        // The program's name, in brackets, may hold anything. Fields are numbered as in proc(5).
-        let fields: Vec<&str> = stat.rsplit_once(')')?.1.split_whitespace().collect();
-        let field = |number: usize| fields.get(number - 3).copied();
-        let (state, threads, start_ticks) = (field(3)?, field(20)?.parse::<u32>().ok()?, field(22)?);
-        if matches!(state, "Z" | "X") && threads <= 1 {
+        let stat = procfs::process::Process::new(pid.as_raw_pid()).ok()?.stat().ok()?;
+        if matches!(stat.state, 'Z' | 'X') && stat.num_threads <= 1 {
             return None;
         }
-        let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
-        Some(Self { pid, start_ticks: start_ticks.parse().ok()?, boot: boot.trim().to_owned() })
+        let boot = procfs::sys::kernel::random::boot_id().unwrap_or_default();
+        Some(Self { pid, start_ticks: stat.starttime, boot })
     }
 
     /// The reverse of `Display`.

@@ -37,11 +37,11 @@ impl fmt::Display for Latecomer {
 }
 
 /// A thread that beats for this part and listens to the others, until this is dropped.
-pub struct Pulse {
+pub struct Heartbeat {
     failure: Arc<OnceLock<anyhow::Error>>,
 }
 
-impl Pulse {
+impl Heartbeat {
     pub fn create(client: &mut Client, prefix: &str, parts: usize) -> Result<()> {
         let schema = Schema::new().counter("beats", Type::U64).plain("place", Type::U64);
         client.create_table(&table_name(prefix), &schema, parts as u64)?;
@@ -71,7 +71,7 @@ impl Pulse {
         ensure!(client.update(update)? == Outcome::Committed, Latecomer);
         let failure = Arc::new(OnceLock::new());
         let owner = Arc::downgrade(&failure);
-        thread::Builder::new().name("pulse".to_owned()).spawn(move || {
+        thread::Builder::new().name("heartbeat".to_owned()).spawn(move || {
             if let (Err(error), Some(failure)) = (beat(client, &table, part, &owner), owner.upgrade()) {
                 failure.get_or_init(|| error);
             }
@@ -89,7 +89,7 @@ impl Pulse {
 }
 
 fn table_name(prefix: &str) -> String {
-    format!("{prefix}pulse")
+    format!("{prefix}heartbeat")
 }
 
 fn beat(mut client: Client, table: &Table, part: usize, owner: &Weak<OnceLock<anyhow::Error>>) -> Result<()> {

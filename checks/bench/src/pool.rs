@@ -7,15 +7,15 @@ use std::os::unix::process::ExitStatusExt;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
+use farline_workers::{Event, Launcher, Workers};
 use rustix::fs::{MemfdFlags, memfd_create};
 use signal_hook::consts::{SIGKILL, SIGTERM};
 
 use crate::clock::{self, MILLISECOND_NS, SECOND_NS};
-use crate::ledger::Page;
+use crate::intent_log::Page;
 use crate::part::Part;
 use crate::tally::{Count, Tally};
-use crate::worker::{Assignment, DRAIN_NS, Order, Progress, Schedule};
-use farline_workers::{Event, Launcher, Workers};
+use crate::worker::{Assignment, DRAIN_NS, Order, Schedule, WorkerReport};
 
 const WAIT_MAX: Duration = Duration::from_millis(50);
 /// A worker that is still there this long after its time is up has been stopped, and is killed.
@@ -23,21 +23,21 @@ const GRACE_NS: u64 = 2 * SECOND_NS;
 /// The store promises that a dead writer's updates are in or out for good within 2 s.
 const SETTLING_NS: u64 = 2100 * MILLISECOND_NS;
 
-pub struct Crew<'run> {
+pub struct Pool<'run> {
     part: &'run Part<'run>,
-    workers: Workers<Order, Progress>,
-    /// By child: the worker's number over all parts, and the file in which it keeps its ledger.
-    ledgers: Vec<(usize, File)>,
+    workers: Workers<Order, WorkerReport>,
+    /// By child: the worker's number over all parts, and the file in which it keeps its intent log.
+    logs: Vec<(usize, File)>,
 }
 
 /// What a part's workers leave behind.
 pub struct Remains {
     pub tally: Tally,
-    /// Each worker's number and ledger.
-    pub ledgers: Vec<(usize, Vec<Page>)>,
+    /// Each worker's number and intent log.
+    pub logs: Vec<(usize, Vec<Page>)>,
 }
 
-impl<'run> Crew<'run> {
+impl<'run> Pool<'run> {
     /// Starts the workers and waits until all have connected. Returns the addresses of those that move.
     pub fn prepare(
         part: &'run Part,
@@ -53,14 +53,14 @@ impl<'run> Crew<'run> {
         let roles: Vec<(usize, Option<u64>)> = movers.chain(readers).collect();
 
         let mut workers = Workers::spawn(launcher, roles.len())?;
-        let mut ledgers = Vec::new();
+        let mut logs = Vec::new();
         for (child, &(worker, set_size)) in roles.iter().enumerate() {
             // The file has no name, so nothing is left behind however the run ends.
-            let file = File::from(memfd_create("farline-ledger", MemfdFlags::CLOEXEC)?);
-            let ledger = format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd()).into();
-            ledgers.push((worker, file));
+            let file = File::from(memfd_create("farline-intent-log", MemfdFlags::CLOEXEC)?);
+            let log = format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd()).into();
+            logs.push((worker, file));
             let (cluster, run, settings) = (part.cluster.to_owned(), run.to_owned(), settings.clone());
-            let assignment = Assignment { cluster, run, settings, worker, set_size, ledger, node };
+            let assignment = Assignment { cluster, run, settings, worker, set_size, log, node };
             workers.send(child, &Order::Prepare(assignment))?;
         }
 
@@ -69,15 +69,14 @@ impl<'run> Crew<'run> {
             let event = workers.receive(WAIT_MAX)?;
             part.check_interrupt()?;
             match event {
-                Some((child, Event::Report(Progress::Ready(address)))) => addresses[child] = Some(address),
+                Some((child, Event::Report(WorkerReport::Ready(address)))) => {
+                    addresses[child] = Some(address)
+                }
                 Some((child, _)) => bail!("worker {} ended before the run began", roles[child].0),
                 None => {}
             }
         }
-        Ok((
-            Self { part, workers, ledgers },
-            addresses.into_iter().flatten().take(settings.workers).collect(),
-        ))
+        Ok((Self { part, workers, logs }, addresses.into_iter().flatten().take(settings.workers).collect()))
     }
 
     /// Runs the load to its end, and waits until no update can still be on its way in.
@@ -101,11 +100,11 @@ impl<'run> Crew<'run> {
             let event = self.workers.receive(if announced { WAIT_MAX } else { Duration::from_millis(1) })?;
             self.part.check_interrupt()?;
             match event {
-                Some((_, Event::Report(Progress::Counted(more)))) => tally.merge(*more),
+                Some((_, Event::Report(WorkerReport::Counted(more)))) => tally.merge(*more),
                 Some((child, Event::Exited(status))) => {
                     running -= 1;
                     if !status.success() {
-                        let worker = self.ledgers[child].0;
+                        let worker = self.logs[child].0;
                         // One that was killed is a fault to survive; one that crashed is a bug.
                         ensure!(
                             matches!(status.signal(), Some(SIGKILL | SIGTERM)),
@@ -115,15 +114,15 @@ impl<'run> Crew<'run> {
                         tally[Count::WorkersLost] += 1;
                     }
                 }
-                Some((_, Event::Report(Progress::Ready(_)))) | None => {}
+                Some((_, Event::Report(WorkerReport::Ready(_)))) | None => {}
             }
         }
 
         let read = |(worker, file): &(usize, File)| Ok((*worker, Page::read_all(file)?));
-        let ledgers = self.ledgers.iter().map(read).collect::<Result<Vec<_>>>()?;
-        if ledgers.iter().flat_map(|(_, pages)| pages).any(Page::has_doubts) {
+        let logs = self.logs.iter().map(read).collect::<Result<Vec<_>>>()?;
+        if logs.iter().flat_map(|(_, pages)| pages).any(Page::has_doubts) {
             std::thread::sleep(Duration::from_nanos(SETTLING_NS));
         }
-        Ok(Remains { tally, ledgers })
+        Ok(Remains { tally, logs })
     }
 }

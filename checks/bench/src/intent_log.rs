@@ -73,7 +73,7 @@ impl Page {
     }
 }
 
-/// How many updates a worker would leave in doubt if it died now, by the `file` that holds its ledger.
+/// How many updates a worker would leave in doubt if it died now, by the `file` that holds its intent log.
 pub fn updates_in_doubt(file: &File) -> io::Result<u32> {
     Ok(Page::read_all(file)?.iter().map(|page| page.in_doubt.count_ones()).sum())
 }
@@ -92,7 +92,7 @@ impl Ticket {
     }
 }
 
-pub struct Ledger {
+pub struct IntentLog {
     file: File,
     pages: Vec<Page>,
     most_pages: usize,
@@ -104,7 +104,7 @@ pub struct Ledger {
     unsaved: Vec<u32>,
 }
 
-impl Ledger {
+impl IntentLog {
     pub fn new(file: File, most_pages: usize) -> Self {
         Self { file, pages: Vec::new(), most_pages, free: VecDeque::new(), next: None, unsaved: Vec::new() }
     }
@@ -171,14 +171,14 @@ mod tests {
     #[test]
     fn a_receipt_names_the_updates_in_doubt_that_committed_and_admits_nothing_else() {
         let file = tempfile::tempfile().unwrap();
-        let mut ledger = Ledger::new(file.try_clone().unwrap(), 1);
+        let mut log = IntentLog::new(file.try_clone().unwrap(), 1);
         let [acknowledged, refused, went_in, _stayed_out] =
-            [1, 20, 300, 4000].map(|effect| ledger.enter(Wrapping(effect)).unwrap());
-        ledger.save().unwrap();
-        ledger.answer(acknowledged, true);
-        ledger.answer(refused, false);
-        ledger.save().unwrap();
-        drop(ledger);
+            [1, 20, 300, 4000].map(|effect| log.enter(Wrapping(effect)).unwrap());
+        log.save().unwrap();
+        log.answer(acknowledged, true);
+        log.answer(refused, false);
+        log.save().unwrap();
+        drop(log);
 
         let page = &Page::read_all(&file).unwrap()[0];
         let right = acknowledged.bit() + went_in.bit();
