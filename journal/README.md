@@ -49,3 +49,24 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [watching.md](watching.md): figures for operators, when no node sees an operation go by.
 - [tls.md](tls.md): TLS with no certificate authority, and its cost.
 - [versions.md](versions.md): refusing another build, and a test that notices when the version must change.
+
+## Older words
+
+Earlier entries use words that the code and the documents have since replaced with the field's own.
+
+| In the journal | Now |
+|---|---|
+| steward; watch; claim, claimant; founding | reconfiguration; failure detector; proposal, coordinator; bootstrap |
+| register, registrar | configuration store |
+| whole replica; short shard | complete replica; under-replicated shard |
+| ledger; account; seat; stay; pulse | metadata; session outcome; writer id; session; heartbeat |
+| board; receipt | control region; acknowledgement |
+| parcel; ticket; verdict; testimony | forwarded updates; request id; outcome; statistics |
+| kept state; way back; void lock | pinned snapshot; version chain; stale lock |
+| question; answer; order; call | request; response; command; RPC |
+| description; edition | the client's metadata; its version |
+| errand; finding; keeper; walk | job; result; checkpoint store; snapshot scan |
+| vigil; scout; tardiness | stall detector; standby connection; relay health |
+| toucher; crew; janitor | prefaulter; thread pool; reaper |
+| stranger; look; neighbour | unauthenticated connection; poll; local node |
+| `Session`; `crates/fabric` | `ClientEngine`; `crates/verbs` and `crates/transport` |

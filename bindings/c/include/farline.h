@@ -97,7 +97,7 @@ typedef struct FarlineRestore {
   const char *const *from;
   // How many there are.
   size_t from_count;
-  // Unless 0: if the cluster has to be founded anew, go ahead with so many nodes.
+  // Unless 0: if the cluster has to be bootstrapped anew, go ahead with so many nodes.
   size_t nodes;
   // Give up what the cluster holds, even if it is serving or could still recover.
   bool force;
@@ -242,7 +242,7 @@ typedef uint32_t FarlineComparison;
 // A load, a checkpoint or a restore stopped after it had changed something, or may have. It can be run again.
 #define FARLINE_PARTIAL 13
 
-// The record went with its shard's last whole replica, and an operator has given it up. The message names it.
+// The record went with its shard's last complete replica, and an operator has given it up. The message names it.
 #define FARLINE_LOST 14
 
 // The client was stopped, or not polled, for over 1.1 s while it had the update, which did not happen.
@@ -441,10 +441,10 @@ FarlineError farline_read_at(const struct FarlineClient *client,
                              size_t count,
                              struct FarlineRecords **records);
 
-// The latest committed state, kept for long. It costs about as much as one update.
+// The latest committed state, pinned. It costs about as much as one update.
 FarlineError farline_snapshot(const struct FarlineClient *client, struct FarlineSnapshot *snapshot);
 
-// As farline_snapshot, but only `table` is kept for long.
+// As farline_snapshot, but only `table` is pinned.
 FarlineError farline_snapshot_of(const struct FarlineClient *client,
                                  const struct FarlineTable *table,
                                  struct FarlineSnapshot *snapshot);
@@ -591,7 +591,7 @@ FarlineError farline_update(const struct FarlineClient *client,
                             const struct FarlineUpdate *update,
                             struct FarlineOutcome *outcome);
 
-// What became of an update that ended with FARLINE_UNKNOWN. Each update's answer is given once.
+// What became of an update that ended with FARLINE_UNKNOWN. Each update's outcome is given once.
 FarlineError farline_outcome(const struct FarlineClient *client,
                              uint64_t update_id,
                              struct FarlineOutcome *outcome);

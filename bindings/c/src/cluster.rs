@@ -21,7 +21,7 @@ pub struct FarlineRestore {
     pub from: *const *const c_char,
     /// How many there are.
     pub from_count: usize,
-    /// Unless 0: if the cluster has to be founded anew, go ahead with so many nodes.
+    /// Unless 0: if the cluster has to be bootstrapped anew, go ahead with so many nodes.
     pub nodes: usize,
     /// Give up what the cluster holds, even if it is serving or could still recover.
     pub force: bool,

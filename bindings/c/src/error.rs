@@ -38,7 +38,7 @@ pub const FARLINE_STOPPED: FarlineError = 11;
 pub const FARLINE_BUG: FarlineError = 12;
 /// A load, a checkpoint or a restore stopped after it had changed something, or may have. It can be run again.
 pub const FARLINE_PARTIAL: FarlineError = 13;
-/// The record went with its shard's last whole replica, and an operator has given it up. The message names it.
+/// The record went with its shard's last complete replica, and an operator has given it up. The message names it.
 pub const FARLINE_LOST: FarlineError = 14;
 /// The client was stopped, or not polled, for over 1.1 s while it had the update, which did not happen.
 pub const FARLINE_PAUSED: FarlineError = 15;

@@ -107,7 +107,7 @@ pub unsafe extern "C" fn farline_read_at(
     })
 }
 
-/// The latest committed state, kept for long. It costs about as much as one update.
+/// The latest committed state, pinned. It costs about as much as one update.
 #[unsafe(no_mangle)]
 pub extern "C" fn farline_snapshot(
     client: Option<&FarlineClient>,
@@ -116,7 +116,7 @@ pub extern "C" fn farline_snapshot(
     give("snapshot", snapshot, || Ok(FarlineSnapshot::pack(enter(client)?.snapshot()?)))
 }
 
-/// As farline_snapshot, but only `table` is kept for long.
+/// As farline_snapshot, but only `table` is pinned.
 #[unsafe(no_mangle)]
 pub extern "C" fn farline_snapshot_of(
     client: Option<&FarlineClient>,

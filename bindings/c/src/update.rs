@@ -202,7 +202,7 @@ pub extern "C" fn farline_update(
     })
 }
 
-/// What became of an update that ended with FARLINE_UNKNOWN. Each update's answer is given once.
+/// What became of an update that ended with FARLINE_UNKNOWN. Each update's outcome is given once.
 #[unsafe(no_mangle)]
 pub extern "C" fn farline_outcome(
     client: Option<&FarlineClient>,

@@ -2,7 +2,7 @@
 
 Each vertex takes the label that is commonest among its neighbours. A move sets the label and shifts the
 vertex's degree and count from one community to the other, as one step. The graph has planted communities,
-so the answer can be checked.
+so the result can be checked.
 """
 
 import sys

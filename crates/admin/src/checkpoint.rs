@@ -146,7 +146,7 @@ fn compare(description: &ClientMetadata, results: Vec<JobResult>) -> Result<Scan
             sums.entry((digest.table, digest.shard)).or_default().push((address, digest.sum));
         }
     }
-    // An order that had to be repeated may have started a scan on some nodes the first time.
+    // A command that had to be repeated may have started a scan on some nodes the first time.
     states.dedup();
     let state = match states[..] {
         [state] if state.epoch == map.epoch => state,

@@ -82,11 +82,14 @@ pub(crate) fn follow_jobs(
             let failed = |reason| Error::Failed(format!("{stage} failed on node {}: {reason}", node.address));
             match response {
                 Ok(Response::Job(job::Progress::Running { done_bytes, total_bytes })) => {
-                    (node.done_bytes, node.total_bytes) = (done_bytes, total_bytes);
-                    (node.job, node.heard) = (None, Instant::now());
+                    node.done_bytes = done_bytes;
+                    node.total_bytes = total_bytes;
+                    node.job = None;
+                    node.heard = Instant::now();
                 }
                 Ok(Response::Job(job::Progress::Over(result))) => {
-                    (node.result, node.done_bytes) = (Some(result.map_err(failed)?), node.total_bytes);
+                    node.result = Some(result.map_err(failed)?);
+                    node.done_bytes = node.total_bytes;
                 }
                 Ok(other) => return Err(Error::unexpected(other)),
                 Err(Error::TimedOut(_) | Error::Unknown { .. }) if node.heard.elapsed() < patience => {}

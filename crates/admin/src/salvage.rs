@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-/// An order starts one claim at most, and that may fail.
+/// A command starts one proposal at most, and that may fail.
 const ORDER_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What a cluster is waiting for, when some shard has no complete replica within reach.
@@ -109,7 +109,7 @@ impl Survey {
 
 pub(crate) fn opened_map(client: &Client) -> Result<Map> {
     let (_, configuration) = read_configuration(&mut client.config_store())?;
-    configuration.opened.ok_or_else(|| Error::Failed("the cluster is being founded anew".into()))
+    configuration.opened.ok_or_else(|| Error::Failed("the cluster is being bootstrapped anew".into()))
 }
 
 fn request(map: &Map, member: &Member, given_up: Option<Vec<NodeId>>) -> (SocketAddr, Request) {
@@ -142,7 +142,7 @@ pub fn salvage(cluster: &str, given_up: &[SocketAddr], fate: Fate) -> Result<()>
     if BTreeSet::from_iter(given_up) != BTreeSet::from_iter(&addresses) {
         return Err(Error::Invalid(format!("the missing members are {addresses:?}, and not {given_up:?}")));
     }
-    // This cannot go out of date: a node obeys the order only under this map, and for these very members.
+    // This cannot go out of date: a node obeys the command only under this map, and for these very members.
     if missing_may_serve && fate != Fate::Ended {
         return Err(Error::Invalid(format!(
             "{addresses:?} hold every replica of shard 0, so they may serve old records if they are only cut \

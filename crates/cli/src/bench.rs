@@ -1,4 +1,4 @@
-//! `farline bench`: runs a workload with every answer checked, and prints its figures.
+//! `farline bench`: runs a workload with every result checked, and prints its figures.
 
 use std::num::NonZero;
 use std::time::Duration;

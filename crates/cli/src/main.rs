@@ -74,7 +74,7 @@ enum Command {
     Node(node::Arguments),
     /// Make the secret of a cluster whose nodes are started by hand
     Secret(cluster::ClusterArguments),
-    /// Measure a workload, with every answer checked
+    /// Measure a workload, with every result checked
     Bench(bench::Arguments),
     /// Kill, pause and cut off nodes and workers under load, and check every promise
     Chaos(chaos::Arguments),

@@ -15,7 +15,7 @@ use tracing_subscriber::EnvFilter;
 use crate::arguments::{Tuning, parse_bytes, resolve};
 use crate::cluster::ClusterArguments;
 
-/// How often a node looks whether its cluster's directory is still there.
+/// How often a node checks whether its cluster's directory is still there.
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
@@ -67,7 +67,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
         .init();
     // A limit on the size of files should fail a checkpoint, as a full disk does, and not end the node.
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default())?;
-    arguments.source.into_iter().for_each(farline_transport::set_source_address);
+    if let Some(source) = arguments.source {
+        farline_transport::set_source_address(source);
+    }
     let cluster = arguments.cluster.required()?.clone();
     if let ClusterName::Directory(path) = &cluster {
         end_with_directory(path)?;

@@ -32,7 +32,7 @@ fn cluster() -> Sandbox {
 }
 
 #[test]
-fn checkpoints_the_secret_the_register_and_the_logs_are_for_their_owner_alone() {
+fn checkpoints_the_secret_the_configuration_store_and_the_logs_are_for_their_owner_alone() {
     let sandbox = cluster();
     succeed(&mut sandbox.farline("checkpoint --cluster lab"));
     let lab = sandbox.path("lab");

@@ -1,4 +1,4 @@
-//! Whole clusters under TLS, and nodes under a flood of strangers.
+//! Whole clusters under TLS, and nodes under a flood of unauthenticated connections.
 
 mod common;
 #[path = "../../config/tests/etcd_server/mod.rs"]
@@ -97,7 +97,7 @@ fn etcd_is_reached_by_tls_with_certificates_both_ways() {
 }
 
 #[test]
-fn more_strangers_than_a_node_has_descriptors_take_a_quarter_of_them() {
+fn more_unauthenticated_connections_than_a_node_has_descriptors_take_a_quarter_of_them() {
     const DESCRIPTORS: usize = 200;
     let sandbox = Sandbox::new();
     let up = sandbox.farline("up --nodes 3 --cluster lab");

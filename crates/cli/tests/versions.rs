@@ -58,7 +58,7 @@ fn a_node_logs_once_which_versions_met() {
 }
 
 /// Makes the configuration store look as if another build had written it, and returns what it then holds.
-fn rewrite_register(name: &str, change: impl FnOnce(&mut Value)) -> Vec<u8> {
+fn rewrite_configuration(name: &str, change: impl FnOnce(&mut Value)) -> Vec<u8> {
     let mut config_store = name.parse::<ClusterName>().unwrap().config_store();
     let (version, bytes) = config_store.read().unwrap().unwrap();
     let mut value: Value = serde_json::from_slice(&bytes).unwrap();
@@ -69,9 +69,9 @@ fn rewrite_register(name: &str, change: impl FnOnce(&mut Value)) -> Vec<u8> {
 }
 
 #[test]
-fn a_register_of_another_version_is_refused_and_left_alone() {
+fn a_configuration_store_of_another_version_is_refused_and_left_alone() {
     let (sandbox, name) = cluster();
-    let written = rewrite_register(&name, |value| value["protocol"] = 999.into());
+    let written = rewrite_configuration(&name, |value| value["protocol"] = 999.into());
     let both = format!(
         "fabric {FABRIC} and protocol 999, and this build speaks fabric {FABRIC} and protocol {PROTOCOL}"
     );
@@ -93,7 +93,7 @@ fn cluster_that_points_to(address: std::net::SocketAddr) -> (Sandbox, String) {
     let (sandbox, name) = cluster();
     // Or they would put the map right.
     common::map(&name).members.iter().for_each(|member| common::stop(member.pid));
-    rewrite_register(&name, |value| {
+    rewrite_configuration(&name, |value| {
         let members = value["configuration"]["opened"]["members"].as_array_mut().unwrap();
         members.iter_mut().for_each(|member| member["address"] = address.to_string().into());
     });

@@ -1,6 +1,6 @@
 //! The configuration store in a directory, for a cluster on one machine.
 //!
-//! `config_store/` holds exactly one empty file `head.VERSION.TAG`, which points to `value.VERSION.TAG`. A swap
+//! `register/` holds exactly one empty file `head.VERSION.TAG`, which points to `value.VERSION.TAG`. A swap
 //! writes a new value file and then renames the head. That rename is the compare-and-swap: it fails if the
 //! old name is gone, and no name ever comes back. So nothing is locked, a process may stop or die at any
 //! instant, and removing old values cannot let a stale swap succeed.
@@ -17,7 +17,7 @@ use crate::{Error, Version};
 const HEAD: &str = "head";
 const VALUE: &str = "value";
 
-/// A look fails only when a swap lands during it, so this many in a row mean that the files are damaged.
+/// A read fails only when a swap lands during it, so this many in a row mean that the files are damaged.
 const LOOKS_MAX: usize = 10_000;
 
 /// One attempt to write a version. The tag tells apart those who race for the same version.

@@ -27,8 +27,8 @@ pub enum Error {
         /// What the system said.
         cause: io::Error,
     },
-    /// No endpoint of etcd gave a usable answer.
-    #[error("no answer from etcd: {0}")]
+    /// No endpoint of etcd gave a usable response.
+    #[error("no response from etcd: {0}")]
     Etcd(String),
     /// The environment's settings for TLS are unusable.
     #[error("{0}")]

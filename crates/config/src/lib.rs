@@ -1,4 +1,4 @@
-//! How a cluster is found: its name, its secret, and the compare-and-swap register that holds its map.
+//! How a cluster is found: its name, its secret, and the configuration store that holds its map.
 //!
 //! The configuration store is a directory for a cluster on one machine, and a key in etcd for a real one. It holds
 //! bytes, and knows nothing of what they mean.

@@ -26,11 +26,11 @@ pub(crate) struct Members {
     /// Or what is wrong with the certificates.
     uses_tls: Result<bool, String>,
     endpoints: Vec<String>,
-    /// The member to ask next. After an answer, it is the one that gave it.
+    /// The member to ask next. After a response, it is the one that gave it.
     next: usize,
 }
 
-/// The first answer to a request.
+/// The first response to a request.
 pub(crate) struct Answer {
     pub body: Value,
     pub other_copies: OtherCopies,
@@ -122,7 +122,7 @@ impl Members {
 }
 
 impl OtherCopies {
-    /// The next answer that one of them gets, unless none is in doubt or that takes long.
+    /// The next response that one of them gets, unless none is in doubt or that takes long.
     pub(crate) fn next_answer(&mut self) -> Option<Value> {
         while self.in_doubt > 0 {
             match self.replies.recv_timeout(self.patience).ok()?.result {

@@ -23,7 +23,7 @@ pub enum ClusterName {
 }
 
 impl ClusterName {
-    /// The cluster's register. Nothing is touched until it is used.
+    /// The cluster's configuration store. Nothing is touched until it is used.
     pub fn config_store(&self) -> ConfigStore {
         ConfigStore(match self {
             Self::Directory(path) => Backend::Directory(Directory::new(path)),

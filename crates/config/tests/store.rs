@@ -190,7 +190,7 @@ fn a_swap_whose_answer_is_lost_is_not_reported_as_beaten() {
     let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
     let name = format!("etcd://{},{}/test", proxy.local_addr().unwrap(), etcd.endpoint);
     let mut upstream = TcpStream::connect(&etcd.endpoint).unwrap();
-    // Passes the request on, and hangs up when the answer comes.
+    // Passes the request on, and hangs up when the response comes.
     thread::spawn(move || {
         let (client, _) = proxy.accept().unwrap();
         let (mut from, mut to) = (client.try_clone().unwrap(), upstream.try_clone().unwrap());
@@ -217,7 +217,7 @@ fn a_swap_gets_past_two_silent_members_and_through_an_election() {
         assert!(Instant::now() < deadline, "the swap never happened");
         let _ = config_store.swap(before, b"new");
     }
-    // A new register begins with the silent members.
+    // A new client of the store begins with the silent members.
     let mut other = cluster_in(&members).parse::<ClusterName>().unwrap().config_store();
     let (version, _) = other.read().unwrap().unwrap();
     assert_eq!(Some(version.0), before.map(|before| before.0 + 1), "the swap happened more than once");
@@ -236,7 +236,7 @@ fn take_request(listener: &TcpListener) -> (TcpStream, Vec<u8>) {
     (client, request)
 }
 
-/// Passes a request on, and returns once its answer has begun.
+/// Passes a request on, and returns once its response has begun.
 fn pass_on(request: &[u8], etcd: &EtcdServer) -> TcpStream {
     let mut upstream = TcpStream::connect(&etcd.endpoint).unwrap();
     upstream.write_all(request).unwrap();

@@ -90,7 +90,7 @@ impl Client {
     /// each, and its records. Updates go on meanwhile.
     ///
     /// It fails with [`Error::SnapshotTooOld`] if, before it is done, the records that change on one
-    /// node outgrow that node's room for kept versions, and with [`Error::Lost`] if any record is.
+    /// node outgrow that node's room for pinned versions, and with [`Error::Lost`] if any record is.
     pub fn export(
         &mut self,
         table: &Table,

@@ -51,9 +51,7 @@ impl Client {
     }
 
     pub(crate) fn await_response(&mut self, token: Token) -> Result<Response> {
-        let Done::Asked(_, result) = self.await_done(token) else {
-            unreachable!("the token is a question's")
-        };
+        let Done::Asked(_, result) = self.await_done(token) else { unreachable!("the token is an RPC's") };
         self.explain(result, None).map(|response| *response)
     }
 

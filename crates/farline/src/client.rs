@@ -218,7 +218,7 @@ impl Client {
     }
 
     /// What became of an update that ended with [`Error::Unknown`]: its outcome, or `None` if it did not
-    /// happen. It waits for the cluster like any call. Each update's answer is given once.
+    /// happen. It waits for the cluster like any call. Each update's outcome is given once.
     pub fn outcome(&mut self, update: UpdateId) -> Result<Option<Outcome>> {
         let deadline = self.connection.deadline();
         loop {
@@ -297,7 +297,7 @@ impl Client {
             )));
         }
         self.check_places(update.steps.iter().map(|step| step.place))?;
-        // This comes last, since the checks may have waited for the cluster. The session sees any later pause.
+        // This comes last, since the checks may have waited for the cluster. The engine sees any later pause.
         if self.connection.attendance.has_paused_since(handover)
             && !self.connection.options.resend_after_pause
         {

@@ -1,4 +1,4 @@
-//! Runs a session on real sockets and a real clock.
+//! Runs an engine on real sockets and a real clock.
 
 use crate::clock::Clock;
 use crate::handover::Attendance;
@@ -20,7 +20,7 @@ use std::time::Duration;
 pub const CLUSTER_VARIABLE: &str = "FARLINE_CLUSTER";
 
 /// How long a new client that remembers the nodes waits for the configuration store, which knows better.
-const REGISTER_PATIENCE: Duration = Duration::from_millis(300);
+const CONFIG_STORE_PATIENCE: Duration = Duration::from_millis(300);
 /// How often a new client asks the configuration store, while that names no cluster.
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -62,7 +62,7 @@ pub(crate) struct Connection {
     pub first_addresses: Vec<SocketAddr>,
     /// Why the nodes were looked for where they had last been seen, if they were.
     pub config_store_failure: Option<String>,
-    /// A question to the configuration store that has yet to be answered.
+    /// A request to the configuration store that has yet to be answered.
     lookup: Option<Lookup>,
     interrupt: Option<Interrupt>,
     outbox: Outbox,
@@ -70,7 +70,7 @@ pub(crate) struct Connection {
     /// The map for which the relay was chosen.
     routed_epoch: Option<Epoch>,
     /// Whether this machine had a member when the relay was chosen.
-    had_neighbour: bool,
+    had_local_node: bool,
 }
 
 impl Connection {
@@ -99,7 +99,7 @@ impl Connection {
                 Some(Found::Garbage(error)) => return Err(fail(&error)),
                 Some(Found::Unreadable(error)) if remembered.is_empty() => reason = error,
                 Some(Found::Unreadable(error)) => break (remembered, Some(error), None),
-                None if remembered.is_empty() || clock.now() < asked + REGISTER_PATIENCE => {}
+                None if remembered.is_empty() || clock.now() < asked + CONFIG_STORE_PATIENCE => {}
                 None => break (remembered, Some(reason), Some(lookup)),
             }
             if clock.now() >= options.timeout || interrupt.as_mut().is_some_and(Interrupt::has_come) {
@@ -129,7 +129,7 @@ impl Connection {
             outbox,
             clock,
             routed_epoch: None,
-            had_neighbour: false,
+            had_local_node: false,
         })
     }
 
@@ -188,7 +188,7 @@ impl Connection {
     fn find_nodes_again(&mut self) {
         if self.engine.needs_introduction() {
             self.lookup = self.lookup.take().or_else(|| Lookup::start(&self.name).ok());
-            // This keeps the addresses, and has the session try them for another while before it asks again.
+            // This keeps the addresses, and has the engine try them for another while before it asks again.
             self.engine.introduce(Vec::new());
         }
         let Some(found) = self.lookup.as_ref().and_then(|lookup| lookup.on_response(Duration::ZERO)) else {
@@ -213,12 +213,12 @@ impl Connection {
             && self.routed_epoch.replace(map.epoch) != Some(map.epoch)
         {
             let machine = host_name();
-            let has_neighbour = map.members.iter().any(|member| member.machine == machine);
+            let has_local_node = map.members.iter().any(|member| member.machine == machine);
             // A node that is left out usually lives on and joins again. Its machine is in trouble already,
             // and would only get worse if each client there opened links of its own.
-            if has_neighbour || !self.had_neighbour || !self.endpoint.keep_relay_on_trial() {
+            if has_local_node || !self.had_local_node || !self.endpoint.keep_relay_on_trial() {
                 self.endpoint.set_relay(self.options.route.relay(&map.members, &machine));
-                self.had_neighbour = has_neighbour;
+                self.had_local_node = has_local_node;
             }
         }
         for step in self.engine.steps_begun() {

@@ -108,7 +108,7 @@ impl Error {
         }
     }
 
-    /// For an order that changes nothing, so that it does not matter whether it happened.
+    /// For a command that changes nothing, so that it does not matter whether it happened.
     #[doc(hidden)]
     pub fn harmless(self) -> Error {
         match self {
@@ -117,7 +117,7 @@ impl Error {
         }
     }
 
-    /// For any answer but the one that was hoped for.
+    /// For any response but the one that was hoped for.
     #[doc(hidden)]
     pub fn unexpected(response: Response) -> Error {
         match response {

@@ -1,4 +1,4 @@
-//! Asks the configuration store where the nodes are, on a thread of its own, so that a slow register holds nothing up.
+//! Asks the configuration store where the nodes are, on a thread of its own, so that a slow store holds nothing up.
 
 use farline_config::{ClusterName, ConfigStore};
 use farline_protocol::map::Configuration;
@@ -35,12 +35,12 @@ impl Lookup {
         Ok(Lookup { requests, responses })
     }
 
-    /// The answer, if it comes within `wait`.
+    /// The response, if it comes within `wait`.
     pub fn on_response(&self, wait: Duration) -> Option<Found> {
         self.responses.recv_timeout(wait).ok()
     }
 
-    /// Asks again, after an answer.
+    /// Asks again, after a response.
     pub fn repeat(&self) {
         self.requests.send(()).expect("the thread runs as long as the lookup");
     }

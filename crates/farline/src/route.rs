@@ -36,12 +36,12 @@ impl Route {
 
     /// The agent to go through, for a client on `machine`.
     pub(crate) fn relay(self, members: &[Member], machine: &str) -> Option<SocketAddr> {
-        let neighbour = members.iter().find(|member| member.machine == machine);
+        let local_node = members.iter().find(|member| member.machine == machine);
         let member = match self {
             Route::Direct => None,
-            Route::Auto => neighbour,
+            Route::Auto => local_node,
             Route::Shared => {
-                neighbour.or_else(|| members.get((random::draw() as usize).checked_rem(members.len())?))
+                local_node.or_else(|| members.get((random::draw() as usize).checked_rem(members.len())?))
             }
         };
         member.map(|member| member.address)

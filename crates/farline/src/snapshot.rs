@@ -13,15 +13,15 @@ use farline_protocol::wire::message::{Command, Request, Response};
 pub struct Snapshot(pub(crate) farline_protocol::wire::snapshot::Snapshot);
 
 impl Client {
-    /// The latest committed state, kept for long. It costs about as much as one update.
+    /// The latest committed state, pinned. It costs about as much as one update.
     ///
-    /// It lasts until the records changed since then, each counted once, fill a node's room for kept
+    /// It lasts until the records changed since then, each counted once, fill a node's room for pinned
     /// versions. [`Records::snapshot`] is free, and shorter-lived.
     pub fn snapshot(&mut self) -> Result<Snapshot> {
         self.keep(Pin::ALL)
     }
 
-    /// As [`snapshot`](Self::snapshot), but only `table` is kept for long, so changes to other tables
+    /// As [`snapshot`](Self::snapshot), but only `table` is pinned, so changes to other tables
     /// do not use the room up.
     pub fn snapshot_of(&mut self, table: &Table) -> Result<Snapshot> {
         self.live_table(table.shape().table)?;

@@ -122,7 +122,8 @@ impl Update {
         while bytes.len() > 8 - offset % 8 {
             let (part, rest) = bytes.split_at(8 - offset % 8);
             self.steps.push(step(place, offset, part, action(false)));
-            (offset, bytes) = (offset + part.len(), rest);
+            offset += part.len();
+            bytes = rest;
         }
         self.steps.push(step(place, offset, bytes, action(true)));
         self

@@ -1,4 +1,4 @@
-//! Talks to the configuration store on a thread of its own, so that a slow register never holds the node up.
+//! Talks to the configuration store on a thread of its own, so that a slow store never holds the node up.
 
 use farline_config::{ConfigStore, Version};
 use farline_protocol::map::Configuration;
@@ -16,7 +16,7 @@ pub struct ConfigClient {
 impl ConfigClient {
     pub fn start(mut config_store: ConfigStore, waker: Waker) -> std::io::Result<ConfigClient> {
         let ((requests, asked), (response, responses)) = (channel::<Option<Box<Configuration>>>(), channel());
-        std::thread::Builder::new().name("registrar".into()).spawn(move || {
+        std::thread::Builder::new().name("config-store".into()).spawn(move || {
             let (mut version, mut has_found_a_value, mut logged) = (None, false, None);
             for value in asked {
                 let result = exchange(&mut config_store, &mut version, value.as_deref());
@@ -50,7 +50,7 @@ impl ConfigClient {
         self.requests.send(Some(value)).expect("the config client runs as long as the node");
     }
 
-    /// An answer is what the configuration store holds, or `None` if it could not be used. An error means that this
+    /// A response is what the configuration store holds, or `None` if it could not be used. An error means that this
     /// node can never join.
     pub fn next_response(&self) -> anyhow::Result<Option<Option<Configuration>>> {
         self.responses.try_recv().ok().transpose()

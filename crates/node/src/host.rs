@@ -24,7 +24,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-/// Clients may call faster than the node answers, so it takes only so many calls before it sees to its other work.
+/// Clients may send RPCs faster than the node responds, so it takes only so many RPCs before it sees to its other work.
 const RPCS_PER_TURN: usize = 256;
 
 /// Every lane of the applier scans all of a cut's entries, so more than this gains nothing.
@@ -33,7 +33,7 @@ const LANES_MAX: usize = 4;
 /// How to run a node.
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// The cluster to found or join.
+    /// The cluster to bootstrap or join.
     pub cluster: ClusterName,
     /// Where the agent listens.
     pub listen: SocketAddr,
@@ -172,8 +172,8 @@ impl Host {
         }
     }
 
-    /// Returns whether more may be waiting. It turns none away: only the node knows which calls have to
-    /// wait for their answers, and it limits those.
+    /// Returns whether more may be waiting. It turns none away: only the node knows which RPCs have to
+    /// wait for their responses, and it limits those.
     fn take_rpcs(&mut self) -> bool {
         if self.agent.take_hang_up() {
             self.node.drop_abandoned(|rpc| self.rpcs[&rpc].is_abandoned());
@@ -209,7 +209,7 @@ impl Host {
     }
 
     fn respond(&mut self, rpc: RpcId, response: &[u64]) {
-        self.rpcs.remove(&rpc).expect("the node answers each call once").respond(response);
+        self.rpcs.remove(&rpc).expect("the node answers each RPC once").respond(response);
     }
 
     fn report(&mut self) -> Report {

@@ -30,7 +30,7 @@ impl Prefaulter {
         for _ in 0..crate::machine::cores().min(THREADS_MAX) {
             let (ranges, untouched_bytes) = (Arc::clone(&ranges), Arc::clone(&untouched_bytes));
             let next = move || ranges.lock().ok()?.recv().ok();
-            std::thread::Builder::new().name("toucher".into()).spawn(move || {
+            std::thread::Builder::new().name("prefaulter".into()).spawn(move || {
                 while let Some(chore) = next() {
                     match chore {
                         Chore::Prefault(region, range) => {

@@ -7,7 +7,7 @@ use rayon_core::ThreadPoolBuilder;
 pub struct Threads(rayon_core::ThreadPool);
 
 impl Threads {
-    /// A crew of `lanes`, the caller of [`ThreadPool::run`] included.
+    /// A pool of `lanes`, the caller of [`ThreadPool::run`] included.
     pub fn start(lanes: usize) -> anyhow::Result<Threads> {
         let builder = ThreadPoolBuilder::new()
             .num_threads(lanes.max(2) - 1)
@@ -21,7 +21,9 @@ impl ThreadPool for Threads {
         let own = tasks.next();
         self.0.in_place_scope(|scope| {
             tasks.for_each(|task| scope.spawn(|_| task()));
-            own.into_iter().for_each(|task| task());
+            if let Some(task) = own {
+                task();
+            }
         });
     }
 }

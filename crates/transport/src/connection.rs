@@ -1,6 +1,6 @@
 //! A non-blocking socket with a buffer of frames each way.
 //!
-//! The buffers hold words and are seen as bytes only by the kernel, so frames are parsed and answers
+//! The buffers hold words and are seen as bytes only by the kernel, so frames are parsed and responses
 //! are built where they lie. A buffer is zeroed only when it grows.
 
 use crate::checksum::{self, HEADING_WORDS};
@@ -210,7 +210,8 @@ impl Inbound {
                 return Err(self.damaged(format!("the body of frame {number} arrived damaged")));
             }
             let body = self.start_words + body.start..self.start_words + body.end;
-            (self.start_words, self.frames_taken) = (body.end, number);
+            self.start_words = body.end;
+            self.frames_taken = number;
             match header.kind {
                 frame::PACKED => {}
                 frame::DAMAGED => return Err(self.damaged("a frame reached the other side damaged".into())),

@@ -4,7 +4,7 @@ use farline_verbs::Fault;
 use foldhash::HashSet;
 use std::fmt::Display;
 
-/// Strangers choose what is in a line, and must fill neither the memory nor the log.
+/// Unauthenticated connections choose what is in a line, and must fill neither the memory nor the log.
 const LINES_MAX: usize = 4096;
 
 /// The denials that have been logged.

@@ -1,6 +1,6 @@
-//! The frames that only links use, beside the requests and calls of [`verbs`](farline_verbs::outbox).
+//! The frames that only links use, beside the requests and RPCs of [`verbs`](farline_verbs::outbox).
 //!
-//! In a frame that carries an outcome, the header's key is a status: zero before an answer's words,
+//! In a frame that carries an outcome, the header's key is a status: zero before a response's words,
 //! and otherwise the kind of fault before its text.
 
 use farline_verbs::Fault;
@@ -9,13 +9,13 @@ use zerocopy::IntoBytes;
 
 /// The outcome of a request, with its `peer` and tag. Each queue's come in order, but queues overtake each other.
 pub const RESPONSE: u16 = 3;
-/// The outcome of the call with the same tag.
+/// The outcome of the RPC with the same tag.
 pub const RPC_RESPONSE: u16 = 4;
 /// The requests that follow belong to this queue. For a relay, the body says where `peer` listens.
 pub const QUEUE: u16 = 5;
-/// From a relay: `peer`'s queue of the generation in the tag is broken, and gets no more answers.
+/// From a relay: `peer`'s queue of the generation in the tag is broken, and gets no more responses.
 pub const QUEUE_BROKEN: u16 = 6;
-/// From a relay: it is alive, though it has no answer yet.
+/// From a relay: it is alive, though it has no response yet.
 pub const ALIVE: u16 = 7;
 /// The agent's part of the handshake.
 pub const CHALLENGE: u16 = 8;

@@ -8,7 +8,7 @@
 //!
 //! A proof is a keyed hash of who gives it and all that went before. The secret never travels, but
 //! what follows the handshake is neither encrypted nor signed, unless both ends use TLS. That starts
-//! behind the endpoint's proof, so a stranger never costs an agent a signature.
+//! behind the endpoint's proof, so an unauthenticated connection never costs an agent a signature.
 //!
 //! The first two words, and the CLOSING frame that answers them, must stay as they are in every version. They
 //! are how any two builds learn that they differ. So the reply to a hello is *bare*: it has no checksum.
@@ -93,7 +93,7 @@ pub fn random_words<const COUNT: usize>() -> [u64; COUNT] {
 /// What an endpoint wants of the agent at the other end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
-    /// To carry out requests and take calls.
+    /// To carry out requests and take RPCs.
     Serve = 1,
     /// To forward requests to other agents.
     Relay = 2,
@@ -112,7 +112,7 @@ impl Hello {
         Hello(words)
     }
 
-    /// Refuses a stranger as early as can be, since it may never send a whole hello.
+    /// Refuses an unauthenticated connection as early as can be, since it may never send a whole hello.
     pub fn check_start(&self, arrived_bytes: usize, secret: &Secret) -> Result<(), Fault> {
         match self.0[..arrived_bytes / 8] {
             [magic, ..] if magic != MAGIC => {

@@ -17,9 +17,9 @@ use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 use zerocopy::IntoBytes;
 
-/// A link that owes an answer and says nothing for this long is broken.
+/// A link that owes a response and says nothing for this long is broken.
 pub const SILENCE_LIMIT: Duration = Duration::from_secs(3);
-/// How often the owner of a link that owes an answer should look at it.
+/// How often the owner of a link that owes a response should look at it.
 pub const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// Keeps one busy link from holding up the others.
 const READS_PER_TURN_MAX: usize = 16;
@@ -40,7 +40,7 @@ pub struct Link {
     stall_detector: Option<StallDetector>,
     standby: Option<Box<Link>>,
     has_been_ponged: bool,
-    /// While this is set, the answer to a call breaks no silence: the call may be far older than the
+    /// While this is set, the response to an RPC breaks no silence: the RPC may be far older than the
     /// requests, and so says nothing of the way out.
     pub awaits_requests: bool,
     /// Reported only once all has been read, because the other side may have said why it closed.
@@ -135,8 +135,10 @@ impl Link {
             && handshake.started.elapsed() > HANDSHAKE_LIMIT - SILENCE_LIMIT
         {
             // This process was away, and the agent may have given up on it. No frame has left yet.
-            (handshake.started, handshake.hello_sent) = (Instant::now(), false);
-            (self.connection.stream, self.connection.blocked) = (connect(self.address)?, false);
+            handshake.started = Instant::now();
+            handshake.hello_sent = false;
+            self.connection.stream = connect(self.address)?;
+            self.connection.blocked = false;
             (self.connection.inbound, self.silent_since, self.send_error) = Default::default();
             self.end_stall_detection();
             return Ok(());
@@ -273,7 +275,7 @@ impl Link {
         self.standby.filter(|standby| standby.has_been_ponged).map(|standby| *standby)
     }
 
-    /// For how long it had owed an answer at `looked`, with no byte moving.
+    /// For how long it had owed a response at `looked`, with no byte moving.
     pub fn quiet_for(&self, looked: Instant) -> Duration {
         self.stall_detector.map_or(Duration::ZERO, |stall_detector| {
             stall_detector.quiet_for(looked.saturating_duration_since(self.opened))
@@ -285,7 +287,8 @@ impl Link {
     }
 
     fn end_stall_detection(&mut self) {
-        (self.stall_detector, self.standby) = (None, None);
+        self.stall_detector = None;
+        self.standby = None;
     }
 
     /// Nobody waits on a standby's socket. It moves on whenever the link is watched.

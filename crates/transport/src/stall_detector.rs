@@ -1,7 +1,7 @@
 //! Tells a link that has stalled from a peer that has. There is no I/O here, so the simulator runs it too.
 //!
 //! One connection can stall while both its ends are well: its packets take a bad path, or TCP is still backing
-//! off after a loss. A link that owes an answer and is quiet gets a *ping*, which an agent answers without its
+//! off after a loss. A link that owes a response and is quiet gets a *ping*, which an agent answers without its
 //! node's help. If that brings nothing either, a second link, the *standby*, is opened and pinged. An agent that
 //! answers the standby is not to blame, so the standby takes the link's place. One that answers neither may only be
 //! slow or paused, and keeps its link until the [`SILENCE_LIMIT`](crate::SILENCE_LIMIT).
@@ -46,7 +46,7 @@ enum Stage {
 }
 
 impl StallDetector {
-    /// For a link that owes an answer. It is to be dropped, with any standby, as soon as a byte moves on the link.
+    /// For a link that owes a response. It is to be dropped, with any standby, as soon as a byte moves on the link.
     pub fn begin(now: Duration) -> StallDetector {
         StallDetector { quiet_since: now, stage: Stage::Listening }
     }

@@ -21,7 +21,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 const _: () = assert!(cfg!(target_endian = "little"), "words go on the wire as they lie in memory");
 
-/// The most words in the body of a frame, whether request, call or answer.
+/// The most words in the body of a frame, whether request, RPC or response.
 pub const BODY_WORDS_MAX: usize = 4 << 20;
 /// Words in a [`Header`].
 pub const HEADER_WORDS: usize = 3;
@@ -35,7 +35,7 @@ const FENCE: u64 = 1 << 8;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Peer(pub u16);
 
-/// Chosen by whoever posts a request or call, and handed back with its answer.
+/// Chosen by whoever posts a request or RPC, and handed back with its response.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Tag(pub u64);
 
@@ -44,7 +44,7 @@ impl Tag {
     pub const PRESSING: u64 = 1 << 63;
 }
 
-/// Why a request or call got no answer.
+/// Why a request or RPC got no response.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Fault {
     /// The key is not granted. If it was revoked meanwhile, a first part may have landed.
@@ -59,7 +59,7 @@ pub enum Fault {
     /// The link broke or fell silent. Any first part of what was not flushed may have landed.
     #[error("link broken: {0}")]
     Broken(String),
-    /// The call found its queue full. The node never saw it, so nothing has happened.
+    /// The RPC found its queue full. The node never saw it, so nothing has happened.
     #[error("too busy, so nothing was done: {0}")]
     Busy(String),
 }
@@ -76,7 +76,7 @@ pub struct Header {
     pub peer: u16,
     /// See [`Tag`].
     pub tag: u64,
-    /// The [`Key`] of a request. In a call, [`Header::PRIORITY`] or zero.
+    /// The [`Key`] of a request. In an RPC, [`Header::PRIORITY`] or zero.
     pub key: u64,
 }
 
@@ -134,7 +134,7 @@ impl Outbox {
         self.frames.extend_from_slice(body);
     }
 
-    /// Starts a request. Its answer is the answers of its verbs, one after another.
+    /// Starts a request. Its response is the responses of its verbs, one after another.
     pub fn request(&mut self, peer: Peer, key: Key, tag: Tag) -> WorkRequest<'_> {
         self.start(Header::REQUEST, peer, key, tag)
     }
@@ -145,8 +145,8 @@ impl Outbox {
         self.start(Header::RPC, peer, Key(0), tag).frames.extend_from_slice(message);
     }
 
-    /// A call that the cluster may need in order to recover. It has a queue of its own at the agent, so
-    /// that no number of ordinary calls can have it turned away, or keep it waiting.
+    /// An RPC that the cluster may need in order to recover. It has a queue of its own at the agent, so
+    /// that no number of ordinary RPCs can have it turned away, or keep it waiting.
     pub fn priority_rpc(&mut self, peer: Peer, tag: Tag, message: &[u64]) {
         self.start(Header::RPC, peer, Key(Header::PRIORITY), tag).frames.extend_from_slice(message);
     }
@@ -298,7 +298,7 @@ pub enum Action<'a> {
 }
 
 impl Action<'_> {
-    /// How many words it adds to the request's answer.
+    /// How many words it adds to the request's response.
     pub fn response_words(&self) -> usize {
         match *self {
             Action::Read { words, offsets } => words.saturating_mul(offsets.len()),

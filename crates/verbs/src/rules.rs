@@ -22,7 +22,7 @@ pub enum Rule {
     R7,
     /// A writer's locks are void only once its eviction has closed.
     R8,
-    /// A claim keeps a complete replica of every shard.
+    /// A proposal keeps a complete replica of every shard.
     R9,
     /// A sealed member takes no part in earlier epochs.
     R10,

@@ -72,8 +72,8 @@ class Client(Reader):
         """
         fields = _arrays.declarations(np.dtype(dtype))
         counters = {counters} if isinstance(counters, str) else set(counters)
-        if strangers := counters - {field for field, _ in fields}:
-            raise InvalidError(f"the counters {sorted(strangers)} are not fields of the dtype")
+        if unknown := counters - {field for field, _ in fields}:
+            raise InvalidError(f"the counters {sorted(unknown)} are not fields of the dtype")
         _arrays.check_integers(np.asarray(record_count), 0, 2**64 - 1, "counts of records")
         declarations = [(field, kind, field in counters) for field, kind in fields]
         return Table(self._client.create_table(name, declarations, record_count))
@@ -91,11 +91,11 @@ class Client(Reader):
         self._client.drop_table(table._native)
 
     def snapshot(self) -> Snapshot:
-        """The latest committed state, kept for long. It costs about as much as one update."""
+        """The latest committed state, pinned. It costs about as much as one update."""
         return Snapshot(self._client, self._client.snapshot(None))
 
     def snapshot_of(self, table: Table) -> Snapshot:
-        """As `snapshot`, but only `table` is kept for long, so that changes to others do not age it."""
+        """As `snapshot`, but only `table` is pinned, so that changes to others do not age it."""
         return Snapshot(self._client, self._client.snapshot(table._native))
 
     def update(self, update: Update) -> Outcome:
@@ -181,7 +181,7 @@ class Client(Reader):
         return cast(Checkpoint, json.loads(self._client.checkpoint(observe)))
 
     def verify(self, observe: Observer = lambda *_: None) -> Verification:
-        """Compares all whole replicas at one committed state, while updates go on."""
+        """Compares all complete replicas at one committed state, while updates go on."""
         return cast(Verification, json.loads(self._client.verify(observe)))
 
     def drain(self, address: str) -> None:

@@ -20,7 +20,7 @@ class NodeStatus(TypedDict):
 
 
 class Status(TypedDict):
-    """`short_shards` have fewer than three whole replicas. The sequencer is the first of `nodes`.
+    """`short_shards` have fewer than three complete replicas. The sequencer is the first of `nodes`.
 
     `lost_records` has a count for each table that has lost any in a salvage.
     """

@@ -53,7 +53,7 @@ class SnapshotTooOldError(Error):
 
 
 class LostError(Error):
-    """The record went with its shard's last whole replica, and an operator has given it up."""
+    """The record went with its shard's last complete replica, and an operator has given it up."""
 
 
 class FailedError(Error):

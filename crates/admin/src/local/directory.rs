@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! farline-cluster   marks the directory as ours, and says whether we made the directory itself
-//! secret, register/ see farline-register
+//! secret, register/ see farline-config
 //! processes/        an empty file for each node process ever started, named after it
 //! logs/             a file for each node that `LocalCluster` started
 //! data/             the data directory of each such node, which outlives it
@@ -28,7 +28,7 @@ const PROCESSES: &str = "processes";
 const LOGS: &str = "logs";
 const DATA: &str = "data";
 /// The configuration store's files. It drafts each as `NAME.` and six random letters.
-const REGISTER_FILES: [&str; 2] = ["secret", "register"];
+const CONFIG_FILES: [&str; 2] = ["secret", "register"];
 
 const MADE_DIRECTORY: &str = "`farline down` removes this directory.\n";
 const FOUND_DIRECTORY: &str = "`farline down` empties this directory.\n";
@@ -212,9 +212,9 @@ impl ClusterDirectory {
 }
 
 fn is_ours(name: &str) -> bool {
-    let is_draft = |(stem, letters): (&str, &str)| REGISTER_FILES.contains(&stem) && letters.len() == 6;
+    let is_draft = |(stem, letters): (&str, &str)| CONFIG_FILES.contains(&stem) && letters.len() == 6;
     [MARK, PROCESSES, LOGS, DATA].contains(&name)
-        || REGISTER_FILES.contains(&name)
+        || CONFIG_FILES.contains(&name)
         || name.split_once('.').is_some_and(is_draft)
 }
 

@@ -1,13 +1,13 @@
 //! Restoring a checkpoint.
 //!
-//! `found` makes sure that there is a cluster to restore into, and `sources` finds a good copy of every
+//! `bootstrap` makes sure that there is a cluster to restore into, and `sources` finds a good copy of every
 //! shard. Only then is any table touched. The nodes load their files into tables with passing names, which
 //! take their real names in one cut.
 
-mod found;
+mod bootstrap;
 mod sources;
 
-pub(crate) use found::read_configuration;
+pub(crate) use bootstrap::read_configuration;
 
 use crate::jobs::{self, Progress};
 use farline::rpc::{Rpc, draw_random};
@@ -27,7 +27,7 @@ pub struct Restore {
     pub checkpoint: Option<String>,
     /// Copies of other nodes' data directories. Each node looks for these paths on its own machine.
     pub from: Vec<PathBuf>,
-    /// If the cluster has to be founded anew: go ahead with so many nodes, even if they wait for more.
+    /// If the cluster has to be bootstrapped anew: go ahead with so many nodes, even if they wait for more.
     pub nodes: Option<usize>,
     /// Give up what the cluster holds, even if it is serving or could still recover.
     pub force: bool,
@@ -53,7 +53,7 @@ pub(crate) fn is_unfinished(table_name: &str) -> bool {
 /// Restores a checkpoint into a cluster of any size, which must have no tables, or have lost a shard
 /// for good, unless [`Restore::force`] is set. Clients must connect or open their tables again.
 ///
-/// The tables appear together, once they are whole. A restore that stops after it has founded the
+/// The tables appear together, once they are whole. A restore that stops after it has bootstrapped the
 /// cluster anew, or begun to replace its tables, ends with [`Error::Partial`] and can be run again.
 pub fn restore(cluster: &str, restore: &Restore, mut observe: impl FnMut(Progress)) -> Result<Restored> {
     let mut has_changed = false;
@@ -68,7 +68,7 @@ fn carry_out(
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Restored> {
     let wanted = restore.checkpoint.as_deref().map(str::parse).transpose().map_err(Error::Invalid)?;
-    let mut client = found::serving_cluster(cluster, restore, has_changed, observe)?;
+    let mut client = bootstrap::serving_cluster(cluster, restore, has_changed, observe)?;
     let old_tables = client.tables()?;
     if let Some(table) = old_tables.iter().find(|table| !restore.force && !is_unfinished(table.name())) {
         return Err(Error::Invalid(format!(

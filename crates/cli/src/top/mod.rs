@@ -1,6 +1,6 @@
 //! `farline top`: what a cluster is doing, live.
 //!
-//! This file asks and keeps time. `rates` compares two answers, and `screen` draws the result.
+//! This file asks and keeps time. `rates` compares two responses, and `screen` draws the result.
 
 mod rates;
 mod screen;
@@ -91,7 +91,9 @@ fn show(
             Ok(Ok(fresh)) => {
                 history.push_front(fresh.committed_per_second as u64);
                 history.truncate(HISTORY_MAX);
-                (rates, trouble, heard) = (fresh, None, Instant::now());
+                rates = fresh;
+                trouble = None;
+                heard = Instant::now();
             }
             Ok(Err(error)) => trouble = Some(error),
             Err(TryRecvError::Empty) => {}

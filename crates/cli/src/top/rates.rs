@@ -1,4 +1,4 @@
-//! What happened between two looks at a cluster.
+//! What happened between two polls of a cluster.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -60,7 +60,7 @@ struct Span<'a> {
 }
 
 impl Span<'_> {
-    /// By the node's own clock, so a slow answer from another does not bend it.
+    /// By the node's own clock, so a slow response from another does not bend it.
     fn rate(&self, count: impl Fn(&NodeStatus) -> f64) -> f64 {
         let seconds = self.after.activity.uptime_seconds - self.before.activity.uptime_seconds;
         if seconds > 0.0 { (count(self.after) - count(self.before)) / seconds } else { 0.0 }

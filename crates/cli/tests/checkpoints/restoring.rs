@@ -1,4 +1,4 @@
-//! What a restore refuses, what it makes up for, and how it founds a cluster anew.
+//! What a restore refuses, what it makes up for, and how it bootstraps a cluster anew.
 
 use std::fs;
 use std::path::Path;
@@ -99,7 +99,7 @@ fn restart(lab: &Lab, node: usize, arguments: &str) -> Child {
 }
 
 #[test]
-fn after_a_power_cut_the_nodes_wait_until_a_restore_founds_the_cluster_anew() {
+fn after_a_power_cut_the_nodes_wait_until_a_restore_bootstraps_the_cluster_anew() {
     let lab = Lab::new(5);
     succeed(&mut lab.farline("checkpoint"));
     let (before, old_map, mut old_client) = (lab.contents(), lab.map(), lab.client());

@@ -62,9 +62,11 @@ fn a_node_that_is_lost_while_saving_fails_the_checkpoint_and_the_next_one_works(
     let lab = Lab::new(4);
     let first = lab.client().checkpoint(|_| {}).unwrap().name;
     let mut victim = lab.map().members.into_iter().find(|member| member.machine == "local-3");
-    let result = lab
-        .client()
-        .checkpoint(|_| victim.take().into_iter().for_each(|node| signal(node.pid, Signal::KILL)));
+    let result = lab.client().checkpoint(|_| {
+        if let Some(node) = victim.take() {
+            signal(node.pid, Signal::KILL)
+        }
+    });
     assert!(result.unwrap_err().to_string().contains("saving failed on node"));
     wait_until("its files are gone", || (0..3).all(|node| lab.folders(node) == [first.as_str()]));
     wait_until("three copies are back", || lab.map().members.len() == 3 && lab.map().short_shards() == 0);

@@ -90,7 +90,7 @@ fn a_snapshot_gives_its_own_records_until_it_says_that_it_is_too_old() {
 }
 
 #[test]
-fn a_kept_snapshot_outlasts_changes_to_few_records_and_to_tables_that_it_does_not_keep() {
+fn a_pinned_snapshot_outlasts_changes_to_few_records_and_to_tables_that_it_does_not_pin() {
     const FEW: u64 = 500;
     let cluster = forgetful_cluster();
     let mut client = connect(&cluster);

@@ -43,7 +43,7 @@ impl Wire {
         message::decode(&self.on_response()).unwrap()
     }
 
-    /// Sends one request, and waits for its answer.
+    /// Sends one request, and waits for its response.
     pub fn request(&mut self, node: SocketAddr, key: Key, verbs: impl FnOnce(&mut WorkRequest)) -> Vec<u64> {
         let peer = self.outbox.peer(node);
         verbs(&mut self.outbox.request(peer, key, Tag(0)));

@@ -1,4 +1,4 @@
-//! Clients pile orders on a sequencer that cannot close a cut, and the cluster recovers all the same.
+//! Clients pile commands on a sequencer that cannot close a cut, and the cluster recovers all the same.
 
 use std::net::SocketAddr;
 use std::thread;
@@ -16,17 +16,17 @@ use crate::common::{cluster, connect, map, signal, stop, wait_until};
 use crate::rig::{Numbers, kill, pids, share_processors, wait_until_whole};
 
 /// More than all the queues of a node hold together.
-const ORDERS: usize = 24_000;
-const ORDERS_PER_BURST: usize = 1000;
+const COMMANDS: usize = 24_000;
+const COMMANDS_PER_BURST: usize = 1000;
 const ORDER: Tag = Tag(0);
-const QUESTION: Tag = Tag(1);
+const REQUEST: Tag = Tag(1);
 
 /// Stands for many workers that keep trying, on one link to the sequencer.
 pub struct Crowd {
     endpoint: Endpoint,
     outbox: Outbox,
     sequencer: SocketAddr,
-    /// Orders that have had no answer of any kind.
+    /// Commands that have had no response of any kind.
     waiting: usize,
 }
 
@@ -39,10 +39,10 @@ impl Crowd {
 
     /// Fills the sequencer's queue, and checks that it still answers what needs no cut.
     pub fn press(&mut self) {
-        for _ in 0..ORDERS / ORDERS_PER_BURST {
-            self.command(ORDERS_PER_BURST);
+        for _ in 0..COMMANDS / COMMANDS_PER_BURST {
+            self.command(COMMANDS_PER_BURST);
         }
-        assert!((1..ORDERS).contains(&self.waiting), "{} orders wait", self.waiting);
+        assert!((1..COMMANDS).contains(&self.waiting), "{} commands wait", self.waiting);
         assert!(matches!(self.ask(&Request::Describe(None)), Response::Described(_) | Response::Blocked(_)));
     }
 
@@ -55,16 +55,18 @@ impl Crowd {
     }
 
     fn ask(&mut self, request: &Request) -> Response {
-        let (peer, mut answer) = (self.outbox.peer(self.sequencer), None);
-        self.outbox.rpc(peer, QUESTION, &message::encode(request));
+        let (peer, mut response) = (self.outbox.peer(self.sequencer), None);
+        self.outbox.rpc(peer, REQUEST, &message::encode(request));
         wait_until("the sequencer answers", || {
             self.endpoint.poll(&mut self.outbox, Duration::from_millis(10), |tag, result| match tag {
                 ORDER => self.waiting -= 1,
-                _ => answer = Some(message::decode(result.expect("the sequencer takes a question")).unwrap()),
+                _ => {
+                    response = Some(message::decode(result.expect("the sequencer takes a request")).unwrap())
+                }
             });
-            answer.is_some()
+            response.is_some()
         });
-        answer.unwrap()
+        response.unwrap()
     }
 }
 
@@ -81,9 +83,9 @@ fn a_crowd_of_clients_does_not_keep_a_cluster_from_recovering_when_a_rack_comes_
     first.press();
     drop(first);
     let mut second = Crowd::new(secret, &map);
-    wait_until("the orders of those who have gone make room", || {
-        second.command(ORDERS_PER_BURST);
-        second.waiting >= 2 * ORDERS_PER_BURST
+    wait_until("the commands of those who have gone make room", || {
+        second.command(COMMANDS_PER_BURST);
+        second.waiting >= 2 * COMMANDS_PER_BURST
     });
     second.press();
     let name = cluster.name();

@@ -43,7 +43,7 @@ pub fn start_load(command: Command, seconds: u32) -> Run {
     run
 }
 
-/// Every answer was right, the audit found nothing lost, and nothing waited longer than is promised.
+/// Every result was right, the audit found nothing lost, and nothing waited longer than is promised.
 #[track_caller]
 pub fn finish_load(run: Run) -> Value {
     let report = run.finish_clean();

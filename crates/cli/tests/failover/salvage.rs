@@ -165,7 +165,7 @@ fn a_partial_replica_keeps_what_it_has_and_the_rest_stays_lost_through_rebuilds_
 }
 
 #[test]
-fn the_sequencer_may_be_the_last_whole_replica_of_every_shard() {
+fn the_sequencer_may_be_the_last_complete_replica_of_every_shard() {
     let (_turn, mut scene) = (share_processors(), Rebuilding::catch(3));
     // Nobody will know whether the last cut closed, so it must be one with no batch.
     scene.client.tables().unwrap();

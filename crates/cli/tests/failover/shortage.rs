@@ -87,7 +87,7 @@ fn assert_updates_wait(client: &mut Client, numbers: &Numbers) {
 }
 
 #[test]
-fn when_a_shard_has_no_whole_replica_the_cluster_names_it_and_serves_no_zeros() {
+fn when_a_shard_has_no_complete_replica_the_cluster_names_it_and_serves_no_zeros() {
     let (_turn, mut cluster) = (share_processors(), cluster_with(Plan::default()));
     let mut client = connect(&cluster);
     let numbers = Numbers::create(&mut client);

@@ -1,4 +1,4 @@
-//! A stretch of network in front of a node, which can slow its answers so that a rebuild takes long, or delay them.
+//! A stretch of network in front of a node, which can slow its responses so that a rebuild takes long, or delay them.
 
 use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
@@ -23,7 +23,7 @@ impl Throttle {
         self.is_on.store(is_on, SeqCst);
     }
 
-    /// An answer that comes while another is being delayed takes up to twice as long.
+    /// A response that comes while another is being delayed takes up to twice as long.
     pub fn set_delay_ms(&self, delay_ms: u64) {
         self.delay_ms.store(delay_ms, SeqCst);
     }

@@ -1,5 +1,6 @@
 //! Running a cluster day to day: the commands, the figures, and the documents' examples.
 
+mod architecture;
 #[path = "../common/mod.rs"]
 mod common;
 mod documents;

@@ -90,7 +90,7 @@ fn health_and_the_log_follow_the_loss_of_a_node_and_its_replacement() {
         let response = get(survivor, "/health");
         response.starts_with("HTTP/1.1 503") && response.contains("fewer than three machines")
     });
-    assert!(total(&[survivor], "farline_short_shards") > 0.0);
+    assert!(total(&[survivor], "farline_under_replicated_shards") > 0.0);
     lab.cluster.add_node().unwrap();
     wait_until("it is healthy again", || get(survivor, "/health").starts_with("HTTP/1.1 200"));
     let logs = logs(&lab);

@@ -84,7 +84,7 @@ impl DataDirectory {
             .with_context(|| format!("cannot mark {}", folder.display()))
     }
 
-    /// Removes only what `state` descends from. A cluster that was founded anew and never restored must
+    /// Removes only what `state` descends from. A cluster that was bootstrapped anew and never restored must
     /// not cost its predecessor's last checkpoint.
     pub fn supersede(&self, state: StateId) -> Result<()> {
         let folder = self.folder(state);

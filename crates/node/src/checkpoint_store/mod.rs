@@ -117,7 +117,7 @@ impl CheckpointStore {
         let tracker = Arc::new(Tracker::default());
         self.jobs.push_back((id, Arc::clone(&tracker)));
         let shared = Arc::clone(&tracker);
-        let spawned = std::thread::Builder::new().name("errand".into()).spawn(move || {
+        let spawned = std::thread::Builder::new().name("checkpoint".into()).spawn(move || {
             let result = work(&shared).map_err(|error| format!("{error:#}"));
             if let Err(reason) = &result {
                 tracing::warn!(reason, "a job has failed");

@@ -34,7 +34,11 @@ impl Collector for Scrape {
             ("epoch", "The epoch that it serves in, or 0.", activity.epoch.unwrap_or(0).into()),
             ("sequencer", "Whether it is the sequencer.", activity.writers.is_some().into()),
             ("writers", "Writers with a writer id.", activity.writers.unwrap_or(0)),
-            ("short_shards", "Shards with fewer than three complete replicas.", activity.short_shards),
+            (
+                "under_replicated_shards",
+                "Shards with fewer than three complete replicas.",
+                activity.short_shards,
+            ),
             ("rebuild_left_bytes", "What it has yet to fetch.", activity.rebuild_left_bytes),
             ("table_bytes", "The memory that its shards take.", activity.table_bytes),
             ("budget_bytes", "The memory that its shards may take.", report.memory_bytes),

@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 /// this many ahead.
 pub const PREFETCH_AHEAD: usize = 4;
 
-/// What the tags of a session's requests and calls say they are for.
+/// What the tags of an engine's requests and RPCs say they are for.
 pub mod purpose {
     pub const DESCRIBE: u8 = 1;
     pub const ASK: u8 = 2;
@@ -24,13 +24,13 @@ pub mod purpose {
     pub const BATCH: u8 = 6;
     pub const ACKNOWLEDGEMENT: u8 = 7;
     /// Not in any tag, but counted in the same way.
-    pub const TICKET: u8 = 8;
+    pub const REQUEST_ID: u8 = 8;
 }
 
 /// The cluster as this client knows it.
 #[derive(Debug)]
 pub struct View {
-    pub description: ClientMetadata,
+    pub metadata: ClientMetadata,
     /// The agent of each member.
     pub peers: Vec<Peer>,
     /// A direct queue to a member on this client's machine. Reads keep to `peers`, since a round whose
@@ -43,7 +43,7 @@ pub struct View {
 
 impl View {
     pub fn map(&self) -> &Map {
-        &self.description.map
+        &self.metadata.map
     }
 
     pub fn peer(&self, member: MemberIndex) -> Peer {
@@ -57,7 +57,7 @@ impl View {
     /// Why an operation on these records can never succeed, if their table is gone or one of them is lost.
     pub fn unusable(&self, mut places: impl Iterator<Item = Place>) -> Option<Failure> {
         places.find_map(|place| {
-            let Some(entry) = self.description.table(place.table) else {
+            let Some(entry) = self.metadata.table(place.table) else {
                 return Some(Failure::NoSuchTable(place.table));
             };
             let is_lost = self.has_losses && self.map().is_lost(place);
@@ -66,7 +66,7 @@ impl View {
     }
 }
 
-/// What the parts of a session all use.
+/// What the parts of an engine all use.
 #[derive(Debug)]
 pub struct Shared {
     pub now: Time,
@@ -86,7 +86,7 @@ pub struct Shared {
 }
 
 impl Shared {
-    /// Whether `moment` has come. If not, the session asks to be driven then.
+    /// Whether `moment` has come. If not, the engine asks to be driven then.
     pub fn is_due(&mut self, moment: Time) -> bool {
         if moment > self.now {
             self.wake = self.wake.min(moment);

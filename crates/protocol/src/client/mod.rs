@@ -1,6 +1,6 @@
 //! A worker's side of the protocol.
 //!
-//! A [`ClientEngine`] takes operations and answers from the fabric, and puts out requests and finished
+//! A [`ClientEngine`] takes operations, and responses from the fabric, and puts out requests and finished
 //! operations. The commit path is all inside `read` and `commit`; `rpcs` keeps the view fresh.
 
 mod commit;
@@ -41,7 +41,7 @@ pub struct ClientEngine {
 }
 
 impl ClientEngine {
-    /// A session that knows nothing yet. `seed` makes its random choices.
+    /// An engine that knows nothing yet. `seed` makes its random choices.
     pub fn new(seed: u64) -> ClientEngine {
         ClientEngine {
             shared: Shared {
@@ -84,7 +84,7 @@ impl ClientEngine {
         self.shared.serials.skip(count);
     }
 
-    /// Tells the session where nodes may be found.
+    /// Tells the engine where nodes may be found.
     pub fn introduce(&mut self, addresses: Vec<SocketAddr>) {
         self.rpcs.introduce(addresses);
     }
@@ -96,7 +96,7 @@ impl ClientEngine {
 
     /// The cluster, as last described.
     pub fn description(&self) -> Option<&ClientMetadata> {
-        self.view.as_ref().map(|view| &view.description)
+        self.view.as_ref().map(|view| &view.metadata)
     }
 
     /// Reads records from one committed state: `at`, or else the latest.
@@ -126,7 +126,7 @@ impl ClientEngine {
         self.view.as_ref().filter(|view| view.has_losses)?.unusable(places)
     }
 
-    /// Asks one node until it takes the call, or with no address the sequencer, until it answers.
+    /// Asks one node until it takes the RPC, or with no address the sequencer, until it answers.
     pub fn ask(&mut self, token: Token, deadline: Time, node: Option<SocketAddr>, request: &Request) {
         self.rpcs.submit(token, deadline, node, request);
     }
@@ -145,7 +145,7 @@ impl ClientEngine {
         !self.shared.done.is_empty()
     }
 
-    /// What the session has seen so far.
+    /// What the engine has seen so far.
     pub fn counters(&self) -> Counters {
         self.shared.counters
     }
@@ -155,7 +155,7 @@ impl ClientEngine {
         self.writer.steps_begun()
     }
 
-    /// Takes the fabric's answer to a request or call. [`drive`](Self::drive) must follow.
+    /// Takes the fabric's response to a request or RPC. [`drive`](Self::drive) must follow.
     pub fn on_response(&mut self, tag: Tag, result: Result<&[u64], Fault>) {
         let label = tags::label(tag);
         if let Err(fault) = &result {
@@ -167,8 +167,8 @@ impl ClientEngine {
             purpose::DESCRIBE | purpose::ASK => self.rpcs.on_response(&mut self.shared, label, result),
             purpose::ROUND | purpose::PIN => self.reader.on_response(&mut self.shared, label, result),
             purpose::JOIN => {
-                if let Some(description) = self.writer.response_join(&mut self.shared, label, result) {
-                    self.rpcs.learn(description);
+                if let Some(metadata) = self.writer.on_join_response(&mut self.shared, label, result) {
+                    self.rpcs.learn(metadata);
                 }
             }
             _ => self.writer.on_response(&mut self.shared, label, result),
@@ -176,17 +176,20 @@ impl ClientEngine {
     }
 
     /// Does all that can be done at `now`, and returns when to be driven again at the latest.
-    /// The clock must have been read after the last [`response`](Self::response): see [`crate::timing`].
+    /// The clock must have been read after the last [`on_response`](Self::on_response): see [`crate::timing`].
     pub fn drive(&mut self, now: Time, outbox: &mut Outbox) -> Time {
         assert!(now >= self.shared.now, "the clock has gone back");
         let was_away = now.saturating_sub(self.shared.now) > PAUSE_MAX;
-        (self.shared.now, self.shared.wake) = (now, Time::MAX);
-        if let Some(description) = self.rpcs.take_learnt() {
-            self.adopt(description, outbox);
+        self.shared.now = now;
+        self.shared.wake = Time::MAX;
+        if let Some(metadata) = self.rpcs.take_learnt() {
+            self.adopt(metadata, outbox);
         }
         if now >= self.next_expiry {
             self.next_expiry = now + EXPIRY_INTERVAL;
-            self.shared.obstacle.iter().for_each(|obstacle| self.shared.trouble.clone_from(obstacle));
+            if let Some(obstacle) = &self.shared.obstacle {
+                self.shared.trouble.clone_from(obstacle);
+            }
             self.expire(now);
         }
         let shared = &mut self.shared;
@@ -218,30 +221,30 @@ impl ClientEngine {
         self.writer.expire(&mut self.shared);
     }
 
-    fn adopt(&mut self, description: ClientMetadata, outbox: &mut Outbox) {
-        let old = self.view.as_ref().map(|view| &view.description);
-        if old.is_some_and(|old| old.map.cluster != description.map.cluster) {
+    fn adopt(&mut self, metadata: ClientMetadata, outbox: &mut Outbox) {
+        let old = self.view.as_ref().map(|view| &view.metadata);
+        if old.is_some_and(|old| old.map.cluster != metadata.map.cluster) {
             self.shared.obstacle = Some(BOOTSTRAPPED_ANEW.into());
             return;
         }
-        if old.is_some_and(|old| old.version >= description.version) {
+        if old.is_some_and(|old| old.version >= metadata.version) {
             return;
         }
-        if old.is_some_and(|old| old.map.epoch < description.map.epoch) {
+        if old.is_some_and(|old| old.map.epoch < metadata.map.epoch) {
             self.rpcs.restart();
             self.reader.restart();
-            self.writer.restart(description.map.epoch);
+            self.writer.restart(metadata.map.epoch);
         }
-        let dropped = old
-            .is_some_and(|old| old.tables.iter().any(|entry| description.table(entry.shape.table).is_none()));
-        self.rpcs.introduce(description.map.members.iter().map(|member| member.address).collect());
-        let peers = description.map.members.iter().map(|member| outbox.peer(member.address)).collect();
-        let ClientMetadata { map, tables, .. } = &description;
+        let dropped =
+            old.is_some_and(|old| old.tables.iter().any(|entry| metadata.table(entry.shape.table).is_none()));
+        self.rpcs.introduce(metadata.map.members.iter().map(|member| member.address).collect());
+        let peers = metadata.map.members.iter().map(|member| outbox.peer(member.address)).collect();
+        let ClientMetadata { map, tables, .. } = &metadata;
         let has_losses = tables.iter().any(|entry| !map.lost_tails(entry.shape).is_empty());
-        let beside = map.members.iter().find(|member| Some(&member.machine) == self.machine.as_ref());
-        let local_node = beside.map(|member| outbox.direct_peer(member.address));
+        let local = map.members.iter().find(|member| Some(&member.machine) == self.machine.as_ref());
+        let local_node = local.map(|member| outbox.direct_peer(member.address));
         let takes_updates = map.takes_updates();
-        let view = self.view.insert(View { description, peers, local_node, takes_updates, has_losses });
+        let view = self.view.insert(View { metadata, peers, local_node, takes_updates, has_losses });
         if dropped || has_losses {
             self.reader.fail_unusable(&mut self.shared, view);
         }

@@ -8,7 +8,7 @@ use crate::wire::message::Response;
 /// The caller's name for an operation, which comes back when it is done.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Token {
-    /// Unique within the session.
+    /// Unique within the engine.
     pub serial: u64,
     /// Anything.
     pub tag: u64,
@@ -21,7 +21,8 @@ pub enum Failure {
     TimedOut(String),
     /// The deadline passed in the middle of a commit. It holds the last trouble seen.
     Unknown(String),
-    /// The session was not driven for over [`PAUSE_MAX`](crate::timing::PAUSE_MAX) while it had this update, which has not happened and never will.
+    /// The engine was not driven for over [`PAUSE_MAX`](crate::timing::PAUSE_MAX) while it had this update, which
+    /// has not happened and never will.
     Paused,
     /// The table has been dropped.
     NoSuchTable(TableId),
@@ -46,7 +47,7 @@ pub enum Done {
     Asked(Token, Result<Box<Response>, Failure>),
 }
 
-/// What a session has seen so far.
+/// What an engine has seen so far.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Counters {
     /// Slots whose stamps disagreed, and that were fetched again.

@@ -1,4 +1,4 @@
-//! A client's calls: keeping its view of the cluster fresh, and putting questions to nodes.
+//! A client's RPCs: keeping its view of the cluster fresh, and sending requests to nodes.
 
 use super::context::{Shared, View, purpose};
 use super::operation::{Done, Failure, Token};
@@ -15,22 +15,22 @@ const VAIN_DESCRIBES_MAX: u32 = 60;
 const FIRST_DESCRIBES_MAX: usize = 8;
 
 #[derive(Debug)]
-struct Asking {
+struct PendingRpc {
     token: Token,
     deadline: Time,
     /// `None` is the sequencer.
     node: Option<SocketAddr>,
     request: Request,
-    /// The description that its last call said it holds, and which the answer may therefore leave out.
+    /// The metadata that its last RPC said it holds, and which the response may therefore leave out.
     held: Option<ClientMetadata>,
-    /// The call that is under way.
+    /// The RPC that is under way.
     serial: Option<u32>,
     next_try: Time,
-    /// Its calls, less those that a full queue turned away. With none, nothing can have happened.
+    /// Its RPCs, less those that a full queue turned away. With none, nothing can have happened.
     rpcs_in_doubt: u64,
 }
 
-impl Asking {
+impl PendingRpc {
     fn is_sent(&self) -> bool {
         self.rpcs_in_doubt > 0
     }
@@ -42,13 +42,13 @@ pub struct Rpcs {
     next_describe: Time,
     /// How often it has asked for the view since a member last answered.
     vain_describes: u32,
-    /// The calls for a first view that are under way, each to a different node.
+    /// The RPCs for a first view that are under way, each to a different node.
     first_describes: Vec<(u32, SocketAddr)>,
     learnt: Option<ClientMetadata>,
-    asking: Vec<Asking>,
+    pending: Vec<PendingRpc>,
 }
 
-/// The answer in a call's result. If there is none, the trouble is noted, and the view is in doubt.
+/// The response in an RPC's result. If there is none, the trouble is noted, and the view may be stale.
 pub fn parse(shared: &mut Shared, result: Result<&[u64], Fault>) -> Option<Response> {
     heed(shared, decode(result))
 }
@@ -65,7 +65,8 @@ fn decode(result: Result<&[u64], Fault>) -> Result<Response, String> {
 fn heed(shared: &mut Shared, response: Result<Response, String>) -> Option<Response> {
     match response {
         Ok(Response::NotNow(reason) | Response::Busy(reason)) | Err(reason) => {
-            (shared.trouble, shared.is_view_stale) = (reason, true);
+            shared.trouble = reason;
+            shared.is_view_stale = true;
             None
         }
         Ok(Response::Blocked(reason)) => {
@@ -89,7 +90,7 @@ impl Rpcs {
     }
 
     pub fn submit(&mut self, token: Token, deadline: Time, node: Option<SocketAddr>, request: &Request) {
-        self.asking.push(Asking {
+        self.pending.push(PendingRpc {
             token,
             deadline,
             node,
@@ -102,12 +103,12 @@ impl Rpcs {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.asking.is_empty()
+        self.pending.is_empty()
     }
 
-    pub fn learn(&mut self, description: ClientMetadata) {
-        if self.learnt.as_ref().is_none_or(|known| known.version < description.version) {
-            self.learnt = Some(description);
+    pub fn learn(&mut self, metadata: ClientMetadata) {
+        if self.learnt.as_ref().is_none_or(|known| known.version < metadata.version) {
+            self.learnt = Some(metadata);
         }
     }
 
@@ -117,18 +118,19 @@ impl Rpcs {
 
     pub fn on_response(&mut self, shared: &mut Shared, label: Label, result: Result<&[u64], Fault>) {
         if let Err(Fault::Denied(reason)) = &result {
-            let denied = |asking: Asking| Done::Asked(asking.token, Err(Failure::Denied(reason.clone())));
+            let denied =
+                |pending: PendingRpc| Done::Asked(pending.token, Err(Failure::Denied(reason.clone())));
             // One that has been sent may yet be carried out, whoever it was that would not talk.
-            shared.done.extend(self.asking.extract_if(.., |asking| !asking.is_sent()).map(denied));
+            shared.done.extend(self.pending.extract_if(.., |pending| !pending.is_sent()).map(denied));
         }
         let was_view_stale = shared.is_view_stale;
         let index = if label.purpose == purpose::ASK {
-            self.asking.iter().position(|asking| asking.serial == Some(label.serial))
+            self.pending.iter().position(|pending| pending.serial == Some(label.serial))
         } else {
             self.first_describes.retain(|&(serial, _)| serial != label.serial);
             None
         };
-        let held = index.and_then(|index| self.asking[index].held.take());
+        let held = index.and_then(|index| self.pending[index].held.take());
         let response = decode(result);
         let is_turned_away = matches!(response, Ok(Response::Busy(_)));
         let response = heed(shared, response).map(|response| match held {
@@ -138,18 +140,19 @@ impl Rpcs {
         // A node that does not answer when asked for the view is no reason to ask again.
         shared.is_view_stale &= was_view_stale || label.purpose != purpose::DESCRIBE;
         if matches!(response, Some(Response::Described(_) | Response::NoNews)) {
-            (self.vain_describes, shared.obstacle) = (0, None);
+            self.vain_describes = 0;
+            shared.obstacle = None;
         }
-        if let Some(Response::Described(description)) = &response {
-            self.learn(description.clone());
+        if let Some(Response::Described(metadata)) = &response {
+            self.learn(metadata.clone());
         }
         let Some(index) = index else { return };
-        assert!(self.asking[index].is_sent(), "a response came to an RPC that was never sent");
-        self.asking[index].rpcs_in_doubt -= u64::from(is_turned_away);
-        if is_turned_away || (response.is_none() && self.asking[index].node.is_none()) {
-            self.asking[index].serial = None;
+        assert!(self.pending[index].is_sent(), "a response came to an RPC that was never sent");
+        self.pending[index].rpcs_in_doubt -= u64::from(is_turned_away);
+        if is_turned_away || (response.is_none() && self.pending[index].node.is_none()) {
+            self.pending[index].serial = None;
         } else {
-            let token = self.asking.remove(index).token;
+            let token = self.pending.remove(index).token;
             shared.done.push_back(Done::Asked(
                 token,
                 response.map(Box::new).ok_or_else(|| Failure::Unknown(shared.trouble.clone())),
@@ -157,18 +160,21 @@ impl Rpcs {
         }
     }
 
-    /// Puts the orders to the new map's sequencer.
+    /// Sends the commands again, to the new map's sequencer.
     pub fn restart(&mut self) {
-        self.asking.iter_mut().filter(|asking| asking.node.is_none()).for_each(|asking| asking.serial = None);
+        self.pending
+            .iter_mut()
+            .filter(|pending| pending.node.is_none())
+            .for_each(|pending| pending.serial = None);
     }
 
     pub fn expire(&mut self, shared: &mut Shared) {
         let stalled =
-            |asking: &Asking| asking.node.is_none() && shared.now > asking.next_try + VIEW_STALE_AFTER;
-        shared.is_view_stale |= self.asking.iter().any(|asking| asking.is_sent() && stalled(asking));
-        for asking in self.asking.extract_if(.., |asking| asking.deadline <= shared.passed) {
-            let failure = if asking.is_sent() { Failure::Unknown } else { Failure::TimedOut };
-            shared.done.push_back(Done::Asked(asking.token, Err(failure(shared.trouble.clone()))));
+            |pending: &PendingRpc| pending.node.is_none() && shared.now > pending.next_try + VIEW_STALE_AFTER;
+        shared.is_view_stale |= self.pending.iter().any(|pending| pending.is_sent() && stalled(pending));
+        for pending in self.pending.extract_if(.., |pending| pending.deadline <= shared.passed) {
+            let failure = if pending.is_sent() { Failure::Unknown } else { Failure::TimedOut };
+            shared.done.push_back(Done::Asked(pending.token, Err(failure(shared.trouble.clone()))));
         }
     }
 
@@ -178,25 +184,26 @@ impl Rpcs {
     }
 
     pub fn drive(&mut self, shared: &mut Shared, view: Option<&View>, outbox: &mut Outbox) {
-        for asking in self.asking.iter_mut().filter(|asking| asking.serial.is_none()) {
+        for pending in self.pending.iter_mut().filter(|pending| pending.serial.is_none()) {
             let sequencer = view.map(View::sequencer);
-            let Some(peer) = asking.node.map(|address| outbox.peer(address)).or(sequencer) else {
+            let Some(peer) = pending.node.map(|address| outbox.peer(address)).or(sequencer) else {
                 shared.is_view_stale = true;
                 continue;
             };
-            if shared.is_due(asking.next_try) {
+            if shared.is_due(pending.next_try) {
                 let serial = shared.serials.take(purpose::ASK);
-                let message = match (&asking.request, view) {
+                let message = match (&pending.request, view) {
                     (Request::Command(command), Some(view)) => {
-                        let held = asking.held.insert(view.description.clone());
+                        let held = pending.held.insert(view.metadata.clone());
                         message::encode(&Request::CommandHolding(command.clone(), held.metadata_version()))
                     }
                     (request, _) => message::encode(request),
                 };
-                let rpc = if asking.request.is_for_recovery() { Outbox::priority_rpc } else { Outbox::rpc };
+                let rpc = if pending.request.is_for_recovery() { Outbox::priority_rpc } else { Outbox::rpc };
                 rpc(outbox, peer, tags::tag(purpose::ASK, serial, 0), &message);
-                (asking.serial, asking.next_try) = (Some(serial), shared.now + CLIENT_RETRY_INTERVAL);
-                asking.rpcs_in_doubt += 1;
+                pending.serial = Some(serial);
+                pending.next_try = shared.now + CLIENT_RETRY_INTERVAL;
+                pending.rpcs_in_doubt += 1;
             }
         }
         if shared.is_view_stale && shared.is_due(self.next_describe) {
@@ -204,7 +211,7 @@ impl Rpcs {
         }
     }
 
-    /// Asks one node at random whether there is a newer description.
+    /// Asks one node at random whether there is newer metadata.
     fn ask_for_view(&mut self, shared: &mut Shared, view: Option<&View>, outbox: &mut Outbox) {
         shared.is_view_stale = false;
         self.vain_describes += 1;
@@ -217,7 +224,7 @@ impl Rpcs {
             outbox.rpc(
                 peer,
                 tags::tag(purpose::DESCRIBE, serial, 0),
-                &message::encode(&Request::Describe(view.map(|view| view.description.version))),
+                &message::encode(&Request::Describe(view.map(|view| view.metadata.version))),
             );
         }
     }

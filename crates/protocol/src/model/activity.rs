@@ -17,7 +17,7 @@ pub struct Activity {
     pub takes_updates: bool,
     /// How many shards of its map have fewer than three complete replicas.
     pub short_shards: u64,
-    /// If it is the sequencer: how many writers have a writer id.
+    /// If it is the sequencer: how many writers have a session.
     pub writers: Option<u64>,
     /// The memory that its shards take.
     pub table_bytes: u64,
@@ -52,7 +52,7 @@ pub struct Totals {
     pub commits: Waits,
 }
 
-/// Why a writer lost its writer id.
+/// Why a writer was evicted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Eviction {
     /// It is idle or gone, and nobody waits for it.
@@ -167,7 +167,7 @@ impl Statistics {
 }
 
 impl Totals {
-    /// A writer may claim anything, so nothing here can overflow.
+    /// A writer may report anything, so nothing here can overflow.
     pub(crate) fn hear(&mut self, before: Statistics, now: Statistics) {
         let grow = |total: &mut u64, before: u64, now: u64| {
             *total += now.saturating_sub(before).min(u32::MAX.into());

@@ -1,6 +1,6 @@
-//! The accounts of evicted writers, kept until each has come back to learn its own.
+//! The session outcomes of evicted writers, kept until each has come back to learn its own.
 //!
-//! Some never come back, so there is a budget. It has room for the fullest account of every writer id at once.
+//! Some never come back, so there is a budget. It has room for the fullest session outcome of every writer id at once.
 //! Every node keeps all this, and a newcomer is sent it in one message, so an outcome takes about a byte.
 
 use crate::model::ids::{BatchNumber, Incarnation, RequestId};
@@ -12,9 +12,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 const BUDGET_BYTES: usize = 26 << 20;
-/// What an account costs besides its outcomes.
+/// What a session outcome costs besides its outcomes.
 const SESSION_BYTES: usize = 128;
-/// An outcome's first byte has room for its outcome, if that is numbered below this.
+/// An outcome numbered below this fits in the first byte of its entry.
 const SHORT_OUTCOMES: u64 = 7;
 
 // Only an update with at least seven steps can have a long outcome, which takes a second byte.
@@ -47,7 +47,7 @@ pub struct Departed {
 }
 
 impl Departed {
-    /// A writer's account, unless that has been forgotten.
+    /// A writer's session outcome, unless that has been forgotten.
     pub fn session_outcome(&self, writer: Incarnation) -> Option<SessionOutcome> {
         let Packed { last_batch, outcomes, .. } = &self.session_outcomes[self.positions.get(&writer)?];
         Some(SessionOutcome { last_batch: *last_batch, outcomes_taken: 0, outcomes: unpack(outcomes).into() })
@@ -117,7 +117,7 @@ impl From<Departed> for Vec<Packed> {
     }
 }
 
-/// Variable-length numbers, by rising ticket. Each has the distance from the ticket before, and in its low
+/// Variable-length numbers, by rising request id. Each has the distance from the request id before, and in its low
 /// three bits the outcome. If that does not fit, the next number has it.
 fn pack(mut outcomes: Vec<RequestOutcome>) -> Arc<[u8]> {
     outcomes.sort_by_key(|request_outcome| request_outcome.request_id);

@@ -42,7 +42,7 @@ ids! {
     ShardId(u16);
     /// A table. A cluster never uses an id twice.
     TableId(u32);
-    /// One stay of one writer, from joining to eviction. A cluster never uses a number twice.
+    /// One session of one writer, from joining to eviction. A cluster never uses a number twice.
     Incarnation(u64);
     /// The memory that every node sets aside for a writer during one incarnation.
     WriterId(u16);

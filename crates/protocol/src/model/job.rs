@@ -1,6 +1,6 @@
 //! Jobs: the long work of checkpoints, which a node's host does on threads of its own.
 //!
-//! A call must be answered at once, so a client starts a job and then asks how it is going.
+//! An RPC must get its response at once, so a client starts a job and then asks how it is going.
 
 use crate::model::ids::{CutNumber, Epoch, JobId, ShardId, TableId};
 use crate::model::table::TableSpec;
@@ -16,7 +16,7 @@ use zerocopy::IntoBytes;
 pub struct StateId {
     /// When it was asked for, by the asker's clock. This only ranks the states of different clusters.
     pub unix_milliseconds: u64,
-    /// The cluster, which has a new number whenever it is founded.
+    /// The cluster, which has a new number whenever it is bootstrapped.
     pub cluster: u64,
     /// The map in force.
     pub epoch: Epoch,

@@ -47,9 +47,9 @@ pub enum Event {
     Create(Arc<TableEntry>),
     /// A table goes.
     Drop(TableId),
-    /// The state after this cut is to stay readable for long.
+    /// The state after this cut is pinned, and so stays readable for long.
     Pin(Pin),
-    /// Every node scans over the state after this cut.
+    /// Every node scans the state after this cut.
     Scan(ScanCommand),
     /// These tables hold the whole of this checkpoint, and take these names.
     Restored(StateId, Vec<(TableId, String)>),
@@ -121,7 +121,7 @@ impl Metadata {
         self.sessions.insert(COMBINER_ID, (Incarnation::combiner(epoch), SessionOutcome::default()));
     }
 
-    /// Empties every writer id. That packs the accounts, so that the metadata fits in a message.
+    /// Ends every session. That packs the session outcomes, so that the metadata fits in a message.
     pub fn evict_all(&mut self) {
         self.sessions.remove(&COMBINER_ID);
         while let Some((&writer_id, _)) = self.sessions.first_key_value() {
@@ -142,7 +142,7 @@ impl Metadata {
     /// Records that a writer's batches are in a cut.
     pub fn advance(&mut self, advance: Advance) {
         let (_, session_outcome) =
-            self.sessions.get_mut(&advance.writer_id).expect("only a seated writer has batches");
+            self.sessions.get_mut(&advance.writer_id).expect("only a writer with a session has batches");
         session_outcome.last_batch = advance.batch;
         let taken = advance
             .outcomes_taken
@@ -171,7 +171,7 @@ impl Metadata {
             }
             Event::Evict(writer_id) => {
                 let (writer, session_outcome) =
-                    self.sessions.remove(writer_id).expect("only a seated writer is evicted");
+                    self.sessions.remove(writer_id).expect("only a writer with a session is evicted");
                 self.departed.insert(writer, session_outcome);
             }
             Event::Forget(writer) => self.departed.forget(*writer),
@@ -186,7 +186,8 @@ impl Metadata {
                     let entry = self.tables.get_mut(table).expect("only a table that exists is renamed");
                     Arc::make_mut(entry).spec.name.clone_from(name);
                 }
-                (self.restored_from, self.table_changes) = (Some(*state), self.table_changes + 1);
+                self.restored_from = Some(*state);
+                self.table_changes += 1;
             }
             Event::Pin(_) | Event::Scan(_) => {}
         }

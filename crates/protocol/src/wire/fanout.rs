@@ -3,7 +3,7 @@
 use crate::model::ids::{MemberIndex, TableId};
 use crate::model::table::Place;
 
-/// Keeps one answer short enough that others can pass between two of them.
+/// Keeps one response short enough that others can pass between two of them.
 const PART_WORDS_MAX: usize = 32 << 10;
 
 /// The records that go in one request.
@@ -72,7 +72,9 @@ impl Fanout {
             self.parts.push(Part::default());
         }
         let part = &mut self.parts[self.used];
-        (part.member, part.place, part.slot_words) = (member, place, place.slot_words());
+        part.member = member;
+        part.place = place;
+        part.slot_words = place.slot_words();
         part.offsets.clear();
         part.items.clear();
         self.used += 1;

@@ -1,9 +1,9 @@
 //! Whole updates on their way from a writer to the combiner, and the outcomes that come back.
 //!
 //! ```text
-//! update   ticket (32 bits), steps (32)
+//! update   request id (32 bits), steps (32)
 //! step     offset (48), record bytes (16);  table (32), shard (12), span (15), action (5);  operand
-//! outcome  ticket (32), 0 if committed or else one more than the condition that failed (32)
+//! outcome  request id (32), 0 if committed or else one more than the condition that failed (32)
 //! ```
 
 use crate::model::ids::{RequestId, ShardId, TableId};
@@ -39,7 +39,7 @@ const ACTIONS: [Action; 32] = {
     actions
 };
 
-/// Adds an update to a parcel.
+/// Adds an update to a list of forwarded updates.
 pub(crate) fn push(forwarding: &mut Vec<u64>, request_id: RequestId, steps: &[Step]) {
     forwarding.push(u64::from(request_id.0) << 32 | steps.len() as u64);
     for &Step { place, operand, span, action } in steps {
@@ -52,8 +52,8 @@ pub(crate) fn push(forwarding: &mut Vec<u64>, request_id: RequestId, steps: &[St
     }
 }
 
-/// Reads the first update in a parcel into `steps`, unless it is cut short, and returns its ticket and
-/// how many words it took. Its places have not been checked.
+/// Reads the first update in a list of forwarded updates into `steps`, unless it is cut short, and returns
+/// its request id and how many words it took. Its places have not been checked.
 #[inline]
 pub(crate) fn first_update(forwarding: &[u64], steps: &mut Vec<Step>) -> Option<(RequestId, usize)> {
     let (&heading, rest) = forwarding.split_first()?;

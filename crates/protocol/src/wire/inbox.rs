@@ -1,10 +1,10 @@
 //! What a writer posts to a node: its batch's changes, and updates for the combiner.
 //!
 //! ```text
-//! heading   incarnation, batch, bytes of entries, words of parcel                    (4 words)
+//! heading   incarnation, batch, bytes of entries, words of forwarded updates                    (4 words)
 //! entry     line of the slot (40 bits), bytes of edits (24), table (32), free the lock (1), shard (15)
 //! edit      span (16 bits), bytes of operand (4), change (4), operand with its sign to be extended
-//! parcel    see `forwarding`; only on the sequencer
+//! forwarded see `forwarding`; only on the sequencer
 //! ```
 //!
 //! Each batch in flight has a place of its own in the inbox, with the heading at its start. A node
@@ -26,7 +26,7 @@ const ENTRY_BYTES: usize = 14;
 const EDIT_BYTES: usize = 3;
 const NO_EDIT: u32 = u32::MAX;
 
-// A step becomes an entry with one edit at worst, or goes in the parcel and frees a lock.
+// A step becomes an entry with one edit at worst, or is forwarded and frees a lock.
 const _: () = assert!(
     HEADING_BYTES + STEPS_MAX * (ENTRY_BYTES + 8 * crate::wire::forwarding::STEP_WORDS + 8)
         <= BATCH_BYTES as usize

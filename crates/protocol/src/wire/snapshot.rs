@@ -14,7 +14,7 @@ pub struct Snapshot {
     pub epoch: Epoch,
     /// The closed cut that it follows.
     pub cut: CutNumber,
-    /// The tables for which it is kept.
+    /// The tables for which it is pinned.
     pub pinned: Option<Pin>,
 }
 

@@ -10,7 +10,8 @@ pub const PART_BITS: u32 = 24;
 pub struct Label {
     /// Which part of the state machine, and which of its steps.
     pub purpose: u8,
-    /// Which round, batch or call of that purpose: it means nothing without it. An answer to one that has been given up matches nothing.
+    /// Which round, batch or RPC of that purpose: it means nothing without it.
+    /// A response to one that has been given up matches nothing.
     pub serial: u32,
     /// Which of its requests.
     pub part: usize,

@@ -69,7 +69,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn builds_from_before_the_register_had_versions_are_refused_and_refuse() {
+    fn builds_from_before_the_configuration_store_had_versions_are_refused_and_refuse() {
         let configuration = Configuration::default();
         assert_eq!(Configuration::from_stored(&configuration.to_stored()).unwrap(), configuration);
         let bare = Configuration::from_stored(&serde_json::to_vec(&configuration).unwrap());

@@ -23,7 +23,7 @@ const FOUNDERS: usize = 4;
 const NODES: usize = FOUNDERS + 1;
 const CLIENTS: usize = 3;
 const RECORDS: u64 = 200;
-/// The first word of a call that carries images, as in `node/rebuild.rs`.
+/// The first word of an RPC that carries images, as in `node/rebuild.rs`.
 const IMAGES_MARKER: u64 = u64::MAX;
 
 pub struct Cluster {
@@ -32,7 +32,7 @@ pub struct Cluster {
     nodes: Vec<Option<(Node, Memory)>>,
     clients: Vec<ClientEngine>,
     outboxes: Vec<Outbox>,
-    /// Who made each call.
+    /// Who made each RPC.
     rpcs: Vec<(usize, Tag)>,
     config_store: Configuration,
     /// What each node last read there.
@@ -95,7 +95,7 @@ impl Cluster {
     }
 
     pub fn has_recovered(&self) -> bool {
-        let map = self.config_store.opened.as_ref().expect("it was founded");
+        let map = self.config_store.opened.as_ref().expect("it was bootstrapped");
         let has_newcomer = map.members.iter().any(|member| member.address == address(FOUNDERS));
         has_newcomer && map.short_shards() == 0 && self.last_commit > self.now - 50 * STEP
     }

@@ -49,8 +49,8 @@ survives! {
     in_responses_to_a_node: ResponseToNode,
     in_responses_to_a_client: ResponseToClient,
     in_inbox_entries: Entries,
-    in_parcels: ForwardedUpdates,
+    in_forwarded_updates: ForwardedUpdates,
     in_cuts: Cut,
-    on_the_control: Control,
-    in_the_register: ConfigStore,
+    in_the_control_region: Control,
+    in_the_configuration_store: ConfigStore,
 }

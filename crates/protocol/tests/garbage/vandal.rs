@@ -69,7 +69,7 @@ impl Vandal {
         }
     }
 
-    /// A call, or its answer, which may have any length.
+    /// An RPC, or its response, which may have any length.
     pub fn damage_message(&mut self, channel: Channel, words: &mut Vec<u64>) {
         if self.strikes(channel, words[0] & 0xFF) {
             match self.random.u8(..10) {

@@ -13,7 +13,7 @@ const FOUNDERS: usize = 128;
 const REQUEST_MS: usize = 5;
 
 #[test]
-fn a_large_cluster_is_founded_with_a_few_requests_of_each_node_and_all_are_told() {
+fn a_large_cluster_is_bootstrapped_with_a_few_requests_of_each_node_and_all_are_told() {
     let settings = Settings { founders: FOUNDERS, ..Settings::default() };
     let start = |number| (Node::new(member(number), settings.clone(), Memory::default()), Outbox::default());
     let mut nodes: Vec<_> = (1..=FOUNDERS as u16).map(start).collect();
@@ -42,9 +42,11 @@ fn a_large_cluster_is_founded_with_a_few_requests_of_each_node_and_all_are_told(
         }
         let Some((index, swap)) = requests.pop_front() else { continue };
         if let Some(value) = swap.filter(|_| seen[index] == version) {
-            (held, version) = (value, version + 1);
+            held = value;
+            version += 1;
         }
-        (seen[index], served) = (version, served + 1);
+        seen[index] = version;
+        served += 1;
         nodes[index].0.config_store_holds(Some(held.clone()));
     }
     assert_eq!(told.len(), FOUNDERS, "after {served} requests, {} had enrolled", held.founders.len());

@@ -1,6 +1,6 @@
 //! What a writer does to one lock word, with the test in the place of the record's primary.
 
-use crate::engine::{Client, FIRST_OF_EPOCH, SEAT, TOKEN};
+use crate::engine::{Client, FIRST_OF_EPOCH, TOKEN, WRITER_ID};
 use crate::{SHAPE, map};
 use farline_protocol::Time;
 use farline_protocol::client::Done;
@@ -39,10 +39,10 @@ impl Story {
                 self.word = Lock(if found == expected { new } else { found });
                 vec![found]
             }
-            Action::Read { offsets, .. } if offsets == [control::acknowledgement(SEAT)] => {
+            Action::Read { offsets, .. } if offsets == [control::acknowledgement(WRITER_ID)] => {
                 vec![self.ready, 0]
             }
-            Action::Write { items: &[offset, _, batch, ..], .. } if offset == control::ready(SEAT) => {
+            Action::Write { items: &[offset, _, batch, ..], .. } if offset == control::ready(WRITER_ID) => {
                 self.ready = batch;
                 Vec::new()
             }
@@ -114,7 +114,7 @@ fn giving_a_lock_back_again_does_not_take_it_from_its_next_holder() {
     let next = Lock::held_by(FIRST_OF_EPOCH, BatchNumber(1));
     for word in [next, next.wanted()] {
         let mut story = Story::begin(Lock::FREE, 1);
-        // The request landed, and only its answer was lost.
+        // The request landed, and only its response was lost.
         story.client.lose_links_after(Time::ZERO);
         story.word = word;
         assert_eq!((story.finish(), story.word), (REFUSED, word));

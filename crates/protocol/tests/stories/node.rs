@@ -17,7 +17,7 @@ use std::sync::Arc;
 const ME: u16 = 9;
 /// The last cut before the node came.
 const LAST: CutNumber = CutNumber(5);
-/// The first word of a call that carries images, as in `node/rebuild.rs`.
+/// The first word of an RPC that carries images, as in `node/rebuild.rs`.
 const IMAGES_MARKER: u64 = u64::MAX;
 
 struct Newcomer {
@@ -53,7 +53,7 @@ impl Newcomer {
     }
 
     /// Answers the probes of a serving cluster, in which `dead` refuses them.
-    fn response_probes(&mut self, epoch: Epoch, dead: u16) {
+    fn respond_to_probes(&mut self, epoch: Epoch, dead: u16) {
         for (header, body) in self.outbox.frames().filter(|(header, _)| header.kind == Header::RPC) {
             let Ok(Request::Probe { .. }) = message::decode(body) else { continue };
             let number = self.outbox.address(Peer(header.peer)).port();
@@ -142,7 +142,7 @@ fn a_sequencer_leaves_out_only_the_very_description_that_the_asker_holds() {
     for other in [(CLUSTER + 1, (Epoch(2), 1)), (CLUSTER, (Epoch(1), 1)), (CLUSTER, (Epoch(2), 2))] {
         assert_eq!(tables_sent(Command::Describe, other), Some(1), "to one that holds {other:?}");
     }
-    // It is current when the order arrives, but not when the cut closes.
+    // It is current when the command arrives, but not when the cut closes.
     assert_eq!(tables_sent(Command::Drop(SHAPE.table), current), Some(0));
 }
 
@@ -178,7 +178,7 @@ fn a_node_applies_only_the_next_cut_of_the_epoch_that_it_serves() {
     ));
     assert_eq!(newcomer.serves(&new), Some(LAST));
 
-    // The first answer may have been lost with its link.
+    // The first response may have been lost with its link.
     (0..2).for_each(|_| newcomer.offer_cut(cut(next), new.epoch, CLUSTER));
     assert_eq!((newcomer.responses(), newcomer.serves(&new)), (vec![Response::Done; 2], Some(next)));
 
@@ -193,7 +193,7 @@ fn a_node_applies_only_the_next_cut_of_the_epoch_that_it_serves() {
 }
 
 #[test]
-fn a_node_gives_a_acknowledgement_only_when_the_next_cut_comes_and_never_to_the_seats_next_holder() {
+fn a_node_gives_an_acknowledgement_only_when_the_next_cut_comes_and_never_to_the_writer_ids_next_holder() {
     let (mut newcomer, old, new) = (Newcomer::start(), map(1, &[1, 2, 3], 3), map(2, &[1, 2, ME], 2));
     newcomer.change_map(&old, &new);
     let (writer_id, mut number) = (WriterId(1), LAST);
@@ -269,7 +269,7 @@ fn a_writers_inbox_is_given_back_when_it_is_evicted_or_its_epoch_ends() {
     assert_eq!(words_kept(), [0; 3]);
 }
 
-/// Node 1 is dead. Returns how long this node leaves a claim of `coordinator` alone, after it was sealed for it.
+/// Node 1 is dead. Returns how long this node leaves a proposal of `coordinator` alone, after it was sealed for it.
 fn wait_for_proposal_of(coordinator: u16) -> Time {
     let (mut newcomer, old, new) = (Newcomer::start(), map(1, &[1, 2, 3], 3), map(2, &[1, 2, ME], 2));
     newcomer.change_map(&old, &new);
@@ -284,7 +284,7 @@ fn time_of_proposal(mut newcomer: Newcomer, configuration: &Configuration) -> Ti
     let epoch = configuration.opened.as_ref().expect("a map has opened").epoch;
     for now in (0..5000).map(Time::from_millis) {
         newcomer.node.drive(now, &mut newcomer.outbox).expect("the node goes on");
-        newcomer.response_probes(epoch, 1);
+        newcomer.respond_to_probes(epoch, 1);
         while let Some(effect) = newcomer.node.next_effect() {
             match effect {
                 Effect::ReadConfiguration => newcomer.node.config_store_holds(Some(configuration.clone())),
@@ -293,11 +293,11 @@ fn time_of_proposal(mut newcomer: Newcomer, configuration: &Configuration) -> Ti
             }
         }
     }
-    panic!("it never claims");
+    panic!("it never proposes");
 }
 
 #[test]
-fn the_claim_of_a_suspected_node_is_not_waited_for_like_that_of_a_live_one() {
+fn the_proposal_of_a_suspected_node_is_not_waited_for_like_that_of_a_live_one() {
     let waits = [1, 2].map(wait_for_proposal_of);
     assert!(waits[0] < Time::from_millis(800) && waits[1] > Time::from_millis(1200), "{waits:?}");
 }

@@ -20,7 +20,7 @@ fn come_and_go(metadata: &mut Metadata, count: usize) {
     }
 }
 
-/// Out of order, across the wrap of the tickets, and with outcomes that do not repeat for long.
+/// Out of order, across the wrap of the request ids, and with outcomes that do not repeat for long.
 fn most_outcomes(writer: Incarnation) -> Vec<RequestOutcome> {
     let request_outcome = |index: usize| RequestOutcome {
         request_id: RequestId(((index * 2731 % FORWARDED_MAX) as u32).wrapping_sub(writer.0 as u32)),
@@ -34,7 +34,7 @@ fn most_outcomes(writer: Incarnation) -> Vec<RequestOutcome> {
 }
 
 #[test]
-fn every_seat_can_learn_its_outcomes_even_from_a_newcomer() {
+fn every_writer_id_can_learn_its_outcomes_even_from_a_newcomer() {
     let mut metadata = Metadata::new(1);
     come_and_go(&mut metadata, 300_000);
     let writers: Vec<_> = (1..WRITERS_MAX as u16)
@@ -61,7 +61,7 @@ fn every_seat_can_learn_its_outcomes_even_from_a_newcomer() {
 }
 
 #[test]
-fn a_writer_that_has_been_seated_for_long_is_not_the_first_to_be_forgotten() {
+fn a_writer_that_has_had_its_session_for_long_is_not_the_first_to_be_forgotten() {
     let mut metadata = Metadata::new(1);
     let veteran = join(&mut metadata, WriterId(1));
     come_and_go(&mut metadata, 300_000);

@@ -36,7 +36,7 @@ fn serving(number: u16, first: &Arc<Map>) -> (Node, Outbox) {
     (node, outbox)
 }
 
-/// Whether the configuration store takes `new`, as the next claim or as the present claim's map.
+/// Whether the configuration store takes `new`, as the next proposal or as the present proposal's map.
 fn follows(new: &Configuration, old: &Configuration) -> bool {
     let opened = |configuration: &Configuration| configuration.opened.as_ref().map(|map| map.epoch);
     (new.proposed == old.proposed.next() && opened(new) == opened(old))
@@ -50,7 +50,7 @@ fn after_a_death(count: u16, round_trip_ms: u64) -> Configuration {
     let mut configuration =
         Configuration { proposed: first.epoch, opened: Some(Map::clone(&first)), ..Configuration::default() };
     let mut nodes: Vec<_> = numbers.iter().map(|&number| serving(number, &first)).collect();
-    // Call 0 is the test's own, and its answers go nowhere.
+    // Call 0 is the test's own, and its responses go nowhere.
     let (mut wire, mut callers) = (Vec::<(u64, usize, Packet)>::new(), vec![None]);
     for now_ms in 0..END_MS {
         for (_, to, packet) in wire.extract_if(.., |(due_ms, ..)| *due_ms <= now_ms) {
@@ -99,7 +99,11 @@ fn members_that_all_find_each_other_slow_do_not_overtake_each_other_for_ever() {
         for round_trip_ms in [450, 600, 800] {
             let Configuration { proposed, opened, .. } = after_a_death(count, round_trip_ms);
             let members = opened.expect("a map").members.len();
-            assert_eq!(members, usize::from(count - 1), "{round_trip_ms} ms, and claims up to {proposed:?}");
+            assert_eq!(
+                members,
+                usize::from(count - 1),
+                "{round_trip_ms} ms, and proposals up to {proposed:?}"
+            );
         }
     }
 }

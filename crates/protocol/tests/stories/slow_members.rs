@@ -115,7 +115,7 @@ fn a_read_does_not_wait_for_anothers_older_version_that_was_asked_for_too_late_i
 }
 
 #[test]
-fn a_long_way_back_is_given_up_in_time_though_some_request_is_always_under_way() {
+fn a_long_version_chain_is_given_up_in_time_though_some_request_is_always_under_way() {
     const LATEST: u64 = 500;
     const STALL_MS: u64 = 500;
     const TRIP_MS: u64 = 20;

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use zerocopy::IntoBytes;
 
-/// Beyond this the oldest is dropped, so that idle strangers cannot lock anybody out.
+/// Beyond this the oldest is dropped, so that idle unauthenticated connections cannot lock anybody out.
 const UNAUTHENTICATED_MAX: u64 = 512;
 /// Nor may they hold more than one in so many of the descriptors that the process is allowed.
 const DESCRIPTORS_PER_UNAUTHENTICATED: u64 = 4;
@@ -176,7 +176,8 @@ impl Unauthenticated {
         if is_whole {
             self.hello.check_tls(secret)?;
             let (challenge, expected) = self.hello.challenge(secret);
-            (self.expected_proof, self.arrived_bytes) = (Some(expected), 0);
+            self.expected_proof = Some(expected);
+            self.arrived_bytes = 0;
             self.connection.outbound.push_bare(frame::header(frame::CHALLENGE, 0, 0), &challenge);
             self.connection.send().map_err(broken)?;
         }

@@ -13,7 +13,7 @@ pub struct Target {
     pub has_doorbell: bool,
 }
 
-/// Returns the length of the answer, and adds a target for each run of verbs on one region.
+/// Returns the length of the response, and adds a target for each run of verbs on one region.
 pub fn check(body: &[u64], registry: &Registry, targets: &mut Vec<Target>) -> Result<usize, Fault> {
     let mut response_words = 0usize;
     for (index, verb) in outbox::parse(body).enumerate() {
@@ -36,7 +36,7 @@ pub fn check(body: &[u64], registry: &Registry, targets: &mut Vec<Target>) -> Re
         response_words = response_words.saturating_add(verb.action.response_words());
         if response_words > BODY_WORDS_MAX {
             return Err(invalid(format!(
-                "the answer reaches {response_words} words, and the most is {BODY_WORDS_MAX}"
+                "the response reaches {response_words} words, and the most is {BODY_WORDS_MAX}"
             )));
         }
     }

@@ -3,7 +3,7 @@
 use super::check::{Target, check};
 use super::held::Held;
 use super::lines::{LateLine, Lines};
-use super::pass::{Claim, Pass};
+use super::pass::{Access, Pass};
 use crate::connection::Outbound;
 use crate::{Disorder, frame};
 use farline_verbs::outbox::{self, Action, Header};
@@ -23,7 +23,7 @@ pub struct Executor {
 pub struct Suspended {
     pub due: Instant,
     pub key: Key,
-    /// Of the answer.
+    /// Of the response.
     header: Header,
     body: Vec<u64>,
     progress: Progress,
@@ -40,7 +40,7 @@ struct Progress {
     park: Option<Duration>,
 }
 
-/// Why a request has no answer.
+/// Why a request has no response.
 enum Stop {
     Refused(Fault),
     Suspended(Box<Suspended>),
@@ -51,10 +51,10 @@ impl Executor {
         Executor { lines: Lines::new(disorder), targets: Vec::new() }
     }
 
-    /// Carries out the request in `body`, and queues its answer or its fault, unless it has to wait.
+    /// Carries out the request in `body`, and queues its response or its fault, unless it has to wait.
     pub fn serve(
         &mut self,
-        claim: Claim,
+        access: Access,
         header: Header,
         body: &[u64],
         held: &mut Held,
@@ -63,7 +63,7 @@ impl Executor {
         self.lines.begin();
         let progress = Progress { verbs_done: 0, hold: self.lines.dice.hold(), park: self.lines.dice.park() };
         let header = frame::header(frame::RESPONSE, header.peer, header.tag);
-        let served = claim.enter().map_err(Stop::Refused).and_then(|pass| {
+        let served = access.enter().map_err(Stop::Refused).and_then(|pass| {
             let response_words = check(body, &pass.registry, &mut self.targets).map_err(Stop::Refused)?;
             outbound.push_with(header, response_words, |response| {
                 self.proceed(pass, (header, body), progress, held, response)
@@ -75,14 +75,16 @@ impl Executor {
     /// As [`serve`](Self::serve), for a request whose time has come. Held WRITEs that are due must have landed.
     pub fn resume(
         &mut self,
-        claim: Claim,
+        access: Access,
         request: Suspended,
         held: &mut Held,
         outbound: &mut Outbound,
     ) -> Option<Suspended> {
         let Suspended { header, body, progress, response: so_far, targets, late, .. } = request;
-        (self.targets, self.lines.late, self.lines.pause) = (targets, late, None);
-        let served = claim.enter_again().map_err(Stop::Refused).and_then(|pass| {
+        self.targets = targets;
+        self.lines.late = late;
+        self.lines.pause = None;
+        let served = access.enter_again().map_err(Stop::Refused).and_then(|pass| {
             outbound.push_with(header, so_far.len(), |response| {
                 response.copy_from_slice(&so_far);
                 self.proceed(pass, (header, &body), progress, held, response)

@@ -2,7 +2,7 @@
 
 use super::check::Target;
 use super::lines::Lines;
-use super::pass::{Claim, Origin};
+use super::pass::{Access, Origin};
 use farline_verbs::{Key, Memory};
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -52,10 +52,10 @@ impl Held {
     /// hold a pass.
     pub fn land(&mut self, memory: &Memory, origin: &Origin, lines: &mut Lines) {
         for write in self.writes.drain(..) {
-            let claim = Claim { memory, origin, key: write.key };
+            let access = Access { memory, origin, key: write.key };
             let words = &self.words[write.words];
             let landed =
-                claim.enter_again().and_then(|pass| lines.write(pass, &write.target, write.offset, words));
+                access.enter_again().and_then(|pass| lines.write(pass, &write.target, write.offset, words));
             if let Err(fault) = landed {
                 lines.counters.count_fault(&fault);
             }

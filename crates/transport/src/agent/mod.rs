@@ -68,7 +68,7 @@ struct Shared {
 }
 
 impl Agent {
-    /// Starts serving. `waker` is woken when a call arrives or is abandoned, and after a WRITE or CAS has landed in
+    /// Starts serving. `waker` is woken when an RPC arrives or is abandoned, and after a WRITE or CAS has landed in
     /// a region with a doorbell.
     pub fn start(
         listener: TcpListener,
@@ -113,12 +113,12 @@ impl Agent {
         self.address
     }
 
-    /// The oldest call that the node has not yet taken, of those with priority if there are any.
+    /// The oldest RPC that the node has not yet taken, of those with priority if there are any.
     pub fn next_rpc(&self) -> Option<Rpc> {
         lock(&self.shared.rpcs).pop()
     }
 
-    /// Whether any call has been [abandoned](Rpc::is_abandoned) since this was last asked.
+    /// Whether any RPC has been [abandoned](Rpc::is_abandoned) since this was last asked.
     pub fn take_hang_up(&self) -> bool {
         std::mem::take(&mut lock(&self.shared.rpcs).has_hang_up)
     }

@@ -51,20 +51,20 @@ pub struct Origin {
 
 /// Memory may be touched while this exists. It must not be held across a sleep or a system call.
 pub struct Pass<'a> {
-    claim: Claim<'a>,
+    access: Access<'a>,
     pub registry: RwLockReadGuard<'a, Registry>,
     _newest_generation: MutexGuard<'a, u64>,
 }
 
 /// Who wants to touch which memory.
 #[derive(Clone, Copy)]
-pub struct Claim<'a> {
+pub struct Access<'a> {
     pub memory: &'a Memory,
     pub origin: &'a Origin,
     pub key: Key,
 }
 
-impl<'a> Claim<'a> {
+impl<'a> Access<'a> {
     /// The check when a request arrives.
     pub fn enter(self) -> Result<Pass<'a>, Fault> {
         self.check(true)
@@ -85,20 +85,20 @@ impl<'a> Claim<'a> {
         if key_matters && !registry.admits(self.key) {
             return Err(Fault::KeyRejected);
         }
-        Ok(Pass { claim: self, registry, _newest_generation: newest })
+        Ok(Pass { access: self, registry, _newest_generation: newest })
     }
 }
 
 impl<'a> Pass<'a> {
     pub fn key(&self) -> Key {
-        self.claim.key
+        self.access.key
     }
 
     /// Gives the pass up for the time of `interlude`, and then asks for it again.
     pub fn step_out(self, interlude: impl FnOnce()) -> Result<Pass<'a>, Fault> {
-        let claim = self.claim;
+        let access = self.access;
         drop(self);
         interlude();
-        claim.enter_again()
+        access.enter_again()
     }
 }

@@ -3,7 +3,7 @@
 
 use super::execute::{Executor, Suspended};
 use super::held::Held;
-use super::pass::{Claim, Lineages, Origin};
+use super::pass::{Access, Lineages, Origin};
 use crate::connection::Outbound;
 use crate::frame::QueueName;
 use farline_verbs::outbox::{HEADER_WORDS, Header};
@@ -12,12 +12,12 @@ use std::collections::VecDeque;
 use std::time::Instant;
 
 /// With this much unsent, a link is neither served nor read until its endpoint takes some. It also
-/// ends a link's turn, while the answers are still in the processor's cache.
+/// ends a link's turn, while the responses are still in the processor's cache.
 const UNSENT_BYTES_MAX: usize = 512 << 10;
 /// With this much set aside for queues that wait, their link is not read until one goes on.
 const WAITING_WORDS_MAX: usize = 1 << 20;
 
-/// Whether a link may be given more answers.
+/// Whether a link may be given more responses.
 pub fn has_room(outbound: &Outbound) -> bool {
     outbound.unsent_bytes() < UNSENT_BYTES_MAX
 }
@@ -87,7 +87,7 @@ impl Queues {
         self.all().filter_map(Queue::due).min()
     }
 
-    /// Whether a request waits only for room among the answers.
+    /// Whether a request waits only for room among the responses.
     pub fn can_go_on(&self) -> bool {
         self.all().any(Queue::can_go_on)
     }
@@ -127,8 +127,8 @@ impl Queue {
         (header, body): (Header, &[u64]),
         outbound: &mut Outbound,
     ) {
-        let claim = Claim { memory, origin: &self.origin, key: Key(header.key) };
-        self.suspended = executor.serve(claim, header, body, &mut self.held, outbound);
+        let access = Access { memory, origin: &self.origin, key: Key(header.key) };
+        self.suspended = executor.serve(access, header, body, &mut self.held, outbound);
     }
 
     fn advance(&mut self, executor: &mut Executor, memory: &Memory, outbound: &mut Outbound) {
@@ -137,8 +137,8 @@ impl Queue {
             self.held.land(memory, &self.origin, &mut executor.lines);
         }
         if let Some(request) = self.suspended.take_if(|request| request.due <= now) {
-            let claim = Claim { memory, origin: &self.origin, key: request.key };
-            self.suspended = executor.resume(claim, request, &mut self.held, outbound);
+            let access = Access { memory, origin: &self.origin, key: request.key };
+            self.suspended = executor.resume(access, request, &mut self.held, outbound);
         }
         while has_room(outbound)
             && self.can_go_on()

@@ -1,4 +1,4 @@
-//! Calls: messages that an agent passes to its node unread, and whose answers it carries back.
+//! RPCs: messages that an agent passes to its node unread, and whose responses it carries back.
 
 use super::server::{Mail, ServerHandle};
 use farline_verbs::outbox::Header;
@@ -6,24 +6,24 @@ use farline_verbs::{BODY_WORDS_MAX, Fault};
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 
-/// The most calls of each kind that the node has not yet taken.
+/// The most RPCs of each kind that the node has not yet taken.
 const RPCS_MAX: usize = 4096;
 
-/// The calls that the node has not yet taken. Those with priority share no room with the others.
+/// The RPCs that the node has not yet taken. Those with priority share no room with the others.
 #[derive(Debug, Default)]
 pub struct Rpcs {
     priority: VecDeque<Rpc>,
     ordinary: VecDeque<Rpc>,
-    /// Whether a link has closed with calls unanswered, since the node last asked.
+    /// Whether a link has closed with RPCs unanswered, since the node last asked.
     pub has_hang_up: bool,
 }
 
 impl Rpcs {
-    /// Queues the call that `make` returns, if there is room for it.
+    /// Queues the RPC that `make` returns, if there is room for it.
     pub fn push(&mut self, has_priority: bool, make: impl FnOnce() -> Rpc) -> Result<(), Fault> {
         let queue = if has_priority { &mut self.priority } else { &mut self.ordinary };
         if queue.len() >= RPCS_MAX {
-            return Err(Fault::Busy(format!("the node has {RPCS_MAX} calls waiting already")));
+            return Err(Fault::Busy(format!("the node has {RPCS_MAX} RPCs waiting already")));
         }
         queue.push_back(make());
         Ok(())
@@ -33,7 +33,7 @@ impl Rpcs {
         self.priority.pop_front().or_else(|| self.ordinary.pop_front())
     }
 
-    /// Calls with priority stay, because a node's last act may be to announce the map that leaves it out.
+    /// RPCs with priority stay, because a node's last act may be to announce the map that leaves it out.
     pub fn hang_up(&mut self) {
         self.ordinary.retain(|rpc| !rpc.is_abandoned());
         self.has_hang_up = true;
@@ -48,7 +48,7 @@ pub struct Rpc {
     link: usize,
     /// Lives as long as that link.
     caller: Weak<()>,
-    /// The answer's header, until it has been sent.
+    /// The response's header, until it has been sent.
     header: Option<Header>,
 }
 
@@ -68,16 +68,16 @@ impl Rpc {
         &self.message
     }
 
-    /// Whether the caller's link has closed, so that no answer can reach it.
+    /// Whether the caller's link has closed, so that no response can reach it.
     pub fn is_abandoned(&self) -> bool {
         self.caller.strong_count() == 0
     }
 
-    /// Answers, from any thread. If the caller's link has broken meanwhile, the answer is lost.
+    /// Answers, from any thread. If the caller's link has broken meanwhile, the response is lost.
     pub fn respond(mut self, response: &[u64]) {
         self.finish(match response.len() {
             ..=BODY_WORDS_MAX => Ok(response.to_vec()),
-            words => Err(Fault::Broken(format!("the node's answer has {words} words, which is too many"))),
+            words => Err(Fault::Broken(format!("the node's response has {words} words, which is too many"))),
         });
     }
 
@@ -91,7 +91,7 @@ impl Rpc {
 impl Drop for Rpc {
     fn drop(&mut self) {
         if self.header.is_some() {
-            self.finish(Err(Fault::Broken("the node dropped the call unanswered".into())));
+            self.finish(Err(Fault::Broken("the node dropped the RPC unanswered".into())));
         }
     }
 }

@@ -1,4 +1,4 @@
-//! A serving thread: it reads frames from its links, carries them out and writes the answers.
+//! A serving thread: it reads frames from its links, carries them out and writes the responses.
 
 use super::execute::Executor;
 use super::queues::{Queues, has_room};
@@ -60,7 +60,7 @@ struct ServedLink {
     connection: Connection,
     /// A direct link carries one at a time, and a relay's uplink many.
     queues: Queues,
-    /// Each of its unanswered calls has a weak reference to this.
+    /// Each of its unanswered RPCs has a weak reference to this.
     caller: Arc<()>,
     /// Events come only on a change, so it is up to us to remember that there is more to read.
     readable: bool,
@@ -158,7 +158,7 @@ impl Server {
     }
 
     fn adopt(&mut self, connection: Connection) {
-        // Tokens never repeat, so a late answer to a call cannot reach the wrong link.
+        // Tokens never repeat, so a late response to an RPC cannot reach the wrong link.
         self.links_adopted += 1;
         let token = self.links_adopted;
         let interest = Interest::READABLE | Interest::WRITABLE;
@@ -177,7 +177,7 @@ impl Server {
         }
     }
 
-    /// The link's held-back WRITEs go with it, and so do the requests behind them and its calls.
+    /// The link's held-back WRITEs go with it, and so do the requests behind them and its RPCs.
     fn close(&mut self, token: usize) {
         if self.links.remove(&token).is_some_and(|link| Arc::weak_count(&link.caller) > 0) {
             lock(&self.worker.shared.rpcs).hang_up();
@@ -231,7 +231,7 @@ impl Worker {
         if let Err(fault) = &served {
             self.executor.lines.counters.count_fault(fault);
         }
-        // Before the answers leave, so that whoever has an answer finds it counted.
+        // Before the responses leave, so that whoever has a response finds it counted.
         self.report();
         match served {
             Ok(()) if link.connection.blocked => Ok(()),

@@ -27,7 +27,7 @@ impl<F: FnMut(Tag, Result<&[u64], Fault>)> Deliver for F {}
 
 /// One thread's access to the fabric. It serves one [`Outbox`], whose numbering of peers it keeps.
 ///
-/// Every tag is answered exactly once. Requests to one peer are answered in order; calls are answered
+/// Every tag is answered exactly once. Requests to one peer are answered in order; RPCs are answered
 /// in any order, and hold up nothing. Links open on first use, and again after they break.
 ///
 /// When a queue breaks, all its outstanding requests fail together. If there are none but a WRITE
@@ -52,7 +52,7 @@ pub struct Endpoint {
 /// The state of a relay that is used only until it first fails or stalls.
 #[derive(Debug, Default)]
 struct Trial {
-    /// Since when it has owed answers and brought none.
+    /// Since when it has owed responses and brought none.
     stalled_since: Option<Instant>,
 }
 
@@ -62,7 +62,7 @@ struct Remote {
     queue: Queue,
     shuns_relay: bool,
     link: Option<Link>,
-    /// Outstanding calls by their number on the wire, since tags need not be unique.
+    /// Outstanding RPCs by their number on the wire, since tags need not be unique.
     rpcs: HashMap<u64, Tag>,
 }
 
@@ -89,17 +89,18 @@ impl Endpoint {
         self.waker = Some(waker);
     }
 
-    /// Sends requests through the agent at `relay`, to share its links. Calls still go direct, and so
+    /// Sends requests through the agent at `relay`, to share its links. RPCs still go direct, and so
     /// do requests for a few seconds after the relay fails, and while it keeps standing still for long.
     pub fn set_relay(&mut self, relay: Option<SocketAddr>) {
         self.relay_trial = None;
         if self.relay_address != relay {
-            (self.relay_address, self.relay_failed) = (relay, None);
+            self.relay_address = relay;
+            self.relay_failed = None;
         }
     }
 
     /// Goes on with the relay only if it has just been heard from, and only until it fails, keeps being late,
-    /// or brings no answer for a second. Requests then go direct until the next [`set_relay`](Self::set_relay).
+    /// or brings no response for a second. Requests then go direct until the next [`set_relay`](Self::set_relay).
     /// Returns whether the relay is still in use.
     pub fn keep_relay_on_trial(&mut self) -> bool {
         let is_linked =
@@ -117,8 +118,8 @@ impl Endpoint {
         self.wire_bytes
     }
 
-    /// Sends and clears `outbox`, waits up to `wait` for an answer or a wake, and delivers every
-    /// answer that has arrived.
+    /// Sends and clears `outbox`, waits up to `wait` for a response or a wake, and delivers every
+    /// response that has arrived.
     pub fn poll(
         &mut self,
         outbox: &mut Outbox,
@@ -214,7 +215,8 @@ impl Endpoint {
             if flush_is_posted {
                 return;
             }
-            (owed, sent_body) = (Owed::Flush, &[]);
+            owed = Owed::Flush;
+            sent_body = &[];
         }
         queue.owed.push_back(owed);
         if queue.untold.is_some() {
@@ -237,7 +239,7 @@ impl Endpoint {
 
     fn post_rpc(&mut self, header: Header, body: &[u64]) -> Result<(), Fault> {
         if body.len() > BODY_WORDS_MAX {
-            return Err(queue::oversized("call", body.len()));
+            return Err(queue::oversized("RPC", body.len()));
         }
         let Remote { queue, link, rpcs, .. } = &mut self.remotes[usize::from(header.peer)];
         self.rpcs_made += 1;
@@ -306,7 +308,8 @@ impl Endpoint {
         if let Some(Trial { stalled_since }) = &mut self.relay_trial {
             *stalled_since = (owes_response && !has_answered).then(|| stalled_since.unwrap_or(looked));
             if stalled_since.is_some_and(|since| looked > since + FORMER_RELAY_SILENCE_LIMIT) {
-                (self.relay_address, self.relay_trial) = (None, None);
+                self.relay_address = None;
+                self.relay_trial = None;
             }
         }
         let is_wanted = self.relay_trial.is_none() && self.relay_address == Some(link.address());

@@ -1,4 +1,4 @@
-//! An endpoint's account of its queue to one agent: what is owed, and what is not yet flushed.
+//! An endpoint's record of its queue to one agent: what is owed, and what is not yet flushed.
 
 use super::Deliver;
 use crate::frame::{self, QueueName};
@@ -14,7 +14,7 @@ pub enum Route {
     Relayed,
 }
 
-/// An answer that is owed.
+/// A response that is owed.
 #[derive(Clone, Copy, Debug)]
 pub enum Owed {
     Response {
@@ -23,7 +23,7 @@ pub enum Owed {
         /// Whether the last verb is a WRITE, if there is any verb.
         ends_in_write: Option<bool>,
     },
-    /// The request is too long to send. An empty one keeps its place in the order of answers.
+    /// The request is too long to send. An empty one keeps its place in the order of responses.
     Oversized { tag: Tag, words: usize },
     /// The endpoint's own flush, before the queue changes its route.
     Flush,
@@ -84,7 +84,7 @@ impl Queue {
         self.owed.is_empty() && !self.unflushed
     }
 
-    /// Delivers the next answer. One that does not fit its request condemns the link.
+    /// Delivers the next response. One that does not fit its request condemns the link.
     pub fn take_response(
         &mut self,
         header: Header,
@@ -100,7 +100,7 @@ impl Queue {
             }
             (Some(Owed::Response { words, .. }), Ok(response)) if response.len() != words => {
                 return Err(Fault::Broken(format!(
-                    "an answer has {} words instead of {words}",
+                    "a response has {} words instead of {words}",
                     response.len()
                 )));
             }
@@ -128,7 +128,8 @@ impl Queue {
             self.untold = Some(fault.clone());
         }
         self.parked.clear();
-        (self.route, self.unflushed) = (None, false);
+        self.route = None;
+        self.unflushed = false;
     }
 }
 

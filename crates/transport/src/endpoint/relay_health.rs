@@ -1,7 +1,7 @@
 //! Notices a relay that runs only now and then.
 //!
 //! Such a relay is never silent for long enough to fail, but every trip through it waits for its next turn, both
-//! ways. Answers may be late for the peers' sake, so the relay is judged by pings, which it answers itself.
+//! ways. Responses may be late for the peers' sake, so the relay is judged by pings, which it answers itself.
 
 use crate::link::{Link, WATCH_INTERVAL};
 use std::time::{Duration, Instant};
@@ -23,20 +23,20 @@ pub struct RelayHealth {
     long_lag: Duration,
     /// When the relay was pinged in the present spell of quiet, and what that spell adds so far.
     spell: Option<(Instant, Duration)>,
-    last_look: Option<Instant>,
+    last_poll: Option<Instant>,
     is_halting: bool,
 }
 
 impl RelayHealth {
     /// `looked` is as for [`Link::watch`], which comes first.
     pub fn look(&mut self, link: &mut Link, looked: Instant) {
-        let elapsed = self.last_look.replace(looked).map_or(Duration::ZERO, |last| looked - last);
+        let elapsed = self.last_poll.replace(looked).map_or(Duration::ZERO, |last| looked - last);
         let quiet = link.quiet_for(looked);
         match &mut self.spell {
             _ if quiet < PATIENCE => {
                 let worn = |lag: Duration| lag.min(LAG_LIMIT).saturating_sub(elapsed.min(WATCH_INTERVAL) / 3);
-                (self.lag, self.long_lag) =
-                    (worn(self.lag + self.added()), worn(self.long_lag + self.added_if_long()));
+                self.lag = worn(self.lag + self.added());
+                self.long_lag = worn(self.long_lag + self.added_if_long());
                 self.spell = None;
                 self.is_halting &= !self.long_lag.is_zero();
             }
@@ -77,7 +77,7 @@ mod tests {
     use crate::Secret;
     use crate::handshake::Purpose;
 
-    /// Whether a relay is found too slow in ten spells of 400 ms, with so many looks between them at which it owes nothing.
+    /// Whether a relay is found too slow in ten spells of 400 ms, with so many polls between them at which it owes nothing.
     fn is_too_slow(prompt_looks: usize) -> bool {
         // The link is never turned, so its quiet is only what the made-up looks say.
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();

@@ -1,8 +1,8 @@
 //! The relay: lets the endpoints of one machine share one *uplink* to each other agent.
 //!
 //! It forwards requests unread, each behind the name of its queue, so the agent at the far end can
-//! tell when a queue has a successor (R1). One queue's answers may overtake another's, so each
-//! request travels under a number of the uplink's own, by which its answer finds its way back.
+//! tell when a queue has a successor (R1). One queue's responses may overtake another's, so each
+//! request travels under a number of the uplink's own, by which its response finds its way back.
 //! When an uplink breaks, so does every queue on it: their
 //! endpoints are told, and whatever they sent before they heard is dropped.
 
@@ -88,7 +88,7 @@ impl Relay {
             let looked = Instant::now();
             let uplinks = self.uplinks.open.values().map(|uplink| uplink.link.interest());
             let clients = self.clients.values().map(|client| client.connection.interest());
-            // The maps stay as they are until they have been scanned again, so the order is the same.
+            // The maps stay as they are until they have been gone through again, so the order is the same.
             let mut found = wait_for(uplinks.chain(clients).chain([mailbox.waker.interest()]), timeout);
             let mut next = || found.next().unwrap_or_default();
             let outstanding = self.uplinks.outstanding();
@@ -148,7 +148,8 @@ impl Relay {
             let delay = if uplink.is_pressing { delay.min(gap_left) } else { delay };
             if delay.is_zero() || uplink.link.outbound().unsent_bytes() >= AMPLE_BYTES {
                 uplink.link.send();
-                (uplink.is_pressing, uplink.written) = (false, now);
+                uplink.is_pressing = false;
+                uplink.written = now;
                 writes += 1;
             } else {
                 timeout = timeout.min(delay);
@@ -205,7 +206,7 @@ impl Client {
             self.connection.send().map_err(lost)?;
         }
         if self.connection.outbound.unsent_bytes() > UNSENT_BYTES_MAX {
-            return Err(Fault::Broken(format!("over {UNSENT_BYTES_MAX} bytes of answers were not taken")));
+            return Err(Fault::Broken(format!("over {UNSENT_BYTES_MAX} bytes of responses were not taken")));
         }
         if readiness.readable {
             self.connection.receive_as_called().map_err(lost)?;
@@ -278,7 +279,7 @@ impl Uplink {
         self.is_pressing |= header.tag & Tag::PRESSING != 0;
     }
 
-    /// Passes answers back. An error breaks the uplink.
+    /// Passes responses back. An error breaks the uplink.
     fn turn(
         &mut self,
         readiness: Readiness,

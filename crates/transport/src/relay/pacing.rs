@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 /// For all uplinks together. Each write is answered, and the machine has to answer as many as it sends.
 pub const UPLINK_WRITES_PER_SECOND: u32 = 3_500;
-/// For all local endpoints together. An endpoint's last outstanding answer never waits.
+/// For all local endpoints together. An endpoint's last outstanding response never waits.
 pub const RESPONSE_WRITES_PER_SECOND: u32 = 3_000;
 /// An uplink with a pressing request is written between sweeps, but at most this often.
 pub const PRESSING_GAP: Duration = Duration::from_millis(7);
@@ -19,7 +19,7 @@ pub const AMPLE_BYTES: usize = 256 << 10;
 const BURST_WRITES: u32 = 128;
 /// On a fast network messages are cheap, so sweeps are at most this many round trips apart.
 const ROUND_TRIPS_PER_SWEEP_MAX: u32 = 6;
-/// Silent peers may leave a sweep's answers wanting for good.
+/// Silent peers may leave a sweep's responses wanting for good.
 const TIMING_MAX: Duration = Duration::from_millis(300);
 
 /// Shares one budget of writes among several sockets.
@@ -31,7 +31,7 @@ pub struct Pacer {
     spent_until: Instant,
     /// How long it usually takes for half of the requests under way to be answered, once that is known.
     round_trip: Option<Duration>,
-    /// When the sweep that is being timed left, and for how many more answers it waits.
+    /// When the sweep that is being timed left, and for how many more responses it waits.
     timing: Option<(Instant, usize)>,
 }
 

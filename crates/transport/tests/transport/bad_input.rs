@@ -62,7 +62,7 @@ fn a_bad_verb_stops_its_whole_request_and_no_other() {
         "verb 2 on region 7: 16 bytes at offset 1048568 reach outside its 1048576 bytes",
         "verb 2 on region 7: 16 bytes at offset 18446744073709551608 reach outside",
         "verb 2 on region 7: 8 bytes at offset 1048576 reach outside",
-        "verb 2 on region 7: the answer reaches 4325376 words",
+        "verb 2 on region 7: the response reaches 4325376 words",
         "the request has 4194307 words",
     ];
     for ((_, outcome), complaint) in responses.iter().zip(complaints) {
@@ -76,7 +76,7 @@ fn an_oversized_rpc_is_refused() {
     let node = Node::start(Disorder::Mild);
     let mut client = node.client();
     client.rpc(0, &vec![0; BODY_WORDS_MAX + 1]);
-    assert_fault(&client.outcome(), "invalid request: the call has 4194305 words");
+    assert_fault(&client.outcome(), "invalid request: the RPC has 4194305 words");
 }
 
 #[test]
@@ -90,7 +90,7 @@ fn a_wrong_secret_is_denied() {
 }
 
 #[test]
-fn strangers_are_told_why_and_touch_nothing() {
+fn unauthenticated_connections_are_told_why_and_touch_nothing() {
     let node = Node::start(Disorder::Mild);
     let hello = |version: u64| [b"farline\n", [version, 1, 0, 0, 0, 0].as_bytes()].concat();
     let write = frame(Header::REQUEST, &[2 | u64::from(REGION.0) << 32, 1 | 1 << 32, 0, 99]);
@@ -102,7 +102,7 @@ fn strangers_are_told_why_and_touch_nothing() {
 }
 
 #[test]
-fn idle_strangers_lock_nobody_out() {
+fn idle_unauthenticated_connections_lock_nobody_out() {
     let node = Node::start(Disorder::Mild);
     let silent = TcpStream::connect(node.address()).unwrap();
     let slow = TcpStream::connect(node.address()).unwrap();
@@ -149,7 +149,7 @@ fn an_answer_of_the_wrong_length_breaks_the_link() {
         Header { body_words: 2, kind: RESPONSE, peer: 0, tag: 0, key: 0 },
         &[5, 5],
     ));
-    assert_fault(&client.outcome(), "an answer has 2 words instead of 1");
+    assert_fault(&client.outcome(), "a response has 2 words instead of 1");
 }
 
 /// Words that are often almost a verb.

@@ -76,7 +76,7 @@ fn verbs(node: &Node, client: &mut Client, case: &str) -> Outcome {
     outcome
 }
 
-/// Makes a call that the node echoes, and asserts that neither end got anything else.
+/// Makes an RPC that the node echoes, and asserts that neither end got anything else.
 fn rpc(node: &Node, client: &mut Client, case: &str) -> Outcome {
     client.rpc(0, &WORDS);
     client.poll_until("the call is answered", |client| {

@@ -1,4 +1,4 @@
-//! Links and calls: every tag gets one answer, whatever happens to either end.
+//! Links and RPCs: every tag gets one response, whatever happens to either end.
 
 use crate::proxy::Proxy;
 use crate::rig::{Client, Node, PATIENCE, REGION, REGION_BYTES, assert_fault, eventually, listener};
@@ -20,7 +20,7 @@ fn calls_are_answered_in_any_order_and_hold_up_nothing() {
     std::thread::spawn(|| third.respond(&[3, 3]));
     assert_eq!(client.collect(1), [(Tag(3), Ok(vec![3, 3]))]);
     drop(second);
-    assert_fault(&client.outcome(), "dropped the call");
+    assert_fault(&client.outcome(), "dropped the RPC");
     drop(node);
     assert_fault(&client.outcome(), "link broken");
     first.respond(&[]);
@@ -31,7 +31,7 @@ fn a_node_that_takes_no_calls_is_not_buried() {
     let node = Node::start(Disorder::Mild);
     let mut client = node.client();
     (0..=4096).for_each(|tag| client.rpc(tag, &[]));
-    assert_fault(&client.outcome(), "4096 calls waiting");
+    assert_fault(&client.outcome(), "4096 RPCs waiting");
 }
 
 #[test]
@@ -155,7 +155,7 @@ fn both_ends_count_the_same_bytes() {
     let node = Node::start(Disorder::Mild);
     let mut client = node.client();
     client.ask(|request| request.read(REGION, 1000, [0])).unwrap();
-    // The queue's name with its address, the request, and the answer. The handshake is not served.
+    // The queue's name with its address, the request, and the response. The handshake is not served.
     let address_bytes = node.address().to_string().len().next_multiple_of(8) as u64;
     let served_bytes = (32 + address_bytes) + (32 + 24) + (32 + 8000);
     eventually("the agent has counted", || node.agent.counters().wire_bytes == served_bytes);

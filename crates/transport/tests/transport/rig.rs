@@ -77,7 +77,7 @@ impl Node {
 pub struct Client {
     pub endpoint: Endpoint,
     pub outbox: Outbox,
-    /// Where the next request or call goes.
+    /// Where the next request or RPC goes.
     pub target: SocketAddr,
     pub key: Key,
     pub responses: Vec<(Tag, Outcome)>,

@@ -1,12 +1,12 @@
 //! A writer's exchange with the sequencer, all of it one-sided: it WRITEs its ready line, and READs
 //! its acknowledgement and the combiner's outcomes.
 //!
-//! A node on the writer's own machine has the acknowledgement too, once the next cut has reached it. A look there
+//! A node on the writer's own machine has the acknowledgement too, once the next cut has reached it. A poll there
 //! needs no network and waits for no sweep of the relay, so under load it is the first to bring the news.
 
 use super::policy::{
-    LOCAL_POLLS_PER_WAIT, NEARBY_FIRSTS_TO_RELY_ON, PAUSE_MAX, PAUSE_MIN, POLLS_PER_WAIT,
-    USUAL_WAITS_RELYING, WAITS_PER_CONTEST,
+    LOCAL_FIRSTS_TO_RELY_ON, LOCAL_POLLS_PER_WAIT, PAUSE_MAX, PAUSE_MIN, POLLS_PER_WAIT, USUAL_WAITS_RELYING,
+    WAITS_PER_CONTEST,
 };
 use super::queues::Queues;
 use super::step::CommitStep;
@@ -49,7 +49,7 @@ pub struct Acknowledgements {
     polling_locally: bool,
     polled_locally: Time,
     /// How often in a row the local node has been first with the news.
-    nearby_firsts: u64,
+    local_firsts: u64,
     /// Since when it has been waiting without news.
     waiting_since: Time,
     /// How long it usually does.
@@ -79,13 +79,13 @@ impl Acknowledgements {
                     .iter()
                     .for_each(|&word| queues.take_outcome(shared, RequestOutcome::from_word(word)));
                 self.outcomes_taken += outcomes.len() as u64;
-                self.nearby_firsts = if *closed > self.closed.0 { 0 } else { self.nearby_firsts };
+                self.local_firsts = if *closed > self.closed.0 { 0 } else { self.local_firsts };
                 self.learn(shared.now, BatchNumber(*closed), *outcomes_issued);
                 self.polling = false;
                 self.plan_poll(shared.now);
             }
             (POLL_LOCAL, &[closed]) => {
-                self.nearby_firsts += u64::from(closed > self.closed.0);
+                self.local_firsts += u64::from(closed > self.closed.0);
                 self.learn(shared.now, BatchNumber(closed), self.outcomes_issued);
                 self.polling_locally = false;
             }
@@ -100,7 +100,8 @@ impl Acknowledgements {
                 (7 * self.usual_wait + now.saturating_sub(self.waiting_since).min(8 * PAUSE_MAX)) / 8;
             self.waiting_since = now;
         }
-        (self.closed, self.outcomes_issued) = (self.closed.max(closed), outcomes_issued);
+        self.closed = self.closed.max(closed);
+        self.outcomes_issued = outcomes_issued;
     }
 
     /// A request's link has broken. Any kind can be sent twice, which costs far less than joining again.
@@ -117,14 +118,14 @@ impl Acknowledgements {
         (self.usual_wait.max(now.saturating_sub(self.waiting_since)) / polls_per_wait).min(PAUSE_MAX)
     }
 
-    /// Looking more often than a few times for each cut would only load the sequencer's agent.
+    /// Polling more often than a few times for each cut would only load the sequencer's agent.
     fn plan_poll(&mut self, now: Time) {
         let pause = self.pause(now, POLLS_PER_WAIT);
         self.next_poll =
             if pause < PAUSE_MIN || self.outcomes_issued > self.outcomes_taken { now } else { now + pause };
     }
 
-    /// Tells and looks as is due, and returns the step of a commit that this begins. The writer is `busy` if it
+    /// Tells and polls as is due, and returns the step of a commit that this begins. The writer is `busy` if it
     /// has work under way, and has `forwarded` if it waits for outcomes.
     pub fn drive(
         &mut self,
@@ -173,8 +174,10 @@ impl Acknowledgements {
     fn tell(&mut self, now: Time, sequencer: Peer, outbox: &mut Outbox, key: Key, session: Session) {
         let tag = tags::tag(purpose::ACKNOWLEDGEMENT, self.serial, TELL);
         let tag = if self.ready > self.told_ready { tags::pressing(tag) } else { tag };
-        (self.told_ready, self.told_outcomes_taken) = (self.ready, self.outcomes_taken);
-        (self.next_heartbeat, self.heartbeat) = (now + HEARTBEAT_INTERVAL, self.heartbeat + 1);
+        self.told_ready = self.ready;
+        self.told_outcomes_taken = self.outcomes_taken;
+        self.next_heartbeat = now + HEARTBEAT_INTERVAL;
+        self.heartbeat += 1;
         let line =
             self.statistics.ready_line(session.incarnation, self.ready, self.outcomes_taken, self.heartbeat);
         outbox
@@ -184,8 +187,8 @@ impl Acknowledgements {
     }
 
     fn relies_on_local_node(&self, shared: &mut Shared) -> bool {
-        self.nearby_firsts >= NEARBY_FIRSTS_TO_RELY_ON
-            && !self.nearby_firsts.is_multiple_of(WAITS_PER_CONTEST)
+        self.local_firsts >= LOCAL_FIRSTS_TO_RELY_ON
+            && !self.local_firsts.is_multiple_of(WAITS_PER_CONTEST)
             && !shared.is_due(self.waiting_since + USUAL_WAITS_RELYING * self.usual_wait)
     }
 
@@ -211,7 +214,7 @@ impl Acknowledgements {
         }
     }
 
-    /// Where cuts are quick, the sequencer is looked at without a pause, and knows sooner.
+    /// Where cuts are quick, the sequencer is polled without a pause, and knows sooner.
     fn poll_locally(
         &mut self,
         shared: &mut Shared,
@@ -222,7 +225,8 @@ impl Acknowledgements {
     ) {
         let pause = self.pause(shared.now, LOCAL_POLLS_PER_WAIT);
         if !self.polling_locally && pause >= PAUSE_MIN && shared.is_due(self.polled_locally + pause) {
-            (self.polling_locally, self.polled_locally) = (true, shared.now);
+            self.polling_locally = true;
+            self.polled_locally = shared.now;
             let tag = tags::tag(purpose::ACKNOWLEDGEMENT, self.serial, POLL_LOCAL);
             outbox.request(local_node, key, tag).read(CONTROL, 1, [control::acknowledgement(writer_id)]);
         }

@@ -45,7 +45,7 @@ struct Wanted {
     /// What the CAS found.
     found: Lock,
     /// Whether the copy is of one committed version. Under the lock, the plain fields are anyway.
-    whole: bool,
+    is_untorn: bool,
     /// Whether an update that commits depends on the lock.
     needed: bool,
 }
@@ -146,7 +146,7 @@ impl Batch {
                     record,
                     start: start as u32,
                     found: Lock::FREE,
-                    whole: false,
+                    is_untorn: false,
                     needed: false,
                 });
                 self.slots.resize(start + step.place.slot_words(), 0);
@@ -238,7 +238,7 @@ impl Batch {
             let (wanted, lines) = (&mut self.wanted[index as usize], &slots[position * stride..][..stride]);
             // A CAS that is repeated may find that the first one had landed.
             wanted.found = if Lock(found).wanted() == self.lock.wanted() { Lock::FREE } else { Lock(found) };
-            wanted.whole = stride > 0 && slot::stamp(lines).is_some();
+            wanted.is_untorn = stride > 0 && slot::stamp(lines).is_some();
             self.slots[wanted.start as usize..][..stride].copy_from_slice(lines);
         }
     }
@@ -259,11 +259,9 @@ impl Batch {
         let mut admitted = std::mem::replace(&mut self.admitted, std::mem::take(&mut self.spare));
         let mut updates = admitted.drain(..);
         while let Some(mut update) = updates.next() {
-            updates
-                .as_slice()
-                .get(PREFETCH_AHEAD)
-                .into_iter()
-                .for_each(|later| prefetch_all(&later.pending.steps));
+            if let Some(later) = updates.as_slice().get(PREFETCH_AHEAD) {
+                prefetch_all(&later.pending.steps);
+            }
             if self.decide(shared, &mut update) {
                 queues.forward(shared, &mut self.forwarding, update.pending);
             } else {
@@ -358,7 +356,7 @@ impl Batch {
         let wanted = |step: usize| &self.wanted[self.locks[uses[step] as usize] as usize];
         // One false condition on one committed version is reason enough, whoever holds its lock.
         let known = |wanted: &Wanted| {
-            (wanted.found == Lock::FREE || wanted.whole).then(|| &self.slots[wanted.start as usize..])
+            (wanted.found == Lock::FREE || wanted.is_untorn).then(|| &self.slots[wanted.start as usize..])
         };
         if let Some(condition) = failed_condition(steps, |step| known(wanted(step))) {
             update.outcome = Some(Outcome::Refused { condition });

@@ -1,7 +1,7 @@
 //! A writer: it locks, posts, says that it is ready, and waits for its cut to close.
 //!
 //! This file forms batches and outlives evictions. `batch` takes the locks and decides, `request` tells its
-//! answers apart, `hot` says which locks are not worth trying, and `acknowledgement` is the exchange with the sequencer.
+//! responses apart, `hot` says which locks are not worth trying, and `acknowledgement` is the exchange with the sequencer.
 
 mod acknowledgement;
 mod batch;
@@ -44,14 +44,14 @@ pub struct Writer {
     /// The epoch in which it last joined.
     epoch: Epoch,
     first_of_epoch: Incarnation,
-    /// The call that is under way, and the description that it named.
+    /// The RPC that is under way, and the metadata that it named.
     joining: Option<(u32, ClientMetadata)>,
     next_join: Time,
     /// Whether the waiting updates have yet to be checked against the tables that there are.
     just_joined: bool,
     last_batch: BatchNumber,
     queues: Queues,
-    /// Oldest first. With no stay, these wait to learn what became of them.
+    /// Oldest first. With no session, these wait to learn what became of them.
     batches: VecDeque<Batch>,
     spare_batches: Vec<Batch>,
     acknowledgements: Acknowledgements,
@@ -120,7 +120,7 @@ impl Writer {
         for pending in batched.chain(self.queues.forwarded.values_mut()) {
             is_under_way |= pending.lapse_if_before(moment);
         }
-        // If cuts stood still meanwhile, it still has its writer id. Joining again evicts it either way, and tells
+        // If cuts stood still meanwhile, it still has its session. Joining again evicts it either way, and tells
         // it which of them happened.
         self.session = self.session.filter(|_| !is_under_way);
     }
@@ -128,7 +128,8 @@ impl Writer {
     /// A new epoch has evicted every writer that did not join in it.
     pub fn restart(&mut self, epoch: Epoch) {
         if self.epoch < epoch {
-            (self.session, self.joining) = (None, None);
+            self.session = None;
+            self.joining = None;
         }
     }
 
@@ -156,15 +157,20 @@ impl Writer {
         }
     }
 
-    pub fn response_join(
+    pub fn on_join_response(
         &mut self,
         shared: &mut Shared,
         label: Label,
         result: Result<&[u64], Fault>,
     ) -> Option<ClientMetadata> {
         let (_, held) = self.joining.take_if(|(serial, _)| *serial == label.serial)?;
-        let Response::Joined { description, writer_id, incarnation, first_of_epoch, session_outcome } =
-            rpcs::parse(shared, result)?.in_full(held)
+        let Response::Joined {
+            description: metadata,
+            writer_id,
+            incarnation,
+            first_of_epoch,
+            session_outcome,
+        } = rpcs::parse(shared, result)?.in_full(held)
         else {
             return None;
         };
@@ -172,9 +178,12 @@ impl Writer {
         self.session = Some(Session { writer_id, incarnation });
         self.first_of_epoch = first_of_epoch;
         self.incarnations = [Some(incarnation), self.incarnations[0]];
-        (self.last_batch, self.just_joined, self.next_join) = (BatchNumber(0), true, Time::ZERO);
-        (self.acknowledgements, self.epoch) = (Acknowledgements::new(shared), description.map.epoch);
-        Some(description)
+        self.last_batch = BatchNumber(0);
+        self.just_joined = true;
+        self.next_join = Time::ZERO;
+        self.acknowledgements = Acknowledgements::new(shared);
+        self.epoch = metadata.map.epoch;
+        Some(metadata)
     }
 
     /// Reports what the last incarnation did, and queues the rest afresh unless they have lapsed, so that no
@@ -218,7 +227,8 @@ impl Writer {
         }
         if !view.takes_updates {
             if !self.is_idle() {
-                (shared.trouble, shared.is_view_stale) = (TOO_FEW_MACHINES.into(), true);
+                shared.trouble = TOO_FEW_MACHINES.into();
+                shared.is_view_stale = true;
             }
             return;
         }
@@ -303,7 +313,9 @@ impl Writer {
         queues.hot.expire(shared.now);
         let all_are_hot = queues.hot.are_all(shared.now, queues.updates());
         while let Some(pending) = queues.waiting.pop_front_if(|next| room.take(next.steps.len())) {
-            queues.waiting.get(PREFETCH_AHEAD).into_iter().for_each(|later| prefetch_all(&later.steps));
+            if let Some(later) = queues.waiting.get(PREFETCH_AHEAD) {
+                prefetch_all(&later.steps);
+            }
             let is_for_combiner = if all_are_hot && pending.steps.len() <= SMALL_BATCH_MAX {
                 pending.steps.iter().any(Step::needs_lock)
             } else {
@@ -324,12 +336,12 @@ impl Writer {
         if !self.is_idle() && self.joining.is_none() && shared.is_due(self.next_join) {
             let [previous, forget] = self.incarnations;
             let serial = shared.serials.take(purpose::JOIN);
-            self.joining = Some((serial, view.description.clone()));
+            self.joining = Some((serial, view.metadata.clone()));
             let command = Command::Join { cluster: view.map().cluster, previous, forget };
             outbox.rpc(
                 view.sequencer(),
                 tags::tag(purpose::JOIN, serial, 0),
-                &message::encode(&Request::CommandHolding(command, view.description.metadata_version())),
+                &message::encode(&Request::CommandHolding(command, view.metadata.metadata_version())),
             );
             self.next_join = shared.now + CLIENT_RETRY_INTERVAL;
         }

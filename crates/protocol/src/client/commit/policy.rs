@@ -22,16 +22,16 @@ pub const SMALL_BATCH_MAX: usize = 64;
 /// Long enough to outlast a change of map, after which every update under way starts again.
 pub const SLOW_TRIP_MEMORY: Duration = Duration::from_secs(3);
 
-/// A shorter pause between two looks is left out. Cuts are that quick only under a light load, where
-/// looks cost little, and a timer and the sleep that it ends would be a large part of the wait.
+/// A shorter pause between two polls is left out. Cuts are that quick only under a light load, where
+/// polls cost little, and a timer and the sleep that it ends would be a large part of the wait.
 pub const PAUSE_MIN: Duration = Duration::from_micros(300);
 pub const PAUSE_MAX: Duration = Duration::from_millis(10);
-/// How many looks there are in a usual wait: at the sequencer, and at the local node.
+/// How many polls there are in a usual wait: at the sequencer, and at the local node.
 pub const POLLS_PER_WAIT: u32 = 3;
 pub const LOCAL_POLLS_PER_WAIT: u32 = 10;
 /// When the local node has been first with the news so often in a row, cuts are following each other with no
 /// gap, and the sequencer is left alone. Only it knows of the last cut before a lull, so not for long.
-pub const NEARBY_FIRSTS_TO_RELY_ON: u64 = 4;
+pub const LOCAL_FIRSTS_TO_RELY_ON: u64 = 4;
 pub const USUAL_WAITS_RELYING: u32 = 2;
 /// A local node with no rival is always first, even if it only hears of each cut from the idle one that
 /// follows, and that wait then becomes the usual one. So in one wait of this many, both are asked.

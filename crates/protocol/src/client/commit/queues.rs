@@ -107,7 +107,7 @@ impl Queues {
     pub fn pack(&mut self, shared: &mut Shared, forwarding: &mut Vec<u64>, pending: Pending) {
         assert!(self.may_forward(), "more updates are with the combiner than its ring of outcomes holds");
         shared.counters.forwarded += 1;
-        let request_id = RequestId(shared.serials.take(purpose::TICKET));
+        let request_id = RequestId(shared.serials.take(purpose::REQUEST_ID));
         forwarding::push(forwarding, request_id, &pending.steps);
         self.forwarded_steps += pending.steps.len();
         let earlier = self.forwarded.insert(request_id, pending);

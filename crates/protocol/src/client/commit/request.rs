@@ -1,4 +1,4 @@
-//! The kinds of request that a batch makes, and how each is told from its tag when the answer comes.
+//! The kinds of request that a batch makes, and how each is told from its tag when the response comes.
 
 use crate::client::context::purpose;
 use crate::model::ids::MemberIndex;

@@ -23,7 +23,9 @@ impl SpareSteps {
 
     #[inline]
     pub fn copy(&mut self, steps: &[Step]) -> Vec<Step> {
-        self.0.iter().nth_back(PREFETCH_AHEAD).into_iter().for_each(|later| prefetch_all(later));
+        if let Some(later) = self.0.iter().nth_back(PREFETCH_AHEAD) {
+            prefetch_all(later);
+        }
         let mut list = self.0.pop().unwrap_or_default();
         list.clear();
         list.extend_from_slice(steps);

@@ -32,7 +32,7 @@ use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-/// A long read that waits for the sequencer to keep a state for it.
+/// A long read that waits for the sequencer to pin a snapshot for it.
 #[derive(Debug)]
 struct Pinning {
     read: Read,
@@ -55,7 +55,7 @@ pub struct Reader {
     /// Since when rounds have kept failing, under this map.
     failing_since: Time,
     pace: Pace,
-    /// Whether a read of a chosen state has come since the session was last driven.
+    /// Whether a read of a chosen state has come since the engine was last driven.
     has_undated: bool,
     /// No read's deadline is earlier, so until then a long queue need not be looked through.
     first_deadline: Time,

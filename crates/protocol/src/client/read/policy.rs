@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 pub const ROUNDS_IN_FLIGHT: usize = 8;
-/// With the light ones. Each state needs a round of its own, and its way back may take seconds.
+/// With the light ones. Each state needs a round of its own, and its version chains may take seconds.
 pub const ALL_ROUNDS_IN_FLIGHT: usize = 64;
 /// A round takes no further read once it has this many records.
 pub const ROUND_RECORDS: usize = 1 << 14;
-/// A read of no more than this never asks for its state to be kept: trying again is cheaper.
+/// A read of no more than this never asks for its state to be pinned: trying again is cheaper.
 pub const SHORT_READ_RECORDS: usize = 64;
-/// A read of more than this takes long enough that it should have its state kept.
+/// A read of more than this takes long enough that it should have its state pinned.
 pub const LONG_READ_WORDS: usize = 1 << 19;
 /// Buffers up to this size are used again, once the caller has let go of their records.
 pub const SPARE_BUFFER_WORDS_MAX: usize = 1 << 21;
@@ -32,5 +32,5 @@ pub const CALM_AFTER_PAUSE: Duration = Duration::from_millis(100);
 /// Keeps a long read from filling the agents' queues ahead of everybody else.
 pub const UNANSWERED_WORDS_MAX: usize = 1 << 19;
 pub const UNTIMED_TRIPS: u32 = 6;
-/// A hurried trip grows with every answer, up to so many requests.
+/// A hurried trip grows with every response, up to so many requests.
 pub const HURRIED_PARTS_MAX: usize = 1024;

@@ -16,7 +16,7 @@ pub struct Read {
     pub at: Option<Snapshot>,
     /// Whether the caller chose the state. If not, a newer one will do when it grows too old.
     pub chosen: bool,
-    /// When the session was first driven after the caller chose a state.
+    /// When the engine was first driven after the caller chose a state.
     pub asked: Option<Time>,
 }
 

@@ -93,7 +93,7 @@ pub struct Round {
     probes: Vec<MemberIndex>,
     /// What each request fetches, until it is answered.
     fetches: Vec<Option<Fetch>>,
-    /// Whether an answer has come since it last advanced.
+    /// Whether a response has come since it last advanced.
     has_news: bool,
     /// A hurried trip goes in laps. One is over when the requests before `lap_end`, which it began with, are
     /// answered. The first finds the state.
@@ -114,17 +114,24 @@ pub struct Round {
 impl Round {
     pub fn begin(&mut self, shared: &mut Shared, at: Option<Snapshot>, closed: CutNumber, buffer: Buffer) {
         assert!(self.reads.is_empty(), "a round is reused only when all its reads have left it");
-        (self.started, self.at, self.buffer, self.end) = (shared.now, at, buffer, None);
-        (self.floor, self.state) = at.map_or((closed, CutNumber(u64::MAX)), |at| (at.cut, at.cut));
+        self.started = shared.now;
+        self.at = at;
+        self.buffer = buffer;
+        self.end = None;
+        self.floor = at.map_or(closed, |at| at.cut);
+        self.state = at.map_or(CutNumber(u64::MAX), |at| at.cut);
         self.buffer.entries.clear();
         self.unsettled.clear();
-        (self.trips, self.laps) = (0, 0);
+        self.trips = 0;
+        self.laps = 0;
         self.begin_trip(shared);
     }
 
     fn begin_trip(&mut self, shared: &mut Shared) {
         self.serial = shared.serials.take(purpose::ROUND);
-        (self.posted, self.unanswered, self.unanswered_words) = (0, 0, 0);
+        self.posted = 0;
+        self.unanswered = 0;
+        self.unanswered_words = 0;
         self.fanout.clear();
         self.probes.clear();
         self.fetches.clear();
@@ -152,7 +159,7 @@ impl Round {
         self.buffer.entries.extend(read.places.iter().map(|&place| Entry::new(place)));
         let places = read.places.iter().zip(first as u32..);
         if read.places.len() > Added::CELLS {
-            // It would overrun the cells, and pay for each look with few finds.
+            // It would overrun the cells, and pay for each lookup with few finds.
             places.for_each(|(&place, entry)| {
                 self.fanout.push(map.primary(place.shard), place, place.offset, entry)
             });
@@ -177,7 +184,7 @@ impl Round {
         }));
     }
 
-    /// Gives the records room in the order in which they will arrive, so that each answer is copied to
+    /// Gives the records room in the order in which they will arrive, so that each response is copied to
     /// one run of memory. In the order of the reads, nearly every record would miss the cache.
     fn lay_out_buffer(&mut self) {
         let (Buffer { entries, words, .. }, mut used_words) = (&mut self.buffer, 0);
@@ -321,7 +328,8 @@ impl Round {
             self.state = self.state.min(CutNumber(reached));
             words = &words[2..];
         }
-        (self.fetches[index], self.has_news) = (None, true);
+        self.fetches[index] = None;
+        self.has_news = true;
         let Some(index) = index.checked_sub(self.probes.len()) else { return };
         let part = &self.fanout.parts()[index];
         self.unanswered_words -= part.slot_words * part.items.len();
@@ -352,15 +360,15 @@ impl Round {
         }
     }
 
-    /// If it started again at every reset, a long way back or a round of many requests might never end. But once
-    /// its other answers are old, a newer state is quicker to read than the way back to theirs.
+    /// If it started again at every reset, a long version chain or a round of many requests might never end. But once
+    /// its other responses are old, a newer state is quicker to read than the version chains back to theirs.
     fn is_worth_repeating(&self, request: usize, now: Time) -> bool {
         let has_fresh_company = self.fetches.len() > 1 && now < self.started + STALLED_TRIP;
         !self.reads.is_empty() && (self.fetches[request] == Some(Fetch::Back) || has_fresh_company)
     }
 
     /// A member that answers in a stalled trip may be gone again before the slowest has answered, so it is asked
-    /// on at once. Only in the first trip to the latest state, and for a few laps, so that a long way back is timed.
+    /// on at once. Only in the first trip to the latest state, and for a few laps, so that a long version chain is timed.
     fn should_hurry(&self, now: Time) -> bool {
         self.trips == 0
             && self.laps < UNTIMED_TRIPS
@@ -375,7 +383,8 @@ impl Round {
     fn hurry(&mut self, shared: &mut Shared, map: &Map) {
         self.follow_up(map);
         if self.fetches[..self.lap_end].iter().all(Option::is_none) {
-            (self.laps, self.lap_end) = (self.laps + 1, self.fetches.len());
+            self.laps += 1;
+            self.lap_end = self.fetches.len();
             self.deliver_settled(shared, Snapshot::new(map, self.state, None));
         }
     }

@@ -1,7 +1,7 @@
 //! The forwarded updates that are not decided yet, and the deciding.
 //!
 //! This runs on the thread that also applies cuts, so it is made cheap for the usual case: an update
-//! whose locks are all held is decided straight out of its parcel. Only one that must wait is copied.
+//! whose locks are all held is decided straight out of the forwarded words. Only one that must wait is copied.
 
 use super::holdings::{HoldingIndex, Holdings};
 use crate::Time;
@@ -218,7 +218,9 @@ impl<'a> Making<'a> {
         for run in steps.chunk_by(|one, next| one.place == next.place) {
             let held = self.found[position];
             position += run.len();
-            held.into_iter().for_each(|index| self.holdings.committed(index, locks_several, self.now));
+            if let Some(index) = held {
+                self.holdings.committed(index, locks_several, self.now);
+            }
             if run.iter().any(|step| step.change().is_some()) {
                 let (record, slot) = match held {
                     Some(index) => self.holdings.change(index, self.number, self.changes),

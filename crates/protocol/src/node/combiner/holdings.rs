@@ -19,7 +19,7 @@ use std::time::Duration;
 
 /// A lock that is being shared is kept for this long after its last commit.
 const LINGER: Duration = Duration::from_millis(50);
-/// Locks change hands in cuts, so a look without one is only a precaution against a failed request.
+/// Locks change hands in cuts, so a poll without one is only a precaution against a failed request.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The most locks that one batch frees, beside its updates.
 const FREED_PER_BATCH: usize = 1 << 14;
@@ -69,9 +69,9 @@ pub struct Holdings {
     /// Held, and with no waiter when they were listed; by what `keep_until` was then.
     idle: BinaryHeap<Reverse<(Time, HoldingIndex)>>,
     leaving: VecDeque<(BatchNumber, HoldingIndex)>,
-    /// When to look at every lock that is sought. A cut that closes makes that now.
+    /// When to poll every lock that is sought. A cut that closes makes that now.
     next_poll: Time,
-    /// A request has failed, so nothing is sent before the next look.
+    /// A request has failed, so nothing is sent before the next poll.
     failed: bool,
     /// The round of CASes that is under way.
     serial: Option<u32>,
@@ -225,7 +225,8 @@ impl Holdings {
             if holding.waiters == 0 {
                 self.vacate(index);
             } else {
-                (holding.state, holding.commits) = (UNSEEN, 0);
+                holding.state = UNSEEN;
+                holding.commits = 0;
                 self.sought.push(index);
             }
         }
@@ -246,8 +247,9 @@ impl Holdings {
         self.sought.retain(remains);
         self.idle.retain(|Reverse((_, index))| remains(index));
         self.leaving.retain(|(_, index)| remains(index));
-        // The round under way may name them, so its answers are not used.
-        (self.serial, self.unanswered) = (None, 0);
+        // The round under way may name them, so its responses are not used.
+        self.serial = None;
+        self.unanswered = 0;
     }
 
     pub fn holders_waited_for_since(&self, moment: Duration) -> Vec<Incarnation> {
@@ -291,7 +293,7 @@ impl Holdings {
             // One that is marked already is only watched, and cannot have been handed over without a cut.
             let is_due = look_again || (swap.0 == *found && !self.failed);
             // One that was won, freed and sought again during the last round is listed twice, and a
-            // second answer would replace the copy of its slot with an older one.
+            // second response would replace the copy of its slot with an older one.
             if is_due && self.swaps.insert(index, swap).is_none() {
                 self.fanout.push(role.map.primary(place.shard), *place, place.offset, index);
             }
@@ -337,7 +339,9 @@ impl Holdings {
             let ((expected, new), holding) = (self.swaps[&index], &mut self.all[index as usize]);
             let now_holds = if Lock(found) == expected { new } else { Lock(found) };
             if now_holds == self.mine {
-                (holding.state, holding.slot, won) = (State::Held, slot.to_vec(), true);
+                holding.state = State::Held;
+                holding.slot = slot.to_vec();
+                won = true;
                 self.list_if_idle(HoldingIndex(index));
             } else if let State::Sought { found, since } = &mut holding.state {
                 *since = since.filter(|_| found.wanted() == now_holds.wanted());

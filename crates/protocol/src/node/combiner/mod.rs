@@ -132,7 +132,7 @@ impl Combiner {
         }
     }
 
-    /// `standing` are the writers whose locks are not void, and `running` is the clock that times them.
+    /// `standing` are the writers whose locks are not stale, and `running` is the clock that times them.
     pub fn drive(
         &mut self,
         shared: &mut Shared,
@@ -182,7 +182,7 @@ impl Combiner {
         shared.most_contended.note(shared.now, sample);
         self.holdings.let_go(shared, number, &mut self.changes);
         if decided.is_empty() && self.changes.is_empty() {
-            // A whole batch of updates may have been set aside, and then no answer leads to the rest.
+            // A whole batch of updates may have been set aside, and then no response leads to the rest.
             shared.wake = if self.backlog.has_news() { shared.now } else { shared.wake };
             return;
         }

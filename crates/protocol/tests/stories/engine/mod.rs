@@ -21,7 +21,7 @@ use farline_verbs::{Fault, Outbox, Peer, Tag};
 use std::sync::Arc;
 
 pub const TOKEN: Token = Token { serial: 1, tag: 0 };
-pub const SEAT: WriterId = WriterId(1);
+pub const WRITER_ID: WriterId = WriterId(1);
 /// The first writer of the epoch, which is not the client.
 pub const FIRST_OF_EPOCH: Incarnation = Incarnation(4);
 
@@ -67,7 +67,7 @@ impl Client {
 
     /// Every request succeeds. The combiner has every lock, and a writer's first batch closes.
     fn run(&mut self, milliseconds: u32) {
-        self.run_with(milliseconds, response_verb);
+        self.run_with(milliseconds, respond_to_verb);
     }
 
     /// `agent` gives the words that answer each verb.
@@ -87,7 +87,7 @@ impl Client {
                 self.unserved.push((header, body));
                 continue;
             } else if header.kind == Header::RPC {
-                let response = self.response_rpc(message::decode(&body).expect("it is a question"));
+                let response = self.respond_to_rpc(message::decode(&body).expect("it is a request"));
                 self.descriptions_sent +=
                     usize::from(matches!(response, Response::Described(_) | Response::Joined { .. }));
                 message::encode(&response)
@@ -121,7 +121,7 @@ impl Client {
             self.engine.drive(self.now, &mut self.outbox);
             for (header, body) in self.outbox.frames() {
                 if header.kind == Header::RPC {
-                    let response = self.response_rpc(message::decode(body).expect("it is a question"));
+                    let response = self.respond_to_rpc(message::decode(body).expect("it is a request"));
                     self.engine.on_response(Tag(header.tag), Ok(&message::encode(&response)));
                 } else {
                     self.engine.on_response(Tag(header.tag), Err(Fault::Broken("reset".into())));
@@ -134,7 +134,7 @@ impl Client {
         pauses_ms
     }
 
-    fn response_rpc(&self, request: Request) -> Response {
+    fn respond_to_rpc(&self, request: Request) -> Response {
         let mut table = table();
         Arc::make_mut(&mut table).shape.shard_bits = self.map.shard_bits();
         let (changes, tables) = if self.dropped { (2, Vec::new()) } else { (1, vec![table]) };
@@ -142,12 +142,12 @@ impl Client {
             ClientMetadata { version: (self.map.epoch, changes), map: Arc::clone(&self.map), tables };
         match request {
             Request::CommandHolding(command, held) => {
-                let response = self.response_rpc(Request::Command(command));
+                let response = self.respond_to_rpc(Request::Command(command));
                 response.abridged(held).unwrap_or(response)
             }
             Request::Command(Command::Join { .. }) => Response::Joined {
                 description,
-                writer_id: SEAT,
+                writer_id: WRITER_ID,
                 incarnation: Incarnation(5),
                 first_of_epoch: FIRST_OF_EPOCH,
                 session_outcome: None,
@@ -189,12 +189,12 @@ fn stamped(stamp: u64) -> Vec<u64> {
     vec![stamp, 0, 0, 0, 0, 0, 0, 0]
 }
 
-fn response_verb(Verb { action, .. }: Verb) -> Vec<u64> {
+fn respond_to_verb(Verb { action, .. }: Verb) -> Vec<u64> {
     match action {
         Action::CompareAndSwap { offsets, .. } => {
             vec![Lock::combiner(Incarnation::combiner(Epoch(1))).0; offsets.len()]
         }
-        Action::Read { offsets, .. } if offsets == [control::acknowledgement(SEAT)] => vec![1, 0],
+        Action::Read { offsets, .. } if offsets == [control::acknowledgement(WRITER_ID)] => vec![1, 0],
         _ => vec![0; action.response_words()],
     }
 }

@@ -33,7 +33,7 @@ fn an_older_version_that_is_overwritten_just_before_it_is_fetched_is_not_returne
 }
 
 #[test]
-fn a_read_that_loses_its_link_on_the_way_back_goes_on_from_there() {
+fn a_read_that_loses_its_link_on_a_version_chain_goes_on_from_there() {
     let mut client = Client::connect(map(1, &[1, 2, 3], 3));
     client.begin_read_at(CLUSTER, 1);
     client.run_with(1, |_| stamped(101));
@@ -59,7 +59,7 @@ fn a_round_gets_through_though_one_of_its_links_is_reset_whenever_it_is_sent_who
         client.engine.drive(client.now, &mut client.outbox);
         let requests = client.outbox.frames().filter(|(header, _)| header.kind != Header::RPC);
         for (position, (header, body)) in requests.enumerate() {
-            let words: Vec<_> = outbox::parse(body).flatten().flat_map(response_verb).collect();
+            let words: Vec<_> = outbox::parse(body).flatten().flat_map(respond_to_verb).collect();
             let response = if position == 2 { Err(Fault::Broken("reset".into())) } else { Ok(&words[..]) };
             client.engine.on_response(Tag(header.tag), response);
         }
@@ -118,7 +118,7 @@ fn a_read_that_keeps_failing_is_repeated_ever_more_slowly_until_the_trouble_ends
 }
 
 #[test]
-fn the_wait_behind_a_stalled_link_counts_against_a_long_way_back_and_not_against_a_short_one() {
+fn the_wait_behind_a_stalled_link_counts_against_a_long_version_chain_and_not_against_a_short_one() {
     for versions in [3, 100] {
         let mut client = Client::connect(map(1, &[1, 2, 3], 3));
         client.begin_read_at(CLUSTER, 1);
@@ -138,7 +138,7 @@ fn the_wait_behind_a_stalled_link_counts_against_a_long_way_back_and_not_against
 }
 
 #[test]
-fn a_read_does_not_wait_for_many_that_are_on_a_long_way_back_to_other_states() {
+fn a_read_does_not_wait_for_many_that_are_on_a_long_version_chain_to_other_states() {
     let mut client = Client::connect(map(1, &[1, 2, 3], 3));
     for cut in 1..=20 {
         let at = Snapshot { cluster: CLUSTER, epoch: Epoch(1), cut: CutNumber(cut), pinned: None };

@@ -1,4 +1,4 @@
-//! A client finds the cluster, and gives it orders.
+//! A client finds the cluster, and gives it commands.
 
 use super::*;
 
@@ -35,7 +35,7 @@ fn a_client_that_connects_to_slow_nodes_asks_eight_at_most_and_each_once_until_t
 }
 
 #[test]
-fn an_order_on_its_way_is_not_called_off_because_a_stranger_has_a_members_address() {
+fn a_command_on_its_way_is_not_called_off_because_another_cluster_has_a_members_address() {
     let mut client = Client::connect(map(1, &[1, 2, 3], 3));
     let deadline = Time::from_secs(2);
     client.engine.ask(TOKEN, deadline, None, &Request::Command(Command::Drop(SHAPE.table)));
@@ -51,7 +51,7 @@ fn an_order_on_its_way_is_not_called_off_because_a_stranger_has_a_members_addres
 }
 
 #[test]
-fn an_order_that_only_met_full_queues_is_known_not_to_have_happened() {
+fn a_command_that_only_met_full_queues_is_known_not_to_have_happened() {
     let busy = message::encode(&Response::Busy("full".into()));
     for is_one_lost in [false, true] {
         let mut client = Client::connect(map(1, &[1, 2, 3], 3));

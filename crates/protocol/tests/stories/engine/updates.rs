@@ -13,7 +13,7 @@ fn a_writer_that_joins_with_an_old_description_sends_nothing_to_a_dropped_table(
 }
 
 #[test]
-fn a_writer_that_waits_for_a_outcome_from_a_dropped_sequencer_finds_the_new_map() {
+fn a_writer_that_waits_for_an_outcome_from_a_dropped_sequencer_finds_the_new_map() {
     let mut client = Client::connect(map(1, &[1, 2, 3], 3));
     client.update(1);
     client.run(50);
@@ -36,7 +36,7 @@ fn what_a_writer_has_with_the_combiner_is_bounded_in_number_and_in_size() {
 }
 
 #[test]
-fn a_writer_that_loses_its_link_while_it_waits_for_the_sequencer_keeps_its_seat() {
+fn a_writer_that_loses_its_link_while_it_waits_for_the_sequencer_keeps_its_session() {
     let mut client = Client::connect(map(1, &[1, 2, 3], 3));
     client.update(1);
     client.run(50);
@@ -65,11 +65,11 @@ fn time_commit(client: &mut Client, at_sequencer: u32, at_local_node: u32) -> (u
     let (mut ready, mut asks_sequencer) = (None, false);
     let is_over = |&now: &u32| {
         client.run_with(1, |verb| match verb.action {
-            Action::Write { items: &[offset, _, batch, ..], .. } if offset == control::ready(SEAT) => {
+            Action::Write { items: &[offset, _, batch, ..], .. } if offset == control::ready(WRITER_ID) => {
                 ready = ready.filter(|&(known, _)| known == batch).or(Some((batch, now)));
                 Vec::new()
             }
-            Action::Read { offsets, words } if offsets == [control::acknowledgement(SEAT)] => {
+            Action::Read { offsets, words } if offsets == [control::acknowledgement(WRITER_ID)] => {
                 let (batch, since) = ready.expect("it looks only when it waits");
                 // Only the sequencer is asked for the count of outcomes too.
                 asks_sequencer |= words == 2;
@@ -104,7 +104,7 @@ fn a_writer_that_repeats_a_cas_after_a_reset_knows_its_own_lock() {
     client.run_with(50, |verb| match verb.action {
         // The first CAS did land, and the combiner has since asked for the lock.
         Action::CompareAndSwap { new, .. } => vec![Lock(new).wanted().0],
-        _ => response_verb(verb),
+        _ => respond_to_verb(verb),
     });
     assert!(matches!(client.engine.next_done(), Some(Done::Update(_, Ok(Outcome::Committed)))));
     assert_eq!(client.engine.counters().evictions, 0);
@@ -119,13 +119,13 @@ fn locks_tried_after(trip_ms: u64, found: Lock, later_ms: u32, (updates, steps):
     client.now += Time::from_millis(trip_ms);
     client.run_with(later_ms, |verb| match verb.action {
         Action::CompareAndSwap { .. } => vec![found.0],
-        _ => response_verb(verb),
+        _ => respond_to_verb(verb),
     });
     (0..updates).for_each(|_| client.update(steps));
     let mut tried = 0;
     client.run_with(1, |verb| {
         tried += usize::from(matches!(verb.action, Action::CompareAndSwap { .. }));
-        response_verb(verb)
+        respond_to_verb(verb)
     });
     tried
 }
@@ -159,7 +159,7 @@ fn outcome_without_the_lock(stamps: [u64; 2]) -> Option<Outcome> {
         Action::Read { words, .. } if words == slot::words(12) => {
             stamps.into_iter().flat_map(stamped).collect()
         }
-        _ => response_verb(verb),
+        _ => respond_to_verb(verb),
     });
     match client.engine.next_done()? {
         Done::Update(_, Ok(outcome)) => Some(outcome),
@@ -184,7 +184,7 @@ fn ending_with_pauses(pause_ms: u64) -> Result<Outcome, Failure> {
         client.now += Time::from_millis(pause_ms);
         client.run_with(1, |verb| match verb.action {
             Action::CompareAndSwap { .. } => vec![Lock::FREE.0],
-            _ => response_verb(verb),
+            _ => respond_to_verb(verb),
         });
         if let Some(Done::Update(_, ending)) = client.engine.next_done() {
             return ending;
@@ -200,7 +200,7 @@ fn short_pauses_do_not_add_up_to_a_long_one() {
 }
 
 #[test]
-fn a_writer_that_still_has_its_seat_after_a_long_pause_posts_nothing_from_before() {
+fn a_writer_that_still_has_its_session_after_a_long_pause_posts_nothing_from_before() {
     let mut client = Client::connect(map(1, &[1, 2, 3], 3));
     client.update(1);
     client.run(2);

@@ -5,7 +5,7 @@ use super::*;
 #[test]
 fn if_the_sequencer_does_not_take_the_newcomer_that_updates_wait_for_another_member_does() {
     let newcomer = [Applicant { member: member(4), standing: Standing::ReachesAll, epoch: EPOCH }];
-    let proposal = first_proposal(&[1, ME], &newcomer, |_, _, _| {}).expect("it claims");
+    let proposal = first_proposal(&[1, ME], &newcomer, |_, _, _| {}).expect("it proposes");
     assert!(proposal.asked == [4] && (250..1000).contains(&proposal.at_ms), "{proposal:?}");
     assert!(first_proposal(&[1, 2, ME], &newcomer, |_, _, _| {}).is_none());
 }
@@ -27,7 +27,7 @@ fn if_one_of_two_machines_crawls_reads_get_a_turn_before_a_third_joins() {
     let joined_at_ms = |after_ms| {
         let scene = Scene { applicants: &newcomer, applying_ms: 1200..END_MS, ..Scene::default() };
         let slow = |number, _, reply: &mut Reply| reply.after_ms = if number == 1 { after_ms } else { 0 };
-        proposals(&[ME, 1], scene, slow).next().expect("it claims").at_ms
+        proposals(&[ME, 1], scene, slow).next().expect("it proposes").at_ms
     };
     assert!(joined_at_ms(280) < 1300 && (1500..1600).contains(&joined_at_ms(600)));
 }
@@ -106,7 +106,7 @@ fn ready_at_ms(members: &[u16], fails: impl Fn(u64) -> bool) -> Option<u64> {
 }
 
 #[test]
-fn a_node_that_has_missed_the_register_lets_it_settle_before_it_joins_unless_updates_wait() {
+fn a_node_that_has_missed_the_configuration_store_lets_it_settle_before_it_joins_unless_updates_wait() {
     let ready_at_ms = |members: &[u16], outage_ms: Range<u64>| {
         ready_at_ms(members, |now_ms| outage_ms.contains(&now_ms)).expect("it applies")
     };
@@ -116,7 +116,7 @@ fn a_node_that_has_missed_the_register_lets_it_settle_before_it_joins_unless_upd
 }
 
 #[test]
-fn a_node_that_keeps_missing_the_register_joins_in_the_end() {
+fn a_node_that_keeps_missing_the_configuration_store_joins_in_the_end() {
     let out_of_reach = ready_at_ms(&[1, 2, 3], |now_ms| now_ms >= 100);
     let now_and_then = ready_at_ms(&[1, 2, 3], |now_ms| now_ms % 3000 / 200 == 1);
     let are_in_time =

@@ -19,7 +19,7 @@ const ME: u16 = 9;
 const EPOCH: Epoch = Epoch(1);
 const END_MS: u64 = 6000;
 
-/// A member's answer to a probe.
+/// A member's response to a probe.
 struct Reply {
     after_ms: u64,
     condition: Condition,
@@ -35,9 +35,9 @@ struct Proposal {
 /// What goes on besides the members' answers.
 #[derive(Default)]
 struct Scene<'a> {
-    /// A member whose claim the configuration store shows from the start.
+    /// A member whose proposal the configuration store shows from the start.
     rival: Option<u16>,
-    /// The milliseconds at which other members claim later, and who does.
+    /// The milliseconds at which other members propose later, and who does.
     later_proposals: &'a [(u64, u16)],
     /// How many members, at the end of the list, have no complete replica yet.
     rebuilding: u8,

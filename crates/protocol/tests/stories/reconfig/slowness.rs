@@ -10,7 +10,7 @@ fn a_node_that_finds_two_others_slow_stays_and_one_that_cannot_reach_them_goes()
                 (reply.condition.suspects, reply.condition.laggards) = (ids(&[2, 3]), ids(laggards));
             }
         });
-        assert_eq!(proposal.expect("it claims").asked, kept);
+        assert_eq!(proposal.expect("it proposes").asked, kept);
     }
 }
 
@@ -84,7 +84,7 @@ fn a_member_that_has_just_become_slow_goes_with_one_that_is_too_slow_only_if_it_
                 (reply.after_ms, reply.condition.is_slow) = (280, admits);
             }
         });
-        assert_eq!(proposal.expect("it claims").asked, kept);
+        assert_eq!(proposal.expect("it proposes").asked, kept);
     }
 }
 
@@ -98,7 +98,7 @@ fn a_member_that_is_only_a_little_slow_goes_along_too_unless_many_are() {
                 (reply.after_ms, reply.condition.is_slow) = (126, true);
             }
         });
-        assert_eq!(proposal.expect("it claims").asked.len(), kept_count);
+        assert_eq!(proposal.expect("it proposes").asked.len(), kept_count);
     }
 }
 
@@ -113,7 +113,7 @@ fn a_member_does_not_go_along_if_it_is_needed_for_three_machines() {
                 _ => {}
             }
         });
-        assert_eq!(proposal.expect("it claims").asked, [ME, 1, 3], "{is_late:?}");
+        assert_eq!(proposal.expect("it proposes").asked, [ME, 1, 3], "{is_late:?}");
     }
 }
 
@@ -127,7 +127,7 @@ fn two_nodes_that_find_different_members_slow_do_not_leave_two_machines_between_
         3 if now_ms >= 800 => (reply.after_ms, reply.condition.is_slow) = (280, true),
         _ => {}
     });
-    assert_eq!(proposal.expect("it claims").asked, [ME, 1, 4]);
+    assert_eq!(proposal.expect("it proposes").asked, [ME, 1, 4]);
 }
 
 #[test]
@@ -138,7 +138,7 @@ fn a_member_that_only_another_finds_slow_is_kept_for_three_machines_unless_it_ad
             3 => reply.condition.is_slow = admits,
             _ => {}
         });
-        assert_eq!(proposal.expect("it claims").asked, kept);
+        assert_eq!(proposal.expect("it proposes").asked, kept);
     }
 }
 
@@ -150,7 +150,7 @@ fn a_member_that_has_recovered_soon_counts_against_one_that_is_still_slow() {
         }
     });
     // Its last late probe is answered by 2,780 ms. Then come 1,000 on time, 120 for gathering, and two ticks.
-    let proposal = proposal.expect("it claims");
+    let proposal = proposal.expect("it proposes");
     assert!(proposal.asked == [ME, 1, 3] && (3500..=3950).contains(&proposal.at_ms), "{proposal:?}");
 }
 
@@ -167,8 +167,8 @@ fn of_two_members_that_were_slow_together_neither_is_then_dropped_for_one_pause(
 }
 
 #[test]
-fn the_laggards_for_which_a_claim_was_given_up_are_left_out_of_the_next() {
-    // They are too slow only while the reserve is known, and it is forgotten with the claim.
+fn the_laggards_for_which_a_proposal_was_given_up_are_left_out_of_the_next() {
+    // They are too slow only while the reserve is known, and it is forgotten with the proposal.
     let reserve = [Applicant { member: member(7), standing: Standing::Reserve, epoch: EPOCH }];
     let scene = Scene { applicants: &reserve, applying_ms: 3000..3001, ..Scene::default() };
     let proposals = proposals(&[ME, 1, 2, 3], scene, |number, now_ms, reply| match number {
@@ -192,5 +192,5 @@ fn a_member_that_has_paused_once_does_not_go_with_one_that_is_too_slow() {
             _ => {}
         }
     });
-    assert_eq!(proposal.expect("it claims").asked, [ME, 1, 3, 4]);
+    assert_eq!(proposal.expect("it proposes").asked, [ME, 1, 3, 4]);
 }

@@ -1,7 +1,7 @@
-//! Founds a cluster anew, when its map names nodes that are gone.
+//! Bootstraps a cluster anew, when its map names nodes that are gone.
 //!
 //! After a power cut the configuration store still holds the old map, and the restarted nodes wait for its members.
-//! Clearing that map makes every node that looks at the configuration store drop what it holds and found a new one.
+//! Clearing that map makes every node that polls the configuration store drop what it holds and bootstrap a new one.
 
 use super::Restore;
 use crate::jobs::Progress;
@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 /// Twice what a failover may take.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
-const FOUNDING_TIMEOUT: Duration = Duration::from_secs(30);
+const BOOTSTRAP_TIMEOUT: Duration = Duration::from_secs(30);
 const KNOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const RESCUE_FIRST: &str =
     "; run `farline rescue` first, since nodes that were left out may have every update";
@@ -73,14 +73,14 @@ pub fn serving_cluster(
             }
         }
         let cleared = Configuration { founders: Vec::new(), opened: None, ..configuration };
-        // A swap that gets no answer may have been made.
+        // A swap that gets no response may have been made.
         *has_changed = true;
         if !swap(&mut config_store, version, &cleared)? {
             *has_changed = false;
             return Err(Error::Failed("the map has just changed, so nothing was done".into()));
         }
     }
-    observe(Progress { stage: "founding", done_bytes: 0, total_bytes: 0 });
+    observe(Progress { stage: "bootstrapping", done_bytes: 0, total_bytes: 0 });
     await_founders(&mut config_store, restore.nodes, has_changed)?;
     Client::connect(cluster)
 }
@@ -100,13 +100,13 @@ fn has_lost_a_shard(client: &mut Client, map: &Map) -> Result<bool> {
     });
     let responses =
         client.ask_each(nodes.values().map(|&address| (address, Request::Probe { applicant: None })));
-    let verdicts =
+    let checks =
         nodes.keys().zip(responses).zip(vacant).map(|((&node, response), was_vacant)| match response {
             Ok(Response::Alive(condition)) => Ok((node, condition.member.id != node)),
             Err(denied @ Error::Connect { .. }) => Err(denied),
             _ => Ok((node, was_vacant)),
         });
-    let has_ended = verdicts.collect::<Result<BTreeMap<_, _>>>()?;
+    let has_ended = checks.collect::<Result<BTreeMap<_, _>>>()?;
     let in_relics: BTreeSet<_> =
         relics().filter(|holder| !has_ended[&holder.node]).flat_map(Holder::whole_shards).collect();
     let mut orphans = map.shards_without(|member| !has_ended[&map.members[member.index()].id]);
@@ -134,9 +134,9 @@ fn await_founders(
             configuration.open_first_map(draw_random());
             *has_changed = true;
             swap(config_store, version, &configuration)?;
-        } else if started.elapsed() > FOUNDING_TIMEOUT {
+        } else if started.elapsed() > BOOTSTRAP_TIMEOUT {
             return Err(Error::Failed(format!(
-                "only {count} nodes have come to found the cluster anew: start more, or say how many will do"
+                "only {count} nodes have come to bootstrap the cluster anew: start more, or say how many will do"
             )));
         }
         std::thread::sleep(Duration::from_millis(50));
