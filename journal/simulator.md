@@ -1,13 +1,38 @@
 # The simulator and its checker
 
-`crates/verify` runs the shipped `Session` and `Node` on one thread, with a simulated fabric, register and clock.
+`checks/simulator` runs the shipped `ClientEngine` and `Node` on one thread, with a simulated fabric, register and clock.
 
-    cargo run --release -p farline-verify -- 0 --count 10000      a range of seeds, with counts of what happened
-    cargo run --release -p farline-verify -- 828 --show faults    one seed; also `operations` or `frames`
+    cargo run --release -p farline-simulator -- 0 --count 10000        a range of seeds, with counts of what happened
+    cargo run --release -p farline-simulator -- 828 --show faults      one seed; also `operations` or `frames`
+    cargo run --release -p farline-simulator -- 828 --print > FILE     its script
+    cargo run --release -p farline-simulator -- --script FILE          a saved script; with seeds, under their traffic
 
 Ordinary seeds have 3 to 10 nodes. The billion from 1,000,000,000 have [large clusters](#large-clusters), the next have
 [slow members](#slow-members) ([several at once](slow-members.md) from 2,100,000,000), the next aim at [rare races](#racing-seeds), and the next [stall links](stalled-links.md) beside slow nodes.
-The suite runs fixed and new seeds of all six kinds.
+The suite runs fixed and new seeds of these kinds. The fixed ones are the same on any machine.
+
+## Scripts
+
+One stream of random numbers used to feed the plan, the workload, every delay and every fault. Any change to the protocol
+therefore dealt a seed other faults, and in the end all 97 kept seeds passed with every rule about slow members switched off.
+
+A second stream for the faults would not have been enough, since victims were drawn from whoever was alive or busy. So a seed now
+stands for a *script*, which is written before the run starts (`faults/author.rs`). It has the plan, and then a list of steps:
+
+    Strike(Crash(node: Sequencer, extent: Machine, lasts: "3s 980ms")),
+    Await(ConfigurationChanges(1), "2s 500ms"),
+    Strike(Sicken(node: Node(3), illness: Slow("175ms"), lasts: "6s 136ms")),
+
+The protocol still decides who has a role, and when an awaited moment comes. A step that finds no victim or no moment *misses*,
+and is reported. About 7% of the steps of ordinary seeds do, since the author only estimates who is down. A kept script must miss none.
+Operations and delays are not in the script, so a failure that needs a narrow race may need many seeds of traffic to come back.
+
+The old seeds were run again at the commits before their fixes. **39 failed there**, and their logs became scripts. The other **58 could not
+be made to fail** within six commits, so they have the faults that they met at the commit that first kept them. Each file says which it is.
+The logs lacked the workers' habits, the tables, the moments of the load, and which part of a link lagged, so those are new.
+A fault that was still in force when the log ended lasts a second longer than the log.
+
+The seeds that are named below, and the sweeps, are from before scripts. Those numbers now stand for other runs.
 
 ## Deciding strict serializability
 
@@ -68,7 +93,7 @@ to the protocol might have left none in the tests' 20,000. The cause is that a w
 where it used to join again. With the repeats taken out, 10 and 17 seeds of 6,000 do harm; with them, none does.
 
 So the seeds from 3,000,000,000 have four more workers, three times the load, and appliers that lag well behind their agents. Two faults in
-three are of these kinds (`simulator/faults/races.rs`):
+three are of these kinds (`faults/races.rs`):
 
 | fault | the race |
 | --- | --- |
@@ -93,8 +118,7 @@ an applier that takes one record a turn (13 of 900), more workers (11), and both
 
 ## Bugs that it found
 
-The seeds are in `crates/verify/tests/failed-once.txt`. A change to the simulator or to the protocol's timing changes what a
-seed does, so an old seed is one more run, and no longer a proof that its bug has stayed fixed.
+Each is kept as a [script](#scripts) in `checks/simulator/tests/failed-once`.
 
 Wrong answers and lost copies:
 

@@ -1,7 +1,7 @@
 //! The only source of chance in a run. It uses no floats, so a seed means the same on every machine.
 //!
-//! One draw more or fewer, or two in another order, changes all that every seed does from there on. To show
-//! that a change does neither, compare the [`Report`](super::Report)s of some hundred seeds before and after.
+//! The script, the tables and the nodes' ids each have dice of their own. Those of the stage are thrown for every
+//! frame and operation, so any change to the protocol changes what they show, and nothing else may depend on them.
 
 use std::ops::{Deref, DerefMut};
 use std::time::Duration;
@@ -20,6 +20,11 @@ pub struct Dice(fastrand::Rng);
 impl Dice {
     pub fn new(seed: u64) -> Dice {
         Dice(fastrand::Rng::with_seed(seed))
+    }
+
+    /// Dice that have nothing to do with those of the seed itself, or of any other purpose.
+    pub fn for_purpose(seed: u64, purpose: &str) -> Dice {
+        Dice::new(purpose.bytes().fold(seed, |mixed, byte| Dice::new(mixed ^ u64::from(byte)).u64(..)))
     }
 
     /// True once in `count` times, or never if that is 0.

@@ -27,10 +27,16 @@ pub struct Host {
 }
 
 impl Host {
-    pub fn start(stage: &mut Stage, network: &mut Network, address: SocketAddr, settings: Settings) -> Host {
+    pub fn start(
+        stage: &mut Stage,
+        network: &mut Network,
+        id: NodeId,
+        address: SocketAddr,
+        settings: Settings,
+    ) -> Host {
         let (machine, memory) = (machine_of(address), Memory::default());
         let member = Member {
-            id: NodeId(stage.dice.u64(..)),
+            id,
             address,
             machine: format!("{machine:?}"),
             pid: 0,

@@ -1,5 +1,6 @@
 //! A deterministic simulator. It runs the state machines that ship, on one thread, with a simulated
-//! fabric, register and clock. A seed picks the cluster, the workload, every delay and every fault.
+//! fabric, register and clock. A [`Script`] says what the cluster is like and which faults strike it, and a seed
+//! stands for a script.
 //!
 //! Start with `script`, the course of a run. The rest is:
 //!
@@ -30,6 +31,7 @@ mod workload;
 mod world;
 
 pub use diary::{Counts, Detail};
+pub use faults::script::Script;
 pub use plan::{DROPPING_SEEDS, LARGE_SEEDS, LIMPING_SEEDS, RACING_SEEDS, SLUGGISH_SEEDS, STALLING_SEEDS};
 pub use sweep::{Summary, sweep};
 
@@ -47,6 +49,8 @@ pub struct Report {
     pub seed: u64,
     /// The first broken promise that was found.
     pub violation: Option<Violation>,
+    /// The steps of its script that did not find their victim or their moment, and so did nothing.
+    pub missed: Vec<String>,
     /// Its operations, faults and rare branches.
     pub counts: Counts,
     /// How long it took in simulated time.
@@ -57,12 +61,12 @@ pub struct Report {
     pub fingerprint: u64,
 }
 
-/// Runs one seed on the calling thread, and prints as much of it as `detail` says.
-pub fn run(seed: u64, detail: Detail) -> Report {
-    let mut world = world::World::new(seed, detail);
+/// Runs a script on the calling thread, and prints as much of it as `detail` says.
+pub fn run(script: &Script, detail: Detail) -> Report {
+    let mut world = world::World::new(script, detail);
     // A failed assertion in the protocol is one more violation, and must not end the sweep.
     let played = catch_unwind(AssertUnwindSafe(|| {
-        tracing::subscriber::with_default(diary::Listener, || world.play())
+        tracing::subscriber::with_default(diary::Listener, || world.play(&script.steps))
     }));
     let played = played.unwrap_or_else(|panic| {
         let text =
@@ -72,8 +76,15 @@ pub fn run(seed: u64, detail: Detail) -> Report {
     let stopped = played.map_err(|violation| format!("at {:?}: {violation}", world.stage.now));
     world.workers.values().for_each(|worker| worker.enter_counters(&mut world.stage.diary));
     world.stage.diary.add("simulator: events", world.stage.scheduled);
+    world.stage.diary.add("script: steps", script.steps.len() as u64);
+    world.stage.diary.add("script: steps that missed", world.missed.len() as u64);
     Report {
-        seed,
+        seed: script.seed,
+        missed: world
+            .missed
+            .iter()
+            .map(|&index| format!("step {index}: {:?}", script.steps[index]))
+            .collect(),
         // A wrong history says more than the stall that it may have led to.
         violation: world.history.check().and(stopped).err(),
         simulated: world.stage.now,

@@ -1,10 +1,12 @@
-//! What a seed decides before its run starts. Each run has only some of the faults and some of the kinds
-//! of operation, because a uniform mixture of everything would never hammer any one weakness.
+//! The cluster, the fabric and the workers of a run, and the ranges of seeds that favour some of them.
 
 use super::dice::{Dice, micros, millis};
-use super::faults::Strike;
+use super::faults::script::Span;
+use super::network::paths::WORKERS;
 use super::stage::Machine;
+use super::workload::Mix;
 use farline_protocol::node::Settings;
+use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -22,73 +24,115 @@ pub const STALLING_SEEDS: Range<u64> = 4_000_000_000..5_000_000_000;
 pub const DROPPING_SEEDS: Range<u64> = 5_000_000_000..6_000_000_000;
 
 /// How the fabric and the machines behave when there is no fault.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Weather {
     /// A frame takes from half of this to one and a half times it.
+    #[serde(with = "humantime_serde")]
     pub latency: Duration,
     /// The longest that a process ordinarily waits for a core.
+    #[serde(with = "humantime_serde")]
     pub step: Duration,
     /// One request in so many has gaps between its lines, of up to `gap`. As many may have WRITEs held for that long.
     pub gap_one_in: u32,
+    #[serde(with = "humantime_serde")]
     pub gap: Duration,
     /// One frame or turn in so many is late by up to `hiccup`.
     pub hiccup_one_in: u32,
+    #[serde(with = "humantime_serde")]
     pub hiccup: Duration,
     /// The longest that a node takes to touch fresh memory.
+    #[serde(with = "humantime_serde")]
     pub touch: Duration,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Plan {
     pub weather: Weather,
     /// The machine of each founder.
     pub nodes: Vec<Machine>,
     /// Bounds the nodes, and the numbers of their machines.
     pub nodes_max: u8,
-    pub settings: Settings,
-    /// Beside the one that creates the tables.
-    pub workers: usize,
+    pub tuning: Tuning,
+    /// The first creates the tables.
+    pub workers: Vec<Habits>,
     /// How many operations a worker sends in one spree, at most.
     pub spree: usize,
-    /// How many times faults strike.
-    pub episodes: usize,
-    /// The kinds that they are drawn from.
-    pub strikes: Vec<Strike>,
+    pub mix: Mix,
+}
+
+/// Those of a node's [`Settings`] that differ from run to run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Tuning {
+    recent_history_bytes: u64,
+    pinned_history_bytes: u64,
+    apply_step_records: usize,
+    applier_lanes: usize,
+}
+
+/// Where a worker runs, and how it behaves.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Habits {
+    pub machine: Machine,
+    /// Whether it only reads, and only from its own machine, as it might go on doing when cut off.
+    pub is_local: bool,
+    /// How many operations it keeps open during a spree.
+    pub window: usize,
+    /// One operation in so many gets a short deadline.
+    pub impatient_one_in: u32,
+}
+
+impl Habits {
+    /// It is most often beside a node.
+    fn draw(dice: &mut Dice, nodes: &[Machine]) -> Habits {
+        Habits {
+            machine: if dice.one_in(4) { WORKERS } else { dice.pick(nodes) },
+            is_local: dice.one_in(4),
+            window: dice.spread(1, 24) as usize,
+            impatient_one_in: dice.pick(&[0, 0, 3, 20]),
+        }
+    }
 }
 
 impl Plan {
     pub fn draw(seed: u64, dice: &mut Dice) -> Plan {
-        let mut plan = Plan::ordinary(dice);
+        let (mut plan, mut workers) = (Plan::ordinary(dice), dice.usize(3..=7));
         if LARGE_SEEDS.contains(&seed) {
             plan.nodes = (0..dice.u8(13..=24)).map(Machine).collect();
-            (plan.settings.founders, plan.nodes_max) = (plan.nodes.len(), plan.nodes.len() as u8 + 2);
-            plan.strikes.extend((0..plan.strikes.len()).map(|_| dice.pick(Strike::ON_LARGE_CLUSTERS)));
-        } else if SLUGGISH_SEEDS.contains(&seed) {
-            plan.strikes.extend(vec![Strike::HamperNode; plan.strikes.len()]);
-        } else if LIMPING_SEEDS.contains(&seed) {
-            plan.strikes.extend(vec![Strike::HamperSeveral; plan.strikes.len()]);
+            plan.nodes_max = plan.nodes.len() as u8 + 2;
         } else if RACING_SEEDS.contains(&seed) {
-            plan.strikes.extend((0..2 * plan.strikes.len()).map(|_| dice.pick(Strike::ON_RARE_RACES)));
             // A race needs many updates under way, and appliers that are well behind their agents.
-            (plan.workers, plan.spree) = (plan.workers + 4, plan.spree * 3);
-            (plan.settings.apply_step_records, plan.settings.applier_lanes) = (1, 1);
+            (workers, plan.spree) = (workers + 4, plan.spree * 3);
+            (plan.tuning.apply_step_records, plan.tuning.applier_lanes) = (1, 1);
             plan.weather.step = plan.weather.latency * dice.pick(&[2, 8]);
-        } else if STALLING_SEEDS.contains(&seed) {
-            plan.strikes
-                .extend([Strike::HamperSeveral, Strike::LagLink, Strike::LagLink].repeat(plan.strikes.len()));
         } else if DROPPING_SEEDS.contains(&seed) {
-            plan.strikes.extend(vec![Strike::DropAndCrashTwo; 3 * plan.strikes.len()]);
             // Updates must be under way in each of the short epochs.
             plan.spree *= 3;
         }
+        plan.workers = (0..workers).map(|_| Habits::draw(dice, &plan.nodes)).collect();
         plan
     }
 
+    pub fn settings(&self) -> Settings {
+        let Tuning { recent_history_bytes, pinned_history_bytes, apply_step_records, applier_lanes } =
+            self.tuning;
+        Settings {
+            founders: self.nodes.len(),
+            recent_history_bytes,
+            pinned_history_bytes,
+            apply_step_records,
+            applier_lanes,
+            ..Settings::default()
+        }
+    }
+
+    /// It has no workers yet.
     fn ordinary(dice: &mut Dice) -> Plan {
-        let latency = dice.time(micros(30), millis(3));
+        let latency = Span::rounded(dice.time(micros(30), millis(3))).0;
         let weather = Weather {
             latency,
-            step: dice.time(micros(10), 2 * latency),
+            step: Span::rounded(dice.time(micros(10), 2 * latency)).0,
             gap_one_in: dice.pick(&[2, 5, 20, 100]),
             gap: latency * dice.pick(&[1, 4, 12]),
             hiccup_one_in: dice.pick(&[0, 30, 200, 1000]),
@@ -100,21 +144,13 @@ impl Plan {
         if dice.one_in(4) {
             nodes.extend((0..dice.u8(1..=2)).map(|_| Machine(dice.u8(..machines))));
         }
-        let settings = Settings {
-            founders: nodes.len(),
+        let tuning = Tuning {
             recent_history_bytes: dice.pick(&[0, 16 << 10, 256 << 10]),
             pinned_history_bytes: dice.pick(&[0, 256 << 10]),
             apply_step_records: dice.pick(&[1, 3, 16, 1 << 14]),
             applier_lanes: dice.pick(&[1, 1, 2, 4]),
-            ..Settings::default()
         };
-        let mut menu = Strike::ON_WORKERS.to_vec();
-        if !dice.one_in(6) {
-            menu.extend(Strike::ON_THE_CLUSTER);
-        }
-        let strikes = (0..dice.usize(1..=8)).map(|_| dice.pick(&menu)).collect();
-        let (workers, episodes) = (dice.usize(2..=6), dice.usize(1..=6));
         let spree = dice.spread(8, 64) as usize;
-        Plan { weather, nodes, nodes_max: 10, settings, workers, spree, episodes, strikes }
+        Plan { weather, nodes, nodes_max: 10, tuning, workers: Vec::new(), spree, mix: Mix::draw(dice) }
     }
 }

@@ -1,8 +1,8 @@
-//! The course of every run: found a cluster, strike it under load, let it heal, and require progress.
+//! The course of every run: found a cluster, take the steps of its script, let it heal, and require progress.
 
 use super::Violation;
-use super::diary::Detail;
-use super::dice::{micros, millis};
+use super::dice::Dice;
+use super::faults::script::Step;
 use super::stage::Event;
 use super::tables::draw_spec;
 use super::workload::Task;
@@ -16,12 +16,9 @@ use std::time::Duration;
 const PATIENCE: Duration = Duration::from_secs(20);
 
 impl World {
-    pub fn play(&mut self) -> Result<(), Violation> {
-        self.stage.tell(Detail::Faults, format_args!("{:?}\n{:?}", self.plan, self.workload));
+    pub fn play(&mut self, steps: &[Step]) -> Result<(), Violation> {
         self.found()?;
-        for _ in 0..self.plan.episodes {
-            self.episode()?;
-        }
+        steps.iter().enumerate().try_for_each(|(index, step)| self.take_step(index, step))?;
         self.recover()?;
         // Only now is it known which of the stops had no other fault near them.
         self.watch.enter_stops(&mut self.history);
@@ -37,9 +34,9 @@ impl World {
     fn found(&mut self) -> Result<(), Violation> {
         self.plan.nodes.clone().into_iter().for_each(|machine| self.add_node(machine));
         self.require("founding", |world| world.config_store.holds.opened.is_some())?;
-        let first = self.add_worker();
-        for index in 0..self.stage.dice.usize(1..=3) {
-            let spec = draw_spec(&mut self.stage.dice, format!("table {index}"));
+        let (first, mut dice) = (self.add_worker(0), Dice::for_purpose(self.seed, "tables"));
+        for index in 0..dice.usize(1..=3) {
+            let spec = draw_spec(&mut dice, format!("table {index}"));
             self.direct(first, |worker| worker.ask(None, Request::Command(Command::Create(spec.clone()))));
             let created =
                 |world: &World| Some(world.workers[&first].engine.description()?.tables.get(index)?.shape);
@@ -53,39 +50,16 @@ impl World {
             world.stores.len() == stores
         })?;
         self.is_loaded = true;
-        for _ in 0..self.plan.workers {
-            self.add_worker();
+        for number in 1..self.plan.workers.len() {
+            self.add_worker(number);
         }
         self.stage.schedule(self.stage.now, Event::Patrol);
         self.run_for(100 * self.stage.weather.latency)
     }
 
-    /// Starts load, strikes in the middle of it, and lets some time pass.
-    fn episode(&mut self) -> Result<(), Violation> {
-        self.start_sprees(1);
-        let lead = self.stage.dice.up_to(40 * self.stage.weather.latency);
-        self.run_for(lead)?;
-        let strike = self.stage.dice.pick(&self.plan.strikes);
-        self.strike(strike)?;
-        // Striking just after the configuration store has changed is striking in mid-failover or mid-rebuild.
-        while self.stage.dice.one_in(3) {
-            let version = self.config_store.version + self.stage.dice.u64(1..=2);
-            if self.run_until(millis(2500), |world| world.config_store.version >= version)? {
-                let delay = self.stage.dice.time(micros(10), millis(100));
-                self.run_for(delay)?;
-                self.stage.diary.count("fault: just after a change of the map");
-                let strike = self.stage.dice.pick(&self.plan.strikes);
-                self.strike(strike)?;
-            }
-        }
-        let (least, most) = self.stage.dice.pick(&[(1, 300), (300, 2500), (5200, 7000)]);
-        let rest = self.stage.dice.time(millis(least), millis(most));
-        self.run_for(rest)
-    }
-
     /// Waits for every fault to heal, and then requires that all is well and nothing is missing.
     fn recover(&mut self) -> Result<(), Violation> {
-        self.traps.clear();
+        self.missed.extend(self.traps.drain(..).map(|trap| trap.step));
         self.require("healing", |world| world.remedies_due == 0)?;
         self.start_sprees(2);
         self.run_for(100 * self.stage.weather.latency)?;
@@ -112,7 +86,7 @@ impl World {
         let all_idle = |world: &mut World| world.workers.values().all(|worker| worker.is_idle());
         self.require("finishing every operation", all_idle)?;
         // By the time that this commits, every dead writer with a lock has been dealt with.
-        let (last, task) = (self.add_worker(), self.workload.lock_everything());
+        let (last, task) = (self.add_worker(0), self.workload.lock_everything());
         self.direct(last, |worker| worker.queued.push_back(task));
         self.require("locking every record", all_idle)?;
         self.run_for(SETTLED_WITHIN)?;

@@ -10,6 +10,7 @@ use farline_protocol::Time;
 use farline_protocol::map::Configuration;
 use farline_protocol::node::RpcId;
 use farline_verbs::{Fault, Memory, Region, RegionId, Tag};
+use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::fmt::Arguments;
@@ -21,7 +22,8 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ProcessId(pub usize);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(transparent)]
 pub struct Machine(pub u8);
 
 #[derive(Debug)]

@@ -58,12 +58,12 @@ impl fmt::Display for Summary {
     }
 }
 
-/// Gives each seed to `run`, on up to `threads` threads. It starts no more once `violations_max` have failed.
-pub fn sweep(
-    seeds: impl Iterator<Item = u64> + Send,
+/// Gives each seed, or script, to `run`, on up to `threads` threads. It starts no more once `violations_max` have failed.
+pub fn sweep<Seed>(
+    seeds: impl Iterator<Item = Seed> + Send,
     threads: usize,
     violations_max: usize,
-    run: impl Fn(u64) -> Report + Sync,
+    run: impl Fn(Seed) -> Report + Sync,
 ) -> Summary {
     let shared = Mutex::new((seeds, Summary::default()));
     // A thread hands in its last report, and gets its next seed.

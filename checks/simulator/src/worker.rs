@@ -4,6 +4,7 @@ use super::Violation;
 use super::diary::{Detail, Diary};
 use super::dice::{micros, millis};
 use super::network::paths::machine_of;
+use super::plan::Habits;
 use super::stage::{Input, ProcessId, Stage};
 use super::tables::draw_spec;
 use super::workload::{Task, Workload};
@@ -51,6 +52,8 @@ impl std::fmt::Display for Open {
 #[derive(Debug)]
 pub struct Worker {
     pub id: ProcessId,
+    /// Its place in the plan.
+    pub number: usize,
     pub engine: ClientEngine,
     pub outbox: Outbox,
     /// By the serials of their tokens.
@@ -65,12 +68,7 @@ pub struct Worker {
     pub steps_begun: Vec<CommitStep>,
     /// The updates that were acknowledged in its last turn.
     pub acknowledged: Vec<OperationId>,
-    /// Whether it only reads, and only from its own machine, as it might go on doing when cut off.
-    is_local: bool,
-    /// How many operations it keeps open during a spree.
-    window: usize,
-    /// One operation in so many gets a short deadline.
-    impatient_one_in: u32,
+    habits: Habits,
     last_serial: u64,
     last_turn: Time,
     /// When it last woke from a pause that was not harmless.
@@ -78,11 +76,18 @@ pub struct Worker {
 }
 
 impl Worker {
-    pub fn new(stage: &mut Stage, id: ProcessId, addresses: Vec<SocketAddr>) -> Worker {
+    pub fn new(
+        stage: &mut Stage,
+        id: ProcessId,
+        number: usize,
+        habits: Habits,
+        addresses: Vec<SocketAddr>,
+    ) -> Worker {
         let mut engine = ClientEngine::new(stage.dice.u64(..)).on_machine(format!("{:?}", stage[id].machine));
         engine.introduce(addresses);
         Worker {
             id,
+            number,
             engine,
             outbox: Outbox::default(),
             open: BTreeMap::new(),
@@ -91,9 +96,7 @@ impl Worker {
             next_trickle: Some(stage.now),
             steps_begun: Vec::new(),
             acknowledged: Vec::new(),
-            is_local: stage.dice.one_in(4),
-            window: stage.dice.spread(1, 24) as usize,
-            impatient_one_in: stage.dice.pick(&[0, 0, 3, 20]),
+            habits,
             last_serial: 0,
             last_turn: stage.now,
             woke_late: Time::ZERO,
@@ -107,7 +110,7 @@ impl Worker {
 
     /// Makes it finish what it has, without hurry, and send nothing new.
     pub fn wind_down(&mut self) {
-        (self.spree, self.next_trickle, self.impatient_one_in) = (0, None, 0);
+        (self.spree, self.next_trickle, self.habits.impatient_one_in) = (0, None, 0);
     }
 
     pub fn is_idle(&self) -> bool {
@@ -154,14 +157,15 @@ impl Worker {
     }
 
     fn choose_jobs(&mut self, stage: &mut Stage, workload: &mut Workload) {
-        let mut count = self.window.saturating_sub(self.open.len() + self.queued.len()).min(self.spree);
+        let mut count =
+            self.habits.window.saturating_sub(self.open.len() + self.queued.len()).min(self.spree);
         self.spree -= count;
         if self.next_trickle.is_some_and(|moment| moment <= stage.now) {
             self.next_trickle = Some(stage.now + stage.dice.up_to(2 * TRICKLE_INTERVAL));
             count += usize::from(self.open.len() < OPEN_MAX);
         }
         for _ in 0..count {
-            let local = self.engine.description().filter(|_| self.is_local).and_then(|known| {
+            let local = self.engine.description().filter(|_| self.habits.is_local).and_then(|known| {
                 let machine = stage[self.id].machine;
                 let is_here = |place: Place| {
                     machine_of(known.map.members[known.map.primary(place.shard()).index()].address) == machine
@@ -173,7 +177,7 @@ impl Worker {
     }
 
     fn submit(&mut self, stage: &mut Stage, workload: &Workload, history: &mut History, task: Task) {
-        let is_impatient = stage.dice.one_in(self.impatient_one_in);
+        let is_impatient = stage.dice.one_in(self.habits.impatient_one_in);
         let timeout = if is_impatient { stage.dice.time(micros(100), millis(1500)) } else { TIMEOUT };
         self.last_serial += 1;
         let (token, deadline) = (Token { serial: self.last_serial, tag: 0 }, stage.clock(self.id) + timeout);

@@ -7,6 +7,7 @@ use farline_protocol::model::metadata::Pin;
 use farline_protocol::model::table::Place;
 use farline_protocol::wire::snapshot::Snapshot;
 use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
 const SNAPSHOTS_MAX: usize = 16;
@@ -25,7 +26,7 @@ pub enum Task {
 }
 
 /// What a new job is to be.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 enum Kind {
     Read,
     ReadSnapshot,
@@ -37,17 +38,40 @@ enum Kind {
     Pin,
 }
 
-#[derive(Debug)]
-pub struct Workload {
-    pub tables: Tables,
+/// Each run has only some of the kinds of operation.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Mix {
     /// A kind that is listed twice comes twice as often.
-    mix: Vec<Kind>,
-    /// So many records draw half of all picks, starting from `first_hot`.
+    kinds: Vec<Kind>,
+    /// So many records draw half of all picks.
     hot_records: u32,
-    first_hot: u32,
     /// One job in so many has dozens of records, and one in so many is [`Task::Churn`].
     wide_one_in: u32,
     churn_one_in: u32,
+}
+
+impl Mix {
+    pub fn draw(dice: &mut Dice) -> Mix {
+        use Kind::{Add, Count, Pin, Read, ReadSnapshot, Transact};
+        let mut kinds = vec![Read, Transact, Add];
+        let extras =
+            [Read, Read, ReadSnapshot, ReadSnapshot, Transact, Transact, Transact, Count, Count, Add, Pin];
+        kinds.extend((0..dice.usize(1..12)).map(|_| dice.pick(&extras)));
+        Mix {
+            kinds,
+            hot_records: dice.pick(&[1, 2, 4, 16, 1000]),
+            wide_one_in: dice.pick(&[0, 20, 100]),
+            churn_one_in: dice.pick(&[0, 0, 0, 200]),
+        }
+    }
+}
+
+#[derive(Debug)]
+pub struct Workload {
+    pub tables: Tables,
+    mix: Mix,
+    /// Where the hot records start.
+    first_hot: u32,
     /// The bit that each cell's next update adds. The cell is full once that is its sole bit.
     next_bits: HashMap<Cell, u64>,
     /// Recent states, which any worker may read again.
@@ -55,32 +79,19 @@ pub struct Workload {
 }
 
 impl Workload {
-    pub fn draw(dice: &mut Dice) -> Workload {
-        use Kind::{Add, Count, Pin, Read, ReadSnapshot, Transact};
-        let mut mix = vec![Read, Transact, Add];
-        let extras =
-            [Read, Read, ReadSnapshot, ReadSnapshot, Transact, Transact, Transact, Count, Count, Add, Pin];
-        mix.extend((0..dice.usize(1..12)).map(|_| dice.pick(&extras)));
-        Workload {
-            tables: Tables::default(),
-            mix,
-            hot_records: dice.pick(&[1, 2, 4, 16, 1000]),
-            first_hot: 0,
-            wide_one_in: dice.pick(&[0, 20, 100]),
-            churn_one_in: dice.pick(&[0, 0, 0, 200]),
-            next_bits: HashMap::default(),
-            snapshots: VecDeque::new(),
-        }
+    pub fn new(mix: Mix) -> Workload {
+        let (tables, next_bits, snapshots) = Default::default();
+        Workload { tables, mix, first_hot: 0, next_bits, snapshots }
     }
 
     pub fn next_job(&mut self, dice: &mut Dice) -> Task {
-        if dice.one_in(self.churn_one_in) {
+        if dice.one_in(self.mix.churn_one_in) {
             return Task::Churn;
         }
-        let count = if dice.one_in(self.wide_one_in) { dice.spread(8, 80) } else { dice.u64(1..=4) };
+        let count = if dice.one_in(self.mix.wide_one_in) { dice.spread(8, 80) } else { dice.u64(1..=4) };
         let records: Vec<_> = (0..count).map(|_| self.pick_record(dice)).collect();
         let snapshot = dice.choice(&self.snapshots).copied();
-        match dice.pick(&self.mix) {
+        match dice.pick(&self.mix.kinds) {
             Kind::Read => Task::Read(records, None),
             Kind::ReadSnapshot => Task::Read(records, snapshot),
             Kind::Transact => Task::Transact(records, snapshot.filter(|_| dice.one_in(10))),
@@ -139,7 +150,7 @@ impl Workload {
     fn pick_record(&self, dice: &mut Dice) -> Record {
         let count = self.tables.records().len() as u32;
         Record(if dice.bool() {
-            (self.first_hot + dice.u32(..self.hot_records)) % count
+            (self.first_hot + dice.u32(..self.mix.hot_records)) % count
         } else {
             dice.u32(..count)
         })

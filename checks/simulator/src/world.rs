@@ -6,9 +6,10 @@ use super::config_store::ConfigStore;
 use super::diary::{Detail, Diary};
 use super::dice::Dice;
 use super::faults::Trap;
+use super::faults::script::Script;
 use super::host::Host;
 use super::network::{Farewell, Network, paths};
-use super::plan::Plan;
+use super::plan::{Habits, Plan};
 use super::progress::Watch;
 use super::stage::{Event, Machine, ProcessId, Stage};
 use super::worker::Worker;
@@ -17,7 +18,7 @@ use farline_history::History;
 use farline_protocol::map::Member;
 use farline_protocol::model::ids::NodeId;
 use farline_protocol::wire::message::{Command, Request};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -26,7 +27,10 @@ const EVENTS_MAX: u64 = 20_000_000;
 
 #[derive(Debug)]
 pub struct World {
+    pub seed: u64,
     pub plan: Plan,
+    /// The indexes of the script's steps that did not find their victim or their moment.
+    pub missed: BTreeSet<usize>,
     pub stage: Stage,
     pub network: Network,
     pub config_store: ConfigStore,
@@ -37,6 +41,8 @@ pub struct World {
     lives: Vec<(NodeId, ProcessId)>,
     /// Every region in which a node has held a table.
     pub stores: Vec<Store>,
+    /// Every address that a node has had, by the number that the script gives it.
+    pub numbered_nodes: Vec<SocketAddr>,
     /// Where there are nodes, or will be again, that have not been asked to leave.
     pub addresses: Vec<SocketAddr>,
     pub workload: Workload,
@@ -50,12 +56,19 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(seed: u64, detail: Detail) -> World {
-        let mut dice = Dice::new(seed);
-        let (plan, workload) = (Plan::draw(seed, &mut dice), Workload::draw(&mut dice));
+    pub fn new(script: &Script, detail: Detail) -> World {
+        let plan = script.plan.clone();
         World {
-            stage: Stage::new(dice, Diary::new(detail), plan.weather.clone()),
+            stage: Stage::new(
+                Dice::for_purpose(script.seed, "traffic"),
+                Diary::new(detail),
+                plan.weather.clone(),
+            ),
+            workload: Workload::new(plan.mix.clone()),
             plan,
+            seed: script.seed,
+            missed: BTreeSet::new(),
+            numbered_nodes: Vec::new(),
             network: Network::default(),
             config_store: ConfigStore::default(),
             hosts: BTreeMap::new(),
@@ -63,7 +76,6 @@ impl World {
             lives: Vec::new(),
             stores: Vec::new(),
             addresses: Vec::new(),
-            workload,
             history: History::default(),
             watch: Watch::default(),
             traps: Vec::new(),
@@ -74,25 +86,27 @@ impl World {
 
     /// Starts a node at a new address.
     pub fn add_node(&mut self, machine: Machine) {
-        let address = paths::address(machine, 7000 + self.lives.len() as u16);
+        let address = paths::address(machine, 7000 + self.numbered_nodes.len() as u16);
+        self.numbered_nodes.push(address);
         self.addresses.push(address);
         self.start_node(address);
     }
 
     pub fn start_node(&mut self, address: SocketAddr) {
-        let host = Host::start(&mut self.stage, &mut self.network, address, self.plan.settings.clone());
+        let id = NodeId(Dice::for_purpose(self.seed, &format!("node {}", self.lives.len())).u64(..));
+        let host = Host::start(&mut self.stage, &mut self.network, id, address, self.plan.settings());
         self.stage.tell(Detail::Faults, format_args!("{:?} is a node at {address}", host.id));
         self.lives.push((host.member.id, host.id));
         self.hosts.insert(host.id, host);
     }
 
-    /// Starts a worker, most often beside a node.
-    pub fn add_worker(&mut self) -> ProcessId {
-        let beside = paths::machine_of(self.stage.dice.pick(&self.addresses));
-        let machine = if self.stage.dice.one_in(4) { paths::WORKERS } else { beside };
+    /// Starts the worker that has this place in the plan.
+    pub fn add_worker(&mut self, number: usize) -> ProcessId {
+        let habits @ Habits { machine, .. } = self.plan.workers[number];
         let id = self.stage.spawn(machine, None);
-        self.stage.tell(Detail::Faults, format_args!("{id:?} is a worker on {machine:?}"));
-        let mut worker = Worker::new(&mut self.stage, id, self.config_store.holds.addresses());
+        self.stage.tell(Detail::Faults, format_args!("{id:?} is worker {number} on {machine:?}"));
+        let mut worker =
+            Worker::new(&mut self.stage, id, number, habits, self.config_store.holds.addresses());
         worker.ask(None, Request::Command(Command::Describe));
         if !self.is_loaded {
             worker.wind_down();

@@ -1,35 +1,42 @@
-//! The simulator's seeds: fixed ones, those that ever failed, and a few new ones. With the `sabotage`
-//! feature, also that every rule is needed.
+//! The simulator's runs: fixed seeds, the scripts that ever failed, and a few new seeds. With the `sabotage`
+//! feature, also that every rule is needed. The number of cores changes only how long they take.
 
 use farline_simulator::{
     DROPPING_SEEDS, Detail, LARGE_SEEDS, LIMPING_SEEDS, RACING_SEEDS, Report, SLUGGISH_SEEDS, STALLING_SEEDS,
-    Summary, run, sweep,
+    Script, Summary, run, sweep,
 };
 use std::ops::Range;
 use std::sync::{Mutex, PoisonError};
 
-const FIXED_SEEDS_PER_CORE: u64 = 200;
-const NEW_SEEDS_PER_CORE: u64 = 10;
+const FIXED_SEEDS: Range<u64> = 0..1000;
+const NEW_SEEDS: usize = 50;
 
 /// Things that the fixed seeds must make happen, or their passing would say little.
 const MUST_HAPPEN: &str = include_str!("must-happen.txt");
-/// A seed at the start of each line. One that ever failed stays for good.
-const FAILED_ONCE: &str = include_str!("failed-once.txt");
+/// A script that ever failed stays here for good. `farline-simulate SEED --print` writes one.
+const FAILED_ONCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/failed-once");
 
 fn cores() -> usize {
     std::thread::available_parallelism().map_or(2, |cores| cores.get().max(2))
 }
 
 fn quietly(seed: u64) -> Report {
-    run(seed, Detail::Quiet)
+    run(&Script::draw(seed), Detail::Quiet)
 }
 
 fn require_all_pass(seeds: impl Iterator<Item = u64> + Send) -> Summary {
+    require_runs_pass(seeds, quietly)
+}
+
+fn require_runs_pass<T>(runs: impl Iterator<Item = T> + Send, run: impl Fn(T) -> Report + Sync) -> Summary {
     // Each sweep takes all the cores, and two at once could run out of addresses.
     static TURN: Mutex<()> = Mutex::new(());
     let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
-    let summary = sweep(seeds, cores(), 5, quietly);
-    assert!(summary.violations.is_empty(), "{summary}\nReplay with: farline-simulate SEED --show operations");
+    let summary = sweep(runs, cores(), 5, run);
+    assert!(
+        summary.violations.is_empty(),
+        "{summary}\nReplay with: farline-simulate SEED (or --script FILE) --show operations"
+    );
     summary
 }
 
@@ -40,50 +47,78 @@ fn require_all_happened<'a>(summary: &Summary, things: impl IntoIterator<Item = 
 
 #[test]
 fn fixed_seeds_keep_every_promise_and_reach_the_rare_branches() {
-    let summary = require_all_pass(0..FIXED_SEEDS_PER_CORE * cores() as u64);
+    let summary = require_all_pass(FIXED_SEEDS);
     require_all_happened(&summary, MUST_HAPPEN.lines());
 }
 
 #[test]
-fn seeds_that_failed_once_pass() {
-    let lines = FAILED_ONCE.lines().filter(|line| !line.starts_with('#'));
-    require_all_pass(lines.flat_map(|line| line.split(' ').next()).map(|seed| seed.parse().expect("a seed")));
+fn scripts_that_failed_once_strike_all_their_faults_and_pass() {
+    let scripts = std::fs::read_dir(FAILED_ONCE).unwrap().map(|file| {
+        let path = file.unwrap().path();
+        let text = std::fs::read_to_string(&path).unwrap();
+        text.parse().unwrap_or_else(|error| panic!("{}: {error}", path.display()))
+    });
+    let summary = require_runs_pass(scripts.collect::<Vec<Script>>().iter(), |script| {
+        let mut report = run(script, Detail::Quiet);
+        let has_missed = !report.missed.is_empty();
+        report.violation = report.violation.or(has_missed.then(|| format!("it missed {:?}", report.missed)));
+        report
+    });
+    assert!(summary.runs >= 97, "{summary}");
+}
+
+#[test]
+fn a_fault_that_finds_no_victim_is_reported() {
+    let crash = r#"Strike(Crash(node: Node(1), extent: Node, lasts: "1s")),"#;
+    let text = Script::draw(0).to_string();
+    let (plan, _) = text.split_once("steps:").unwrap();
+    let report = run(&format!("{plan} steps: [{crash} {crash}])").parse().unwrap(), Detail::Quiet);
+    assert_eq!(report.counts["fault: node crashed"], 1);
+    assert!(matches!(&report.missed[..], [second] if second.starts_with("step 1:")), "{:?}", report.missed);
+}
+
+#[test]
+fn a_script_is_the_same_after_it_has_been_saved() {
+    for seed in
+        [FIXED_SEEDS, LARGE_SEEDS, RACING_SEEDS, DROPPING_SEEDS].into_iter().flat_map(|range| range.take(100))
+    {
+        let script = Script::draw(seed);
+        assert_eq!(script.to_string().parse(), Ok(script));
+    }
 }
 
 #[test]
 fn new_seeds_keep_every_promise() {
-    require_all_pass((0..NEW_SEEDS_PER_CORE * cores() as u64).map(|_| fastrand::u64(..)));
+    require_all_pass((0..NEW_SEEDS).map(|_| fastrand::u64(..)));
 }
 
 /// The first seeds of a range, and half as many new ones.
-fn require_range_passes(range: Range<u64>, per_core: usize) -> Summary {
-    let count = per_core * cores().min(8);
+fn require_range_passes(range: Range<u64>, count: usize) -> Summary {
     let new: Vec<_> = (0..count / 2).map(|_| fastrand::u64(range.clone())).collect();
     require_all_pass(range.take(count).chain(new))
 }
 
 #[test]
 fn clusters_of_13_to_24_keep_every_promise() {
-    let summary = require_range_passes(LARGE_SEEDS, 8);
+    let summary = require_range_passes(LARGE_SEEDS, 32);
     require_all_happened(&summary, ["fault: lost peers overlap with two crashes"]);
 }
 
 #[test]
 fn clusters_with_sluggish_nodes_keep_every_promise() {
-    require_range_passes(SLUGGISH_SEEDS, 20);
+    require_range_passes(SLUGGISH_SEEDS, 160);
 }
 
 #[test]
 fn clusters_with_several_slow_nodes_at_once_keep_every_promise() {
-    require_range_passes(LIMPING_SEEDS, 20);
+    require_range_passes(LIMPING_SEEDS, 160);
 }
 
 #[test]
 fn links_that_stall_beside_slow_nodes_break_no_promise() {
-    require_range_passes(STALLING_SEEDS, 20);
+    require_range_passes(STALLING_SEEDS, 160);
 }
 
-/// A kept seed stops meeting its faults when the protocol's timing changes, so this is what guards the cure.
 /// If links are not replaced, one run in five has such a stall.
 #[test]
 fn a_link_that_stalls_is_seldom_waited_out() {
@@ -94,7 +129,7 @@ fn a_link_that_stalls_is_seldom_waited_out() {
 
 #[test]
 fn faults_aimed_at_rare_races_break_no_promise() {
-    let summary = require_range_passes(RACING_SEEDS, 20);
+    let summary = require_range_passes(RACING_SEEDS, 160);
     let aimed = [
         "fault: links fray",
         "fault: a dead worker's post lands late",
@@ -106,7 +141,7 @@ fn faults_aimed_at_rare_races_break_no_promise() {
 
 #[test]
 fn two_crashes_lose_nothing_even_just_after_live_nodes_were_dropped() {
-    let summary = require_range_passes(DROPPING_SEEDS, 20);
+    let summary = require_range_passes(DROPPING_SEEDS, 160);
     let rare = [
         "fault: a crash follows a drop",
         "logged: inherited a shard from nodes that were left out",

@@ -1,7 +1,7 @@
-//! Runs a range of simulator seeds, or replays one.
+//! Runs a range of simulator seeds, or replays one seed or a saved script.
 
 use clap::Parser;
-use farline_simulator::{self as simulator, Detail};
+use farline_simulator::{self as simulator, Detail, Script};
 use std::num::NonZeroUsize;
 use std::process::ExitCode;
 
@@ -11,7 +11,14 @@ struct Arguments {
     /// The first seed. From 1000000000 the clusters are large, from 2000000000 their nodes are sluggish,
     /// from 2100000000 several at once, from 3000000000 the faults aim at rare races, from 4000000000
     /// links stall, and from 5000000000 crashes follow drops.
-    seed: u64,
+    #[arg(required_unless_present = "script")]
+    seed: Option<u64>,
+    /// Replay the script in this file. With a seed, its faults strike under the traffic of that seed.
+    #[arg(long, value_parser = read_script)]
+    script: Option<Script>,
+    /// Print the script, and run nothing.
+    #[arg(long, conflicts_with = "count")]
+    print: bool,
     /// How many seeds to run.
     #[arg(long, default_value_t = 1)]
     count: u64,
@@ -26,11 +33,31 @@ struct Arguments {
     show: Detail,
 }
 
+fn read_script(path: &str) -> Result<Script, Box<dyn std::error::Error + Send + Sync>> {
+    Ok(std::fs::read_to_string(path)?.parse()?)
+}
+
 fn main() -> ExitCode {
-    let Arguments { seed, count, threads, violations_max, show } = Arguments::parse();
+    let Arguments { seed, script, print, count, threads, violations_max, show } = Arguments::parse();
+    let first = seed.or(script.as_ref().map(|script| script.seed)).expect("one of the two is required");
+    let script_of = |seed| {
+        let mut script = script.clone().unwrap_or_else(|| Script::draw(seed));
+        script.seed = seed;
+        script
+    };
+    if print {
+        println!("{}", script_of(first));
+        return ExitCode::SUCCESS;
+    }
     let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
-    let seeds = (0..count).map(|index| seed.wrapping_add(index));
-    let summary = simulator::sweep(seeds, threads, violations_max.get(), |seed| simulator::run(seed, show));
+    let seeds = (0..count).map(|index| first.wrapping_add(index));
+    let summary = simulator::sweep(seeds, threads, violations_max.get(), |seed| {
+        let report = simulator::run(&script_of(seed), show);
+        if count == 1 {
+            report.missed.iter().for_each(|step| println!("missed {step}"));
+        }
+        report
+    });
     println!("{summary}");
     if summary.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 pub enum Remedy {
     /// A process that was paused, stuck or slow is well again, unless it has died since.
     Wake(ProcessId),
-    ReplaceWorker,
+    ReplaceWorker(usize),
     RestartNode(SocketAddr),
     Reconnect(PartitionId),
     /// A lagging link catches up by itself. This only marks the end of the fault.
@@ -30,7 +30,7 @@ impl World {
     }
 
     fn concerns_only_a_worker(&self, remedy: Remedy) -> bool {
-        matches!(remedy, Remedy::ReplaceWorker)
+        matches!(remedy, Remedy::ReplaceWorker(_))
             || matches!(remedy, Remedy::Wake(id) if self.stage[id].is_worker())
     }
 
@@ -44,7 +44,7 @@ impl World {
                 self.stage.rouse(id);
             }
             Remedy::Wake(_) | Remedy::EndLag => {}
-            Remedy::ReplaceWorker => drop(self.add_worker()),
+            Remedy::ReplaceWorker(number) => drop(self.add_worker(number)),
             Remedy::RestartNode(address) => {
                 self.stage.diary.count("fault: node restarted");
                 self.start_node(address);

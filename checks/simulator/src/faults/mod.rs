@@ -1,12 +1,16 @@
-//! The kinds of fault, and what they all have in common.
+//! The faults of a run.
 //!
-//! `workers`, `nodes` and `links` strike at random, and `races` and `drops` at chosen moments. `healing` ends them.
+//! A `script` says which strike, and `author` writes one for a seed from a `menu`. This file carries its steps
+//! out, with `workers`, `nodes`, `links` and `races`. `drops` knows the roles, and `healing` ends the faults.
 
+mod author;
 mod drops;
 mod healing;
 mod links;
+mod menu;
 mod nodes;
 mod races;
+pub mod script;
 mod workers;
 
 pub use healing::Remedy;
@@ -14,200 +18,139 @@ pub use workers::Trap;
 
 use super::Violation;
 use super::diary::Detail;
-use super::dice::millis;
-use super::stage::{Health, Machine, ProcessId};
+use super::stage::{Machine, ProcessId};
 use super::world::World;
-use farline_protocol::map::COPIES;
-use links::Severance;
-use nodes::Extent;
-use std::fmt::Arguments;
+use script::{Fault, Moment, Step, Victim};
 use std::time::Duration;
-use workers::Stop;
 
-/// A kind of fault.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Strike {
-    PauseWorker,
-    KillWorker,
-    /// One link is held up, and loses nothing.
-    LagLink,
-    ResetLink,
-    /// Links are reset again and again.
-    FlapLinks,
-    CrashNode,
-    /// All the processes of a machine, and its links fall silent instead of closing.
-    CrashMachine,
-    /// Each of the two is a node or a machine.
-    CrashTwo,
-    PauseNode,
-    /// Its own thread stops, and its agent does not.
-    StickNode,
-    /// By anything from 2 ms to a second.
-    SlowNode,
-    /// By 80 to 300 ms, which may be too little for it to be dropped.
-    HamperNode,
-    /// One to three nodes, by 80 to 400 ms, and for at least 5 s.
-    HamperSeveral,
-    /// One or two machines are cut off, with the workers on them.
-    Isolate,
-    CutOneWay,
-    /// A machine is cut off from about a third of the others.
-    CutPartly,
-    StopRegister,
-    /// The configuration store loses some of its answers.
-    FlawRegister,
-    AddNode,
-    DrainNode,
-    /// Two machines lose each other for a second or two.
-    LoseOnePeer,
-    /// A machine loses many of its peers for a second or two.
-    LoseManyPeers,
-    /// One of those two overlaps with [`Strike::CrashTwo`], and all of it counts as one fault.
-    LosePeersAndCrashTwo,
-    /// The workers' links are reset in bursts, and what they carried is slow to land.
-    FrayLinks,
-    /// A worker dies as it posts, and the agents get to that only when another writer has its writer id.
-    StrandPost,
-    /// The sequencer dies as it sends a cut, so that only some members get it.
-    CrashInMidCut,
-    /// The sequencer's machine is cut off for long enough that the others go on without it.
-    IsolateSequencer,
-    /// Up to three live nodes are dropped in turn, and then the complete replicas of an under-replicated shard crash.
-    DropAndCrashTwo,
-}
-
-/// The menus that a plan draws from. A kind that is listed twice comes twice as often. Any change to a
-/// menu changes what its seeds do, so a new kind belongs in a new range of seeds.
-impl Strike {
-    pub const ON_WORKERS: &[Strike] = {
-        use Strike::*;
-        &[PauseWorker, PauseWorker, KillWorker, LagLink, ResetLink, FlapLinks, FlapLinks]
-    };
-    pub const ON_THE_CLUSTER: &[Strike] = {
-        use Strike::*;
-        &[
-            CrashNode,
-            CrashMachine,
-            CrashTwo,
-            PauseNode,
-            StickNode,
-            SlowNode,
-            Isolate,
-            Isolate,
-            CutOneWay,
-            CutPartly,
-            StopRegister,
-            FlawRegister,
-            AddNode,
-            DrainNode,
-        ]
-    };
-    pub const ON_LARGE_CLUSTERS: &[Strike] = {
-        use Strike::*;
-        &[LoseOnePeer, LoseManyPeers, LosePeersAndCrashTwo, LosePeersAndCrashTwo]
-    };
-    pub const ON_RARE_RACES: &[Strike] = {
-        use Strike::*;
-        &[FrayLinks, FrayLinks, StrandPost, CrashInMidCut, IsolateSequencer]
-    };
-}
+/// `None` if a step did not find its victim or its moment, and so did nothing.
+type Struck = Option<()>;
 
 impl World {
-    /// Does nothing if there is nobody fit to strike. Some kinds let time pass, and so may find a violation.
-    pub fn strike(&mut self, strike: Strike) -> Result<(), Violation> {
-        // That kind draws a time for each of its nodes.
-        let lasts = if strike == Strike::HamperSeveral { Duration::ZERO } else { self.fault_duration() };
-        let until = self.stage.now + lasts;
-        match strike {
-            Strike::PauseWorker => self.stop_some_worker(Stop::Pause),
-            Strike::KillWorker => self.stop_some_worker(Stop::Kill),
-            Strike::LagLink => self.lag_link(until),
-            Strike::ResetLink => self.reset_link(),
-            Strike::FlapLinks => self.flap_links(until),
-            Strike::CrashNode => self.crash_victim(Extent::Node),
-            Strike::CrashMachine => self.crash_victim(Extent::Machine),
-            Strike::CrashTwo => self.crash_two(),
-            Strike::PauseNode => self.sicken("fault: node paused", until, |_| Health::Paused),
-            Strike::StickNode => self.sicken("fault: node's thread stuck", until, |_| Health::Stuck),
-            Strike::SlowNode => self.slow_down(millis(2), millis(1000), until),
-            Strike::HamperNode => self.slow_down(millis(80), millis(300), until),
-            Strike::HamperSeveral => self.hamper_several(),
-            Strike::Isolate => self.cut_off_victims(Severance::Whole, until),
-            Strike::CutOneWay => self.cut_off_victims(Severance::OneWay, until),
-            Strike::CutPartly => self.cut_off_victims(Severance::FromSome, until),
-            Strike::StopRegister => {
-                self.disturb("fault: register down", format_args!("until {until:?}"));
-                self.config_store.outages += 1;
-                self.heal_at(until, Remedy::StartRegister);
+    /// Takes the step of the script that has this index.
+    pub fn take_step(&mut self, index: usize, step: &Step) -> Result<(), Violation> {
+        self.stage.tell(Detail::Faults, format_args!("step {index}: {step:?}"));
+        let struck = match step {
+            Step::Load => {
+                self.start_sprees(1);
+                Some(())
             }
-            Strike::FlawRegister => {
-                self.disturb("fault: register loses answers", format_args!("until {until:?}"));
-                self.config_store.flaws += 1;
-                self.heal_at(until, Remedy::MendRegister);
+            Step::Wait(span) => Some(self.run_for(span.0)?),
+            &Step::Await(moment, within) => self.await_moment(moment, within.0)?.then_some(()),
+            Step::Strike(fault) => self.strike(index, fault)?,
+            Step::StrikeToo(fault) => {
+                let first = self.watch.struck;
+                let struck = self.strike(index, fault)?;
+                self.watch.struck = first;
+                struck.inspect(|()| self.stage.diary.count("fault: lost peers overlap with two crashes"))
             }
-            Strike::AddNode => self.add_node_if_room(),
-            Strike::DrainNode => self.drain(),
-            Strike::LoseOnePeer => self.lose_peers("fault: two machines lose each other", |_, _| 1),
-            Strike::LoseManyPeers => {
-                self.lose_peers("fault: machine loses many peers", |dice, peers| dice.usize(2..=peers))
-            }
-            Strike::LosePeersAndCrashTwo => self.lose_peers_and_crash_two()?,
-            Strike::FrayLinks => self.fray_links(until),
-            Strike::StrandPost => self.strand_post()?,
-            Strike::CrashInMidCut => self.crash_in_mid_cut()?,
-            Strike::IsolateSequencer => self.isolate_sequencer(),
-            Strike::DropAndCrashTwo => self.drop_and_crash_two()?,
+        };
+        if struck.is_none() {
+            self.missed.insert(index);
         }
         Ok(())
     }
 
-    /// Some end before anybody notices, some just as others act, and some outlast every timeout and the
-    /// 5 s that a stall may take.
-    fn fault_duration(&mut self) -> Duration {
-        let (least, most) = self.stage.dice.pick(&[(1, 400), (400, 2500), (2500, 12_000)]);
-        self.stage.dice.time(millis(least), millis(most))
+    /// Returns whether it came in time.
+    fn await_moment(&mut self, moment: Moment, within: Duration) -> Result<bool, Violation> {
+        match moment {
+            Moment::ConfigurationChanges(times) => {
+                let version = self.config_store.version + times;
+                let has_come = self.run_until(within, |world| world.config_store.version >= version)?;
+                self.stage.diary.add("fault: just after a change of the map", has_come.into());
+                Ok(has_come)
+            }
+            Moment::MapOpens => {
+                let epoch = |world: &World| world.config_store.holds.opened.as_ref().map(|map| map.epoch);
+                let before = epoch(self);
+                self.run_until(within, |world| epoch(world) != before)
+            }
+            Moment::CutReaches(victim) => {
+                let node = self.find(victim);
+                let latest_cut = |world: &World| world.hosts.get(&node?)?.node.latest_cut();
+                let before = latest_cut(self);
+                self.run_until(within, |world| latest_cut(world) != before)
+            }
+        }
     }
 
-    fn note(&mut self, what: &'static str, detail: Arguments) {
-        self.stage.tell(Detail::Faults, format_args!("{what}: {detail}"));
+    /// Some faults let time pass, and so may find a violation.
+    fn strike(&mut self, index: usize, fault: &Fault) -> Result<Struck, Violation> {
+        Ok(match *fault {
+            Fault::StopWorker { worker, stop, at, lasts } => {
+                self.stop_worker_at(Trap { step: index, worker, stop, at, lasts })
+            }
+            Fault::StrandPost { lasts } => self.strand_post(lasts)?,
+            Fault::Crash { node, extent, lasts } => self.crash(node, extent, lasts),
+            Fault::CrashInMidCut { lasts } => self.crash_in_mid_cut(lasts)?,
+            Fault::Sicken { node, illness, lasts } => self.sicken(node, illness, lasts),
+            Fault::AddNode(machine) => {
+                self.disturb("fault: node added");
+                self.add_node(machine);
+                Some(())
+            }
+            Fault::Drain(node) => self.drain(node),
+            Fault::LagLink { from, to, part, lasts } => self.lag_link(from, to, part, lasts),
+            Fault::ResetLink { from, to } => self.reset_link(from, to),
+            Fault::FlapLinks { lasts } => {
+                self.network.flapping += 1;
+                self.watch.links_failed = true;
+                self.disturb_for("fault: links flap", lasts.0, Remedy::EndFlapping)
+            }
+            // For R1 and R8. Only workers' links fray, so that is no excuse for dropping a node.
+            Fault::FrayLinks { lasts } => {
+                self.network.fraying += 1;
+                self.disturb_for("fault: links fray", lasts.0, Remedy::EndFraying)
+            }
+            Fault::CutOff { ref nodes, ref from, stops, lasts } => self.cut_off(nodes, from, stops, lasts),
+            Fault::LosePeers { node, ref peers, lasts } => self.lose_peers(node, peers, lasts),
+            Fault::StopRegister { lasts } => {
+                self.config_store.outages += 1;
+                self.disturb_for("fault: register down", lasts.0, Remedy::StartRegister)
+            }
+            Fault::FlawRegister { lasts } => {
+                self.config_store.flaws += 1;
+                self.disturb_for("fault: register loses answers", lasts.0, Remedy::MendRegister)
+            }
+        })
+    }
+
+    /// The living process of a node.
+    fn find(&self, victim: Victim) -> Option<ProcessId> {
+        match victim {
+            Victim::Node(number) => {
+                let address = *self.numbered_nodes.get(number)?;
+                self.hosts.values().find(|host| host.member.address == address).map(|host| host.id)
+            }
+            Victim::Sequencer => self.sequencer(),
+            Victim::LastHolder => self.last_holder(),
+        }
+        .filter(|id| self.hosts.contains_key(id))
+    }
+
+    fn note(&mut self, what: &'static str) {
+        self.stage.tell(Detail::Faults, format_args!("{what}"));
         self.stage.diary.count(what);
     }
 
     /// Notes a fault that may hold operations up.
-    fn disturb(&mut self, what: &'static str, detail: Arguments) {
-        self.note(what, detail);
+    fn disturb(&mut self, what: &'static str) {
+        self.note(what);
         self.watch.disturb(self.stage.now);
     }
 
+    fn disturb_for(&mut self, what: &'static str, lasts: Duration, remedy: Remedy) -> Struck {
+        self.disturb(what);
+        self.heal_at(self.stage.now + lasts, remedy);
+        Some(())
+    }
+
     /// Notes a fault that counts among the two that the data must survive.
-    fn hurt(&mut self, what: &'static str, machine: Machine, detail: Arguments) {
-        self.disturb(what, detail);
+    fn hurt(&mut self, what: &'static str, machine: Machine) {
+        self.disturb(what);
+        self.stage.tell(Detail::Faults, format_args!("that is on {machine:?}"));
+        let is_sequencer = self.sequencer().is_some_and(|id| self.stage[id].machine == machine);
+        self.stage.diary.add("fault: struck the sequencer", is_sequencer.into());
         self.watch.hurt.insert(machine);
-    }
-
-    /// Whether the data must survive the failure of yet another machine.
-    fn can_spare_a_machine(&self) -> bool {
-        self.watch.hurt.len() + 1 < COPIES
-    }
-
-    /// A node to strike, often the sequencer. Now and then it is one more than the data can survive.
-    fn victim(&mut self) -> Option<ProcessId> {
-        let may_be_any = self.can_spare_a_machine() || self.stage.dice.one_in(6);
-        let fit = |&id: &ProcessId| {
-            self.stage[id].health == Health::Running
-                && (may_be_any || self.watch.hurt.contains(&self.stage[id].machine))
-        };
-        let candidates: Vec<_> = self.hosts.keys().copied().filter(fit).collect();
-        let sequencer = self.sequencer().filter(|id| candidates.contains(id));
-        let victim =
-            sequencer.filter(|_| self.stage.dice.one_in(3)).or_else(|| self.stage.dice.choice(candidates))?;
-        self.stage.diary.add("fault: struck the sequencer", (Some(victim) == sequencer).into());
-        Some(victim)
-    }
-
-    /// By the last map that opened. It may be dead.
-    fn sequencer(&self) -> Option<ProcessId> {
-        let map = self.config_store.holds.opened.as_ref()?;
-        self.process_of(&map.members[map.sequencer().index()])
     }
 }

@@ -1,69 +1,80 @@
 //! Workers are paused or killed, mostly just as they begin a step of a commit.
 
-use super::Remedy;
+use super::script::{Span, Stop, When};
+use super::{Remedy, Struck};
 use crate::network::Farewell;
 use crate::stage::{Health, ProcessId};
 use crate::world::World;
 use farline_protocol::Time;
 use farline_protocol::client::CommitStep;
 
-#[derive(Clone, Copy, Debug)]
-pub enum Stop {
-    Pause,
-    Kill,
-}
-
-/// Stops a worker when it next begins `step`.
+/// A stop that waits for its worker to get there.
 #[derive(Clone, Copy, Debug)]
 pub struct Trap {
-    worker: ProcessId,
-    step: CommitStep,
-    stop: Stop,
+    /// Its index in the script.
+    pub step: usize,
+    pub worker: usize,
+    pub stop: Stop,
+    pub at: When,
+    pub lasts: Span,
 }
 
 impl World {
-    pub(super) fn stop_some_worker(&mut self, stop: Stop) {
-        let Some(&worker) = self.stage.dice.choice(self.workers.keys()) else { return };
-        if self.stage.dice.one_in(5) {
-            self.stop_worker(worker, stop);
-        } else {
-            self.traps.push(Trap { worker, step: self.stage.dice.pick(&CommitStep::ALL), stop });
+    pub(super) fn find_worker(&self, number: usize) -> Option<ProcessId> {
+        self.workers.values().find(|worker| worker.number == number).map(|worker| worker.id)
+    }
+
+    pub(super) fn stop_worker_at(&mut self, trap: Trap) -> Struck {
+        if trap.at == When::Once {
+            return self.stop_worker(self.find_worker(trap.worker)?, trap.stop, trap.lasts);
         }
+        self.traps.push(trap);
+        Some(())
     }
 
     /// Stops a worker if the turn that it has just taken led into a trap.
-    pub fn spring_trap(&mut self, worker: ProcessId) {
-        let steps = &self.workers[&worker].steps_begun;
-        let sprung = self.traps.iter().position(|trap| trap.worker == worker && steps.contains(&trap.step));
+    pub fn spring_trap(&mut self, id: ProcessId) {
+        let worker = &self.workers[&id];
+        let is_at = |step: &CommitStep, at| match step {
+            CommitStep::Lock => at == When::Lock,
+            CommitStep::Post => at == When::Post,
+            CommitStep::Ready => at == When::Ready,
+            CommitStep::Wait => at == When::Wait,
+        };
+        let sprung = self.traps.iter().position(|trap| {
+            trap.worker == worker.number && worker.steps_begun.iter().any(|step| is_at(step, trap.at))
+        });
         if let Some(trap) = sprung.map(|index| self.traps.remove(index)) {
-            self.stop_worker(worker, trap.stop);
+            self.stop_worker(id, trap.stop, trap.lasts).expect("it has just run");
         }
     }
 
-    pub(super) fn stop_worker(&mut self, worker: ProcessId, stop: Stop) {
+    pub(super) fn stop_worker(&mut self, worker: ProcessId, stop: Stop, lasts: Span) -> Struck {
         if self.stage[worker].health != Health::Running {
-            return;
+            return None;
         }
-        let until = self.stage.now + self.fault_duration();
+        let until = self.stage.now + lasts.0;
         match stop {
             Stop::Pause => {
-                self.note("fault: worker paused", format_args!("{worker:?}"));
+                self.note("fault: worker paused");
                 self.stage[worker].health = Health::Paused;
                 self.network.interrupt(&mut self.stage, worker, until);
                 self.watch.stopped(worker, self.stage.now..until);
                 self.heal_at(until, Remedy::Wake(worker));
             }
             Stop::Kill => {
-                self.note("fault: worker killed", format_args!("{worker:?}"));
+                self.note("fault: worker killed");
                 self.kill_worker(worker, Farewell::Reset, until);
             }
         }
+        Some(())
     }
 
     pub(super) fn kill_worker(&mut self, id: ProcessId, farewell: Farewell, replace_at: Time) {
         self.network.bury(&mut self.stage, id, farewell);
-        self.workers.remove(&id).expect("only the living are killed").enter_counters(&mut self.stage.diary);
+        let worker = self.workers.remove(&id).expect("only the living are killed");
+        worker.enter_counters(&mut self.stage.diary);
         self.watch.stopped(id, self.stage.now..Time::MAX);
-        self.heal_at(replace_at, Remedy::ReplaceWorker);
+        self.heal_at(replace_at, Remedy::ReplaceWorker(worker.number));
     }
 }

@@ -1,11 +1,13 @@
 //! What faults do to links and to the frames on them.
 
 use super::Network;
-use super::link::{Homeward, LinkId};
+use super::link::{Homeward, Link, LinkId};
 use crate::diary::Detail;
+use crate::faults::script::LinkPart;
 use crate::stage::{Health, ProcessId, Stage};
 use farline_protocol::Time;
 use farline_verbs::Peer;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 /// While links flap, one frame in so many has its link reset behind it.
@@ -53,20 +55,24 @@ impl Network {
         }
     }
 
-    /// A link with something under way, or else any.
-    pub fn busy_link(&self, stage: &mut Stage) -> Option<LinkId> {
-        let open = || self.links.ids().filter(|&id| !self.links[id].is_broken);
-        let busy: Vec<_> = open().filter(|&id| self.links[id].may_land()).collect();
-        stage.dice.choice(if busy.is_empty() { open().collect() } else { busy })
+    /// An open link, and of several the one that has something under way.
+    pub fn link_between(&self, caller: ProcessId, address: SocketAddr) -> Option<LinkId> {
+        let is_between = |link: &Link| link.caller == caller && link.address == address && !link.is_broken;
+        self.links
+            .ids()
+            .filter(|&id| is_between(&self.links[id]))
+            .min_by_key(|&id| !self.links[id].may_land())
     }
 
     /// Holds up one link: its requests, the agent's work on it, or its answers.
-    pub fn lag(&mut self, stage: &mut Stage, id: LinkId, until: Time) {
+    pub fn lag(&mut self, stage: &mut Stage, id: LinkId, part: LinkPart, until: Time) {
         let link = &mut self.links[id];
         stage
             .tell(Detail::Faults, format_args!("{:?} to {} lags until {until:?}", link.caller, link.address));
-        match (stage.dice.u8(..3), link.outward.front_mut(), link.homeward.front_mut()) {
-            (0, Some((arrival, _)), _) | (1, _, Some((arrival, _))) => *arrival = until.max(*arrival),
+        match (part, link.outward.front_mut(), link.homeward.front_mut()) {
+            (LinkPart::Requests, Some((arrival, _)), _) | (LinkPart::Answers, _, Some((arrival, _))) => {
+                *arrival = until.max(*arrival)
+            }
             _ => {
                 link.service.hold_up(until);
                 link.unread_until = link.unread_until.max(until);

@@ -10,6 +10,7 @@ mod service;
 mod stalls;
 
 pub use damage::Farewell;
+pub use link::LinkId;
 
 use super::diary::Detail;
 use super::stage::{Event, Health, Input, ProcessId, Stage};
@@ -20,7 +21,7 @@ use farline_verbs::outbox::{self, Action, Header};
 use farline_verbs::rules::Rule;
 use farline_verbs::{Fault, Key, Outbox, Peer, Tag};
 use foldhash::HashMap;
-use link::{Homeward, Link, LinkId, Links, Outward};
+use link::{Homeward, Link, Links, Outward};
 use paths::{Paths, machine_of};
 use std::net::SocketAddr;
 use std::time::Duration;

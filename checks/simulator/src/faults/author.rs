@@ -1,0 +1,333 @@
+//! Writes the script of a seed. It never sees a run, and so only estimates who is down at each step.
+
+use super::menu::{self, Kind};
+use super::races::AMBUSH_MAX;
+use super::script::{
+    Caller, Extent, Fault, Illness, LinkPart, Moment, Others, Script, Span, Step, Stop, Traffic, Victim, When,
+};
+use crate::dice::{Dice, micros, millis};
+use crate::network::paths::{REGISTER, WORKERS};
+use crate::plan::Plan;
+use crate::stage::Machine;
+use farline_protocol::map::COPIES;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// So long after its last fault has ended, a cluster is taken to be whole again.
+const WHOLE_AFTER: Duration = millis(2500);
+
+impl Script {
+    /// The script that a seed stands for.
+    pub fn draw(seed: u64) -> Script {
+        let mut dice = Dice::new(seed);
+        let plan = Plan::draw(seed, &mut dice);
+        let menu = menu::draw(seed, &mut dice);
+        let mut author = Author {
+            dice,
+            plan: &plan,
+            steps: Vec::new(),
+            nodes: plan.nodes.iter().copied().map(Some).collect(),
+            now: Duration::ZERO,
+            hurt: Vec::new(),
+            crashes: 0,
+        };
+        for _ in 0..author.dice.usize(1..=6) {
+            author.episode(&menu);
+        }
+        Script { seed, steps: author.steps, plan }
+    }
+}
+
+struct Author<'a> {
+    dice: Dice,
+    plan: &'a Plan,
+    steps: Vec<Step>,
+    /// The machine of each node, unless it has been drained.
+    nodes: Vec<Option<Machine>>,
+    /// The sum of the waits so far. The run is no earlier.
+    now: Duration,
+    /// Who has been struck since the cluster was last whole, and until when.
+    hurt: Vec<(Victim, Duration)>,
+    /// How many of them crashed.
+    crashes: usize,
+}
+
+impl Author<'_> {
+    /// Starts load, strikes in the middle of it, and lets some time pass.
+    fn episode(&mut self, menu: &[Kind]) {
+        self.steps.push(Step::Load);
+        let lead = self.dice.up_to(40 * self.plan.weather.latency);
+        self.wait(lead, lead);
+        loop {
+            let kind = self.dice.pick(menu);
+            self.write(kind);
+            if !self.dice.one_in(3) {
+                break;
+            }
+            let changes = Moment::ConfigurationChanges(self.dice.u64(1..=2));
+            self.steps.push(Step::Await(changes, Span(millis(2500))));
+            self.wait(micros(10), millis(100));
+        }
+        let (least, most) = self.dice.pick(&[(1, 300), (300, 2500), (5200, 7000)]);
+        self.wait(millis(least), millis(most));
+    }
+
+    fn wait(&mut self, least: Duration, most: Duration) {
+        let span = if least == most { Span::rounded(most) } else { self.span(least, most) };
+        self.steps.push(Step::Wait(span));
+        self.now += span.0;
+        if self.hurt.iter().all(|&(_, until)| until + WHOLE_AFTER < self.now) {
+            (self.hurt, self.crashes) = (Vec::new(), 0);
+        }
+    }
+
+    fn span(&mut self, least: Duration, most: Duration) -> Span {
+        Span::rounded(self.dice.time(least, most))
+    }
+
+    /// Some end before anybody notices, some just as others act, and some outlast every timeout and the
+    /// 5 s that a stall may take.
+    fn duration(&mut self) -> Span {
+        let (least, most) = self.dice.pick(&[(1, 400), (400, 2500), (2500, 12_000)]);
+        self.span(millis(least), millis(most))
+    }
+
+    /// Writes nothing if there is nobody fit to strike.
+    fn write(&mut self, kind: Kind) {
+        let fault = self.compose(kind);
+        self.steps.extend(fault.map(Step::Strike));
+    }
+
+    /// A kind that has several steps writes them itself.
+    fn compose(&mut self, kind: Kind) -> Option<Fault> {
+        let lasts = self.duration();
+        Some(match kind {
+            Kind::PauseWorker | Kind::KillWorker => Fault::StopWorker {
+                worker: self.dice.usize(..self.plan.workers.len()),
+                stop: if kind == Kind::PauseWorker { Stop::Pause } else { Stop::Kill },
+                at: self.dice.pick(&[When::Once, When::Lock, When::Post, When::Ready, When::Wait]),
+                lasts,
+            },
+            Kind::LagLink => {
+                let part = self.dice.pick(&[LinkPart::Requests, LinkPart::Agent, LinkPart::Answers]);
+                Fault::LagLink { from: self.caller()?, to: self.some_node()?, part, lasts }
+            }
+            Kind::ResetLink => Fault::ResetLink { from: self.caller()?, to: self.some_node()? },
+            Kind::FlapLinks => Fault::FlapLinks { lasts },
+            Kind::FrayLinks => Fault::FrayLinks { lasts },
+            Kind::CrashNode => self.crash(Extent::Node, lasts)?,
+            Kind::CrashMachine => self.crash(Extent::Machine, lasts)?,
+            Kind::CrashTwo => {
+                for _ in 0..2 {
+                    let kind = self.dice.pick(&[Kind::CrashNode, Kind::CrashMachine]);
+                    self.write(kind);
+                }
+                return None;
+            }
+            Kind::PauseNode => Fault::Sicken { node: self.victim(lasts)?, illness: Illness::Paused, lasts },
+            Kind::StickNode => Fault::Sicken { node: self.victim(lasts)?, illness: Illness::Stuck, lasts },
+            Kind::SlowNode => Fault::Sicken { node: self.victim(lasts)?, illness: self.slow(2, 1000), lasts },
+            Kind::HamperNode => {
+                Fault::Sicken { node: self.victim(lasts)?, illness: self.slow(80, 300), lasts }
+            }
+            Kind::HamperSeveral => return self.hamper_several(),
+            Kind::Isolate => {
+                let count = self.dice.pick(&[1, 1, 2]);
+                let nodes: Vec<_> = (0..count).filter_map(|_| self.victim(lasts)).collect();
+                nodes.first()?;
+                self.isolate(nodes, lasts)
+            }
+            Kind::CutOneWay => {
+                let ways = [Traffic::PacketsOut, Traffic::PacketsIn, Traffic::LinksOut, Traffic::LinksIn];
+                let (from, stops) = (self.all_others(), self.dice.pick(&ways));
+                Fault::CutOff { nodes: vec![self.victim(lasts)?], from, stops, lasts }
+            }
+            Kind::CutPartly => {
+                let mut others: Vec<_> = (0..self.plan.nodes_max).map(Machine).chain([WORKERS]).collect();
+                others.extend(self.dice.bool().then_some(REGISTER));
+                others.retain(|_| self.dice.one_in(3));
+                let nodes = vec![self.victim(lasts)?];
+                Fault::CutOff { nodes, from: Others::Only(others), stops: Traffic::Everything, lasts }
+            }
+            Kind::StopRegister => Fault::StopRegister { lasts },
+            Kind::FlawRegister => Fault::FlawRegister { lasts },
+            Kind::AddNode => self.add_node()?,
+            Kind::DrainNode => self.drain()?,
+            Kind::LoseOnePeer => self.lose_peers(1..=1)?,
+            Kind::LoseManyPeers => self.lose_peers(2..=self.plan.nodes.len() - 1)?,
+            Kind::LosePeersAndCrashTwo => return self.lose_peers_and_crash_two(),
+            Kind::StrandPost => Fault::StrandPost { lasts },
+            Kind::CrashInMidCut => {
+                self.sequencer(lasts)?;
+                self.crashes += 1;
+                Fault::CrashInMidCut { lasts }
+            }
+            Kind::IsolateSequencer => {
+                let lasts = self.span(millis(2500), millis(6000));
+                let sequencer = self.sequencer(lasts)?;
+                self.isolate(vec![sequencer], lasts)
+            }
+            Kind::DropAndCrashTwo => return self.drop_and_crash_two(),
+        })
+    }
+
+    /// Whether the data must survive the failure of yet another machine.
+    fn can_spare_a_machine(&self) -> bool {
+        self.hurt.len() + 1 < COPIES
+    }
+
+    fn is_down(&self, victim: Victim) -> bool {
+        self.hurt.iter().any(|&(hurt, until)| hurt == victim && until >= self.now)
+    }
+
+    fn note_hurt(&mut self, victim: Victim, lasts: Span) -> Victim {
+        // A role may have passed to another node.
+        self.hurt.retain(|&(hurt, _)| hurt != victim || !matches!(victim, Victim::Node(_)));
+        self.hurt.push((victim, self.now + lasts.0));
+        victim
+    }
+
+    fn well_nodes(&self) -> Vec<usize> {
+        let is_well = |&node: &usize| self.nodes[node].is_some() && !self.is_down(Victim::Node(node));
+        (0..self.nodes.len()).filter(is_well).collect()
+    }
+
+    fn some_node(&mut self) -> Option<usize> {
+        let well = self.well_nodes();
+        self.dice.choice(well)
+    }
+
+    fn caller(&mut self) -> Option<Caller> {
+        if self.dice.bool() {
+            self.some_node().map(Caller::Node)
+        } else {
+            Some(Caller::Worker(self.dice.usize(..self.plan.workers.len())))
+        }
+    }
+
+    /// A node to strike, often the sequencer. Now and then it is one more than the data can survive.
+    fn victim(&mut self, lasts: Span) -> Option<Victim> {
+        let may_be_any = self.can_spare_a_machine() || self.dice.one_in(6);
+        let mut fit: Vec<_> = self.well_nodes().into_iter().map(Victim::Node).collect();
+        fit.retain(|&node| may_be_any || self.hurt.iter().any(|&(hurt, _)| hurt == node));
+        let is_sequencer = may_be_any && !self.is_down(Victim::Sequencer) && self.dice.one_in(3);
+        let victim = if is_sequencer { Victim::Sequencer } else { self.dice.choice(fit)? };
+        Some(self.note_hurt(victim, lasts))
+    }
+
+    fn sequencer(&mut self, lasts: Span) -> Option<Victim> {
+        self.can_spare_a_machine().then(|| self.note_hurt(Victim::Sequencer, lasts))
+    }
+
+    fn crash(&mut self, extent: Extent, lasts: Span) -> Option<Fault> {
+        let node = self.victim(lasts)?;
+        self.crashes += 1;
+        Some(Fault::Crash { node, extent, lasts })
+    }
+
+    fn slow(&mut self, least_ms: u64, most_ms: u64) -> Illness {
+        Illness::Slow(self.span(millis(least_ms), millis(most_ms)))
+    }
+
+    /// Half the time a machine that is cut off keeps the configuration store.
+    fn all_others(&mut self) -> Others {
+        if self.dice.bool() { Others::All } else { Others::AllButRegister }
+    }
+
+    fn isolate(&mut self, nodes: Vec<Victim>, lasts: Span) -> Fault {
+        Fault::CutOff { nodes, from: self.all_others(), stops: Traffic::Everything, lasts }
+    }
+
+    fn add_node(&mut self) -> Option<Fault> {
+        let machine = Machine(self.dice.u8(..self.plan.nodes_max));
+        (self.nodes.len() < self.plan.nodes_max.into()).then(|| {
+            self.nodes.push(Some(machine));
+            Fault::AddNode(machine)
+        })
+    }
+
+    /// As the client library does, this leaves three machines.
+    fn drain(&mut self) -> Option<Fault> {
+        let node = self.some_node()?;
+        let staying = self.nodes.iter().enumerate().filter(|&(other, _)| other != node);
+        let machines: BTreeSet<_> = staying.filter_map(|(_, &machine)| machine).collect();
+        (machines.len() >= COPIES).then(|| {
+            self.nodes[node] = None;
+            Fault::Drain(node)
+        })
+    }
+
+    fn lose_peers(&mut self, how_many: std::ops::RangeInclusive<usize>) -> Option<Fault> {
+        let node = if self.dice.one_in(3) { Victim::Sequencer } else { Victim::Node(self.some_node()?) };
+        let mut peers = self.plan.nodes.clone();
+        self.dice.shuffle(&mut peers);
+        peers.truncate(self.dice.usize(how_many));
+        Some(Fault::LosePeers { node, peers, lasts: self.span(millis(1000), millis(2000)) })
+    }
+
+    fn hamper_several(&mut self) -> Option<Fault> {
+        for _ in 0..self.dice.usize(1..=3).min(COPIES.saturating_sub(self.hurt.len())) {
+            let (node, lasts) = (Victim::Node(self.some_node()?), self.span(millis(5000), millis(12_000)));
+            let fault =
+                Fault::Sicken { node: self.note_hurt(node, lasts), illness: self.slow(80, 400), lasts };
+            self.steps.push(Step::Strike(fault));
+        }
+        None
+    }
+
+    /// Waits are timed from the first of the two, since a large network is always losing some peers.
+    fn lose_peers_and_crash_two(&mut self) -> Option<Fault> {
+        let mut both = [self.dice.pick(&[Kind::LoseOnePeer, Kind::LoseManyPeers]), Kind::CrashTwo];
+        self.dice.shuffle(&mut both);
+        self.write(both[0]);
+        let gap = self.dice.up_to(millis(2000));
+        self.wait(gap, gap);
+        let second = self.steps.len();
+        self.write(both[1]);
+        for step in &mut self.steps[second..] {
+            if let Step::Strike(fault) = step {
+                *step = Step::StrikeToo(fault.clone());
+            }
+        }
+        None
+    }
+
+    /// Live nodes get themselves dropped, and two others crash before the copies have been restored.
+    fn drop_and_crash_two(&mut self) -> Option<Fault> {
+        let await_a_map = Step::Await(Moment::MapOpens, Span(millis(3500)));
+        for _ in 0..self.dice.pick(&[1, 1, 2, 3]) {
+            // It strikes just as the node comes by a cut, which may then be the only one that ever hears of it.
+            let node = if self.dice.bool() { Victim::Sequencer } else { Victim::Node(self.some_node()?) };
+            self.steps.push(Step::Load);
+            let cuts = self.dice.usize(1..=6);
+            self.steps.extend(vec![Step::Await(Moment::CutReaches(node), Span(AMBUSH_MAX)); cuts]);
+            let lasts = self.span(millis(2000), millis(7000));
+            self.note_hurt(node, lasts);
+            let fault = match self.dice.u8(..4) {
+                0 => Fault::Sicken { node, illness: Illness::Paused, lasts },
+                1 => Fault::Sicken { node, illness: Illness::Slow(Span(millis(400))), lasts },
+                _ => self.isolate(vec![node], lasts),
+            };
+            self.steps.extend([Step::Strike(fault), await_a_map.clone()]);
+            self.work_a_little();
+        }
+        while self.crashes + 1 < COPIES {
+            let (extent, lasts) = (self.dice.pick(&[Extent::Node, Extent::Machine]), self.duration());
+            let node = self.note_hurt(Victim::LastHolder, lasts);
+            self.crashes += 1;
+            self.steps.push(Step::Strike(Fault::Crash { node, extent, lasts }));
+            if self.dice.one_in(3) {
+                self.steps.push(await_a_map.clone());
+                self.work_a_little();
+            }
+        }
+        None
+    }
+
+    /// From too little for any cut to close, to about as long as a rebuild takes.
+    fn work_a_little(&mut self) {
+        self.steps.push(Step::Load);
+        let (least, most) = self.dice.pick(&[(micros(10), millis(30)), (millis(30), millis(400))]);
+        self.wait(least, most);
+    }
+}

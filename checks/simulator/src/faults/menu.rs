@@ -1,0 +1,108 @@
+//! The kinds of fault that a seed's script is drawn from. Each run has only some of them, because a uniform
+//! mixture of everything would never hammer any one weakness.
+
+use crate::dice::Dice;
+use crate::plan::{DROPPING_SEEDS, LARGE_SEEDS, LIMPING_SEEDS, RACING_SEEDS, SLUGGISH_SEEDS, STALLING_SEEDS};
+
+/// A kind of fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    PauseWorker,
+    KillWorker,
+    LagLink,
+    ResetLink,
+    FlapLinks,
+    CrashNode,
+    CrashMachine,
+    /// Each of the two is a node or a machine.
+    CrashTwo,
+    PauseNode,
+    StickNode,
+    /// By anything from 2 ms to a second.
+    SlowNode,
+    /// By 80 to 300 ms, which may be too little for it to be dropped.
+    HamperNode,
+    /// One to three nodes, by 80 to 400 ms, and for at least 5 s.
+    HamperSeveral,
+    /// One or two machines are cut off, with the workers on them.
+    Isolate,
+    CutOneWay,
+    /// A machine is cut off from about a third of the others.
+    CutPartly,
+    StopRegister,
+    FlawRegister,
+    AddNode,
+    DrainNode,
+    /// Two machines lose each other for a second or two.
+    LoseOnePeer,
+    /// A machine loses many of its peers for a second or two.
+    LoseManyPeers,
+    /// One of those two overlaps with [`Kind::CrashTwo`], and all of it counts as one fault.
+    LosePeersAndCrashTwo,
+    FrayLinks,
+    StrandPost,
+    CrashInMidCut,
+    /// The sequencer's machine is cut off for long enough that the others go on without it.
+    IsolateSequencer,
+    /// Up to three live nodes are dropped in turn, and then the complete replicas of an under-replicated shard crash.
+    DropAndCrashTwo,
+}
+
+/// The menus that a plan draws from. A kind that is listed twice comes twice as often. Any change to a
+/// menu changes the scripts of its seeds, so a new kind belongs in a new range of seeds.
+impl Kind {
+    const ON_WORKERS: &[Kind] = {
+        use Kind::*;
+        &[PauseWorker, PauseWorker, KillWorker, LagLink, ResetLink, FlapLinks, FlapLinks]
+    };
+    const ON_THE_CLUSTER: &[Kind] = {
+        use Kind::*;
+        &[
+            CrashNode,
+            CrashMachine,
+            CrashTwo,
+            PauseNode,
+            StickNode,
+            SlowNode,
+            Isolate,
+            Isolate,
+            CutOneWay,
+            CutPartly,
+            StopRegister,
+            FlawRegister,
+            AddNode,
+            DrainNode,
+        ]
+    };
+    const ON_LARGE_CLUSTERS: &[Kind] = {
+        use Kind::*;
+        &[LoseOnePeer, LoseManyPeers, LosePeersAndCrashTwo, LosePeersAndCrashTwo]
+    };
+    const ON_RARE_RACES: &[Kind] = {
+        use Kind::*;
+        &[FrayLinks, FrayLinks, StrandPost, CrashInMidCut, IsolateSequencer]
+    };
+}
+
+pub fn draw(seed: u64, dice: &mut Dice) -> Vec<Kind> {
+    let mut all = Kind::ON_WORKERS.to_vec();
+    if !dice.one_in(6) {
+        all.extend(Kind::ON_THE_CLUSTER);
+    }
+    let count = dice.usize(1..=8);
+    let mut menu: Vec<_> = (0..count).map(|_| dice.pick(&all)).collect();
+    if LARGE_SEEDS.contains(&seed) {
+        menu.extend((0..count).map(|_| dice.pick(Kind::ON_LARGE_CLUSTERS)));
+    } else if SLUGGISH_SEEDS.contains(&seed) {
+        menu.extend(vec![Kind::HamperNode; count]);
+    } else if LIMPING_SEEDS.contains(&seed) {
+        menu.extend(vec![Kind::HamperSeveral; count]);
+    } else if RACING_SEEDS.contains(&seed) {
+        menu.extend((0..2 * count).map(|_| dice.pick(Kind::ON_RARE_RACES)));
+    } else if STALLING_SEEDS.contains(&seed) {
+        menu.extend([Kind::HamperSeveral, Kind::LagLink, Kind::LagLink].repeat(count));
+    } else if DROPPING_SEEDS.contains(&seed) {
+        menu.extend(vec![Kind::DropAndCrashTwo; 3 * count]);
+    }
+    menu
+}

@@ -1,0 +1,222 @@
+//! A run, written down: its plan, and which faults strike whom, when and for how long.
+//!
+//! A script is complete before the run starts, so nothing that the protocol does can change it. It names
+//! machines, nodes and roles, and says nothing of how a map is laid out.
+
+use crate::plan::Plan;
+use crate::stage::Machine;
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+/// All that is needed to replay a run. As text it is [RON](https://docs.rs/ron), with a step on each line.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Script {
+    /// Picks the tables, the operations and the fabric's delays, and none of the steps.
+    pub seed: u64,
+    pub(crate) plan: Plan,
+    pub(crate) steps: Vec<Step>,
+}
+
+impl fmt::Display for Script {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let style = ron::ser::PrettyConfig::new().depth_limit(2).indentor("  ");
+        formatter.write_str(&ron::ser::to_string_pretty(self, style).map_err(|_| fmt::Error)?)
+    }
+}
+
+impl FromStr for Script {
+    type Err = ron::error::SpannedError;
+
+    fn from_str(text: &str) -> Result<Script, Self::Err> {
+        ron::from_str(text)
+    }
+}
+
+/// A duration that is written as "2s 300ms".
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Span(#[serde(with = "humantime_serde")] pub Duration);
+
+impl Span {
+    /// To three digits, which is easier to read.
+    pub fn rounded(duration: Duration) -> Span {
+        let nanos = duration.as_nanos() as u64;
+        let unit = 10u64.pow(nanos.max(1).ilog10().saturating_sub(2));
+        Span(Duration::from_nanos(nanos / unit * unit))
+    }
+}
+
+impl fmt::Debug for Span {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Step {
+    /// Every worker starts a spree.
+    Load,
+    Wait(Span),
+    /// Waits for a moment, and goes on without it after the span.
+    Await(Moment, Span),
+    Strike(Fault),
+    /// The fault counts as one with the last, so the clients' waits are still timed from that.
+    StrikeToo(Fault),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Moment {
+    /// The configuration store has changed so many times, which is in mid-failover or mid-rebuild.
+    ConfigurationChanges(u64),
+    MapOpens,
+    /// The node has made or been sent another cut.
+    CutReaches(Victim),
+}
+
+/// A node, by its number or by its role at the time.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Victim {
+    /// The founders count from 0, and those that are added follow. A restart keeps the number.
+    Node(usize),
+    Sequencer,
+    /// A node with a complete replica of the shard that has fewest left, if that is short of copies.
+    LastHolder,
+}
+
+/// Who has opened a link. A worker has the number of its place in the plan, and so does its replacement.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Caller {
+    Node(usize),
+    Worker(usize),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Fault {
+    StopWorker {
+        worker: usize,
+        stop: Stop,
+        at: When,
+        lasts: Span,
+    },
+    /// A worker dies as it posts, and the agents get to that only when another writer has its writer id.
+    StrandPost {
+        lasts: Span,
+    },
+    /// What has crashed starts again afterwards.
+    Crash {
+        node: Victim,
+        extent: Extent,
+        lasts: Span,
+    },
+    /// The sequencer dies as it sends a cut, so that only some members get it.
+    CrashInMidCut {
+        lasts: Span,
+    },
+    Sicken {
+        node: Victim,
+        illness: Illness,
+        lasts: Span,
+    },
+    AddNode(Machine),
+    Drain(usize),
+    /// One link is held up, and loses nothing.
+    LagLink {
+        from: Caller,
+        to: usize,
+        part: LinkPart,
+        lasts: Span,
+    },
+    ResetLink {
+        from: Caller,
+        to: usize,
+    },
+    /// Links are reset again and again.
+    FlapLinks {
+        lasts: Span,
+    },
+    /// The workers' links are reset in bursts, and what they carried is slow to land.
+    FrayLinks {
+        lasts: Span,
+    },
+    /// The machines of these nodes are cut off, with the workers on them.
+    CutOff {
+        nodes: Vec<Victim>,
+        from: Others,
+        stops: Traffic,
+        lasts: Span,
+    },
+    /// As a large network does all the time, so it is not among the two failures that the data must survive.
+    LosePeers {
+        node: Victim,
+        peers: Vec<Machine>,
+        lasts: Span,
+    },
+    StopRegister {
+        lasts: Span,
+    },
+    /// The configuration store loses some of its answers.
+    FlawRegister {
+        lasts: Span,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Stop {
+    Pause,
+    Kill,
+}
+
+/// At once, or when the worker next begins that step of a commit. The script goes on meanwhile.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum When {
+    Once,
+    Lock,
+    Post,
+    Ready,
+    Wait,
+}
+
+/// How much a crash takes with it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Extent {
+    Node,
+    /// All its processes, and its links fall silent instead of closing.
+    Machine,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Illness {
+    Paused,
+    /// Its own thread stops, and its agent does not.
+    Stuck,
+    /// Every step takes up to this long.
+    Slow(Span),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum LinkPart {
+    Requests,
+    Agent,
+    Answers,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Others {
+    All,
+    AllButRegister,
+    Only(Vec<Machine>),
+}
+
+/// As seen from the machine that is cut off.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Traffic {
+    Everything,
+    PacketsOut,
+    PacketsIn,
+    /// Both directions of the links that it opens.
+    LinksOut,
+    LinksIn,
+}
