@@ -101,7 +101,7 @@ impl Client {
         self.export_ids(table, snapshot, 0..table.record_count(), |ids, records| sink(ids[0], records))
     }
 
-    /// As [`export`](Self::export), but it leaves out the records that a [`salvage`](Self::salvage) has given
+    /// As [`export`](Self::export), but it leaves out the records that a salvage has given
     /// up. So `sink` is handed the ids of each piece, and their records.
     pub fn export_surviving(
         &mut self,

@@ -25,7 +25,7 @@ const PARTS_WINDOW_BYTES: usize = 1 << 20;
 /// A larger one would make a long read, whose state the nodes would have to keep.
 const WORKER_WINDOW_BYTES: std::ops::RangeInclusive<u64> = (32 << 10)..=(2 << 20);
 
-/// Runs one part. `launcher` must start a process that calls [`work`](super::work). Setting
+/// Runs one part. `launcher` must start a process that calls [`work`](crate::run_worker). Setting
 /// `interrupted` ends the run with an error.
 pub fn run(options: &Options, launcher: &Launcher, interrupted: &AtomicBool) -> Result<Summary> {
     let Options { run, part, parts, workers, .. } = options;
