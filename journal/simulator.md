@@ -32,7 +32,47 @@ be made to fail** within six commits, so they have the faults that they met at t
 The logs lacked the workers' habits, the tables, the moments of the load, and which part of a link lagged, so those are new.
 A fault that was still in force when the log ended lasts a second longer than the log.
 
+Two trials with the 97 scripts, which strike 546 faults:
+
+| change to the protocol | faults | scripts that fail |
+| --- | --- | --- |
+| six timers changed, such as heartbeats from 100 to 70 ms and probes from 100 to 60 ms | the same but one, with 18% more events | 0 |
+| eleven limits on lag and gaps raised to a minute | the same | 2, and 11 if each is given ten seeds of traffic |
+
+The one fault was missed because the sequencer had become the node that a later step names. That script now names both by number.
+The second trial also found that **3051559 stalls for over 5 s with the protocol unchanged**, under the traffic of seed 5, at 5cea421. That is not fixed.
+
 The seeds that are named below, and the sweeps, are from before scripts. Those numbers now stand for other runs.
+
+## The relay
+
+In three runs of four, a worker beside a node goes through that node's relay, as a real one does. The kept scripts do not, since they never did.
+Queues share uplinks and break with them, requests wait for sweeps, and the relay stops with its process. A worker keeps the relay of a dropped
+node on trial, falls back to direct links, and flushes a queue before it changes route. `Pacer`, `RelayHealth`, `StallDetector` and their
+constants are the shipped ones. The code around them works on sockets, so `network/relay.rs` and `network/route.rs` imitate it, and must be changed with it.
+
+With the relay and the costs, 9,100 new seeds of the seven other ranges had no violation, and a longest stall of 4.24 s.
+
+A first form delayed each frame through a slow relay by a time of its own. Then 4 of 800 seeds with drops stalled for over 5 s: answers trickled in, so the
+relay was never quiet and never left, though every trip was slow. A starved thread does all that has piled up whenever it runs, and with that none of
+the 800 stalls. But it shows that `RelayHealth` would not notice a relay that is steadily late and never quiet.
+
+## Overload
+
+Each machine has one queue of work (`capacity.rs`). Messages, bytes and applied records use up its time, and what it sends waits in that queue, as do
+its nodes' turns. Ordinary seeds have costs like a real machine's. In those from 6,000,000,000 a message takes 100 to 400 µs, and a kilobyte or a record
+400 to 1,600 µs. Half their faults have every worker keep 50 to 400 operations open for 1 to 8 s. Meanwhile the clock of the 2 s and the 5 s stands still.
+Every other check stays in force, and what is open at the end must be answered within 5 s.
+
+Of the first 200 seeds, none had a wrong history, and **37 fail**, each after an overload had begun. A run stops at its first failure.
+
+| seeds | what happens |
+| --- | --- |
+| 34, such as 6000000001, 6000000022 and 6000000023 | The failure detector drops a healthy node. |
+| 6000000033, 6000000047 and 6000000180 | A read of an old snapshot is still open 5 s after the overload has ended. The cause has not been traced. |
+
+So their test is ignored for now: `cargo test -p farline-simulator overload -- --ignored`. The simulated host does not tell its node how hard it works,
+so the detector's excuses for an overworked member never apply here.
 
 ## Deciding strict serializability
 
@@ -381,7 +421,7 @@ The 100,300 committed 37.7 M updates and undid 26,510 cuts. 3,703 ended in need 
 
 ## What it does not see
 
-A node's turn is atomic, so the order of the applier's own writes is not tested, nor are the real agent, relay and
+A node's turn is atomic, so the order of the applier's own writes is not tested, nor are the real agent, the relay's own code and
 threads: `journal/chaos.md` covers those. It takes no checkpoint. It uses unsigned integers and two comparisons only.
 Images that wait for fresh memory are counted as held without being seen. Clocks run at the same rate.
-Its clusters have at most 26 nodes and little load, so a change of map takes milliseconds, and no backlog follows it.
+Its clusters have at most 26 nodes and little data, so a change of map takes milliseconds. A worker's own computing costs nothing.

@@ -22,6 +22,8 @@ pub struct Host {
     outbox: Outbox,
     /// Until when it is touching fresh memory, which holds its images back.
     prefaulting_until: Time,
+    /// How many records its machine has been charged for.
+    records_applied: u64,
     /// Whether it has been drained.
     pub has_left: bool,
 }
@@ -52,6 +54,7 @@ impl Host {
             member,
             outbox: Outbox::default(),
             prefaulting_until: Time::ZERO,
+            records_applied: 0,
             has_left: false,
         }
     }
@@ -78,6 +81,9 @@ impl Host {
             .node
             .drive(now, &mut self.outbox)
             .map_err(|error| format!("{:?} gave up: {error}", self.id))?;
+        let applied = self.node.activity().totals.slots_applied;
+        let records = applied - std::mem::replace(&mut self.records_applied, applied);
+        stage.work(stage[self.id].machine, stage.costs.record.0 * records as u32);
         while let Some(effect) = self.node.next_effect() {
             match effect {
                 Effect::Response(rpc, response) => network.response_rpc(stage, rpc, response),

@@ -6,13 +6,14 @@
 //!
 //! - what a seed picks: `plan`, `tables` and `workload`, all by `dice`;
 //! - the `world` and its `stage`: `host` and `worker` are the processes, and `network` and `config_store`
-//!   connect them;
+//!   connect them, at a cost in `capacity`;
 //! - the `faults` that strike those;
 //! - the checks: [`History`](farline_history::History) for what clients saw, `audit` for what they cannot
 //!   see, and `progress` for their waits, given the `outlook`;
 //! - what is told of it: `diary` for one run, and `sweep` for many.
 
 mod audit;
+mod capacity;
 mod config_store;
 mod diary;
 mod dice;
@@ -32,7 +33,10 @@ mod world;
 
 pub use diary::{Counts, Detail};
 pub use faults::script::Script;
-pub use plan::{DROPPING_SEEDS, LARGE_SEEDS, LIMPING_SEEDS, RACING_SEEDS, SLUGGISH_SEEDS, STALLING_SEEDS};
+pub use plan::{
+    DROPPING_SEEDS, LARGE_SEEDS, LIMPING_SEEDS, OVERLOADED_SEEDS, RACING_SEEDS, SLUGGISH_SEEDS,
+    STALLING_SEEDS,
+};
 pub use sweep::{Summary, sweep};
 
 use std::hash::BuildHasher;

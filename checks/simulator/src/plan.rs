@@ -1,5 +1,6 @@
 //! The cluster, the fabric and the workers of a run, and the ranges of seeds that favour some of them.
 
+use super::capacity::Costs;
 use super::dice::{Dice, micros, millis};
 use super::faults::script::Span;
 use super::network::paths::WORKERS;
@@ -22,6 +23,8 @@ pub const RACING_SEEDS: Range<u64> = 3_000_000_000..4_000_000_000;
 pub const STALLING_SEEDS: Range<u64> = 4_000_000_000..5_000_000_000;
 /// The seeds in which most faults get live nodes dropped, and then crash two others.
 pub const DROPPING_SEEDS: Range<u64> = 5_000_000_000..6_000_000_000;
+/// The seeds whose machines can do little, and in which half the faults are spells of more load than that.
+pub const OVERLOADED_SEEDS: Range<u64> = 6_000_000_000..7_000_000_000;
 
 /// How the fabric and the machines behave when there is no fault.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,6 +53,11 @@ pub struct Weather {
 #[serde(deny_unknown_fields)]
 pub struct Plan {
     pub weather: Weather,
+    #[serde(default)]
+    pub costs: Costs,
+    /// Whether a worker beside a node goes through that node's relay, as a real one does unless told not to.
+    #[serde(default)]
+    pub uses_relays: bool,
     /// The machine of each founder.
     pub nodes: Vec<Machine>,
     /// Bounds the nodes, and the numbers of their machines.
@@ -109,6 +117,9 @@ impl Plan {
         } else if DROPPING_SEEDS.contains(&seed) {
             // Updates must be under way in each of the short epochs.
             plan.spree *= 3;
+        } else if OVERLOADED_SEEDS.contains(&seed) {
+            // The ordinary load must be one that such machines can carry.
+            (plan.costs, plan.spree) = (Costs::high(dice), 8);
         }
         plan.workers = (0..workers).map(|_| Habits::draw(dice, &plan.nodes)).collect();
         plan
@@ -151,6 +162,17 @@ impl Plan {
             applier_lanes: dice.pick(&[1, 1, 2, 4]),
         };
         let spree = dice.spread(8, 64) as usize;
-        Plan { weather, nodes, nodes_max: 10, tuning, workers: Vec::new(), spree, mix: Mix::draw(dice) }
+        let (costs, uses_relays) = (Costs::ordinary(dice), !dice.one_in(4));
+        Plan {
+            weather,
+            costs,
+            uses_relays,
+            nodes,
+            nodes_max: 10,
+            tuning,
+            workers: Vec::new(),
+            spree,
+            mix: Mix::draw(dice),
+        }
     }
 }

@@ -39,6 +39,8 @@ pub struct Watch {
     pub crashed: BTreeSet<Machine>,
     /// Whether links have failed since then, which may get a healthy node dropped.
     pub links_failed: bool,
+    /// How many faults have the workers ask for more than the machines can do.
+    pub overloads: usize,
     pub longest_stall: Duration,
     /// `None` after anything that may have changed it.
     pub outlook: Option<Outlook>,
@@ -152,14 +154,15 @@ impl World {
         let next_patrol = self.stage.now + PATROL_INTERVAL;
         let Outlook { can_read, can_update, .. } = self.outlook();
         let (can_read, can_update) = (can_read.clone(), *can_update);
-        self.watch.setbacks.extend((!can_update).then_some(self.stage.now));
+        let is_overloaded = self.watch.overloads > 0;
+        self.watch.setbacks.extend((!can_update || is_overloaded).then_some(self.stage.now));
         let slow = self.slow_members_fit_to_keep(&can_read);
         for &id in self.workers.keys().filter(|&&id| self.stage[id].thread_runs()) {
             let excused = self.watch.excused.entry(id).or_default();
             let reaches = |&node: &ProcessId| {
                 self.network.paths.reach(self.stage[id].machine, self.stage[node].machine)
             };
-            if can_read.is_empty() || !can_read.iter().chain(&slow).all(reaches) {
+            if is_overloaded || can_read.is_empty() || !can_read.iter().chain(&slow).all(reaches) {
                 *excused = Excused { reads_until: next_patrol, updates_until: next_patrol };
             } else if !can_update {
                 excused.updates_until = next_patrol;

@@ -1,5 +1,6 @@
 //! What every part of the simulated world uses: the clock and its agenda, the dice, and the processes.
 
+use super::capacity::Costs;
 use super::config_store::Visit;
 use super::diary::{Detail, Diary};
 use super::dice::{Dice, micros};
@@ -16,7 +17,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::fmt::Arguments;
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// One life of a node or a worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -71,6 +72,8 @@ pub struct Process {
     pub memory: Option<Memory>,
     /// Until when it may have had images that were waiting for fresh memory.
     pub backlog_until: Time,
+    /// When its relay next gets a core, while it is slow.
+    relay_runs: Time,
     pub inputs: VecDeque<Input>,
     /// Whether a turn of its is on the agenda.
     is_roused: bool,
@@ -88,6 +91,11 @@ impl Process {
         self.memory.as_ref()?.registry().region(id).cloned()
     }
 
+    /// The relay is a part of the agent.
+    pub fn agent_runs(&self) -> bool {
+        !matches!(self.health, Health::Paused | Health::Dead)
+    }
+
     pub fn thread_runs(&self) -> bool {
         matches!(self.health, Health::Running | Health::Slow(_))
     }
@@ -99,6 +107,11 @@ pub struct Stage {
     pub dice: Dice,
     pub diary: Diary,
     pub weather: Weather,
+    pub costs: Costs,
+    /// When each machine will have done all that it has been asked to.
+    pub busy_until: Vec<Time>,
+    /// Stands for time zero, for the shipped code that takes an `Instant`. Only differences matter to that.
+    origin: Instant,
     processes: Vec<Process>,
     /// When, in what order among equals, and where in `events`.
     agenda: BinaryHeap<Reverse<(Time, u64, usize)>>,
@@ -110,9 +123,23 @@ pub struct Stage {
 }
 
 impl Stage {
-    pub fn new(dice: Dice, diary: Diary, weather: Weather) -> Stage {
+    pub fn new(dice: Dice, diary: Diary, weather: Weather, costs: Costs) -> Stage {
+        let (busy_until, origin) = (vec![Time::ZERO; 256], Instant::now() + Duration::from_secs(3600));
         let (processes, agenda, events, vacant) = Default::default();
-        Stage { now: Time::ZERO, dice, diary, weather, processes, agenda, events, vacant, scheduled: 0 }
+        Stage {
+            now: Time::ZERO,
+            dice,
+            diary,
+            weather,
+            costs,
+            busy_until,
+            origin,
+            processes,
+            agenda,
+            events,
+            vacant,
+            scheduled: 0,
+        }
     }
 
     pub fn schedule(&mut self, moment: Time, event: Event) {
@@ -150,6 +177,7 @@ impl Stage {
             woke: self.now,
             memory,
             backlog_until: Time::ZERO,
+            relay_runs: Time::ZERO,
             inputs: VecDeque::new(),
             is_roused: false,
             wanted: Time::MAX,
@@ -158,6 +186,10 @@ impl Stage {
         let id = ProcessId(self.processes.len() - 1);
         self.rouse(id);
         id
+    }
+
+    pub fn instant(&self) -> Instant {
+        self.origin + self.now
     }
 
     /// A process's own clock.
@@ -181,7 +213,10 @@ impl Stage {
     fn run_after(&mut self, id: ProcessId, drag: Duration) {
         if self[id].thread_runs() && !std::mem::replace(&mut self[id].is_roused, true) {
             let delay = self.hiccup() + self.dice.time(micros(2), self.weather.step) + drag;
-            self.schedule(self.now + delay, Event::Run(id));
+            // A worker's own computing is left out, but what it sends waits its turn too.
+            let free =
+                if self[id].is_worker() { self.now } else { self.work(self[id].machine, Duration::ZERO) };
+            self.schedule(free + delay, Event::Run(id));
         }
     }
 
@@ -197,6 +232,14 @@ impl Stage {
     /// What one step of a slow process takes.
     pub fn drag(&mut self, id: ProcessId) -> Duration {
         if let Health::Slow(most) = self[id].health { self.dice.up_to(most) } else { Duration::ZERO }
+    }
+
+    /// How long a slow node's relay has yet to wait for a core. It is one thread, and then does all that has piled up.
+    pub fn relay_drag(&mut self, id: ProcessId) -> Duration {
+        if self[id].relay_runs <= self.now {
+            self[id].relay_runs = self.now + self.drag(id);
+        }
+        self[id].relay_runs - self.now
     }
 
     /// Whether a process that was roused can run.

@@ -62,6 +62,8 @@ pub struct Worker {
     pub queued: VecDeque<Task>,
     /// How many new jobs it sends as fast as its window allows.
     pub spree: usize,
+    /// How many operations it keeps open while the cluster is overloaded.
+    pub flood: usize,
     /// `None` once it is to send nothing new.
     next_trickle: Option<Time>,
     /// The steps of commits that began in its last turn.
@@ -93,6 +95,7 @@ impl Worker {
             open: BTreeMap::new(),
             queued: VecDeque::new(),
             spree: 0,
+            flood: 0,
             next_trickle: Some(stage.now),
             steps_begun: Vec::new(),
             acknowledged: Vec::new(),
@@ -160,6 +163,7 @@ impl Worker {
         let mut count =
             self.habits.window.saturating_sub(self.open.len() + self.queued.len()).min(self.spree);
         self.spree -= count;
+        count = count.max(self.flood.saturating_sub(self.open.len() + self.queued.len()));
         if self.next_trickle.is_some_and(|moment| moment <= stage.now) {
             self.next_trickle = Some(stage.now + stage.dice.up_to(2 * TRICKLE_INTERVAL));
             count += usize::from(self.open.len() < OPEN_MAX);

@@ -63,6 +63,7 @@ impl World {
                 Dice::for_purpose(script.seed, "traffic"),
                 Diary::new(detail),
                 plan.weather.clone(),
+                plan.costs,
             ),
             workload: Workload::new(plan.mix.clone()),
             plan,
@@ -209,6 +210,9 @@ impl World {
             worker.engine.introduce(if responses { self.config_store.holds.addresses() } else { Vec::new() });
         }
         worker.run(&mut self.stage, &mut self.workload, &mut self.history)?;
+        if let Some(known) = worker.engine.description().filter(|_| self.plan.uses_relays) {
+            self.network.follow_map(&mut self.stage, id, &known.map);
+        }
         self.network.send(&mut self.stage, id, &mut worker.outbox);
         std::mem::take(&mut worker.acknowledged)
             .into_iter()

@@ -2,8 +2,8 @@
 //! feature, also that every rule is needed. The number of cores changes only how long they take.
 
 use farline_simulator::{
-    DROPPING_SEEDS, Detail, LARGE_SEEDS, LIMPING_SEEDS, RACING_SEEDS, Report, SLUGGISH_SEEDS, STALLING_SEEDS,
-    Script, Summary, run, sweep,
+    DROPPING_SEEDS, Detail, LARGE_SEEDS, LIMPING_SEEDS, OVERLOADED_SEEDS, RACING_SEEDS, Report,
+    SLUGGISH_SEEDS, STALLING_SEEDS, Script, Summary, run, sweep,
 };
 use std::ops::Range;
 use std::sync::{Mutex, PoisonError};
@@ -148,6 +148,13 @@ fn two_crashes_lose_nothing_even_just_after_live_nodes_were_dropped() {
         "logged: undoing a cut that the others never had",
     ];
     require_all_happened(&summary, rare);
+}
+
+#[test]
+#[ignore = "the failure detector drops healthy nodes under overload; see journal/simulator.md"]
+fn overload_breaks_no_promise_and_service_returns_after_it() {
+    let summary = require_range_passes(OVERLOADED_SEEDS, 160);
+    require_all_happened(&summary, ["fault: overload", "capacity: work waits for over 100 ms"]);
 }
 
 #[test]

@@ -149,6 +149,10 @@ impl Author<'_> {
                 let nodes = vec![self.victim(lasts)?];
                 Fault::CutOff { nodes, from: Others::Only(others), stops: Traffic::Everything, lasts }
             }
+            Kind::Overload => Fault::Overload {
+                window: self.dice.spread(50, 400) as usize,
+                lasts: self.span(millis(1000), millis(8000)),
+            },
             Kind::StopRegister => Fault::StopRegister { lasts },
             Kind::FlawRegister => Fault::FlawRegister { lasts },
             Kind::AddNode => self.add_node()?,

@@ -18,6 +18,7 @@ pub enum Remedy {
     EndLag,
     EndFlapping,
     EndFraying,
+    EndOverload,
     StartRegister,
     MendRegister,
 }
@@ -52,6 +53,12 @@ impl World {
             Remedy::Reconnect(partition) => self.network.paths.lower(partition),
             Remedy::EndFlapping => self.network.flapping -= 1,
             Remedy::EndFraying => self.network.fraying -= 1,
+            Remedy::EndOverload => {
+                self.watch.overloads -= 1;
+                if self.watch.overloads == 0 {
+                    self.flood(0);
+                }
+            }
             Remedy::StartRegister => self.config_store.outages -= 1,
             Remedy::MendRegister => self.config_store.flaws -= 1,
         }

@@ -2,7 +2,10 @@
 //! mixture of everything would never hammer any one weakness.
 
 use crate::dice::Dice;
-use crate::plan::{DROPPING_SEEDS, LARGE_SEEDS, LIMPING_SEEDS, RACING_SEEDS, SLUGGISH_SEEDS, STALLING_SEEDS};
+use crate::plan::{
+    DROPPING_SEEDS, LARGE_SEEDS, LIMPING_SEEDS, OVERLOADED_SEEDS, RACING_SEEDS, SLUGGISH_SEEDS,
+    STALLING_SEEDS,
+};
 
 /// A kind of fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +49,7 @@ pub enum Kind {
     IsolateSequencer,
     /// Up to three live nodes are dropped in turn, and then the complete replicas of an under-replicated shard crash.
     DropAndCrashTwo,
+    Overload,
 }
 
 /// The menus that a plan draws from. A kind that is listed twice comes twice as often. Any change to a
@@ -103,6 +107,8 @@ pub fn draw(seed: u64, dice: &mut Dice) -> Vec<Kind> {
         menu.extend([Kind::HamperSeveral, Kind::LagLink, Kind::LagLink].repeat(count));
     } else if DROPPING_SEEDS.contains(&seed) {
         menu.extend(vec![Kind::DropAndCrashTwo; 3 * count]);
+    } else if OVERLOADED_SEEDS.contains(&seed) {
+        menu.extend(vec![Kind::Overload; count]);
     }
     menu
 }

@@ -104,6 +104,11 @@ impl World {
             }
             Fault::CutOff { ref nodes, ref from, stops, lasts } => self.cut_off(nodes, from, stops, lasts),
             Fault::LosePeers { node, ref peers, lasts } => self.lose_peers(node, peers, lasts),
+            Fault::Overload { window, lasts } => {
+                self.watch.overloads += 1;
+                self.flood(window);
+                self.disturb_for("fault: overload", lasts.0, Remedy::EndOverload)
+            }
             Fault::StopRegister { lasts } => {
                 self.config_store.outages += 1;
                 self.disturb_for("fault: register down", lasts.0, Remedy::StartRegister)

@@ -36,7 +36,7 @@ impl FromStr for Script {
 }
 
 /// A duration that is written as "2s 300ms".
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Span(#[serde(with = "humantime_serde")] pub Duration);
 
@@ -152,6 +152,11 @@ pub enum Fault {
     LosePeers {
         node: Victim,
         peers: Vec<Machine>,
+        lasts: Span,
+    },
+    /// Every worker keeps so many operations open. No time bound holds until it ends.
+    Overload {
+        window: usize,
         lasts: Span,
     },
     StopRegister {

@@ -24,6 +24,14 @@ impl World {
         self.workers.values().find(|worker| worker.number == number).map(|worker| worker.id)
     }
 
+    /// Has every worker keep so many operations open, until that is 0 again.
+    pub(super) fn flood(&mut self, window: usize) {
+        for (&id, worker) in &mut self.workers {
+            worker.flood = window;
+            self.stage.rouse(id);
+        }
+    }
+
     pub(super) fn stop_worker_at(&mut self, trap: Trap) -> Struck {
         if trap.at == When::Once {
             return self.stop_worker(self.find_worker(trap.worker)?, trap.stop, trap.lasts);

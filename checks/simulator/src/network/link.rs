@@ -1,7 +1,7 @@
-//! One connection: what is on its way in each direction, and what its endpoint is owed.
+//! One connection, and what is on its way in each direction.
 
-use super::service::Service;
-use crate::stage::{Input, ProcessId, Stage};
+use super::queue::QueueId;
+use crate::stage::{ProcessId, Stage};
 use farline_protocol::Time;
 use farline_protocol::node::RpcId;
 use farline_transport::stall_detector::StallDetector;
@@ -10,7 +10,10 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::ops::{Index, IndexMut};
 
-#[derive(Clone, Copy, Debug)]
+/// A frame's header.
+const HEADER_WORDS: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LinkId(usize);
 
 /// Every link that the run has had.
@@ -46,20 +49,60 @@ impl IndexMut<LinkId> for Links {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// From an endpoint to an agent, for one queue and for calls.
+    Direct,
+    /// From an endpoint to the relay of its machine, for all its queues.
+    ToRelay,
+    /// From a relay to an agent, for the queues of all its endpoints.
+    Uplink,
+}
+
+#[derive(Debug)]
+pub struct Request {
+    pub queue: QueueId,
+    pub key: Key,
+    pub body: Vec<u64>,
+    pub is_pressing: bool,
+}
+
 #[derive(Debug)]
 pub enum Outward {
-    Request(Key, Vec<u64>),
+    Request(Request),
     Rpc(RpcId, Vec<u64>),
     Ping,
 }
 
+impl Outward {
+    pub fn words(&self) -> usize {
+        match self {
+            Outward::Request(Request { body, .. }) | Outward::Rpc(_, body) => HEADER_WORDS + body.len(),
+            Outward::Ping => HEADER_WORDS,
+        }
+    }
+}
+
 #[derive(Debug)]
 pub enum Homeward {
-    /// To the oldest request.
-    Response(Result<Vec<u64>, Fault>),
+    /// To the oldest request of that queue.
+    Response(QueueId, Result<Vec<u64>, Fault>),
     RpcResponse(RpcId, Vec<u64>),
+    /// From a relay, whose uplink has failed.
+    QueueBroken(QueueId),
+    /// From a relay that is still waiting for answers itself.
+    Alive,
     Pong,
     Reset,
+}
+
+impl Homeward {
+    pub fn words(&self) -> usize {
+        match self {
+            Homeward::Response(_, Ok(body)) | Homeward::RpcResponse(_, body) => HEADER_WORDS + body.len(),
+            _ => HEADER_WORDS,
+        }
+    }
 }
 
 /// Frames in order, each with the time at which it can arrive.
@@ -67,25 +110,25 @@ pub type Frames<T> = VecDeque<(Time, T)>;
 
 #[derive(Debug)]
 pub struct Link {
+    pub purpose: Purpose,
     pub caller: ProcessId,
     pub address: SocketAddr,
     /// The node that was listening when the first frame arrived.
     pub callee: Option<ProcessId>,
-    /// The links before it in its queue, on which something may still land.
-    pub predecessors: Vec<LinkId>,
+    /// Those that it has carried.
+    pub queues: Vec<QueueId>,
     pub outward: Frames<Outward>,
     pub homeward: Frames<Homeward>,
-    pub service: Service,
-    /// When the service is to be looked at again.
-    pub service_due: Time,
+    /// When each end last wrote. What is written at one moment is one message.
+    pub caller_wrote: Time,
+    pub callee_wrote: Time,
     /// An agent that is held up on a link does not read on.
     pub unread_until: Time,
-    /// Each request's tag, and whether it ends in a WRITE.
-    pub owed: VecDeque<(Tag, bool)>,
     /// The calls that have yet to be answered.
     pub rpcs: Vec<(RpcId, Tag)>,
-    /// Since when the next move has been the other side's.
+    /// Since when the next move has been the other side's, and since when not even a pong has come.
     pub silent_since: Time,
+    pub quiet_since: Time,
     /// Whether a check of its silence is on the agenda.
     pub is_timed: bool,
     /// `None` whenever a frame has come.
@@ -98,25 +141,24 @@ pub struct Link {
     pub pongs: u32,
     /// Whether the endpoint has given it up.
     pub is_broken: bool,
-    /// Whether the agent may be holding a WRITE that it has answered, and nobody knows of a break.
-    pub unflushed: bool,
 }
 
 impl Link {
-    pub fn new(caller: ProcessId, address: SocketAddr, predecessors: Vec<LinkId>) -> Link {
+    pub fn new(purpose: Purpose, caller: ProcessId, address: SocketAddr, now: Time) -> Link {
         Link {
+            purpose,
             caller,
             address,
             callee: None,
-            predecessors,
+            queues: Vec::new(),
             outward: Frames::new(),
             homeward: Frames::new(),
-            service: Service::default(),
-            service_due: Time::ZERO,
+            caller_wrote: Time::MAX,
+            callee_wrote: Time::MAX,
             unread_until: Time::ZERO,
-            owed: VecDeque::new(),
             rpcs: Vec::new(),
-            silent_since: Time::ZERO,
+            silent_since: now,
+            quiet_since: now,
             is_timed: false,
             stall_detector: None,
             is_watched: false,
@@ -124,72 +166,12 @@ impl Link {
             pings: 0,
             pongs: 0,
             is_broken: false,
-            unflushed: false,
         }
     }
 
-    pub fn owes_response(&self) -> bool {
-        !self.owed.is_empty() || !self.rpcs.is_empty()
-    }
-
-    /// Whether anything that was sent on it may yet touch memory.
-    pub fn may_land(&self) -> bool {
-        !self.outward.is_empty() || self.service.is_busy()
-    }
-
-    /// Hands the endpoint what has come back.
-    pub fn deliver(&mut self, stage: &mut Stage, frame: Homeward) {
-        let breaks_silence = match frame {
-            Homeward::Pong => false,
-            // A call may be answered long after it was taken, which says nothing of the requests behind it.
-            Homeward::RpcResponse(..) => self.owed.is_empty(),
-            Homeward::Response(_) | Homeward::Reset => true,
-        };
-        if breaks_silence {
-            self.silent_since = stage.now;
-        }
-        self.stall_detector = None;
-        match frame {
-            _ if self.is_broken => {}
-            Homeward::Response(outcome) => {
-                let (tag, ends_in_write) = self.owed.pop_front().expect("only requests are answered");
-                self.unflushed = if outcome.is_ok() { ends_in_write } else { self.unflushed };
-                stage.give(self.caller, Input::Response(tag, outcome));
-            }
-            Homeward::RpcResponse(rpc, response) => {
-                let index = self.rpcs.iter().position(|&(made, _)| made == rpc);
-                let (_, tag) = self.rpcs.remove(index.expect("a node answers each call once"));
-                stage.give(self.caller, Input::Response(tag, Ok(response)));
-            }
-            Homeward::Pong => self.pongs += 1,
-            Homeward::Reset => self.fail(stage, "reset"),
-        }
-    }
-
-    /// Gives the link up, and fails all that it owes.
-    pub fn fail(&mut self, stage: &mut Stage, why: &str) {
-        self.is_broken = true;
-        // If a request fails here, the caller knows of the break.
-        self.unflushed &= self.owed.is_empty();
-        for tag in self.owed.drain(..).map(|(tag, _)| tag).chain(self.rpcs.drain(..).map(|(_, tag)| tag)) {
-            stage.give(
-                self.caller,
-                Input::Response(tag, Err(Fault::Broken(format!("{}: {why}", self.address)))),
-            );
-        }
-    }
-
-    /// Loses all but a first part of the frames that are on their way out, and now and then everything.
-    pub fn lose_suffix(&mut self, stage: &mut Stage) {
-        self.outward.truncate(stage.dice.usize(..=self.outward.len()));
-        if stage.dice.one_in(3) {
-            self.revoke();
-        }
-    }
-
-    /// Nothing that it carries will touch memory from now on.
-    pub fn revoke(&mut self) {
-        self.outward.clear();
-        self.service = Service::default();
+    /// Whether the thread that looks after it runs.
+    pub fn is_tended(&self, stage: &Stage) -> bool {
+        let caller = &stage[self.caller];
+        if self.purpose == Purpose::Uplink { caller.agent_runs() } else { caller.thread_runs() }
     }
 }

@@ -1,11 +1,16 @@
-//! The simulated fabric. It carries out outboxes as an endpoint and its agents would.
+//! The simulated fabric. It carries out outboxes as endpoints, relays and agents would.
 //!
-//! This file moves frames. `link` is one connection, `service` touches memory, `paths` knows the
-//! partitions, `damage` is what the other faults do, and `stalls` is how an endpoint notices them.
+//! This file moves frames. An `endpoint` puts each `queue` on a `link`, straight to the agent or by the `route`
+//! through a `relay`. `service` touches memory, `paths` knows the partitions, `damage` is what the other
+//! faults do, and `stalls` is how they are noticed.
 
 mod damage;
+mod endpoint;
 mod link;
 pub mod paths;
+mod queue;
+mod relay;
+mod route;
 mod service;
 mod stalls;
 
@@ -13,16 +18,17 @@ pub use damage::Farewell;
 pub use link::LinkId;
 
 use super::diary::Detail;
-use super::stage::{Event, Health, Input, ProcessId, Stage};
+use super::stage::{Event, Health, Input, Machine, ProcessId, Stage};
 use farline_protocol::Time;
 use farline_protocol::node::RpcId;
-use farline_transport::{SILENCE_LIMIT, WATCH_INTERVAL};
-use farline_verbs::outbox::{self, Action, Header};
+use farline_verbs::Peer;
 use farline_verbs::rules::Rule;
-use farline_verbs::{Fault, Key, Outbox, Peer, Tag};
 use foldhash::HashMap;
-use link::{Homeward, Link, Links, Outward};
+use link::{Homeward, Links, Outward, Purpose, Request};
 use paths::{Paths, machine_of};
+use queue::{Queue, QueueId};
+use relay::Relay;
+use route::Route;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -31,11 +37,13 @@ pub enum LinkEvent {
     /// A frame may have reached the agent.
     Outward(LinkId),
     /// A gap in the agent's work has ended.
-    Serve(LinkId),
+    Serve(QueueId),
     /// A frame may have reached the endpoint.
     Homeward(LinkId),
     CheckSilence(LinkId),
     DetectStalls(LinkId),
+    /// A node's relay may have something to write.
+    Relay(ProcessId),
 }
 
 #[derive(Debug, Default)]
@@ -45,11 +53,18 @@ pub struct Network {
     pub flapping: usize,
     /// How many faults reset the workers' links in bursts.
     pub fraying: usize,
-    /// The resets that are left of each queue's burst.
-    bursts: HashMap<(ProcessId, Peer), u32>,
+    /// The resets that are left of each burst.
+    bursts: HashMap<(ProcessId, SocketAddr), u32>,
+    /// The address that each endpoint means by a number, and whether that queue shuns the relay.
+    destinations: HashMap<(ProcessId, Peer), (SocketAddr, bool)>,
     links: Links,
-    /// The latest link of each queue.
-    queues: HashMap<(ProcessId, Peer), LinkId>,
+    /// Every generation of every queue.
+    queues: Vec<Queue>,
+    latest_queues: HashMap<(ProcessId, Peer), QueueId>,
+    direct_links: HashMap<(ProcessId, Peer), LinkId>,
+    /// Of the workers that may use a relay, and of the nodes that have been used as one.
+    routes: HashMap<ProcessId, Route>,
+    relays: HashMap<ProcessId, Relay>,
     /// The latest node at each address. Where there is none, not even a reset comes back.
     listeners: HashMap<SocketAddr, ProcessId>,
     /// The link that each call came on.
@@ -63,72 +78,18 @@ impl Network {
         self.listeners.insert(address, node);
     }
 
-    /// Sends and clears an outbox.
-    pub fn send(&mut self, stage: &mut Stage, caller: ProcessId, outbox: &mut Outbox) {
-        // Where a WRITE has been lost. All the requests to there were made in ignorance of that.
-        let mut failing = Vec::new();
-        for (header, body) in outbox.frames() {
-            let peer = Peer(header.peer);
-            let (address, tag) = (outbox.address(peer), Tag(header.tag));
-            stage.tell(Detail::Frames, format_args!("{caller:?} to {address}: {:x} {body:x?}", header.tag));
-            let latest = self.queues.get(&(caller, peer)).copied();
-            // A flush must never vouch for a WRITE that was lost with its link.
-            let lost_write = latest.filter(|&id| self.links[id].is_broken && self.links[id].unflushed);
-            if header.kind == Header::REQUEST && (lost_write.is_some() || failing.contains(&peer)) {
-                lost_write.into_iter().for_each(|id| self.links[id].unflushed = false);
-                failing.push(peer);
-                stage.give(
-                    caller,
-                    Input::Response(tag, Err(Fault::Broken(format!("{address}: lost a WRITE")))),
-                );
-                continue;
-            }
-            let id = latest
-                .filter(|&id| !self.links[id].is_broken)
-                .unwrap_or_else(|| self.open(caller, address, latest));
-            self.queues.insert((caller, peer), id);
-            self.post(stage, id, header, body);
-            self.reset_if_unsteady(stage, id, peer);
-        }
-        outbox.clear();
-    }
-
-    fn open(&mut self, caller: ProcessId, address: SocketAddr, broken: Option<LinkId>) -> LinkId {
-        let mut predecessors =
-            broken.map_or(Vec::new(), |id| [&self.links[id].predecessors[..], &[id]].concat());
-        predecessors.retain(|&id| self.links[id].may_land());
-        self.links.add(Link::new(caller, address, predecessors))
-    }
-
-    fn post(&mut self, stage: &mut Stage, id: LinkId, header: Header, body: &[u64]) {
-        let link = &mut self.links[id];
-        if !link.owes_response() {
-            link.silent_since = stage.now;
-        }
-        if !std::mem::replace(&mut link.is_timed, true) {
-            stage.schedule(stage.now + SILENCE_LIMIT, Event::Link(LinkEvent::CheckSilence(id)));
-        }
-        if !std::mem::replace(&mut link.is_watched, true) {
-            stage.schedule(stage.now + WATCH_INTERVAL, Event::Link(LinkEvent::DetectStalls(id)));
-        }
-        let frame = if header.kind == Header::REQUEST {
-            let last = outbox::parse(body).flatten().last();
-            let ends_in_write = last.is_some_and(|verb| matches!(verb.action, Action::Write { .. }));
-            link.owed.push_back((Tag(header.tag), ends_in_write));
-            Outward::Request(Key(header.key), body.to_vec())
-        } else {
-            let rpc = RpcId(self.rpcs.len() as u64);
-            self.rpcs.push(id);
-            link.rpcs.push((rpc, Tag(header.tag)));
-            Outward::Rpc(rpc, body.to_vec())
-        };
-        self.dispatch(stage, id, frame);
-    }
-
     fn dispatch(&mut self, stage: &mut Stage, id: LinkId, frame: Outward) {
         let link = &mut self.links[id];
-        let drag = self.listeners.get(&link.address).map_or(Duration::ZERO, |&node| stage.drag(node));
-        let arrival = arrival(stage) + drag;
+        let drag = self.listeners.get(&link.address).map_or(Duration::ZERO, |&node| {
+            if link.purpose == Purpose::ToRelay { stage.relay_drag(node) } else { stage.drag(node) }
+        });
+        let is_gathered = link.purpose == Purpose::Uplink && link.caller_wrote == stage.now;
+        let left = charge(stage, stage[link.caller].machine, &mut link.caller_wrote, frame.words());
+        // What a relay has gathered travels together.
+        let arrival = match link.outward.back().filter(|_| is_gathered) {
+            Some(&(arrival, _)) => arrival.max(left),
+            None => left + flight(stage, link.purpose) + drag,
+        };
         if link.outward.is_empty() {
             stage.schedule(arrival, Event::Link(LinkEvent::Outward(id)));
         }
@@ -140,7 +101,9 @@ impl Network {
     }
 
     fn reply(&mut self, stage: &mut Stage, id: LinkId, frame: Homeward) {
-        let (link, arrival) = (&mut self.links[id], arrival(stage));
+        let link = &mut self.links[id];
+        let left = charge(stage, machine_of(link.address), &mut link.callee_wrote, frame.words());
+        let arrival = left + flight(stage, link.purpose);
         if link.homeward.is_empty() {
             stage.schedule(arrival, Event::Link(LinkEvent::Homeward(id)));
         }
@@ -155,6 +118,7 @@ impl Network {
             LinkEvent::Homeward(id) => self.carry_homeward(stage, id),
             LinkEvent::CheckSilence(id) => self.check_silence(stage, id),
             LinkEvent::DetectStalls(id) => self.detect_stalls(stage, id),
+            LinkEvent::Relay(node) => self.turn_relay(stage, node),
         };
         if !could_go_on {
             self.parked.push(event);
@@ -171,74 +135,92 @@ impl Network {
         let Some(&listener) = self.listeners.get(&link.address).filter(|_| is_passable) else {
             return link.outward.is_empty();
         };
-        let callee = *link.callee.get_or_insert(listener);
+        let (callee, purpose) = (*link.callee.get_or_insert(listener), link.purpose);
         match stage[callee].health {
             Health::Paused => return false,
             Health::Dead => {
-                link.revoke();
+                link.outward.clear();
                 self.reply(stage, id, Homeward::Reset);
                 return true;
             }
             _ => {}
         }
-        let memory = stage[callee].memory.clone().expect("only nodes listen");
+        let (mut accepted, mut read) = (Vec::new(), Time::MAX);
         while let Some((_, frame)) = self.links[id].outward.pop_front_if(|(arrival, _)| *arrival <= stage.now)
         {
+            charge(stage, stage[callee].machine, &mut read, frame.words());
             match frame {
                 Outward::Rpc(rpc, message) => stage.give(callee, Input::Rpc(rpc, message)),
                 Outward::Ping => self.reply(stage, id, Homeward::Pong),
-                Outward::Request(key, body) => {
-                    self.revoke_predecessors(stage, id);
-                    self.links[id].service.accept(stage, &memory.registry(), key, &body);
+                Outward::Request(request) if purpose == Purpose::ToRelay => {
+                    self.forward(stage, callee, request)
+                }
+                Outward::Request(request) => {
+                    accepted.extend((!accepted.contains(&request.queue)).then_some(request.queue));
+                    self.accept(stage, callee, request);
                 }
             }
         }
         if let Some(&(arrival, _)) = self.links[id].outward.front() {
             stage.schedule(arrival, Event::Link(LinkEvent::Outward(id)));
         }
-        self.serve(stage, id)
+        accepted.into_iter().for_each(|queue| self.handle(stage, LinkEvent::Serve(queue)));
+        true
     }
 
-    /// R1: a broken queue is revoked before its successor is served.
-    fn revoke_predecessors(&mut self, stage: &mut Stage, id: LinkId) {
-        for old in std::mem::take(&mut self.links[id].predecessors) {
-            if self.links[old].may_land() && Rule::R1.holds() {
-                stage.diary.count("fabric: broken queue revoked by its successor");
-                self.links[old].revoke();
+    fn accept(&mut self, stage: &mut Stage, node: ProcessId, Request { queue, key, body, .. }: Request) {
+        // R1: a broken queue is revoked before its successor is served.
+        for old in std::mem::take(&mut self.queues[queue].predecessors) {
+            if Rule::R1.holds() {
+                stage.diary.add(
+                    "fabric: broken queue revoked by its successor",
+                    self.queues[old].service.is_busy().into(),
+                );
+                self.queues[old].revoke();
             }
+        }
+        if !self.queues[queue].is_revoked {
+            let memory = stage[node].memory.clone().expect("only nodes listen");
+            self.queues[queue].service.accept(stage, &memory.registry(), key, &body);
         }
     }
 
-    fn serve(&mut self, stage: &mut Stage, id: LinkId) -> bool {
-        let link = &mut self.links[id];
-        let Some(callee) = link.callee.filter(|&callee| stage[callee].health != Health::Dead) else {
+    fn serve(&mut self, stage: &mut Stage, id: QueueId) -> bool {
+        let queue = &mut self.queues[id];
+        let link = queue.last_link();
+        let Some(callee) = self.links[link].callee.filter(|&callee| stage[callee].health != Health::Dead)
+        else {
             return true;
         };
         if stage[callee].health == Health::Paused {
             return false;
         }
         let memory = stage[callee].memory.clone().expect("only nodes listen");
-        let due = link.service.work(stage, callee, &memory.registry());
-        if let Some(due) = due.filter(|&due| due != link.service_due) {
-            link.service_due = due;
+        let due = queue.service.work(stage, callee, &memory.registry());
+        if let Some(due) = due.filter(|&due| due != queue.service_due) {
+            queue.service_due = due;
             stage.schedule(due, Event::Link(LinkEvent::Serve(id)));
         }
-        while let Some(response) = self.links[id].service.next_response() {
-            self.reply(stage, id, Homeward::Response(response));
+        while let Some(response) = self.queues[id].service.next_response() {
+            self.reply(stage, link, Homeward::Response(id, response));
         }
         true
     }
 
     fn carry_homeward(&mut self, stage: &mut Stage, id: LinkId) -> bool {
-        let link = &mut self.links[id];
-        if !self.paths.carry_responses(stage[link.caller].machine, machine_of(link.address)) {
-            return link.is_broken;
+        let (caller, address) = (self.links[id].caller, self.links[id].address);
+        if !self.paths.carry_responses(stage[caller].machine, machine_of(address)) {
+            return self.links[id].is_broken;
         }
-        while let Some((_, frame)) = link.homeward.pop_front_if(|(arrival, _)| *arrival <= stage.now) {
-            stage.tell(Detail::Frames, format_args!("{:?} from {}: {frame:x?}", link.caller, link.address));
-            link.deliver(stage, frame);
+        let mut read = Time::MAX;
+        while let Some((_, frame)) =
+            self.links[id].homeward.pop_front_if(|(arrival, _)| *arrival <= stage.now)
+        {
+            stage.tell(Detail::Frames, format_args!("{caller:?} from {address}: {frame:x?}"));
+            charge(stage, stage[caller].machine, &mut read, frame.words());
+            self.deliver(stage, id, frame);
         }
-        if let Some(&(arrival, _)) = link.homeward.front() {
+        if let Some(&(arrival, _)) = self.links[id].homeward.front() {
             stage.schedule(arrival, Event::Link(LinkEvent::Homeward(id)));
         }
         true
@@ -247,13 +229,23 @@ impl Network {
     /// To be called when a path has healed, or a process's health has changed.
     pub fn try_parked(&mut self, stage: &mut Stage) {
         for event in self.parked.drain(..) {
-            let arrival = arrival(stage);
+            let arrival = stage.now + flight(stage, Purpose::Direct);
             stage.schedule(arrival, Event::Link(event));
         }
     }
 }
 
-/// When a frame that leaves now arrives.
-fn arrival(stage: &mut Stage) -> Time {
-    stage.now + stage.weather.latency / 2 + stage.dice.up_to(stage.weather.latency) + stage.hiccup()
+/// Has a machine send or receive a frame, and returns when it will have. It is a part of the last message if
+/// that was at this very moment.
+fn charge(stage: &mut Stage, machine: Machine, last_message: &mut Time, words: usize) -> Time {
+    let is_new = std::mem::replace(last_message, stage.now) != stage.now;
+    stage.work(machine, stage.costs.of_traffic(is_new.into(), words))
+}
+
+/// How long a frame is on its way.
+fn flight(stage: &mut Stage, purpose: Purpose) -> Duration {
+    match purpose {
+        Purpose::ToRelay => stage.dice.up_to(stage.weather.step),
+        _ => stage.weather.latency / 2 + stage.dice.up_to(stage.weather.latency) + stage.hiccup(),
+    }
 }

@@ -28,6 +28,8 @@ struct Target {
 #[derive(Debug)]
 enum Instruction {
     Fence,
+    /// An empty request, which is answered only once the WRITEs before it have landed.
+    Flush,
     /// Keeps the WRITEs that follow out of memory for this long.
     Hold(Time),
     Read(Target, usize),
@@ -90,9 +92,13 @@ impl Service {
         if taken.is_err() {
             self.instructions.truncate(before);
         }
+        self.instructions.extend(body.is_empty().then_some(Instruction::Flush));
         self.instructions.push_back(Instruction::End(request));
         let awaited = |instruction: &&Instruction| {
-            !matches!(instruction, Instruction::Fence | Instruction::Hold(_) | Instruction::Write(..))
+            !matches!(
+                instruction,
+                Instruction::Fence | Instruction::Flush | Instruction::Hold(_) | Instruction::Write(..)
+            )
         };
         let missing = self.instructions.range(before..).filter(awaited).count();
         self.unanswered.push_back(Unanswered { outcome: taken.map(|()| vec![0; response_words]), missing });
@@ -172,7 +178,9 @@ impl Service {
             let may_issue = match self.instructions.front() {
                 None => false,
                 Some(Instruction::Fence) => self.reads.is_empty(),
-                Some(Instruction::Read(..) | Instruction::Swap { .. }) => self.writes.is_empty(),
+                Some(Instruction::Flush | Instruction::Read(..) | Instruction::Swap { .. }) => {
+                    self.writes.is_empty()
+                }
                 Some(Instruction::Hold(_) | Instruction::Write(..) | Instruction::End(_)) => true,
             };
             let issued = self.reads.len() + self.writes.len();
@@ -207,7 +215,7 @@ impl Service {
     /// Issues the next instruction, and returns it if it touches memory at once.
     fn issue(&mut self, now: Time) -> Option<Instruction> {
         match self.instructions.pop_front()? {
-            Instruction::Fence => {}
+            Instruction::Fence | Instruction::Flush => {}
             Instruction::Hold(duration) => self.held_until = self.held_until.max(Some(now + duration)),
             Instruction::End(request) => self.unanswered[request - self.answered].missing -= 1,
             read @ Instruction::Read(..) => self.reads.push(read),

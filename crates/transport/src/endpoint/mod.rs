@@ -3,6 +3,8 @@
 mod queue;
 mod relay_health;
 
+pub use relay_health::RelayHealth;
+
 use crate::handshake::{Purpose, random_words};
 use crate::link::{Link, SILENCE_LIMIT, WATCH_INTERVAL, broken};
 use crate::waker::{Readiness, wait_for};
@@ -11,16 +13,15 @@ use farline_verbs::outbox::Header;
 use farline_verbs::{BODY_WORDS_MAX, Fault, Outbox, Tag};
 use foldhash::HashMap;
 use queue::{Owed, Queue, Route};
-use relay_health::RelayHealth;
 use std::cell::Cell;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 /// How long an endpoint does without a relay that failed it.
-const RELAY_RETRY_AFTER: Duration = Duration::from_secs(3);
+pub const RELAY_RETRY_AFTER: Duration = Duration::from_secs(3);
 /// For a relay that has been given up or is on trial, since every request waits behind what it owes.
 /// One that is alive speaks twice in this time.
-const FORMER_RELAY_SILENCE_LIMIT: Duration = Duration::from_secs(1);
+pub const FORMER_RELAY_SILENCE_LIMIT: Duration = Duration::from_secs(1);
 
 trait Deliver: FnMut(Tag, Result<&[u64], Fault>) {}
 impl<F: FnMut(Tag, Result<&[u64], Fault>)> Deliver for F {}
@@ -318,7 +319,10 @@ impl Endpoint {
         let is_unused = relay_health.is_halting();
         let watched = turned.and_then(|()| {
             if is_unused { link.detect_stalls(looked) } else { link.watch(limit, owes_response, looked) }?;
-            relay_health.look(link, looked);
+            relay_health.look(link.quiet_for(looked), looked, || {
+                link.ping();
+                Instant::now()
+            });
             let is_left =
                 (relay_health.is_halting() && !is_unused) || (relay_health.keeps_being_late() && !is_wanted);
             if is_left { Err(broken(link.address(), "it keeps being late")) } else { Ok(()) }

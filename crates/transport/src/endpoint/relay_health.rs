@@ -3,7 +3,7 @@
 //! Such a relay is never silent for long enough to fail, but every trip through it waits for its next turn, both
 //! ways. Responses may be late for the peers' sake, so the relay is judged by pings, which it answers itself.
 
-use crate::link::{Link, WATCH_INTERVAL};
+use crate::link::WATCH_INTERVAL;
 use std::time::{Duration, Instant};
 
 /// A relay that has been quiet for this long is pinged, and has as long again to answer.
@@ -28,10 +28,10 @@ pub struct RelayHealth {
 }
 
 impl RelayHealth {
-    /// `looked` is as for [`Link::watch`], which comes first.
-    pub fn look(&mut self, link: &mut Link, looked: Instant) {
+    /// The relay had owed an answer for `quiet` at `looked`, a time before its socket was last found empty.
+    /// `ping` pings it, and returns when that was.
+    pub fn look(&mut self, quiet: Duration, looked: Instant, ping: impl FnOnce() -> Instant) {
         let elapsed = self.last_poll.replace(looked).map_or(Duration::ZERO, |last| looked - last);
-        let quiet = link.quiet_for(looked);
         match &mut self.spell {
             _ if quiet < PATIENCE => {
                 let worn = |lag: Duration| lag.min(LAG_LIMIT).saturating_sub(elapsed.min(WATCH_INTERVAL) / 3);
@@ -40,10 +40,7 @@ impl RelayHealth {
                 self.spell = None;
                 self.is_halting &= !self.long_lag.is_zero();
             }
-            None => {
-                link.ping();
-                self.spell = Some((Instant::now(), Duration::ZERO));
-            }
+            None => self.spell = Some((ping(), Duration::ZERO)),
             Some((pinged, added)) if looked >= *pinged + PATIENCE => {
                 *added = quiet.min(LAG_OF_ONE_SPELL_MAX);
                 self.is_halting |= self.long_lag + self.added_if_long() >= LAG_LIMIT;
@@ -76,6 +73,7 @@ mod tests {
     use super::*;
     use crate::Secret;
     use crate::handshake::Purpose;
+    use crate::link::Link;
 
     /// Whether a relay is found too slow in ten spells of 400 ms, with so many polls between them at which it owes nothing.
     fn is_too_slow(prompt_looks: usize) -> bool {
@@ -89,7 +87,7 @@ mod tests {
         spell.repeat(10).into_iter().any(|owes_response| {
             looked += WATCH_INTERVAL;
             link.watch(Duration::MAX, owes_response, looked).unwrap();
-            relay_health.look(&mut link, looked);
+            relay_health.look(link.quiet_for(looked), looked, Instant::now);
             relay_health.keeps_being_late()
         })
     }

@@ -6,7 +6,7 @@
 //! When an uplink breaks, so does every queue on it: their
 //! endpoints are told, and whatever they sent before they heard is dropped.
 
-mod pacing;
+pub mod pacing;
 
 use crate::connection::Connection;
 use crate::frame::{self, QueueName};
@@ -27,7 +27,7 @@ use std::time::{Duration, Instant};
 /// process hold up all who share a link with it.
 const UNSENT_BYTES_MAX: usize = 128 << 20;
 /// A client that waits hears from the relay this often, so that it blames only the silent peer.
-const ALIVE_INTERVAL: Duration = Duration::from_millis(500);
+pub const ALIVE_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct Relay {
     clients: HashMap<ClientId, Client>,

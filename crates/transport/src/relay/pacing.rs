@@ -36,6 +36,7 @@ pub struct Pacer {
 }
 
 impl Pacer {
+    /// With no writes saved up yet.
     pub fn new(writes_per_second: u32, now: Instant) -> Pacer {
         let cost = Duration::from_secs(1) / writes_per_second;
         Pacer { cost, spent_until: now, round_trip: None, timing: None }
@@ -59,6 +60,7 @@ impl Pacer {
         self.timing.get_or_insert((now, outstanding.div_ceil(2)));
     }
 
+    /// Notes answers that have come, which may end the timing of a sweep.
     pub fn count_responses(&mut self, responses: usize, now: Instant) {
         let Some((left, wanted)) = &mut self.timing else { return };
         *wanted = wanted.saturating_sub(responses);

@@ -1,0 +1,94 @@
+//! One generation of a queue: what its endpoint is owed, the way that it takes, and the agent's work on it.
+
+use super::link::LinkId;
+use super::service::Service;
+use crate::stage::{Input, ProcessId, Stage};
+use farline_protocol::Time;
+use farline_verbs::outbox::Header;
+use farline_verbs::{Fault, Tag};
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+pub type QueueId = usize;
+
+#[derive(Debug)]
+pub struct Queue {
+    pub caller: ProcessId,
+    pub address: SocketAddr,
+    /// The link on which it leaves its endpoint, and the one on which a relay has sent it on.
+    pub link: LinkId,
+    pub uplink: Option<LinkId>,
+    /// Each request's tag, and whether it ends in a WRITE. The endpoint's own flush has no tag.
+    pub owed: VecDeque<(Option<Tag>, bool)>,
+    /// Requests that wait for this generation to drain, since they are to take another route.
+    pub parked: Vec<(Header, Vec<u64>)>,
+    /// How many answers its relay waits for.
+    pub forwarded: usize,
+    /// Whether the endpoint has given it up.
+    pub is_broken: bool,
+    /// Whether the agent may be holding a WRITE that it has answered, and nobody knows of a break.
+    pub unflushed: bool,
+    /// The generations before it that the agent has yet to revoke.
+    pub predecessors: Vec<QueueId>,
+    pub is_revoked: bool,
+    pub service: Service,
+    /// When the service is to be looked at again.
+    pub service_due: Time,
+}
+
+impl Queue {
+    pub fn new(caller: ProcessId, address: SocketAddr, link: LinkId, predecessors: Vec<QueueId>) -> Queue {
+        Queue {
+            caller,
+            address,
+            link,
+            uplink: None,
+            owed: VecDeque::new(),
+            parked: Vec::new(),
+            forwarded: 0,
+            is_broken: false,
+            unflushed: false,
+            predecessors,
+            is_revoked: false,
+            service: Service::default(),
+            service_due: Time::ZERO,
+        }
+    }
+
+    /// The link that takes it to the agent, once it has come that far.
+    pub fn last_link(&self) -> LinkId {
+        self.uplink.unwrap_or(self.link)
+    }
+
+    /// Whether a successor could start now without losing or overtaking anything.
+    pub fn is_drained(&self) -> bool {
+        self.owed.is_empty() && !self.unflushed
+    }
+
+    pub fn take_response(&mut self, stage: &mut Stage, outcome: Result<Vec<u64>, Fault>) {
+        let (tag, ends_in_write) = self.owed.pop_front().expect("only requests are answered");
+        if outcome.is_ok() || tag.is_none() {
+            self.unflushed = ends_in_write;
+        }
+        if let Some(tag) = tag {
+            stage.give(self.caller, Input::Response(tag, outcome));
+        }
+    }
+
+    /// Gives it up, and fails all that it owes.
+    pub fn fail(&mut self, stage: &mut Stage, why: &str) {
+        self.is_broken = true;
+        let parked = self.parked.drain(..).map(|(header, _)| Tag(header.tag));
+        for tag in self.owed.drain(..).filter_map(|(tag, _)| tag).chain(parked) {
+            // The caller now knows of the break.
+            self.unflushed = false;
+            let fault = Fault::Broken(format!("{}: {why}", self.address));
+            stage.give(self.caller, Input::Response(tag, Err(fault)));
+        }
+    }
+
+    /// Nothing that it carries will touch memory from now on.
+    pub fn revoke(&mut self) {
+        (self.is_revoked, self.forwarded, self.service) = (true, 0, Service::default());
+    }
+}

@@ -1,0 +1,204 @@
+//! A node's relay. It gathers its machine's requests on one uplink to each agent, and writes them when the
+//! shipped [`Pacer`] says so. It stops when its process does.
+
+use super::link::{Homeward, Link, LinkId, Outward, Purpose, Request};
+use super::queue::QueueId;
+use super::{LinkEvent, Network};
+use crate::stage::{Event, Health, ProcessId, Stage};
+use farline_protocol::Time;
+use farline_transport::ALIVE_INTERVAL;
+use farline_transport::pacing::{
+    AMPLE_BYTES, PRESSING_GAP, Pacer, RESPONSE_WRITES_PER_SECOND, UPLINK_WRITES_PER_SECOND,
+};
+use farline_verbs::Fault;
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+#[derive(Debug)]
+pub struct Relay {
+    uplinks: BTreeMap<SocketAddr, Uplink>,
+    clients: BTreeMap<LinkId, Client>,
+    uplink_pacer: Pacer,
+    response_pacer: Pacer,
+    /// When its next turn is on the agenda.
+    due: Time,
+}
+
+#[derive(Debug)]
+struct Uplink {
+    link: LinkId,
+    unsent: Vec<Outward>,
+    is_pressing: bool,
+    written: Time,
+}
+
+#[derive(Debug)]
+struct Client {
+    unsent: Vec<Homeward>,
+    last_told: Time,
+}
+
+impl Network {
+    fn relay(&mut self, node: ProcessId) -> &mut Relay {
+        self.relays.get_mut(&node).expect("a relay starts with its first request")
+    }
+
+    /// Takes a request from an endpoint.
+    pub(super) fn forward(&mut self, stage: &mut Stage, node: ProcessId, request: Request) {
+        let relay = self.relays.entry(node).or_insert_with(|| Relay {
+            uplinks: BTreeMap::new(),
+            clients: BTreeMap::new(),
+            uplink_pacer: Pacer::new(UPLINK_WRITES_PER_SECOND, stage.instant()),
+            response_pacer: Pacer::new(RESPONSE_WRITES_PER_SECOND, stage.instant()),
+            due: Time::MAX,
+        });
+        let (id, queue) = (request.queue, &self.queues[request.queue]);
+        // Its endpoint fails the request itself, when it hears that the uplink has broken.
+        if queue.is_revoked || queue.uplink.is_some_and(|uplink| self.links[uplink].is_broken) {
+            return;
+        }
+        relay.clients.entry(queue.link).or_insert(Client { unsent: Vec::new(), last_told: stage.now });
+        let uplink = relay.uplinks.entry(queue.address).or_insert_with(|| Uplink {
+            link: self.links.add(Link::new(Purpose::Uplink, node, queue.address, stage.now)),
+            unsent: Vec::new(),
+            is_pressing: false,
+            written: stage.now,
+        });
+        uplink.is_pressing |= request.is_pressing;
+        uplink.unsent.push(Outward::Request(request));
+        let link = uplink.link;
+        self.watch(stage, link);
+        if self.queues[id].uplink.replace(link).is_none() {
+            let is_shared = self.links[link].queues.iter().any(|&other| !self.queues[other].is_broken);
+            stage.diary.add("relay: queues share an uplink", is_shared.into());
+            self.links[link].queues.push(id);
+        }
+        self.queues[id].forwarded += 1;
+        stage.diary.count("relay: request forwarded");
+        self.wake_relay(stage, node, stage.now);
+    }
+
+    /// Takes an answer from an uplink.
+    pub(super) fn pass_back(
+        &mut self,
+        stage: &mut Stage,
+        uplink: LinkId,
+        id: QueueId,
+        outcome: Result<Vec<u64>, Fault>,
+    ) {
+        let node = self.links[uplink].caller;
+        if !self.queues[id].is_revoked {
+            self.queues[id].forwarded -= 1;
+            self.relay(node).uplink_pacer.count_responses(1, stage.instant());
+            self.tell_client(stage, node, id, Homeward::Response(id, outcome));
+        }
+    }
+
+    /// When an uplink breaks, so does every queue on it.
+    pub(super) fn lose_uplink(&mut self, stage: &mut Stage, id: LinkId) {
+        let Link { caller: node, address, .. } = self.links[id];
+        if self.relay(node).uplinks.get(&address).is_some_and(|uplink| uplink.link == id) {
+            stage.diary.count("relay: an uplink breaks");
+            self.relay(node).uplinks.remove(&address);
+            for queue in self.links[id].queues.clone() {
+                self.queues[queue].forwarded = 0;
+                self.tell_client(stage, node, queue, Homeward::QueueBroken(queue));
+            }
+        }
+    }
+
+    fn tell_client(&mut self, stage: &mut Stage, node: ProcessId, queue: QueueId, frame: Homeward) {
+        let link = self.queues[queue].link;
+        if let Some(client) = self.relay(node).clients.get_mut(&link) {
+            client.unsent.push(frame);
+            let turn = stage.now + stage.relay_drag(node);
+            self.wake_relay(stage, node, turn);
+        }
+    }
+
+    fn wake_relay(&mut self, stage: &mut Stage, node: ProcessId, moment: Time) {
+        if moment < self.relay(node).due {
+            self.relay(node).due = moment;
+            stage.schedule(moment, Event::Link(LinkEvent::Relay(node)));
+        }
+    }
+
+    pub(super) fn turn_relay(&mut self, stage: &mut Stage, node: ProcessId) -> bool {
+        if self.relay(node).due > stage.now || stage[node].health == Health::Dead {
+            return true;
+        }
+        if !stage[node].agent_runs() {
+            stage.diary.count("relay: stopped with its process");
+            return false;
+        }
+        self.relay(node).due = Time::MAX;
+        let next = self.write_uplinks(stage, node).min(self.write_clients(stage, node));
+        let next = next.max(stage.now + stage.relay_drag(node));
+        self.wake_relay(stage, node, next);
+        true
+    }
+
+    /// How many answers the relay waits for, on an uplink or for a client.
+    fn outstanding(&self, link: LinkId) -> usize {
+        self.links[link].queues.iter().map(|&queue| self.queues[queue].forwarded).sum()
+    }
+
+    /// Writes the uplinks whose time has come, and returns when the next one's will have.
+    fn write_uplinks(&mut self, stage: &mut Stage, node: ProcessId) -> Time {
+        let outstanding =
+            self.relays[&node].uplinks.values().map(|uplink| self.outstanding(uplink.link)).sum();
+        let relay = self.relay(node);
+        let (now, sweep) = (stage.now, stage.now + relay.uplink_pacer.delay(stage.instant()));
+        let (mut next, mut writes) = (Time::MAX, Vec::new());
+        for uplink in relay.uplinks.values_mut().filter(|uplink| !uplink.unsent.is_empty()) {
+            let due = if uplink.is_pressing { sweep.min(uplink.written + PRESSING_GAP) } else { sweep };
+            if due <= now || 8 * uplink.unsent.iter().map(Outward::words).sum::<usize>() >= AMPLE_BYTES {
+                (uplink.is_pressing, uplink.written) = (false, now);
+                writes.push((uplink.link, std::mem::take(&mut uplink.unsent)));
+            } else {
+                stage.diary.count("relay: requests wait for a sweep");
+                next = next.min(due);
+            }
+        }
+        if sweep == now && !writes.is_empty() {
+            relay.uplink_pacer.record(writes.len() as u32, stage.instant());
+            relay.uplink_pacer.time(outstanding, stage.instant());
+        }
+        for (link, frames) in writes {
+            frames.into_iter().for_each(|frame| self.dispatch(stage, link, frame));
+            self.reset_if_unsteady(stage, link);
+        }
+        next
+    }
+
+    /// As `write_uplinks`, for the clients.
+    fn write_clients(&mut self, stage: &mut Stage, node: ProcessId) -> Time {
+        let mut clients = std::mem::take(&mut self.relay(node).clients);
+        clients.retain(|&link, _| !self.links[link].is_broken);
+        let (now, sweep) = (stage.now, stage.now + self.relay(node).response_pacer.delay(stage.instant()));
+        let (mut next, mut writes) = (Time::MAX, 0);
+        for (&link, client) in &mut clients {
+            let is_waiting = self.outstanding(link) > 0;
+            if is_waiting {
+                if now >= client.last_told + ALIVE_INTERVAL {
+                    client.unsent.push(Homeward::Alive);
+                    client.last_told = now;
+                }
+                next = next.min(client.last_told + ALIVE_INTERVAL);
+            }
+            let bytes = 8 * client.unsent.iter().map(Homeward::words).sum::<usize>();
+            if bytes > 0 && (sweep == now || !is_waiting || bytes >= AMPLE_BYTES) {
+                client.unsent.drain(..).for_each(|frame| self.reply(stage, link, frame));
+                writes += 1;
+            } else if bytes > 0 {
+                next = next.min(sweep);
+            }
+        }
+        let relay = self.relay(node);
+        relay.clients = clients;
+        if sweep == now {
+            relay.response_pacer.record(writes, stage.instant());
+        }
+        next
+    }
+}
