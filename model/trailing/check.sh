@@ -1,0 +1,163 @@
+#!/usr/bin/env bash
+# Model-checks every case in the table below. Needs spin and a C compiler.
+#
+#   ./check.sh             all cases
+#   ./check.sh C5          the cases whose line matches a pattern
+#   TRACE=1 ./check.sh C5  also print a short counterexample for each, step by step
+#   JOBS=4 ./check.sh      limit the cases run at once (the largest takes 3 GiB)
+#
+# A case expects one of:
+#   ok      the search is exhaustive and finds no error
+#   bad_*   a counterexample that breaks this check first
+set -euo pipefail
+
+cases() { sed -e 's/ *#.*//' -e '/^$/d' <<'TABLE'
+# Intact, with the amendments of README.md.
+epochs   ok                 NODES=6 CUTS=1
+epochs   ok                 NODES=5
+epochs   ok                 RESTARTS=2
+epochs   ok                 EPOCHS=4
+epochs   ok                 NODES=6 EPOCHS=2 SHARDS=2
+epochs   ok                 NODES=5 EPOCHS=2 RESTARTS=2
+epochs   ok                 SHARDS=2 RESTARTS=1
+epochs   ok                 SHARDS=2 FEWEST=1
+epochs   ok                 EPOCHS=4 CUTS=1 FEWEST=1
+epochs   ok                 CUTS=3
+epochs   ok                 READER NODES=5 EPOCHS=2
+epochs   ok                 READER CUTS=1
+copying  ok                 RESTARTS=2
+copying  ok                 CUTS=3
+copying  ok                 MAPS=3 RESTARTS=1 ANY_ORDER
+copying  ok                 SLOTS=3
+copying  ok                 NODES=5 COPIES=2 MAPS=1
+copying  ok                 LEAVING RESTARTS=1
+copying  ok                 LEAVING COPIES=2
+copying  ok                 LEAVING NODES=5 COPIES=2 SLOTS=1 CUTS=1
+copying  ok                 LEAVING NODES=5 TWINS SLOTS=1
+
+# One amendment taken out, which leaves the first draft, or one reading of it.
+copying  bad_lost_update    LEAVING WITHOUT_BASE_KEPT               # A1
+copying  bad_lost_update    LEAVING WITHOUT_BASE_LEVEL              # A1
+copying  bad_lost_update    LEAVING WITHOUT_BASE_BY_MAP             # A1
+copying  bad_lost_update    TWINS WITHOUT_MACHINES NODES=5          # A1
+copying  bad_copy_broken    WITHOUT_OWN_LOG                         # A2
+copying  bad_wrong_replica  WITHOUT_OWN_LOG WITHOUT_NO_GAP IGNORE_PROGRESS MAPS=1   # A2
+copying  bad_wrong_replica  WITHOUT_NO_GAP NO_TRIMMING CUTS=3 MAPS=3                # A2
+copying  bad_wrong_replica  WITHOUT_PASSED                          # A3
+copying  bad_wrong_replica  WITHOUT_UNCOPIED                        # A3
+copying  ok                 WITHOUT_PASSED REPLAY_LAST MAPS=3       # A3's other form
+copying  bad_wrong_replica  WITHOUT_WHOLE_SOURCE NODES=5 COPIES=2   # A3
+epochs   bad_lost_update    WITHOUT_INBOX_LOGGED ONLY_SEEN          # A4
+epochs   bad_lost_update    WITHOUT_LOGGED_AT_OPEN ONLY_SEEN        # A4
+epochs   bad_lost_update    WITHOUT_ENDINGS_KEPT ONLY_SEEN          # A5
+epochs   bad_lost_update    WITHOUT_CUT_RECORDED ONLY_SEEN          # A5
+epochs   bad_lost_cut       WITHOUT_C2_RECORD                       # A6: Settle applies, as by R11
+epochs   bad_lost_cut       WITHOUT_FLOOR NODES=5 CUTS=1            # A6
+epochs   bad_no_claim       WITHOUT_OWN_EPOCH EPOCHS=4 CUTS=1       # A6
+epochs   bad_stale_read     WITHOUT_KEY_ONLY                        # A7
+epochs   bad_no_claim       WITHOUT_INBOX_COUNTS SHARDS=2           # A8
+
+# One clause of the rules taken out.
+epochs   bad_wrong_replica  WITHOUT_C1 ONLY_SEEN
+epochs   bad_lost_update    WITHOUT_C1_SPARE ONLY_SEEN
+epochs   bad_wrong_replica  WITHOUT_C1_MAP ONLY_SEEN
+epochs   bad_lost_cut       WITHOUT_C2
+epochs   bad_lost_cut       WITHOUT_C2_THREE NODES=5
+epochs   bad_lost_cut       WITHOUT_C2_SPARE NODES=5
+epochs   bad_lost_cut       WITHOUT_C2_SEAL FEWEST=1
+epochs   bad_stale_read     WITHOUT_C3
+epochs   bad_stale_read     WITHOUT_C3_THREE NODES=5
+epochs   bad_stale_read     WITHOUT_C3_SPARE NODES=5
+epochs   bad_stall          WITHOUT_C4 SHARDS=2 FEWEST=1
+epochs   bad_stall          WITHOUT_C4_SAY EPOCHS=4 CUTS=1 FEWEST=1
+epochs   bad_stale_read     WITHOUT_C4_SERVES
+epochs   bad_wrong_replica  WITHOUT_C4_CLOSING
+epochs   bad_lost_update    WITHOUT_C5_THREE ONLY_SEEN
+copying  bad_lost_update    WITHOUT_C5_THREE
+copying  bad_lost_update    WITHOUT_C5_WHOLE
+epochs   bad_lost_update    WITHOUT_C5_FORMER ONLY_SEEN
+epochs   bad_lost_update    WITHOUT_C5_LEVEL ONLY_SEEN
+epochs   bad_lost_update    WITHOUT_C5_INBOX ONLY_SEEN
+epochs   bad_lost_cut       WITHOUT_C5_LEARN
+copying  bad_wrong_replica  WITHOUT_C6_SOURCE
+copying  bad_wrong_replica  WITHOUT_C6_NEWEST
+copying  bad_wrong_replica  WITHOUT_STAMP
+copying  bad_wrong_replica  WITHOUT_STAMP_BELOW
+
+# Rules from before trailing members that must stay.
+epochs   bad_lost_cut       WITHOUT_R10
+copying  bad_lost_update    WITHOUT_R10 LEAVING
+epochs   bad_lost_cut       WITHOUT_R12 RESTARTS=2
+epochs   bad_lost_cut       WITHOUT_OPEN_CAS
+
+# A clause that can be taken out with no harm within these bounds.
+epochs   ok                 WITHOUT_C2_HIGHEST FEWEST=1
+
+# A limit: if a map has fewer than three keepers and they crash, no claim can follow it.
+epochs   bad_no_claim       FEWEST=1 SHORT_MAPS_TOO
+
+# The intact models reach the situations that matter.
+epochs   bad_witness  WITNESS=1 NODES=5      # a replica replays two stretches, which had different spares
+epochs   bad_witness  WITNESS=2              # a member learns two maps later that a cut it never had took its batch
+epochs   bad_witness  WITNESS=3 FEWEST=2     # a map opens with none of the replicas that were active
+epochs   bad_witness  WITNESS=4              # a failed claim sealed the holder of a cut, and the next ends below it
+epochs   bad_witness  WITNESS=5              # a member comes back
+epochs   bad_witness  WITNESS=6 RESTARTS=2   # a map opens on a trailing replica after both active ones restarted
+epochs   bad_witness  WITNESS=7 NODES=5      # a member that trails unawares applies a cut under its old map
+epochs   bad_witness  WITNESS=8 NODES=5      # a cut closes with two spares
+epochs   bad_witness  WITNESS=9 READER       # a read spans a change of map
+copying  bad_witness  WITNESS=1              # replay passes over a slot by its stamp
+copying  bad_witness  WITNESS=2 MAPS=3       # a copy becomes whole, though for a while its node was no holder
+copying  bad_witness  WITNESS=3 RESTARTS=2   # a copy becomes whole after two restarts
+copying  bad_witness  WITNESS=4              # a copier reads from a source that is in the middle of a cut
+copying  bad_witness  WITNESS=5 LEAVING      # a trailing replica gives up its base
+copying  bad_witness  WITNESS=6 RESTARTS=1   # a shard is repaired after a restart
+copying  bad_witness  WITNESS=7 LEAVING NODES=5 COPIES=2 SLOTS=1 CUTS=1  # one relies on a successor that has itself left
+TABLE
+}
+
+# one NUMBER MODEL EXPECTED SWITCH...: prints one line, and fails if the result is not the one expected.
+one() {
+    local dir=$work/$1 model=$2 want=$3 got verdict=FAIL optimise=-O1
+    shift 3
+    [[ $want == ok ]] && optimise=-O2
+    mkdir -p "$dir/trailing" && cp "$here/../common.h" "$dir" && cd "$dir/trailing" && cp "$here/$model.pml" .
+    if spin "${@/#/-D}" -a "$model.pml" >log 2>&1 &&
+       ${CC:-cc} $optimise -w -DSAFETY -DNOREDUCE -DMEMLIM=4000 -o pan pan.c >>log 2>&1; then
+        ./pan -n -m100000 -w24 >log 2>&1 || true
+    fi
+
+    if grep -q 'errors: 0$' log && ! grep -qE 'not completed|too small|out of memory|MEMLIM' log; then
+        got=ok
+    elif grep -q '^pan:1: assertion violated' log; then
+        got=$(grep '^pan:1:' log | grep -oE 'bad_[a-z_]+' || echo assertion)
+    elif grep -q '^pan:1: invalid end state' log; then
+        got=deadlock
+    else
+        got=incomplete
+    fi
+    [[ $got == "$want" ]] && verdict=pass
+
+    printf '%-4s %-8s %-56s %-18s %9s states\n' "$verdict" "$model" "${*:-intact}" "$got" \
+        "$(awk '/states, stored/ { print $1 }' log)" >../line
+    [[ $got == incomplete ]] && tail -n 5 log >>../line
+    if [[ ${TRACE:-} && -f $model.pml.trail ]]; then    # search again, for the shortest
+        ${CC:-cc} -O2 -w -DSAFETY -DNOREDUCE -DREACH -DMEMLIM=4000 -o pan pan.c && ./pan -n -i -m100 -w24 >log 2>&1
+        spin "${@/#/-D}" -t -T -B "$model.pml" | sed -e '/^spin:/,$d' -e 's/^/        /' >>../line
+    fi
+    [[ $verdict == pass ]]
+}
+
+here=$(cd "$(dirname "$0")" && pwd)
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+export here work
+export -f one
+
+cores=$(getconf _NPROCESSORS_ONLN)
+cases | grep -E -- "${1:-.}" | nl -n rz -w 3 >"$work/cases"
+status=0
+xargs -L 1 -P "${JOBS:-$((cores < 8 ? cores : 8))}" bash -c 'one "$@"' one <"$work/cases" || status=1
+cat "$work"/*/line
+if ((status == 0)); then echo "all $(wc -l <"$work/cases") cases as expected"; else echo FAILED; fi
+exit $status
