@@ -17,6 +17,7 @@ use crate::record::{Change, LINE_WORDS, Record, RecordTable};
 use crate::settings::{Plant, Workload};
 use crate::tables::{self, Receipts};
 use crate::tally::{Count, Second, Stall, Tally, Violation};
+use crate::trace::TENTH_NS;
 use crate::worker::{Assignment, Schedule};
 
 /// Which waits an operation's wait is counted among.
@@ -256,6 +257,7 @@ impl<'run> Driver<'run> {
             let stall = Stall { wait_ns, end_ns, is_read: wait_ns == brought.longest_read_ns };
             self.tally.add_stall(self.worker, stall);
             self.tally.add_to_timeline(end_ns / SECOND_NS, brought);
+            *self.tally.moves_by_tenth.entry(end_ns / TENTH_NS).or_default() += brought.moves;
         }
     }
 

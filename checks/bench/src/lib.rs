@@ -19,6 +19,7 @@ mod scramble;
 mod settings;
 mod tables;
 mod tally;
+mod trace;
 mod usage;
 mod worker;
 mod zipf;
@@ -32,6 +33,7 @@ use farline_workers::Launcher;
 pub use intent_log::updates_in_doubt;
 pub use report::Report;
 pub use settings::{Plant, Settings, Workload};
+pub use trace::Trace;
 pub use worker::run_worker;
 
 use audit::Books;
@@ -43,9 +45,14 @@ use usage::Meter;
 use worker::Schedule;
 
 /// Runs part `number` of a benchmark, with workers that `launcher` starts and that call
-/// [`run_worker`]. Part 0 gets the figures of the whole run. Another part gets `None`, or an error
-/// if it saw a violation itself.
-pub fn run(cluster: &str, settings: &Settings, number: usize, launcher: &Launcher) -> Result<Option<Report>> {
+/// [`run_worker`]. Every part gets its own trace, and part 0 the figures of the whole run too. Another part
+/// gets an error if it saw a violation itself.
+pub fn run(
+    cluster: &str,
+    settings: &Settings,
+    number: usize,
+    launcher: &Launcher,
+) -> Result<(Trace, Option<Report>)> {
     let part = Part::new(cluster, settings, number)?;
     Meeting::refuse_restart(&part)?;
     let owner = (number == 0).then(|| tables::Owner::create(cluster, settings, part.dataset.record_count));
@@ -75,7 +82,7 @@ pub fn run(cluster: &str, settings: &Settings, number: usize, launcher: &Launche
     let schedule =
         Schedule { start_ns, measure_ns, end_ns: measure_ns + settings.duration.as_nanos() as u64 };
     let meter = metering_client.map(|client| Meter::start(client, schedule));
-    let Remains { mut tally, logs } = pool.run(schedule, addresses)?;
+    let Remains { mut tally, trace, logs } = pool.run(schedule, addresses)?;
     tally[Count::CpuNanoseconds] += clock::cpu_ns() - cpu_before_ns;
     let usage = meter.map(Meter::finish).transpose()?.unwrap_or_default();
 
@@ -91,7 +98,8 @@ pub fn run(cluster: &str, settings: &Settings, number: usize, launcher: &Launche
     let first_finding = tally.findings.values().next().map(|finding| finding.first.clone());
     let Some(results) = meeting.gather((books, tally))? else {
         meeting.leave();
-        return first_finding.map_or(Ok(None), |finding| Err(anyhow::anyhow!("violation: {finding}")));
+        return first_finding
+            .map_or(Ok((trace, None)), |finding| Err(anyhow::anyhow!("violation: {finding}")));
     };
     ensure!(meeting.parts == auditors, "a part was lost during the audit, so some records went unchecked");
     let (mut books, mut tally) = (Books::default(), Tally::default());
@@ -101,5 +109,5 @@ pub fn run(cluster: &str, settings: &Settings, number: usize, launcher: &Launche
     }
     let parts_lost = settings.parts - auditors.len();
     books.close(parts_lost == 0, &mut tally);
-    Ok(Some(Report::new(settings, tally, usage, parts_lost)))
+    Ok((trace, Some(Report::new(settings, tally, usage, parts_lost))))
 }

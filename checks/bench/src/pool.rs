@@ -15,6 +15,7 @@ use crate::clock::{self, MILLISECOND_NS, SECOND_NS};
 use crate::intent_log::Page;
 use crate::part::Part;
 use crate::tally::{Count, Tally};
+use crate::trace::Trace;
 use crate::worker::{Assignment, DRAIN_NS, Order, Schedule, WorkerReport};
 
 const WAIT_MAX: Duration = Duration::from_millis(50);
@@ -33,6 +34,7 @@ pub struct Pool<'run> {
 /// What a part's workers leave behind.
 pub struct Remains {
     pub tally: Tally,
+    pub trace: Trace,
     /// Each worker's number and intent log.
     pub logs: Vec<(usize, Vec<Page>)>,
 }
@@ -86,6 +88,7 @@ impl<'run> Pool<'run> {
             self.workers.send(child, &start)?;
         }
         let mut tally = Tally::default();
+        let mut trace = Trace::new(schedule);
         let mut running = self.workers.count();
         let mut announced = false;
         while running > 0 {
@@ -100,7 +103,10 @@ impl<'run> Pool<'run> {
             let event = self.workers.receive(if announced { WAIT_MAX } else { Duration::from_millis(1) })?;
             self.part.check_interrupt()?;
             match event {
-                Some((_, Event::Report(WorkerReport::Counted(more)))) => tally.merge(*more),
+                Some((_, Event::Report(WorkerReport::Counted(more)))) => {
+                    trace.add(&more, clock::now_ns());
+                    tally.merge(*more);
+                }
                 Some((child, Event::Exited(status))) => {
                     running -= 1;
                     if !status.success() {
@@ -123,6 +129,6 @@ impl<'run> Pool<'run> {
         if logs.iter().flat_map(|(_, pages)| pages).any(Page::has_doubts) {
             std::thread::sleep(Duration::from_nanos(SETTLING_NS));
         }
-        Ok(Remains { tally, logs })
+        Ok(Remains { tally, trace, logs })
     }
 }

@@ -83,6 +83,8 @@ pub struct Tally {
     pub stalls: BTreeMap<usize, Stall>,
     /// By the second in which the operations ended.
     pub timeline: BTreeMap<u64, Second>,
+    /// Only in a worker's report, for its part's trace. Merging leaves it out, to keep the parts' messages short.
+    pub moves_by_tenth: BTreeMap<u64, u64>,
     pub findings: BTreeMap<Violation, Finding>,
 }
 
@@ -172,7 +174,7 @@ impl Waits {
         self.histogram.value_at_quantile(quantile).min(self.longest_ns)
     }
 
-    fn merge(&mut self, other: &Self) {
+    pub fn merge(&mut self, other: &Self) {
         self.histogram.add(&other.histogram).expect("the histogram grows as needed");
         self.longest_ns = self.longest_ns.max(other.longest_ns);
         self.unfinished += other.unfinished;

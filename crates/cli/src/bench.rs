@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anstream::println;
 use anyhow::{Result, ensure};
-use farline_bench::{self as bench, Plant, Settings, Workload};
+use farline_bench::{self as bench, Plant, Report, Settings, Trace, Workload};
 use farline_workers::Launcher;
 
 use crate::arguments::new_seed;
@@ -52,6 +52,15 @@ pub struct Arguments {
     plant: Option<Plant>,
 }
 
+/// What part 0 prints: the figures of the whole run, and then what every part prints.
+#[derive(serde::Serialize)]
+struct Whole<'report> {
+    #[serde(flatten)]
+    report: &'report Report,
+    part: usize,
+    trace: Trace,
+}
+
 fn parse_seconds(text: &str) -> Result<Duration> {
     let seconds: f64 = text.parse()?;
     ensure!((0.0..=1e7).contains(&seconds), "seconds must be between 0 and 10,000,000");
@@ -84,16 +93,17 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
     let cluster = arguments.cluster.open_or_temporary()?;
     let launcher = Launcher::this_program(&["bench-worker"])?;
-    let Some(report) = bench::run(cluster.name(), &settings, part, &launcher)? else {
+    let (trace, report) = bench::run(cluster.name(), &settings, part, &launcher)?;
+    let Some(report) = report else {
         eprintln!("part {part} is done; part 0 prints the figures");
         if json {
-            println!("{}", serde_json::json!({ "part": part }));
+            println!("{}", serde_json::json!({ "part": part, "trace": trace }));
         }
         return Ok(());
     };
     println!("{report}");
     if json {
-        println!("{}", serde_json::to_string(&report)?);
+        println!("{}", serde_json::to_string(&Whole { report: &report, part, trace })?);
     }
     ensure!(report.violations == 0, "the store broke a promise; the seed was {}", settings.seed);
     Ok(())

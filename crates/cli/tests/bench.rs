@@ -59,6 +59,8 @@ fn run_clean(workload: &str) -> Value {
     let timeline = report["timeline"].as_array().unwrap();
     let moves: f64 = timeline.iter().map(|moves| moves.as_f64().unwrap()).sum();
     assert_eq!((timeline.len(), moves), (2, 2.0 * number(&report, "moves_per_s")));
+    let tenths = report["trace"]["moves_by_tenth"].as_array().unwrap();
+    assert_eq!((tenths.len(), tenths.iter().map(|moves| moves.as_f64().unwrap()).sum()), (20, moves));
     report
 }
 
