@@ -155,7 +155,10 @@ impl Machines {
     /// The map that was last opened.
     pub fn map(&mut self) -> Result<Map> {
         let (_, bytes) = self.config_store.read()?.context("the configuration store is empty")?;
-        let map = Configuration::from_stored(&bytes)?.opened.context("no map has opened")?;
+        let map = Configuration::from_stored(&bytes)?
+            .map()
+            .map(|map| Map::clone(map))
+            .context("no map has opened")?;
         for member in &map.members {
             let machine = self.machines.iter_mut().find(|machine| machine.pid == Some(member.pid));
             machine.into_iter().for_each(|machine| machine.address = Some(member.address));
@@ -176,5 +179,6 @@ impl Machines {
             && map.members.iter().all(|member| is_ours(member.pid))
             && map.short_shards() == 0
             && !map.is_rebuilding()
+            && map.active().count() == map.members.len()
     }
 }

@@ -6,10 +6,12 @@ use super::network::paths::machine_of;
 use super::stage::ProcessId;
 use super::world::World;
 use farline_history::{Operation, OperationId, Request};
-use farline_protocol::map::{COPIES, Configuration, Map};
-use farline_protocol::model::ids::{NodeId, ShardId, TableId};
+use farline_protocol::Time;
+use farline_protocol::map::{COPIES, Cause, Configuration, Map};
+use farline_protocol::model::ids::{MemberIndex, NodeId, ShardId, TableId};
 use farline_protocol::model::slot;
 use farline_protocol::model::table::Place;
+use farline_protocol::node::Node;
 use farline_protocol::wire::layout;
 use farline_verbs::Region;
 use std::collections::BTreeSet;
@@ -32,9 +34,18 @@ fn held(region: &Region, place: Place) -> (Option<u64>, Vec<u64>) {
     (slot::stamp(&lines), record)
 }
 
-/// The nodes with a complete replica of a shard.
+/// What a node's log would make of a record of zeros.
+fn logged(node: &Node, place: Place) -> Vec<u64> {
+    let mut record = vec![0; place.record_words()];
+    let mut lines = vec![0; slot::words(record.len())];
+    node.replay_logged(place, &mut lines);
+    slot::unpack(&lines, &mut record);
+    record
+}
+
+/// The nodes with a serving replica of a shard.
 fn holders(map: &Map, shard: ShardId) -> BTreeSet<NodeId> {
-    map.complete_replicas(shard).iter().map(|member| map.members[member.index()].id).collect()
+    map.placement(shard).serving().iter().map(|member| map.members[member.index()].id).collect()
 }
 
 impl World {
@@ -56,7 +67,8 @@ impl World {
     }
 
     /// An update that has just been acknowledged is in memory on three machines, or was until they failed.
-    pub fn audit_copies(&self, update: OperationId) -> Result<(), Violation> {
+    pub fn audit_copies(&mut self, update: OperationId) -> Result<(), Violation> {
+        self.remember_stores();
         let Operation { request: Request::Update { additions, .. }, started, .. } =
             self.history.operation(update)
         else {
@@ -65,14 +77,15 @@ impl World {
         let tables = &self.workload.tables;
         for &(cell, bit) in additions {
             let place = tables.place(tables.record_of(cell));
-            // Images that wait for fresh memory are out of sight, so such a node is given the benefit.
-            let has_it = |store: &&Store| {
-                store.table == place.table()
-                    && (tables.field(cell).get(&held(&store.region, place).1) & bit != 0
-                        || self.stage[store.node].backlog_until > *started)
-            };
-            let machines: BTreeSet<_> =
-                self.stores.iter().filter(has_it).map(|store| self.stage[store.node].machine).collect();
+            let has_it = |record: &[u64]| tables.field(cell).get(record) & bit != 0;
+            let in_table = self
+                .stores
+                .iter()
+                .filter(|it| it.table == place.table() && has_it(&held(&it.region, place).1));
+            let in_log = self.hosts.values().filter(|host| has_it(&logged(&host.node, place)));
+            let nodes = in_table.map(|store| store.node).chain(in_log.map(|host| host.id));
+            let nodes = nodes.chain(self.holders_out_of_sight(place.shard(), *started));
+            let machines: BTreeSet<_> = nodes.map(|node| self.stage[node].machine).collect();
             if machines.len() < COPIES {
                 return Err(format!("{update:?} was acknowledged when {cell:?} had it only on {machines:?}"));
             }
@@ -80,13 +93,48 @@ impl World {
         Ok(())
     }
 
+    /// The holders of a shard, since the moment `from`, whose copy of an update the audit cannot see. It went with a
+    /// dead spare's log, or is in the inbox of one that has yet to learn how its epoch ended.
+    fn holders_out_of_sight(&self, shard: ShardId, from: Time) -> Vec<ProcessId> {
+        let mut nodes = Vec::new();
+        for (index, (_, map)) in self.maps.iter().enumerate() {
+            let ended = self.maps.get(index + 1).map(|&(moment, _)| moment);
+            let placement = map.placement(shard);
+            for holder in placement.holders.iter().filter(|_| ended.is_none_or(|moment| moment >= from)) {
+                let node =
+                    self.process_of(&map.members[holder.index()]).expect("every member has had a process");
+                let is_out_of_sight = match self.hosts.get(&node) {
+                    Some(host) => ended.is_some() && host.node.epoch() <= Some(map.epoch),
+                    None => ended.is_some() || !placement.serving().contains(holder),
+                };
+                nodes.extend(is_out_of_sight.then_some(node));
+            }
+        }
+        nodes
+    }
+
     /// A new map leaves out only nodes that have failed or have been drained, unless links have failed too.
     pub fn audit_drops(&mut self, before: &Configuration) -> Result<(), Violation> {
-        let (Some(old), Some(new)) = (&before.opened, &self.config_store.holds.opened) else { return Ok(()) };
+        let Some(new) = self.config_store.holds.map().filter(|&new| before.map() != Some(new)) else {
+            return Ok(());
+        };
+        self.maps.push((self.stage.now, Arc::clone(new)));
+        let Some(old) = before.map() else { return Ok(()) };
+        let is_set_aside = |member| {
+            new.index_of(old.members[MemberIndex::index(member)].id)
+                .is_some_and(|it| new.cause(it) == Some(Cause::Late))
+        };
+        for member in old.active().filter(|&member| is_set_aside(member)) {
+            if !self.watch.hurt.contains(&machine_of(old.members[member.index()].address))
+                && !self.watch.links_failed
+            {
+                self.stage.diary.count("slack: a healthy node trails");
+            }
+        }
         // One that was asked to go has been drained only if another replica has become whole in each of its places.
         let is_missed = |index| {
             let mut its_shards =
-                old.shard_ids().filter(|&shard| old.complete_replicas(shard).contains(&index));
+                old.shard_ids().filter(|&shard| old.placement(shard).serving().contains(&index));
             its_shards.any(|shard| holders(new, shard).is_subset(&holders(old, shard)))
         };
         let left_out =
@@ -108,10 +156,10 @@ impl World {
 
     /// In a settled cluster with no update under way, every record is the same on three machines.
     pub fn audit_replicas(&self) -> Result<(), Violation> {
-        let map = self.config_store.holds.opened.as_ref().expect("the cluster is settled");
+        let map = self.config_store.holds.map().expect("the cluster is settled");
         for record in self.workload.tables.records() {
             let place = self.workload.tables.place(record);
-            let replicas = map.complete_replicas(place.shard()).iter();
+            let replicas = map.placement(place.shard()).serving().iter();
             let nodes: Vec<_> =
                 replicas.filter_map(|member| self.process_of(&map.members[member.index()])).collect();
             let copies: Vec<_> = nodes

@@ -20,7 +20,7 @@ pub struct Host {
     pub member: Member,
     pub node: Node,
     outbox: Outbox,
-    /// Until when it is touching fresh memory, which holds its images back.
+    /// Until when it is touching fresh memory, which holds its copying back.
     prefaulting_until: Time,
     /// How many records its machine has been charged for.
     records_applied: u64,
@@ -64,7 +64,7 @@ impl Host {
         while let Some(input) = stage[self.id].inputs.pop_front() {
             match input {
                 Input::Response(tag, result) => {
-                    self.node.on_response(tag, result.as_deref().map_err(Clone::clone))
+                    self.node.on_response(stage.clock(self.id), tag, result.as_deref().map_err(Clone::clone))
                 }
                 Input::Rpc(rpc, message) => self.node.rpc(rpc, &message),
                 Input::ConfigStore(configuration) => {
@@ -74,9 +74,6 @@ impl Host {
         }
         let (now, is_prefaulting) = (stage.clock(self.id), stage.now < self.prefaulting_until);
         self.node.set_prefaulting(is_prefaulting);
-        // For the audit, which cannot see the images that wait.
-        stage[self.id].backlog_until =
-            if is_prefaulting { Time::MAX } else { stage[self.id].backlog_until.min(stage.now) };
         let wake = self
             .node
             .drive(now, &mut self.outbox)

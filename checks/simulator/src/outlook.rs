@@ -6,8 +6,8 @@
 use super::network::paths::REGISTER;
 use super::stage::{Health, ProcessId};
 use super::world::World;
-use farline_protocol::map::{COPIES, Holder, Map};
-use farline_protocol::model::ids::{Epoch, MemberIndex, NodeId, ShardId};
+use farline_protocol::map::{COPIES, Map};
+use farline_protocol::model::ids::MemberIndex;
 use std::collections::BTreeSet;
 
 #[derive(Debug, Default)]
@@ -37,20 +37,6 @@ fn connected_groups(nodes: Group, neighbours: &[Group]) -> Vec<Group> {
     [nodes & !(1 << apart), nodes & neighbours[apart]].map(|rest| connected_groups(rest, neighbours)).concat()
 }
 
-/// R14: a shard whose complete replicas have crashed takes one node of each of these groups. They are its heirs, and
-/// for each epoch that may have changed it, the nodes that have those changes.
-fn heirs_and_relics(map: &Map, shard: ShardId, of_node: impl Fn(NodeId) -> Group) -> Vec<Group> {
-    let heirs = || map.lineage.heirs.iter().map(|heir| (heir, map.epoch));
-    let relics = || map.lineage.relics().map(|(parting, holder)| (holder, parting.until));
-    let those_with = |epoch: Epoch| {
-        let has_it = |&(holder, until): &(&Holder, Epoch)| {
-            holder.since(shard).is_some_and(|since| since < epoch && epoch <= until)
-        };
-        heirs().chain(relics()).filter(has_it).fold(0, |group, (holder, _)| group | of_node(holder.node))
-    };
-    (1..=map.epoch.0).map(|epoch| those_with(Epoch(epoch))).collect()
-}
-
 impl World {
     pub fn outlook(&mut self) -> &Outlook {
         let outlook = self.watch.outlook.take().unwrap_or_else(|| self.survey());
@@ -58,7 +44,7 @@ impl World {
     }
 
     fn survey(&self) -> Outlook {
-        let Some(map) = &self.config_store.holds.opened else { return Outlook::default() };
+        let Some(map) = self.config_store.holds.map() else { return Outlook::default() };
         let (paths, machine) = (&self.network.paths, |id| self.stage[id].machine);
         let healthy: Vec<_> =
             self.hosts.keys().copied().filter(|&id| self.stage[id].health == Health::Running).collect();
@@ -69,16 +55,26 @@ impl World {
         let of_member: Vec<Group> =
             map.members.iter().map(|member| those(&|id| self.process_of(member) == Some(id))).collect();
         let members: Group = of_member.iter().sum();
-        let of_node = |node| those(&|id| self.process_of_node(node) == Some(id));
-        let holders_of_shards: BTreeSet<Vec<Group>> = map
-            .shard_ids()
-            .map(|shard| match map.complete_replicas(shard) {
-                whole if whole.iter().all(|&member| self.is_dead(map, member)) => {
-                    heirs_and_relics(map, shard, of_node)
-                }
-                whole => vec![whole.iter().map(|member| of_member[member.index()]).sum()],
-            })
-            .collect();
+        // A group must have one node of each of these sets: a witness, and a serving replica of each shard.
+        let needed = |holders: &[MemberIndex]| -> Vec<Group> {
+            if !holders.iter().all(|&member| self.is_dead(map, member)) {
+                return vec![holders.iter().map(|member| of_member[member.index()]).sum()];
+            }
+            // After any two crashes, the members that are alive must have all that it takes between them.
+            let alive = map.indexes().filter(|&member| !self.is_dead(map, member));
+            let all = alive.map(|member| of_member[member.index()]).collect();
+            if self.watch.crashed.len() < COPIES { all } else { vec![0] }
+        };
+        let mut holders_of_shards: BTreeSet<_> =
+            map.shards.iter().map(|placement| needed(placement.serving())).collect();
+        holders_of_shards.insert(needed(map.witnesses()));
+        if map.witnesses().iter().all(|&member| self.is_dead(map, member)) {
+            // Only another process at its address shows that a witness is not merely cut off.
+            let successor = |it: &MemberIndex| {
+                those(&|id| self.hosts[&id].member.address == map.members[it.index()].address)
+            };
+            holders_of_shards.insert(map.witnesses().iter().map(successor).collect());
+        }
         let neighbours: Vec<Group> =
             healthy.iter().map(|&near| those(&|far| self.are_linked(near, far))).collect();
         let is_intact = !of_member.contains(&0)
@@ -117,6 +113,7 @@ impl World {
                 && map.members.len() == self.hosts.len()
                 && map.short_shards() == 0
                 && !map.is_rebuilding()
+                && map.active().count() == map.members.len()
                 && map.members.iter().all(|member| !member.draining)
                 && paths.are_clear(),
         }
@@ -125,29 +122,13 @@ impl World {
     /// The cluster may keep a member that is only slow, and then a worker needs that one too. One that is
     /// also cut off from a healthy member excuses nobody: the cluster has 5 s to part the two.
     pub fn slow_members_fit_to_keep(&self, can_read: &[ProcessId]) -> Vec<ProcessId> {
-        let members = self.config_store.holds.opened.iter().flat_map(|map| &map.members);
+        let members = self.config_store.holds.map().into_iter().flat_map(|map| &map.members);
         let members = members.filter_map(|member| self.process_of(member));
         let healthy = members.clone().filter(|id| can_read.contains(id));
         members
             .filter(|&id| matches!(self.stage[id].health, Health::Slow(_)))
             .filter(|&id| healthy.clone().all(|other| self.are_linked(id, other)))
             .collect()
-    }
-
-    /// Whether the map takes no updates and has no live replica of some shard, whole or not, while the nodes
-    /// that are alive have every change of every shard between them.
-    pub fn needs_a_rescue_that_can_succeed(&self) -> bool {
-        let Some(map) = self.config_store.holds.opened.as_ref().filter(|map| !map.takes_updates()) else {
-            return false;
-        };
-        let are_dead = |members: &[MemberIndex]| members.iter().all(|&member| self.is_dead(map, member));
-        let alive =
-            |node| Group::from(self.process_of_node(node).is_some_and(|id| self.hosts.contains_key(&id)));
-        let is_held = |shard| {
-            !are_dead(map.complete_replicas(shard))
-                || !heirs_and_relics(map, shard, alive)[..map.lineage.updated.index()].contains(&0)
-        };
-        map.shard_ids().any(|shard| are_dead(map.replicas(shard))) && map.shard_ids().all(is_held)
     }
 
     fn is_dead(&self, map: &Map, member: MemberIndex) -> bool {

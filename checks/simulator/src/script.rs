@@ -73,12 +73,7 @@ impl World {
                 return Err(format!("a shard is lost, though only {:?} failed", self.watch.hurt));
             }
             if self.watch.crashed.len() < COPIES {
-                if !self.needs_a_rescue_that_can_succeed() {
-                    return Err(format!("a shard is lost, though only {:?} crashed", self.watch.crashed));
-                }
-                self.stage
-                    .diary
-                    .count("end: the last two replicas of a shard crashed, and a rescue would save it");
+                return Err(format!("a shard is lost, though only {:?} crashed", self.watch.crashed));
             }
             return self.run_for(SETTLED_WITHIN);
         }

@@ -70,8 +70,6 @@ pub struct Process {
     pub woke: Time,
     /// What its agent serves, if it is a node. It outlives the process, for the audit.
     pub memory: Option<Memory>,
-    /// Until when it may have had images that were waiting for fresh memory.
-    pub backlog_until: Time,
     /// When its relay next gets a core, while it is slow.
     relay_runs: Time,
     pub inputs: VecDeque<Input>,
@@ -176,7 +174,6 @@ impl Stage {
             born: self.now,
             woke: self.now,
             memory,
-            backlog_until: Time::ZERO,
             relay_runs: Time::ZERO,
             inputs: VecDeque::new(),
             is_roused: false,

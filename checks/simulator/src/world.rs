@@ -15,11 +15,13 @@ use super::stage::{Event, Machine, ProcessId, Stage};
 use super::worker::Worker;
 use super::workload::Workload;
 use farline_history::History;
-use farline_protocol::map::Member;
+use farline_protocol::Time;
+use farline_protocol::map::{Map, Member};
 use farline_protocol::model::ids::NodeId;
 use farline_protocol::wire::message::{Command, Request};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// Far more than any run needs, unless its processes keep each other busy for nothing.
@@ -41,6 +43,8 @@ pub struct World {
     lives: Vec<(NodeId, ProcessId)>,
     /// Every region in which a node has held a table.
     pub stores: Vec<Store>,
+    /// Every map that has opened, and when.
+    pub maps: Vec<(Time, Arc<Map>)>,
     /// Every address that a node has had, by the number that the script gives it.
     pub numbered_nodes: Vec<SocketAddr>,
     /// Where there are nodes, or will be again, that have not been asked to leave.
@@ -76,6 +80,7 @@ impl World {
             workers: BTreeMap::new(),
             lives: Vec::new(),
             stores: Vec::new(),
+            maps: Vec::new(),
             addresses: Vec::new(),
             history: History::default(),
             watch: Watch::default(),

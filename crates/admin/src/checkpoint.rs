@@ -133,7 +133,7 @@ pub(crate) fn scan_command(save: bool) -> ScanCommand {
 
 fn compare(description: &ClientMetadata, results: Vec<JobResult>) -> Result<Scanned> {
     let map = &description.map;
-    let nodes: Vec<_> = map.members.iter().map(|member| member.address).collect();
+    let nodes: Vec<_> = map.active().map(|member| map.members[member.index()].address).collect();
     let (mut states, mut total_bytes) = (Vec::new(), 0);
     let mut sums = BTreeMap::<(TableId, ShardId), Vec<(SocketAddr, u64)>>::new();
     for (&address, result) in nodes.iter().zip(results) {

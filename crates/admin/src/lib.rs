@@ -18,7 +18,6 @@ pub mod local;
 
 mod checkpoint;
 mod jobs;
-mod rescue;
 mod restore;
 mod salvage;
 mod status;
@@ -26,7 +25,6 @@ mod status;
 pub use checkpoint::{Checkpoint, Difference, Verification};
 pub use farline_protocol::model::activity::{Activity, BusyRecord, Eviction, Totals, Waits};
 pub use jobs::Progress;
-pub use rescue::rescue;
 pub use restore::{Restore, Restored, restore};
 pub use salvage::{Fate, Shortfall, StrandedShard, salvage, shortfall};
 pub use status::{NodeStatus, Status, status};

@@ -27,9 +27,6 @@ pub struct Shortfall {
     /// records to the clients that reach them, if they are only cut off or paused. So a salvage needs
     /// [`Fate::Ended`].
     pub missing_may_serve: bool,
-    /// Nodes that were left out earlier, with copies of those shards. If they are alive and can be reached
-    /// again, the cluster may go on by itself, and lose nothing.
-    pub left_out: Vec<SocketAddr>,
 }
 
 /// A shard with no complete replica within reach.
@@ -55,6 +52,9 @@ struct Survey {
     client: Client,
     map: Map,
     missing: Vec<NodeId>,
+    stranded: Vec<ShardId>,
+    /// A member that can propose the next map.
+    coordinator: Member,
 }
 
 impl Survey {
@@ -65,7 +65,9 @@ impl Survey {
         let (mut missing, mut opinions) = (Vec::new(), Vec::new());
         for (member, response) in map.members.iter().zip(responses) {
             match response {
-                Ok(Response::Missing(members)) => opinions.push((member.address, members)),
+                Ok(Response::Missing { members, stranded }) => opinions.push((member, members, stranded)),
+                // It is there, but does not watch the others.
+                Ok(Response::NoNews) => {}
                 Ok(other) => {
                     let (address, reason) = (member.address, Error::unexpected(other));
                     return Err(Error::Invalid(format!(
@@ -76,40 +78,46 @@ impl Survey {
                 Err(_) => missing.push(member.id),
             }
         }
-        if opinions.is_empty() {
-            return Err(Error::Failed("no member answers, so only a checkpoint is left to restore; `farline rescue` may be able to make one".into()));
-        }
+        let Some((coordinator, _, stranded)) = opinions.first() else {
+            return Err(Error::Failed(
+                "no active member responds, so only a checkpoint is left to restore".into(),
+            ));
+        };
+        let (coordinator, stranded) = ((*coordinator).clone(), stranded.clone());
         // A member that some can still reach may be brought back with all that it holds.
-        if let Some((address, _)) = opinions.iter().find(|(_, members)| *members != missing) {
+        if let Some((Member { address, .. }, ..)) =
+            opinions.iter().find(|(_, members, _)| *members != missing)
+        {
             return Err(Error::Failed(format!(
                 "{address} and this machine do not miss the same members: mend the network, or try again"
             )));
         }
-        Ok(Survey { client, map, missing })
+        Ok(Survey { client, map, missing, stranded, coordinator })
     }
 
     fn shortfall(&self) -> Shortfall {
-        let Survey { map, missing, .. } = self;
+        let Survey { map, missing, stranded, .. } = self;
         let is_left = |member: MemberIndex| !missing.contains(&map.members[member.index()].id);
         let address = |member: MemberIndex| map.members[member.index()].address;
-        let orphans: Vec<_> = map.shards_without(is_left).collect();
-        let stranded = orphans.iter().map(|&shard| {
-            let partial = map.rebuilding_replicas(shard).iter().copied().filter(|&member| is_left(member));
+        let stranded = stranded.iter().map(|&shard| {
+            let partial = map.placement(shard).replicas().filter(|&member| is_left(member));
             StrandedShard { shard: shard.0, partial: partial.map(address).collect() }
         });
         Shortfall {
-            left_out: map.lineage.nodes_left_with(orphans.iter().copied()),
             missing: map.indexes().filter(|&member| !is_left(member)).map(address).collect(),
             shards: stranded.collect(),
             shard_count: map.shards.len(),
-            missing_may_serve: !map.replicas(ShardId(0)).iter().any(|&member| is_left(member)),
+            missing_may_serve: !map.witnesses().iter().any(|&member| is_left(member)),
         }
     }
 }
 
 pub(crate) fn opened_map(client: &Client) -> Result<Map> {
     let (_, configuration) = read_configuration(&mut client.config_store())?;
-    configuration.opened.ok_or_else(|| Error::Failed("the cluster is being bootstrapped anew".into()))
+    configuration
+        .map()
+        .map(|map| Map::clone(map))
+        .ok_or_else(|| Error::Failed("the cluster is being bootstrapped anew".into()))
 }
 
 fn request(map: &Map, member: &Member, given_up: Option<Vec<NodeId>>) -> (SocketAddr, Request) {
@@ -149,10 +157,8 @@ pub fn salvage(cluster: &str, given_up: &[SocketAddr], fate: Fate) -> Result<()>
              off or paused: make sure that they have ended, and say so (--confirm-ended, or Fate::Ended)"
         )));
     }
-    let (Survey { mut client, map, missing }, started) = (survey, Instant::now());
-    let coordinator =
-        map.members.iter().find(|member| !missing.contains(&member.id)).expect("one has answered");
-    let command = request(&map, coordinator, Some(missing));
+    let (Survey { mut client, map, missing, coordinator, .. }, started) = (survey, Instant::now());
+    let command = request(&map, &coordinator, Some(missing));
     loop {
         // Whatever it answers, only the configuration store can say whether a map has opened.
         client.ask_each([command.clone()]);

@@ -3,7 +3,7 @@
 use crate::{Activity, salvage};
 use farline::rpc::{self, Rpc};
 use farline::{Client, Error, Options, Result};
-use farline_protocol::map::{COPIES, Map, Member};
+use farline_protocol::map::{COPIES, Cause, Map, Member};
 use farline_protocol::model::ids::MemberIndex;
 use farline_protocol::wire::message::{ClientMetadata, Report, Request, Response};
 use serde::Serialize;
@@ -37,6 +37,14 @@ pub struct NodeStatus {
     pub address: SocketAddr,
     /// The machine that it is on.
     pub machine: String,
+    /// `"active"`, or `"trailing"` if nobody waits for it.
+    pub state: &'static str,
+    /// Why it trails, if it does: it is `"late"`, `"behind"`, `"lost"` or `"drained"`.
+    pub cause: Option<&'static str>,
+    /// If it trails: how many cuts it has yet to replay, as the sequencer sees it.
+    pub cuts_behind: u64,
+    /// How long it takes to respond to the sequencer.
+    pub response_ms: f64,
     /// Whether it answered.
     pub answering: bool,
     /// Whether it is handing its shards over, in order to leave.
@@ -139,10 +147,16 @@ pub(crate) fn survey(client: &mut Client) -> Result<Status> {
             Some(Ok(Response::Reported(report))) => Some(report),
             _ => None,
         };
-        node_status(member, map.shards_of(index).count(), report)
+        node_status(member, map.cause(index), map.shards_of(index).count(), report)
     };
     let mut nodes: Vec<_> = map.indexes().map(describe).collect();
     nodes[..=map.sequencer().index()].rotate_right(1);
+    for observation in nodes[0].activity.observations.clone() {
+        if let Some(node) = nodes.iter_mut().find(|node| node.address == observation.address) {
+            node.cuts_behind = observation.cuts_behind;
+            node.response_ms = 1e3 * observation.response_seconds;
+        }
+    }
     Ok(Status {
         epoch: map.epoch.0.into(),
         short_shards: map.short_shards(),
@@ -169,11 +183,15 @@ pub(crate) fn drain(client: &mut Client, address: SocketAddr) -> Result<()> {
     client.ask(Some(address), &Request::Drain).map(drop)
 }
 
-fn node_status(member: &Member, shards: usize, report: Option<Report>) -> NodeStatus {
+fn node_status(member: &Member, cause: Option<Cause>, shards: usize, report: Option<Report>) -> NodeStatus {
     let (answering, report) = (report.is_some(), report.unwrap_or_default());
     NodeStatus {
         address: member.address,
         machine: member.machine.clone(),
+        state: if cause.is_some() { "trailing" } else { "active" },
+        cause: cause.map(Cause::name),
+        cuts_behind: 0,
+        response_ms: 0.0,
         answering,
         draining: member.draining,
         shards,

@@ -16,7 +16,6 @@ mod louvain;
 mod node;
 mod progress;
 mod reaper;
-mod rescue;
 mod restore;
 mod salvage;
 mod secret;
@@ -62,8 +61,6 @@ enum Command {
     Restore(restore::Arguments),
     /// Go on after a shard's last complete replica is gone for good, with the records that are left
     Salvage(salvage::Arguments),
-    /// Save a checkpoint from members and dropped nodes, when the last two replicas of a shard have failed
-    Rescue(arguments::Reporting),
     /// Compare all replicas at one committed state
     Verify(arguments::Reporting),
     /// Move a node's shards to the others, and wait until it has left
@@ -111,7 +108,6 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Checkpoint(arguments) => checkpoint::run(arguments),
         Command::Restore(arguments) => restore::run(arguments),
         Command::Salvage(arguments) => salvage::run(arguments),
-        Command::Rescue(arguments) => rescue::run(arguments),
         Command::Verify(arguments) => verify::run(arguments),
         Command::Drain(arguments) => drain::run(arguments),
         Command::Louvain(arguments) => louvain::run(arguments),

@@ -67,7 +67,7 @@ pub fn print_losses(lost_records: &BTreeMap<String, u64>) {
     lost_records.iter().for_each(|(table, count)| println!("{table}: {count} records are lost"));
 }
 
-fn print_shortfall(Shortfall { missing, shards, shard_count, missing_may_serve, left_out }: &Shortfall) {
+fn print_shortfall(Shortfall { missing, shards, shard_count, missing_may_serve }: &Shortfall) {
     let list = |nodes: &[SocketAddr]| nodes.iter().map(SocketAddr::to_string).collect::<Vec<_>>().join(" ");
     println!("{} of {shard_count} shards have no complete replica within reach:", shards.len());
     for StrandedShard { shard, partial } in shards {
@@ -76,15 +76,6 @@ fn print_shortfall(Shortfall { missing, shards, shard_count, missing_may_serve, 
         } else {
             println!("  shard {shard}: some or all would be lost; it was being rebuilt on {}", list(partial));
         }
-    }
-    if !left_out.is_empty() {
-        println!(
-            "Less may be lost, or nothing, with the copies on the nodes left out earlier: {}",
-            list(left_out)
-        );
-        println!(
-            "Bring them back without restarting them. If the cluster still waits, try `farline rescue`."
-        );
     }
     println!("Nothing has been changed. If none of those nodes can be brought back, run");
     println!("  farline salvage --give-up {}", list(missing));

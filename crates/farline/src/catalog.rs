@@ -45,7 +45,7 @@ impl Client {
     /// Whether any node has yet to back all of a new table with real memory.
     fn is_touching_memory(&mut self) -> bool {
         let map = self.description().map.clone();
-        self.ask_each(map.members.iter().map(|member| (member.address, Request::Report)))
+        self.ask_each(map.active().map(|member| (map.members[member.index()].address, Request::Report)))
             .iter()
             .any(|response| matches!(response, Ok(Response::Reported(report)) if report.untouched_bytes > 0))
     }

@@ -213,11 +213,12 @@ impl Connection {
             && self.routed_epoch.replace(map.epoch) != Some(map.epoch)
         {
             let machine = host_name();
-            let has_local_node = map.members.iter().any(|member| member.machine == machine);
-            // A node that is left out usually lives on and joins again. Its machine is in trouble already,
+            let active: Vec<_> = map.active().map(|member| map.members[member.index()].clone()).collect();
+            let has_local_node = active.iter().any(|member| member.machine == machine);
+            // A node that trails or is left out usually lives on, and comes back. Its machine is in trouble already,
             // and would only get worse if each client there opened links of its own.
             if has_local_node || !self.had_local_node || !self.endpoint.keep_relay_on_trial() {
-                self.endpoint.set_relay(self.options.route.relay(&map.members, &machine));
+                self.endpoint.set_relay(self.options.route.relay(&active, &machine));
                 self.had_local_node = has_local_node;
             }
         }

@@ -2,7 +2,6 @@
 
 use crate::checkpoint_store::CheckpointStore;
 use crate::config_client::ConfigClient;
-use crate::effort::Gauge;
 use crate::metrics::Metrics;
 use crate::prefaulter::Prefaulter;
 use crate::thread_pool::Threads;
@@ -140,11 +139,8 @@ struct Host {
 impl Host {
     fn serve(mut self) -> anyhow::Result<()> {
         let (origin, mut outbox) = (Instant::now(), Outbox::default());
-        let (mut gauge, mut denials) = (Gauge::new(), Denials::default());
+        let mut denials = Denials::default();
         loop {
-            if let Some(effort) = gauge.next_effort() {
-                self.node.set_effort(effort);
-            }
             let has_more_rpcs = self.take_rpcs();
             while let Some(configuration) = self.config_client.next_response()? {
                 self.node.config_store_holds(configuration);
@@ -167,7 +163,7 @@ impl Host {
                 if let Err(fault) = &result {
                     denials.log("a link to another node", fault);
                 }
-                self.node.on_response(tag, result);
+                self.node.on_response(origin.elapsed(), tag, result);
             });
         }
     }

@@ -4,7 +4,6 @@ pub mod machine;
 
 mod checkpoint_store;
 mod config_client;
-mod effort;
 mod fail_stop;
 mod host;
 mod metrics;

@@ -3,10 +3,10 @@
 //! Shapes are traced from the types, starting at `Request`, `Response` and `Configuration`, so a new field or
 //! variant cannot be missed. Layouts that are written by hand are pinned by a sample each.
 
-use crate::map::{Configuration, Map, Member, Replicas};
+use crate::map::{Base, Cause, Configuration, Map, Member, Placement, StandIn};
 use crate::model::activity::Statistics;
 use crate::model::ids::{
-    BatchNumber, CutNumber, Epoch, Incarnation, MemberIndex, NodeId, RequestId, ShardId, TableId, WriterId,
+    BatchNumber, CutNumber, Epoch, Incarnation, MemberIndex, NodeId, RequestId, TableId, WriterId,
 };
 use crate::model::job::{Digest, Folder, Job, JobResult, Progress};
 use crate::model::metadata::{Event, Pin};
@@ -15,12 +15,11 @@ use crate::model::session_outcome::RequestOutcome;
 use crate::model::slot::{self, Lock, Ring};
 use crate::model::table::Shape;
 use crate::model::update::{Action, Change, Collation, Comparison, Outcome, Span, Step};
-use crate::node::{Changed, images_heading};
 use crate::wire::inbox::{Changes, Posts};
 use crate::wire::layout::{self, control};
-use crate::wire::message::{self, Command, Rejection, Request, Response, Standing};
+use crate::wire::message::{self, Command, Rejection, Request, Response};
 use crate::wire::version::PROTOCOL;
-use crate::wire::{checks, forwarding, rescue};
+use crate::wire::{checks, forwarding, log};
 use farline_verbs::{Key, Outbox, Peer, Tag};
 use serde::de::DeserializeOwned;
 use serde_reflection::{Tracer, TracerConfig};
@@ -79,11 +78,11 @@ fn shapes() -> String {
     trace::<Event>(tracer, "Event");
     trace::<Pin>(tracer, "Pin");
     trace::<Rejection>(tracer, "Rejection");
-    trace::<Standing>(tracer, "Standing");
+    trace::<Cause>(tracer, "Cause");
     trace::<Outcome>(tracer, "Outcome");
     trace::<Change>(tracer, "Change");
-    trace::<rescue::Holding>(tracer, "Holding");
-    trace::<rescue::Step>(tracer, "Step");
+    trace::<Base>(tracer, "Base");
+    trace::<StandIn>(tracer, "StandIn");
     trace::<schema::Type>(tracer, "Type");
     trace::<SocketAddr>(tracer, "SocketAddr");
     checks::ARE_SKIPPED.set(false);
@@ -106,7 +105,11 @@ fn layouts() -> Vec<String> {
         draining: false,
     };
     // By hand, since builds may place shards differently and still understand each other.
-    let replicas = Replicas { members: [MemberIndex(0)][..].into(), whole: 1, leaving: None };
+    let replicas = Placement {
+        holders: [MemberIndex(0)][..].into(),
+        since: [CutNumber(0)][..].into(),
+        ..Placement::default()
+    };
     let map = Map { shards: vec![replicas; 64], ..Map::first(77, Epoch(2), vec![member]) };
     let shape = Shape {
         table: crate::model::limits::FIRST_TABLE,
@@ -161,6 +164,9 @@ fn layouts() -> Vec<String> {
     let mut outbox = Outbox::default();
     posts.post(MemberIndex(0), writer_id, batch, &mut outbox.request(Peer(0), Key(0), Tag(0)));
 
+    let mut entry = Vec::new();
+    log::push_entry(&mut entry, shape.table, 640, [&[1, 2][..], &[3]].into_iter());
+
     let outcomes = [Outcome::Committed, Outcome::Refused { condition: 4 }];
     let statistics = Statistics { committed: 5, refused: 6, lock_conflicts: 7, commit_microseconds: 8 };
     vec![
@@ -172,8 +178,7 @@ fn layouts() -> Vec<String> {
         words(&outcomes.map(|outcome| RequestOutcome { request_id: RequestId(8), outcome }.to_word())),
         words(&statistics.ready_line(writer, batch, 3, 4)),
         words(&control::acknowledgement_words(batch, 3)),
-        words(&images_heading(map.epoch, CutNumber(9))),
-        words(&Changed { table: shape.table, shard: ShardId(3), offset: 640 }.image_heading(8)),
+        format!("{entry:?}"),
         words(&[Digest::term(&[1, 2, 3])]),
         words(&message::encode(&(300u32, "text", Some(1.5)))),
     ]

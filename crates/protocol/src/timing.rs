@@ -37,7 +37,7 @@ pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// The most that one cut, however long it took, counts against a writer. Otherwise one paused node
 /// would have everybody evicted.
 pub const CUT_TIME_MAX: Duration = Duration::from_millis(150);
-/// While there are writers to time or replicas to rebuild, an idle cluster still makes a cut this often.
+/// While there are writers to time, an idle cluster still makes a cut this often.
 pub const IDLE_CUT_INTERVAL: Duration = Duration::from_millis(100);
 
 // Clients.
@@ -55,115 +55,41 @@ pub const VERSION_CHAIN_MAX: Duration = Duration::from_millis(1250);
 /// Or sooner, if a read has waited this long in all, as it may have behind a stalled link.
 pub const SNAPSHOT_WAIT_MAX: Duration = Duration::from_millis(3800);
 
-// Nodes.
+// Detecting failures and changing the map.
 
-/// The pause before a request or call that failed is made again.
+/// The pause before a node repeats a request that failed, or asks again for a log that had no more.
 pub const RETRY_INTERVAL: Duration = Duration::from_millis(10);
-/// The pause before a node that did not answer well is asked again.
-pub const INHERIT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
-/// It counts as getting on for this long after a relic has answered.
-pub const PROGRESS_LASTS: Duration = Duration::from_secs(3);
-
-// Detecting failures.
-
-pub const PROBE_INTERVAL_MIN: Duration = Duration::from_millis(100);
-/// In a large cluster, each node sends at most one probe in this time.
-pub const PROBE_SPACING: Duration = Duration::from_micros(1600);
-/// A member is suspected when a probe has gone unanswered for so long. A busy machine delays a healthy
-/// node by far less, and the promise is 5 s.
-pub const SILENCE_LIMIT: Duration = Duration::from_millis(1500);
-/// Or when its links have been refused for so long, which takes a dead process and not a slow one.
-pub const REFUSAL_LIMIT: Duration = Duration::from_millis(250);
-/// So much of a silence outlasts a change of map.
-pub const CARRIED_SILENCE_MAX: Duration = Duration::from_secs(1);
-/// A probe that takes longer adds all its time to a member's lag, and other time wears the lag off. A
-/// contended update takes some twenty such trips, and must fit in the promise together with a failover.
-pub const BRISK: Duration = Duration::from_millis(100);
-/// The same for a member that is busy being sent shards, or without which there would be too few machines.
-pub const PROMPT: Duration = Duration::from_millis(150);
-/// The same for one that is overworked. Updates may then take longer than is promised, but no copy is lost.
-pub const OVERWORKED: Duration = Duration::from_millis(400);
-/// A member that lags this much is too slow to keep, unless the whole cluster is busy.
-pub const LAG_LIMIT: Duration = Duration::from_millis(1500);
-/// A member that lags less counts as prompt.
-pub const PROMPT_LAG_LIMIT: Duration = Duration::from_millis(375);
-/// A member that has not heard by now that the map has opened is told, since the configuration store may be down.
-pub const NEWS_LIMIT: Duration = Duration::from_millis(500);
-/// A node that is no member has nothing to do. With longer gaps, it would only be dropped again.
-pub const APPLICANT_GAP_MAX: Duration = Duration::from_millis(75);
-/// One spell of silence adds no more than this, so that a member which comes back is not taken for slow.
-pub const LAG_OF_ONE_SILENCE_MAX: Duration = Duration::from_secs(1);
-/// A member that has been on time for this long has recovered, though its lag takes 4 s to wear off.
-pub const ON_TIME_TO_RECOVER: Duration = Duration::from_secs(1);
-/// Long enough to make another claim.
-pub const CONDEMNATION: Duration = Duration::from_millis(500);
-/// With a slow member, updates take up to this long to get over a change of map.
-pub const RECOVERY: Duration = Duration::from_secs(3);
-/// With one that crawls, this lets it hear of the map and answer a read.
-pub const TURN_OF_READS: Duration = Duration::from_millis(1500);
-/// Members whose probes take this long are kept, but make a recovery slow all the same.
-pub const UNHURRIED: Duration = Duration::from_millis(70);
-/// A gap so long between two looks shows this node that it is slow.
-pub const NOTABLE_GAP: Duration = Duration::from_millis(100);
-/// A longer gap between two looks was this node's own doing, and counts against nobody.
-pub const OWN_GAP_MAX: Duration = Duration::from_millis(150);
-
-// Changing the map.
-
-/// How often the reconfiguration thinks, when no answer prompts it.
+/// How often a node judges the others, and thinks about the map.
 pub const TICK: Duration = Duration::from_millis(25);
-/// How often a node that has a reason to looks at the configuration store.
+/// How often a monitor probes each node.
+pub const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+/// In a large cluster, it sends at most one probe in this time.
+pub const PROBE_SPACING: Duration = Duration::from_micros(1500);
+/// A response is not overdue by less than this. Waiting for a core takes about as long.
+pub const MARGIN: Duration = Duration::from_millis(3);
+/// A member is late when its responses have been overdue for this long, beyond what is common.
+pub const DELAY_LIMIT: Duration = Duration::from_millis(200);
+/// That sum fades over about this time. So a member may cost the others a tenth of their time.
+pub const DELAY_MEMORY: Duration = Duration::from_secs(2);
+/// A member that has not responded for this long is set aside, even if fewer than three machines are left.
+/// A member that no witness has probed for this long becomes a monitor itself.
+pub const SILENCE_LIMIT: Duration = Duration::from_millis(1000);
+/// After this long, its shards are copied.
+pub const LOST_AFTER: Duration = Duration::from_secs(5);
+/// A node becomes active when it has been prompt for this long.
+pub const PROBATION: Duration = Duration::from_millis(500);
+/// If it is late again so soon after coming back, its next probation is twice as long.
+pub const RELAPSE_WITHIN: Duration = Duration::from_secs(4);
+/// A monitor lets each one before it have so long to propose, and a rival so long to finish.
+pub const TURN: Duration = Duration::from_millis(200);
+/// A monitor that would leave out more machines than it keeps lets those go first.
+pub const MINORITY_DELAY: Duration = Duration::from_millis(1000);
+/// How often a node that has a reason to reads the configuration store, and one that is no member applies.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// A node applies to be a member once all have answered it promptly for this long.
-pub const PROBATION: Duration = Duration::from_millis(300);
-/// And, if it can wait, once the configuration store has been answering it for this long. A machine that comes back from a cut
-/// may bring a member of etcd that deposes the leader, and members that have sealed for it would wait out the elections.
-pub const REGISTER_PROBATION: Duration = Duration::from_secs(4);
-/// It waits no longer than this once it hears every member. It can join without the configuration store, which may never answer it.
-pub const REGISTER_WAIT_MAX: Duration = Duration::from_secs(10);
-/// A node that is dropped again within this time serves a longer probation.
-pub const DROP_MEMORY: Duration = Duration::from_secs(30);
 /// A drained node may have opened the map that lets it go, and stays until the news has left.
 pub const FAREWELL: Duration = Duration::from_millis(300);
-/// A node that has been away for this long at a time takes no newcomers for a while. It would keep the
-/// members sealed for seconds, and of two members neither is dropped for being slow.
-pub const CRAWLING_GAP: Duration = Duration::from_millis(500);
-/// After a gap this long, it lets the others claim first for a while. Each step of its claim might meet another.
-pub const LIMPING_GAP: Duration = Duration::from_millis(250);
-/// How long that while is, in both cases.
-pub const GAP_MEMORY: Duration = Duration::from_millis(1500);
-/// An applicant counts for this long after its last probe.
-pub const APPLICATION_LASTS: Duration = Duration::from_millis(600);
-/// A change that nothing forces is not tried again sooner after it has failed.
-pub const PLANNING_PAUSE: Duration = Duration::from_secs(2);
-/// Nodes that fail together are noticed within this of each other, and are dropped in one change.
-pub const GATHERING: Duration = Duration::from_millis(120);
-/// Each node lets those before it, and those that can keep more members, claim first.
-pub const TURN: Duration = Duration::from_millis(250);
-/// The turn of each later member of a large cluster. Those before it may all be out of the configuration store's reach.
-pub const SHORT_TURN: Duration = Duration::from_millis(20);
-/// A side that could take no updates gives the others this long to claim.
-pub const MINORITY_DELAY: Duration = Duration::from_millis(1500);
-/// Among the thousands of links of a large cluster, one stalls for a second or two every few minutes.
-/// Waiting it out costs two machines that long, where a drop costs everybody a rebuild.
-pub const LINK_PATIENCE: Duration = Duration::from_millis(1800);
-/// How long another node's claim is left alone, if it has sealed somebody and still answers, and if not.
-pub const GRACE: Duration = Duration::from_millis(1200);
-pub const SHORT_GRACE: Duration = Duration::from_millis(400);
-/// The same while it is waiting for its members, which takes two steps at most.
-pub const LONG_GRACE: Duration = STEP_LIMIT.saturating_mul(2);
-/// A change that restores no copy gives way to writers that have just rejoined, but they may never stop coming.
-pub const PUTTING_OFF_MAX: Duration = Duration::from_secs(3);
-/// The longest that one step may take.
-pub const STEP_LIMIT: Duration = Duration::from_millis(1600);
-/// Newcomers have just been answering promptly, and others may be waiting to join.
-pub const ENLISTING_LIMIT: Duration = Duration::from_millis(500);
-/// The same, when updates are waiting, and the newcomers that have answered are enough for them.
-pub const STRAGGLER_LIMIT: Duration = Duration::from_millis(100);
-/// The longest wait for the last cut to close. Going on without only costs the rebuild its progress.
-pub const QUIET_LIMIT: Duration = Duration::from_millis(500);
-/// What each founder of the crowd adds to the longest time between two requests of another.
-pub const SPACING: Duration = Duration::from_millis(80);
+/// What each founder of a large cluster adds to the longest time between two requests of another.
+pub const BOOTSTRAP_SPACING: Duration = Duration::from_millis(80);
 
 // The budgets.
 
@@ -188,14 +114,32 @@ const _: () =
     assert!(total_ms(&[Duration::from_millis(300), HEARTBEAT_INTERVAL, CUT_TIME_MAX]) < PATIENCE.as_millis());
 const _: () = assert!(SNAPSHOT_WAIT_MAX.as_millis() < PROMISED_FAILOVER.as_millis());
 
-/// Noticing a silent member, and a client's noticing the new map.
-const NOTICING_MS: u128 = total_ms(&[PROBE_INTERVAL_MIN, SILENCE_LIMIT, GATHERING, VIEW_STALE_AFTER]);
+/// Not a timeout: what the budgets allow for two swaps in the configuration store, the three steps of a proposal, and
+/// the first cut. 64 loaded machines take 60 to 260 ms.
+const CHANGE_ALLOWANCE: Duration = Duration::from_millis(400);
+/// Nor this: what they allow for replaying the log, if a replica that trails has to serve.
+const REPLAY_ALLOWANCE: Duration = Duration::from_millis(1000);
+/// The longest time between two probes of one node, in a cluster of 256.
+const PROBE_INTERVAL_MAX: Duration = PROBE_SPACING.saturating_mul(256);
 
-// One failure fits, even if the member whose turn it is comes last and one step takes as long as it may.
-const _: () =
-    assert!(NOTICING_MS + 4 * TURN.as_millis() + STEP_LIMIT.as_millis() <= PROMISED_FAILOVER.as_millis());
-// These do NOT fit: both steps taking that long, a coordinator that stops midway, and a fault that is first
-// blamed on links. They hold the failure detector to its present faults, and must turn round when it is mended.
-const _: () = assert!(NOTICING_MS + 2 * STEP_LIMIT.as_millis() > PROMISED_FAILOVER.as_millis());
-const _: () = assert!(NOTICING_MS + LONG_GRACE.as_millis() > PROMISED_FAILOVER.as_millis());
-const _: () = assert!(NOTICING_MS + total_ms(&[LINK_PATIENCE, STEP_LIMIT]) > PROMISED_FAILOVER.as_millis());
+// A member that stops is set aside within half a second in a small cluster, and a client has asked for the map by then.
+const _: () = assert!(total_ms(&[PROBE_INTERVAL, TICK, DELAY_LIMIT, TICK, CLIENT_RETRY_INTERVAL]) <= 400);
+const _: () = assert!(total_ms(&[VIEW_STALE_AFTER, EXPIRY_INTERVAL]) <= 400);
+// One that is paused for 3 s has none of its shards copied.
+const _: () = assert!(total_ms(&[Duration::from_secs(3), SILENCE_LIMIT]) <= LOST_AFTER.as_millis());
+
+/// The slowest way to a verdict: the member cannot be done without unless it is silent.
+const NOTICING_MS: u128 = total_ms(&[PROBE_INTERVAL_MAX, TICK, SILENCE_LIMIT, TICK]);
+/// The last witness lets the two others go first, and finds a proposal that one of them has left half done.
+const WAITING_MS: u128 = total_ms(&[TURN, TURN, POLL_INTERVAL, TURN]);
+/// From the new map's proposal to a client's using it.
+const RESUMING_MS: u128 = total_ms(&[CHANGE_ALLOWANCE, REPLAY_ALLOWANCE, VIEW_STALE_AFTER]);
+
+// All of it together fits in the promise, even for a side that first lets a larger one try.
+const _: () = assert!(
+    NOTICING_MS + WAITING_MS + MINORITY_DELAY.as_millis() + RESUMING_MS <= PROMISED_FAILOVER.as_millis()
+);
+// A larger side has had all its turns before a smaller one moves.
+const _: () = assert!(WAITING_MS < MINORITY_DELAY.as_millis());
+// A verdict outlasts the change of map that it leads to.
+const _: () = assert!(CHANGE_ALLOWANCE.as_millis() < PROBATION.as_millis());

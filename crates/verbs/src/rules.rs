@@ -18,22 +18,26 @@ pub enum Rule {
     R5,
     /// A read returns the state of one closed cut.
     R6,
-    /// A read touches every replica of shard 0.
-    R7,
     /// A writer's locks are void only once its eviction has closed.
     R8,
-    /// A proposal keeps a complete replica of every shard.
-    R9,
     /// A sealed member takes no part in earlier epochs.
     R10,
-    /// Every member applies up to the highest cut reported.
-    R11,
-    /// A restarted or dropped node is a new member, with no shard.
+    /// A process that has restarted is a new member, with no shard.
     R12,
-    /// A rebuilding replica gets the image of every record that a cut changes.
-    R13,
-    /// A node that is left out comes to rest at the last cut of its epoch before an heir takes its records.
-    R14,
+    /// A batch is posted to all three holders of each of its shards, spares included.
+    C1,
+    /// Nobody applies a cut until every witness has stored it.
+    C2,
+    /// A read of the latest state needs every witness to respond under the epoch's key.
+    C3,
+    /// A replica serves only once it has applied every cut before the epoch.
+    C4,
+    /// The log is dropped only when the replicas that need it have applied it.
+    C5,
+    /// A copy is followed by replay from the cut at which it began.
+    C6,
+    /// A replica serves no state that it passed over.
+    C7,
 }
 
 impl Rule {
@@ -53,8 +57,10 @@ mod sabotage {
 
     /// The rule that `FARLINE_WITHOUT` names, such as `R3`, is out for the whole process.
     static FROM_ENVIRONMENT: LazyLock<Option<u8>> = LazyLock::new(|| {
-        let number: u8 = std::env::var("FARLINE_WITHOUT").ok()?.strip_prefix('R')?.parse().ok()?;
-        number.checked_sub(1)
+        use Rule::*;
+        let name = std::env::var("FARLINE_WITHOUT").ok()?;
+        let rules = [R1, R2, R3, R4, R5, R6, R8, R10, R12, C1, C2, C3, C4, C5, C6, C7];
+        rules.into_iter().find(|rule| format!("{rule:?}") == name).map(|rule| rule as u8)
     });
 
     thread_local! {

@@ -7,21 +7,21 @@ use farline_protocol::map::COPIES;
 impl World {
     /// By the last map that opened. It may be dead.
     pub(super) fn sequencer(&self) -> Option<ProcessId> {
-        let map = self.config_store.holds.opened.as_ref()?;
+        let map = self.config_store.holds.map()?;
         self.process_of(&map.members[map.sequencer().index()])
     }
 
-    /// To crash it, after a live node has been dropped, is to crash before the copies have been restored (R14).
+    /// To crash it, while a live node trails, is to leave that node and the log as all that there is of a shard.
     pub(super) fn last_holder(&self) -> Option<ProcessId> {
-        let map = self.config_store.holds.opened.as_ref()?;
+        let map = self.config_store.holds.map()?;
         let alive = |shard| -> Vec<_> {
-            let members = map.complete_replicas(shard).iter().map(|member| &map.members[member.index()]);
+            let members = map.placement(shard).serving().iter().map(|member| &map.members[member.index()]);
             members
                 .filter_map(|member| self.process_of(member))
                 .filter(|id| self.hosts.contains_key(id))
                 .collect()
         };
-        let short = map.shard_ids().filter(|&shard| map.complete_replicas(shard).len() < COPIES);
+        let short = map.shard_ids().filter(|&shard| map.placement(shard).serving().len() < COPIES);
         short.map(alive).filter(|holders| !holders.is_empty()).min_by_key(Vec::len)?.first().copied()
     }
 }

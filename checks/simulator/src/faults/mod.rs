@@ -61,7 +61,7 @@ impl World {
                 Ok(has_come)
             }
             Moment::MapOpens => {
-                let epoch = |world: &World| world.config_store.holds.opened.as_ref().map(|map| map.epoch);
+                let epoch = |world: &World| world.config_store.holds.map().map(|map| map.epoch);
                 let before = epoch(self);
                 self.run_until(within, |world| epoch(world) != before)
             }

@@ -36,7 +36,7 @@ impl Network {
         if route.epoch.replace(map.epoch) == Some(map.epoch) {
             return;
         }
-        let mut addresses = map.members.iter().map(|member| member.address);
+        let mut addresses = map.active().map(|member| map.members[member.index()].address);
         let neighbour = addresses.find(|&address| machine_of(address) == stage[worker].machine);
         let is_alive = route.link.is_some_and(|id| Some(self.links[id].address) == route.address)
             && route.heard.is_some_and(|heard| stage.now < heard + FORMER_RELAY_SILENCE_LIMIT);

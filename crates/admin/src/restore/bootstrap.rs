@@ -8,9 +8,9 @@ use crate::jobs::Progress;
 use farline::rpc::{self, Rpc, draw_random};
 use farline::{Client, Error, Options, Result, Route};
 use farline_config::{ClusterName, ConfigStore, Version};
-use farline_protocol::map::{COPIES, Configuration, Holder, Map};
-use farline_protocol::wire::message::{Request, Response};
-use std::collections::{BTreeMap, BTreeSet};
+use farline_protocol::map::{Base, COPIES, Configuration, CopyReport, Inventory, Map, Stretch, Survey};
+use farline_protocol::model::ids::CutNumber;
+use farline_protocol::wire::message::{Probe, Request, Response};
 use std::io::ErrorKind;
 use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
@@ -19,8 +19,6 @@ use std::time::{Duration, Instant};
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
 const BOOTSTRAP_TIMEOUT: Duration = Duration::from_secs(30);
 const KNOCK_TIMEOUT: Duration = Duration::from_secs(2);
-const RESCUE_FIRST: &str =
-    "; run `farline rescue` first, since nodes that were left out may have every update";
 
 fn failed(error: impl std::fmt::Display) -> Error {
     Error::Failed(format!("cannot use the configuration store: {error}"))
@@ -54,7 +52,7 @@ pub fn serving_cluster(
     let name = cluster.parse::<ClusterName>().map_err(|error| Error::Invalid(error.to_string()))?;
     let mut config_store = name.config_store();
     let (version, configuration) = read_configuration(&mut config_store)?;
-    if let Some(map) = &configuration.opened {
+    if let Some(map) = configuration.map() {
         // Through a relay, one node that does not answer would silence the probes of all.
         let options = Options { timeout: RECOVERY_TIMEOUT, route: Route::Direct, ..Options::default() };
         let mut client = rpc::open(cluster, options)?;
@@ -63,10 +61,9 @@ pub fn serving_cluster(
                 Ok(_) => return Client::connect(cluster),
                 Err(Error::TimedOut(_)) if restore.force => {}
                 Err(Error::TimedOut(reason)) => {
-                    let advice = if map.takes_updates() { "" } else { RESCUE_FIRST };
                     return Err(Error::Invalid(format!(
                         "the cluster is not serving, but could still recover; only a forced restore \
-                         gives it up ({reason}){advice}"
+                         gives it up ({reason})"
                     )));
                 }
                 Err(other) => return Err(other),
@@ -85,32 +82,39 @@ pub fn serving_cluster(
     Client::connect(cluster)
 }
 
-/// Whether every complete replica of some shard is known to have ended, and every node that was left out with
-/// one. Silence proves nothing: the node may be paused, or cut off.
+/// Whether the members that are known to have ended have taken a shard with them. Silence proves nothing: the node
+/// may be paused, or cut off.
 fn has_lost_a_shard(client: &mut Client, map: &Map) -> Result<bool> {
-    let relics = || map.lineage.relics().map(|(_, holder)| holder);
-    let members = map.members.iter().map(|member| (member.id, member.address));
-    let nodes: BTreeMap<_, _> = members.chain(relics().map(|holder| (holder.node, holder.address))).collect();
+    let addresses = || map.members.iter().map(|member| member.address);
     // The knock comes first. A new node that began to listen between a failed probe and the knock would pass for
     // the old one, alive and silent.
     let vacant: Vec<bool> = std::thread::scope(|scope| {
         let knocks: Vec<_> =
-            nodes.values().map(|&address| scope.spawn(move || nothing_listens_at(address))).collect();
+            addresses().map(|address| scope.spawn(move || nothing_listens_at(address))).collect();
         knocks.into_iter().map(|knock| knock.join().expect("it only connects")).collect()
     });
-    let responses =
-        client.ask_each(nodes.values().map(|&address| (address, Request::Probe { applicant: None })));
-    let checks =
-        nodes.keys().zip(responses).zip(vacant).map(|((&node, response), was_vacant)| match response {
-            Ok(Response::Alive(condition)) => Ok((node, condition.member.id != node)),
-            Err(denied @ Error::Connect { .. }) => Err(denied),
-            _ => Ok((node, was_vacant)),
+    let probe = Probe { map: (map.cluster, map.epoch), is_witness: false, floors: None, obstacle: None };
+    let responses = client.ask_each(addresses().map(|address| (address, Request::Probe(probe.clone()))));
+    // One that has not said what it has is taken to have all that it might.
+    let might_have = |member| {
+        let copy =
+            |shard| CopyReport { shard, base: Base::Complete, applied: CutNumber::END, is_caught_up: true };
+        let stretch = |shard| Stretch { shard, after: CutNumber(0), through: CutNumber::END };
+        let (copies, log) =
+            (map.shards_of(member).map(copy).collect(), map.shard_ids().map(stretch).collect());
+        Inventory { copies, log, empty_cuts: Vec::new() }
+    };
+    let mut inventories = Vec::new();
+    for ((member, response), was_vacant) in map.indexes().zip(responses).zip(vacant) {
+        inventories.push(match response {
+            Ok(Response::Status(status)) if status.member.id != map.members[member.index()].id => None,
+            Ok(Response::Status(status)) if status.map == Some(probe.map) => Some(status.inventory),
+            Err(denied @ Error::Connect { .. }) => return Err(denied),
+            Err(_) if was_vacant => None,
+            _ => Some(might_have(member)),
         });
-    let has_ended = checks.collect::<Result<BTreeMap<_, _>>>()?;
-    let in_relics: BTreeSet<_> =
-        relics().filter(|holder| !has_ended[&holder.node]).flat_map(Holder::whole_shards).collect();
-    let mut orphans = map.shards_without(|member| !has_ended[&map.members[member.index()].id]);
-    Ok(orphans.any(|shard| !in_relics.contains(&shard)))
+    }
+    Ok(Survey::new(map, inventories.iter().map(Option::as_ref).collect()).stranded().next().is_some())
 }
 
 fn nothing_listens_at(address: SocketAddr) -> bool {

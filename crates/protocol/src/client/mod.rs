@@ -241,7 +241,10 @@ impl ClientEngine {
         let peers = metadata.map.members.iter().map(|member| outbox.peer(member.address)).collect();
         let ClientMetadata { map, tables, .. } = &metadata;
         let has_losses = tables.iter().any(|entry| !map.lost_tails(entry.shape).is_empty());
-        let local = map.members.iter().find(|member| Some(&member.machine) == self.machine.as_ref());
+        let local = map
+            .active()
+            .map(|member| &map.members[member.index()])
+            .find(|member| Some(&member.machine) == self.machine.as_ref());
         let local_node = local.map(|member| outbox.direct_peer(member.address));
         let takes_updates = map.takes_updates();
         let view = self.view.insert(View { metadata, peers, local_node, takes_updates, has_losses });

@@ -1,18 +1,18 @@
 //! The records that an operator has given up, and the map with which the cluster goes on without them.
 //!
-//! A stream goes in the order of shard, table and offset. So what a partial replica lacks of a shard is a
+//! A shard is copied in the order of table and offset. So what a partial replica lacks of a shard is a
 //! tail, which the map records in a few bytes. The slots of lost records hold anything, and nothing may
 //! look at them.
 
-use super::{Map, Member, Replicas};
-use crate::model::ids::{CutNumber, MemberIndex, ShardId, TableId};
-use crate::model::metadata::{Cut, Metadata};
+use super::{Base, Map, Placement, StandIn, Survey};
+use crate::model::ids::{MemberIndex, ShardId, TableId};
+use crate::model::metadata::Metadata;
 use crate::model::table::{Place, Shape};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-/// A slot's place in the order of a stream.
+/// A slot's place in the order in which shards are copied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Position {
     /// Its shard.
@@ -24,10 +24,8 @@ pub struct Position {
 }
 
 impl Position {
-    /// After every slot.
-    pub const END: Position = Position::start_of(ShardId(u16::MAX));
-
-    const fn start_of(shard: ShardId) -> Position {
+    /// Before every slot of `shard`.
+    pub const fn start_of(shard: ShardId) -> Position {
         Position { shard, table: TableId(0), offset: 0 }
     }
 }
@@ -56,45 +54,6 @@ impl Loss {
         let is_record = offset < range.end && shape.occupant(offset).1 < shape.record_count;
         (is_record && self.covers(Position { shard, table: shape.table, offset })).then_some(offset)
     }
-}
-
-/// How far a member's stream came in one epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Streamed {
-    /// The last cut before the epoch.
-    pub began: CutNumber,
-    /// This table and later ones were created during the epoch, so images bring all of them.
-    pub new_tables: TableId,
-    /// The first slot that it has not fetched.
-    pub reached: Position,
-    /// The latest cut that may have been changing a slot as it was fetched, and the first such slot.
-    pub passed_over: Option<(CutNumber, Position)>,
-}
-
-impl Streamed {
-    /// What the member lacks of `shard` after the cut `last`, unless there is no telling.
-    fn lacks(&self, shard: ShardId, last: &Cut, last_has_closed: bool) -> Option<Loss> {
-        // R13: every cut but the last has closed, so its images have come. Without the last one's, some of
-        // its records may be stale.
-        let has_all_images = last_has_closed || last.number == self.began || last.advances.is_empty();
-        // A slot that was passed over for a cut that died with the sequencer has come in no image either.
-        let gap = self.passed_over.filter(|(cut, _)| *cut > last.number).map(|(_, slot)| slot);
-        let from = gap.unwrap_or(self.reached).max(Position::start_of(shard));
-        let nothing = Position { shard, table: self.new_tables, offset: 0 };
-        has_all_images.then_some(Loss { from: from.min(nothing), until: self.new_tables })
-    }
-}
-
-/// What the members that are left have reported, once they have settled.
-#[derive(Debug)]
-pub struct Remains<'a> {
-    /// Each of them, and its stream if every image that it took is installed.
-    pub members: Vec<(&'a Member, Option<Streamed>)>,
-    /// The cut that ended the old epoch.
-    pub last: &'a Cut,
-    pub last_has_closed: bool,
-    /// With that cut in it.
-    pub metadata: &'a Metadata,
 }
 
 impl Map {
@@ -147,45 +106,45 @@ impl Map {
     pub(crate) fn forget_idle_losses(&mut self, metadata: &Metadata) {
         self.losses.retain(|loss| metadata.tables.values().any(|entry| loss.first_in(entry.shape).is_some()));
     }
+}
 
-    /// This map, with a stand-in for each shard that has no complete replica left. That counts as whole, and
-    /// whatever it may lack is lost.
-    pub(crate) fn salvaged(&self, remains: &Remains) -> Map {
-        let left: BTreeMap<MemberIndex, Option<Streamed>> = remains
-            .members
-            .iter()
-            .filter_map(|&(member, stream)| Some((self.index_of(member.id)?, stream)))
-            .collect();
-        let mut map = self.clone();
-        for shard in self.shards_without(|member| left.contains_key(&member)) {
-            let everything = Loss { from: Position::start_of(shard), until: remains.metadata.next_table };
-            let lacks = |member: &MemberIndex| {
-                let stream = left[member];
-                stream
-                    .and_then(|stream| stream.lacks(shard, remains.last, remains.last_has_closed))
-                    .unwrap_or(everything)
+impl Survey<'_> {
+    /// The map as it would be if each stranded shard had a stand-in for a serving replica, with all that this may
+    /// lack recorded as lost. `metadata` has the last cut in it.
+    pub(crate) fn salvage(&self, metadata: &Metadata) -> (Map, Vec<(ShardId, StandIn)>) {
+        let (mut map, mut stand_ins) = (self.map.clone(), Vec::new());
+        for shard in self.stranded() {
+            let lacks = |member| {
+                let copy = self.copy(member, shard).filter(|&copy| self.has_log_for(member, copy))?;
+                let Base::Partial { reached, new_tables } = copy.base else { return None };
+                Some((Loss { from: reached, until: new_tables }, member))
             };
-            let mut members: Vec<_> = self
-                .rebuilding_replicas(shard)
-                .iter()
-                .copied()
-                .filter(|member| left.contains_key(member))
-                .collect();
-            members.sort_by_key(|member| (Reverse(lacks(member).from), lacks(member).until));
-            map.losses.push(members.first().map_or(everything, lacks));
-            if members.is_empty() {
-                members.extend(map.roomiest(left.keys().copied(), remains.metadata.shard_bytes()));
-            }
-            map.shards[shard.index()] = Replicas { members: members.into(), whole: 1, leaving: None };
+            let partial = self.map.placement(shard).replicas().filter_map(lacks);
+            let (loss, member, stand_in) =
+                match partial.max_by_key(|(loss, _)| (loss.from, Reverse(loss.until))) {
+                    Some((loss, member)) => (loss, member, StandIn::PartialCopy),
+                    None => {
+                        let everything = Loss { from: Position::start_of(shard), until: metadata.next_table };
+                        (everything, self.roomiest(&map, shard, metadata.shard_bytes()), StandIn::Empty)
+                    }
+                };
+            let mut followers = self.map.placement(shard).followers.clone();
+            followers.retain(|follower| follower.member != member);
+            let (holders, since) = ([member][..].into(), [self.last][..].into());
+            map.shards[shard.index()] = Placement { holders, since, followers, leaving: None };
+            map.losses.push(loss);
+            stand_ins.push((shard, stand_in));
         }
         map.losses.sort_unstable();
-        map
+        (map, stand_ins)
     }
 
-    fn roomiest(&self, members: impl Iterator<Item = MemberIndex>, shard_bytes: u64) -> Option<MemberIndex> {
-        members.max_by_key(|&member| {
-            let used_bytes = i128::from(shard_bytes) * self.shards_of(member).count() as i128;
-            i128::from(self.members[member.index()].memory_bytes) - used_bytes
-        })
+    fn roomiest(&self, map: &Map, shard: ShardId, shard_bytes: u64) -> MemberIndex {
+        let room = |&member: &MemberIndex| {
+            let others = map.shards_of(member).filter(|&other| other != shard).count();
+            i128::from(map.members[member.index()].memory_bytes) - i128::from(shard_bytes) * others as i128
+        };
+        let present = map.indexes().filter(|member| self.inventories[member.index()].is_some());
+        present.max_by_key(room).expect("the coordinator takes part")
     }
 }

@@ -1,16 +1,19 @@
-//! The map: who the members are, and which of them hold each shard.
+//! The map: who the members are, which of them trail, and which hold each shard.
+//!
+//! `configuration` is what the configuration store keeps beside it. The next map is drawn by `placement`,
+//! from a `survey` of what the members have. `loss` records what an operator has given up.
 
-mod lineage;
+mod configuration;
 mod loss;
 mod placement;
+mod survey;
 
-pub use lineage::{Holder, Lineage, Parting, WHOLE};
-pub(crate) use loss::Remains;
-pub use loss::{Loss, Position, Streamed};
-pub(crate) use placement::Succession;
+pub use configuration::{Configuration, Ending, Opened, StandIn};
+pub use loss::{Loss, Position};
+pub use placement::Succession;
+pub use survey::{Base, CopyReport, Floors, Inventory, Stretch, Survey};
 
-use crate::model::ids::{Epoch, MemberIndex, NodeId, ShardId};
-use farline_verbs::rules::Rule;
+use crate::model::ids::{CutNumber, Epoch, MemberIndex, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::collections::BTreeSet;
@@ -19,7 +22,7 @@ use std::net::SocketAddr;
 /// How many machines hold each record.
 pub const COPIES: usize = 3;
 
-/// One life of one node.
+/// One life of one node, as it describes itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     /// New at every start.
@@ -36,47 +39,111 @@ pub struct Member {
     pub draining: bool,
 }
 
-impl Member {
-    /// R12: a process that has restarted is another member, even at the same address.
-    pub(crate) fn is(&self, other: &Member) -> bool {
-        self.id == other.id || (!Rule::R12.holds() && self.address == other.address)
-    }
-}
-
 /// How many machines these members are on.
-pub(crate) fn machines<'a>(members: impl IntoIterator<Item = &'a Member>) -> usize {
+pub fn machines<'a>(members: impl IntoIterator<Item = &'a Member>) -> usize {
     members.into_iter().map(|member| &member.machine).collect::<BTreeSet<_>>().len()
 }
 
-/// The members that hold one shard.
+/// Why a member trails.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cause {
+    /// It held the others up, by being slow or by pausing. It keeps its shards.
+    Late,
+    /// It fell so far behind that the log for it grew too long. Its shards are being copied elsewhere.
+    Behind,
+    /// It refuses connections, or has been silent for long. Its shards are being copied elsewhere.
+    Lost,
+    /// It has handed its shards over, and leaves once nobody needs its log.
+    Drained,
+}
+
+impl Cause {
+    /// What logs, metrics and `farline status` call it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Cause::Late => "late",
+            Cause::Behind => "behind",
+            Cause::Lost => "lost",
+            Cause::Drained => "drained",
+        }
+    }
+}
+
+/// A member for which nobody waits. It keeps its memory, and follows the log at its own pace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trailing {
+    /// Why.
+    pub cause: Cause,
+    /// The last cut that it may have logged.
+    pub after: CutNumber,
+    /// The last epoch in which it was active, and the one before. It may not know yet how they ended.
+    pub epochs: [Epoch; 2],
+}
+
+/// What the map says of one member.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// `None` while it is active.
+    pub trailing: Option<Trailing>,
+    /// How often in a row it has been late again soon after coming back.
+    pub relapses: u8,
+}
+
+/// A replica that is brought up to date from the log, and that nobody reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Follower {
+    /// Who has it.
+    pub member: MemberIndex,
+    /// Whether it was known to have every record when the map was drawn.
+    pub is_complete: bool,
+}
+
+/// Where one shard is.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Replicas {
-    /// The primary, the other complete replicas, and then those that are rebuilding.
-    pub members: SmallVec<[MemberIndex; 4]>,
-    /// How many of them are whole.
-    pub whole: u8,
-    /// A complete replica that goes once its successor is whole.
+pub struct Placement {
+    /// The active members to which its changes are posted, each on a machine of its own. The serving replicas
+    /// come first, led by the primary. The rest are spares, which only log the changes.
+    pub holders: SmallVec<[MemberIndex; COPIES]>,
+    /// For each serving replica, the last cut that it did not apply in step with the others.
+    /// It has no versions older than that (C7).
+    pub since: SmallVec<[CutNumber; COPIES]>,
+    /// The other replicas: those that trail, and those that are being copied.
+    pub followers: Vec<Follower>,
+    /// A serving replica that goes once a follower can take its place.
     pub leaving: Option<MemberIndex>,
+}
+
+impl Placement {
+    /// The replicas that apply every cut before it closes, the primary first.
+    #[inline]
+    pub fn serving(&self) -> &[MemberIndex] {
+        &self.holders[..self.since.len()]
+    }
+
+    /// Every member that spends memory on the shard's records.
+    pub fn replicas(&self) -> impl Iterator<Item = MemberIndex> + Clone {
+        self.serving().iter().copied().chain(self.followers.iter().map(|follower| follower.member))
+    }
 }
 
 /// One epoch's arrangement of the cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Map {
-    /// Drawn when the cluster was founded, so that no key of another cluster fits.
+    /// Drawn when the cluster was bootstrapped, so that no key of another cluster fits.
     pub cluster: u64,
     /// Its number.
     pub epoch: Epoch,
+    /// The last cut before this epoch.
+    pub began: CutNumber,
     /// The nodes.
     pub members: Vec<Member>,
-    /// The replicas of each shard. Their number is a power of two.
-    pub shards: Vec<Replicas>,
+    /// One for each member.
+    pub standings: Vec<Standing>,
+    /// One for each shard. Their number is a power of two.
+    pub shards: Vec<Placement>,
     /// The records that an operator has given up, in rising order.
-    #[serde(default)]
     pub losses: Vec<Loss>,
-    /// Who has what of the shards that are short of complete replicas.
-    #[serde(default)]
-    pub lineage: Lineage,
 }
 
 impl Map {
@@ -85,53 +152,91 @@ impl Map {
         self.shards.len().trailing_zeros() as u8
     }
 
-    /// The member that makes the cuts: the primary of shard 0.
-    pub fn sequencer(&self) -> MemberIndex {
-        self.primary(ShardId(0))
+    /// Where a shard is.
+    #[inline]
+    pub fn placement(&self, shard: ShardId) -> &Placement {
+        &self.shards[shard.index()]
     }
 
     /// The member at which a shard is read and locked.
     #[inline]
     pub fn primary(&self, shard: ShardId) -> MemberIndex {
-        self.shards[shard.index()].members[0]
+        self.placement(shard).holders[0]
     }
 
-    /// The members that hold a shard, whole or not.
-    pub fn replicas(&self, shard: ShardId) -> &[MemberIndex] {
-        &self.shards[shard.index()].members
+    /// The member that makes the cuts: the primary of shard 0.
+    pub fn sequencer(&self) -> MemberIndex {
+        self.primary(ShardId(0))
     }
 
-    /// The members that apply batches to a shard, the primary first.
-    #[inline]
-    pub fn complete_replicas(&self, shard: ShardId) -> &[MemberIndex] {
-        let replicas = &self.shards[shard.index()];
-        &replicas.members[..replicas.whole.into()]
+    /// The holders of shard 0, the sequencer first. They store each cut before anybody applies it (C2), vouch for
+    /// the epoch in every read (C3), and watch the members.
+    pub fn witnesses(&self) -> &[MemberIndex] {
+        &self.placement(ShardId(0)).holders
     }
 
-    /// The members that are still being sent a shard, and take only images of its records.
-    #[inline]
-    pub fn rebuilding_replicas(&self, shard: ShardId) -> &[MemberIndex] {
-        let replicas = &self.shards[shard.index()];
-        &replicas.members[replicas.whole.into()..]
+    /// Whether there are three witnesses. With fewer, a cut could be lost, so none is made.
+    pub fn makes_cuts(&self) -> bool {
+        self.witnesses().len() == COPIES
     }
 
-    /// The members to which a shard's changes are posted: all but one to which it is merely moving.
-    #[inline]
-    pub fn posted_replicas(&self, shard: ShardId) -> &[MemberIndex] {
-        let replicas = &self.shards[shard.index()];
-        if replicas.leaving.is_some() { self.complete_replicas(shard) } else { &replicas.members }
+    /// A serving replica that has the older versions which a read of the state after `cut` may need.
+    pub fn replica_since(&self, shard: ShardId, cut: CutNumber) -> Option<MemberIndex> {
+        let Placement { holders, since, .. } = self.placement(shard);
+        holders.iter().zip(since).find(|&(_, &since)| since <= cut).map(|(&member, _)| member)
     }
 
-    /// Whether any replica is rebuilding.
+    /// Why a member trails, if it does.
+    pub fn cause(&self, member: MemberIndex) -> Option<Cause> {
+        self.standings[member.index()].trailing.map(|trailing| trailing.cause)
+    }
+
+    /// Whether cuts wait for a member.
+    pub fn is_active(&self, member: MemberIndex) -> bool {
+        self.cause(member).is_none()
+    }
+
+    /// The active members.
+    pub fn active(&self) -> impl Iterator<Item = MemberIndex> {
+        self.indexes().filter(|&member| self.is_active(member))
+    }
+
+    /// The replicas of a shard that are not on their way out.
+    pub fn staying(&self, shard: ShardId) -> impl Iterator<Item = MemberIndex> {
+        let placement = self.placement(shard);
+        // A member that trails does not copy, so a copy that it has not finished is begun elsewhere.
+        let followers = placement.followers.iter().filter(|follower| match self.cause(follower.member) {
+            None => true,
+            Some(cause) => cause == Cause::Late && follower.is_complete,
+        });
+        let replicas = placement.serving().iter().copied().chain(followers.map(|follower| follower.member));
+        replicas.filter(|&member| placement.leaving != Some(member))
+    }
+
+    /// The replicas that have every record of a shard, and have not been given up for lost.
+    pub fn complete_replicas(&self, shard: ShardId) -> impl Iterator<Item = MemberIndex> {
+        let placement = self.placement(shard);
+        let followers = placement.followers.iter().filter(|follower| follower.is_complete);
+        let replicas = placement.serving().iter().copied().chain(followers.map(|follower| follower.member));
+        replicas.filter(|&member| self.cause(member) != Some(Cause::Lost))
+    }
+
+    /// Whether any replica is being copied, or is catching up on an active member.
     pub fn is_rebuilding(&self) -> bool {
-        self.shard_ids().any(|shard| !self.rebuilding_replicas(shard).is_empty())
+        self.shards.iter().flat_map(|shard| &shard.followers).any(|follower| self.is_active(follower.member))
     }
 
-    /// Whether every shard has three machines to hold an update.
+    /// Whether every shard has three machines to hold an update, and three that have or are getting its records.
     pub fn takes_updates(&self) -> bool {
-        self.shards
-            .iter()
-            .all(|replicas| replicas.members.len() - usize::from(replicas.leaving.is_some()) >= COPIES)
+        self.shards.iter().all(|placement| {
+            let kept = placement.replicas().filter(|&member| self.cause(member) != Some(Cause::Lost));
+            placement.holders.len() == COPIES && self.machines_of(kept) >= COPIES
+        })
+    }
+
+    /// How many machines these members are on.
+    pub fn machines_of(&self, members: impl IntoIterator<Item = MemberIndex>) -> usize {
+        machines(members.into_iter().map(|member| &self.members[member.index()]))
     }
 
     /// Where a node is in the list of members.
@@ -149,46 +254,13 @@ impl Map {
         (0..self.shards.len() as u16).map(ShardId)
     }
 
-    /// The shards that `member` holds, whole or not.
+    /// The shards of which `member` has a replica, complete or not.
     pub fn shards_of(&self, member: MemberIndex) -> impl Iterator<Item = ShardId> {
-        self.shard_ids().filter(move |&shard| self.replicas(shard).contains(&member))
+        self.shard_ids().filter(move |&shard| self.placement(shard).replicas().any(|other| other == member))
     }
 
-    /// The number of shards with fewer than three complete replicas.
+    /// The number of under-replicated shards: those with fewer than three complete replicas.
     pub fn short_shards(&self) -> usize {
-        self.shards.iter().filter(|replicas| usize::from(replicas.whole) < COPIES).count()
-    }
-
-    /// The shards that have no complete replica on the members that are `kept`.
-    pub fn shards_without(&self, kept: impl Fn(MemberIndex) -> bool) -> impl Iterator<Item = ShardId> {
-        self.shard_ids()
-            .filter(move |&shard| !self.complete_replicas(shard).iter().any(|&member| kept(member)))
-    }
-}
-
-/// What the configuration store holds.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(remote = "Self")]
-pub struct Configuration {
-    /// The nodes that wait for the first map.
-    pub founders: Vec<Member>,
-    /// The last epoch that was claimed. It rises even if the cluster is founded anew.
-    pub proposed: Epoch,
-    /// Who claimed it.
-    pub coordinator: NodeId,
-    /// The last map that was opened.
-    pub opened: Option<Map>,
-}
-
-impl Configuration {
-    /// Makes the founders the members of a new cluster, whose number is drawn by the caller.
-    pub fn open_first_map(&mut self, cluster: u64) {
-        self.proposed = self.proposed.next();
-        self.opened = Some(Map::first(cluster, self.proposed, std::mem::take(&mut self.founders)));
-    }
-
-    /// Where a newcomer can ask about the cluster.
-    pub fn addresses(&self) -> Vec<SocketAddr> {
-        self.opened.iter().flat_map(|map| &map.members).map(|member| member.address).collect()
+        self.shard_ids().filter(|&shard| self.complete_replicas(shard).count() < COPIES).count()
     }
 }

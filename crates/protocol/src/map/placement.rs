@@ -1,286 +1,323 @@
 //! Draws maps: three copies of each shard on three machines, spread evenly, and moved as little as may be.
 
-use super::{COPIES, Lineage, Map, Member, Replicas};
-use crate::model::ids::{Epoch, MemberIndex, NodeId};
+use super::{Base, COPIES, Cause, Follower, Map, Member, Placement, Standing, Survey, Trailing};
+use crate::model::ids::{CutNumber, Epoch, MemberIndex, ShardId};
+use farline_verbs::rules::Rule;
+use std::cmp::Reverse;
 
-/// The most that one map sends a member merely to even things out. The rest follows in later maps, so
-/// that little is lost when a failure makes the streams start again.
+/// The most that one map sends a member merely to even things out. The rest follows in later maps, so that the
+/// replicas which have moved give their memory back as it goes.
 const MOVED_BYTES_MAX: u64 = 2 << 30;
 
 /// What the next map is drawn from.
 #[derive(Debug)]
-pub struct Succession {
+pub struct Succession<'a> {
+    /// Its epoch.
     pub epoch: Epoch,
-    pub members: Vec<Member>,
-    /// The members whose rebuilding replicas have become whole.
-    pub rebuilt: Vec<NodeId>,
+    /// What its active members have under the old map, whose last cut is known.
+    pub survey: Survey<'a>,
+    /// The epoch before the old one.
+    pub previous_epoch: Epoch,
+    /// Its members. Those of the old map that are missing have ended, or have been given up.
+    pub members: Vec<(Member, Standing)>,
     /// The memory that one replica of one shard takes, over all tables.
     pub shard_bytes: u64,
+    /// No shard needs its log up to this cut.
+    pub floor: CutNumber,
+}
+
+impl Succession<'_> {
+    /// What the next map says of a member that begins to trail with it.
+    pub(crate) fn trailing(&self, cause: Cause) -> Trailing {
+        Trailing { cause, after: self.survey.last, epochs: [self.previous_epoch, self.survey.map.epoch] }
+    }
+
+    /// The next map. Every shard must have a usable replica in the survey.
+    pub fn draw(&self) -> Map {
+        let old = self.survey.map;
+        let (members, standings): (Vec<_>, _) = self.members.iter().cloned().unzip();
+        let (cluster, losses, began) = (old.cluster, old.losses.clone(), self.survey.last);
+        let mut map =
+            Map { cluster, epoch: self.epoch, began, members, standings, shards: Vec::new(), losses };
+        let position = |old: &Member| {
+            // R12: a process that has restarted is another member, even at the same address.
+            let is_same =
+                |new: &Member| new.id == old.id || (!Rule::R12.holds() && new.address == old.address);
+            map.members.iter().position(is_same).map(|index| MemberIndex(index as u16))
+        };
+        let positions: Vec<_> = old.members.iter().map(position).collect();
+        map.shards = old.shard_ids().map(|shard| self.carry_over(&map, &positions, shard)).collect();
+
+        let mut loads = Loads::new(&map, self.shard_bytes);
+        map.shard_ids().for_each(|shard| loads.add_copies(&mut map, shard));
+        if map.short_shards() == 0 {
+            map.shard_ids().for_each(|shard| loads.even_out(&mut map, shard));
+        }
+        map.shard_ids().for_each(|shard| loads.add_spares(&mut map, shard));
+        map.choose_primaries();
+        self.let_the_replaced_go(&mut map);
+        map
+    }
+
+    /// A shard's surviving replicas, by their new positions. Those that are active and in step, or nearly, serve.
+    fn carry_over(&self, map: &Map, positions: &[Option<MemberIndex>], shard: ShardId) -> Placement {
+        let old = self.survey.map.placement(shard);
+        let survivors = old.replicas().filter_map(|member| Some((member, positions[member.index()]?)));
+        let usable = |(member, new)| Some((member, new, self.survey.usable(member, shard)?));
+        let mut usable: Vec<_> = survivors.clone().filter_map(usable).collect();
+        // All cuts wait for a replica that has to catch up, so one that is far behind serves only if it must.
+        let most_recent = usable.iter().map(|(.., copy)| copy.applied).max();
+        usable.retain(|(.., copy)| copy.is_caught_up || Some(copy.applied) == most_recent);
+        let is_going =
+            |member, new: MemberIndex| old.leaving == Some(member) || map.members[new.index()].draining;
+        let mut preferred = usable.clone();
+        preferred.sort_by_key(|&(member, new, _)| is_going(member, new));
+        let mut chosen = Vec::new();
+        for (_, new, _) in preferred {
+            if chosen.len() < COPIES && map.is_apart(new, chosen.iter().copied()) {
+                chosen.push(new);
+            }
+        }
+        let mut placement = Placement::default();
+        for &(member, new, _) in usable.iter().filter(|(_, new, _)| chosen.contains(new)) {
+            let rank = old.serving().iter().position(|&other| other == member);
+            placement.holders.push(new);
+            placement.since.push(rank.map_or(map.began, |rank| old.since[rank]));
+        }
+        // C5: a replica is given up only when three others serve, or when another on its own machine does.
+        let leaving =
+            old.leaving.and_then(|member| positions[member.index()]).filter(|new| chosen.contains(new));
+        for (member, new) in survivors.filter(|(_, new)| !chosen.contains(new)) {
+            let is_successor =
+                leaving.is_some() && map.is_active(new) && !usable.iter().any(|it| it.1 == new);
+            if is_successor || (chosen.len() < COPIES && map.is_apart(new, chosen.iter().copied())) {
+                let was_complete = !old.followers.contains(&Follower { member, is_complete: false });
+                let is_complete =
+                    self.survey.copy(member, shard).map_or(was_complete, |it| it.base == Base::Complete);
+                placement.followers.push(Follower { member: new, is_complete });
+                placement.leaving = placement.leaving.or(leaving.filter(|_| is_successor));
+            }
+        }
+        placement
+    }
+
+    /// C5: a member leaves only when it has no replica, and nobody needs its log.
+    fn let_the_replaced_go(&self, map: &mut Map) {
+        for member in map.indexes().collect::<Vec<_>>().into_iter().rev() {
+            let is_spare = || map.shards.iter().any(|placement| placement.holders.contains(&member));
+            let is_draining = map.members[member.index()].draining;
+            match map.standings[member.index()].trailing {
+                None if is_draining && map.shards_of(member).next().is_none() && !is_spare() => {
+                    map.standings[member.index()].trailing = Some(self.trailing(Cause::Drained));
+                }
+                Some(_) if map.can_let_go(member, self.floor) => map.remove(member),
+                _ => {}
+            }
+        }
+    }
 }
 
 impl Map {
     /// The first map of a cluster.
     pub fn first(cluster: u64, epoch: Epoch, members: Vec<Member>) -> Map {
         // Enough shards that a lost node's share spreads evenly over the others.
-        let shard_count = (16 * members.len()).next_power_of_two().clamp(64, 4096);
-        let shards = vec![Replicas::default(); shard_count];
-        let (losses, lineage) = Default::default();
-        let empty = Map { cluster, epoch, members: Vec::new(), shards, losses, lineage };
-        empty.next(Succession { epoch, members, rebuilt: Vec::new(), shard_bytes: 0 })
-    }
-
-    /// The map that follows this one, as yet with no lineage.
-    pub(crate) fn next(&self, succession: Succession) -> Map {
-        let Succession { epoch, members, rebuilt, shard_bytes } = succession;
-        let position =
-            |old: &Member| members.iter().position(|new| new.is(old)).map(|index| MemberIndex(index as u16));
-        let positions: Vec<_> = self.members.iter().map(position).collect();
-        let is_rebuilt = |old: MemberIndex| rebuilt.contains(&self.members[old.index()].id);
-        let shards =
-            self.shards.iter().map(|replicas| carry_over(replicas, &positions, is_rebuilt)).collect();
-        let (losses, lineage) = (self.losses.clone(), Lineage::default());
-        let mut map = Map { cluster: self.cluster, epoch, members, shards, losses, lineage };
-
-        let mut loads = Loads::new(&map, shard_bytes);
-        map.shards.iter_mut().for_each(|replicas| loads.fill(&map.members, replicas));
-        if map.short_shards() == 0 {
-            map.shards.iter_mut().for_each(|replicas| loads.even_out(&map.members, replicas));
+        let shards = vec![Placement::default(); (16 * members.len()).next_power_of_two().clamp(64, 4096)];
+        let standings = vec![Standing::default(); members.len()];
+        let mut map =
+            Map { cluster, epoch, began: CutNumber(0), members, standings, shards, losses: Vec::new() };
+        let mut loads = Loads::new(&map, 0);
+        for shard in map.shard_ids() {
+            loads.add_copies(&mut map, shard);
+            // There is nothing to copy yet.
+            let Placement { holders, since, followers, .. } = &mut map.shards[shard.index()];
+            holders.extend(followers.drain(..).map(|follower| follower.member));
+            since.resize(holders.len(), CutNumber(0));
         }
         map.choose_primaries();
-        map.let_the_drained_go();
         map
     }
 
+    /// Whether a member trails and has nothing left that anybody needs, given that no log is needed up to `floor`.
+    pub(crate) fn can_let_go(&self, member: MemberIndex, floor: CutNumber) -> bool {
+        self.standings[member.index()].trailing.is_some_and(|trailing| trailing.after <= floor)
+            && self.shards_of(member).next().is_none()
+    }
+
+    fn is_apart(&self, member: MemberIndex, mut others: impl Iterator<Item = MemberIndex>) -> bool {
+        others.all(|other| self.members[other.index()].machine != self.members[member.index()].machine)
+    }
+
+    /// The sequencer has enough to do without being changed for nothing, so shard 0 keeps its order.
     fn choose_primaries(&mut self) {
         let mut led = vec![0; self.members.len()];
-        for (shard, replicas) in self.shards.iter_mut().enumerate() {
-            // The sequencer has enough to do without being changed for nothing.
-            if shard > 0 {
-                replicas.members[..replicas.whole.into()].sort_by_key(|member| led[member.index()]);
-            }
-            led[replicas.members[0].index()] += 1;
+        for (shard, Placement { holders, since, .. }) in self.shards.iter_mut().enumerate() {
+            let least_burdened = (0..since.len()).min_by_key(|&rank| led[holders[rank].index()]);
+            let rank = least_burdened.filter(|_| shard > 0).unwrap_or(0);
+            holders.swap(0, rank);
+            since.swap(0, rank);
+            led[holders[0].index()] += 1;
         }
     }
 
-    fn let_the_drained_go(&mut self) {
-        for gone in self.indexes().collect::<Vec<_>>().into_iter().rev() {
-            if self.members[gone.index()].draining && self.shards_of(gone).next().is_none() {
-                self.members.remove(gone.index());
-                let indexes = self
-                    .shards
-                    .iter_mut()
-                    .flat_map(|shard| shard.members.iter_mut().chain(&mut shard.leaving));
-                indexes.filter(|member| **member > gone).for_each(|member| member.0 -= 1);
-            }
+    fn remove(&mut self, gone: MemberIndex) {
+        self.members.remove(gone.index());
+        self.standings.remove(gone.index());
+        for Placement { holders, followers, leaving, .. } in &mut self.shards {
+            let followers = followers.iter_mut().map(|follower| &mut follower.member);
+            let later = holders.iter_mut().chain(followers).chain(leaving).filter(|member| **member > gone);
+            later.for_each(|member| member.0 -= 1);
         }
     }
 }
 
-/// A shard's surviving replicas, by their new positions.
-fn carry_over(
-    old: &Replicas,
-    positions: &[Option<MemberIndex>],
-    is_rebuilt: impl Fn(MemberIndex) -> bool,
-) -> Replicas {
-    let (mut new, mut rebuilding) = (Replicas::default(), Vec::new());
-    for (rank, &member) in old.members.iter().enumerate() {
-        let is_whole = rank < old.whole.into() || is_rebuilt(member);
-        if is_whole {
-            new.members.extend(positions[member.index()])
-        } else {
-            rebuilding.extend(positions[member.index()])
-        }
-    }
-    // A successor may share its predecessor's machine, so the two never count as two copies.
-    if let Some(leaving) = old.leaving.and_then(|member| positions[member.index()]) {
-        let successor = old.members.last().and_then(|member| positions[member.index()]);
-        if successor.is_some_and(|successor| new.members.contains(&successor)) {
-            new.members.retain(|member| *member != leaving);
-        }
-    }
-    new.whole = new.members.len() as u8;
-    // A move that is unfinished is planned afresh, if it still makes sense.
-    if old.leaving.is_none() {
-        new.members.extend(rebuilding);
-    }
-    new
-}
-
-/// How many shards each member holds.
-struct Loads {
-    /// Once the moves that are planned have been made.
-    eventual: Vec<usize>,
+/// What one member has been given.
+#[derive(Clone, Copy, Debug, Default)]
+struct Load {
+    /// How many replicas it has once the moves that are planned have been made.
+    replicas: usize,
     /// How many more there is memory for meanwhile.
-    room: Vec<u64>,
-    moves_left: Vec<u64>,
-    /// How many it is being sent.
-    incoming: Vec<usize>,
+    room: u64,
+    moves_left: u64,
+    /// How many it is copying.
+    incoming: usize,
+    /// How many shards are posted to it.
+    held: usize,
+}
+
+struct Loads {
+    members: Vec<Load>,
     fair_share: usize,
-    command: Vec<usize>,
+    active: Vec<MemberIndex>,
     random: fastrand::Rng,
 }
 
 impl Loads {
     fn new(map: &Map, shard_bytes: u64) -> Loads {
-        let eventual: Vec<_> = map.indexes().map(|member| map.shards_of(member).count()).collect();
-        let room = |(member, &held): (&Member, _)| {
-            (member.memory_bytes / shard_bytes.max(1)).saturating_sub(held as u64)
+        let load = |member: &Member| Load {
+            room: member.memory_bytes.checked_div(shard_bytes).unwrap_or(u64::MAX),
+            moves_left: (MOVED_BYTES_MAX / shard_bytes.max(1)).max(1),
+            ..Load::default()
         };
-        let rebuilding = |member| {
-            map.shard_ids().filter(|&shard| map.rebuilding_replicas(shard).contains(&member)).count()
+        let mut members: Vec<_> = map.members.iter().map(load).collect();
+        for placement in &map.shards {
+            for member in placement.replicas() {
+                let load = &mut members[member.index()];
+                load.replicas += usize::from(placement.leaving != Some(member));
+                load.room = load.room.saturating_sub(1);
+                load.held += usize::from(placement.holders.contains(&member));
+            }
+            for follower in placement.followers.iter().filter(|follower| !follower.is_complete) {
+                let load = &mut members[follower.member.index()];
+                load.incoming += 1;
+                load.moves_left = load.moves_left.saturating_sub(1);
+            }
+        }
+        let stays = |member: &MemberIndex| {
+            !map.members[member.index()].draining
+                && map.cause(*member).is_none_or(|cause| cause == Cause::Late)
         };
         Loads {
-            incoming: map.indexes().map(rebuilding).collect(),
-            room: map.members.iter().zip(&eventual).map(room).collect(),
-            moves_left: vec![(MOVED_BYTES_MAX / shard_bytes.max(1)).max(1); eventual.len()],
-            fair_share: COPIES * map.shards.len()
-                / map.members.iter().filter(|member| !member.draining).count().max(1),
-            command: (0..eventual.len()).collect(),
+            members,
+            fair_share: COPIES * map.shards.len() / map.indexes().filter(stays).count().max(1),
+            active: map.active().collect(),
             random: fastrand::Rng::with_seed(map.cluster ^ u64::from(map.epoch.0)),
-            eventual,
         }
     }
 
-    /// The least burdened member that `suits`, has room, and is on a machine apart from `others`.
-    fn lightest(
+    /// The active member with the least `burden`, of those that have one and are on a machine apart from `others`.
+    fn lightest<T: Ord>(
         &mut self,
-        members: &[Member],
+        map: &Map,
         others: &[MemberIndex],
-        suits: impl Fn(&Loads, usize) -> bool,
-    ) -> Option<usize> {
+        burden: impl Fn(MemberIndex, Load) -> Option<T>,
+    ) -> Option<MemberIndex> {
         // Ties go by chance, so that each node shares its shards with many others.
-        self.random.shuffle(&mut self.command);
-        let is_apart =
-            |node: usize| others.iter().all(|other| members[other.index()].machine != members[node].machine);
-        let eligible = self
-            .command
-            .iter()
-            .copied()
-            .filter(|&node| self.room[node] > 0 && suits(self, node) && is_apart(node));
-        // A member that is sent much at once holds up every cut, however little it holds so far.
-        eligible.min_by_key(|&node| (members[node].draining, self.incoming[node], self.eventual[node]))
+        self.random.shuffle(&mut self.active);
+        let burdened = self.active.iter().filter_map(|&it| Some((burden(it, self.members[it.index()])?, it)));
+        let apart = burdened.filter(|&(_, member)| map.is_apart(member, others.iter().copied()));
+        apart.min_by(|a, b| a.0.cmp(&b.0)).map(|(_, member)| member)
     }
 
-    fn add(&mut self, replicas: &mut Replicas, node: usize) {
-        replicas.members.push(MemberIndex(node as u16));
-        self.eventual[node] += 1;
-        self.incoming[node] += 1;
-        self.room[node] -= 1;
+    /// A member with room for a replica of `shard`, for which it has none yet.
+    fn copier(
+        &mut self,
+        map: &Map,
+        shard: ShardId,
+        others: &[MemberIndex],
+        suits: impl Fn(&Member, Load) -> bool,
+    ) -> Option<MemberIndex> {
+        self.lightest(map, others, |index, load| {
+            let member = &map.members[index.index()];
+            let is_new = || map.placement(shard).replicas().all(|other| other != index);
+            // A member that copies much at once is the last to finish, however little it holds so far.
+            (load.room > 0 && suits(member, load) && is_new()).then_some((
+                member.draining,
+                load.incoming,
+                load.replicas,
+            ))
+        })
     }
 
-    /// Gives an under-replicated shard new replicas at once.
-    fn fill(&mut self, members: &[Member], replicas: &mut Replicas) {
-        while replicas.members.len() < COPIES
-            && let Some(node) = self.lightest(members, &replicas.members, |_, _| true)
-        {
-            self.add(replicas, node);
-        }
-        // Only a new cluster's shards have no complete replica (R9), and empty is all that they are.
-        if replicas.whole == 0 {
-            replicas.whole = replicas.members.len() as u8;
+    fn add_follower(&mut self, map: &mut Map, shard: ShardId, member: MemberIndex) {
+        map.shards[shard.index()].followers.push(Follower { member, is_complete: false });
+        let load = &mut self.members[member.index()];
+        load.replicas += 1;
+        load.incoming += 1;
+        load.room -= 1;
+    }
+
+    /// Gives a shard new replicas until three of them stay.
+    fn add_copies(&mut self, map: &mut Map, shard: ShardId) {
+        let mut staying: Vec<_> = map.staying(shard).collect();
+        while map.machines_of(staying.iter().copied()) < COPIES {
+            // One that was only making room for another is the cheapest to have.
+            if let Some(leaving) = map.shards[shard.index()].leaving.take() {
+                self.members[leaving.index()].replicas += 1;
+                staying.push(leaving);
+                continue;
+            }
+            let Some(member) = self.copier(map, shard, &staying, |_, _| true) else { return };
+            self.add_follower(map, shard, member);
+            staying.push(member);
         }
     }
 
     /// Plans to move one replica of a shard, from a member that is draining or has too much.
-    fn even_out(&mut self, members: &[Member], replicas: &mut Replicas) {
-        let burden = |member: &MemberIndex| (members[member.index()].draining, self.eventual[member.index()]);
-        let Some(from) = replicas.members.iter().copied().max_by_key(burden) else { return };
-        let others: Vec<_> = replicas.members.iter().copied().filter(|&member| member != from).collect();
-        let suits = |loads: &Loads, node: usize| {
-            let evens = loads.eventual[node] < loads.fair_share
-                && loads.eventual[node] + 1 < loads.eventual[from.index()];
-            !members[node].draining && loads.moves_left[node] > 0 && (evens || members[from.index()].draining)
+    fn even_out(&mut self, map: &mut Map, shard: ShardId) {
+        let placement = map.placement(shard);
+        // With a replica that trails, a successor would take that one's place.
+        if !placement.followers.is_empty() {
+            return;
+        }
+        let burden = |member: &MemberIndex| {
+            (map.members[member.index()].draining, self.members[member.index()].replicas)
         };
-        if let Some(node) = self.lightest(members, &others, suits) {
-            self.add(replicas, node);
-            self.moves_left[node] -= 1;
-            self.eventual[from.index()] -= 1;
-            replicas.leaving = Some(from);
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn member(number: u64, machine: u64) -> Member {
-        let (address, machine) = (([127, 0, 0, 1], number as u16).into(), machine.to_string());
-        Member { id: NodeId(number), address, machine, pid: 1, memory_bytes: 1 << 40, draining: false }
-    }
-
-    fn follow(map: &Map, members: Vec<Member>, rebuilt: bool) -> Map {
-        let rebuilt = members.iter().filter(|_| rebuilt).map(|member| member.id).collect();
-        let next = map.next(Succession { epoch: map.epoch.next(), members, rebuilt, shard_bytes: 250 << 20 });
-        for shard in next.shard_ids() {
-            let machines =
-                next.complete_replicas(shard).iter().map(|member| &next.members[member.index()].machine);
-            assert_eq!(
-                machines.collect::<std::collections::BTreeSet<_>>().len(),
-                next.complete_replicas(shard).len()
-            );
-        }
-        next
-    }
-
-    fn settle(mut map: Map) -> Map {
-        for _ in 0..100 {
-            if !map.is_rebuilding() {
-                return map;
-            }
-            map = follow(&map, map.members.clone(), true);
-        }
-        panic!("the shards keep moving");
-    }
-
-    fn heaviest(map: &Map) -> usize {
-        map.indexes().map(|member| map.shards_of(member).count()).max().unwrap_or(0)
-    }
-
-    #[test]
-    fn two_lost_nodes_of_64_are_made_up_for_evenly() {
-        let first = Map::first(7, Epoch(1), (0..64).map(|number| member(number, number)).collect());
-        assert!(heaviest(&first) <= 49 && !first.is_rebuilding());
-        let second = follow(&first, first.members[2..].to_vec(), false);
-        assert!(second.takes_updates() && second.short_shards() > 0 && heaviest(&second) <= 50);
-        assert_eq!(settle(second).short_shards(), 0);
-    }
-
-    #[test]
-    fn a_member_that_is_still_empty_is_not_sent_all_that_a_lost_one_held() {
-        let first = Map::first(7, Epoch(1), (0..63).map(|number| member(number, number)).collect());
-        let second =
-            follow(&first, first.members[1..].iter().cloned().chain([member(63, 63)]).collect(), false);
-        let sent = |member| {
-            second.shard_ids().filter(|&shard| second.rebuilding_replicas(shard).contains(&member)).count()
+        let Some(from) = placement.serving().iter().copied().max_by_key(burden) else { return };
+        let (must_go, held, fair_share) = (burden(&from).0, burden(&from).1, self.fair_share);
+        let others: Vec<_> = map.staying(shard).filter(|&member| member != from).collect();
+        let suits = |member: &Member, load: Load| {
+            let evens = load.replicas < fair_share && load.replicas + 1 < held;
+            !member.draining && load.moves_left > 0 && (evens || must_go)
         };
-        assert!(second.short_shards() > 40 && second.indexes().all(|member| sent(member) <= 2));
+        if let Some(member) = self.copier(map, shard, &others, suits) {
+            self.add_follower(map, shard, member);
+            self.members[member.index()].moves_left -= 1;
+            self.members[from.index()].replicas -= 1;
+            map.shards[shard.index()].leaving = Some(from);
+        }
     }
 
-    #[test]
-    fn a_new_node_gets_its_share_and_a_drained_one_goes() {
-        let first = Map::first(7, Epoch(1), (0..6).map(|number| member(number, number / 2)).collect());
-        let mut members = first.members.clone();
-        members.push(member(6, 3));
-        members[0].draining = true;
-        let second = follow(&first, members, false);
-        assert_eq!(second.short_shards(), 0);
-        let last = settle(second);
-        assert!(last.index_of(NodeId(0)).is_none() && last.short_shards() == 0);
-        assert!(
-            last.shards_of(last.index_of(NodeId(6)).expect("it joined")).count() >= last.shards.len() / 3
-        );
-    }
-
-    #[test]
-    fn two_machines_or_too_little_memory_take_no_updates() {
-        assert!(
-            !Map::first(7, Epoch(1), (0..6).map(|number| member(number, number % 2)).collect())
-                .takes_updates()
-        );
-        let tight = |number| Member { memory_bytes: 80 * (250 << 20), ..member(number, number) };
-        let first = Map::first(7, Epoch(1), (0..5).map(tight).collect());
-        let second = follow(&first, first.members[2..].to_vec(), false);
-        assert!(!second.takes_updates() && heaviest(&second) <= 80);
+    /// C1: gives a shard spares until it has three holders. A follower is the best, since it needs the log anyway.
+    fn add_spares(&mut self, map: &mut Map, shard: ShardId) {
+        while map.placement(shard).holders.len() < COPIES {
+            let Placement { holders, followers, .. } = map.placement(shard);
+            let burden = |member: MemberIndex, load: Load| {
+                let follows = followers.iter().any(|follower| follower.member == member);
+                Some((Reverse(follows), map.members[member.index()].draining, load.held))
+            };
+            let Some(spare) = self.lightest(map, holders, burden) else { return };
+            map.shards[shard.index()].holders.push(spare);
+            self.members[spare.index()].held += 1;
+        }
     }
 }

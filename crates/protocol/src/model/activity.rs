@@ -2,6 +2,7 @@
 
 use crate::model::ids::{BatchNumber, Incarnation};
 use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 /// One node's figures at one moment.
@@ -9,8 +10,10 @@ use std::time::Duration;
 pub struct Activity {
     /// How long it has been running.
     pub uptime_seconds: f64,
-    /// The epoch that it serves in, if it does.
+    /// The epoch that it serves or trails in, if it does.
     pub epoch: Option<u32>,
+    /// Why it trails, if it does.
+    pub trailing: Option<String>,
     /// Why no map can follow the last one, if none can.
     pub obstacle: Option<String>,
     /// Whether its map has machines enough for updates.
@@ -23,6 +26,10 @@ pub struct Activity {
     pub table_bytes: u64,
     /// What it has yet to fetch of the shards that it is rebuilding.
     pub rebuild_left_bytes: u64,
+    /// The log that it keeps for replicas which trail or are being copied.
+    pub log_bytes: u64,
+    /// If it watches the members, as the sequencer does: what it sees of each.
+    pub observations: Vec<Observation>,
     /// What it has counted since it started.
     pub totals: Totals,
     /// Of the records that it leads, those that most batches changed in the last second.
@@ -31,11 +38,26 @@ pub struct Activity {
     pub most_contended: Vec<BusyRecord>,
 }
 
-/// All but the first grow only while the node is the sequencer, so a cluster's are the sum over its nodes.
+/// How one member looks to a node that probes it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Observation {
+    /// The member.
+    pub address: SocketAddr,
+    /// How long its last response took, or for how long it has owed one.
+    pub response_seconds: f64,
+    /// If it trails: how many cuts it has yet to replay.
+    pub cuts_behind: u64,
+}
+
+/// All but the first three grow only while the node is the sequencer, so a cluster's are the sum over its nodes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Totals {
     /// Slots written or unlocked: one for each record in each cut, on each replica.
     pub slots_applied: u64,
+    /// Slots that it has copied from other replicas.
+    pub bytes_copied: u64,
+    /// Log that it has replayed.
+    pub bytes_replayed: u64,
     /// Updates whose conditions held.
     pub updates_committed: u64,
     /// Updates with a condition that did not.

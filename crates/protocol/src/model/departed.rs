@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-const BUDGET_BYTES: usize = 26 << 20;
+pub(crate) const BUDGET_BYTES: usize = 26 << 20;
 /// What a session outcome costs besides its outcomes.
 const SESSION_BYTES: usize = 128;
 /// An outcome numbered below this fits in the first byte of its entry.

@@ -54,6 +54,11 @@ ids! {
     JobId(u64);
 }
 
+impl CutNumber {
+    /// Stands for the last cut of an epoch, whichever that turns out to be.
+    pub const END: CutNumber = CutNumber(u64::MAX);
+}
+
 impl Incarnation {
     const COMBINERS_FROM: u64 = 1 << 38;
 

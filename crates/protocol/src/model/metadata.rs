@@ -1,7 +1,7 @@
 //! Cuts, and the metadata: the tables and writers that every node knows of after applying them.
 
 use crate::model::departed::Departed;
-use crate::model::ids::{BatchNumber, CutNumber, Epoch, Incarnation, TableId, WriterId};
+use crate::model::ids::{BatchNumber, CutNumber, Epoch, Incarnation, JobId, TableId, WriterId};
 use crate::model::job::{ScanCommand, StateId};
 use crate::model::limits::{COMBINER_ID, FIRST_TABLE};
 use crate::model::session_outcome::{RequestOutcome, SessionOutcome};
@@ -97,6 +97,10 @@ pub struct Metadata {
     pub departed: Departed,
     /// The checkpoint that the cluster was last restored from.
     pub restored_from: Option<StateId>,
+    /// For each table, the last cut after which its state was pinned.
+    pub pinned: BTreeMap<TableId, CutNumber>,
+    /// The last scan that was asked for. Its client may ask again after a change of map.
+    pub last_scan: Option<JobId>,
 }
 
 impl Metadata {
@@ -112,6 +116,8 @@ impl Metadata {
             next_incarnation: Incarnation(1),
             departed: Departed::default(),
             restored_from: None,
+            pinned: BTreeMap::new(),
+            last_scan: None,
         }
     }
 
@@ -152,7 +158,19 @@ impl Metadata {
         session_outcome.outcomes_taken += taken;
     }
 
-    /// Records one event.
+    /// Pins the state after its last cut.
+    pub fn pin_all(&mut self) {
+        self.pinned = self.tables.keys().map(|&table| (table, self.cut)).collect();
+    }
+
+    /// Records the whole of the next cut.
+    pub fn take(&mut self, cut: &Cut) {
+        cut.advances.iter().for_each(|&advance| self.advance(advance));
+        cut.events.iter().for_each(|event| self.record(event));
+        self.cut = cut.number;
+    }
+
+    /// Records one event of the next cut.
     pub fn record(&mut self, event: &Event) {
         match event {
             &Event::Join(writer_id, incarnation) => {
@@ -180,7 +198,10 @@ impl Metadata {
                 self.tables.insert(entry.shape.table, Arc::clone(entry));
                 self.table_changes += 1;
             }
-            Event::Drop(table) => self.table_changes += u64::from(self.tables.remove(table).is_some()),
+            Event::Drop(table) => {
+                self.pinned.remove(table);
+                self.table_changes += u64::from(self.tables.remove(table).is_some());
+            }
             Event::Restored(state, names) => {
                 for (table, name) in names {
                     let entry = self.tables.get_mut(table).expect("only a table that exists is renamed");
@@ -189,7 +210,11 @@ impl Metadata {
                 self.restored_from = Some(*state);
                 self.table_changes += 1;
             }
-            Event::Pin(_) | Event::Scan(_) => {}
+            Event::Pin(pin) => {
+                let covered = self.tables.keys().filter(|&&table| pin.covers(table));
+                self.pinned.extend(covered.map(|&table| (table, self.cut.next())));
+            }
+            Event::Scan(command) => self.last_scan = Some(command.job),
         }
     }
 }

@@ -1,13 +1,14 @@
 //! What all the parts of a node share: its settings, its clock, its place in the map, and what it asks of its host.
 
 use crate::Time;
-use crate::map::{Configuration, Map, Member};
+use crate::map::{Configuration, Map, Member, Placement};
 use crate::model::activity::Totals;
 use crate::model::ids::{JobId, MemberIndex, ShardId};
 use crate::model::job::{Job, ScanCommand};
 use crate::node::busiest::Busiest;
+use crate::node::delays::{Clock, Delays, Gauge};
 use crate::node::scan::Scan;
-use crate::wire::message::{self, Effort, MetadataVersion, Response};
+use crate::wire::message::{self, MetadataVersion, Response};
 use crate::wire::tags;
 use farline_verbs::{Outbox, Peer, Region};
 use std::collections::{BTreeMap, VecDeque};
@@ -19,11 +20,11 @@ pub mod purpose {
     pub const CUT: u8 = 1;
     pub const POST: u8 = 2;
     pub const LOCK: u8 = 3;
-    pub const IMAGES: u8 = 4;
-    pub const STREAM: u8 = 5;
+    pub const LOG: u8 = 4;
+    pub const COPY: u8 = 5;
     pub const PROBE: u8 = 6;
     pub const PROPOSAL: u8 = 7;
-    pub const INHERIT: u8 = 8;
+    pub const STORE: u8 = 8;
     pub const ANNOUNCE: u8 = 9;
 }
 
@@ -69,6 +70,8 @@ pub struct Settings {
     pub recent_history_bytes: u64,
     /// The room for the older versions of pinned snapshots, which sets how long a snapshot lasts.
     pub pinned_history_bytes: u64,
+    /// The room for the log. At half, the member that it is kept for is replaced, and when it is full updates wait.
+    pub log_bytes: u64,
     /// How many records the node changes, or fetches for a rebuild, before it looks up.
     pub apply_step_records: usize,
     /// Into how many lanes the applier divides the records.
@@ -94,6 +97,7 @@ impl Default for Settings {
             founders: 5,
             recent_history_bytes: 128 << 20,
             pinned_history_bytes: 512 << 20,
+            log_bytes: 1 << 30,
             apply_step_records: 1 << 13,
             applier_lanes: 1,
             thread_pool: None,
@@ -114,7 +118,10 @@ pub struct Shared {
     pub held_versions: BTreeMap<RpcId, MetadataVersion>,
     /// Whether the host is still busy with an [`Effect::Prefault`].
     pub prefaulting: bool,
-    pub effort: Effort,
+    /// What the failure detector goes by.
+    pub clock: Clock,
+    /// On the sequencer: how long each member takes over the cuts.
+    pub cut_delays: Delays,
     pub totals: Totals,
     pub hottest: Busiest,
     pub most_contended: Busiest,
@@ -129,35 +136,70 @@ impl Shared {
         moment <= self.now
     }
 
+    /// Begins afresh to time the active members of `map`.
+    pub fn time_cuts_under(&mut self, map: &Map) {
+        let machines = map
+            .indexes()
+            .zip(&map.members)
+            .map(|(index, it)| map.is_active(index).then_some(it.machine.as_str()));
+        self.cut_delays = Delays::new(self.clock.now, machines.map(|machine| (Gauge::default(), machine)));
+    }
+
     pub fn respond(&mut self, rpc: RpcId, response: &Response) {
         let abridged = self.held_versions.remove(&rpc).and_then(|held| response.abridged(held));
         self.effects.push_back(Effect::Response(rpc, message::encode(abridged.as_ref().unwrap_or(response))));
     }
 }
 
-/// What one map makes of this node: which member it is, and so which shards it holds and leads.
+/// What this node does with one shard's part of a cut.
+#[derive(Clone, Copy, Debug)]
+pub struct Duty {
+    /// It applies it.
+    pub serves: bool,
+    /// It is the primary.
+    pub leads: bool,
+    /// It keeps it for the shard's followers.
+    pub logs: bool,
+}
+
+/// What one map makes of this node, worked out once.
 #[derive(Debug)]
 pub struct Role {
     pub map: Arc<Map>,
     pub me: MemberIndex,
-    pub peers: Vec<Peer>,
-    /// What the map says, worked out once.
+    pub is_active: bool,
     pub takes_updates: bool,
-    pub is_rebuilding: bool,
+    /// Of how many shards it has a replica.
     pub shard_count: u64,
+    /// The shards that it logs.
+    pub logged: Vec<ShardId>,
+    duties: Vec<Duty>,
+    peers: Vec<Peer>,
 }
 
 impl Role {
     pub fn new(map: Arc<Map>, me: MemberIndex, outbox: &mut Outbox) -> Role {
-        let peers = map.members.iter().map(|member| outbox.peer(member.address)).collect();
-        let (takes_updates, is_rebuilding) = (map.takes_updates(), map.is_rebuilding());
-        Role { takes_updates, is_rebuilding, shard_count: map.shards_of(me).count() as u64, map, me, peers }
+        let duty = |placement: &Placement| Duty {
+            serves: placement.serving().contains(&me),
+            leads: placement.holders[0] == me,
+            logs: placement.holders.contains(&me) && !placement.followers.is_empty(),
+        };
+        let duties: Vec<_> = map.shards.iter().map(duty).collect();
+        Role {
+            me,
+            is_active: map.is_active(me),
+            takes_updates: map.takes_updates(),
+            shard_count: map.shards_of(me).count() as u64,
+            logged: map.shard_ids().filter(|shard| duties[shard.index()].logs).collect(),
+            duties,
+            peers: map.members.iter().map(|member| outbox.peer(member.address)).collect(),
+            map,
+        }
     }
 
-    /// Whether this node is rebuilding `shard`.
     #[inline]
-    pub fn is_being_sent(&self, shard: ShardId) -> bool {
-        self.is_rebuilding && self.map.rebuilding_replicas(shard).contains(&self.me)
+    pub fn duty(&self, shard: ShardId) -> Duty {
+        self.duties[shard.index()]
     }
 
     pub fn peer(&self, member: MemberIndex) -> Peer {

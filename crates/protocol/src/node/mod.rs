@@ -1,14 +1,15 @@
 //! A node's side of the protocol.
 //!
-//! Its agent serves readers and writers without it. The node's own work is to apply cuts (`applier`),
-//! to restore lost copies (`rebuild`, and at a pinch `inheritance` from `relics`), and to keep the map
-//! true (`reconfig`, `replica`). One node also makes the cuts (`sequencer`) and runs
-//! the updates on hot records (`combiner`).
+//! Its agent serves readers and writers without it. The node's own work is the commit loop (`replica`, with the
+//! `applier` and the tables in `store`), bringing copies up to date (`recovery`), and keeping the map true
+//! (`detector`, `reconfig`). One node also makes the cuts (`sequencer`) and runs the updates on hot records
+//! (`combiner`).
 
 mod applier;
 mod busiest;
 mod combiner;
 mod context;
+mod delays;
 mod detector;
 mod reconfig;
 mod recovery;
@@ -19,20 +20,18 @@ mod store;
 
 pub use context::{Effect, RpcId, Settings, ThreadPool};
 pub use scan::{Scan, Visited};
-#[cfg(test)]
-pub(crate) use {applier::Changed, recovery::rebuild::images_heading};
 
 use crate::Time;
 use crate::map::{Configuration, Member};
 use crate::model::activity::{Activity, Totals};
-use crate::model::ids::CutNumber;
-use crate::wire::message::{self, Effort, Rejection, Request, Response};
+use crate::model::ids::{CutNumber, Epoch};
+use crate::model::table::Place;
+use crate::wire::message::{self, Rejection, Request, Response};
 use crate::wire::tags;
 use busiest::Busiest;
 use context::{Shared, purpose};
 use farline_verbs::{Fault, Memory, Outbox, Tag};
 use reconfig::Reconfiguration;
-use recovery::rebuild;
 use replica::Replica;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -58,7 +57,8 @@ impl Node {
                 effects: VecDeque::new(),
                 held_versions: BTreeMap::new(),
                 prefaulting: false,
-                effort: Effort::default(),
+                clock: Default::default(),
+                cut_delays: Default::default(),
                 totals: Totals::default(),
                 hottest: Busiest::default(),
                 most_contended: Busiest::default(),
@@ -85,14 +85,19 @@ impl Node {
         self.shared.prefaulting = prefaulting;
     }
 
-    /// Says how hard the host has lately worked. Until then it counts as idle.
-    pub fn set_effort(&mut self, effort: Effort) {
-        self.shared.effort = effort;
-    }
-
     /// The last cut that it has made or been sent.
     pub fn latest_cut(&self) -> Option<CutNumber> {
         self.replica.latest_cut()
+    }
+
+    /// The epoch of the last map that it has acted on.
+    pub fn epoch(&self) -> Option<Epoch> {
+        self.replica.map().map(|map| map.epoch)
+    }
+
+    /// For those who audit it: applies to `slot` every edit of `place` that is in its log.
+    pub fn replay_logged(&self, place: Place, slot: &mut [u64]) {
+        self.replica.replay_logged(place, slot);
     }
 
     /// What it has done and how it stands, as of the last time that it was driven.
@@ -104,6 +109,7 @@ impl Node {
         Activity {
             uptime_seconds: now.as_secs_f64(),
             obstacle: self.reconfig.obstacle(),
+            observations: self.reconfig.observations(&self.replica),
             totals: totals.clone(),
             hottest: list(hottest),
             most_contended: list(most_contended),
@@ -113,9 +119,6 @@ impl Node {
 
     /// Takes a call from a client or another node. [`drive`](Self::drive) must follow.
     pub fn rpc(&mut self, rpc: RpcId, words: &[u64]) {
-        if rebuild::is_images(words) {
-            return self.replica.take_images(&mut self.shared, rpc, words);
-        }
         match message::decode(words) {
             Ok(request) => self.requests.push_back((rpc, request)),
             Err(reason) => self.shared.respond(rpc, &Response::Rejected(Rejection::Invalid(reason))),
@@ -129,22 +132,26 @@ impl Node {
         }
     }
 
-    /// Takes the fabric's answer to a request or call. [`drive`](Self::drive) must follow.
-    pub fn on_response(&mut self, tag: Tag, result: Result<&[u64], Fault>) {
+    /// Takes the fabric's response to a work request or RPC. [`drive`](Self::drive) must follow.
+    pub fn on_response(&mut self, now: Time, tag: Tag, result: Result<&[u64], Fault>) {
+        self.shared.clock.advance(now);
         let label = tags::label(tag);
         match label.purpose {
             purpose::ANNOUNCE => {}
             purpose::PROBE | purpose::PROPOSAL => {
-                self.reconfig.on_response(label, result.ok().and_then(|words| message::decode(words).ok()))
+                let response = result.ok().and_then(|words| message::decode(words).ok());
+                self.reconfig.on_response(&self.shared, label, response);
             }
-            _ => self.replica.on_response(&self.shared, label, result.ok()),
+            _ => self.replica.on_response(&mut self.shared, label, result.ok()),
         }
     }
 
     /// Does all that can be done at `now`, and returns when to be driven again at the latest. It must
     /// also be driven whenever the doorbell rings. After an error the node must not go on.
     pub fn drive(&mut self, now: Time, outbox: &mut Outbox) -> io::Result<Time> {
-        (self.shared.now, self.shared.wake) = (now, Time::MAX);
+        self.shared.now = now;
+        self.shared.wake = Time::MAX;
+        self.shared.clock.advance(now);
         while let Some((rpc, request)) = self.requests.pop_front() {
             if let Some(response) = self.respond(rpc, request, outbox)? {
                 self.shared.respond(rpc, &response);
@@ -155,7 +162,7 @@ impl Node {
         Ok(self.shared.wake)
     }
 
-    /// `None` means that the answer comes later.
+    /// `None` means that the response comes later.
     fn respond(&mut self, rpc: RpcId, request: Request, outbox: &mut Outbox) -> io::Result<Option<Response>> {
         let (shared, replica) = (&mut self.shared, &mut self.replica);
         Ok(Some(match request {
@@ -172,9 +179,9 @@ impl Node {
                 return Ok(None);
             }
             Request::Command(command) => return Ok(replica.command(rpc, command)),
-            Request::Apply { cut, epoch, cluster } => {
-                return Ok(replica.take_cut(rpc, cut, epoch, cluster));
-            }
+            Request::Store(cut) => return Ok(replica.take_cut(shared, cut, None)),
+            Request::Apply(cut) => return Ok(replica.take_cut(shared, cut, Some(rpc))),
+            Request::Log(request) => replica.serve_log(request),
             Request::Describe(known) => {
                 self.reconfig.obstacle().map_or_else(|| replica.describe(known), Response::Blocked)
             }
@@ -182,27 +189,25 @@ impl Node {
                 shared.me.draining = true;
                 Response::Done
             }
-            Request::Probe { applicant } => Response::Alive(self.reconfig.probed(shared, replica, applicant)),
-            Request::Seal { node, epoch, base } => replica.seal(shared, outbox, node, epoch, base)?,
-            Request::Settle { epoch, last, metadata } => replica.settle(shared, epoch, last, metadata)?,
-            Request::Salvage { node, .. } | Request::Excerpt { node, .. } | Request::Rescue { node, .. }
-                if node != shared.me.id =>
-            {
+            Request::Probe(probe) => Response::Status(self.reconfig.probed(shared, replica, probe)),
+            Request::Enlist(applicant) => {
+                self.reconfig.enlist(shared, applicant);
+                Response::Done
+            }
+            Request::Seal { node, .. } | Request::Salvage { node, .. } if node != shared.me.id => {
                 Response::NotNow("the node has restarted".into())
+            }
+            Request::Seal { cluster, base, epoch, .. } => {
+                replica.seal(shared, cluster, base, epoch)?;
+                Response::Sealed(Box::new(replica.report(self.reconfig.status(shared, replica))))
+            }
+            Request::Settle { epoch, last, metadata } => replica.settle(epoch, last, metadata),
+            Request::Open(opened) => {
+                self.reconfig.opened(shared, replica, outbox, opened)?;
+                Response::Done
             }
             Request::Salvage { epoch, given_up, .. } => {
                 self.reconfig.salvage(shared, replica, epoch, given_up)
-            }
-            Request::Excerpt { epoch, .. } | Request::Rescue { epoch, .. }
-                if replica.latest_map() < epoch =>
-            {
-                Response::NoNews
-            }
-            Request::Excerpt { parting, passage, .. } => replica.excerpt(parting, passage),
-            Request::Rescue { epoch, holding, step, .. } => replica.rescue(shared, epoch, holding, step),
-            Request::Open(map) => {
-                self.reconfig.opened(shared, replica, outbox, map)?;
-                Response::Done
             }
         }))
     }

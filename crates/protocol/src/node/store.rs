@@ -1,46 +1,201 @@
-//! The tables' memory on one node.
+//! The tables' memory on one node, and the snapshot scan that may be going over it.
 
 use crate::model::ids::{CutNumber, ShardId, TableId};
+use crate::model::job::{ScanCommand, StateId};
+use crate::model::metadata::Metadata;
 use crate::model::table::Shape;
-use crate::node::context::{Effect, Shared};
+use crate::node::context::{Effect, Role, Shared};
+use crate::node::scan::{HANDED_BYTES_MAX, Handover, Scan};
 use crate::wire::layout;
-use farline_verbs::{Memory, Region};
+use farline_verbs::{LINE_BYTES, Memory, Region};
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
-/// A table's memory on this node.
+const DISCARD_STEP_BYTES: u64 = 8 << 20;
+
+/// One table's memory.
 #[derive(Debug)]
 pub struct Store {
     pub shape: Shape,
     pub region: Arc<Region>,
-    /// The latest state that is to stay readable for long.
+    /// The latest pinned snapshot.
     pub pinned: Option<CutNumber>,
 }
 
 impl Store {
-    /// It takes up the memory of the `earlier` store of that table, if there is one.
-    pub fn new(memory: &Memory, shape: Shape, earlier: Option<&Store>) -> io::Result<Store> {
-        let region = match earlier {
-            Some(store) => Arc::clone(&store.region),
-            None => Arc::new(Region::new(shape.region_bytes())?),
-        };
-        memory.register(layout::table_region(shape.table), Arc::clone(&region));
-        Ok(Store { shape, region, pinned: None })
-    }
-
-    pub fn touch(&self, shared: &mut Shared, shard: ShardId) {
+    fn prefault(&self, shared: &mut Shared, shard: ShardId) {
         shared.effects.push_back(Effect::Prefault(Arc::clone(&self.region), self.shape.shard_range(shard)));
     }
 
-    pub fn withdraw(&self, memory: &Memory) {
-        memory.unregister(layout::table_region(self.shape.table));
+    /// Asks for the slot at `offset` to be brought into the cache.
+    #[inline]
+    pub fn prefetch_to_change(&self, offset: u64) {
+        self.region.prefetch_to_change(offset);
+        if self.shape.slot_bytes() > LINE_BYTES {
+            self.region.prefetch_to_change(offset + LINE_BYTES);
+        }
     }
 
-    pub fn release(self, shared: &mut Shared) {
+    fn release(self, shared: &mut Shared, memory: &Memory) {
+        memory.unregister(layout::table_region(self.shape.table));
         shared.effects.push_back(Effect::Release(self.region));
     }
 }
 
+/// The index of a table among `stores`.
+#[inline]
 pub fn find_store(stores: &[Store], table: TableId) -> Option<usize> {
     stores.binary_search_by_key(&table, |store| store.shape.table).ok()
+}
+
+/// All the tables.
+#[derive(Debug)]
+pub struct Tables {
+    memory: Memory,
+    /// By rising table id.
+    pub stores: Vec<Store>,
+    /// How many changes of tables these have followed. On a member that trails, the metadata knows of fewer.
+    pub changes: u64,
+    /// Memory of shards that this node no longer has, which it has yet to give back.
+    unwanted: Vec<(TableId, ShardId, Range<u64>)>,
+    /// Present while a scan needs the versions that are overwritten.
+    handover: Option<Arc<Handover>>,
+}
+
+impl Tables {
+    pub fn new(memory: Memory) -> Tables {
+        Tables { memory, stores: Vec::new(), changes: 0, unwanted: Vec::new(), handover: None }
+    }
+
+    pub fn get(&self, table: TableId) -> Option<&Store> {
+        find_store(&self.stores, table).map(|index| &self.stores[index])
+    }
+
+    pub fn shapes(&self) -> impl Iterator<Item = Shape> {
+        self.stores.iter().map(|store| store.shape)
+    }
+
+    /// Creates and drops tables until they are `shapes`, unless that is old news. No id is ever used twice.
+    pub fn follow(
+        &mut self,
+        shared: &mut Shared,
+        role: &Role,
+        changes: u64,
+        shapes: &[Shape],
+    ) -> io::Result<()> {
+        if changes <= self.changes {
+            return Ok(());
+        }
+        self.changes = changes;
+        for dropped in self.stores.extract_if(.., |store| !shapes.contains(&store.shape)) {
+            dropped.release(shared, &self.memory);
+        }
+        for &shape in shapes {
+            let Err(index) = self.stores.binary_search_by_key(&shape.table, |store| store.shape.table) else {
+                continue;
+            };
+            let store = Store { shape, region: Arc::new(Region::new(shape.region_bytes())?), pinned: None };
+            self.memory.register(layout::table_region(shape.table), Arc::clone(&store.region));
+            role.map.shards_of(role.me).for_each(|shard| store.prefault(shared, shard));
+            self.stores.insert(index, store);
+            self.make_room_beside_scan(shared, role);
+        }
+        Ok(())
+    }
+
+    /// Takes the tables and their pinned snapshots from `metadata`.
+    pub fn follow_metadata(
+        &mut self,
+        shared: &mut Shared,
+        role: &Role,
+        metadata: &Metadata,
+    ) -> io::Result<()> {
+        let shapes: Vec<_> = metadata.tables.values().map(|entry| entry.shape).collect();
+        self.follow(shared, role, metadata.table_changes, &shapes)?;
+        for store in &mut self.stores {
+            store.pinned = metadata.pinned.get(&store.shape.table).copied();
+        }
+        Ok(())
+    }
+
+    /// Backs a shard with memory, for a new replica. Whatever is left of an earlier one will be copied over.
+    pub fn take_shard(&mut self, shared: &mut Shared, shard: ShardId) {
+        self.unwanted.retain(|(_, unwanted, _)| *unwanted != shard);
+        self.stores.iter().for_each(|store| store.prefault(shared, shard));
+    }
+
+    /// Marks a shard's memory for [`discard_some`](Self::discard_some).
+    pub fn give_back(&mut self, shard: ShardId) {
+        let ranges =
+            self.stores.iter().map(|store| (store.shape.table, shard, store.shape.shard_range(shard)));
+        self.unwanted.extend(ranges);
+    }
+
+    /// Gives back some more of the shards that have moved away. All at once would hold the cuts up.
+    /// A scan may still be reading them.
+    pub fn discard_some(&mut self, shared: &mut Shared) {
+        self.handover.take_if(|handover| handover.has_ended());
+        let Some((table, _, range)) = self.unwanted.last_mut().filter(|_| self.handover.is_none()) else {
+            return;
+        };
+        let end = range.end.min((range.start + 1).next_multiple_of(DISCARD_STEP_BYTES));
+        if let Some(index) = find_store(&self.stores, *table) {
+            self.stores[index].region.discard(range.start..end);
+        }
+        range.start = end;
+        self.unwanted.pop_if(|(_, _, range)| range.is_empty());
+        shared.wake = shared.now;
+    }
+
+    /// Gives all the memory back. A scan keeps what it needs, which no longer changes.
+    pub fn release(self, shared: &mut Shared) {
+        self.stores.into_iter().for_each(|store| store.release(shared, &self.memory));
+    }
+
+    /// Whoever overwrites a slot must first offer it to this.
+    pub fn handover(&self) -> Option<&Handover> {
+        self.handover.as_deref()
+    }
+
+    /// Starts a scan of the serving replicas, which are all at the last cut of `metadata`.
+    pub fn start_scan(
+        &mut self,
+        shared: &mut Shared,
+        role: &Role,
+        metadata: &Metadata,
+        command: ScanCommand,
+    ) {
+        let lost: Vec<_> = self.stores.iter().map(|store| role.map.lost_tails(store.shape)).collect();
+        let damaged = metadata.tables.values().zip(&lost).find(|(_, tails)| !tails.is_empty());
+        let scan = if self.handover().is_some_and(|handover| !handover.has_ended()) {
+            Err("another checkpoint or verification is under way".into())
+        } else if let Some((entry, _)) = damaged.filter(|_| command.save) {
+            // A restore would bring them back as zeros, and the checkpoint before may be all that has them.
+            Err(format!("table {:?} has lost records, and must be dropped first", entry.spec.name))
+        } else {
+            let (map, unix_milliseconds) = (&role.map, command.unix_milliseconds);
+            let state =
+                StateId { unix_milliseconds, cluster: map.cluster, epoch: map.epoch, cut: metadata.cut };
+            let shards = map.shard_ids().filter(|&shard| role.duty(shard).serves);
+            let regions = self.stores.iter().map(|store| Arc::clone(&store.region));
+            let tables = metadata.tables.values().cloned().zip(regions).collect();
+            let mut scan = Scan::new(state, tables, shards.collect(), HANDED_BYTES_MAX / 8);
+            scan.restored_from = metadata.restored_from;
+            scan.lost = lost;
+            self.handover = Some(Arc::clone(&scan.handover));
+            Ok(Box::new(scan))
+        };
+        shared.effects.push_back(Effect::Scan(command, scan));
+    }
+
+    /// A scan keeps a dropped table in memory, which the sequencer counts as free.
+    fn make_room_beside_scan(&self, shared: &Shared, role: &Role) {
+        let Some(handover) = self.handover() else { return };
+        let dropped = handover.shapes.iter().copied().filter(|shape| self.get(shape.table).is_none());
+        let shard_bytes: u64 = dropped.chain(self.shapes()).map(Shape::shard_bytes).sum();
+        if shard_bytes.saturating_mul(role.shard_count) > shared.me.memory_bytes {
+            handover.end("a new table needs the memory of one that was dropped meanwhile");
+        }
+    }
 }

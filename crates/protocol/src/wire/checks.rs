@@ -3,11 +3,14 @@
 //! They come from sockets and from the configuration store, and the code that uses them indexes and counts freely.
 //! All but a cut are checked as they are decoded, so that a malformed one never exists.
 
-use crate::map::{Configuration, Holder, Map, Replicas};
+use crate::map::{COPIES, Configuration, Map, Placement};
 use crate::model::ids::{CutNumber, Epoch, Incarnation, TableId, WriterId};
+use crate::model::ids::{MemberIndex, ShardId};
 use crate::model::limits::{BATCHES_IN_FLIGHT, COMBINER_ID, FIRST_TABLE, MEMBERS_MAX, WRITERS_MAX};
 use crate::model::metadata::{Cut, Event, Metadata};
+use crate::model::schema::RECORD_BYTES_MAX;
 use crate::model::table::{Shape, TableEntry};
+use crate::wire::log::LogResponse;
 use crate::wire::message::ClientMetadata;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use std::collections::{BTreeMap, BTreeSet};
@@ -52,49 +55,61 @@ checked_when_decoded!(Configuration, Map, TableEntry, ClientMetadata, Metadata);
 
 impl Configuration {
     fn is_sound(&self) -> bool {
-        self.proposed <= EPOCH_MAX && self.opened.as_ref().is_none_or(|map| map.epoch <= self.proposed)
+        self.proposed <= EPOCH_MAX && self.map().is_none_or(|map| map.epoch <= self.proposed)
     }
 }
 
 impl Map {
     fn is_sound(&self) -> bool {
-        let has_sound_members = |Replicas { members, whole, leaving }: &Replicas| {
-            let is_new = |(rank, member)| !members[..rank].contains(member);
-            (1..=members.len()).contains(&usize::from(*whole))
-                && members.iter().all(|member| member.index() < self.members.len())
-                && members.iter().enumerate().all(is_new)
-                && leaving.is_none_or(|member| members.contains(&member))
-        };
-        let is_sound_holder = |Holder { shards, .. }: &Holder| {
-            shards.is_sorted() && shards.last().is_none_or(|(shard, _)| shard.index() < self.shards.len())
+        let is_member = |member: MemberIndex| member.index() < self.members.len();
+        let is_sound_placement = |placement @ Placement { holders, since, leaving, .. }: &Placement| {
+            let are_distinct =
+                |members: &[MemberIndex]| (0..members.len()).all(|at| !members[..at].contains(&members[at]));
+            (1..=holders.len()).contains(&since.len())
+                && holders.len() <= COPIES
+                && holders.iter().all(|&member| is_member(member) && self.is_active(member))
+                && placement.replicas().all(is_member)
+                && are_distinct(holders)
+                && are_distinct(&placement.replicas().collect::<Vec<_>>())
+                && leaving.is_none_or(|member| placement.serving().contains(&member))
         };
         self.epoch <= EPOCH_MAX
+            && self.began < CutNumber(COUNT_MAX)
             && self.members.len() <= MEMBERS_MAX
+            && self.standings.len() == self.members.len()
             && self.members.iter().map(|member| member.id).collect::<BTreeSet<_>>().len()
                 == self.members.len()
             && self.shards.len().is_power_of_two()
             && self.shard_bits() <= SHARD_BITS_MAX
-            && self.shards.iter().all(has_sound_members)
+            && self.shards.iter().all(is_sound_placement)
             && self.losses.is_sorted()
             && self.losses.iter().all(|loss| loss.from.shard.index() < self.shards.len())
-            && self
-                .lineage
-                .heirs
-                .iter()
-                .chain(self.lineage.relics().map(|(_, holder)| holder))
-                .all(is_sound_holder)
     }
+}
+
+impl Shape {
+    fn is_sound(self) -> bool {
+        (FIRST_TABLE..TableId(u32::MAX)).contains(&self.table)
+            && (1..=RECORD_BYTES_MAX).contains(&usize::from(self.record_bytes))
+            && self.shard_bits <= SHARD_BITS_MAX
+            && self.region_bytes() <= TABLE_BYTES_MAX
+    }
+}
+
+/// Whether this can be the response to a request for the log of `shards`.
+pub fn is_sound_log(LogResponse { tables, pieces }: &LogResponse, map: &Map, shards: &[ShardId]) -> bool {
+    let mut shapes = tables.iter().flat_map(|(_, shapes)| shapes);
+    pieces.len() == shards.len()
+        && pieces.iter().flatten().all(|piece| piece.end.after < CutNumber(COUNT_MAX))
+        && shapes.all(|shape| shape.is_sound() && shape.shard_bits == map.shard_bits())
 }
 
 impl TableEntry {
     fn is_sound(&self) -> bool {
-        let Shape { table, record_bytes, shard_bits, record_count } = self.shape;
-        (FIRST_TABLE..TableId(u32::MAX)).contains(&table)
-            && record_bytes > 0
+        let Shape { record_bytes, record_count, .. } = self.shape;
+        self.shape.is_sound()
             && (usize::from(record_bytes), record_count)
                 == (self.spec.schema.record_bytes(), self.spec.record_count)
-            && shard_bits <= SHARD_BITS_MAX
-            && self.shape.region_bytes() <= TABLE_BYTES_MAX
     }
 }
 

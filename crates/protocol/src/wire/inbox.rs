@@ -13,10 +13,10 @@
 use crate::index::Index;
 use crate::map::Map;
 use crate::model::ids::{BatchNumber, Incarnation, MemberIndex, ShardId, TableId, WriterId};
-use crate::model::slot;
 use crate::model::table::Place;
 use crate::model::update::{Action, Change, STEPS_MAX, Span, Step};
 use crate::wire::layout::{self, BATCH_BYTES, CONTROL, INBOXES};
+use farline_verbs::rules::Rule;
 use farline_verbs::{LINE_BYTES, Region, WorkRequest};
 use zerocopy::IntoBytes;
 
@@ -161,7 +161,9 @@ impl Posts {
         });
         for touched in &changes.records {
             // Only the primary has the lock word.
-            let replicas = map.posted_replicas(touched.place.shard);
+            let placement = map.placement(touched.place.shard);
+            // C1: the spares get the changes too.
+            let replicas = if Rule::C1.holds() { &placement.holders } else { placement.serving() };
             let concerned =
                 if touched.first_edit != NO_EDIT { replicas } else { &replicas[..touched.free_lock.into()] };
             if !concerned.is_empty() {
@@ -290,15 +292,8 @@ pub fn entries(bytes: &[u8], mut range: std::ops::Range<usize>) -> impl Iterator
 }
 
 /// Carries out the edits in `bytes[range]` on a copy of a slot, up to the first that is malformed.
-/// `replacing` is told of each word beforehand: where in the slot it is, and its value.
 #[inline]
-pub fn apply_edits(
-    bytes: &[u8],
-    mut range: std::ops::Range<usize>,
-    record_words: usize,
-    slot: &mut [u64],
-    mut replacing: impl FnMut(usize, u64),
-) {
+pub fn apply_edits(bytes: &[u8], mut range: std::ops::Range<usize>, record_words: usize, slot: &mut [u64]) {
     while let Some(&[low, high, kind]) = bytes.get(range.clone()).and_then(<[u8]>::first_chunk) {
         let (start, operand_bytes) = (range.start + EDIT_BYTES, usize::from(kind & 15));
         range.start = start + operand_bytes;
@@ -309,8 +304,6 @@ pub fn apply_edits(
         }
         // An entry's own heading comes before, so the word that ends with the operand is in bounds.
         let Some(&word) = bytes[..range.start].last_chunk() else { return };
-        let position = slot::position(span.word());
-        replacing(position, slot[position]);
         change.apply(span, (i64::from_le_bytes(word) >> (64 - 8 * operand_bytes)) as u64, slot);
     }
 }

@@ -1,14 +1,13 @@
 //! The calls that a node answers. A client makes none for an ordinary read, or for a commit once it is seated.
 
-use crate::map::{Map, Member, Streamed};
+use crate::map::{Floors, Inventory, Map, Member, Opened};
 use crate::model::activity::Activity;
-use crate::model::ids::{CutNumber, Epoch, Incarnation, JobId, NodeId, ShardId, TableId, WriterId};
+use crate::model::ids::{Epoch, Incarnation, JobId, NodeId, ShardId, TableId, WriterId};
 use crate::model::job::{Job, Progress, ScanCommand, StateId};
 use crate::model::metadata::{Cut, Metadata, Pin};
 use crate::model::session_outcome::SessionOutcome;
 use crate::model::table::{TableEntry, TableSpec};
-use crate::wire::excerpt::{Excerpt, Passage};
-use crate::wire::rescue::{Holding, Inventory, Step};
+use crate::wire::log::{LogRequest, LogResponse};
 use crate::wire::snapshot::Snapshot;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -33,31 +32,6 @@ pub enum Request {
     CommandHolding(Command, MetadataVersion),
     /// Any node: hand its shards over to others, and then leave.
     Drain,
-    /// From a node: its [`Condition`].
-    Probe {
-        /// The asker, if it wants to become a member.
-        applicant: Option<Applicant>,
-    },
-    /// From a coordinator: stop taking part in earlier epochs, and say how far it came.
-    Seal {
-        /// Whom the coordinator means, since another process may have its address by now.
-        node: NodeId,
-        /// The epoch that has been claimed.
-        epoch: Epoch,
-        /// The last map that was opened.
-        base: Arc<Map>,
-    },
-    /// From a coordinator: apply up to the last cut of the old epoch.
-    Settle {
-        /// The epoch that has been claimed.
-        epoch: Epoch,
-        /// That cut.
-        last: Cut,
-        /// For a newcomer: the metadata after it.
-        metadata: Option<Metadata>,
-    },
-    /// From a coordinator: the configuration store records this map as opened.
-    Open(Arc<Map>),
     /// Any node: how a job is going, after starting this one if the id is new.
     Job(JobId, Option<Job>),
     /// From an operator: the members that this one waits for, since some shard has no complete replica.
@@ -69,43 +43,44 @@ pub enum Request {
         /// If these are the very ones, the node claims an epoch without them.
         given_up: Option<Vec<NodeId>>,
     },
-    /// From the sequencer: apply a cut, and answer only then. Asking twice does no harm.
-    Apply {
-        /// The cut.
-        cut: Cut,
-        /// The epoch in which it was made.
-        epoch: Epoch,
-        /// The cluster, since one that is founded anew counts its epochs from the start.
+    /// From a monitor: the node's [`Status`].
+    Probe(Probe),
+    /// From a node that wants to become a member.
+    Enlist(Member),
+    /// From a coordinator: stop taking part in earlier epochs, and say how far it came.
+    Seal {
+        /// Whom the coordinator means, since another process may have its address by now.
+        node: NodeId,
+        /// The cluster.
         cluster: u64,
-    },
-    /// From an heir: a part of what the node held when it was left out.
-    Excerpt {
-        /// Whom the heir means, since another process may have its address by now.
-        node: NodeId,
-        /// The heir's map. A node that has yet to hear of it may hold a cut that is to be undone, and says `NoNews`.
+        /// The last map that was opened. A node that has yet to hear of it is not sealed.
+        base: Epoch,
+        /// The epoch that has been proposed.
         epoch: Epoch,
-        /// The epoch that left it out.
-        parting: Epoch,
-        /// The part.
-        passage: Passage,
     },
-    /// From an operator: one step towards a checkpoint of what is left.
-    Rescue {
-        /// Whom the operator means.
-        node: NodeId,
-        /// The last map that was opened.
+    /// From a coordinator: keep this, in order to be active if the epoch opens.
+    Settle {
+        /// The epoch that has been proposed.
         epoch: Epoch,
-        /// Which of its tables.
-        holding: Holding,
-        /// What to do.
-        step: Step,
+        /// For an active member: the last cut of the old epoch.
+        last: Option<Cut>,
+        /// For any other node: the metadata after that cut.
+        metadata: Option<Metadata>,
     },
+    /// The configuration store has recorded this map.
+    Open(Arc<Opened>),
+    /// From the sequencer to a witness: keep a cut, and do not apply it yet. Asking twice does no harm.
+    Store(CutMessage),
+    /// From the sequencer: apply a cut, and respond only then. Asking twice does no harm.
+    Apply(CutMessage),
+    /// From a follower: some of the log.
+    Log(LogRequest),
 }
 
 impl Request {
     /// Whether an operator asks it in order to mend the cluster, which no crowd of clients may hinder.
     pub(crate) fn is_for_recovery(&self) -> bool {
-        matches!(self, Request::Drain | Request::Salvage { .. } | Request::Rescue { .. })
+        matches!(self, Request::Drain | Request::Salvage { .. })
     }
 }
 
@@ -175,18 +150,21 @@ pub enum Response {
     Blocked(String),
     /// It has been done.
     Done,
-    /// The answer to a probe.
-    Alive(Condition),
-    /// The node has sealed.
-    Sealed(Sealed),
     /// How a job is going.
     Job(Progress),
-    /// The members that the node waits for, in the map's order.
-    Missing(Vec<NodeId>),
-    /// A part of a relic.
-    Excerpt(Excerpt),
-    /// What a rescue can find on the node.
-    Inventory(Inventory),
+    /// The response to a probe.
+    Status(Status),
+    /// The response to a seal.
+    Sealed(Box<Sealed>),
+    /// Some of the log.
+    Log(LogResponse),
+    /// What the node waits for.
+    Missing {
+        /// The members that do not respond, in the map's order.
+        members: Vec<NodeId>,
+        /// The shards that the others cannot bring up to date.
+        stranded: Vec<ShardId>,
+    },
     /// Too many orders are waiting, so this one was not taken and nothing has happened. Ask again.
     Busy(String),
 }
@@ -233,82 +211,63 @@ impl Response {
     }
 }
 
-/// A node that wants to become a member.
+/// A cut on its way from the sequencer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Applicant {
-    /// Who it is.
-    pub member: Member,
-    /// How it fares with the members.
-    pub standing: Standing,
-    /// The map whose members it has tried.
+pub struct CutMessage {
+    /// The cluster.
+    pub cluster: u64,
+    /// The epoch in which it was made.
     pub epoch: Epoch,
+    /// The cut.
+    pub cut: Cut,
 }
 
-/// How an applicant fares with the members.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Standing {
-    /// It has passed its probation.
-    ReachesAll,
-    /// It misses some members of a map that takes no updates.
-    ReachesSome,
-    /// It is prompt, and so is the member that it tells. It could replace those that are not.
-    Reserve,
+/// A monitor's heartbeat, with what it has to tell every member.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Probe {
+    /// The cluster and epoch of the monitor's map.
+    pub map: (u64, Epoch),
+    /// Whether it is a witness in that map.
+    pub is_witness: bool,
+    /// From the sequencer: how much of the log can go.
+    pub floors: Option<Floors>,
+    /// Why no map can follow, if none can.
+    pub obstacle: Option<String>,
 }
 
 /// How a node is.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Condition {
+pub struct Status {
     /// Who it is.
     pub member: Member,
+    /// The cluster and epoch of the last map that it knows of.
+    pub map: Option<(u64, Epoch)>,
     /// The last epoch that it has sealed for.
     pub sealed: Epoch,
-    /// The epoch that it serves in.
-    pub serving: Option<Epoch>,
-    /// Whether it has the whole of every shard that this epoch's map gives it.
-    pub rebuilt: bool,
-    /// The under-replicated shards that it is rebuilding and has all of, from its stream or from relics.
-    pub completed: Vec<ShardId>,
-    /// Whether it has signs of its own that it is slow.
-    pub is_slow: bool,
-    /// Whether its own thread has lately stood still, which is one of those signs.
-    pub has_gaps: bool,
-    /// How busy it has lately been.
-    pub effort: Effort,
-    /// The members that it cannot reach in good time.
-    pub suspects: Vec<NodeId>,
-    /// Those of them that do answer, but too slowly.
-    pub laggards: Vec<NodeId>,
-    /// How many members its own claim keeps, while that waits for them to seal or settle.
-    pub proposing: Option<usize>,
-}
-
-/// How a node's busiest thread, and its machine, have lately spent their time, in thousandths.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Effort {
-    /// The thread ran.
-    pub running_permille: u16,
-    /// It was ready to, and waited for a core. The rest went in sleep, or it was stopped.
-    pub waiting_permille: u16,
-    /// The cores that it may use were busy, on average, with anything that does not give way to it.
-    pub cores_busy_permille: u16,
+    /// What it has under that map.
+    pub inventory: Inventory,
+    /// How much of its budget for the log is used, in hundredths.
+    pub log_percent: u64,
+    /// Whether it is touching fresh memory.
+    pub is_prefaulting: bool,
+    /// Whether it is a monitor that wants a new map.
+    pub wants_change: bool,
+    /// Whether it has proposed one, and is only waiting for nodes that respond.
+    pub is_proposing: bool,
 }
 
 /// How far a node came in the old epoch.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Sealed {
-    /// The last cut that it holds. A newcomer has none.
+    /// This says whether it has been sealed.
+    pub status: Status,
+    /// The last cut of that epoch that it has stored or applied.
     pub last: Option<Cut>,
-    /// If it was the sequencer: the last cut that closed.
-    pub closed: Option<CutNumber>,
-    /// See [`Condition::rebuilt`].
-    pub rebuilt: bool,
-    /// See [`Condition::completed`].
-    pub completed: Vec<ShardId>,
-    /// How far its stream came, if every image that it took is installed.
-    pub streamed: Option<Streamed>,
+    /// Whether it has the metadata up to that cut.
+    pub has_metadata: bool,
 }
 
-/// Why an order was turned down.
+/// Why a command was turned down.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Rejection {
     /// The name is taken.

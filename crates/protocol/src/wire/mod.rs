@@ -1,10 +1,9 @@
 //! What passes between processes: messages, and the layouts of registered memory.
 
-pub mod excerpt;
 pub mod forwarding;
 pub mod layout;
+pub mod log;
 pub mod message;
-pub mod rescue;
 pub mod snapshot;
 pub mod version;
 

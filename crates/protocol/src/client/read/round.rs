@@ -14,7 +14,7 @@ use crate::client::context::{Shared, View, purpose};
 use crate::client::fetched::{Buffer, Entry, Fetched};
 use crate::client::operation::Done;
 use crate::map::Map;
-use crate::model::ids::{CutNumber, MemberIndex, ShardId};
+use crate::model::ids::{CutNumber, MemberIndex, TableId};
 use crate::model::slot::{self, Ring};
 use crate::model::table::Place;
 use crate::timing::{SNAPSHOT_WAIT_MAX, VERSION_CHAIN_MAX};
@@ -46,6 +46,8 @@ pub enum Progress {
 #[derive(Clone, Copy, Debug)]
 struct Unsettled {
     place: Place,
+    /// C7: a version chain stays on one replica.
+    member: MemberIndex,
     /// Where the record goes in the buffer.
     start: u32,
     /// The stamp and links of the version last fetched, or `None` if that was torn.
@@ -107,6 +109,8 @@ pub struct Round {
     failed: Vec<usize>,
     next_try: Time,
     unsettled: Vec<Unsettled>,
+    /// The records whose older versions no serving replica has, in order.
+    without_versions: Vec<(TableId, u64)>,
     buffer: Buffer,
     end: Option<Progress>,
 }
@@ -122,6 +126,7 @@ impl Round {
         self.state = at.map_or(CutNumber(u64::MAX), |at| at.cut);
         self.buffer.entries.clear();
         self.unsettled.clear();
+        self.without_versions.clear();
         self.trips = 0;
         self.laps = 0;
         self.begin_trip(shared);
@@ -158,7 +163,9 @@ impl Round {
         }
         self.buffer.entries.extend(read.places.iter().map(|&place| Entry::new(place)));
         let places = read.places.iter().zip(first as u32..);
-        if read.places.len() > Added::CELLS {
+        if self.at.is_some_and(|at| at.pinned.is_some()) {
+            places.for_each(|(&place, entry)| self.add_pinned(map, place, entry));
+        } else if read.places.len() > Added::CELLS {
             // It would overrun the cells, and pay for each lookup with few finds.
             places.for_each(|(&place, entry)| {
                 self.fanout.push(map.primary(place.shard), place, place.offset, entry)
@@ -172,6 +179,20 @@ impl Round {
             }
         }
         true
+    }
+
+    /// C7: a replica that has caught up from the log lacks the versions that it passed over, so another is read.
+    fn add_pinned(&mut self, map: &Map, place: Place, entry: u32) {
+        let is_choosy = self.ring(place) == Ring::Pinned && Rule::C7.holds();
+        let member = if is_choosy {
+            map.replica_since(place.shard, self.state)
+        } else {
+            Some(map.primary(place.shard))
+        };
+        if member.is_none() {
+            self.without_versions.push((place.table, place.offset));
+        }
+        self.fanout.push(member.unwrap_or(map.primary(place.shard)), place, place.offset, entry);
     }
 
     /// Takes the reads that were added, in the same order.
@@ -208,11 +229,12 @@ impl Round {
     /// Called when all reads have been added.
     pub fn prepare(&mut self, map: &Map) {
         self.lay_out_buffer();
+        self.without_versions.sort_unstable();
         self.sequencer = map.sequencer();
         if self.at.is_none() {
-            // R7: a newer epoch has sealed at least one of these, so a cut-off minority cannot serve
+            // C3: a newer epoch has sealed at least one of these, so a cut-off minority cannot serve
             // an old state.
-            let witnesses = if Rule::R7.holds() { map.replicas(ShardId(0)) } else { &[self.sequencer] };
+            let witnesses = if Rule::C3.holds() { map.witnesses() } else { &[self.sequencer] };
             let unasked =
                 |&member: &MemberIndex| self.fanout.parts().iter().all(|part| part.member != member);
             self.probes.extend(witnesses.iter().copied().filter(unasked));
@@ -311,8 +333,8 @@ impl Round {
                 self.next_try = shared.now + pause.max(PAUSE_AFTER_FAULT);
                 return self.failed.push(index);
             }
-            // The node has sealed, and the next epoch keeps no older versions. There is no use in waiting for it.
-            Err(Fault::KeyRejected) if is_back && self.at.is_some() => {
+            // The node has sealed, and only a pinned snapshot is sure to outlast the epoch. There is no use in waiting for it.
+            Err(Fault::KeyRejected) if is_back && self.at.is_some_and(|at| at.pinned.is_none()) => {
                 self.end = Some(Progress::TooOld);
                 return;
             }
@@ -349,10 +371,10 @@ impl Round {
                     self.end = Some(Progress::TooOld);
                 }
                 shared.counters.torn_reads += u64::from(stamp.is_none());
-                // All that a further trip needs of the shard is its primary, which is this part's.
                 let place = Place { offset, ..part.place };
                 self.unsettled.push(Unsettled {
                     place,
+                    member: part.member,
                     start,
                     seen: stamp.map(|stamp| (stamp, slot::links(slot))),
                 });
@@ -381,7 +403,7 @@ impl Round {
     /// Follows records up while the trip is under way. R6: the state can only fall, so a version that is too
     /// new already stays so, and a horizon that is at most the present bound has not passed the link followed.
     fn hurry(&mut self, shared: &mut Shared, map: &Map) {
-        self.follow_up(map);
+        self.follow_up();
         if self.fetches[..self.lap_end].iter().all(Option::is_none) {
             self.laps += 1;
             self.lap_end = self.fetches.len();
@@ -390,14 +412,19 @@ impl Round {
     }
 
     /// Adds requests for the records that are known to need them.
-    fn follow_up(&mut self, map: &Map) {
+    fn follow_up(&mut self) {
         let (mut unsettled, state) = (std::mem::take(&mut self.unsettled), self.state);
         for fetch in [Fetch::Again, Fetch::Back] {
-            for Unsettled { place, start, seen } in
+            for Unsettled { place, member, start, seen } in
                 unsettled.extract_if(.., |record| record.need(state) == Some(fetch))
             {
                 let offset = seen.map_or(place.offset, |(_, links)| self.ring(place).offset_in(links));
-                self.fanout.push(map.primary(place.shard), place, offset, start);
+                if fetch == Fetch::Back
+                    && self.without_versions.binary_search(&(place.table, place.offset)).is_ok()
+                {
+                    self.end = Some(Progress::TooOld);
+                }
+                self.fanout.push(member, place, offset, start);
             }
             self.close_requests(fetch);
         }
@@ -419,7 +446,7 @@ impl Round {
         self.trips += std::mem::take(&mut self.laps).max(1);
         let trips_are_long = shared.now >= self.started + LONG_TRIP * self.trips;
         self.begin_trip(shared);
-        self.follow_up(map);
+        self.follow_up();
         if trips_are_long && self.trips <= UNTIMED_TRIPS && self.reads.len() > 1 {
             self.deliver_settled(shared, snapshot);
         }

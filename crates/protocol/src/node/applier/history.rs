@@ -1,7 +1,7 @@
 //! Older versions of records, in two rings that readers fetch from one-sidedly.
 //!
-//! Every version that is replaced goes in the recent ring, which serves reads that take milliseconds.
-//! A version that belongs to a pinned snapshot goes in the pinned ring as well. That ring takes each record
+//! Every version that a primary replaces goes in the recent ring, which serves reads that take milliseconds.
+//! A version that belongs to a pinned snapshot goes in the pinned ring as well, on every serving replica. That ring takes each record
 //! at most once for each such state, so it lasts far longer, and the way back through it is short.
 //!
 //! A reader of state *s* only follows links that were made in cuts after *s*. So one word for each
@@ -130,17 +130,18 @@ impl History {
         Ok(parts.into_iter().map(history).collect())
     }
 
-    /// Puts every state before `cut` out of reach, and every state that was kept so far.
-    pub fn forget_up_to(&mut self, cut: CutNumber) {
+    /// Puts every state before `cut` out of reach, unless it is pinned.
+    pub fn forget_recent(&mut self, cut: CutNumber) {
         self.recent.raise_horizon(&self.control, cut);
-        self.pinned.raise_horizon(&self.control, cut.next());
     }
 
     /// Saves the version in `slot`, which `cut` is about to replace, and links `slot` to it.
     #[inline]
-    pub fn save(&mut self, slot: &mut [u64], is_pinned: bool, cut: CutNumber) {
+    pub fn save(&mut self, slot: &mut [u64], is_recent: bool, is_pinned: bool, cut: CutNumber) {
         let mut links = slot::links(slot);
-        links = Ring::Recent.linked_to(links, self.recent.save(&self.region, &self.control, slot, cut));
+        if is_recent {
+            links = Ring::Recent.linked_to(links, self.recent.save(&self.region, &self.control, slot, cut));
+        }
         if is_pinned {
             links = Ring::Pinned.linked_to(links, self.pinned.save(&self.region, &self.control, slot, cut));
         }

@@ -1,16 +1,29 @@
 //! Gathers one lane's part of a cut from the inboxes, record by record.
 
-use super::lane::CutWork;
-use super::{Changed, Store, find_store};
 use crate::index::Index;
-use crate::model::ids::{Incarnation, ShardId, TableId};
+use crate::model::ids::{CutNumber, Incarnation, ShardId, TableId};
 use crate::node::busiest;
 use crate::node::context::Role;
-use crate::wire::inbox::{self, Entry};
+use crate::node::scan::Handover;
+use crate::node::store::{Store, find_store};
+use crate::wire::inbox::{self, Entry, Posted};
+use farline_verbs::Region;
 use std::ops::Range;
 use zerocopy::IntoBytes;
 
 const END: u32 = u32::MAX;
+
+/// What all lanes need to know of the cut that is being applied.
+pub struct CutWork<'a> {
+    pub role: &'a Role,
+    pub cut: CutNumber,
+    /// The batches that concern this node, in order.
+    pub batches: &'a [(Incarnation, Posted)],
+    pub inboxes: &'a Region,
+    pub stores: &'a [Store],
+    pub handover: Option<&'a Handover>,
+    pub step_records: usize,
+}
 
 /// A record that the cut changes or unlocks.
 #[derive(Debug)]
@@ -72,13 +85,6 @@ impl Plan {
 
     pub fn table(&self, record: &Planned) -> TableId {
         self.tables[usize::from(record.store)]
-    }
-
-    pub fn changed(&self) -> impl Iterator<Item = (Changed, &Planned)> {
-        let edited = self.records.iter().filter(|record| record.has_edits());
-        edited.map(|record| {
-            (Changed { table: self.table(record), shard: record.shard, offset: record.offset }, record)
-        })
     }
 
     /// A sample of the changes to the records that this node leads.

@@ -1,53 +1,56 @@
 //! Each node adds itself to the configuration store, and the last one draws the first map.
 //!
-//! Only one swap can succeed at a time. So in a large cluster the founders spread their tries out, look
+//! Only one swap can succeed at a time. So in a large cluster the founders spread their tries out, poll
 //! seldom, and are told of the first map by the node that draws it.
 
-use super::{Reconfiguration, UNPACED_MAX};
-use crate::map::Map;
+use super::store::ConfigStore;
 use crate::node::context::Shared;
-use crate::node::detector::announce;
-use crate::node::replica::Replica;
-use crate::timing::{SPACING, TICK};
-use farline_verbs::Outbox;
-use std::io;
-use std::sync::Arc;
+use crate::timing::{BOOTSTRAP_SPACING, PROBE_INTERVAL};
 use std::time::Duration;
+
+/// So many nodes can all ask the store as often as they like. 256 kept etcd from responding to any of them.
+const UNPACED_MAX: usize = 32;
 
 /// A wait that spreads the requests of so many nodes out.
 fn stagger(shared: &mut Shared, nodes: usize) -> Duration {
-    if nodes == 0 { Duration::ZERO } else { SPACING * shared.random.u32(..nodes as u32) }
+    if nodes == 0 { Duration::ZERO } else { BOOTSTRAP_SPACING * shared.random.u32(..nodes as u32) }
 }
 
-impl Reconfiguration {
+#[derive(Debug)]
+pub struct Bootstrap {
+    /// How many nodes the first map waits for.
+    founders: usize,
+    /// Whether the store's next response is to this node's attempt to become a founder.
+    is_enrolling: bool,
+}
+
+impl Bootstrap {
+    pub fn new(founders: usize) -> Bootstrap {
+        Bootstrap { founders, is_enrolling: false }
+    }
+
     /// How many founders there are beyond those that need no pacing.
     fn crowd(&self) -> usize {
         self.founders.saturating_sub(UNPACED_MAX)
     }
 
-    pub(super) fn await_first_map(&mut self, shared: &mut Shared) {
-        let interval = 2 * TICK + stagger(shared, self.crowd());
-        self.poll(shared, interval);
+    pub fn await_first_map(&self, shared: &mut Shared, store: &mut ConfigStore) {
+        let interval = PROBE_INTERVAL + stagger(shared, self.crowd());
+        store.poll(shared, interval);
     }
 
-    /// The configuration store holds no map. An operator who clears it, to restore a checkpoint, brings every node back here.
-    pub(super) fn found(&mut self, shared: &mut Shared, replica: &mut Replica) -> io::Result<()> {
-        if self.detector.as_ref().is_some_and(|detector| detector.map.epoch > self.known.proposed) {
-            // The configuration store's answer was overtaken by the first map.
-            return Ok(());
-        }
-        (self.detector, self.proposal, self.obstacle) = (None, None, None);
-        replica.wipe(shared)?;
+    /// The store holds no map.
+    pub fn enrol(&mut self, shared: &mut Shared, store: &mut ConfigStore) {
         let has_just_tried = std::mem::take(&mut self.is_enrolling);
-        if self.known.founders.iter().any(|founder| founder.id == shared.me.id) {
-            return Ok(());
+        if store.known.founders.iter().any(|founder| founder.id == shared.me.id) {
+            return;
         }
-        let rivals = self.crowd().saturating_sub(self.known.founders.len());
+        let rivals = self.crowd().saturating_sub(store.known.founders.len());
         if has_just_tried && rivals > 0 {
-            self.next_poll = shared.now + stagger(shared, rivals);
-            return Ok(());
+            store.next_poll = shared.now + stagger(shared, rivals);
+            return;
         }
-        let mut configuration = self.known.clone();
+        let mut configuration = store.known.clone();
         // An earlier process at this address is gone.
         configuration.founders.retain(|founder| founder.address != shared.me.address);
         configuration.founders.push(shared.me.clone());
@@ -55,14 +58,11 @@ impl Reconfiguration {
             configuration.open_first_map(shared.random.u64(..));
         }
         self.is_enrolling = true;
-        self.swap(shared, configuration);
-        Ok(())
+        store.swap(shared, configuration);
     }
 
-    /// The configuration store holds a map.
-    pub(super) fn end_bootstrap(&mut self, outbox: &mut Outbox, opened: &Arc<Map>) {
-        if std::mem::take(&mut self.is_enrolling) && self.crowd() > 0 {
-            announce(outbox, opened, opened.members.iter().map(|member| member.address));
-        }
+    /// The store holds a map. Returns whether this node may be the one that drew it.
+    pub fn end(&mut self) -> bool {
+        std::mem::take(&mut self.is_enrolling)
     }
 }

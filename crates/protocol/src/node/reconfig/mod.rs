@@ -1,99 +1,82 @@
-//! Keeps the map true: founds the cluster, notices that the map must change, and sees who should change it.
+//! Reconfiguration: keeps the map true.
 //!
-//! Timeouts decide when to act, never what is true. The configuration store is used only while something is
-//! amiss, so a healthy cluster serves without it. `bootstrap` draws the first map, `detector` probes the
-//! members, `reasons` says when to claim, and `proposal` takes one change of map through its steps.
-//! `salvage` claims at an operator's word.
+//! The witnesses watch the cluster, and so does any member that no witness has probed for a while. Such a
+//! *monitor* asks `selection` who should be active. If that takes a new map it waits for its turn, proposes the
+//! next epoch in the configuration `store`, and takes the `proposal` through its steps. `bootstrap` draws the
+//! first map. The store is used only for changes, so a healthy cluster serves without it.
 
 mod bootstrap;
 mod proposal;
-mod reasons;
-mod salvage;
+mod selection;
+mod store;
 
 use crate::Time;
-use crate::map::{Configuration, Map, Member};
-use crate::model::ids::{Epoch, NodeId};
+use crate::map::{COPIES, Configuration, Map, Member, Opened};
+use crate::model::activity::Observation;
+use crate::model::ids::{Epoch, MemberIndex, NodeId};
 use crate::node::context::{Effect, Shared, purpose};
-use crate::node::detector::{FailureDetector, announce};
+use crate::node::detector::{FailureDetector, Verdict};
 use crate::node::replica::Replica;
-use crate::timing::{
-    APPLICATION_LASTS, CRAWLING_GAP, DROP_MEMORY, FAREWELL, GAP_MEMORY, LIMPING_GAP, PLANNING_PAUSE,
-    POLL_INTERVAL, PROBATION, REGISTER_PROBATION, REGISTER_WAIT_MAX, SILENCE_LIMIT, TICK,
-};
-use crate::wire::message::{Applicant, Condition, Response, Standing};
-use crate::wire::tags::Label;
+use crate::timing::{FAREWELL, MINORITY_DELAY, POLL_INTERVAL, SILENCE_LIMIT, TICK, TURN};
+use crate::wire::message::{self, Probe, Rejection, Request, Response, Status};
+use crate::wire::tags::{self, Label};
+use bootstrap::Bootstrap;
 use farline_verbs::Outbox;
-use proposal::{Progress, Proposal};
-use std::collections::BTreeMap;
+use proposal::{Proposal, Stage, announce};
+use selection::View;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
+use store::ConfigStore;
 
-/// So many nodes can all ask the configuration store as often as they like. 256 kept etcd from answering any of them.
-const UNPACED_MAX: usize = 32;
+/// Each proposal that opens nothing doubles the time for which the next is left alone, so many times at most.
+const DOUBLINGS_MAX: u32 = 3;
 
-/// The members of a claim that has been sent to the configuration store.
 #[derive(Debug)]
-struct Intent {
-    epoch: Epoch,
-    members: Vec<Member>,
-    /// Whether an operator has given up the others, and with them the last complete replica of some shard.
-    salvages: bool,
-}
-
-#[derive(Debug, Default)]
 pub struct Reconfiguration {
-    founders: usize,
-    /// Whether the configuration store's next answer is to this node's attempt to become a founder.
-    is_enrolling: bool,
-    /// What the configuration store last held, and since when it has shown that claim.
-    known: Configuration,
-    proposal_seen_at: Time,
-    /// The configuration store's answer, if it has come and has not been acted on.
-    fresh: Option<Option<Configuration>>,
-    asking: bool,
-    next_poll: Time,
-    next_swap: Time,
-    /// When the configuration store will have served its probation: never, while it keeps failing.
-    register_trusted_at: Time,
-    /// Since when this node has been left out, and has been hearing every member.
-    waiting_since: Option<Time>,
-    /// The members of the last opened map that this node knows of.
+    bootstrap: Bootstrap,
+    store: ConfigStore,
+    /// Present when this node knows of a map.
     detector: Option<FailureDetector>,
-    applicants: BTreeMap<NodeId, (Applicant, Time)>,
-    /// Applicants that can call but not be called, and until when they hold up no other change.
-    shunned: BTreeMap<NodeId, Time>,
-    /// How often this node had been dropped lately when it last was, and when that was.
-    earlier_drops: u32,
-    dropped_at: Time,
-    troubled_since: Option<Time>,
-    /// When something was last amiss under this map.
-    last_trouble: Option<Time>,
-    /// Why no map can follow this one.
-    obstacle: Option<String>,
-    /// When that was last so, or this node woke from a silence. What the members say of the node that has
-    /// come back is out of date for a while.
-    blocked_at: Option<Time>,
-    /// The tables as they were when the map was drawn.
-    table_changes: u64,
-    next_plan: Time,
-    /// Since when a change that nothing forces has been giving way to writers.
-    put_off_since: Option<Time>,
-    /// Since when this node has been leaving it to the sequencer to take the newcomers that updates need.
-    newcomers_wanted_since: Option<Time>,
-    intent: Option<Intent>,
+    /// The epoch that this node is asking the store for, and the members that an operator has given up.
+    intent: Option<(Epoch, Vec<NodeId>)>,
     proposal: Option<Proposal>,
+    /// Whether anything has happened that may take the proposal further.
+    has_news: bool,
+    /// Whether the proposal is only waiting for nodes that respond.
+    is_proposing: bool,
+    /// Since when this node has wanted a new map.
+    wanting_since: Option<Time>,
+    /// Why no map can follow this one, as this node or a witness has found.
+    obstacle: Option<String>,
+    /// When a witness last probed this node, by the clock that skips its own pauses.
+    probed_at: Time,
+    /// The count of changes to tables when the map opened.
+    table_changes: u64,
     next_tick: Time,
-    last_tick: Time,
-    crawling_until: Time,
-    limping_until: Time,
+    next_application: Time,
     exit_at: Option<Time>,
 }
 
 impl Reconfiguration {
     pub fn new(founders: usize) -> Reconfiguration {
-        Reconfiguration { founders, ..Reconfiguration::default() }
+        Reconfiguration {
+            bootstrap: Bootstrap::new(founders),
+            store: ConfigStore::default(),
+            detector: None,
+            intent: None,
+            proposal: None,
+            has_news: false,
+            is_proposing: false,
+            wanting_since: None,
+            obstacle: None,
+            probed_at: Time::ZERO,
+            table_changes: 0,
+            next_tick: Time::ZERO,
+            next_application: Time::ZERO,
+            exit_at: None,
+        }
     }
 
     pub fn obstacle(&self) -> Option<String> {
@@ -101,81 +84,104 @@ impl Reconfiguration {
     }
 
     pub fn config_store_holds(&mut self, configuration: Option<Configuration>) {
-        (self.fresh, self.asking, self.next_tick) = (Some(configuration), false, Time::ZERO);
+        self.store.on_response(configuration);
     }
 
-    pub fn on_response(&mut self, label: Label, response: Option<Response>) {
+    pub fn on_response(&mut self, shared: &Shared, label: Label, response: Option<Response>) {
         match (label.purpose, &mut self.detector, &mut self.proposal) {
-            (purpose::PROBE, Some(detector), _) => detector.on_response(label, response),
-            (purpose::PROPOSAL, _, Some(proposal)) => proposal.on_response(label, response),
+            (purpose::PROBE, Some(detector), _) => detector.on_response(shared.clock.now, label, response),
+            (purpose::PROPOSAL, _, Some(proposal)) => {
+                proposal.on_response(label, response);
+                self.has_news = true;
+            }
             _ => {}
         }
     }
 
-    pub fn probed(&mut self, shared: &Shared, replica: &Replica, applicant: Option<Applicant>) -> Condition {
-        self.applicants.extend(applicant.map(|applicant| (applicant.member.id, (applicant, shared.now))));
-        Condition {
+    pub fn status(&self, shared: &Shared, replica: &Replica) -> Status {
+        Status {
             member: shared.me.clone(),
+            map: replica.map().map(|map| (map.cluster, map.epoch)),
             sealed: replica.sealed,
-            serving: replica.serving(),
-            rebuilt: replica.is_rebuilt(),
-            completed: replica.completed.iter().copied().collect(),
-            is_slow: self.detector.as_ref().is_some_and(|detector| detector.finds_itself_slow(shared.me.id)),
-            has_gaps: self
-                .detector
-                .as_ref()
-                .is_some_and(|detector| detector.has_gaps() || detector.is_in_a_gap(shared.now)),
-            effort: shared.effort,
-            suspects: self.detector.iter().flat_map(FailureDetector::suspects).collect(),
-            laggards: self.detector.iter().flat_map(FailureDetector::laggards).collect(),
-            proposing: self.proposal.as_ref().and_then(Proposal::awaited_members),
+            inventory: replica.inventory(),
+            log_percent: replica.log_percent(),
+            is_prefaulting: shared.prefaulting,
+            wants_change: self.wanting_since.is_some(),
+            is_proposing: self.is_proposing,
         }
     }
 
-    /// Acts on a map that has been recorded as opened.
+    pub fn probed(&mut self, shared: &Shared, replica: &mut Replica, probe: Probe) -> Status {
+        if probe.is_witness && replica.map().is_some_and(|map| (map.cluster, map.epoch) == probe.map) {
+            self.probed_at = shared.clock.now;
+            if !self.detector.as_ref().is_some_and(FailureDetector::is_probing) {
+                self.obstacle = probe.obstacle;
+            }
+            if let Some(floors) = &probe.floors {
+                replica.trim(floors);
+            }
+        }
+        self.status(shared, replica)
+    }
+
+    pub fn enlist(&mut self, shared: &Shared, applicant: Member) {
+        if let Some(detector) = &mut self.detector {
+            detector.enlist(shared.clock.now, applicant);
+        }
+    }
+
+    /// What this node sees of each member, if it is a monitor.
+    pub fn observations(&self, replica: &Replica) -> Vec<Observation> {
+        let Some(detector) = self.detector.as_ref().filter(|detector| detector.is_probing()) else {
+            return Vec::new();
+        };
+        let (view, latest) =
+            (View::new(Time::ZERO, detector, replica.floor), replica.latest_cut().unwrap_or_default());
+        let observation = |node: usize| {
+            let reported =
+                view.statuses[node].map(|it| it.inventory.copies.iter().map(|copy| copy.applied).min());
+            let applied =
+                detector.map.standings[node].trailing.and_then(|it| reported.unwrap_or(Some(it.after)));
+            Observation {
+                address: detector.nodes[node].member.address,
+                response_seconds: detector.nodes[node].response_time.as_secs_f64(),
+                cuts_behind: applied.map_or(0, |applied| latest.0.saturating_sub(applied.0)),
+            }
+        };
+        (0..detector.map.members.len()).map(observation).collect()
+    }
+
+    /// Acts on a map that the store has recorded.
     pub fn opened(
         &mut self,
         shared: &mut Shared,
         replica: &mut Replica,
         outbox: &mut Outbox,
-        map: Arc<Map>,
+        opened: Arc<Opened>,
     ) -> io::Result<()> {
-        let old = self.detector.as_ref().map(|detector| &detector.map);
-        if old.is_some_and(|old| old.epoch >= map.epoch) {
+        let (old, map) = (replica.map().cloned(), Arc::clone(&opened.map));
+        if !replica.open(shared, outbox, opened)? {
             return Ok(());
         }
-        let includes_me = |map: &Map| map.index_of(shared.me.id).is_some();
-        if old.is_some_and(|old| includes_me(old)) && !includes_me(&map) {
-            tracing::warn!(epoch = %map.epoch, draining = shared.me.draining, "this node has been left out of the map");
-            let is_again = shared.now < self.dropped_at + DROP_MEMORY;
-            (self.earlier_drops, self.dropped_at) =
-                (if is_again { self.earlier_drops + 1 } else { 0 }, shared.now);
-        }
-        // An application that is still on its way may bring a drained node back. It must then be drained again.
-        // One that was dropped before it had handed its shards over stays while heirs may need them.
-        let is_drained =
-            shared.me.draining && !includes_me(&map) && map.lineage.relics_of(shared.me.id).next().is_none();
-        self.exit_at = is_drained.then(|| self.exit_at.unwrap_or(shared.now + FAREWELL));
-        self.applicants.retain(|&id, _| map.index_of(id).is_none());
-        let (members, short_shards) = (map.members.len(), map.short_shards());
-        let (lost, joined) = old.map(|old| (only_in(old, &map), only_in(&map, old))).unwrap_or_default();
-        let (member, rebuilding) = (includes_me(&map), map.is_rebuilding());
-        tracing::info!(epoch = %map.epoch, members, ?lost, ?joined, short_shards, rebuilding, member, "a map has opened");
-        if old.is_some_and(|old| old.cluster != map.cluster) && replica.sealed < map.epoch {
-            replica.wipe(shared)?;
-        }
-        if !map.takes_updates() {
-            // Updates wait for newcomers, and whatever failed was tried with other members.
-            self.next_plan = Time::ZERO;
-        }
-        replica.open(shared, outbox, Arc::clone(&map))?;
+        log_opening(shared, old.as_deref(), &map);
+        let has_left = shared.me.draining && map.index_of(shared.me.id).is_none();
+        self.exit_at = has_left.then(|| self.exit_at.unwrap_or(shared.now + FAREWELL));
         self.table_changes = replica.metadata().map_or(0, |metadata| metadata.table_changes);
-        // In a large cluster, the next look may have been put off for long.
-        self.next_poll = self.next_poll.min(shared.now + POLL_INTERVAL);
-        self.detector = Some(FailureDetector::new(shared, map, self.detector.as_ref()));
-        (self.troubled_since, self.last_trouble, self.obstacle) = (None, None, None);
-        self.put_off_since = None;
+        // While bootstrapping a large cluster, the next poll may have been put off for long.
+        self.store.next_poll = self.store.next_poll.min(shared.now + POLL_INTERVAL);
+        let known = self.detector.take().filter(|detector| detector.map.cluster == map.cluster);
+        self.detector = Some(FailureDetector::new(shared.clock.now, map, known));
+        self.end_proposal();
+        self.wanting_since = None;
+        self.obstacle = None;
+        self.probed_at = shared.clock.now;
+        self.next_application = Time::ZERO;
         Ok(())
+    }
+
+    fn end_proposal(&mut self) {
+        self.proposal = None;
+        self.is_proposing = false;
     }
 
     pub fn drive(
@@ -184,184 +190,317 @@ impl Reconfiguration {
         replica: &mut Replica,
         outbox: &mut Outbox,
     ) -> io::Result<()> {
-        if let Some(configuration) = self.fresh.take() {
-            self.learn(shared, replica, outbox, configuration)?;
+        if let Some(is_reached) = self.store.take_response(shared.now) {
+            let intent = self.intent.take();
+            if is_reached {
+                self.learn(shared, replica, outbox, intent)?;
+            }
+            self.next_tick = Time::ZERO;
         }
-        self.pursue_proposal(shared, replica, outbox)?;
         if self.exit_at.is_some_and(|moment| shared.is_due(moment)) {
             shared.effects.push_back(Effect::Exit);
         }
-        if !shared.is_due(self.next_tick) {
-            return Ok(());
+        if shared.is_due(self.next_tick) {
+            self.next_tick = shared.now + TICK;
+            shared.is_due(self.next_tick);
+            self.tick(shared, replica, outbox);
+            self.has_news = true;
         }
-        self.note_gap(shared.now);
-        (self.last_tick, self.next_tick) = (shared.now, shared.now + TICK);
-        shared.is_due(self.next_tick);
-        self.shunned.retain(|_, until| shared.now < *until);
-        self.applicants.retain(|id, (_, heard)| {
-            shared.now < *heard + APPLICATION_LASTS && !self.shunned.contains_key(id)
-        });
-        let Some(detector) = &mut self.detector else {
-            self.await_first_map(shared);
-            return Ok(());
-        };
-        // One that is maps behind may be slow, and have applied when anybody would do. It must apply afresh.
-        let outdated = self.applicants.extract_if(.., |_, (applicant, _)| {
-            applicant.standing == Standing::ReachesAll && applicant.epoch < detector.map.lineage.updated
-        });
-        outdated.for_each(|(_, (applicant, _))| announce(outbox, &detector.map, [applicant.member.address]));
-        detector.time_probes(shared.now, shared.me.id);
-        detector.judge(
-            shared.now,
-            shared.me.id,
-            self.applicants.values().map(|(applicant, _)| &applicant.member),
-        );
-        replica.set_orphans(detector.map.epoch, detector.orphans());
-        let is_waiting =
-            detector.map.index_of(shared.me.id).is_none() && detector.suspects().next().is_none();
-        self.waiting_since = is_waiting.then(|| self.waiting_since.unwrap_or(shared.now));
-        let has_waited = shared.now >= self.register_trusted_at
-            || self.waiting_since.is_some_and(|since| shared.now >= since + REGISTER_WAIT_MAX);
-        // One that keeps being dropped stays out for longer each time, unless updates wait for it.
-        let probation = if detector.map.takes_updates() {
-            has_waited.then(|| PROBATION * (1 << self.earlier_drops.min(4)))
-        } else {
-            Some(PROBATION)
-        };
-        detector.drive(shared, outbox, probation);
-        if detector.map.index_of(shared.me.id).is_none() {
-            self.obstacle = detector.survivors().err();
-            self.poll(shared, POLL_INTERVAL);
-        } else if detector.is_troubled() || replica.serving().is_none() {
-            self.repair(shared, replica);
-        } else {
-            (self.troubled_since, self.obstacle) = (None, None);
-            self.plan(shared, replica);
-            self.regroup(shared);
+        if std::mem::take(&mut self.has_news) {
+            self.pursue_proposal(shared, replica, outbox);
         }
         Ok(())
     }
 
-    /// A tick that comes late shows that this node is short of a core.
-    fn note_gap(&mut self, now: Time) {
-        if now > self.last_tick + CRAWLING_GAP {
-            self.crawling_until = now + GAP_MEMORY;
-        }
-        if now > self.last_tick + LIMPING_GAP && self.detector.is_some() {
-            self.limping_until = now + GAP_MEMORY;
-        }
-        if now > self.last_tick + SILENCE_LIMIT && self.detector.is_some() {
-            self.blocked_at = Some(now);
-        }
-    }
-
-    fn poll(&mut self, shared: &mut Shared, interval: Duration) {
-        if !self.asking && shared.now >= self.next_poll {
-            (self.asking, self.next_poll) = (true, shared.now + interval);
-            shared.effects.push_back(Effect::ReadConfiguration);
-        }
-    }
-
-    fn swap(&mut self, shared: &mut Shared, configuration: Configuration) {
-        self.asking = true;
-        shared.effects.push_back(Effect::SwapConfiguration(Box::new(configuration)));
-    }
-
+    /// Acts on what the store has been found to hold.
     fn learn(
         &mut self,
         shared: &mut Shared,
         replica: &mut Replica,
         outbox: &mut Outbox,
-        configuration: Option<Configuration>,
+        intent: Option<(Epoch, Vec<NodeId>)>,
     ) -> io::Result<()> {
-        let intent = self.intent.take();
-        let Some(configuration) = configuration else {
-            (self.next_swap, self.register_trusted_at) = (shared.now + 4 * TICK, Time::MAX);
+        let Configuration { proposed, coordinator, .. } = self.store.known;
+        let Some(opened) = self.store.known.opened.clone() else {
+            // An operator who clears the store, to restore a checkpoint, brings every node back here. But the
+            // response may also have been overtaken by the first map.
+            if replica.map().is_none_or(|map| map.epoch <= proposed) {
+                replica.wipe(shared)?;
+                self.end_proposal();
+                self.detector = None;
+                self.obstacle = None;
+                self.bootstrap.enrol(shared, &mut self.store);
+            }
             return Ok(());
         };
-        self.register_trusted_at = self.register_trusted_at.min(shared.now + REGISTER_PROBATION);
-        if configuration.proposed != self.known.proposed {
-            self.proposal_seen_at = shared.now;
+        let (map, old) = (&opened.map, replica.map().cloned());
+        let is_own = self.bootstrap.end() || self.proposal.as_ref().is_some_and(|it| it.epoch == map.epoch);
+        let witnesses = map.witnesses().iter().map(|witness| &map.members[witness.index()]);
+        if is_own {
+            let left_out = old.iter().flat_map(|old| &old.members).filter(|it| map.index_of(it.id).is_none());
+            announce(outbox, &opened, map.members.iter().chain(left_out).map(|member| member.address));
+        } else if old.is_some_and(|old| old.epoch < map.epoch && old.index_of(shared.me.id).is_some()) {
+            // Its coordinator may have died before telling anybody. The witnesses pass the news on as they probe.
+            announce(outbox, &opened, witnesses.map(|member| member.address));
         }
-        self.known = configuration;
-        let Some(opened) = self.known.opened.clone().map(Arc::new) else {
-            return self.found(shared, replica);
-        };
-        self.end_bootstrap(outbox, &opened);
-        if let Some(proposal) = self
-            .proposal
-            .take_if(|proposal| proposal.epoch < self.known.proposed || proposal.epoch <= opened.epoch)
+        self.opened(shared, replica, outbox, Arc::clone(&opened))?;
+        if self.proposal.as_ref().is_some_and(|proposal| proposal.epoch < proposed) {
+            self.end_proposal();
+        }
+        let is_current = replica.map().is_some_and(|map| map.epoch == opened.map.epoch);
+        if let Some((epoch, given_up)) = intent
+            && (proposed, coordinator) == (epoch, shared.me.id)
+            && is_current
         {
-            proposal.end(replica, outbox, &opened);
-        }
-        if let Some(Intent { epoch, members, salvages }) = intent
-            && (self.known.proposed, self.known.coordinator) == (epoch, shared.me.id)
-        {
-            self.proposal = Some(Proposal::new(shared, epoch, Arc::clone(&opened), members, salvages));
-        }
-        self.opened(shared, replica, outbox, opened)
-    }
-
-    fn start_proposal(&mut self, shared: &mut Shared, members: Vec<Member>, reason: &str) {
-        let Some(base) = self.detector.as_ref().map(|detector| &detector.map) else { return };
-        if self.asking || self.proposal.is_some() || shared.now < self.next_swap {
-            return;
-        }
-        if self.known.opened.as_ref().is_none_or(|opened| opened.epoch != base.epoch) {
-            return self.poll(shared, TICK);
-        }
-        let epoch = self.known.proposed.next();
-        let left_out: Vec<_> = base
-            .members
-            .iter()
-            .filter(|old| !members.iter().any(|kept| kept.is(old)))
-            .map(|old| old.address)
-            .collect();
-        tracing::info!(%epoch, reason, ?left_out, "claiming an epoch");
-        self.intent = Some(Intent { epoch, members, salvages: false });
-        self.swap(shared, Configuration { proposed: epoch, coordinator: shared.me.id, ..self.known.clone() });
-    }
-
-    fn pursue_proposal(
-        &mut self,
-        shared: &mut Shared,
-        replica: &mut Replica,
-        outbox: &mut Outbox,
-    ) -> io::Result<()> {
-        let (Some(proposal), Some(detector)) = (&mut self.proposal, &mut self.detector) else {
-            return Ok(());
-        };
-        match proposal.drive(shared, replica, outbox, detector)? {
-            Progress::UnderWay => {}
-            Progress::Settled(map) => {
-                // The swap succeeds only if the claim still stands.
-                if !self.asking && shared.is_due(self.next_swap) {
-                    let opened = Some(map.clone());
-                    self.swap(shared, Configuration { opened, ..self.known.clone() });
-                }
-            }
-            Progress::Unreachable(newcomers) => {
-                tracing::warn!(epoch = %proposal.epoch, "giving the claim up, since a newcomer does not answer");
-                self.shunned.extend(newcomers.into_iter().map(|id| (id, shared.now + PLANNING_PAUSE / 2)));
-                self.proposal = None;
-            }
-            Progress::Failed => {
-                tracing::warn!(epoch = %proposal.epoch, "giving the claim up, since a member does not answer");
-                replica.sequencer().into_iter().for_each(|sequencer| _ = sequencer.set_paused(false));
-                (self.proposal, self.next_plan) = (None, shared.now + PLANNING_PAUSE);
-                self.applicants.clear();
-                detector.condemn_laggards(shared.now);
-            }
+            self.proposal = Some(Proposal::new(epoch, opened, given_up));
         }
         Ok(())
     }
+
+    fn tick(&mut self, shared: &mut Shared, replica: &mut Replica, outbox: &mut Outbox) {
+        let (Some(detector), Some(opened)) = (&mut self.detector, replica.opened.clone()) else {
+            return self.bootstrap.await_first_map(shared, &mut self.store);
+        };
+        let (map, now) = (&opened.map, shared.clock.now);
+        let me = map.index_of(shared.me.id);
+        let is_witness = me.is_some_and(|me| map.witnesses().contains(&me));
+        let is_monitor =
+            is_witness || self.proposal.is_some() || (me.is_some() && now >= self.probed_at + SILENCE_LIMIT);
+        if !is_monitor {
+            detector.rest(now);
+            self.wanting_since = None;
+            if me.is_none() || self.obstacle.is_some() {
+                self.store.poll(shared, POLL_INTERVAL);
+            }
+            if me.is_none() && !shared.me.draining && shared.now >= self.next_application {
+                self.next_application = shared.now + POLL_INTERVAL;
+                apply_to_join(shared, outbox, map);
+            }
+            return;
+        }
+        detector.judge(shared);
+        if detector.is_due(now) {
+            let view = View::new(now, detector, replica.floor);
+            let floors = replica.sequencer().and_then(|sequencer| {
+                sequencer.is_throttled =
+                    view.statuses.iter().flatten().any(|status| status.log_percent >= 100);
+                let heard: Vec<_> = view.statuses.iter().map(Option::is_some).collect();
+                Some(view.survey(&heard).floors(sequencer.closed_in_epoch()?))
+            });
+            let uninformed = detector
+                .nodes
+                .iter_mut()
+                .filter_map(|it| std::mem::take(&mut it.needs_news).then_some(it.member.address));
+            announce(outbox, &opened, uninformed);
+            let probe =
+                Probe { map: (map.cluster, map.epoch), is_witness, floors, obstacle: self.obstacle.clone() };
+            detector.probe(shared, outbox, probe);
+        }
+        self.consider_change(shared, replica);
+    }
+
+    /// Proposes the next epoch, if the map should change and it is this monitor's turn.
+    fn consider_change(&mut self, shared: &mut Shared, replica: &Replica) {
+        let Some(detector) = &self.detector else { return };
+        let (view, now) = (View::new(shared.clock.now, detector, replica.floor), shared.now);
+        let (map, choice) = (view.map(), view.choose());
+        let has_newer_map = |status: &Status| status.map.is_some_and(|(_, epoch)| epoch > map.epoch);
+        let is_behind = detector.nodes.iter().flat_map(|observed| &observed.status).any(has_newer_map);
+        let tables_have_changed = replica.metadata().is_some_and(|it| it.table_changes != self.table_changes);
+        let reason = choice.as_ref().ok().and_then(|chosen| view.reason(chosen, tables_have_changed));
+        if self.proposal.is_none() {
+            // Anything else that is lacking has only not been reported yet.
+            let obstacle = choice.as_ref().err().filter(|_| view.missing().next().is_some());
+            set_obstacle(&mut self.obstacle, obstacle.cloned());
+        }
+        self.wanting_since = reason.map(|_| self.wanting_since.unwrap_or(now));
+        if let (Ok(chosen), Some(reason), Some(since)) = (&choice, reason, self.wanting_since)
+            && turn(&view, chosen, shared.me.id, replica).is_some_and(|turn| now >= since + turn)
+            && !is_behind
+            && !self.yields_to_a_rival(shared, &view, replica)
+        {
+            let left_out =
+                map.active().filter(|it| !chosen[it.index()]).map(|it| map.members[it.index()].address);
+            self.propose(shared, replica, reason, left_out.collect(), Vec::new());
+        }
+        if is_behind || choice.is_err() || reason.is_some() || self.proposal.is_some() {
+            self.store.poll(shared, POLL_INTERVAL);
+        }
+    }
+
+    /// Whether another node's proposal should be left to finish.
+    fn yields_to_a_rival(&self, shared: &Shared, view: &View, replica: &Replica) -> bool {
+        let Configuration { proposed, coordinator, .. } = self.store.known;
+        // A seal shows a proposal that this node has yet to see in the store.
+        if replica.sealed > proposed {
+            return true;
+        }
+        let (Some(failed), false) =
+            (proposed.0.checked_sub(view.map().epoch.0 + 1), coordinator == shared.me.id)
+        else {
+            return false;
+        };
+        let rival = view.detector.find(coordinator).filter(|rival| rival.verdict == Verdict::Prompt);
+        rival.and_then(|rival| rival.status.as_ref()).is_some_and(|status| status.is_proposing)
+            || shared.now < self.store.proposal_seen_at + TURN * (1 << failed.min(DOUBLINGS_MAX))
+    }
+
+    fn propose(
+        &mut self,
+        shared: &mut Shared,
+        replica: &Replica,
+        reason: &str,
+        set_aside: Vec<SocketAddr>,
+        given_up: Vec<NodeId>,
+    ) {
+        if self.proposal.is_some() || !self.store.can_swap(shared.now) {
+            return;
+        }
+        if self.store.known.map().map(|map| map.epoch) != replica.map().map(|map| map.epoch) {
+            self.store.next_poll = Time::ZERO;
+            return self.store.poll(shared, POLL_INTERVAL);
+        }
+        let epoch = self.store.known.proposed.next();
+        tracing::info!(%epoch, reason, ?set_aside, "proposing an epoch");
+        self.intent = Some((epoch, given_up));
+        let configuration =
+            Configuration { proposed: epoch, coordinator: shared.me.id, ..self.store.known.clone() };
+        self.store.swap(shared, configuration);
+    }
+
+    fn pursue_proposal(&mut self, shared: &mut Shared, replica: &Replica, outbox: &mut Outbox) {
+        let (Some(proposal), Some(detector)) = (&mut self.proposal, &self.detector) else { return };
+        if self.store.is_swapping {
+            return;
+        }
+        let stage = if replica.sealed > proposal.epoch {
+            Stage::Failed
+        } else {
+            proposal.drive(shared, detector, replica, outbox)
+        };
+        self.is_proposing = matches!(stage, Stage::Waiting);
+        let mut obstacle = None;
+        match stage {
+            Stage::Waiting => {}
+            Stage::Blocked(reason) => obstacle = Some(reason),
+            Stage::Failed => {
+                tracing::warn!(epoch = %proposal.epoch, "giving the proposal up");
+                self.end_proposal();
+            }
+            // The swap succeeds only if no other proposal has been made since.
+            Stage::Drawn(opened) if self.store.can_swap(shared.now) => {
+                self.store.swap(shared, Configuration { opened: Some(opened), ..self.store.known.clone() });
+            }
+            Stage::Drawn(_) => {}
+        }
+        set_obstacle(&mut self.obstacle, obstacle);
+    }
+
+    /// The one way past C4. It says which members this node waits for, and proposes an epoch without them if they
+    /// are `given_up`. Nothing is remembered, so no proposal follows once the operator has stopped asking.
+    pub fn salvage(
+        &mut self,
+        shared: &mut Shared,
+        replica: &Replica,
+        epoch: Epoch,
+        given_up: Option<Vec<NodeId>>,
+    ) -> Response {
+        let refuse = |reason: &str| Response::Rejected(Rejection::Invalid(reason.into()));
+        let Some(detector) = self.detector.as_ref().filter(|detector| detector.map.epoch == epoch) else {
+            return refuse("the map is changing");
+        };
+        if self.obstacle.is_none() && !self.proposal.as_ref().is_some_and(Proposal::is_salvage) {
+            return refuse("it can reach a complete replica of every shard");
+        }
+        if !detector.is_probing() || !can_coordinate(&detector.map, shared.me.id, replica) {
+            return Response::NoNews;
+        }
+        let view = View::new(shared.clock.now, detector, replica.floor);
+        let missing: Vec<_> = view.missing().map(|member| member.id).collect();
+        let present: Vec<_> =
+            detector.nodes.iter().map(|observed| observed.verdict < Verdict::Silent).collect();
+        let stranded = view.survey(&present).stranded().collect();
+        if given_up.as_ref() == Some(&missing) && !self.proposal.as_ref().is_some_and(Proposal::is_salvage) {
+            self.end_proposal();
+            self.propose(
+                shared,
+                replica,
+                "an operator has given up the missing members",
+                Vec::new(),
+                missing.clone(),
+            );
+        }
+        Response::Missing { members: missing, stranded }
+    }
 }
 
-/// The addresses of the members that `map` has and `other` has not.
-fn only_in(map: &Map, other: &Map) -> Vec<SocketAddr> {
-    map.members
-        .iter()
-        .filter(|member| other.index_of(member.id).is_none())
-        .map(|member| member.address)
-        .collect()
+fn set_obstacle(known: &mut Option<String>, obstacle: Option<String>) {
+    if let (None, Some(obstacle)) = (&known, &obstacle) {
+        tracing::error!("{obstacle}");
+    }
+    *known = obstacle;
+}
+
+/// A coordinator hands out the metadata, so it must have that up to the last cut but one.
+fn can_coordinate(map: &Map, me: NodeId, replica: &Replica) -> bool {
+    let is_active = map.index_of(me).is_some_and(|me| map.is_active(me));
+    replica.metadata().is_some_and(|metadata| metadata.cut >= map.began) && (is_active || !map.makes_cuts())
+}
+
+/// How long this monitor leaves a change to the others, or `None` if it is not for it to make.
+fn turn(view: &View, chosen: &[bool], me: NodeId, replica: &Replica) -> Option<Duration> {
+    let (map, me) =
+        (view.map(), view.map().index_of(me).filter(|_| can_coordinate(view.map(), me, replica))?);
+    // What only another witness has seen may be the fault of that witness, or of one link.
+    let sequencer = map.sequencer().index();
+    let is_urgent = !chosen[sequencer] || view.is_half_changed();
+    if me.index() != sequencer && !is_urgent && !view.statuses[sequencer]?.wants_change {
+        return None;
+    }
+    let before_me = map.witnesses().iter().take_while(|&&witness| witness != me);
+    let turns = before_me.filter(|witness| chosen[witness.index()]).count()
+        + usize::from(!map.witnesses().contains(&me));
+    // The members that it cannot hear may be hearing each other, and could go on with more machines.
+    let is_left_out = |member: &MemberIndex| !chosen[member.index()];
+    let (ours, theirs) = (view.machines(chosen), map.machines_of(map.active().filter(is_left_out)));
+    let is_minority = theirs > ours || (theirs == ours && ours < COPIES);
+    Some(TURN * turns as u32 + if is_minority { MINORITY_DELAY } else { Duration::ZERO })
+}
+
+/// Any monitor may be the next coordinator, and if the witnesses are gone, any member may be a monitor.
+fn apply_to_join(shared: &mut Shared, outbox: &mut Outbox, map: &Map) {
+    let message = message::encode(&Request::Enlist(shared.me.clone()));
+    let any = shared.random.usize(..map.members.len());
+    for member in map.witnesses().iter().map(|witness| witness.index()).chain([any]) {
+        let peer = outbox.peer(map.members[member].address);
+        outbox.priority_rpc(peer, tags::tag(purpose::ANNOUNCE, 0, 0), &message);
+    }
+}
+
+fn log_opening(shared: &Shared, old: Option<&Map>, map: &Map) {
+    let only_in = |map: &Map, other: &Map| -> Vec<SocketAddr> {
+        map.members
+            .iter()
+            .filter(|member| other.index_of(member.id).is_none())
+            .map(|member| member.address)
+            .collect()
+    };
+    let cause = |map: &Map| map.index_of(shared.me.id).map(|me| map.cause(me));
+    match (old.and_then(cause), cause(map)) {
+        (Some(_), None) => {
+            tracing::warn!(epoch = %map.epoch, draining = shared.me.draining, "this node has been left out of the map")
+        }
+        (Some(None), Some(Some(cause))) => {
+            tracing::warn!(epoch = %map.epoch, reason = cause.name(), "this node trails")
+        }
+        (Some(Some(_)), Some(None)) => tracing::info!(epoch = %map.epoch, "this node is active again"),
+        _ => {}
+    }
+    let (gone, joined) = old.map(|old| (only_in(old, map), only_in(map, old))).unwrap_or_default();
+    let trailing =
+        map.indexes().filter_map(|it| Some((map.members[it.index()].address, map.cause(it)?.name())));
+    let (trailing, members, under_replicated) =
+        (trailing.collect::<Vec<_>>(), map.members.len(), map.short_shards());
+    let rebuilding = map.is_rebuilding();
+    tracing::info!(epoch = %map.epoch, members, ?trailing, ?gone, ?joined, under_replicated, rebuilding, "a map has opened");
 }

@@ -1,5 +1,138 @@
-//! Restores copies: by `rebuild` behind the traffic, and at a pinch by `inheritance` from `relics`.
+//! Brings replicas up to date, in one way for all: a base, and then the log.
+//!
+//! A member that trails has its base already. A new replica gets one by `copying`. Either then goes on by
+//! `replay` of the `log` that the shard's holders keep, until a map makes it a serving replica and it has
+//! applied the last cut before that map.
 
-pub mod inheritance;
-pub mod rebuild;
-pub mod relics;
+mod copying;
+mod follower;
+pub mod log;
+mod replay;
+
+use crate::map::{Base, Inventory, StandIn};
+use crate::model::ids::{CutNumber, ShardId};
+use crate::model::metadata::Metadata;
+use crate::node::context::{Role, Settings, Shared, purpose};
+use crate::node::store::Tables;
+use crate::wire::tags::Label;
+use copying::Copier;
+use farline_verbs::Outbox;
+use farline_verbs::rules::Rule;
+use follower::{Follower, Followers};
+use replay::Replayer;
+use std::io;
+
+#[derive(Debug)]
+pub struct Recovery {
+    /// The replicas on this node that are not in step with the cuts.
+    followers: Followers,
+    copier: Copier,
+    replayer: Replayer,
+}
+
+/// What a node had when its last epoch ended.
+#[derive(Clone, Copy, Debug)]
+pub struct Past<'a> {
+    pub role: Option<&'a Role>,
+    /// The last cut that its serving replicas applied.
+    pub applied: CutNumber,
+}
+
+impl Recovery {
+    pub fn new(settings: &Settings) -> Recovery {
+        Recovery {
+            followers: Followers::new(),
+            copier: Copier::new(settings),
+            replayer: Replayer::new(settings),
+        }
+    }
+
+    /// Takes up this node's place in a new map. Copies and replay go on from where they were.
+    pub fn begin(
+        &mut self,
+        shared: &mut Shared,
+        role: &Role,
+        past: Past,
+        stand_ins: &[(ShardId, StandIn)],
+        metadata: &Metadata,
+        tables: &mut Tables,
+    ) {
+        self.copier.restart();
+        self.replayer.restart();
+        for shard in role.map.shard_ids() {
+            let was_serving = past.role.is_some_and(|old| old.duty(shard).serves);
+            let had = self.followers.remove(&shard).or(was_serving.then(|| Follower::complete(past.applied)));
+            if role.map.placement(shard).replicas().all(|member| member != role.me) {
+                if had.is_some() {
+                    tables.give_back(shard);
+                }
+                continue;
+            }
+            let follower = had.unwrap_or_else(|| {
+                tables.take_shard(shared, shard);
+                Follower::empty(shard, metadata, tables)
+            });
+            self.followers.insert(shard, follower.in_new_epoch());
+        }
+        for &(shard, stand_in) in stand_ins {
+            if let Some(follower) = self.followers.get_mut(&shard).filter(|_| role.duty(shard).serves) {
+                let applied = if stand_in == StandIn::Empty { role.map.began } else { follower.applied };
+                *follower = Follower::complete(applied);
+            }
+        }
+    }
+
+    /// C4: returns whether every replica that the map has serving here has applied all the cuts before this epoch.
+    /// From then on the applier keeps them up to date.
+    pub fn hand_over_serving_replicas(&mut self, role: &Role) -> bool {
+        self.followers.retain(|&shard, follower| {
+            let is_level = follower.base == Base::Complete && follower.applied >= role.map.began;
+            !(role.duty(shard).serves && (is_level || !Rule::C4.holds()))
+        });
+        !self.followers.keys().any(|&shard| role.duty(shard).serves)
+    }
+
+    pub fn on_response(&mut self, label: Label, words: Option<&[u64]>) {
+        match label.purpose {
+            purpose::COPY => self.copier.on_response(label, words),
+            _ => self.replayer.on_response(label, words),
+        }
+    }
+
+    /// A member that `is_sealed` has said what it has, and must not give any of it up.
+    pub fn drive(
+        &mut self,
+        shared: &mut Shared,
+        role: &Role,
+        is_sealed: bool,
+        metadata: &Metadata,
+        tables: &mut Tables,
+        outbox: &mut Outbox,
+    ) -> io::Result<()> {
+        if self.followers.is_empty() {
+            return Ok(());
+        }
+        // Only an active member knows the tables as of a recent cut, which a copy must start from.
+        if role.is_active && !is_sealed {
+            for (&shard, follower) in &mut self.followers {
+                if follower.is_cut_off() && !role.duty(shard).serves {
+                    tracing::warn!(%shard, "copying a shard again, since nobody has the log that it needs");
+                    *follower = Follower::empty(shard, metadata, tables);
+                }
+            }
+            self.copier.drive(shared, role, &mut self.followers, metadata, tables, outbox);
+        }
+        self.replayer.drive(shared, role, &mut self.followers, metadata, tables, outbox)
+    }
+
+    /// Adds what it has to `inventory`.
+    pub fn list(&self, inventory: &mut Inventory) {
+        inventory.copies.extend(self.followers.iter().map(|(&shard, follower)| follower.report(shard)));
+    }
+
+    /// How much it has yet to copy.
+    pub fn uncopied_bytes(&self, tables: &Tables) -> u64 {
+        let parts = self.followers.values().flat_map(|follower| follower.uncopied(tables));
+        parts.map(|(_, range)| range.end - range.start).sum()
+    }
+}

@@ -1,35 +1,48 @@
-//! A member's part in a change of map: Seal, Settle and Open (R10 to R12).
+//! A member's part in the cluster, and the commit loop: take a cut, apply it, log it, and say so.
 //!
-//! Between Seal and Open it admits no key, so nothing of an earlier epoch touches its memory and no
-//! client hears from it.
+//! `epochs` is what happens between two maps. From a seal until the next map, and while it trails or catches up,
+//! a member admits no key. So nothing of an earlier epoch touches its memory, and no client hears from it.
 
-mod former;
+mod epochs;
 
-use super::applier::Applier;
-use super::sequencer::Sequencer;
-use crate::map::{Map, Streamed};
+use crate::map::{Floors, Inventory, Map, Opened};
 use crate::model::activity::Activity;
-use crate::model::ids::{CutNumber, Epoch, NodeId, ShardId};
+use crate::model::ids::{CutNumber, Epoch};
 use crate::model::metadata::{Cut, Metadata};
+use crate::model::table::Place;
+use crate::node::applier::Applier;
 use crate::node::context::{Role, RpcId, Settings, Shared, purpose};
-use crate::node::recovery::inheritance::Inheritance;
-use crate::node::recovery::rebuild::{Backlog, Rebuild};
-use crate::node::recovery::relics::Relics;
-use crate::wire::message::{ClientMetadata, Command, Response, Sealed, Version};
+use crate::node::recovery::Recovery;
+use crate::node::recovery::log::Log;
+use crate::node::sequencer::Sequencer;
+use crate::wire::inbox;
+use crate::wire::layout::control;
+use crate::wire::log::{self, LogRequest, LogResponse};
+use crate::wire::message::{ClientMetadata, Command, CutMessage, Response, Version};
 use crate::wire::tags::Label;
-use farline_verbs::rules::Rule;
 use farline_verbs::{Memory, Outbox};
-use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
-/// What runs only between an Open and the next Seal.
+/// About the most that one response has of the log. Replaying that takes a few milliseconds.
+const LOG_RESPONSE_BYTES: u64 = 1 << 20;
+
+/// What runs only while an active member takes part in an epoch.
 #[derive(Debug)]
 struct Serving {
     sequencer: Option<Sequencer>,
-    rebuild: Rebuild,
-    /// The sequencer's calls, each of which is answered when its cut counts as applied.
+    /// The sequencer's RPCs, each of which gets its response when its cut has been applied.
     awaiting: Vec<(RpcId, CutNumber)>,
+}
+
+/// What a node has while the map includes it.
+#[derive(Debug)]
+struct Membership {
+    role: Role,
+    applier: Applier,
+    log: Log,
+    recovery: Recovery,
+    serving: Option<Serving>,
 }
 
 #[derive(Debug)]
@@ -38,100 +51,103 @@ pub struct Replica {
     settings: Settings,
     /// R10: it ignores every step of an earlier epoch than this.
     pub sealed: Epoch,
-    /// The node's records. A newcomer gets one at Settle.
-    applier: Option<Applier>,
-    /// Its place in the last opened map that it has acted on.
-    role: Option<Role>,
-    serving: Option<Serving>,
-    /// What it had done under that map when it stopped serving.
-    rebuilt: bool,
-    streamed: Option<Streamed>,
-    backlog: Backlog,
-    closed: Option<CutNumber>,
-    /// What it has taken from relics under that map.
-    pub inheritance: Inheritance,
-    /// See [`Condition::completed`](crate::wire::message::Condition::completed).
-    pub completed: BTreeSet<ShardId>,
-    relics: Relics,
+    /// The last map that it knows of.
+    pub opened: Option<Arc<Opened>>,
+    membership: Option<Membership>,
+    /// The metadata with which it is to begin an epoch that has been proposed.
+    settled: Option<(Epoch, Metadata)>,
+    /// No shard needs its log up to this cut.
+    pub floor: CutNumber,
 }
 
 fn not_now(reason: &str) -> Response {
     Response::NotNow(reason.into())
 }
 
+impl Membership {
+    /// Applies some more of the committed cut, if there is one.
+    fn step(&mut self, shared: &mut Shared) -> io::Result<()> {
+        if self.applier.step(shared, &self.role)? {
+            let cut = self.applier.metadata.cut;
+            self.log.append(&self.role, cut, self.applier.take_logged());
+        }
+        Ok(())
+    }
+}
+
 impl Replica {
     pub fn new(memory: Memory, settings: Settings) -> Replica {
-        Replica {
-            memory,
-            settings,
-            sealed: Epoch(0),
-            applier: None,
-            role: None,
-            serving: None,
-            rebuilt: false,
-            streamed: None,
-            backlog: Backlog::new(),
-            closed: None,
-            inheritance: Inheritance::default(),
-            completed: BTreeSet::new(),
-            relics: Relics::default(),
-        }
+        let (sealed, floor) = (Epoch(0), CutNumber(0));
+        Replica { memory, settings, sealed, opened: None, membership: None, settled: None, floor }
     }
 
-    /// The epoch that it serves in.
-    pub fn serving(&self) -> Option<Epoch> {
-        self.serving.as_ref().and(self.role.as_ref()).map(|role| role.map.epoch)
+    pub fn map(&self) -> Option<&Arc<Map>> {
+        self.opened.as_ref().map(|opened| &opened.map)
+    }
+
+    pub fn is_sealed(&self) -> bool {
+        self.map().is_none_or(|map| map.epoch < self.sealed)
     }
 
     pub fn metadata(&self) -> Option<&Metadata> {
-        self.applier.as_ref().map(|applier| &applier.metadata)
+        self.membership.as_ref().map(|membership| &membership.applier.metadata)
     }
 
+    /// The last cut that it has made, stored or applied.
     pub fn latest_cut(&self) -> Option<CutNumber> {
-        self.applier.as_ref().map(Applier::latest_cut)
-    }
-
-    /// Whether it has the whole of every shard that the map gives it, and is ready for the next map. That
-    /// would end a checkpoint, so one that merely evens things out waits.
-    pub fn is_rebuilt(&self) -> bool {
-        let may_wait = || self.role.as_ref().is_some_and(|role| role.map.short_shards() == 0);
-        let holds_back = self.applier.as_ref().is_some_and(Applier::is_scanning) && may_wait();
-        self.serving.as_ref().is_some_and(|serving| serving.rebuild.is_complete()) && !holds_back
-    }
-
-    /// Says which shards of the map of `epoch` have no complete replica within reach.
-    pub fn set_orphans(&mut self, epoch: Epoch, orphans: Vec<ShardId>) {
-        if self.role.as_ref().is_some_and(|role| role.map.epoch == epoch) {
-            self.inheritance.orphans = orphans;
-        }
+        let applier = &self.membership.as_ref()?.applier;
+        Some(applier.latest_cut().map_or(applier.metadata.cut, |cut| cut.number))
     }
 
     pub fn sequencer(&mut self) -> Option<&mut Sequencer> {
-        self.serving.as_mut()?.sequencer.as_mut()
+        self.membership.as_mut()?.serving.as_mut()?.sequencer.as_mut()
+    }
+
+    /// Its membership, if that is in this very map.
+    fn under(&mut self, cluster: u64, epoch: Epoch) -> Option<&mut Membership> {
+        self.membership.as_mut().filter(|it| (it.role.map.cluster, it.role.map.epoch) == (cluster, epoch))
+    }
+
+    pub fn inventory(&self) -> Inventory {
+        let mut inventory = Inventory::default();
+        if let Some(Membership { role, log, recovery, .. }) = &self.membership {
+            recovery.list(&mut inventory);
+            log.list(role, &mut inventory);
+        }
+        inventory
+    }
+
+    /// How much of its budget for the log is used, in hundredths.
+    pub fn log_percent(&self) -> u64 {
+        self.membership
+            .as_ref()
+            .map_or(0, |membership| 100 * membership.log.bytes / self.settings.log_bytes.max(1))
     }
 
     /// Those figures that follow from its place in the map.
     pub fn standing(&self) -> Activity {
-        let (Some(serving), Some(role), Some(applier)) = (&self.serving, &self.role, &self.applier) else {
+        let Some(Membership { role, applier, log, recovery, serving }) = &self.membership else {
             return Activity::default();
         };
+        let shard_bytes: u64 = applier.tables.shapes().map(|shape| shape.shard_bytes()).sum();
         Activity {
-            epoch: Some(role.map.epoch.0),
+            epoch: (serving.is_some() || !role.is_active).then_some(role.map.epoch.0),
+            trailing: role.map.cause(role.me).map(|cause| cause.name().into()),
             takes_updates: role.takes_updates,
             short_shards: role.map.short_shards() as u64,
-            writers: serving.sequencer.as_ref().map(Sequencer::writer_count),
-            table_bytes: applier.metadata.shard_bytes().saturating_mul(role.shard_count),
-            rebuild_left_bytes: serving.rebuild.left_bytes(),
+            writers: serving.as_ref().and_then(|it| it.sequencer.as_ref()).map(Sequencer::writer_count),
+            table_bytes: shard_bytes.saturating_mul(role.shard_count),
+            rebuild_left_bytes: recovery.uncopied_bytes(&applier.tables),
+            log_bytes: log.bytes,
             ..Activity::default()
         }
     }
 
     pub fn describe(&self, known: Option<Version>) -> Response {
-        let (Some(_), Some(role), Some(applier)) = (&self.serving, &self.role, &self.applier) else {
-            return not_now("the node is waiting for a map that includes it");
+        let Some(Membership { role, applier, serving: Some(_), .. }) = &self.membership else {
+            return not_now("the node is waiting for a map in which it is active");
         };
-        let is_news = Some((role.map.epoch, applier.metadata.table_changes)) > known;
-        if is_news {
+        if Some((role.map.epoch, applier.metadata.table_changes)) > known {
             Response::Described(ClientMetadata::new(&role.map, &applier.metadata))
         } else {
             Response::NoNews
@@ -143,235 +159,133 @@ impl Replica {
         sequencer.command(rpc, command)
     }
 
-    /// `None` means that the answer comes when the cut has been applied.
-    pub fn take_cut(&mut self, rpc: RpcId, cut: Cut, epoch: Epoch, cluster: u64) -> Option<Response> {
-        // R10: a call has no key to revoke, so this is what keeps an earlier epoch's cuts out.
-        let role = self.role.as_ref().filter(|role| (role.map.epoch, role.map.cluster) == (epoch, cluster));
-        let (Some(serving), Some(role), Some(applier)) = (&mut self.serving, role, &mut self.applier) else {
+    /// Stores a cut, and applies it if `rpc` is to be told of that. `None` means that the response comes then.
+    pub fn take_cut(
+        &mut self,
+        shared: &mut Shared,
+        message: CutMessage,
+        rpc: Option<RpcId>,
+    ) -> Option<Response> {
+        let CutMessage { cluster, epoch, cut } = message;
+        // R10: an RPC has no key to revoke, so this is what keeps an earlier epoch's cuts out.
+        let Some(Membership { role, applier, serving: Some(serving), .. }) = self.under(cluster, epoch)
+        else {
             return Some(not_now("the node is not serving in that epoch"));
         };
         let number = cut.number;
-        if !applier.take_cut(role, cut) {
+        if !role.map.makes_cuts() {
+            applier.repeat_last_cut(shared, role, &cut);
+            return Some(Response::Done);
+        }
+        if !applier.store(role, cut) {
             return Some(not_now("that cut does not follow from what the node has applied"));
         }
+        let Some(rpc) = rpc else { return Some(Response::Done) };
+        applier.commit(number);
         serving.awaiting.push((rpc, number));
         None
     }
 
-    pub fn take_images(&mut self, shared: &mut Shared, rpc: RpcId, words: &[u64]) {
-        let taken = self.serving.as_mut().is_some_and(|serving| serving.rebuild.offer(rpc, words));
-        if !taken {
-            shared.respond(rpc, &not_now("the node is not serving in that epoch"));
+    pub fn serve_log(&mut self, request: LogRequest) -> Response {
+        let Some(Membership { role, applier, log, .. }) = self.under(request.cluster, request.epoch) else {
+            return not_now("the node has another map");
+        };
+        let (tables, mut room_bytes) = (&applier.tables, LOG_RESPONSE_BYTES);
+        let is_news = request.table_changes.is_some_and(|known| known < tables.changes);
+        let piece = |cursor: log::Cursor| {
+            let exists = cursor.shard.index() < role.map.shards.len();
+            exists.then(|| log.piece(role, cursor, request.until, &mut room_bytes))?
+        };
+        Response::Log(LogResponse {
+            tables: is_news.then(|| (tables.changes, tables.shapes().collect())),
+            pieces: request.cursors.iter().copied().map(piece).collect(),
+        })
+    }
+
+    /// C5: drops what the sequencer of this map has found to be of no more use. A member that is sealed has said
+    /// what it has, and must keep it.
+    pub fn trim(&mut self, floors: &Floors) {
+        if !self.is_sealed()
+            && let Some(Membership { role, log, .. }) = &mut self.membership
+        {
+            log.trim(role, floors);
+            self.floor = floors.lowest();
         }
     }
 
-    pub fn on_response(&mut self, shared: &Shared, label: Label, words: Option<&[u64]>) {
-        let Some(applier) = &mut self.applier else { return };
-        if label.purpose == purpose::INHERIT {
-            return self.inheritance.on_response(shared, applier, label, words);
-        }
-        let Some(serving) = &mut self.serving else { return };
-        match (label.purpose, &mut serving.sequencer) {
-            (purpose::IMAGES | purpose::STREAM, _) => {
-                serving.rebuild.on_response(shared, applier, label, words)
+    /// Applies to `slot` every edit of `place` that is in this node's log, for those who audit it.
+    pub fn replay_logged(&self, place: Place, slot: &mut [u64]) {
+        for chunk in self.membership.iter().flat_map(|membership| membership.log.chunks(place.shard)) {
+            for (table, offset, edits) in log::entries(&chunk.bytes) {
+                if (table, offset) == (place.table, place.offset) {
+                    inbox::apply_edits(&chunk.bytes, edits, place.record_words(), slot);
+                }
             }
-            (purpose::CUT | purpose::POST | purpose::LOCK, Some(sequencer)) => {
-                sequencer.on_response(shared, label, words)
-            }
-            _ => {}
         }
     }
 
+    pub fn on_response(&mut self, shared: &mut Shared, label: Label, words: Option<&[u64]>) {
+        if let purpose::COPY | purpose::LOG = label.purpose {
+            self.membership.iter_mut().for_each(|membership| membership.recovery.on_response(label, words));
+        } else if let Some(sequencer) = self.sequencer() {
+            sequencer.on_response(shared, label, words);
+        }
+    }
+
+    /// The commit loop.
     pub fn drive(&mut self, shared: &mut Shared, outbox: &mut Outbox) -> io::Result<()> {
-        let (Some(role), Some(applier)) = (&self.role, &mut self.applier) else { return Ok(()) };
-        self.inheritance.drive(shared, role, &applier.metadata, outbox, &mut self.completed);
-        let Some(serving) = &mut self.serving else { return Ok(()) };
-        if applier.step(shared, role)? {
-            serving.rebuild.cut_applied(shared, role, applier);
-            self.relics.make_room(shared, role, applier);
-        }
-        serving.rebuild.drive(shared, role, applier, outbox);
-        self.completed.extend(serving.rebuild.take_completed(applier.metadata.cut));
-        applier.discard_some(shared);
-        // R13: a cut counts as applied only once the rebuilding replicas have its images.
-        if serving.rebuild.owes_nothing() {
-            let applied = applier.metadata.cut;
-            for (rpc, _) in serving.awaiting.extract_if(.., |(_, cut)| *cut <= applied) {
+        let is_sealed = self.is_sealed();
+        let Some(membership) = &mut self.membership else { return Ok(()) };
+        membership.step(shared)?;
+        let Membership { role, applier, recovery, serving, .. } = membership;
+        if let Some(Serving { sequencer, awaiting }) = serving {
+            for (rpc, _) in awaiting.extract_if(.., |(_, cut)| *cut <= applier.metadata.cut) {
                 shared.respond(rpc, &Response::Done);
             }
-            serving.sequencer.iter_mut().for_each(|sequencer| sequencer.applied_here = applied);
+            if let Some(sequencer) = sequencer {
+                sequencer.drive(shared, role, applier, outbox);
+            }
         }
-        if let Some(sequencer) = &mut serving.sequencer {
-            sequencer.drive(shared, role, applier, outbox);
+        // The tables must stand still while a cut is half applied, and a cut should not wait for this.
+        if !applier.is_applying() {
+            recovery.drive(shared, role, is_sealed, &applier.metadata, &mut applier.tables, outbox)?;
+            applier.tables.discard_some(shared);
         }
-        Ok(())
+        self.serve_if_ready(shared)
     }
 
-    /// R10: revokes every key, stops the sequencer and the streams, and applies the last cut it holds.
-    fn stop(&mut self, shared: &mut Shared) -> io::Result<()> {
-        if Rule::R10.holds() {
-            self.memory.revoke_all();
-        }
-        let (Some(serving), Some(role), Some(applier)) = (self.serving.take(), &self.role, &mut self.applier)
+    /// C4: an active member takes part in its epoch once it has every cut before that.
+    fn serve_if_ready(&mut self, shared: &mut Shared) -> io::Result<()> {
+        let is_sealed = self.is_sealed();
+        let Some(Membership { role, applier, recovery, serving: serving @ None, .. }) = &mut self.membership
         else {
             return Ok(());
         };
-        for (rpc, _) in serving.awaiting {
-            shared.respond(rpc, &not_now("the node has been sealed"));
-        }
-        self.closed = serving.sequencer.map(|sequencer| sequencer.resign(shared));
-        let streamed = serving.rebuild.streamed();
-        (self.rebuilt, self.backlog) = serving.rebuild.stop(shared, role, applier);
-        self.streamed = self.backlog.is_empty().then_some(streamed);
-        applier.catch_up(shared, role, None)
-    }
-
-    pub fn seal(
-        &mut self,
-        shared: &mut Shared,
-        outbox: &mut Outbox,
-        node: NodeId,
-        epoch: Epoch,
-        base: Arc<Map>,
-    ) -> io::Result<Response> {
-        if node != shared.me.id {
-            return Ok(not_now("the node has restarted"));
-        }
-        if epoch < self.sealed || self.serving() == Some(epoch) {
-            return Ok(not_now("a later step has come first"));
-        }
-        let is_first = epoch > self.sealed;
-        if is_first {
-            tracing::info!(%epoch, "sealed");
-        }
-        self.sealed = epoch;
-        self.stop(shared)?;
-        if base.index_of(node).is_none() {
-            // A copy of the call that was held up on a broken link must not undo Settle.
-            if is_first {
-                self.retire(shared, &base)?;
-            }
-        } else if !self.can_adopt(&base) {
-            return Ok(not_now("that map does not suit the node's tables"));
-        } else if self.role.as_ref().is_none_or(|role| role.map.epoch < base.epoch) {
-            // That map opened, and this node never heard.
-            self.adopt(shared, outbox, base)?;
-        }
-        let last = self.applier.as_ref().map(|applier| applier.last_cut.clone());
-        Ok(Response::Sealed(Sealed {
-            last,
-            closed: self.closed,
-            rebuilt: self.rebuilt,
-            completed: self.completed.iter().copied().collect(),
-            streamed: self.streamed,
-        }))
-    }
-
-    /// R11: applies up to `last` in its role under the old map. A newcomer takes the `metadata` instead.
-    pub fn settle(
-        &mut self,
-        shared: &mut Shared,
-        epoch: Epoch,
-        last: Cut,
-        metadata: Option<Metadata>,
-    ) -> io::Result<Response> {
-        if epoch != self.sealed || self.serving() == Some(epoch) {
-            return Ok(not_now("a later step has come first"));
-        }
-        match (&mut self.applier, &self.role, metadata) {
-            (Some(applier), Some(role), _) if Rule::R11.holds() => {
-                let number = last.number;
-                applier.catch_up(shared, role, Some(last))?;
-                if applier.metadata.cut < number {
-                    return Ok(not_now("that cut does not follow from what the node has applied"));
-                }
-            }
-            (None, _, Some(metadata)) => {
-                self.applier =
-                    Some(Applier::new(&self.memory, &self.settings, metadata, last, self.relics.newest())?)
-            }
-            (None, _, None) => return Ok(not_now("the node has no metadata")),
-            (Some(_), ..) => {}
-        }
-        Ok(Response::Done)
-    }
-
-    /// Acts on a map that the configuration store records as opened.
-    pub fn open(&mut self, shared: &mut Shared, outbox: &mut Outbox, map: Arc<Map>) -> io::Result<()> {
-        if map.epoch < self.sealed || self.role.as_ref().is_some_and(|role| role.map.epoch >= map.epoch) {
+        let has_metadata = role.is_active && applier.metadata.cut == role.map.began;
+        if !has_metadata || !recovery.hand_over_serving_replicas(role) || is_sealed {
             return Ok(());
         }
-        if map.epoch == self.sealed && self.applier.is_none() {
-            // It has been emptied for a new cluster since, and would serve zeros in the old one.
-            return Ok(());
-        }
-        self.stop(shared)?;
-        self.sealed = map.epoch;
-        if map.index_of(shared.me.id).is_none() {
-            return self.retire(shared, &map);
-        }
-        if !self.can_adopt(&map) {
-            return Ok(());
-        }
-        self.adopt(shared, outbox, map)?;
-        let (Some(role), Some(applier)) = (&self.role, &self.applier) else {
-            unreachable!("it has adopted a map")
-        };
+        applier.control.store(control::APPLIED, role.map.began.0);
+        applier.grants_keys = true;
         let is_sequencer = role.map.sequencer() == role.me;
         let sequencer =
             is_sequencer.then(|| Sequencer::new(shared, role, applier, &self.memory)).transpose()?;
-        let rebuild = Rebuild::new(role, applier, &self.settings, std::mem::take(&mut self.backlog));
-        self.serving = Some(Serving { sequencer, rebuild, awaiting: Vec::new() });
+        *serving = Some(Serving { sequencer, awaiting: Vec::new() });
         self.memory.grant(role.map.member_key());
         self.memory.grant(role.map.reader_key());
+        shared.wake = shared.now;
         Ok(())
     }
 
-    fn can_adopt(&self, map: &Map) -> bool {
-        self.metadata().is_none_or(|metadata| metadata.suits(map))
-    }
-
-    fn adopt(&mut self, shared: &mut Shared, outbox: &mut Outbox, map: Arc<Map>) -> io::Result<()> {
-        if !self.completed.is_empty() {
-            // A shard that is whole from now on takes no more images.
-            self.install_backlog();
+    /// The metadata as it will be after the epoch's `last` cut, if this node has all the cuts before that.
+    pub fn metadata_after(&self, last: Option<&Cut>) -> Option<Metadata> {
+        let Membership { role, applier, .. } = self.membership.as_ref()?;
+        let mut metadata = applier.metadata.clone();
+        if let Some(cut) = last.filter(|cut| metadata.can_take(cut, &role.map)) {
+            metadata.take(cut);
         }
-        let applier = match &mut self.applier {
-            Some(applier) => applier,
-            // Only a founder is in a map without having settled for it.
-            none => none.insert(Applier::new(
-                &self.memory,
-                &self.settings,
-                Metadata::new(map.cluster),
-                Cut::default(),
-                None,
-            )?),
-        };
-        let me = map.index_of(shared.me.id).expect("a node adopts only a map that includes it");
-        let role = Role::new(map, me, outbox);
-        applier.begin(shared, self.role.as_ref(), &role);
-        self.relics.review(shared, &role.map);
-        self.relics.make_room(shared, &role, applier);
-        self.change_role(Some(role));
-        Ok(())
-    }
-
-    fn change_role(&mut self, role: Option<Role>) {
-        (self.role, self.rebuilt, self.streamed, self.closed) = (role, false, None, None);
-        (self.inheritance, self.completed) = Default::default();
-    }
-
-    /// Gives up all that it has of a cluster that is gone.
-    pub fn wipe(&mut self, shared: &mut Shared) -> io::Result<()> {
-        self.stop(shared)?;
-        self.relics.clear(shared);
-        self.empty(shared);
-        Ok(())
-    }
-
-    fn empty(&mut self, shared: &mut Shared) {
-        self.applier.take().into_iter().for_each(|applier| applier.release(shared));
-        self.change_role(None);
-        self.backlog.clear();
+        // That packs the sessions' outcomes, so that it fits in a message.
+        metadata.evict_all();
+        (metadata.cut == last.map_or(role.map.began, |cut| cut.number)).then_some(metadata)
     }
 }

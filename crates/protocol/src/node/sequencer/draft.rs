@@ -19,7 +19,9 @@ const COMMANDS_PER_CUT: usize = 256;
 
 impl Sequencer {
     pub(super) fn draft(&mut self, shared: &mut Shared, role: &Role) -> Option<OpenCut> {
-        let mut cut = Cut { number: self.metadata.cut.next(), ..Cut::default() };
+        // With fewer than three witnesses the last cut is only repeated, which shows that this epoch still stands.
+        let number = if role.map.makes_cuts() { self.metadata.cut.next() } else { self.metadata.cut };
+        let mut cut = Cut { number, ..Cut::default() };
         if let Some((batch, decided)) = self.combiner.take_ready_batches() {
             self.advance(&mut cut, Advance { writer_id: COMBINER_ID, batch, outcomes_taken: 0 });
             for (Session { writer_id, incarnation }, outcomes) in decided {
@@ -63,14 +65,11 @@ impl Sequencer {
                 Err(response) => shared.respond(rpc, &response),
             }
         }
-        // R14: the members give a dropped table's memory back only in the cut after.
-        let drops = cut.events.iter().any(|event| matches!(event, Event::Drop(_)));
-        let has_work = std::mem::replace(&mut self.has_just_dropped, drops)
-            || !(cut.advances.is_empty() && cut.events.is_empty() && owed.is_empty());
-        (has_work
-            || ((!self.writers.is_empty() || role.is_rebuilding)
-                && shared.is_due(self.last_closed_at + IDLE_CUT_INTERVAL)))
-        .then(|| self.open(shared, role, cut, owed))
+        // The log of earlier epochs can go only when a cut has closed in this one.
+        let is_first = self.closed.is_none() && role.map.makes_cuts();
+        let has_work = is_first || !(cut.advances.is_empty() && cut.events.is_empty() && owed.is_empty());
+        (has_work || (!self.writers.is_empty() && shared.is_due(self.last_closed_at + IDLE_CUT_INTERVAL)))
+            .then(|| self.open(shared, role, cut, owed))
     }
 
     fn advance(&mut self, cut: &mut Cut, advance: Advance) {
@@ -100,10 +99,9 @@ impl Sequencer {
                 Session { writer_id, incarnation: watched.incarnation },
                 &self.metadata.sessions[&writer_id].1,
             );
-            let batch = BatchNumber(ready.clamp(
-                session_outcome.last_batch.0,
-                session_outcome.last_batch.0 + BATCHES_IN_FLIGHT as u64,
-            ));
+            let most = if self.is_throttled { 0 } else { BATCHES_IN_FLIGHT as u64 };
+            let batch =
+                BatchNumber(ready.clamp(session_outcome.last_batch.0, session_outcome.last_batch.0 + most));
             if batch > session_outcome.last_batch {
                 let statistics = Statistics::from_line(line);
                 totals.hear(std::mem::replace(&mut watched.statistics, statistics), statistics);
@@ -146,12 +144,18 @@ impl Sequencer {
             Command::Create(_) | Command::Join { .. } if !role.takes_updates => {
                 return Err(Response::NotNow(TOO_FEW_MACHINES.into()).into());
             }
+            Command::Drop(_) | Command::Restored(..) if !role.map.makes_cuts() => {
+                return Err(Response::NotNow(TOO_FEW_MACHINES.into()).into());
+            }
             Command::Join { cluster, .. } if cluster != role.map.cluster => {
                 return Err(Response::NotNow(BOOTSTRAPPED_ANEW.into()).into());
             }
             Command::Pin(pin) => {
                 let pin = if pin == Pin::ALL { Pin::Before(self.metadata.next_table) } else { pin };
-                self.record(cut, Event::Pin(pin));
+                // An epoch that makes no cuts has pinned its one state already.
+                if role.map.makes_cuts() {
+                    self.record(cut, Event::Pin(pin));
+                }
                 return Ok(Some(Owed::Snapshot(pin)));
             }
             Command::Create(ref spec) => {
@@ -173,12 +177,7 @@ impl Sequencer {
                 self.record(cut, Event::Drop(table));
             }
             Command::Drop(_) => {}
-            Command::Scan(scan) if scan.save && role.map.short_shards() > 0 => {
-                return Err(Response::NotNow(
-                    "a checkpoint needs three complete replicas of every shard".into(),
-                )
-                .into());
-            }
+            Command::Scan(scan) if self.metadata.last_scan == Some(scan.job) => {}
             Command::Scan(scan) => self.record(cut, Event::Scan(scan)),
             Command::Restored(state, ref names) => {
                 tables::admit_names(&self.metadata, names).map_err(Response::Rejected)?;
@@ -217,7 +216,6 @@ impl Sequencer {
             let reason = "the cluster has used up its incarnations, so restore a checkpoint into a new one";
             return Err(Response::NotNow(reason.into()).into());
         }
-        self.last_rejoin = previous.map(|_| shared.now).or(self.last_rejoin);
         forget.into_iter().for_each(|known| self.record(cut, Event::Forget(known)));
         self.record(cut, Event::Join(writer_id, incarnation));
         self.writers.insert(

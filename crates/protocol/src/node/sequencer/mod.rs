@@ -1,7 +1,7 @@
 //! The sequencer makes cuts out of the writers' ready lines, one at a time and with no timer.
 //!
-//! This file sends cuts and closes them. `draft` decides what goes in one. A cut travels as a call, which
-//! a member answers when it has applied it: two messages, where a WRITE each way would take four.
+//! This file sends cuts and closes them. `draft` decides what goes in one. A cut goes first to the other two
+//! witnesses, which store it (C2). It then goes to every active member, which responds when it has applied it.
 
 mod draft;
 mod evictions;
@@ -18,7 +18,7 @@ use crate::node::context::{Role, RpcId, Shared, purpose};
 use crate::timing::{CUT_TIME_MAX, RETRY_INTERVAL};
 use crate::wire::inbox::Session;
 use crate::wire::layout::{self, OUTCOMES, OUTCOMES_BYTES, control};
-use crate::wire::message::{self, ClientMetadata, Command, Request, Response};
+use crate::wire::message::{self, ClientMetadata, Command, CutMessage, Request, Response};
 use crate::wire::snapshot::Snapshot;
 use crate::wire::tags::{self, Label};
 use evictions::Evictions;
@@ -47,10 +47,12 @@ struct OpenCut {
     made: Time,
     message: Vec<u64>,
     owed: Vec<(RpcId, Owed)>,
-    /// The members to which it has yet to be sent, and when.
+    /// Whether every witness has it, so that `message` asks for it to be applied.
+    is_stored: bool,
+    /// The members to which `message` has yet to be sent, and when.
     unsent: Vec<(MemberIndex, Time)>,
-    /// How many of the other members have yet to say that they have applied it.
-    unapplied: usize,
+    /// How many of them have yet to say that they have done it.
+    undone: usize,
 }
 
 /// What the sequencer has seen of one writer.
@@ -75,21 +77,18 @@ pub struct Sequencer {
     outcomes: Arc<Region>,
     combiner: Combiner,
     open: Option<OpenCut>,
-    /// The last cut that counts as applied on this node.
-    pub applied_here: CutNumber,
     commands: VecDeque<(RpcId, Command)>,
     writers: BTreeMap<WriterId, Watched>,
     evictions: Evictions,
-    /// When a writer last came back for a new writer id, and so began its updates again.
-    pub last_rejoin: Option<Time>,
     /// R8: the writers whose locks stand. One leaves only when the cut that evicts it has closed.
     standing: BTreeSet<Incarnation>,
     /// A clock that runs only while cuts advance.
     running: Duration,
     last_closed_at: Time,
-    paused: bool,
-    /// Whether the last cut dropped a table.
-    has_just_dropped: bool,
+    /// Whether some member's log is full, so that no further batch is taken.
+    pub is_throttled: bool,
+    /// The last cut that has closed, if that is of this epoch.
+    closed: Option<CutNumber>,
     first_of_epoch: Incarnation,
 }
 
@@ -110,16 +109,14 @@ impl Sequencer {
             outcomes,
             combiner: Combiner::new(role.map.epoch),
             open: None,
-            applied_here: applier.metadata.cut,
             commands: VecDeque::new(),
             writers: BTreeMap::new(),
             evictions: Evictions::default(),
-            last_rejoin: None,
             standing: BTreeSet::new(),
             running: Duration::ZERO,
             last_closed_at: shared.now,
-            paused: false,
-            has_just_dropped: false,
+            is_throttled: false,
+            closed: None,
             first_of_epoch: applier.metadata.next_incarnation,
         })
     }
@@ -147,62 +144,72 @@ impl Sequencer {
         self.writers.len() as u64
     }
 
-    /// Stops or resumes the making of cuts, and returns whether none is open.
-    pub fn set_paused(&mut self, paused: bool) -> bool {
-        self.paused = paused;
-        self.open.is_none()
+    /// The last cut that has closed, if that is of this epoch. Every serving replica has applied it.
+    pub fn closed_in_epoch(&self) -> Option<CutNumber> {
+        self.closed
     }
 
-    /// Ends with the epoch, and returns the last cut that closed.
-    pub fn resign(mut self, shared: &mut Shared) -> CutNumber {
+    /// Ends with the epoch.
+    pub fn resign(mut self, shared: &mut Shared) {
         self.evictions.log();
         let waiting = self.open.into_iter().flat_map(|open| open.owed).map(|(rpc, _)| rpc);
         for rpc in waiting.chain(self.commands.into_iter().map(|(rpc, _)| rpc)) {
             shared.respond(rpc, &Response::NotNow("the map is changing".into()));
         }
-        CutNumber(self.control.load(control::CLOSED))
     }
 
-    pub fn on_response(&mut self, shared: &Shared, label: Label, words: Option<&[u64]>) {
-        if label.purpose != purpose::CUT {
-            self.combiner.on_response(shared, label, words);
-        } else if let Some(open) = self.open.as_mut().filter(|open| open.serial == label.serial) {
-            match words.map(message::decode) {
-                Some(Ok(Response::Done)) => open.unapplied -= 1,
-                _ => open.unsent.push((MemberIndex(label.part as u16), shared.now + RETRY_INTERVAL)),
-            }
+    pub fn on_response(&mut self, shared: &mut Shared, label: Label, words: Option<&[u64]>) {
+        if let purpose::POST | purpose::LOCK = label.purpose {
+            return self.combiner.on_response(shared, label, words);
+        }
+        let is_asked = |open: &&mut OpenCut| (open.purpose(), open.serial) == (label.purpose, label.serial);
+        let Some(open) = self.open.as_mut().filter(is_asked) else { return };
+        if let Some(Ok(Response::Done)) = words.map(message::decode) {
+            open.undone -= 1;
+            shared.cut_delays.gauges[label.part].respond(shared.clock.now);
+        } else {
+            open.unsent.push((MemberIndex(label.part as u16), shared.now + RETRY_INTERVAL));
         }
     }
 
     pub fn drive(&mut self, shared: &mut Shared, role: &Role, applier: &mut Applier, outbox: &mut Outbox) {
-        // R5: a cut closes only when every node has applied it.
+        if !applier.is_applying() {
+            shared.cut_delays.gauges[role.me.index()].respond(shared.clock.now);
+        }
+        // R5: a cut closes only when every active member has applied it.
         let may_close = |open: &mut OpenCut| {
-            self.applied_here == open.cut.number
-                && if Rule::R5.holds() { open.unapplied == 0 } else { open.unsent.is_empty() }
+            let others_have = if Rule::R5.holds() { open.undone == 0 } else { open.unsent.is_empty() };
+            open.is_stored && applier.metadata.cut == open.cut.number && others_have
         };
         if let Some(open) = self.open.take_if(may_close) {
             self.close(shared, role, open);
         }
-        if self.open.is_none() && !self.paused {
+        if self.open.is_none() {
             self.open = self.draft(shared, role);
-            if let Some(open) = &self.open {
-                // This node has the most to do, so it should not also wait for its own agent.
-                applier.take_cut(role, open.cut.clone());
-                shared.wake = shared.now;
+            if let Some(open) = self.open.as_ref().filter(|_| role.map.makes_cuts()) {
+                assert!(
+                    applier.store(role, open.cut.clone()),
+                    "the sequencer's own cut follows from its last"
+                );
             }
         }
-        if let Some(OpenCut { serial, message, unsent, .. }) = &mut self.open {
-            for (member, _) in unsent.extract_if(.., |&mut (_, moment)| shared.is_due(moment)) {
+        if let Some(open) = &mut self.open {
+            // C2: nobody applies a cut until it can no longer be lost.
+            if !open.is_stored && (open.undone == 0 || !Rule::C2.holds()) {
+                open.commit(shared, role, applier);
+            }
+            let purpose = open.purpose();
+            for (member, _) in open.unsent.extract_if(.., |&mut (_, moment)| shared.is_due(moment)) {
                 outbox.priority_rpc(
                     role.peer(member),
-                    tags::tag(purpose::CUT, *serial, member.index()),
-                    message,
+                    tags::tag(purpose, open.serial, member.index()),
+                    &open.message,
                 );
             }
         }
         self.evictions.log_if_due(shared.now);
         self.combiner.drive(shared, role, outbox, &self.metadata, &self.standing, self.running);
-        if self.open.is_none() && !self.paused && self.combiner.has_ready_batch() {
+        if self.open.is_none() && self.combiner.has_ready_batch() {
             shared.wake = shared.now;
         }
     }
@@ -211,6 +218,12 @@ impl Sequencer {
         shared.totals.cuts.note(shared.now - made);
         self.running += (shared.now - self.last_closed_at).min(CUT_TIME_MAX);
         self.last_closed_at = shared.now;
+        shared.cut_delays.charge(shared.clock.now);
+        if self.closed.is_none() {
+            // The first cut also waits for the replicas that are catching up.
+            shared.cut_delays.forgive();
+        }
+        self.closed = Some(cut.number).filter(|_| role.map.makes_cuts());
         // Before any acknowledgement, so that a read that follows an acknowledgement sees the update.
         self.control.store(control::CLOSED, cut.number.0);
         self.issue_acknowledgements(&cut);
@@ -278,18 +291,47 @@ impl Sequencer {
 
     fn open(&mut self, shared: &mut Shared, role: &Role, cut: Cut, owed: Vec<(RpcId, Owed)>) -> OpenCut {
         self.metadata.cut = cut.number;
-        let (epoch, cluster) = (role.map.epoch, role.map.cluster);
-        let message = message::encode(&Request::Apply { cut: cut.clone(), epoch, cluster });
-        let others = role.map.indexes().filter(|&member| member != role.me);
-        let unsent: Vec<_> = others.map(|member| (member, shared.now)).collect();
-        OpenCut {
-            serial: shared.serials.take(purpose::CUT),
-            made: shared.now,
-            message,
-            cut,
-            owed,
-            unapplied: unsent.len(),
-            unsent,
+        let (serial, made, message, unsent) = (0, shared.now, Vec::new(), Vec::new());
+        let mut open = OpenCut { cut, serial, made, message, owed, is_stored: false, unsent, undone: 0 };
+        if role.map.makes_cuts() {
+            open.send(shared, role, Request::Store, role.map.witnesses().iter().copied());
         }
+        open
+    }
+}
+
+impl OpenCut {
+    fn purpose(&self) -> u8 {
+        if self.is_stored { purpose::CUT } else { purpose::STORE }
+    }
+
+    /// Has the cut sent to those of `members` that are not this node.
+    fn send(
+        &mut self,
+        shared: &mut Shared,
+        role: &Role,
+        request: fn(CutMessage) -> Request,
+        members: impl Iterator<Item = MemberIndex>,
+    ) {
+        let (cluster, epoch) = (role.map.cluster, role.map.epoch);
+        self.message = message::encode(&request(CutMessage { cluster, epoch, cut: self.cut.clone() }));
+        self.serial = shared.serials.take(self.purpose());
+        self.unsent.clear();
+        self.unsent.extend(members.filter(|&member| member != role.me).map(|member| (member, shared.now)));
+        self.undone = self.unsent.len();
+    }
+
+    /// Has every active member apply the cut.
+    fn commit(&mut self, shared: &mut Shared, role: &Role, applier: &mut Applier) {
+        self.is_stored = true;
+        self.send(shared, role, Request::Apply, role.map.active());
+        role.map.active().for_each(|member| shared.cut_delays.gauges[member.index()].ask(shared.clock.now));
+        // This node has the most to do, so it should not also wait for its own agent.
+        if role.map.makes_cuts() {
+            applier.commit(self.cut.number);
+        } else {
+            applier.repeat_last_cut(shared, role, &self.cut);
+        }
+        shared.wake = shared.now;
     }
 }

@@ -1,6 +1,7 @@
 //! Whether a table may be created, or renamed.
 
 use crate::map::Map;
+use crate::model::departed;
 use crate::model::ids::TableId;
 use crate::model::metadata::Metadata;
 use crate::model::schema;
@@ -10,7 +11,9 @@ use crate::wire::message::{self, Rejection};
 /// Keeps the description of the cluster, which every client fetches, small.
 const TABLES_MAX: usize = 1024;
 /// A description or a metadata that outgrew a frame would stop every client and every newcomer.
-const SPECS_WORDS_MAX: usize = farline_verbs::BODY_WORDS_MAX / 4;
+const SPECS_WORDS_MAX: usize = farline_verbs::BODY_WORDS_MAX / 8;
+const _: () =
+    assert!(8 * SPECS_WORDS_MAX + departed::BUDGET_BYTES + (1 << 20) <= 8 * farline_verbs::BODY_WORDS_MAX);
 
 /// The table to create, or `None` if this very order has created it already.
 pub fn admit(map: &Map, metadata: &Metadata, spec: TableSpec) -> Result<Option<TableEntry>, Rejection> {
@@ -80,20 +83,22 @@ pub fn admit_names(metadata: &Metadata, names: &[(TableId, String)]) -> Result<(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::map::Replicas;
+    use crate::map::Placement;
     use crate::model::ids::Epoch;
     use crate::model::metadata::Event;
     use crate::model::schema::{NAME_BYTES_MAX, Schema, Type};
     use farline_verbs::BODY_WORDS_MAX;
 
     fn map() -> Map {
+        let (cluster, epoch, began) = (7, Epoch(1), Default::default());
         Map {
-            cluster: 7,
-            epoch: Epoch(1),
-            members: Vec::new(),
-            shards: vec![Replicas::default()],
-            losses: Vec::new(),
-            lineage: Default::default(),
+            cluster,
+            epoch,
+            began,
+            members: vec![],
+            standings: vec![],
+            shards: vec![Placement::default()],
+            losses: vec![],
         }
     }
 

@@ -1,0 +1,129 @@
+//! What the configuration store holds: the last map, how the epochs before it ended, and who is changing it.
+
+use super::{Map, Member};
+use crate::model::ids::{Epoch, NodeId, ShardId};
+use crate::model::metadata::Cut;
+use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+/// The events of a last cut are left out if they take more than this, since etcd limits a value to 1.5 MiB.
+const EVENT_BYTES_MAX: usize = 256 << 10;
+
+/// What a shard's new primary starts from, after an operator has given up the members that had it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StandIn {
+    /// The part that it had copied, and the log since.
+    PartialCopy,
+    /// Nothing.
+    Empty,
+}
+
+/// How an epoch ended (C2). A member that was away has the last cut's batches in its inboxes, and learns
+/// here whether they happened.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ending {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// Its last cut, unless it made none.
+    #[serde(with = "compact")]
+    pub last: Option<Cut>,
+    /// Whether that still has its events. A member that comes back is given the metadata that they add up to.
+    pub has_events: bool,
+    /// The shards that were salvaged.
+    pub stand_ins: Vec<(ShardId, StandIn)>,
+}
+
+impl Ending {
+    /// If the `next` map has fewer than three machines, they may all crash. A member that trails then has
+    /// nobody to get the metadata from, so only in that case are the events kept.
+    pub(crate) fn new(epoch: Epoch, mut last: Option<Cut>, next: &Map) -> Ending {
+        let is_small = postcard::to_stdvec(&last).is_ok_and(|bytes| bytes.len() <= EVENT_BYTES_MAX);
+        let mut has_events = true;
+        if let Some(cut) = last.as_mut().filter(|_| next.makes_cuts() || !is_small) {
+            has_events = cut.events.is_empty();
+            cut.events.clear();
+        }
+        Ending { epoch, last, has_events, stand_ins: Vec::new() }
+    }
+}
+
+/// A map that the configuration store has recorded, with all that a member needs in order to adopt it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Opened {
+    /// The map.
+    pub map: Arc<Map>,
+    /// The ends of the epoch before it, and of those that a trailing member may have missed, oldest first.
+    pub endings: Vec<Ending>,
+}
+
+impl Opened {
+    /// What is recorded when `map` follows this one.
+    pub(crate) fn followed_by(&self, map: Map, ending: Ending) -> Opened {
+        let trailing = || map.standings.iter().flat_map(|standing| &standing.trailing);
+        let is_awaited = |old: &&Ending| trailing().any(|trailing| trailing.epochs.contains(&old.epoch));
+        let endings = self.endings.iter().filter(is_awaited).cloned().chain([ending]).collect();
+        Opened { map: Arc::new(map), endings }
+    }
+
+    /// The epoch of the map before this one.
+    pub(crate) fn previous_epoch(&self) -> Epoch {
+        self.endings.last().map_or(Epoch(0), |ending| ending.epoch)
+    }
+}
+
+/// The configuration store's value.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Configuration {
+    /// The nodes that wait for the first map.
+    pub founders: Vec<Member>,
+    /// The last epoch that was proposed. It rises even if the cluster is bootstrapped anew.
+    pub proposed: Epoch,
+    /// Who proposed it.
+    pub coordinator: NodeId,
+    /// The last map that was opened.
+    pub opened: Option<Arc<Opened>>,
+}
+
+impl Configuration {
+    /// The last map that was opened.
+    pub fn map(&self) -> Option<&Arc<Map>> {
+        self.opened.as_ref().map(|opened| &opened.map)
+    }
+
+    /// Makes the founders the members of a new cluster, whose number is drawn by the caller.
+    pub fn open_first_map(&mut self, cluster: u64) {
+        self.proposed = self.proposed.next();
+        let map = Map::first(cluster, self.proposed, std::mem::take(&mut self.founders));
+        self.opened = Some(Arc::new(Opened { map: Arc::new(map), endings: Vec::new() }));
+    }
+
+    /// Where a newcomer can ask about the cluster.
+    pub fn addresses(&self) -> Vec<SocketAddr> {
+        self.map().iter().flat_map(|map| &map.members).map(|member| member.address).collect()
+    }
+}
+
+/// A cut names up to 2,047 writers, which in JSON would take eight times the room.
+mod compact {
+    use super::Cut;
+    use base64::Engine;
+    use base64::prelude::BASE64_STANDARD;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+
+    pub fn serialize<S: Serializer>(cut: &Option<Cut>, serializer: S) -> Result<S::Ok, S::Error> {
+        if !serializer.is_human_readable() {
+            return cut.serialize(serializer);
+        }
+        BASE64_STANDARD.encode(postcard::to_stdvec(cut).map_err(ser::Error::custom)?).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Cut>, D::Error> {
+        if !deserializer.is_human_readable() {
+            return Option::deserialize(deserializer);
+        }
+        let bytes = BASE64_STANDARD.decode(String::deserialize(deserializer)?).map_err(de::Error::custom)?;
+        postcard::from_bytes(&bytes).map_err(de::Error::custom)
+    }
+}

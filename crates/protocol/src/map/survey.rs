@@ -1,0 +1,165 @@
+//! What the members say that they have, and what follows: which replicas can be brought up to date (C4),
+//! and how much of the log is still needed (C5).
+
+use super::{COPIES, Map, Position};
+use crate::model::ids::{CutNumber, MemberIndex, ShardId, TableId};
+use farline_verbs::rules::Rule;
+use serde::{Deserialize, Serialize};
+
+/// How much of a shard's records a replica has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Base {
+    /// All of them.
+    Complete,
+    /// It is copying them.
+    Partial {
+        /// The first slot that it has yet to copy.
+        reached: Position,
+        /// This table and later ones were created after it began, so the log brings all of them.
+        new_tables: TableId,
+    },
+}
+
+/// A replica that is not in step with the cuts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyReport {
+    /// Its shard.
+    pub shard: ShardId,
+    /// What it has of it.
+    pub base: Base,
+    /// Every record that it has is at least as new as this cut.
+    pub applied: CutNumber,
+    /// Whether it reached the end of the log when it last asked.
+    pub is_caught_up: bool,
+}
+
+/// An unbroken part of one shard's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stretch {
+    /// The shard.
+    pub shard: ShardId,
+    /// The cut before its first.
+    pub after: CutNumber,
+    /// Its last cut. For a holder that is the end of the epoch, since its inboxes have what it has yet to log.
+    pub through: CutNumber,
+}
+
+/// What one member has, beyond the serving replicas that are in step. It is empty in a calm cluster.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inventory {
+    /// By rising shard.
+    pub copies: Vec<CopyReport>,
+    /// By rising shard.
+    pub log: Vec<Stretch>,
+    /// Cuts that it knows to have changed no record of any shard.
+    pub empty_cuts: Vec<CutNumber>,
+}
+
+/// Up to which cut each shard's log is no longer needed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Floors {
+    /// For the shards that are not listed.
+    pub closed: CutNumber,
+    /// By rising shard.
+    pub shards: Vec<(ShardId, CutNumber)>,
+}
+
+impl Floors {
+    /// The floor of one shard.
+    pub fn of(&self, shard: ShardId) -> CutNumber {
+        let listed = self.shards.binary_search_by_key(&shard, |&(shard, _)| shard);
+        listed.map_or(self.closed, |index| self.shards[index].1)
+    }
+
+    /// No shard needs its log up to here.
+    pub fn lowest(&self) -> CutNumber {
+        self.shards.iter().map(|&(_, floor)| floor).fold(self.closed, Ord::min)
+    }
+}
+
+/// The inventories of some members of one map.
+#[derive(Clone, Debug)]
+pub struct Survey<'a> {
+    /// The map under which they were made.
+    pub map: &'a Map,
+    /// For each member, its inventory if it takes part.
+    pub inventories: Vec<Option<&'a Inventory>>,
+    /// The last cut of the epoch, or [`CutNumber::END`] while that is not known.
+    pub last: CutNumber,
+}
+
+impl<'a> Survey<'a> {
+    /// For an epoch that has not ended.
+    pub fn new(map: &'a Map, inventories: Vec<Option<&'a Inventory>>) -> Survey<'a> {
+        Survey { map, inventories, last: if map.makes_cuts() { CutNumber::END } else { map.began } }
+    }
+
+    /// What a replica of `shard` has, if its member takes part.
+    pub fn copy(&self, member: MemberIndex, shard: ShardId) -> Option<CopyReport> {
+        let copies = &self.inventories[member.index()]?.copies;
+        let reported = copies.binary_search_by_key(&shard, |copy| copy.shard).ok().map(|index| copies[index]);
+        let in_step = CopyReport { shard, base: Base::Complete, applied: CutNumber::END, is_caught_up: true };
+        reported.or(self.map.placement(shard).serving().contains(&member).then_some(in_step))
+    }
+
+    /// Whether the members have between them an unbroken log from what `member` has applied to the last cut.
+    pub fn has_log_for(&self, member: MemberIndex, copy: CopyReport) -> bool {
+        // While a serving replica is catching up no cut closes, so no writer joins, and no record changes.
+        let is_serving = self.map.placement(copy.shard).serving().contains(&member);
+        let goal = if is_serving { self.map.began } else { self.last };
+        let mut reached = copy.applied;
+        while reached < goal {
+            let Some(further) = self.continuation(copy.shard, reached) else { return false };
+            reached = further;
+        }
+        true
+    }
+
+    /// How far some member's log leads on from `cut`.
+    fn continuation(&self, shard: ShardId, cut: CutNumber) -> Option<CutNumber> {
+        self.inventories.iter().flatten().find_map(|Inventory { log, empty_cuts, .. }| {
+            let later = &log[log.partition_point(|stretch| stretch.shard < shard)..];
+            let mut stretches = later.iter().take_while(|stretch| stretch.shard == shard);
+            let stretch = stretches.find(|stretch| (stretch.after..stretch.through).contains(&cut));
+            let past_an_empty_cut = || Some(cut.next()).filter(|next| empty_cuts.contains(next));
+            stretch.map(|stretch| stretch.through).or_else(past_an_empty_cut)
+        })
+    }
+
+    /// A replica's report, if it has every record and can be brought up to the last cut.
+    pub fn usable(&self, member: MemberIndex, shard: ShardId) -> Option<CopyReport> {
+        self.copy(member, shard).filter(|&copy| copy.base == Base::Complete && self.has_log_for(member, copy))
+    }
+
+    /// C4: the shards with no usable replica. No map of these members can open unless there are none.
+    pub fn stranded(&self) -> impl Iterator<Item = ShardId> {
+        self.map.shard_ids().filter(|&shard| {
+            !self.map.placement(shard).replicas().any(|member| self.usable(member, shard).is_some())
+        })
+    }
+
+    /// C5: the log is needed until three complete replicas have applied it, and every other replica too. One that is
+    /// on its way out stops counting once three that stay are complete. `closed` must be a cut of this epoch, so
+    /// that all serving replicas have applied it.
+    pub fn floors(&self, closed: CutNumber) -> Floors {
+        let map = self.map;
+        let floor = |shard| {
+            let placement = map.placement(shard);
+            // How far a replica is, and whether it is complete.
+            let state = |member| match self.copy(member, shard) {
+                _ if placement.serving().contains(&member) || !Rule::C5.holds() => (closed, true),
+                Some(copy) => (copy.applied.min(closed), copy.base == Base::Complete),
+                None => (CutNumber(0), false),
+            };
+            let are_enough = |replicas: &Vec<_>| {
+                map.machines_of(replicas.iter().copied().filter(|&member| state(member).1)) >= COPIES
+            };
+            let counted =
+                [map.staying(shard).collect(), placement.replicas().collect()].into_iter().find(are_enough);
+            let floor = counted.into_iter().flatten().map(|member| state(member).0).min();
+            (shard, floor.unwrap_or(CutNumber(0)))
+        };
+        let followed = map.shard_ids().filter(|&shard| !map.placement(shard).followers.is_empty());
+        Floors { closed, shards: followed.map(floor).collect() }
+    }
+}

@@ -1,0 +1,140 @@
+//! Measures for how long each of some nodes keeps this one waiting, beyond what is usual among them.
+//!
+//! One measure serves for a node that has stopped, one that keeps pausing and one that is steadily slow: the
+//! time for which its responses have been overdue, with older times counting for less. What is overdue, and
+//! how much of that is too much, both go by the median machine. So nobody stands out when all are slow alike.
+
+use crate::Time;
+use crate::timing::{DELAY_LIMIT, DELAY_MEMORY, MARGIN, TICK};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// A response is overdue when it has taken this many times as long as on the median machine, and the margin.
+const OVERDUE_RATIO: u32 = 2;
+/// The limit on a node's delay grows by this many times that of the median machine.
+const DELAY_RATIO: u32 = 2;
+
+/// A clock that stands still while this node does, so that its own pauses count against nobody.
+#[derive(Debug, Default)]
+pub struct Clock {
+    pub now: Time,
+    last_read: Time,
+}
+
+impl Clock {
+    /// A node is driven at least once a tick.
+    pub fn advance(&mut self, now: Time) {
+        self.now += now.saturating_sub(self.last_read).min(2 * TICK);
+        self.last_read = now;
+    }
+}
+
+/// One node's responses.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Gauge {
+    /// When it was asked, until that exchange has been charged for in full.
+    asked: Option<Time>,
+    responded: Option<Time>,
+    charged_until: Time,
+    /// How long its last response took.
+    latest: Duration,
+    delay: Duration,
+}
+
+impl Gauge {
+    /// Asking again, after a failure, does not end the wait.
+    pub fn ask(&mut self, now: Time) {
+        if self.asked.is_none() || self.responded.is_some() {
+            self.asked = Some(now);
+            self.responded = None;
+        }
+    }
+
+    pub fn respond(&mut self, now: Time) {
+        if let Some(asked) = self.asked.filter(|_| self.responded.is_none()) {
+            self.latest = now - asked;
+            self.responded = Some(now);
+        }
+    }
+
+    /// For how long it has owed a response.
+    pub fn silence(&self, now: Time) -> Duration {
+        self.asked.filter(|_| self.responded.is_none()).map_or(Duration::ZERO, |asked| now - asked)
+    }
+
+    /// How long it takes to respond, as far as is known.
+    pub fn response_time(&self, now: Time) -> Duration {
+        self.latest.max(self.silence(now))
+    }
+}
+
+/// The gauges of the nodes that are compared with each other.
+#[derive(Debug, Default)]
+pub struct Delays {
+    pub gauges: Vec<Gauge>,
+    /// For each machine, which of the gauges are on it.
+    machines: Vec<Vec<usize>>,
+    charged_at: Time,
+    scratch: Vec<Duration>,
+}
+
+impl Delays {
+    /// Each node has its gauge so far, and its machine unless it is left out of the comparison.
+    pub fn new<'a>(now: Time, nodes: impl Iterator<Item = (Gauge, Option<&'a str>)>) -> Delays {
+        let (mut gauges, mut machines) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for (gauge, machine) in nodes {
+            if let Some(machine) = machine {
+                machines.entry(machine).or_default().push(gauges.len());
+            }
+            gauges.push(gauge);
+        }
+        Delays { gauges, machines: machines.into_values().collect(), charged_at: now, scratch: Vec::new() }
+    }
+
+    /// Each machine counts once, with its best node. Of two medians it is the lower.
+    fn median(&mut self, figure: impl Fn(&Gauge) -> Duration) -> Duration {
+        let best = |nodes: &Vec<usize>| nodes.iter().map(|&node| figure(&self.gauges[node])).min();
+        self.scratch.clear();
+        self.scratch.extend(self.machines.iter().filter_map(best));
+        let Some(last) = self.scratch.len().checked_sub(1) else { return Duration::ZERO };
+        *self.scratch.select_nth_unstable(last / 2).1
+    }
+
+    /// The response time of the median machine.
+    pub fn usual(&mut self, now: Time) -> Duration {
+        self.median(|gauge| gauge.response_time(now))
+    }
+
+    /// Adds what has been overdue since the last time. It must be called before a node is asked anew.
+    pub fn charge(&mut self, now: Time) {
+        let allowed = OVERDUE_RATIO * self.usual(now) + MARGIN;
+        let kept = DELAY_MEMORY.div_duration_f64(DELAY_MEMORY + (now - self.charged_at));
+        self.charged_at = now;
+        for gauge in &mut self.gauges {
+            if !gauge.delay.is_zero() {
+                gauge.delay = gauge.delay.mul_f64(kept);
+            }
+            let Some(asked) = gauge.asked else { continue };
+            let end = gauge.responded.unwrap_or(now);
+            gauge.delay += end.saturating_sub(gauge.charged_until.max(asked + allowed));
+            gauge.charged_until = end;
+            gauge.asked = gauge.asked.filter(|_| gauge.responded.is_none());
+        }
+    }
+
+    /// The nodes whose delay has passed the limit, or so many times less as their `strictness` says.
+    /// They start afresh.
+    pub fn take_late(&mut self, strictness: impl Fn(usize) -> u32) -> Vec<usize> {
+        let limit = DELAY_LIMIT + DELAY_RATIO * self.median(|gauge| gauge.delay);
+        let common = limit - DELAY_LIMIT;
+        let is_late = |&node: &usize| self.gauges[node].delay > common + DELAY_LIMIT / strictness(node);
+        let late: Vec<_> = (0..self.gauges.len()).filter(is_late).collect();
+        late.iter().for_each(|&node| self.gauges[node].delay = Duration::ZERO);
+        late
+    }
+
+    /// Forgets all delays so far.
+    pub fn forgive(&mut self) {
+        self.gauges.iter_mut().for_each(|gauge| gauge.delay = Duration::ZERO);
+    }
+}

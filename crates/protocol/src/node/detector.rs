@@ -1,0 +1,278 @@
+//! The failure detector: observations in, verdicts out.
+//!
+//! Only the three witnesses probe, each of them every member and applicant. The sequencer also times the cuts.
+//! A verdict costs little and may be wrong, since a member that is set aside keeps all that it has.
+
+use crate::Time;
+use crate::map::{Cause, Map, Member, Standing};
+use crate::model::ids::NodeId;
+use crate::model::limits::MEMBERS_MAX;
+use crate::node::context::{Shared, purpose};
+use crate::node::delays::{Delays, Gauge};
+use crate::timing::{LOST_AFTER, PROBATION, PROBE_INTERVAL, PROBE_SPACING, RELAPSE_WITHIN, SILENCE_LIMIT};
+use crate::wire::message::{self, Probe, Request, Response, Status};
+use crate::wire::tags::{self, Label};
+use farline_verbs::Outbox;
+use farline_verbs::rules::Rule;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A process that has ended refuses every connection at once. One that is paused fails a probe only every few seconds.
+const REFUSALS_OF_THE_DEAD: u32 = 3;
+/// A node that is not active has little to do, so it is held to a limit this many times lower.
+const IDLE_STRICTNESS: u32 = 4;
+/// Probation doubles with each relapse, so many times at most.
+const RELAPSES_MAX: u8 = 4;
+
+/// What this node makes of another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Verdict {
+    Prompt,
+    /// It has lately kept this node waiting, as others have not.
+    Late,
+    /// It does not respond at all.
+    Silent,
+    /// Another process responds at its address.
+    Ended,
+}
+
+/// A member or an applicant.
+#[derive(Debug)]
+pub struct Observed {
+    /// As it last described itself.
+    pub member: Member,
+    /// What it last said, under any map.
+    pub status: Option<Status>,
+    pub verdict: Verdict,
+    /// Whether it seems gone for good, so that its shards should be copied.
+    pub is_lost: bool,
+    pub response_time: Duration,
+    /// Whether its last response showed an older map, and it has not been told of this one since.
+    pub needs_news: bool,
+    /// When it was last late, or stopped being active.
+    late_at: Option<Time>,
+    /// When it last stopped trailing.
+    returned_at: Option<Time>,
+    probe: Option<u32>,
+    failures: u32,
+}
+
+impl Observed {
+    fn new(member: Member, late_at: Option<Time>) -> Observed {
+        Observed {
+            member,
+            status: None,
+            verdict: if late_at.is_some() { Verdict::Late } else { Verdict::Prompt },
+            is_lost: false,
+            response_time: Duration::ZERO,
+            needs_news: false,
+            late_at,
+            returned_at: None,
+            probe: None,
+            failures: 0,
+        }
+    }
+}
+
+fn probation(relapses: u8) -> Duration {
+    PROBATION * (1 << relapses.min(RELAPSES_MAX))
+}
+
+#[derive(Debug)]
+pub struct FailureDetector {
+    pub map: Arc<Map>,
+    /// The map's members in its order, and then the applicants.
+    pub nodes: Vec<Observed>,
+    probes: Delays,
+    /// When it last sent probes, if it is probing.
+    probed_at: Option<Time>,
+}
+
+impl FailureDetector {
+    /// What has been seen carries over from the `old` map, or each change would hide a failing member anew.
+    pub fn new(now: Time, map: Arc<Map>, old: Option<FailureDetector>) -> FailureDetector {
+        let (old_map, probed_at) = old.as_ref().map(|old| (Arc::clone(&old.map), old.probed_at)).unzip();
+        let mut known: Vec<_> =
+            old.into_iter().flat_map(|old| old.nodes.into_iter().zip(old.probes.gauges)).collect();
+        let cause_before = |node| old_map.as_ref().and_then(|old| Some(old.cause(old.index_of(node)?)));
+        let mut nodes = Vec::new();
+        for (index, member) in map.indexes().zip(&map.members) {
+            let position = known.iter().position(|(observed, _)| observed.member.id == member.id);
+            let (mut observed, gauge) = position.map_or_else(
+                || (Observed::new(member.clone(), None), Gauge::default()),
+                |it| known.swap_remove(it),
+            );
+            match (cause_before(member.id), map.is_active(index)) {
+                (Some(Some(_)), true) => observed.returned_at = Some(now),
+                (Some(None) | None, false) => observed.late_at = Some(now),
+                _ => {}
+            }
+            observed.member.draining |= member.draining;
+            nodes.push((observed, gauge));
+        }
+        nodes.extend(known.into_iter().filter(|(observed, _)| cause_before(observed.member.id).is_none()));
+        let mut detector = FailureDetector {
+            map,
+            nodes: Vec::new(),
+            probes: Delays::default(),
+            probed_at: probed_at.flatten(),
+        };
+        detector.observe(now, nodes);
+        detector
+    }
+
+    fn observe(&mut self, now: Time, nodes: Vec<(Observed, Gauge)>) {
+        // A member that is lost says nothing of what is usual.
+        let is_lost =
+            |index| self.map.indexes().nth(index).is_some_and(|it| self.map.cause(it) == Some(Cause::Lost));
+        let gauges = nodes.iter().enumerate().map(|(index, (observed, gauge))| {
+            (*gauge, (!is_lost(index)).then_some(observed.member.machine.as_str()))
+        });
+        self.probes = Delays::new(now, gauges);
+        self.nodes = nodes.into_iter().map(|(observed, _)| observed).collect();
+    }
+
+    fn take_nodes(&mut self) -> Vec<(Observed, Gauge)> {
+        self.nodes.drain(..).zip(self.probes.gauges.drain(..)).collect()
+    }
+
+    pub fn is_probing(&self) -> bool {
+        self.probed_at.is_some()
+    }
+
+    pub fn find(&self, node: NodeId) -> Option<&Observed> {
+        self.nodes.iter().find(|observed| observed.member.id == node)
+    }
+
+    /// Begins to watch a node that wants to be a member.
+    pub fn enlist(&mut self, now: Time, member: Member) {
+        if self.is_probing() && self.find(member.id).is_none() && self.nodes.len() < MEMBERS_MAX {
+            let mut nodes = self.take_nodes();
+            nodes.push((Observed::new(member, Some(now)), Gauge::default()));
+            self.observe(now, nodes);
+        }
+    }
+
+    pub fn on_response(&mut self, now: Time, label: Label, response: Option<Response>) {
+        let Some(index) = self.nodes.iter().position(|observed| observed.probe == Some(label.serial)) else {
+            return;
+        };
+        let observed = &mut self.nodes[index];
+        observed.probe = None;
+        match response {
+            Some(Response::Status(status))
+                if status.member.id == observed.member.id || !Rule::R12.holds() =>
+            {
+                self.probes.gauges[index].respond(now);
+                observed.failures = 0;
+                observed.needs_news = status.map.is_none_or(|(_, epoch)| epoch < self.map.epoch);
+                observed.member = status.member.clone();
+                observed.status = Some(status);
+            }
+            Some(Response::Status(_)) => observed.verdict = Verdict::Ended,
+            _ => observed.failures += 1,
+        }
+    }
+
+    /// Forgets what it has seen, since that will be out of date when it next probes.
+    pub fn rest(&mut self, now: Time) {
+        if self.probed_at.take().is_some() {
+            let fresh = |(observed, _): (Observed, Gauge)| {
+                (
+                    Observed { returned_at: observed.returned_at, ..Observed::new(observed.member, None) },
+                    Gauge::default(),
+                )
+            };
+            let nodes = self.take_nodes().into_iter().take(self.map.members.len()).map(fresh).collect();
+            self.observe(now, nodes);
+        }
+    }
+
+    /// Brings the verdicts up to date.
+    pub fn judge(&mut self, shared: &mut Shared) {
+        let (now, map) = (shared.clock.now, &self.map);
+        let is_active = |index| map.standings.get(index).is_some_and(|it: &Standing| it.trailing.is_none());
+        if self.probed_at.is_none() {
+            // Their probation begins when somebody is looking.
+            (0..self.nodes.len())
+                .filter(|&index| !is_active(index))
+                .for_each(|index| self.nodes[index].late_at = Some(now));
+        }
+        self.probes.charge(now);
+        shared.cut_delays.charge(now);
+        let late_with_probes =
+            self.probes.take_late(|index| if is_active(index) { 1 } else { IDLE_STRICTNESS });
+        let mut late_with_cuts = shared.cut_delays.take_late(|_| 1);
+        // Touching a new table's memory slows a node's work, and is no fault.
+        late_with_cuts.retain(|&index| {
+            self.nodes.get(index).is_some_and(|it| it.status.as_ref().is_none_or(|it| !it.is_prefaulting))
+        });
+        let usual = self.probes.usual(now);
+        for (index, (observed, gauge)) in self.nodes.iter_mut().zip(&self.probes.gauges).enumerate() {
+            let (silence, evidence) =
+                (gauge.silence(now), late_with_probes.contains(&index).then_some("probes"));
+            let evidence = evidence.or(late_with_cuts.contains(&index).then_some("cuts"));
+            let is_refusing = observed.failures >= REFUSALS_OF_THE_DEAD;
+            observed.response_time = gauge.response_time(now);
+            if evidence.is_some() || silence >= SILENCE_LIMIT {
+                observed.late_at = Some(now);
+            }
+            let verdict = match observed.late_at {
+                _ if observed.verdict == Verdict::Ended => Verdict::Ended,
+                _ if silence >= SILENCE_LIMIT => Verdict::Silent,
+                Some(moment) if now < moment + PROBATION => Verdict::Late,
+                _ => Verdict::Prompt,
+            };
+            if verdict > observed.verdict && is_active(index) {
+                let (member, taking) = (observed.member.address, observed.response_time);
+                tracing::info!(%member, ?verdict, evidence, ?taking, ?usual, is_refusing, "suspecting a member");
+            }
+            observed.verdict = verdict;
+            observed.is_lost = silence >= LOST_AFTER || (is_refusing && verdict != Verdict::Prompt);
+        }
+        let (members, is_gone) =
+            (map.members.len(), |observed: &Observed| observed.verdict >= Verdict::Silent);
+        if self.nodes[members..].iter().any(is_gone) {
+            let mut nodes = self.take_nodes();
+            nodes.extract_if(members.., |(observed, _)| is_gone(observed)).for_each(drop);
+            self.observe(now, nodes);
+        }
+    }
+
+    /// Whether a round of probes is due. A large cluster has them less often.
+    pub fn is_due(&self, now: Time) -> bool {
+        let interval = PROBE_INTERVAL.max(PROBE_SPACING * self.nodes.len() as u32);
+        self.probed_at.is_none_or(|moment| now >= moment + interval)
+    }
+
+    /// Probes every node that owes no response yet. It must have judged just before.
+    pub fn probe(&mut self, shared: &mut Shared, outbox: &mut Outbox, probe: Probe) {
+        let (now, message) = (shared.clock.now, message::encode(&Request::Probe(probe)));
+        self.probed_at = Some(now);
+        for (observed, gauge) in self.nodes.iter_mut().zip(&mut self.probes.gauges) {
+            if observed.probe.is_none() && observed.verdict != Verdict::Ended {
+                let serial = *observed.probe.insert(shared.serials.take(purpose::PROBE));
+                let peer = outbox.peer(observed.member.address);
+                outbox.priority_rpc(peer, tags::tag(purpose::PROBE, serial, 0), &message);
+                gauge.ask(now);
+            }
+        }
+    }
+
+    fn relapses(&self, index: usize) -> u8 {
+        self.map.standings.get(index).map_or(0, |standing| standing.relapses)
+    }
+
+    /// Whether a node that is not active has been prompt for long enough to be.
+    pub fn has_served_probation(&self, now: Time, index: usize) -> bool {
+        self.nodes[index].late_at.is_none_or(|moment| now >= moment + probation(self.relapses(index)))
+    }
+
+    /// The count of relapses for a member that begins to trail now.
+    pub fn relapses_if_set_aside(&self, now: Time, index: usize) -> u8 {
+        let (relapses, returned_at) = (self.relapses(index), self.nodes[index].returned_at);
+        let is_relapse =
+            returned_at.is_some_and(|moment| now < moment + RELAPSE_WITHIN.max(probation(relapses)));
+        if is_relapse { (relapses + 1).min(RELAPSES_MAX) } else { 0 }
+    }
+}

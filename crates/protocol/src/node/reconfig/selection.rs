@@ -1,0 +1,264 @@
+//! From the verdicts and what the nodes say that they have: who should be active, and whether that takes a new map.
+
+use crate::Time;
+use crate::map::{Base, COPIES, Cause, Inventory, Map, Member, Standing, Survey, Trailing, machines};
+use crate::model::ids::{CutNumber, MemberIndex, NodeId};
+use crate::node::detector::{FailureDetector, Observed, Verdict};
+use crate::wire::message::Status;
+use farline_verbs::rules::Rule;
+use std::cmp::Reverse;
+
+/// With more of its budget for the log used on any member, the member that is furthest behind is replaced.
+const LOG_PERCENT_OF_THE_HOPELESS: u64 = 50;
+
+static NOTHING: Inventory = Inventory { copies: Vec::new(), log: Vec::new(), empty_cuts: Vec::new() };
+
+/// How gladly a node would be made active, from most to least.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Fitness {
+    Wanted,
+    /// It is prompt, but has yet to serve its probation or to catch up. This and the next two are taken only
+    /// if there is no doing without them.
+    Reserve,
+    LateMember,
+    LateOutsider,
+    Absent,
+}
+
+/// All that a coordinator knows. Nodes go by their position in the detector: members first, and then applicants.
+#[derive(Debug)]
+pub struct View<'a> {
+    pub now: Time,
+    pub detector: &'a FailureDetector,
+    /// What each node last said under the present map.
+    pub statuses: Vec<Option<&'a Status>>,
+    /// The members that an operator has given up.
+    pub given_up: &'a [NodeId],
+    /// No shard needs its log up to this cut.
+    pub floor: CutNumber,
+}
+
+impl<'a> View<'a> {
+    pub fn new(now: Time, detector: &'a FailureDetector, floor: CutNumber) -> View<'a> {
+        let map = &detector.map;
+        let current = |observed: &'a Observed| {
+            observed.status.as_ref().filter(|it| it.map == Some((map.cluster, map.epoch)))
+        };
+        View { now, detector, statuses: detector.nodes.iter().map(current).collect(), given_up: &[], floor }
+    }
+
+    pub fn map(&self) -> &'a Map {
+        &self.detector.map
+    }
+
+    fn standing(&self, node: usize) -> Option<Standing> {
+        self.map().standings.get(node).copied()
+    }
+
+    pub fn is_active(&self, node: usize) -> bool {
+        self.standing(node).is_some_and(|standing| standing.trailing.is_none())
+    }
+
+    /// Whether a node will never be heard of again.
+    fn has_ended(&self, node: usize) -> bool {
+        let observed = &self.detector.nodes[node];
+        observed.verdict == Verdict::Ended || self.given_up.contains(&observed.member.id)
+    }
+
+    fn fitness(&self, node: usize) -> Fitness {
+        let Observed { member, verdict, .. } = &self.detector.nodes[node];
+        // A newcomer takes the place of an earlier process at its address, which must be seen to have ended.
+        let is_in_the_way =
+            |(other, old): (usize, &Member)| old.address == member.address && !self.has_ended(other);
+        let is_blocked =
+            self.standing(node).is_none() && self.map().members.iter().enumerate().any(is_in_the_way);
+        if *verdict >= Verdict::Silent || self.has_ended(node) || is_blocked {
+            return Fitness::Absent;
+        }
+        if self.is_active(node) {
+            return if *verdict == Verdict::Prompt { Fitness::Wanted } else { Fitness::LateMember };
+        }
+        let Some(status) = self.statuses[node] else { return Fitness::Absent };
+        let is_level =
+            status.inventory.copies.iter().all(|copy| copy.is_caught_up || copy.base != Base::Complete);
+        let has_left = member.draining && status.inventory.copies.is_empty();
+        match verdict {
+            Verdict::Prompt
+                if is_level && !has_left && self.detector.has_served_probation(self.now, node) =>
+            {
+                Fitness::Wanted
+            }
+            Verdict::Prompt => Fitness::Reserve,
+            _ => Fitness::LateOutsider,
+        }
+    }
+
+    /// What the `chosen` nodes have. One that has not said is taken to have what the map says.
+    pub fn survey(&self, chosen: &[bool]) -> Survey<'a> {
+        let inventory =
+            |node: usize| chosen[node].then(|| self.statuses[node].map_or(&NOTHING, |it| &it.inventory));
+        Survey::new(self.map(), (0..self.map().members.len()).map(inventory).collect())
+    }
+
+    pub fn machines(&self, chosen: &[bool]) -> usize {
+        machines(
+            self.detector.nodes.iter().zip(chosen).filter(|(_, chosen)| **chosen).map(|(it, _)| &it.member),
+        )
+    }
+
+    /// C2 and C3: sealing a witness stops the old epoch's reads, and finds its last cut. If it made no cuts, then it is
+    /// enough that all its witnesses have ended.
+    fn can_end_epoch(&self, chosen: &[bool]) -> bool {
+        let witnesses = || self.map().witnesses().iter().map(|witness| witness.index());
+        witnesses().any(|witness| chosen[witness])
+            || (witnesses().all(|witness| self.has_ended(witness))
+                && !(self.map().makes_cuts() && self.given_up.is_empty()))
+    }
+
+    fn will_do(&self, chosen: &[bool]) -> bool {
+        self.can_end_epoch(chosen)
+            && (!self.given_up.is_empty() || self.survey(chosen).stranded().next().is_none())
+    }
+
+    /// The nodes that the next map should have active, or else why there can be no next map.
+    pub fn choose(&self) -> Result<Vec<bool>, String> {
+        let fitness: Vec<_> = (0..self.statuses.len()).map(|node| self.fitness(node)).collect();
+        let mut chosen: Vec<_> = fitness.iter().map(|&fitness| fitness != Fitness::Absent).collect();
+        if (0..chosen.len()).all(|node| self.is_active(node) && fitness[node] == Fitness::Wanted) {
+            return Ok(chosen);
+        }
+        if !self.will_do(&chosen) {
+            return Err(self.obstacle(&chosen));
+        }
+        let mut dispensable: Vec<_> =
+            (0..chosen.len()).filter(|&node| chosen[node] && fitness[node] != Fitness::Wanted).collect();
+        dispensable.sort_by_key(|&node| Reverse((fitness[node], self.detector.nodes[node].response_time)));
+        // Slowness alone never takes the cluster below three machines, and a salvage loses no more than it must.
+        let (machines, stranded) =
+            (self.machines(&chosen).min(COPIES), self.survey(&chosen).stranded().count());
+        for node in dispensable.into_iter().filter(|_| stranded == 0) {
+            chosen[node] = false;
+            chosen[node] = self.machines(&chosen) < machines || !self.will_do(&chosen);
+        }
+        Ok(chosen)
+    }
+
+    /// The members that do not respond, in the map's order.
+    pub fn missing(&self) -> impl Iterator<Item = &'a Member> {
+        let members = self.map().members.iter().zip(&self.detector.nodes);
+        members.filter(|(_, observed)| observed.verdict >= Verdict::Silent).map(|(member, _)| member)
+    }
+
+    fn obstacle(&self, present: &[bool]) -> String {
+        let missing: Vec<_> = self.missing().map(|member| member.address).collect();
+        match self.survey(present).stranded().map(|shard| shard.0).collect::<Vec<_>>() {
+            stranded if stranded.is_empty() => {
+                format!(
+                    "no holder of shard 0 can be reached, so the cluster waits for one of the nodes {missing:?}"
+                )
+            }
+            stranded => format!(
+                "no complete replica of shards {stranded:?} can be reached, so the cluster waits for one of the nodes {missing:?}"
+            ),
+        }
+    }
+
+    /// The member for which a log that has grown too long is being kept.
+    fn hopeless(&self) -> Option<usize> {
+        self.statuses.iter().flatten().find(|status| status.log_percent >= LOG_PERCENT_OF_THE_HOPELESS)?;
+        let applied = |(node, trailing): (usize, Trailing)| {
+            let reported =
+                self.statuses[node].map(|it| it.inventory.copies.iter().map(|copy| copy.applied).min());
+            Some((reported.unwrap_or(Some(trailing.after))?, node))
+        };
+        let trailing =
+            self.map().standings.iter().enumerate().filter_map(|(node, it)| Some((node, it.trailing?)));
+        trailing.filter_map(applied).min().map(|(_, node)| node)
+    }
+
+    /// Why a member that is not chosen should trail.
+    fn cause(&self, node: usize, hopeless: Option<usize>) -> Cause {
+        match self.map().cause(MemberIndex(node as u16)) {
+            Some(Cause::Drained) => Cause::Drained,
+            _ if self.detector.nodes[node].is_lost => Cause::Lost,
+            Some(Cause::Late) if hopeless == Some(node) => Cause::Behind,
+            cause => cause.unwrap_or(Cause::Late),
+        }
+    }
+
+    /// The next map's members. `set_aside` is what it says of one that begins to trail.
+    pub fn members(&self, chosen: &[bool], set_aside: impl Fn(Cause) -> Trailing) -> Vec<(Member, Standing)> {
+        let hopeless = self.hopeless();
+        let standing = |node: usize| match self.standing(node) {
+            old if chosen[node] => Some(Standing { trailing: None, ..old.unwrap_or_default() }),
+            _ if self.has_ended(node) => None,
+            Some(Standing { trailing: Some(trailing), relapses }) => Some(Standing {
+                trailing: Some(Trailing { cause: self.cause(node, hopeless), ..trailing }),
+                relapses,
+            }),
+            Some(_) => Some(Standing {
+                trailing: Some(set_aside(self.cause(node, hopeless))),
+                relapses: self.detector.relapses_if_set_aside(self.now, node),
+            }),
+            None => None,
+        };
+        let nodes = self.detector.nodes.iter().enumerate();
+        nodes.filter_map(|(node, observed)| Some((observed.member.clone(), standing(node)?))).collect()
+    }
+
+    /// Whether some active member has been sealed, so that no cut can close.
+    pub fn is_half_changed(&self) -> bool {
+        let is_sealed = |status: &Status| status.sealed > self.map().epoch;
+        self.map().active().any(|member| self.statuses[member.index()].is_some_and(is_sealed))
+    }
+
+    /// Why there should be a new map with the `chosen` nodes active, if there should.
+    pub fn reason(&self, chosen: &[bool], tables_have_changed: bool) -> Option<&'static str> {
+        let (map, hopeless) = (self.map(), self.hopeless());
+        let any_member = |test: &dyn Fn(usize) -> bool| (0..map.members.len()).any(test);
+        let trails = |node: usize| !self.is_active(node);
+        let has_caught_up = |member: MemberIndex| {
+            self.statuses[member.index()]
+                .is_some_and(|it| it.inventory.copies.iter().all(|copy| copy.is_caught_up))
+        };
+        let described = |node: usize| &self.detector.nodes[node].member;
+        let reasons: [(&dyn Fn() -> bool, _); 9] = [
+            (&|| any_member(&|node| self.is_active(node) && !chosen[node]), "members are late or gone"),
+            (&|| self.is_half_changed(), "the last change was left half done"),
+            (&|| any_member(&|node| trails(node) && chosen[node]), "a member is coming back"),
+            (&|| chosen[map.members.len()..].contains(&true), "a node is joining"),
+            (
+                &|| {
+                    any_member(&|node| {
+                        trails(node)
+                            && Some(self.cause(node, hopeless)) != map.cause(MemberIndex(node as u16))
+                    })
+                },
+                "a member that trails is to be replaced",
+            ),
+            (&|| map.is_rebuilding() && map.active().all(has_caught_up), "replicas have caught up"),
+            (
+                &|| {
+                    any_member(&|node| {
+                        self.has_ended(node) || map.can_let_go(MemberIndex(node as u16), self.floor)
+                    })
+                },
+                "a member is no longer needed",
+            ),
+            (
+                &|| {
+                    any_member(&|node| {
+                        described(node).draining != map.members[node].draining
+                            || (described(node).id != map.members[node].id && !Rule::R12.holds())
+                    })
+                },
+                "a node is draining",
+            ),
+            (
+                &|| tables_have_changed && map.makes_cuts() && !map.takes_updates(),
+                "there may be room for more replicas",
+            ),
+        ];
+        reasons.into_iter().find(|(applies, _)| applies()).map(|(_, reason)| reason)
+    }
+}

@@ -1,0 +1,169 @@
+//! Copies a new replica's base from the serving ones, by one-sided READs behind the traffic.
+//!
+//! C6: the copy starts at a cut, and takes slots only from a replica that has applied that cut. Nothing is
+//! replayed until every slot is here, and replay then starts from that cut. Each slot's stamp says which of
+//! the cuts since it has had already.
+
+use super::follower::{Follower, Followers};
+use crate::Time;
+use crate::map::{Base, Position};
+use crate::model::ids::TableId;
+use crate::model::metadata::Metadata;
+use crate::model::slot::{self, LOCK_WORD, Lock};
+use crate::model::table::Place;
+use crate::node::context::{Role, Settings, Shared, purpose};
+use crate::node::store::{Store, Tables};
+use crate::timing::RETRY_INTERVAL;
+use crate::wire::layout::{self, CONTROL, control};
+use crate::wire::tags::{self, Label};
+use farline_verbs::Outbox;
+use farline_verbs::rules::Rule;
+
+/// One READ. Only one is under way, which leaves most of the link to the traffic.
+const CHUNK_BYTES: u64 = 512 << 10;
+
+/// The consecutive slots that are being copied.
+#[derive(Debug)]
+struct Run {
+    /// Where the copy will have reached when they are all here.
+    end: Position,
+    /// What is to be read: so many slots at each of these offsets. First all of them, and then those that were torn.
+    slots_each: u64,
+    offsets: Vec<u64>,
+}
+
+#[derive(Debug)]
+pub struct Copier {
+    run_slots: u64,
+    run: Option<Run>,
+    /// The READ that is under way.
+    serial: Option<u32>,
+    /// How it ended, until that has been acted on.
+    response: Option<Option<Vec<u64>>>,
+    next_try: Time,
+    /// Each failure moves on to another serving replica.
+    failures: usize,
+}
+
+impl Copier {
+    pub fn new(settings: &Settings) -> Copier {
+        let run_slots = settings.apply_step_records as u64;
+        Copier { run_slots, run: None, serial: None, response: None, next_try: Time::ZERO, failures: 0 }
+    }
+
+    /// Forgets the READ that is under way, since the map has changed.
+    pub fn restart(&mut self) {
+        *self = Copier { run: None, serial: None, response: None, ..*self };
+    }
+
+    pub fn on_response(&mut self, label: Label, words: Option<&[u64]>) {
+        if self.serial.take_if(|serial| *serial == label.serial).is_some() {
+            self.response = Some(words.map(<[u64]>::to_vec));
+        }
+    }
+
+    pub fn drive(
+        &mut self,
+        shared: &mut Shared,
+        role: &Role,
+        followers: &mut Followers,
+        metadata: &Metadata,
+        tables: &Tables,
+        outbox: &mut Outbox,
+    ) {
+        if let Some(response) = self.response.take()
+            && self.take(shared, role, followers, tables, response).is_none()
+        {
+            self.run = None;
+            self.failures += 1;
+            self.next_try = shared.now + RETRY_INTERVAL;
+        }
+        for (&shard, follower) in followers.iter_mut() {
+            // One that is waiting for its turn needs no log yet.
+            if follower.has_yet_to_begin() && self.run.as_ref().is_none_or(|run| run.end.shard != shard) {
+                *follower = Follower::empty(shard, metadata, tables);
+            }
+            if follower.base != Base::Complete && follower.uncopied(tables).next().is_none() {
+                let applied = if Rule::C6.holds() { follower.applied } else { metadata.cut };
+                *follower = Follower::complete(applied);
+            }
+        }
+        if self.serial.is_some() || shared.prefaulting || !shared.is_due(self.next_try) {
+            return;
+        }
+        self.run = self.run.take().or_else(|| self.next_run(role, followers, tables));
+        let Some(Run { end, slots_each, offsets }) = &self.run else { return };
+        let Some(store) = tables.get(end.table) else {
+            self.run = None;
+            shared.wake = shared.now;
+            return;
+        };
+        // The primary has the readers to serve, so the others come first.
+        let sources = role.map.placement(end.shard).serving();
+        let source = sources[sources.len() - 1 - self.failures % sources.len()];
+        let tag = tags::tag(purpose::COPY, *self.serial.insert(shared.serials.take(purpose::COPY)), 0);
+        let words = (slots_each * store.shape.slot_bytes() / 8) as usize;
+        let mut request = outbox.request(role.peer(source), role.map.member_key(), tag);
+        request.read(CONTROL, 1, [control::APPLIED]).fence();
+        request.read(layout::table_region(end.table), words, offsets.iter().copied());
+    }
+
+    /// A copy that has begun needs its log kept, so it is finished before another begins.
+    fn next_run(&self, role: &Role, followers: &Followers, tables: &Tables) -> Option<Run> {
+        let is_wanted =
+            |(shard, follower): &(_, &Follower)| follower.base != Base::Complete && !role.duty(*shard).serves;
+        let partial = followers.iter().map(|(&shard, follower)| (shard, follower)).filter(is_wanted);
+        let (shard, follower) = partial.min_by_key(|(_, follower)| follower.has_yet_to_begin())?;
+        let (Store { shape, .. }, range) = follower.uncopied(tables).next()?;
+        let slots_each = self.run_slots.min((range.end - range.start).min(CHUNK_BYTES) / shape.slot_bytes());
+        let end =
+            Position { shard, table: shape.table, offset: range.start + slots_each * shape.slot_bytes() };
+        Some(Run { end, slots_each, offsets: vec![range.start] })
+    }
+
+    /// Installs what has come. `None` means that it is of no use.
+    fn take(
+        &mut self,
+        shared: &mut Shared,
+        role: &Role,
+        followers: &mut Followers,
+        tables: &Tables,
+        mut response: Option<Vec<u64>>,
+    ) -> Option<()> {
+        let Run { end, slots_each, offsets } = self.run.take()?;
+        let (&mut source_applied, slots) = response.as_mut()?.split_first_mut()?;
+        let follower =
+            followers.get_mut(&end.shard).filter(|follower| follower.applied.0 <= source_applied)?;
+        let Store { shape, region, .. } = tables.get(end.table)?;
+        let each = |start| (0..slots_each).map(move |index| start + index * shape.slot_bytes());
+        let mut torn = Vec::new();
+        shared.totals.bytes_copied += 8 * slots.len() as u64;
+        for (slot, offset) in
+            slots.chunks_exact_mut(shape.slot_bytes() as usize / 8).zip(offsets.into_iter().flat_map(each))
+        {
+            if slot::stamp(slot).is_some() {
+                // The lock word and the links mean something only where they came from.
+                slot[LOCK_WORD] = Lock::FREE.0;
+                slot::set_links(slot, 0);
+                let _held_until_written = offer_to_scan(tables, end.table, offset, slot.len());
+                region.write(offset, slot);
+            } else if !role.map.is_lost(Place { offset, table: end.table, shard: end.shard, record_bytes: 0 })
+            {
+                torn.push(offset);
+            }
+        }
+        if !torn.is_empty() {
+            self.run = Some(Run { end, slots_each: 1, offsets: torn });
+        } else if let Base::Partial { reached, .. } = &mut follower.base {
+            *reached = end;
+        }
+        Some(())
+    }
+}
+
+/// A scan that began when this node last served the shard may still need the version that is about to go.
+fn offer_to_scan(tables: &Tables, table: TableId, offset: u64, words: usize) -> Option<impl Sized> {
+    let handover = tables.handover()?;
+    let old: Vec<_> = tables.get(table)?.region.settled(offset, words).collect();
+    handover.offer(table, offset, &old)
+}

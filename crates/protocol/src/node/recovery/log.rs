@@ -1,0 +1,135 @@
+//! The log that a node keeps of the shards which it holds, while they have followers.
+//!
+//! It outlasts the node's time as a holder, and goes only when the sequencer says that nobody needs it (C5).
+
+use crate::map::{Floors, Inventory, Stretch};
+use crate::model::ids::{CutNumber, ShardId};
+use crate::node::context::Role;
+use crate::wire::log::{Chunk, Cursor, Piece};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+/// What a chunk costs besides its entries.
+const CHUNK_OVERHEAD_BYTES: u64 = 64;
+
+fn cost_bytes(chunk: &Chunk) -> u64 {
+    chunk.bytes.len() as u64 + CHUNK_OVERHEAD_BYTES
+}
+
+#[derive(Debug, Default)]
+struct ShardLog {
+    /// In order. A cut that one of them covers, and that has no chunk, did not change the shard.
+    stretches: Vec<Stretch>,
+    chunks: VecDeque<Chunk>,
+}
+
+#[derive(Debug, Default)]
+pub struct Log {
+    shards: BTreeMap<ShardId, ShardLog>,
+    empty_cuts: BTreeSet<CutNumber>,
+    pub bytes: u64,
+}
+
+impl Log {
+    /// Makes sure that each shard which this node now logs has a stretch that ends at the epoch's start.
+    pub fn begin(&mut self, role: &Role) {
+        let began = role.map.began;
+        for &shard in &role.logged {
+            let stretches = &mut self.shards.entry(shard).or_default().stretches;
+            if stretches.last().is_none_or(|last| last.through != began) {
+                stretches.push(Stretch { shard, after: began, through: began });
+            }
+        }
+    }
+
+    /// Adds a cut that has just been applied.
+    pub fn append(&mut self, role: &Role, cut: CutNumber, entries: impl Iterator<Item = (ShardId, Vec<u8>)>) {
+        for (shard, bytes) in entries {
+            let chunk = Chunk { cut, bytes };
+            self.bytes += cost_bytes(&chunk);
+            self.shards.get_mut(&shard).expect("a logged shard has a log").chunks.push_back(chunk);
+        }
+        for shard in &role.logged {
+            let last = self.shards.get_mut(shard).and_then(|log| log.stretches.last_mut());
+            let last = last.expect("a logged shard has a stretch");
+            assert_eq!(last.through.next(), cut, "a holder logs every cut of its epoch");
+            last.through = cut;
+        }
+    }
+
+    /// Notes a cut that changed no record, and so belongs to the log of every shard.
+    pub fn note_empty(&mut self, cut: CutNumber) {
+        self.empty_cuts.insert(cut);
+    }
+
+    pub fn trim(&mut self, role: &Role, floors: &Floors) {
+        self.empty_cuts.retain(|&cut| cut > floors.lowest());
+        self.shards.retain(|&shard, ShardLog { stretches, chunks }| {
+            let floor = floors.of(shard);
+            while let Some(chunk) = chunks.pop_front_if(|chunk| chunk.cut <= floor) {
+                self.bytes -= cost_bytes(&chunk);
+            }
+            stretches
+                .iter_mut()
+                .for_each(|stretch| stretch.after = floor.clamp(stretch.after, stretch.through));
+            let growing = stretches.last().copied().filter(|_| role.duty(shard).logs);
+            stretches.retain(|&stretch| stretch.after < stretch.through || Some(stretch) == growing);
+            !stretches.is_empty()
+        });
+    }
+
+    /// What follows `cursor`, up to the cut `until`. It stops once `room_bytes` are used up.
+    pub fn piece(
+        &self,
+        role: &Role,
+        cursor: Cursor,
+        until: CutNumber,
+        room_bytes: &mut u64,
+    ) -> Option<Piece> {
+        let Cursor { shard, after, .. } = cursor;
+        let log = self.shards.get(&shard);
+        let stretches = log.map_or(&[][..], |log| &log.stretches);
+        let growing = stretches.last().filter(|_| role.duty(shard).logs);
+        let covering = stretches.iter().find(|stretch| (stretch.after..stretch.through).contains(&after));
+        let (Some(log), Some(stretch)) = (log, covering.or(growing.filter(|it| it.after <= after))) else {
+            let next = after.0.checked_add(1).map(CutNumber).filter(|next| self.empty_cuts.contains(next))?;
+            let end = Cursor { shard, after: next.min(until).max(after), chunks: 0 };
+            return Some(Piece { chunks: Vec::new(), end, is_all: false });
+        };
+        let through = stretch.through.min(until).max(after);
+        let start_of = |cut: CutNumber| log.chunks.partition_point(|chunk| chunk.cut < cut);
+        let end = log.chunks.partition_point(|chunk| chunk.cut <= through);
+        let first =
+            log.chunks.partition_point(|chunk| chunk.cut <= after).saturating_add(cursor.chunks as usize);
+        let mut chunks = Vec::new();
+        for index in first..end {
+            let chunk = &log.chunks[index];
+            if *room_bytes == 0 {
+                let had = (index - start_of(chunk.cut)) as u32;
+                let end = Cursor { shard, after: CutNumber(chunk.cut.0 - 1), chunks: had };
+                return Some(Piece { chunks, end, is_all: false });
+            }
+            *room_bytes = room_bytes.saturating_sub(cost_bytes(chunk));
+            chunks.push(chunk.clone());
+        }
+        Some(Piece {
+            chunks,
+            end: Cursor { shard, after: through, chunks: 0 },
+            is_all: Some(stretch) == growing,
+        })
+    }
+
+    /// Adds what it has to `inventory`.
+    pub fn list(&self, role: &Role, inventory: &mut Inventory) {
+        for (&shard, ShardLog { stretches, .. }) in &self.shards {
+            inventory.log.extend(stretches);
+            if let Some(growing) = inventory.log.last_mut().filter(|_| role.duty(shard).logs) {
+                growing.through = CutNumber::END;
+            }
+        }
+        inventory.empty_cuts.extend(&self.empty_cuts);
+    }
+
+    pub fn chunks(&self, shard: ShardId) -> impl Iterator<Item = &Chunk> {
+        self.shards.get(&shard).into_iter().flat_map(|log| &log.chunks)
+    }
+}

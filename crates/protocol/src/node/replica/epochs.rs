@@ -1,0 +1,211 @@
+//! A member's part in a change of map: Seal, Settle and Open.
+//!
+//! Nothing is applied or given up before the configuration store has recorded the new map (C2), so a proposal may
+//! fail at any step. A member that was away finds in that record how the epochs which it missed have ended.
+
+use super::{Membership, Replica, not_now};
+use crate::map::{Ending, Map, Opened};
+use crate::model::ids::{CutNumber, Epoch};
+use crate::model::metadata::{Cut, Metadata};
+use crate::node::applier::Applier;
+use crate::node::context::{Role, Shared};
+use crate::node::recovery::log::Log;
+use crate::node::recovery::{Past, Recovery};
+use crate::wire::message::{Response, Sealed, Status};
+use farline_verbs::Outbox;
+use farline_verbs::rules::Rule;
+use std::io;
+use std::sync::Arc;
+
+impl Membership {
+    fn finish_cut(&mut self, shared: &mut Shared) -> io::Result<()> {
+        while self.applier.is_applying() {
+            self.step(shared)?;
+        }
+        Ok(())
+    }
+
+    /// Applies and logs the last cut of its epoch from its inboxes (C5), and returns the last cut that it has had.
+    fn end_epoch(&mut self, shared: &mut Shared, ending: Option<&Ending>) -> io::Result<CutNumber> {
+        let applier = &mut self.applier;
+        let mut without_events = None;
+        if let Some(Ending { last: Some(last), has_events, .. }) = ending.filter(|_| self.role.is_active) {
+            let had = applier.latest_cut().map(|cut| cut.number);
+            if had < Some(last.number) && !has_events {
+                without_events = Some(applier.metadata.clone());
+            }
+            applier.store(&self.role, last.clone());
+            applier.commit(last.number);
+            self.finish_cut(shared)?;
+        }
+        self.applier.end_epoch();
+        let applied = self.applier.metadata.cut;
+        // It would be wrong to pass that off as the metadata after the cut.
+        if let Some(before) = without_events {
+            self.applier.metadata = before;
+        }
+        Ok(applied)
+    }
+}
+
+impl Replica {
+    /// R10: revokes every key, stops the sequencer, and finishes the cut that it is applying.
+    fn stop(&mut self, shared: &mut Shared) -> io::Result<()> {
+        if Rule::R10.holds() {
+            self.memory.revoke_all();
+        }
+        let Some(membership) = &mut self.membership else { return Ok(()) };
+        if let Some(serving) = membership.serving.take() {
+            for (rpc, _) in serving.awaiting {
+                shared.respond(rpc, &not_now("the node has been sealed"));
+            }
+            if let Some(sequencer) = serving.sequencer {
+                sequencer.resign(shared);
+                shared.time_cuts_under(&membership.role.map);
+            }
+        }
+        membership.applier.grants_keys = false;
+        membership.finish_cut(shared)
+    }
+
+    /// Stops taking part in the epoch `base`, for the sake of a later one.
+    pub fn seal(&mut self, shared: &mut Shared, cluster: u64, base: Epoch, epoch: Epoch) -> io::Result<()> {
+        if self.map().is_some_and(|map| (map.cluster, map.epoch) == (cluster, base)) && epoch > self.sealed {
+            tracing::info!(%epoch, "sealed");
+            self.sealed = epoch;
+            self.stop(shared)?;
+        }
+        Ok(())
+    }
+
+    /// Its response to a seal.
+    pub fn report(&self, status: Status) -> Sealed {
+        let active = self.membership.as_ref().filter(|membership| membership.role.is_active);
+        Sealed {
+            status,
+            last: active.and_then(|membership| membership.applier.latest_cut().cloned()),
+            has_metadata: active.is_some_and(|it| it.applier.metadata.cut >= it.role.map.began),
+        }
+    }
+
+    /// Takes what it lacks in order to be active in `epoch`: the `last` cut of the old one, or else the `metadata`.
+    pub fn settle(&mut self, epoch: Epoch, last: Option<Cut>, metadata: Option<Metadata>) -> Response {
+        if epoch != self.sealed || !self.is_sealed() {
+            return not_now("a later step has come first");
+        }
+        if let Some(metadata) = metadata.filter(|metadata| self.map().is_some_and(|map| metadata.suits(map)))
+        {
+            self.settled = Some((epoch, metadata));
+            return Response::Done;
+        }
+        let active = self.membership.as_mut().filter(|membership| membership.role.is_active);
+        match active.zip(last).map(|(membership, last)| membership.applier.store(&membership.role, last)) {
+            Some(true) => Response::Done,
+            _ => not_now("that cut does not follow from what the node has applied"),
+        }
+    }
+
+    /// Acts on a map that the configuration store has recorded, and returns whether it was news.
+    pub fn open(
+        &mut self,
+        shared: &mut Shared,
+        outbox: &mut Outbox,
+        opened: Arc<Opened>,
+    ) -> io::Result<bool> {
+        let (map, old) = (&opened.map, self.map());
+        let is_same_cluster = old.is_none_or(|old| old.cluster == map.cluster);
+        let fits = |old: &Arc<Map>| !is_same_cluster || old.shards.len() == map.shards.len();
+        if old.is_some_and(|old| old.epoch >= map.epoch || !fits(old)) {
+            return Ok(false);
+        }
+        self.stop(shared)?;
+        let me = map.index_of(shared.me.id);
+        let has_applied_more = self.metadata().is_some_and(|metadata| metadata.cut > map.began);
+        if has_applied_more && is_same_cluster && me.is_some() && Rule::C2.holds() {
+            // By C2 no true map says so. The node stays as it is, sealed, and serves nothing.
+            tracing::error!(epoch = %map.epoch, "refusing a map that leaves out a cut which this node has applied");
+            self.sealed = self.sealed.max(map.epoch);
+            return Ok(false);
+        }
+        if me.is_none() || !is_same_cluster {
+            self.give_up_everything(shared);
+        }
+        if let Some(me) = me {
+            self.adopt(shared, Role::new(Arc::clone(map), me, outbox), &opened.endings)?;
+        }
+        self.settled = None;
+        self.sealed = self.sealed.max(map.epoch);
+        self.opened = Some(opened);
+        self.serve_if_ready(shared)?;
+        Ok(true)
+    }
+
+    fn adopt(&mut self, shared: &mut Shared, role: Role, endings: &[Ending]) -> io::Result<()> {
+        let (old_role, applied, mut applier, mut log, mut recovery) = match self.membership.take() {
+            Some(mut old) => {
+                let applied =
+                    old.end_epoch(shared, endings.iter().find(|it| it.epoch == old.role.map.epoch))?;
+                (Some(old.role), applied, old.applier, old.log, old.recovery)
+            }
+            None => {
+                let applier = Applier::new(&self.memory, &self.settings, role.map.cluster)?;
+                (None, CutNumber(0), applier, Log::default(), Recovery::new(&self.settings))
+            }
+        };
+        let missed =
+            endings.iter().filter(|ending| old_role.as_ref().is_none_or(|old| ending.epoch > old.map.epoch));
+        for ending in missed {
+            self.begin_metadata(&mut applier.metadata, ending.epoch);
+            // No writer could join without this node, so that cut has only events.
+            let takes = |cut: &&Cut| ending.has_events && applier.metadata.can_take(cut, &role.map);
+            if let Some(cut) = ending.last.as_ref().filter(|cut| cut.advances.is_empty()).filter(takes) {
+                applier.metadata.take(cut);
+            }
+        }
+        self.begin_metadata(&mut applier.metadata, role.map.epoch);
+        if !role.map.makes_cuts() {
+            // No cut can pin this state, and nothing changes it in this epoch.
+            applier.metadata.pin_all();
+        }
+        let empty = endings.iter().flat_map(|ending| &ending.last).filter(|cut| cut.advances.is_empty());
+        empty.filter(|cut| cut.number > self.floor).for_each(|cut| log.note_empty(cut.number));
+        log.begin(&role);
+        applier.tables.follow_metadata(shared, &role, &applier.metadata)?;
+        let led_before = |shard| old_role.as_ref().is_some_and(|old| old.duty(shard).leads);
+        if role.map.shard_ids().any(|shard| role.duty(shard).leads && !led_before(shard)) && Rule::C7.holds()
+        {
+            applier.forget_recent_versions(role.map.began);
+        }
+        let stand_ins = endings.last().map_or(&[][..], |ending| &ending.stand_ins);
+        let past = Past { role: old_role.as_ref(), applied };
+        recovery.begin(shared, &role, past, stand_ins, &applier.metadata, &mut applier.tables);
+        shared.time_cuts_under(&role.map);
+        self.membership = Some(Membership { role, applier, log, recovery, serving: None });
+        Ok(())
+    }
+
+    /// An epoch that has opened begins with the metadata that this node was sent for it, if any, and with no writers.
+    fn begin_metadata(&mut self, metadata: &mut Metadata, epoch: Epoch) {
+        if let Some((_, settled)) = self.settled.take_if(|(proposed, _)| *proposed == epoch) {
+            *metadata = settled;
+        }
+        metadata.begin(epoch);
+    }
+
+    /// Forgets a cluster that is gone.
+    pub fn wipe(&mut self, shared: &mut Shared) -> io::Result<()> {
+        self.stop(shared)?;
+        self.give_up_everything(shared);
+        self.opened = None;
+        Ok(())
+    }
+
+    /// C5: a map leaves a live member out only when nobody needs what it has, or at an operator's word.
+    fn give_up_everything(&mut self, shared: &mut Shared) {
+        if let Some(membership) = self.membership.take() {
+            membership.applier.tables.release(shared);
+        }
+        self.settled = None;
+        self.floor = CutNumber(0);
+    }
+}

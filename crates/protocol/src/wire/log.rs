@@ -1,0 +1,99 @@
+//! A shard's log, as its holders keep it and send it to followers.
+//!
+//! ```text
+//! entry   offset of the slot (64 bits), table (32), bytes of edits (32), then the edits as in an inbox
+//! ```
+//!
+//! A record has one entry for each cut that changed it. So replay can tell by a slot's stamp alone whether
+//! it has had an entry, and the entries of one cut may be replayed in any order, or twice.
+
+use crate::model::ids::{CutNumber, Epoch, ShardId, TableId};
+use crate::model::table::Shape;
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+const HEADING_BYTES: usize = 16;
+
+/// Some entries of one cut of one shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Chunk {
+    /// The cut.
+    pub cut: CutNumber,
+    /// The entries.
+    #[serde(with = "serde_bytes")]
+    pub bytes: Vec<u8>,
+}
+
+/// Where in a shard's log a follower is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    /// The shard.
+    pub shard: ShardId,
+    /// The last cut that it has all of.
+    pub after: CutNumber,
+    /// How many chunks of the next cut it has had from the same member. One cut may not fit in a message.
+    pub chunks: u32,
+}
+
+/// What a follower asks of one member.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogRequest {
+    /// The cluster.
+    pub cluster: u64,
+    /// The follower's map. Only a member with the same one answers.
+    pub epoch: Epoch,
+    /// The last cut that it wants.
+    pub until: CutNumber,
+    /// If it trails, how many changes of tables it knows of. Active members learn of them from the cuts.
+    pub table_changes: Option<u64>,
+    /// What it wants.
+    pub cursors: Vec<Cursor>,
+}
+
+/// The part of a shard's log that follows a cursor.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    /// In the order of their cuts.
+    pub chunks: Vec<Chunk>,
+    /// Where it leads.
+    pub end: Cursor,
+    /// Whether this is all that there is so far, as only a present holder can say.
+    pub is_all: bool,
+}
+
+/// The answer to a [`LogRequest`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogResponse {
+    /// The count of changes and the tables, if the follower asked and is out of date.
+    pub tables: Option<(u64, Vec<Shape>)>,
+    /// One for each cursor, unless the member lacks the cut that follows it.
+    pub pieces: Vec<Option<Piece>>,
+}
+
+/// Adds the entry of one record, whose edits come in several runs.
+#[inline]
+pub(crate) fn push_entry<'a>(
+    bytes: &mut Vec<u8>,
+    table: TableId,
+    offset: u64,
+    runs: impl Iterator<Item = &'a [u8]>,
+) {
+    bytes.extend(offset.to_le_bytes());
+    bytes.extend(u64::from(table.0).to_le_bytes());
+    let start = bytes.len();
+    runs.for_each(|run| bytes.extend_from_slice(run));
+    let length = u32::try_from(bytes.len() - start).expect("one cut has under 4 GiB of edits for one record");
+    bytes[start - 4..start].copy_from_slice(&length.to_le_bytes());
+}
+
+/// The table, offset and place of the edits of each entry, up to the first that is malformed.
+#[inline]
+pub(crate) fn entries(bytes: &[u8]) -> impl Iterator<Item = (TableId, u64, Range<usize>)> {
+    let mut start = 0;
+    std::iter::from_fn(move || {
+        let heading = u128::from_le_bytes(*bytes.get(start..)?.first_chunk::<HEADING_BYTES>()?);
+        let edits = start + HEADING_BYTES..start + HEADING_BYTES + (heading >> 96) as usize;
+        start = edits.end;
+        (edits.end <= bytes.len()).then_some((TableId((heading >> 64) as u32), heading as u64, edits))
+    })
+}
