@@ -15,7 +15,7 @@ use crate::lab::Lab;
 fn corrupt(lab: &Lab, table: &str, shard: u16) -> Difference {
     let mut wire = Wire::to(&ClusterName::Directory(lab.sandbox.path("lab")));
     let (map, shard) = (lab.map(), ShardId(shard));
-    let address = map.members[map.replicas(shard)[2].index()].address;
+    let address = map.members[map.placement(shard).serving()[2].index()].address;
     let shape = wire.shape(address, table);
     let (region, offset) =
         (table_region(shape.table), shape.shard_range(shard).start + shape.slot_bytes() - 8);

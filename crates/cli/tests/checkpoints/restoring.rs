@@ -138,7 +138,7 @@ fn a_forced_restore_takes_in_the_survivors_of_a_cluster_that_waits() {
     succeed(&mut lab.farline("checkpoint"));
     let (before, map) = (lab.contents(), lab.map());
     lab.change_tables();
-    let holders = map.replicas(ShardId(0)).iter();
+    let holders = map.placement(ShardId(0)).serving().iter();
     let pids: Vec<_> = holders.map(|member| map.members[member.index()].pid).collect();
     pids.iter().for_each(|&pid| signal(pid, Signal::STOP));
     succeed(&mut lab.farline("restore --force --nodes 3"));

@@ -48,7 +48,7 @@ pub fn connect(cluster: &LocalCluster) -> Client {
 /// The map that was last opened, straight from the configuration store.
 pub fn map(cluster: &str) -> Map {
     let (_, bytes) = cluster.parse::<ClusterName>().unwrap().config_store().read().unwrap().unwrap();
-    Configuration::from_stored(&bytes).unwrap().opened.unwrap()
+    Map::clone(Configuration::from_stored(&bytes).unwrap().map().unwrap())
 }
 
 /// Options for a client that stands still in a commit, with its locks taken. It says so on the receiver,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use farline_config::ClusterName;
 use farline_protocol::model::table::Shape;
-use farline_protocol::wire::message::{self, Condition, Request, Response};
+use farline_protocol::wire::message::{self, Request, Response};
 use farline_protocol::wire::version::PROTOCOL;
 use farline_transport::{Endpoint, Secret};
 use farline_verbs::{Key, Outbox, Tag, WorkRequest};
@@ -27,14 +27,6 @@ impl Wire {
     pub fn shape(&mut self, node: SocketAddr, table: &str) -> Shape {
         let Response::Described(description) = self.ask(node, &Request::Describe(None)) else { panic!() };
         description.tables.iter().find(|entry| entry.spec.name == table).unwrap().shape
-    }
-
-    /// What `node` tells the members that probe it.
-    pub fn condition(&mut self, node: SocketAddr) -> Condition {
-        let Response::Alive(condition) = self.ask(node, &Request::Probe { applicant: None }) else {
-            panic!()
-        };
-        condition
     }
 
     fn ask(&mut self, node: SocketAddr, request: &Request) -> Response {

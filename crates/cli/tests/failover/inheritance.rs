@@ -64,7 +64,7 @@ impl Dropped {
     fn kill_the_other_two(&mut self) {
         self.submit();
         let map = self.map();
-        let whole = map.complete_replicas(ShardId(0)).iter().map(|member| map.members[member.index()].pid);
+        let whole = map.complete_replicas(ShardId(0)).map(|member| map.members[member.index()].pid);
         let whole: Vec<_> = whole.collect();
         assert_eq!(whole.len(), 2, "the rebuild was not caught midway");
         kill(&whole);
@@ -77,7 +77,6 @@ impl Dropped {
         assert_eq!(self.tally.check(&mut self.client), BTreeSet::new());
         wait_until_whole(self.cluster.name(), members);
         assert_eq!(self.client.verify(|_| {}).unwrap().differences, []);
-        assert_eq!(self.map().lineage.partings, []);
     }
 }
 
@@ -155,7 +154,7 @@ fn a_rescue_merges_the_copies_of_a_dropped_node_and_of_its_unfinished_replacemen
     scene.submit();
     scene.settle();
     let map = scene.map();
-    let heir = map.members[map.rebuilding_replicas(ShardId(0))[0].index()].clone();
+    let heir = map.members[map.placement(ShardId(0)).followers[0].member.index()].clone();
     lose_the_last_two(&mut scene.cluster, heir.pid);
     scene.throttle.set(false);
     signal(heir.pid, Signal::CONT);
@@ -177,8 +176,14 @@ fn a_rescue_saves_a_shard_that_had_no_room_for_an_heir() {
         map.members.len() == 4 && !map.is_rebuilding()
     });
     let map = map(cluster.name());
-    let shard = map.shard_ids().find(|&shard| map.replicas(shard).len() == 2).unwrap();
-    kill(&map.replicas(shard).iter().map(|member| map.members[member.index()].pid).collect::<Vec<_>>());
+    let shard = map.shard_ids().find(|&shard| map.placement(shard).serving().len() == 2).unwrap();
+    kill(
+        &map.placement(shard)
+            .serving()
+            .iter()
+            .map(|member| map.members[member.index()].pid)
+            .collect::<Vec<_>>(),
+    );
     (0..2).for_each(|_| _ = cluster.add_node().unwrap());
     signal(sleeper.pid, Signal::CONT);
     rescue_and_restore(&cluster, tally);

@@ -52,8 +52,7 @@ fn nodes_that_share_a_machine_hold_different_shards_and_may_fail_together() {
     let assert_spread = || {
         let map = map(cluster.name());
         for shard in map.shard_ids() {
-            let machines =
-                map.complete_replicas(shard).iter().map(|member| &map.members[member.index()].machine);
+            let machines = map.complete_replicas(shard).map(|member| &map.members[member.index()].machine);
             assert_eq!(machines.collect::<BTreeSet<_>>().len(), 3, "shard {shard} of {map:?}");
         }
     };

@@ -43,7 +43,8 @@ impl Tally {
     /// The records whose shards have no complete replica but on `gone`.
     fn stranded(&self, cluster: &LocalCluster, map: &Map, gone: &[Member]) -> BTreeSet<u64> {
         let is_left = |member: MemberIndex| !gone.contains(&map.members[member.index()]);
-        let shards: BTreeSet<_> = map.shards_without(is_left).collect();
+        let shards: BTreeSet<_> =
+            map.shard_ids().filter(|&shard| !map.complete_replicas(shard).any(is_left)).collect();
         let shape = Wire::to(&cluster.name().parse().unwrap()).shape(gone[0].address, "tally");
         (0..shape.record_count).filter(|&id| shards.contains(&shape.place(id).shard())).collect()
     }
@@ -112,8 +113,10 @@ impl Rebuilding {
         let map = map(cluster.name());
         let last = map.members.iter().find(|member| member.pid == pids[founders - 3]).unwrap().clone();
         let heir = map.indexes().find(|member| map.members[member.index()] != last).unwrap();
-        let sent =
-            map.shard_ids().filter(|&shard| map.rebuilding_replicas(shard).contains(&heir)).count() as u64;
+        let sent = map
+            .shards_of(heir)
+            .filter(|&shard| !map.complete_replicas(shard).any(|member| member == heir))
+            .count() as u64;
         wait_until("more than a shard has been streamed", || {
             let nodes = client.status().unwrap().nodes;
             let node = nodes.iter().find(|node| node.address == map.members[heir.index()].address).unwrap();
@@ -208,8 +211,12 @@ fn only_an_operator_gives_shards_up_and_nothing_then_takes_their_records_for_zer
     reader.open_table("tally").unwrap();
     client.checkpoint(|_| {}).unwrap();
     let (before, saved_totals) = (map(cluster.name()), tally.totals.clone());
-    let gone: Vec<_> =
-        before.replicas(ShardId(0)).iter().map(|member| before.members[member.index()].clone()).collect();
+    let gone: Vec<_> = before
+        .placement(ShardId(0))
+        .serving()
+        .iter()
+        .map(|member| before.members[member.index()].clone())
+        .collect();
     let stranded = tally.stranded(&cluster, &before, &gone);
     let (kept, lost) = ((0..).find(|id| !stranded.contains(id)).unwrap(), *stranded.first().unwrap());
     let first = gone[0].address.to_string();

@@ -92,9 +92,12 @@ fn when_a_shard_has_no_complete_replica_the_cluster_names_it_and_serves_no_zeros
     let mut client = connect(&cluster);
     let numbers = Numbers::create(&mut client);
     let before = map(cluster.name());
-    let victims = before.replicas(ShardId(1));
-    let lost: Vec<_> =
-        before.shards_without(|member| !victims.contains(&member)).map(|shard| shard.0).collect();
+    let victims = before.placement(ShardId(1)).serving();
+    let lost: Vec<_> = before
+        .shard_ids()
+        .filter(|&shard| before.complete_replicas(shard).all(|member| victims.contains(&member)))
+        .map(|shard| shard.0)
+        .collect();
     let (victims, lost) =
         (victims.iter().map(|member| &before.members[member.index()]), format!("shards {lost:?}"));
 

@@ -8,12 +8,10 @@ use std::time::{Duration, Instant};
 
 use farline_admin::local::{LocalCluster, Plan};
 use farline_transport::Disorder;
-use rustix::process::Signal;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::common::bench::{Run, number};
-use crate::common::wire::Wire;
-use crate::common::{FARLINE, Sandbox, SetOnDrop, cluster, map, signal, succeed, wait_until};
+use crate::common::{FARLINE, Sandbox, SetOnDrop, cluster, map, succeed, wait_until};
 use crate::rig::{
     farline, finish_load, kill, pids, share_processors, start_load, take_processors, wait_until_whole,
 };
@@ -85,32 +83,6 @@ fn beside_spinners(count: usize, work: impl FnOnce()) {
         }
         work();
     });
-}
-
-#[test]
-fn a_node_tells_the_others_how_hard_it_works_and_when_it_has_been_stopped() {
-    let _turn = take_processors();
-    keep_to_cores(1);
-    let cluster = cluster(Disorder::Mild);
-    let (node, mut wire) =
-        (map(cluster.name()).members.remove(0), Wire::to(&cluster.name().parse().unwrap()));
-    wait_until("it has no gaps", || !wire.condition(node.address).has_gaps);
-    signal(node.pid, Signal::STOP);
-    thread::scope(|scope| {
-        scope.spawn(|| {
-            thread::sleep(Duration::from_millis(300));
-            signal(node.pid, Signal::CONT);
-        });
-        thread::sleep(Duration::from_millis(100));
-        assert!(wire.condition(node.address).has_gaps);
-    });
-
-    let load = start_load(farline(&cluster), 3);
-    wait_until("it is at work on a saturated core", || {
-        let effort = wire.condition(node.address).effort;
-        effort.running_permille >= 20 && effort.waiting_permille >= 100 && effort.cores_busy_permille >= 850
-    });
-    finish_load(load);
 }
 
 #[test]

@@ -15,7 +15,7 @@ fn it_names_the_silent_members_while_no_cut_can_close() {
     let cluster = cluster_with(Plan { nodes: 4, ..Plan::default() });
     let (mut client, map) = (connect(&cluster), map(cluster.name()));
     let victims: BTreeSet<_> =
-        map.replicas(ShardId(1)).iter().map(|member| map.members[member.index()].pid).collect();
+        map.placement(ShardId(1)).serving().iter().map(|member| map.members[member.index()].pid).collect();
     victims.iter().copied().for_each(stop);
     client.set_timeout(Duration::from_secs(3));
     client.tables().expect_err("a cut has closed without any replica of a shard");
