@@ -79,6 +79,8 @@ pub fn run(script: &Script, detail: Detail) -> Report {
     });
     let stopped = played.map_err(|violation| format!("at {:?}: {violation}", world.stage.now));
     world.workers.values().for_each(|worker| worker.enter_counters(&mut world.stage.diary));
+    let has_stalled = world.watch.has_stalled_outside_envelope;
+    world.stage.diary.add("slack: runs with a stall over 5 s outside the envelope", has_stalled.into());
     world.stage.diary.add("simulator: events", world.stage.scheduled);
     world.stage.diary.add("script: steps", script.steps.len() as u64);
     world.stage.diary.add("script: steps that missed", world.missed.len() as u64);

@@ -3,7 +3,7 @@
 //! It is worked out from the faults and the configuration store alone. The nodes are never asked, or one that had
 //! wrongly given up would excuse itself.
 
-use super::network::paths::REGISTER;
+use super::network::paths::{REGISTER, machine_of};
 use super::stage::{Health, ProcessId};
 use super::world::World;
 use farline_protocol::map::{COPIES, Map};
@@ -17,6 +17,8 @@ pub struct Outlook {
     pub can_read: Vec<ProcessId>,
     /// Whether such a group has three machines.
     pub can_update: bool,
+    /// Whether the time bounds are promised: at most two machines are faulty, and three others are well.
+    pub is_inside_envelope: bool,
     /// Whether all nodes are healthy members of the map, and it has every copy that it can have.
     pub is_settled: bool,
 }
@@ -106,7 +108,18 @@ impl World {
         }
         // The cluster has no right to choose fewer machines than it could have.
         let eligible = most_machines.map_or(0, |most| able[most..].iter().fold(0, |all, group| all | group));
+        let everywhere: BTreeSet<_> = self.addresses.iter().map(|&address| machine_of(address)).collect();
+        let well = |group: Group| {
+            let is_in =
+                |address| positions(group).any(|at| self.hosts[&healthy[at]].member.address == address);
+            let is_well =
+                |&&machine: &&_| self.addresses.iter().all(|&it| machine_of(it) != machine || is_in(it));
+            everywhere.iter().filter(is_well).count()
+        };
+        let most_well =
+            connected_groups(those(&|_| true), &neighbours).into_iter().map(well).max().unwrap_or(0);
         Outlook {
+            is_inside_envelope: most_well >= COPIES && everywhere.len() - most_well < COPIES,
             can_read: positions(eligible).map(|position| healthy[position]).collect(),
             can_update: most_machines == Some(COPIES),
             is_settled: is_intact

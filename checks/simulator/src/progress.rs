@@ -44,6 +44,10 @@ pub struct Watch {
     pub longest_stall: Duration,
     /// `None` after anything that may have changed it.
     pub outlook: Option<Outlook>,
+    /// The last moment at which more machines were faulty, or fewer well, than the time bounds are promised for.
+    outside_envelope: Time,
+    /// Whether an operation has waited too long outside that envelope. That is counted, and breaks no promise.
+    pub has_stalled_outside_envelope: bool,
     /// When the latest fault of any kind struck.
     pub struck: Time,
     /// The moments at which more was wrong than stopped workers.
@@ -90,6 +94,9 @@ impl Watch {
         let since = open.sent.max(woke).max(self.struck).max(excused_until);
         let limit = if self.was_calm(since..now) { SETTLED_WITHIN } else { STALL_MAX };
         // It may end just before the next patrol.
+        self.has_stalled_outside_envelope |=
+            self.outside_envelope > since && (now + PATROL_INTERVAL).saturating_sub(since) > STALL_MAX;
+        let since = since.max(self.outside_envelope);
         let stall = (now + PATROL_INTERVAL).saturating_sub(since);
         if stall.as_secs() > self.longest_stall.as_secs() {
             stage.tell(Detail::Faults, format_args!("{id:?} has waited since {since:?} on {open}"));
@@ -130,6 +137,9 @@ impl World {
         self.stage.schedule(self.stage.now + PATROL_INTERVAL, Event::Patrol);
         self.note_whether_troubled();
         self.excuse_the_unserved();
+        if !self.outlook().is_inside_envelope {
+            self.watch.outside_envelope = self.stage.now + PATROL_INTERVAL;
+        }
         for (&id, worker) in self.workers.iter().filter(|&(&id, _)| self.stage[id].thread_runs()) {
             worker.open.values().try_for_each(|open| self.watch.time(&self.stage, id, open))?;
         }

@@ -137,9 +137,9 @@ impl Map {
         map
     }
 
-    /// Whether a member trails and has nothing left that anybody needs, given that no log is needed up to `floor`.
+    /// Whether a member is being replaced and has nothing left that anybody needs, given that no log is needed up to `floor`.
     pub(crate) fn can_let_go(&self, member: MemberIndex, floor: CutNumber) -> bool {
-        self.standings[member.index()].trailing.is_some_and(|trailing| trailing.after <= floor)
+        self.standings[member.index()].trailing.is_some_and(|it| it.cause != Cause::Late && it.after <= floor)
             && self.shards_of(member).next().is_none()
     }
 

@@ -9,7 +9,9 @@ use crate::model::ids::NodeId;
 use crate::model::limits::MEMBERS_MAX;
 use crate::node::context::{Shared, purpose};
 use crate::node::delays::{Delays, Gauge};
-use crate::timing::{LOST_AFTER, PROBATION, PROBE_INTERVAL, PROBE_SPACING, RELAPSE_WITHIN, SILENCE_LIMIT};
+use crate::timing::{
+    DELAY_LIMIT, LOST_AFTER, PROBATION, PROBE_INTERVAL, PROBE_SPACING, RELAPSE_WITHIN, SILENCE_LIMIT, TICK,
+};
 use crate::wire::message::{self, Probe, Request, Response, Status};
 use crate::wire::tags::{self, Label};
 use farline_verbs::Outbox;
@@ -17,8 +19,9 @@ use farline_verbs::rules::Rule;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// A process that has ended refuses every connection at once. One that is paused fails a probe only every few seconds.
-const REFUSALS_OF_THE_DEAD: u32 = 3;
+/// A probe that fails is repeated at every tick, until it has failed so often that the process must have ended.
+/// One that is paused fails a probe only every few seconds.
+const REFUSALS_OF_THE_DEAD: u32 = (DELAY_LIMIT.as_millis() / TICK.as_millis()) as u32;
 /// A node that is not active has little to do, so it is held to a limit this many times lower.
 const IDLE_STRICTNESS: u32 = 4;
 /// Probation doubles with each relapse, so many times at most.
@@ -58,6 +61,10 @@ pub struct Observed {
 }
 
 impl Observed {
+    fn has_just_failed(&self) -> bool {
+        self.probe.is_none() && (1..REFUSALS_OF_THE_DEAD).contains(&self.failures)
+    }
+
     fn new(member: Member, late_at: Option<Time>) -> Observed {
         Observed {
             member,
@@ -239,18 +246,29 @@ impl FailureDetector {
         }
     }
 
-    /// Whether a round of probes is due. A large cluster has them less often.
-    pub fn is_due(&self, now: Time) -> bool {
+    /// A large cluster has its rounds of probes less often.
+    fn is_round_due(&self, now: Time) -> bool {
         let interval = PROBE_INTERVAL.max(PROBE_SPACING * self.nodes.len() as u32);
         self.probed_at.is_none_or(|moment| now >= moment + interval)
+    }
+
+    /// Whether it has anybody to probe.
+    pub fn is_due(&self, now: Time) -> bool {
+        self.is_round_due(now) || self.nodes.iter().any(Observed::has_just_failed)
     }
 
     /// Probes every node that owes no response yet. It must have judged just before.
     pub fn probe(&mut self, shared: &mut Shared, outbox: &mut Outbox, probe: Probe) {
         let (now, message) = (shared.clock.now, message::encode(&Request::Probe(probe)));
-        self.probed_at = Some(now);
+        let is_round = self.is_round_due(now);
+        if is_round {
+            self.probed_at = Some(now);
+        }
         for (observed, gauge) in self.nodes.iter_mut().zip(&mut self.probes.gauges) {
-            if observed.probe.is_none() && observed.verdict != Verdict::Ended {
+            if observed.probe.is_none()
+                && observed.verdict != Verdict::Ended
+                && (is_round || observed.has_just_failed())
+            {
                 let serial = *observed.probe.insert(shared.serials.take(purpose::PROBE));
                 let peer = outbox.peer(observed.member.address);
                 outbox.priority_rpc(peer, tags::tag(purpose::PROBE, serial, 0), &message);

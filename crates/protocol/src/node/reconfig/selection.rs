@@ -17,10 +17,11 @@ static NOTHING: Inventory = Inventory { copies: Vec::new(), log: Vec::new(), emp
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Fitness {
     Wanted,
-    /// It is prompt, but has yet to serve its probation or to catch up. This and the next two are taken only
-    /// if there is no doing without them.
-    Reserve,
+    /// This and the next two are taken only if there is no doing without them.
     LateMember,
+    /// It is prompt, but has yet to serve its probation or to catch up. If it could displace a late member, then
+    /// overloaded machines would take each other's places without end.
+    Reserve,
     LateOutsider,
     Absent,
 }

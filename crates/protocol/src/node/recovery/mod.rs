@@ -112,14 +112,14 @@ impl Recovery {
         if self.followers.is_empty() {
             return Ok(());
         }
+        for (&shard, follower) in &mut self.followers {
+            if follower.is_cut_off() && !role.duty(shard).serves && !is_sealed {
+                tracing::warn!(%shard, "copying a shard again, since nobody has the log that it needs");
+                *follower = Follower::empty(shard, metadata, tables);
+            }
+        }
         // Only an active member knows the tables as of a recent cut, which a copy must start from.
         if role.is_active && !is_sealed {
-            for (&shard, follower) in &mut self.followers {
-                if follower.is_cut_off() && !role.duty(shard).serves {
-                    tracing::warn!(%shard, "copying a shard again, since nobody has the log that it needs");
-                    *follower = Follower::empty(shard, metadata, tables);
-                }
-            }
             self.copier.drive(shared, role, &mut self.followers, metadata, tables, outbox);
         }
         self.replayer.drive(shared, role, &mut self.followers, metadata, tables, outbox)
