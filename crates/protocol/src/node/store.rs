@@ -89,6 +89,7 @@ impl Tables {
         }
         self.changes = changes;
         for dropped in self.stores.extract_if(.., |store| !shapes.contains(&store.shape)) {
+            self.unwanted.retain(|(table, ..)| *table != dropped.shape.table);
             dropped.release(shared, &self.memory);
         }
         for &shape in shapes {

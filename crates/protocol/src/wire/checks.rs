@@ -1,9 +1,9 @@
 //! What a map, a table, a description, a metadata and a cut must satisfy before anything acts on them.
 //!
 //! They come from sockets and from the configuration store, and the code that uses them indexes and counts freely.
-//! All but a cut are checked as they are decoded, so that a malformed one never exists.
+//! All but a cut and the endings are checked as they are decoded, so that a malformed one never exists.
 
-use crate::map::{COPIES, Configuration, Map, Placement};
+use crate::map::{COPIES, Configuration, Map, Opened, Placement};
 use crate::model::ids::{CutNumber, Epoch, Incarnation, TableId, WriterId};
 use crate::model::ids::{MemberIndex, ShardId};
 use crate::model::limits::{BATCHES_IN_FLIGHT, COMBINER_ID, FIRST_TABLE, MEMBERS_MAX, WRITERS_MAX};
@@ -56,6 +56,13 @@ checked_when_decoded!(Configuration, Map, TableEntry, ClientMetadata, Metadata);
 impl Configuration {
     fn is_sound(&self) -> bool {
         self.proposed <= EPOCH_MAX && self.map().is_none_or(|map| map.epoch <= self.proposed)
+    }
+}
+
+impl Opened {
+    /// Whether every epoch before its map ended before that began.
+    pub(crate) fn is_sound(&self) -> bool {
+        self.endings.iter().flat_map(|ending| &ending.last).all(|cut| cut.number <= self.map.began)
     }
 }
 

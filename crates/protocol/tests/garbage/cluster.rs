@@ -3,7 +3,7 @@
 use crate::vandal::{Channel, Vandal};
 use farline_protocol::Time;
 use farline_protocol::client::{ClientEngine, Done, Token};
-use farline_protocol::map::{Configuration, Member};
+use farline_protocol::map::{Cause, Configuration, Member};
 use farline_protocol::model::ids::NodeId;
 use farline_protocol::model::metadata::Pin;
 use farline_protocol::model::schema::{Schema, Type};
@@ -11,20 +11,21 @@ use farline_protocol::model::table::TableSpec;
 use farline_protocol::model::update::{self, Change, Comparison, Outcome, Span, Step};
 use farline_protocol::node::{Effect, Node, RpcId, Settings};
 use farline_protocol::wire::layout::{CONTROL, INBOXES};
-use farline_protocol::wire::message::{self, Command, Request};
+use farline_protocol::wire::message::{self, Command, Request, Response};
 use farline_verbs::outbox::{self, Action, Header};
 use farline_verbs::{Fault, Key, Memory, Outbox, Peer, Tag};
 use std::net::SocketAddr;
+use std::ops::Range;
 
-pub const STEPS: u32 = 500;
+pub const STEPS: u32 = 750;
+/// The steps for which one member is paused, so that it trails.
+const PAUSE: Range<u32> = 350..470;
 const STEP: Time = Time::from_millis(4);
 const FOUNDERS: usize = 4;
 /// One more node joins later. The clients are numbered after the nodes.
 const NODES: usize = FOUNDERS + 1;
 const CLIENTS: usize = 3;
 const RECORDS: u64 = 200;
-/// The first word of an RPC that carries images, as in `node/rebuild.rs`.
-const IMAGES_MARKER: u64 = u64::MAX;
 
 pub struct Cluster {
     pub vandal: Vandal,
@@ -39,6 +40,10 @@ pub struct Cluster {
     last_read: Vec<Configuration>,
     random: fastrand::Rng,
     last_commit: Time,
+    paused: Option<usize>,
+    /// What has been sent to that node, and by whom.
+    held: Vec<(usize, usize, Header, Vec<u64>)>,
+    has_trailed: bool,
 }
 
 fn address(node: usize) -> SocketAddr {
@@ -73,20 +78,33 @@ impl Cluster {
             last_read: vec![Configuration::default(); NODES],
             random: fastrand::Rng::with_seed(0),
             last_commit: Time::ZERO,
+            paused: None,
+            held: Vec::new(),
+            has_trailed: false,
         }
     }
 
-    /// The sequencer dies early on, and a new node takes its place.
+    /// The sequencer dies early on, and a new node takes its place. Later another member pauses.
     pub fn live(&mut self) {
         for step in 0..STEPS {
             self.now += STEP;
             self.vandal.step();
-            if let (100, Some(map)) = (step, &self.config_store.opened) {
+            if let (100, Some(map)) = (step, self.config_store.map()) {
                 let sequencer = map.members[map.sequencer().index()].address;
                 (0..NODES)
                     .filter(|&node| address(node) == sequencer)
                     .for_each(|node| self.nodes[node] = None);
                 self.nodes[FOUNDERS] = start_node(FOUNDERS);
+            }
+            if let Some(map) = self.config_store.map() {
+                let witness =
+                    map.witnesses().last().map(|witness| map.members[witness.index()].address.port());
+                self.paused = self.paused.or(witness.map(usize::from)).filter(|_| PAUSE.contains(&step));
+                self.has_trailed |= self.paused.is_some()
+                    && map.indexes().any(|member| map.cause(member) == Some(Cause::Late));
+            }
+            for (sender, receiver, header, body) in std::mem::take(&mut self.held) {
+                self.deliver(sender, receiver, header, &body);
             }
             (0..CLIENTS).for_each(|client| self.drive_client(client, step));
             (0..NODES).for_each(|node| self.drive_node(node));
@@ -95,9 +113,10 @@ impl Cluster {
     }
 
     pub fn has_recovered(&self) -> bool {
-        let map = self.config_store.opened.as_ref().expect("it was bootstrapped");
+        let map = self.config_store.map().expect("it was bootstrapped");
         let has_newcomer = map.members.iter().any(|member| member.address == address(FOUNDERS));
-        has_newcomer && map.short_shards() == 0 && self.last_commit > self.now - 50 * STEP
+        let has_come_back = self.has_trailed && map.active().count() == FOUNDERS;
+        has_newcomer && has_come_back && map.short_shards() == 0 && self.last_commit > self.now - 50 * STEP
     }
 
     fn drive_client(&mut self, client: usize, step: u32) {
@@ -141,13 +160,20 @@ impl Cluster {
     }
 
     fn drive_node(&mut self, index: usize) {
-        let Some((node, _)) = &mut self.nodes[index] else { return };
+        let Some((node, _)) = self.nodes[index].as_mut().filter(|_| self.paused != Some(index)) else {
+            return;
+        };
         node.drive(self.now, &mut self.outboxes[index]).expect("the node goes on");
         for effect in Vec::from_iter(std::iter::from_fn(|| node.next_effect())) {
             match effect {
                 Effect::Response(RpcId(rpc), mut words) => {
                     let (caller, tag) = self.rpcs[rpc as usize];
-                    self.vandal.damage_message(responses_to(caller), &mut words);
+                    let channel = match message::decode(&words) {
+                        Ok(Response::Status(_) | Response::Sealed(_)) => Channel::Status,
+                        Ok(Response::Log(_)) => Channel::Log,
+                        _ => responses_to(caller),
+                    };
+                    self.vandal.damage_message(channel, &mut words);
                     self.on_response(caller, tag, Ok(&words));
                 }
                 Effect::SwapConfiguration(value) if self.last_read[index] == self.config_store => {
@@ -171,7 +197,7 @@ impl Cluster {
 
     fn on_response(&mut self, asker: usize, tag: Tag, result: Result<&[u64], Fault>) {
         match self.nodes.get_mut(asker) {
-            Some(Some((node, _))) => node.on_response(tag, result),
+            Some(Some((node, _))) => node.on_response(self.now, tag, result),
             Some(None) => {}
             None => self.clients[asker - NODES].on_response(tag, result),
         }
@@ -180,31 +206,46 @@ impl Cluster {
     fn carry(&mut self, sender: usize) {
         let mut outbox = std::mem::take(&mut self.outboxes[sender]);
         for (header, body) in outbox.frames() {
-            let (tag, port) = (Tag(header.tag), outbox.address(Peer(header.peer)).port());
-            match self.nodes.get_mut(usize::from(port)).and_then(Option::as_mut) {
-                None => self.on_response(sender, tag, Err(Fault::Broken("refused".into()))),
-                Some((node, _)) if header.kind == Header::RPC => {
-                    let mut words = body.to_vec();
-                    let channel = if words[0] == IMAGES_MARKER { Channel::Images } else { Channel::Rpc };
-                    if let Ok(Request::Apply { .. }) = message::decode(body) {
-                        self.vandal.damage(Channel::Cut, body.len().min(10) as u64, &mut words);
-                    }
-                    self.vandal.damage_message(channel, &mut words);
-                    node.rpc(RpcId(self.rpcs.len() as u64), &words);
-                    self.rpcs.push((sender, tag));
-                }
-                Some((_, memory)) => {
-                    let mut result = serve(memory, Key(header.key), body, &mut self.vandal);
-                    // The kinds below 256 are those of calls' answers. These go by their length.
-                    result.iter_mut().for_each(|words| {
-                        self.vandal.damage(responses_to(sender), 256 + words.len().min(20) as u64, words)
-                    });
-                    self.on_response(sender, tag, result.as_deref().map_err(Fault::clone));
-                }
-            }
+            self.deliver(sender, outbox.address(Peer(header.peer)).port().into(), header, body);
         }
         outbox.clear();
         self.outboxes[sender] = outbox;
+    }
+
+    fn deliver(&mut self, sender: usize, receiver: usize, header: Header, body: &[u64]) {
+        let tag = Tag(header.tag);
+        match self.nodes.get_mut(receiver).and_then(Option::as_mut) {
+            None => self.on_response(sender, tag, Err(Fault::Broken("refused".into()))),
+            Some(_) if self.paused == Some(receiver) => {
+                self.held.push((sender, receiver, header, body.to_vec()))
+            }
+            Some((node, _)) if header.kind == Header::RPC => {
+                let mut words = body.to_vec();
+                let channel = match message::decode(body) {
+                    Ok(Request::Store(_) | Request::Apply(_)) => {
+                        // Cuts with events are longer, and rare.
+                        self.vandal.damage(Channel::Cut, 256 + body.len().min(10) as u64, &mut words);
+                        Channel::Cut
+                    }
+                    Ok(Request::Probe(_)) => Channel::Probe,
+                    Ok(Request::Seal { .. } | Request::Settle { .. }) => Channel::Proposal,
+                    Ok(Request::Open(_)) => Channel::Open,
+                    Ok(Request::Log(_)) => Channel::LogRequest,
+                    _ => Channel::Rpc,
+                };
+                self.vandal.damage_message(channel, &mut words);
+                node.rpc(RpcId(self.rpcs.len() as u64), &words);
+                self.rpcs.push((sender, tag));
+            }
+            Some((_, memory)) => {
+                let mut result = serve(memory, Key(header.key), body, &mut self.vandal);
+                // The kinds below 256 are those of calls' answers. These go by their length.
+                result.iter_mut().for_each(|words| {
+                    self.vandal.damage(responses_to(sender), 256 + words.len().min(20) as u64, words)
+                });
+                self.on_response(sender, tag, result.as_deref().map_err(Fault::clone));
+            }
+        }
     }
 }
 

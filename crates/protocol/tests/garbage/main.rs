@@ -2,8 +2,8 @@
 //! holder of the secret has lied to them, but none may panic or end.
 //!
 //! Random bytes seldom get past the first check. So a small cluster lives through tables, contention, a
-//! failover and a rebuild, and its real traffic is damaged on the way. `PROPTEST_CASES` and
-//! `PROPTEST_RNG_SEED` give longer and other runs.
+//! failover, a rebuild and a member that trails, and its real traffic is damaged on the way.
+//! `PROPTEST_CASES` and `PROPTEST_RNG_SEED` give longer and other runs.
 
 mod cluster;
 mod vandal;
@@ -23,29 +23,38 @@ fn config() -> Config {
     Config { cases, rng_seed, max_shrink_iters: 0, failure_persistence: None, ..default }
 }
 
+macro_rules! survives {
+    ($($test:ident: $channel:ident,)*) => {
+        const CHANNELS: &[Channel] = &[$(Channel::$channel),*];
+
+        proptest! {
+            #![proptest_config(config())]
+            $(#[test]
+            fn $test(seed: u64) {
+                Cluster::new(Vandal::new(Some(Channel::$channel), seed)).live();
+            })*
+        }
+    };
+}
+
 #[test]
 fn left_alone_the_cluster_recovers_and_uses_every_channel() {
     let mut cluster = Cluster::new(Vandal::new(None, 0));
     cluster.live();
     assert!(cluster.has_recovered());
-    for channel in Channel::ALL {
+    for &channel in CHANNELS {
         assert!(cluster.vandal.has_seen(channel), "nothing went through {channel:?}");
     }
 }
 
-macro_rules! survives {
-    ($($test:ident: $channel:ident,)*) => {proptest! {
-        #![proptest_config(config())]
-        $(#[test]
-        fn $test(seed: u64) {
-            Cluster::new(Vandal::new(Some(Channel::$channel), seed)).live();
-        })*
-    }};
-}
-
 survives! {
     in_rpcs: Rpc,
-    in_images: Images,
+    in_probes: Probe,
+    in_seals_and_settles: Proposal,
+    in_opened_maps: Open,
+    in_requests_for_the_log: LogRequest,
+    in_the_log: Log,
+    in_statuses: Status,
     in_responses_to_a_node: ResponseToNode,
     in_responses_to_a_client: ResponseToClient,
     in_inbox_entries: Entries,

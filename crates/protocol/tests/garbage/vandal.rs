@@ -7,25 +7,25 @@ use zerocopy::IntoBytes;
 /// A way by which bytes reach a parser.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Channel {
+    /// Any RPC of a client, or to join.
     Rpc,
-    Images,
+    /// Store and Apply.
+    Cut,
+    Probe,
+    /// Seal and Settle.
+    Proposal,
+    Open,
+    LogRequest,
+    /// The responses to a probe and to a seal.
+    Status,
+    Log,
+    /// Any other, such as the slots of a copy.
     ResponseToNode,
     ResponseToClient,
     Entries,
     ForwardedUpdates,
-    Cut,
     Control,
     ConfigStore,
-}
-
-impl Channel {
-    pub const ALL: [Channel; 9] = {
-        use Channel::{
-            ConfigStore, Control, Cut, Entries, ForwardedUpdates, Images, ResponseToClient, ResponseToNode,
-            Rpc,
-        };
-        [Rpc, Images, ResponseToNode, ResponseToClient, Entries, ForwardedUpdates, Cut, Control, ConfigStore]
-    };
 }
 
 pub struct Vandal {
@@ -69,13 +69,30 @@ impl Vandal {
         }
     }
 
+    /// Most of a message may be a map or some entries, and a number grows only if bytes are put in. So this puts
+    /// another number in the place of one, which more often gives a message that can still be decoded.
+    fn change_number(&mut self, words: &mut Vec<u64>) {
+        let mut bytes = words.as_bytes().to_vec();
+        let start = match self.random.u8(..3) {
+            0 => self.random.usize(..bytes.len().min(40)),
+            1 => bytes.len() - self.random.usize(1..=bytes.len().min(40)),
+            _ => self.random.usize(..bytes.len()),
+        };
+        let length = bytes[start..].iter().take_while(|&&byte| byte >= 0x80).count() + 1;
+        let number = postcard::to_stdvec(&self.number()).expect("it is a number");
+        bytes.splice(start..bytes.len().min(start + length), number);
+        *words = vec![0; bytes.len().div_ceil(8)];
+        words.as_mut_bytes()[..bytes.len()].copy_from_slice(&bytes);
+    }
+
     /// An RPC, or its response, which may have any length.
     pub fn damage_message(&mut self, channel: Channel, words: &mut Vec<u64>) {
         if self.strikes(channel, words[0] & 0xFF) {
-            match self.random.u8(..10) {
+            match self.random.u8(..16) {
                 0 => words.truncate(self.random.usize(..words.len())),
                 1 => words.extend_from_within(self.random.usize(..words.len())..),
                 2 => *words = (0..self.random.u8(..40)).map(|_| self.number()).collect(),
+                3..9 => self.change_number(words),
                 _ => (0..self.random.u8(1..3)).for_each(|_| self.change(words)),
             }
         }

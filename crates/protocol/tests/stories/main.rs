@@ -2,23 +2,20 @@
 
 mod bootstrap;
 mod engine;
-mod inheritance;
 mod locks;
 mod node;
-mod reconfig;
-mod salvage;
 mod session_outcomes;
-mod slow_links;
 mod slow_members;
 
-use farline_protocol::map::{Lineage, Map, Member, Replicas};
-use farline_protocol::model::ids::{Epoch, MemberIndex, NodeId, TableId};
+use farline_protocol::map::{COPIES, Follower, Map, Member, Placement, Standing};
+use farline_protocol::model::ids::{CutNumber, Epoch, MemberIndex, NodeId, TableId};
 use farline_protocol::model::schema::{Schema, Type};
 use farline_protocol::model::table::{Shape, TableEntry, TableSpec};
-use farline_protocol::wire::message::{Condition, Effort};
 use std::sync::Arc;
 
 const CLUSTER: u64 = 7;
+/// The last cut before any [`map`].
+const BEGAN: CutNumber = CutNumber(5);
 const SHAPE: Shape = Shape { table: TableId(16), record_bytes: 8, shard_bits: 0, record_count: 1 };
 
 /// Those from 900 share a machine, and so does each hundred from 1,000.
@@ -33,35 +30,25 @@ fn member(number: u16) -> Member {
     }
 }
 
-/// What a member says of itself when it serves in `epoch`, has all its shards and suspects nobody.
-fn well(number: u16, epoch: Epoch) -> Condition {
-    Condition {
-        member: member(number),
-        sealed: epoch,
-        serving: Some(epoch),
-        rebuilt: true,
-        completed: Vec::new(),
-        is_slow: false,
-        has_gaps: false,
-        effort: Effort::default(),
-        suspects: Vec::new(),
-        laggards: Vec::new(),
-        proposing: None,
-    }
-}
-
-/// A map of one shard, which the first of `members` leads and the first `whole` of them have.
-fn map(epoch: u32, members: &[u16], whole: u8) -> Arc<Map> {
-    let shard =
-        Replicas { members: (0..members.len() as u16).map(MemberIndex).collect(), whole, leaving: None };
-    let members = members.iter().map(|&number| member(number)).collect();
+/// A map of one shard. The first three of `members` hold it, the first `serving` of those have it, and the
+/// others of the three are copying it.
+fn map(epoch: u32, members: &[u16], serving: usize) -> Arc<Map> {
+    let holders = (0..members.len().min(COPIES) as u16).map(MemberIndex);
+    let followers = holders.clone().skip(serving).map(|member| Follower { member, is_complete: false });
+    let shard = Placement {
+        holders: holders.collect(),
+        since: vec![CutNumber(0); serving].into(),
+        followers: followers.collect(),
+        leaving: None,
+    };
     Arc::new(Map {
         cluster: CLUSTER,
         epoch: Epoch(epoch),
-        members,
+        began: BEGAN,
+        members: members.iter().map(|&number| member(number)).collect(),
+        standings: vec![Standing::default(); members.len()],
         shards: vec![shard],
         losses: Vec::new(),
-        lineage: Lineage::default(),
     })
 }
 

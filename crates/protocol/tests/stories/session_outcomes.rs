@@ -2,7 +2,7 @@
 
 use farline_protocol::model::ids::{Epoch, Incarnation, RequestId, WriterId};
 use farline_protocol::model::limits::{FORWARDED_MAX, WRITERS_MAX};
-use farline_protocol::model::metadata::{Cut, Event, Metadata};
+use farline_protocol::model::metadata::{Event, Metadata};
 use farline_protocol::model::session_outcome::RequestOutcome;
 use farline_protocol::model::update::Outcome;
 use farline_protocol::wire::message::{self, Request};
@@ -48,7 +48,7 @@ fn every_writer_id_can_learn_its_outcomes_even_from_a_newcomer() {
         metadata.record(&Event::Decided(writer_id, writer, late));
     }
     come_and_go(&mut metadata, 40_000);
-    let settle = Request::Settle { epoch: Epoch(2), last: Cut::default(), metadata: Some(metadata.clone()) };
+    let settle = Request::Settle { epoch: Epoch(2), last: None, metadata: Some(metadata.clone()) };
     let words = message::encode(&settle);
     assert!(words.len() <= farline_verbs::BODY_WORDS_MAX, "no link would carry {} words", words.len());
     let Ok(Request::Settle { metadata: Some(received), .. }) = message::decode(&words) else { panic!() };

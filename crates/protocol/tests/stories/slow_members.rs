@@ -121,7 +121,7 @@ fn a_long_version_chain_is_given_up_in_time_though_some_request_is_always_under_
     const TRIP_MS: u64 = 20;
     let mut two_shards = Arc::unwrap_or_clone(map(1, &[1, 2, 3], 3));
     two_shards.shards.push(two_shards.shards[0].clone());
-    two_shards.shards[1].members.swap(0, 1);
+    two_shards.shards[1].holders.swap(0, 1);
     let mut client = Client::connect(Arc::new(two_shards));
     let places = [0, 1].map(|id| Shape { shard_bits: 1, ..TWO_RECORDS }.place(id));
     client.engine.read(Token { serial: 0, tag: 0 }, client.now + Time::from_secs(30), &places, None);

@@ -86,7 +86,7 @@ impl Applier {
         if cut.number <= self.next_cut.as_ref().map_or(self.metadata.cut, |next| next.number) {
             return true;
         }
-        let follows = self.metadata.can_take(&cut, &role.map);
+        let follows = cut.number > role.map.began && self.metadata.can_take(&cut, &role.map);
         if follows {
             self.issue_acknowledgements();
             self.next_cut = Some(cut);

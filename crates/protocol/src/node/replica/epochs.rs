@@ -115,10 +115,12 @@ impl Replica {
         let (map, old) = (&opened.map, self.map());
         let is_same_cluster = old.is_none_or(|old| old.cluster == map.cluster);
         let fits = |old: &Arc<Map>| !is_same_cluster || old.shards.len() == map.shards.len();
-        if old.is_some_and(|old| old.epoch >= map.epoch || !fits(old)) {
+        if old.is_some_and(|old| old.epoch >= map.epoch || !fits(old)) || !opened.is_sound() {
             return Ok(false);
         }
         self.stop(shared)?;
+        // It was meant for a proposal that failed, and whose last cut has been lost.
+        self.settled.take_if(|(_, metadata)| metadata.cut > map.began);
         let me = map.index_of(shared.me.id);
         let has_applied_more = self.metadata().is_some_and(|metadata| metadata.cut > map.began);
         if has_applied_more && is_same_cluster && me.is_some() && Rule::C2.holds() {
