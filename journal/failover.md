@@ -1,5 +1,7 @@
 # Failover: what differs from the first design, and why
 
+> **Superseded in most parts** by [trailing.md](trailing.md) and [failure-detector.md](failure-detector.md). What it says of etcd's silent members and of clients' relays still holds. Its model was `model/failover.pml`, which is in commit `6db93a7`.
+
 The steps are those of the model in `model/`: claim, seal, settle, open. These are the choices that the
 model leaves open or that were changed. `journal/simulator.md` and `journal/chaos.md` list the bugs found since.
 

@@ -1,5 +1,7 @@
 # A dropped node's copies still count
 
+> **Superseded** by [trailing.md](trailing.md) and [failure-detector.md](failure-detector.md). A member that trails keeps its shards and follows a log, so relics, heirs and the rescue are gone.
+
 **The problem.** The brief promises that an acknowledged update survives any two of its three machines crashing. We had narrowed that: a node that was merely *dropped*
 counted as one of the two. [On ten overloaded machines](overwork.md) that lost 13 shards, though a live node still held every one of them. Thresholds had made such drops rarer.
 They cannot make them harmless, and a pause or a partition needs no overload at all.
@@ -8,7 +10,7 @@ To see it at will, the simulator got seeds (from 5000000000) that have one to th
 **Of the first 2,000, 1,319 lost a shard** after only two crashes.
 
 **What was chosen.** The dropped node keeps its tables, as a *relic*. Its replacement, the *heir*, has every change since. If the whole replicas go, the heir merges the two by stamp.
-[The design](../docs/design.md#inheriting) has the steps. Of 12,000 such seeds, none now loses a shard to two crashes, but three in ten need an operator's [rescue](#when-there-is-no-heir).
+`docs/design.md` of commit `6db93a7` has the steps. Of 12,000 such seeds, none now loses a shard to two crashes, but three in ten need an operator's [rescue](#when-there-is-no-heir).
 
 ## Designs that we weighed
 

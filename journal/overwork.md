@@ -1,5 +1,7 @@
 # Healthy nodes that were dropped under load
 
+> **Superseded** by [trailing.md](trailing.md) and [failure-detector.md](failure-detector.md). A member is now judged against the median machine, and no longer says how busy it is.
+
 **The problem.** The witness ran on ten virtual machines of one core each (067cd9c, seed 32539), and **failed**. Eight live nodes were dropped for
 answering probes in 100 to 430 ms. Two went within 0.8 s, two machines were then destroyed, and 13 shards were left with no whole replica.
 So load alone had used up the margin of two failures. [The whole run](promises.md#a-check-that-failed) is told elsewhere.

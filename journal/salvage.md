@@ -1,5 +1,7 @@
 # Going on without a shard's last whole replica
 
+> **Partly superseded** by [trailing.md](trailing.md) and [failure-detector.md](failure-detector.md). Losses are still kept in the map, but a partial replica now has a log, and keeps every record that it had copied.
+
 **The problem.** A third failure during a rebuild can take a shard's last whole replica. The cluster then waits (R9), and the only
 way on was a restore, which gives up everything since the checkpoint for the sake of perhaps one shard in a thousand.
 An operator should be able to keep the rest. What is gone must never read as zeros, or as an older value.

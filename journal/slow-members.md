@@ -1,5 +1,7 @@
 # Several slow members at once
 
+> **Superseded** by [trailing.md](trailing.md) and [failure-detector.md](failure-detector.md). A slow member is no longer dropped, and one measure has replaced these special cases.
+
 **The problem.** A member was dropped for slowness only while most were prompt, or a busy cluster would have dropped itself. So with two
 of four slow, or three of six, nobody was, and a contended update could wait over 5 s. Two simulator seeds of 70,000 showed it.
 
