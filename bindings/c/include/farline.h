@@ -364,13 +364,15 @@ FarlineError farline_counters(const struct FarlineClient *client, struct Farline
 // Frees the `json` that one of the functions below gave.
 void farline_json_free(char *json);
 
-// Asks the cluster how it is.
+// Asks the cluster how it is. The `state` of each node is "active" or "trailing". The `cause` of one that trails
+// is "late", "behind", "lost" or "drained", and that of the others is null.
 FarlineError farline_status(const struct FarlineClient *client, char **json);
 
 // Has the node at `address`, as the status gives it, hand its shards over and leave.
 FarlineError farline_drain(const struct FarlineClient *client, const char *address);
 
-// Saves all tables at one committed state, and returns when that is synced on three machines.
+// Saves all tables at one committed state, and returns when that is synced. The report's `copies` says on how
+// many machines each shard is: three, unless members trailed or failed.
 FarlineError farline_checkpoint(const struct FarlineClient *client,
                                 FarlineObserver observe,
                                 void *context,

@@ -53,7 +53,8 @@ pub unsafe extern "C" fn farline_json_free(json: *mut c_char) {
     }
 }
 
-/// Asks the cluster how it is.
+/// Asks the cluster how it is. The `state` of each node is "active" or "trailing". The `cause` of one that trails
+/// is "late", "behind", "lost" or "drained", and that of the others is null.
 #[unsafe(no_mangle)]
 pub extern "C" fn farline_status(
     client: Option<&FarlineClient>,
@@ -77,7 +78,8 @@ pub unsafe extern "C" fn farline_drain(
     })
 }
 
-/// Saves all tables at one committed state, and returns when that is synced on three machines.
+/// Saves all tables at one committed state, and returns when that is synced. The report's `copies` says on how
+/// many machines each shard is: three, unless members trailed or failed.
 #[unsafe(no_mangle)]
 pub extern "C" fn farline_checkpoint(
     client: Option<&FarlineClient>,

@@ -30,6 +30,17 @@ static void await_rebuild(const Bank *bank) {
         EXPECT(++tries < 1200);
 }
 
+static void the_status_says_that_a_frozen_node_trails_and_why(const Bank *bank) {
+    const pid_t pid = sequencer(bank);
+    EXPECT(kill(pid, SIGSTOP) == 0);
+    for (int tries = 0; !status_says(bank, "\"state\":\"trailing\",\"cause\":\"late\""); usleep(50000))
+        EXPECT(++tries < 100);
+    EXPECT(kill(pid, SIGCONT) == 0);
+    for (int tries = 0; status_says(bank, "\"state\":\"trailing\""); usleep(50000))
+        EXPECT(++tries < 1200);
+    await_rebuild(bank);
+}
+
 // Every acknowledged transfer must be there exactly once, and no other.
 static void transfers_survive_the_sequencer(Bank *bank, FarlineUpdate *update) {
     Account expected[ACCOUNTS], found[ACCOUNTS];
@@ -163,6 +174,7 @@ void test_faults(Bank *bank) {
     an_unknown_outcome_is_learned_later(bank, update);
     a_load_that_stops_midway_says_so(bank);
     a_long_pause_ends_an_update_unless_it_is_to_be_sent_again(bank);
+    the_status_says_that_a_frozen_node_trails_and_why(bank);
     a_checkpoint_is_restored(bank);
     farline_update_free(update);
 }

@@ -39,7 +39,22 @@ def test_a_killed_node_loses_and_repeats_no_move(client, graph, victim):
             client.poll()
             os.kill(pid, signal.SIGKILL)
         assert pending.result()["committed"].all()
-    assert pid not in [node["pid"] for node in client.status()["nodes"]]
+    assert pid not in [node["pid"] for node in client.status()["nodes"] if node["state"] == "active"]
+    wait_until(lambda: pid not in [node["pid"] for node in client.status()["nodes"]])
+
+
+def test_the_status_says_that_a_frozen_node_trails_and_why(client):
+    pid = client.status()["nodes"][3]["pid"]
+
+    def standing():
+        return [(node["state"], node["cause"]) for node in client.status()["nodes"] if node["pid"] == pid]
+
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        wait_until(lambda: standing() == [("trailing", "late")])
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    wait_until(lambda: standing() == [("active", None)])
 
 
 def test_records_that_an_operator_has_given_up_raise_lost_error(cluster, client, graph):

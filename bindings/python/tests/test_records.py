@@ -163,6 +163,7 @@ def test_threads_lose_no_increment(cluster, client, graph):
 def test_reports_have_the_keys_that_their_types_name(client, graph):
     status, verification = client.status(), client.verify()
     assert len(status["nodes"]) == 3 and verification["differences"] == []
+    assert {(node["state"], node["cause"]) for node in status["nodes"]} == {("active", None)}
     for report, kind in [
         (status, farline.Status),
         (status["nodes"][0], farline.NodeStatus),

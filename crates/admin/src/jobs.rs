@@ -1,15 +1,17 @@
-//! Starts long work on many nodes, and waits for all of it.
+//! Starts long work on many nodes, and waits for those that can be waited for.
 
 use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
+use farline_protocol::map::Map;
 use farline_protocol::model::ids::JobId;
-use farline_protocol::model::job::{self, Job, JobResult};
+use farline_protocol::model::job::{self, ALREADY_SCANNING, Job, JobResult, UNKNOWN_JOB};
+use farline_protocol::timing::SILENCE_LIMIT;
 use farline_protocol::wire::message::{Request, Response};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-/// How long a node may leave all requests unanswered.
-const SILENCE_LIMIT: Duration = Duration::from_secs(10);
+/// How long a node that is needed, or that the map calls active, may leave all requests unanswered.
+const PATIENCE: Duration = Duration::from_secs(10);
 const PAUSE_MAX: Duration = Duration::from_millis(200);
 
 /// How far a checkpoint, a verification or a restore has come.
@@ -23,83 +25,141 @@ pub struct Progress {
     pub total_bytes: u64,
 }
 
-/// One node's share of the work.
+/// What came of one job on many nodes.
+#[derive(Default)]
+pub(crate) struct Results {
+    pub finished: Vec<(SocketAddr, JobResult)>,
+    /// The nodes that dropped out or never took part, each with a sentence that says so.
+    pub absent: Vec<(SocketAddr, String)>,
+}
+
+impl Results {
+    /// The error for results that do not suffice. `lack` says what is missing.
+    pub fn shortage(&self, lack: &str) -> Error {
+        let first = self.absent.first().map_or(String::new(), |(_, reason)| format!(": {reason}"));
+        Error::Failed(format!("{lack}{first}"))
+    }
+}
+
+/// A node that is still at work.
 struct Followed {
     address: SocketAddr,
     /// Until the node is known to have started it.
     job: Option<Job>,
     heard: Instant,
+    /// Why the last request had no response, if it had none.
+    silence: Option<String>,
     done_bytes: u64,
     total_bytes: u64,
-    result: Option<JobResult>,
 }
 
-/// Starts a job on each of these nodes, and returns what they find, in the same order.
+/// Starts a job on each of these nodes, and follows it as [`follow_jobs`] does.
 pub(crate) fn run_jobs(
     client: &mut Client,
     stage: &'static str,
     jobs: impl IntoIterator<Item = (SocketAddr, Job)>,
+    is_enough: &dyn Fn(&Results) -> bool,
     observe: &mut dyn FnMut(Progress),
-) -> Result<Vec<JobResult>> {
+) -> Result<Results> {
     let jobs = jobs.into_iter().map(|(address, job)| (address, Some(job)));
-    follow_jobs(client, stage, JobId(draw_random()), jobs, observe)
+    follow_jobs(client, stage, JobId(draw_random()), jobs, is_enough, observe)
 }
 
-/// As [`run_jobs`], where `None` is one that has been started already. It ends
-/// at the first failure.
+/// Waits for a job on each of these nodes, where `None` is one that should have been started already.
+///
+/// It waits for every node that answers. It stops waiting for the silent ones once the cluster has, if the others'
+/// results are enough. It fails as soon as the job does on an active member, since nothing else would draw
+/// attention to that machine's disk.
 pub(crate) fn follow_jobs(
     client: &mut Client,
     stage: &'static str,
     id: JobId,
     jobs: impl Iterator<Item = (SocketAddr, Option<Job>)>,
+    is_enough: &dyn Fn(&Results) -> bool,
     observe: &mut dyn FnMut(Progress),
-) -> Result<Vec<JobResult>> {
+) -> Result<Results> {
     let follow = |(address, job)| Followed {
         address,
         job,
         heard: Instant::now(),
+        silence: None,
         done_bytes: 0,
         total_bytes: 0,
-        result: None,
     };
-    let (mut nodes, mut pause): (Vec<_>, _) = (jobs.map(follow).collect(), Duration::from_millis(2));
+    let (mut busy, mut pause): (Vec<_>, _) = (jobs.map(follow).collect(), Duration::from_millis(2));
+    let (mut results, mut finished_bytes) = (Results::default(), 0);
+    let describe = |address, reason: &str| format!("{stage} failed on node {address}: {reason}");
     loop {
-        let done_bytes = nodes.iter().map(|node| node.done_bytes).sum();
-        observe(Progress { stage, done_bytes, total_bytes: nodes.iter().map(|node| node.total_bytes).sum() });
-        let busy: Vec<_> = nodes.iter_mut().filter(|node| node.result.is_none()).collect();
+        let sum = |bytes: fn(&Followed) -> u64| finished_bytes + busy.iter().map(bytes).sum::<u64>();
+        observe(Progress {
+            stage,
+            done_bytes: sum(|it| it.done_bytes),
+            total_bytes: sum(|it| it.total_bytes),
+        });
         if busy.is_empty() {
-            return Ok(nodes.into_iter().filter_map(|node| node.result).collect());
+            return Ok(results);
         }
         std::thread::sleep(pause);
         pause = (2 * pause).min(PAUSE_MAX);
-        let responses =
-            client.ask_each(busy.iter().map(|node| (node.address, Request::Job(id, node.job.clone()))));
+        let requests = busy.iter().map(|node| (node.address, Request::Job(id, node.job.clone())));
+        let responses = client.ask_each_within(SILENCE_LIMIT, requests);
         if client.is_interrupted() {
             return Err(Error::Failed(format!("{stage} was interrupted")));
         }
-        let patience = SILENCE_LIMIT.min(client.timeout());
-        for (node, response) in busy.into_iter().zip(responses) {
-            let failed = |reason| Error::Failed(format!("{stage} failed on node {}: {reason}", node.address));
+        let mut failures = Vec::new();
+        for (mut node, response) in std::mem::take(&mut busy).into_iter().zip(responses) {
             match response {
                 Ok(Response::Job(job::Progress::Running { done_bytes, total_bytes })) => {
-                    node.done_bytes = done_bytes;
-                    node.total_bytes = total_bytes;
-                    node.job = None;
-                    node.heard = Instant::now();
+                    let heard = Instant::now();
+                    busy.push(Followed { job: None, heard, silence: None, done_bytes, total_bytes, ..node });
                 }
-                Ok(Response::Job(job::Progress::Over(result))) => {
-                    node.result = Some(result.map_err(failed)?);
-                    node.done_bytes = node.total_bytes;
+                Ok(Response::Job(job::Progress::Over(Ok(result)))) => {
+                    results.finished.push((node.address, result));
+                    finished_bytes += node.total_bytes;
                 }
+                Ok(Response::Job(job::Progress::Over(Err(reason)))) => failures.push((node.address, reason)),
                 Ok(other) => return Err(Error::unexpected(other)),
-                Err(Error::TimedOut(_) | Error::Unknown { .. }) if node.heard.elapsed() < patience => {}
                 Err(Error::TimedOut(reason) | Error::Unknown { reason, .. }) => {
-                    return Err(failed(reason));
+                    node.silence = Some(reason);
+                    busy.push(node);
                 }
                 Err(other) => return Err(other),
             }
         }
+        let are_all_silent = !busy.is_empty() && busy.iter().all(|node| node.silence.is_some());
+        if are_all_silent || !failures.is_empty() {
+            let answering = busy.iter().filter(|node| node.silence.is_none()).map(|node| node.address);
+            refresh_map(client, answering.chain(results.finished.iter().map(|&(address, _)| address)));
+        }
+        let map = &client.description().map;
+        for (address, reason) in failures {
+            // A member that has just come back may have missed the start, or still be at a scan that went on without it.
+            if is_active(map, address) && ![UNKNOWN_JOB, ALREADY_SCANNING].contains(&reason.as_str()) {
+                return Err(Error::Failed(describe(address, &reason)));
+            }
+            results.absent.push((address, describe(address, &reason)));
+        }
+        let can_end =
+            are_all_silent && !busy.iter().any(|node| is_active(map, node.address)) && is_enough(&results);
+        let patience = PATIENCE.min(client.timeout());
+        busy.retain(|node| match &node.silence {
+            Some(reason) if can_end || node.heard.elapsed() >= patience => {
+                results.absent.push((node.address, describe(node.address, reason)));
+                false
+            }
+            _ => true,
+        });
     }
+}
+
+/// A client takes note of any newer map that it is sent.
+fn refresh_map(client: &mut Client, nodes: impl Iterator<Item = SocketAddr>) {
+    let known = client.description().version;
+    client.ask_each_within(PAUSE_MAX, nodes.map(|address| (address, Request::Describe(Some(known)))));
+}
+
+pub(crate) fn is_active(map: &Map, address: SocketAddr) -> bool {
+    map.active().any(|member| map.members[member.index()].address == address)
 }
 
 /// For any finding but the one that the job ends with.

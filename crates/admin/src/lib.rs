@@ -20,6 +20,7 @@ mod checkpoint;
 mod jobs;
 mod restore;
 mod salvage;
+mod scan;
 mod status;
 
 pub use checkpoint::{Checkpoint, Difference, Verification};
@@ -35,7 +36,7 @@ use std::net::SocketAddr;
 /// What an operator does with a [`Client`].
 pub trait Admin {
     /// Asks the nodes how they are. It needs no cut, so it also answers while the cluster does not serve, and
-    /// fails only if no node answers. A member that is silent delays it by two seconds.
+    /// fails only if no node answers. A silent member delays it by two seconds, or by 0.3 s if it trails.
     fn status(&mut self) -> Result<Status>;
 
     /// Has the member at `address` hand its shards over to the others while it goes on serving. It leaves
@@ -45,13 +46,14 @@ pub trait Admin {
     /// Writes one committed state of all tables to the nodes' disks, while updates go on. The state has
     /// every update that was acknowledged before this call.
     ///
-    /// It returns when every shard is synced on three machines, and only then removes the checkpoint
-    /// before. It fails if the map changes, a disk is full or too slow, or replicas differ; the
-    /// checkpoint before is then as good as it was. It has no deadline while the nodes answer.
+    /// It returns when the serving replicas have synced it, and goes on without members that trail or fail. See
+    /// [`Checkpoint::copies`]: it removes only those earlier checkpoints that have no more copies than it has.
+    /// It fails if no replica of some shard has saved it, an active member's disk is full or too slow, or replicas
+    /// differ; the checkpoint before is then as good as it was. It has no deadline while the nodes answer.
     fn checkpoint(&mut self, observe: impl FnMut(Progress)) -> Result<Checkpoint>;
 
-    /// Compares the records and stamps of all complete replicas at one committed state, while updates go
-    /// on. It fails if the map changes meanwhile.
+    /// Compares the records and stamps of the serving replicas at one committed state, while updates go
+    /// on. It goes on without members that trail or fail, as long as each shard has a replica left.
     fn verify(&mut self, observe: impl FnMut(Progress)) -> Result<Verification>;
 }
 

@@ -1,6 +1,6 @@
 //! What the cluster says of itself.
 
-use crate::{Activity, salvage};
+use crate::{Activity, jobs, salvage};
 use farline::rpc::{self, Rpc};
 use farline::{Client, Error, Options, Result};
 use farline_protocol::map::{COPIES, Cause, Map, Member};
@@ -10,9 +10,14 @@ use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// Each node that is asked by a client with no description sends the whole map, so only so many are asked.
 const FIRST_DESCRIBERS_MAX: usize = 8;
+/// How long a member that trails has to answer. The map and the sequencer say what matters most about it.
+const TRAILING_WAIT: Duration = Duration::from_millis(300);
+/// How much longer the others have.
+const ACTIVE_WAIT: Duration = Duration::from_millis(1700);
 
 /// The state of a cluster.
 #[derive(Clone, Debug, Serialize)]
@@ -73,6 +78,13 @@ pub struct NodeStatus {
     pub activity: Activity,
 }
 
+impl NodeStatus {
+    /// Its state with the cause, in a word or two: `active`, or `trailing: late`.
+    pub fn standing(&self) -> String {
+        self.cause.map_or(self.state.into(), |cause| format!("{}: {cause}", self.state))
+    }
+}
+
 /// What the nodes have said. Any node answers these requests from its own memory, without waiting for a cut.
 #[derive(Default)]
 struct Survey {
@@ -87,11 +99,22 @@ impl Survey {
     /// Asks those of `nodes` that have not been asked, all at once, so that silent ones cost one wait together.
     fn ask(&mut self, client: &mut Client, mut nodes: Vec<SocketAddr>) {
         nodes.retain(|address| !self.reports.contains_key(address));
+        self.ask_within(client, TRAILING_WAIT, nodes.clone());
+        // Only their answers tell who trails.
+        let map = self.description.as_ref().filter(|_| self.is_confirmed).map(|description| &description.map);
+        nodes.retain(|&address| {
+            matches!(self.reports[&address], Err(Error::TimedOut(_) | Error::Unknown { .. }))
+                && map.is_none_or(|map| jobs::is_active(map, address))
+        });
+        self.ask_within(client, ACTIVE_WAIT, nodes);
+    }
+
+    fn ask_within(&mut self, client: &mut Client, wait: Duration, nodes: Vec<SocketAddr>) {
         let known = self.description.as_ref().map(|description| description.version);
         let describers = nodes.iter().take(if known.is_some() { nodes.len() } else { FIRST_DESCRIBERS_MAX });
         let reports = nodes.iter().map(|&address| (address, Request::Report));
         let descriptions = describers.map(|&address| (address, Request::Describe(known)));
-        let mut responses = client.ask_each(reports.chain(descriptions));
+        let mut responses = client.ask_each_within(wait, reports.chain(descriptions));
         for response in responses.split_off(nodes.len()).into_iter().flatten() {
             self.is_confirmed |= matches!(response, Response::Described(_) | Response::NoNews);
             if let Response::Described(news) = response

@@ -61,6 +61,10 @@ pub struct Tuning {
     /// again for ordinary reads [default: 512MiB]
     #[arg(long, value_name = "SIZE", value_parser = parse_bytes)]
     pub history: Option<u64>,
+    /// A node's room for the log, from which a member that trails catches up. At half, that member's shards are
+    /// copied to others, and when it is full, updates wait [default: 1GiB]
+    #[arg(long, value_name = "SIZE", value_parser = parse_bytes)]
+    pub log: Option<u64>,
     /// How much a node reorders reads and holds back writes, as a network card might: mild, or harsh for tests
     #[arg(long, value_name = "LEVEL", default_value_t = Plan::default().disorder)]
     pub disorder: Disorder,

@@ -14,10 +14,16 @@ pub fn run(arguments: Reporting) -> Result<()> {
     let mut client = arguments.cluster.connect()?;
     let started = Instant::now();
     let checkpoint = client.checkpoint(progress::observer()).context("the checkpoint is not confirmed")?;
-    arguments.print(&checkpoint, |Checkpoint { name, bytes }| {
-        let (size, seconds) = (ByteSize(*bytes), started.elapsed().as_secs_f64());
-        println!(
-            "checkpoint {name} is confirmed, with every shard synced on three machines: {size} in {seconds:.1} s"
-        );
+    arguments.print(&checkpoint, |Checkpoint { name, bytes, copies, short_shards, absent }| {
+        let cost = format!("{} in {:.1} s", ByteSize(*bytes), started.elapsed().as_secs_f64());
+        if *short_shards == 0 {
+            println!("checkpoint {name} is confirmed, with every shard synced on three machines: {cost}");
+        } else {
+            println!("checkpoint {name} is confirmed, but {short_shards} shards are on fewer than three machines: {cost}");
+            println!("every shard is on at least {copies}, and any earlier checkpoint with more copies has been kept");
+        }
+        if !absent.is_empty() {
+            println!("these members took no part: {absent:?}");
+        }
     })
 }

@@ -37,7 +37,7 @@ pub struct Arguments {
     /// The machine that this node fails with; a shard's replicas are on different ones [default: host name]
     #[arg(long, value_name = "NAME")]
     machine: Option<String>,
-    /// The budget for tables, such as 12GiB [default: most of this machine's memory]
+    /// The budget for tables, such as 12GiB [default: what the history and the log leave of this machine's memory]
     #[arg(long, value_name = "SIZE", value_parser = parse_bytes)]
     memory: Option<u64>,
     /// Where this node keeps its part of checkpoints. None can be taken unless every node has its own
@@ -82,6 +82,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         machine: arguments.machine,
         memory_bytes: arguments.memory,
         history_bytes: arguments.tuning.history,
+        log_bytes: arguments.tuning.log,
         agent_threads: arguments.agent_threads.map(usize::from),
         disorder: arguments.tuning.disorder,
         data: arguments.data,

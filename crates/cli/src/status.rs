@@ -1,4 +1,4 @@
-//! `farline status`: the cluster's epoch, its members, and how many shards lack replicas.
+//! `farline status`: the cluster's epoch, its members, which of them trail, and how many shards lack replicas.
 
 use std::time::Duration;
 
@@ -6,7 +6,7 @@ use anstream::println;
 use anyhow::Result;
 use bytesize::ByteSize;
 use farline::Options;
-use farline_admin::Status;
+use farline_admin::{NodeStatus, Status};
 
 use crate::arguments::Reporting;
 use crate::salvage;
@@ -28,14 +28,28 @@ fn print_table(status: &Status) {
         short => format!("{short} shards have fewer than three complete replicas"),
     };
     println!("epoch {}, {} nodes, {health}", status.epoch, status.nodes.len());
-    salvage::print_losses(&status.lost_records);
-    println!();
-    println!("{:<22} {:<16} {:>8} {:>10} {:>11}  metrics", "address", "machine", "pid", "CPU", "wire");
-    for (index, node) in status.nodes.iter().enumerate() {
+    for node in status.nodes.iter().filter(|node| node.cause.is_some()) {
         println!(
-            "{:<22} {:<16} {:>8} {:>8.1} s {:>11}  {}{}{}",
+            "{} on {} trails, {} cuts behind: {}",
             node.address,
             node.machine,
+            node.cuts_behind,
+            explain(node)
+        );
+    }
+    salvage::print_losses(&status.lost_records);
+    println!();
+    println!(
+        "{:<22} {:<16} {:<17} {:>11} {:>8} {:>10} {:>11}  metrics",
+        "address", "machine", "state", "response", "pid", "CPU", "wire"
+    );
+    for (index, node) in status.nodes.iter().enumerate() {
+        println!(
+            "{:<22} {:<16} {:<17} {:>8.1} ms {:>8} {:>8.1} s {:>11}  {}{}{}",
+            node.address,
+            node.machine,
+            node.standing(),
+            node.response_ms,
             node.pid,
             node.cpu_seconds,
             ByteSize(node.wire_bytes),
@@ -43,5 +57,14 @@ fn print_table(status: &Status) {
             if index == 0 { "  sequencer" } else { "" },
             if node.answering { "" } else { "  not answering" },
         );
+    }
+}
+
+fn explain(node: &NodeStatus) -> &'static str {
+    match node.cause {
+        Some("late") => "it was late, and comes back when it is prompt and has caught up",
+        Some("behind") => "it fell too far behind, so its shards are being copied to others",
+        Some("drained") => "it has been drained, and is about to leave",
+        _ => "it is lost, and leaves when others have copied its shards",
     }
 }

@@ -19,13 +19,17 @@ pub fn run(arguments: Reporting) -> Result<()> {
     Ok(())
 }
 
-fn print_text(Verification { cut, tables, shards, short_shards, differences, lost_records }: &Verification) {
+fn print_text(verification: &Verification) {
+    let Verification { cut, tables, shards, short_shards, absent, differences, lost_records } = verification;
     differences.iter().for_each(|difference| println!("{difference}"));
     if differences.is_empty() {
-        println!("all complete replicas are the same after cut {cut}: {tables} tables in {shards} shards");
+        println!("all serving replicas are the same after cut {cut}: {tables} tables in {shards} shards");
     }
     if *short_shards > 0 {
-        println!("{short_shards} shards had fewer than three complete replicas to compare");
+        println!("{short_shards} shards had fewer than three replicas to compare");
+    }
+    if !absent.is_empty() {
+        println!("these members took no part: {absent:?}");
     }
     salvage::print_losses(lost_records);
 }

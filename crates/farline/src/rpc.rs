@@ -27,6 +27,15 @@ pub trait Rpc {
     fn ask_each(
         &mut self,
         requests: impl IntoIterator<Item = (SocketAddr, Request)>,
+    ) -> Vec<Result<Response>> {
+        self.ask_each_within(RPC_TIMEOUT, requests)
+    }
+
+    /// The same, but it waits for no longer than `wait`.
+    fn ask_each_within(
+        &mut self,
+        wait: Duration,
+        requests: impl IntoIterator<Item = (SocketAddr, Request)>,
     ) -> Vec<Result<Response>>;
 
     /// Has the sequencer carry out a command, and returns the tables that there are afterwards.
@@ -55,11 +64,12 @@ impl Rpc for Client {
         self.await_response(token)
     }
 
-    fn ask_each(
+    fn ask_each_within(
         &mut self,
+        wait: Duration,
         requests: impl IntoIterator<Item = (SocketAddr, Request)>,
     ) -> Vec<Result<Response>> {
-        let deadline = self.connection.deadline().min(self.connection.now() + RPC_TIMEOUT);
+        let deadline = self.connection.deadline().min(self.connection.now() + wait);
         let ask = |(address, request)| {
             let token = self.awaited_token();
             self.connection.engine.ask(token, deadline, Some(address), &request);

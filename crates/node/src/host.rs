@@ -5,6 +5,7 @@ use crate::config_client::ConfigClient;
 use crate::metrics::Metrics;
 use crate::prefaulter::Prefaulter;
 use crate::thread_pool::Threads;
+use crate::trailing_log::TrailingLog;
 use crate::{fail_stop, machine, predecessor};
 use anyhow::{Context, ensure};
 use farline_config::{ClusterName, host_name};
@@ -29,6 +30,9 @@ const RPCS_PER_TURN: usize = 256;
 /// Every lane of the applier scans all of a cut's entries, so more than this gains nothing.
 const LANES_MAX: usize = 4;
 
+/// Updates wait while the log is full, so a size that has lost its unit must not be taken at its word.
+const LOG_BYTES_MIN: u64 = 1 << 20;
+
 /// How to run a node.
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -42,10 +46,12 @@ pub struct Options {
     pub founders: usize,
     /// The name of its machine. The default is the host name.
     pub machine: Option<String>,
-    /// What it may spend on tables. The default is nearly all of the machine's memory.
+    /// What it may spend on tables. The default is what the history and the log leave of the machine's memory.
     pub memory_bytes: Option<u64>,
     /// Its room for the older versions that snapshots read, if not the default.
     pub history_bytes: Option<u64>,
+    /// Its room for the log that members which trail catch up from, if not the default.
+    pub log_bytes: Option<u64>,
     /// How many threads the agent serves on, and the applier may use. The default is a third of the cores.
     pub agent_threads: Option<usize>,
     /// How freely the agent reorders and holds back.
@@ -73,6 +79,14 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         );
         settings = settings.with_history(bytes);
     }
+    if let Some(bytes) = options.log_bytes {
+        ensure!(
+            bytes >= LOG_BYTES_MIN,
+            "a node's log takes at least {} MiB, not {bytes} bytes",
+            LOG_BYTES_MIN >> 20
+        );
+        settings.log_bytes = bytes;
+    }
     let secret = Secret::from_bytes(options.cluster.secret()?)
         .with_protocol(PROTOCOL)
         .with_tls(options.cluster.uses_tls()?);
@@ -87,7 +101,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         machine: options.machine.unwrap_or_else(host_name),
         pid: std::process::id(),
         draining: false,
-        memory_bytes: options.memory_bytes.unwrap_or_else(machine::memory_for_tables_bytes),
+        memory_bytes: options.memory_bytes.unwrap_or_else(|| machine::memory_for_tables_bytes(&settings, 1)),
     };
     let mut metrics = options.metrics.map(Metrics::start).transpose()?;
     if let Some(metrics) = metrics.as_mut().filter(|metrics| metrics.address.ip().is_unspecified()) {
@@ -139,7 +153,7 @@ struct Host {
 impl Host {
     fn serve(mut self) -> anyhow::Result<()> {
         let (origin, mut outbox) = (Instant::now(), Outbox::default());
-        let mut denials = Denials::default();
+        let (mut denials, mut trailing_log) = (Denials::default(), TrailingLog::default());
         loop {
             let has_more_rpcs = self.take_rpcs();
             while let Some(configuration) = self.config_client.next_response()? {
@@ -157,6 +171,7 @@ impl Host {
                 let report = self.report();
                 self.metrics.as_mut().expect("it is due").publish(now, report);
             }
+            trailing_log.write_if_due(now, &mut self.node);
             let longest = if has_more_rpcs { Duration::ZERO } else { Duration::from_secs(1) };
             let wait = wake.saturating_sub(now).min(longest);
             self.endpoint.poll(&mut outbox, wait, |tag, result| {

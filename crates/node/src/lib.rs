@@ -10,6 +10,7 @@ mod metrics;
 mod predecessor;
 mod prefaulter;
 mod thread_pool;
+mod trailing_log;
 
 pub use checkpoint_store::confirmed_checkpoints;
 pub use host::{Options, run};

@@ -1,22 +1,26 @@
 //! What a node finds out about the machine that it runs on.
 
+use farline_protocol::node::Settings;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
-/// Left for the node's own needs, the workers beside it and the system, on all but small machines.
-const MEMORY_RESERVE_BYTES: u64 = 2 << 30;
+/// Left for batches in transit, the workers beside the node, and the system.
+const MEMORY_RESERVE_BYTES: u64 = 1280 << 20;
 
 /// How many cores this process may use.
 pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, Into::into)
 }
 
-/// The machine's memory, or what a job scheduler or container allows of it, less a reserve.
-pub fn memory_for_tables_bytes() -> u64 {
+/// What each of `nodes` may spend on tables: the machine's memory, or what a job scheduler or container allows of it,
+/// less their histories, their logs and a reserve. Those are seldom all full, so they get a quarter at most.
+pub fn memory_for_tables_bytes(settings: &Settings, nodes: u64) -> u64 {
     let system = rustix::system::sysinfo();
     let bytes =
         (system.totalram * u64::from(system.mem_unit)).min(control_group_limit_bytes().unwrap_or(u64::MAX));
-    bytes - MEMORY_RESERVE_BYTES.min(bytes / 4)
+    let each =
+        settings.log_bytes.saturating_add(settings.pinned_history_bytes + settings.recent_history_bytes);
+    (bytes - each.saturating_mul(nodes).saturating_add(MEMORY_RESERVE_BYTES).min(bytes / 4)) / nodes
 }
 
 fn control_group_limit_bytes() -> Option<u64> {

@@ -36,6 +36,7 @@ const FINGERPRINTS: &[&str] = &[
     "8893b3fbb25e5c15",
     "2b1ad2a57dea3649",
     "e8dcefaac7241703",
+    "3bab25f2a828d52b",
 ];
 
 #[test]

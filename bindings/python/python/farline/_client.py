@@ -181,7 +181,7 @@ class Client(Reader):
         return cast(Checkpoint, json.loads(self._client.checkpoint(observe)))
 
     def verify(self, observe: Observer = lambda *_: None) -> Verification:
-        """Compares all complete replicas at one committed state, while updates go on."""
+        """Compares the serving replicas at one committed state, while updates go on."""
         return cast(Verification, json.loads(self._client.verify(observe)))
 
     def drain(self, address: str) -> None:

@@ -1,13 +1,21 @@
 """What the cluster says of itself: the same objects that the `farline` command prints with --json."""
 
-from typing import TypedDict
+from typing import Literal, TypedDict
 
 
 class NodeStatus(TypedDict):
-    """One member. Its figures are zero if it did not answer."""
+    """One member. Nobody waits for one that is trailing, and `cause` says why it is.
+
+    `cuts_behind` and `response_ms` are as the sequencer sees them. The member's own figures are zero if it
+    did not answer.
+    """
 
     address: str
     machine: str
+    state: Literal["active", "trailing"]
+    cause: Literal["late", "behind", "lost", "drained"] | None
+    cuts_behind: int
+    response_ms: float
     answering: bool
     draining: bool
     shards: int
@@ -45,10 +53,13 @@ class Counters(TypedDict):
 
 
 class Checkpoint(TypedDict):
-    """A checkpoint that is synced on three machines."""
+    """Every shard is synced on `copies` machines. That is three, unless members were `absent`."""
 
     name: str
     bytes: int
+    copies: int
+    short_shards: int
+    absent: list[str]
 
 
 class Difference(TypedDict):
@@ -66,6 +77,7 @@ class Verification(TypedDict):
     tables: int
     shards: int
     short_shards: int
+    absent: list[str]
     differences: list[Difference]
     lost_records: dict[str, int]
 

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use farline_node::machine;
+use farline_protocol::node::Settings;
 use farline_transport::Disorder;
 use rustix::process::Pid;
 
@@ -30,15 +31,23 @@ pub struct Plan {
     pub nodes: usize,
     /// How much their agents reorder and delay.
     pub disorder: Disorder,
-    /// Each node's budget for tables. By default the nodes share what one node would take.
+    /// Each node's budget for tables. By default the nodes share most of the machine's memory.
     pub memory_bytes: Option<u64>,
     /// Each node's room for the older versions that snapshots read, if not the default.
     pub history_bytes: Option<u64>,
+    /// Each node's room for the log, if not the default.
+    pub log_bytes: Option<u64>,
 }
 
 impl Default for Plan {
     fn default() -> Self {
-        Self { nodes: 5, disorder: Disorder::default(), memory_bytes: None, history_bytes: None }
+        Self {
+            nodes: 5,
+            disorder: Disorder::default(),
+            memory_bytes: None,
+            history_bytes: None,
+            log_bytes: None,
+        }
     }
 }
 
@@ -146,8 +155,9 @@ impl LocalCluster {
 
     /// As [`add_node`](Self::add_node), in a given place.
     pub fn add_node_at(&mut self, site: Site) -> Result<u32> {
-        let Plan { nodes, disorder, memory_bytes, history_bytes } = self.plan;
-        let memory_bytes = memory_bytes.unwrap_or_else(|| machine::memory_for_tables_bytes() / nodes as u64);
+        let Plan { nodes, disorder, memory_bytes, history_bytes, log_bytes } = self.plan;
+        let memory_bytes = memory_bytes
+            .unwrap_or_else(|| machine::memory_for_tables_bytes(&Settings::default(), nodes as u64));
         let (number, log) = self.directory.create_log()?;
         let child = Command::new(&self.program)
             .args(["node", "--detach", "--cluster", &self.name])
@@ -158,6 +168,7 @@ impl LocalCluster {
             .args(site.source.map(|address| format!("--source={address}")))
             .args(["--memory", &memory_bytes.to_string()])
             .args(history_bytes.map(|bytes| format!("--history={bytes}")))
+            .args(log_bytes.map(|bytes| format!("--log={bytes}")))
             // Each counts twice, since the applier gets as many, and the workers need cores too.
             .args(["--agent-threads", &(machine::cores() / (3 * nodes)).max(1).to_string()])
             .args(["--disorder", &disorder.to_string()])

@@ -42,7 +42,7 @@ pub struct Restored {
     pub unix_milliseconds: u64,
     /// Its tables.
     pub tables: Vec<String>,
-    /// The damage that was met, for which other copies made up.
+    /// The damage and the silent nodes that were met, for which other copies made up.
     pub damage: Vec<String>,
 }
 
@@ -97,7 +97,11 @@ fn carry_out(
         names.push((table.shape().table, spec.name.clone()));
     }
     let load = |(address, parts)| (address, Job::Load { parts, tables: tables.clone() });
-    jobs::run_jobs(&mut client, "loading", sources.parts.into_iter().map(load), observe)?;
+    let loaded =
+        jobs::run_jobs(&mut client, "loading", sources.parts.into_iter().map(load), &|_| false, observe)?;
+    if !loaded.absent.is_empty() {
+        return Err(loaded.shortage("some shards were not loaded"));
+    }
     client.command(Command::Restored(sources.state, names))?;
     Ok(Restored {
         checkpoint: sources.state.to_string(),

@@ -30,8 +30,9 @@ pub fn find(
     from: &[PathBuf],
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Sources> {
-    let folders = list(client, from, observe)?;
-    // One mark is enough, since none is made before every node has synced.
+    let mut damage = BTreeSet::new();
+    let folders = list(client, from, &mut damage, observe)?;
+    // One mark is enough, since none is made before every shard is synced.
     let confirmed: BTreeSet<_> =
         folders.iter().filter(|(_, folder)| folder.confirmed).map(|(_, folder)| folder.state).collect();
     let state = choose(&confirmed, wanted)?;
@@ -48,8 +49,7 @@ pub fn find(
         ))
     };
 
-    let (mut copies, mut damage, mut known) =
-        (BTreeMap::<ShardId, Vec<Copy<'_>>>::new(), BTreeSet::new(), None);
+    let (mut copies, mut known) = (BTreeMap::<ShardId, Vec<Copy<'_>>>::new(), None);
     for (address, folder) in folders.iter().filter(|(_, folder)| folder.state == state) {
         match &folder.contents {
             Ok(contents) => {
@@ -59,6 +59,8 @@ pub fn find(
                     .iter()
                     .for_each(|&shard| copies.entry(shard).or_default().push((*address, &folder.path)));
             }
+            // The checkpoint went on without this node, which never finished.
+            Err(_) if !folder.confirmed => {}
             Err(reason) => _ = damage.insert(reason.clone()),
         }
     }
@@ -78,7 +80,15 @@ pub fn find(
         }
         let checks = by_node(unchecked.drain(..).map(|shard| (shard, chosen[&shard])));
         let checks = checks.into_iter().map(|(address, parts)| (address, Job::Check(parts)));
-        for result in jobs::run_jobs(client, "checking", checks, observe)? {
+        let results = jobs::run_jobs(client, "checking", checks, &|_| true, observe)?;
+        for (absent, reason) in results.absent {
+            copies.values_mut().for_each(|copies| copies.retain(|&(address, _)| address != absent));
+            unchecked.extend(
+                chosen.extract_if(.., |_, &mut (address, _)| address == absent).map(|(shard, _)| shard),
+            );
+            damage.insert(reason);
+        }
+        for (_, result) in results.finished {
             let JobResult::Checked(damaged) = result else { return Err(jobs::unexpected(result)) };
             for (shard, reason) in damaged {
                 unchecked.push(shard);
@@ -113,9 +123,11 @@ fn take_least_busy<'a>(
     Some(copies.swap_remove(index))
 }
 
+/// The folders that the members find. One that trails and is silent is noted in `damage`.
 fn list(
     client: &mut Client,
     from: &[PathBuf],
+    damage: &mut BTreeSet<String>,
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Vec<(SocketAddr, Folder)>> {
     let from: Vec<_> = from.iter().map(std::path::absolute).collect::<Result<_, _>>()?;
@@ -125,7 +137,13 @@ fn list(
     let nodes: Vec<_> = client.description().map.members.iter().map(|member| member.address).collect();
     let jobs = nodes.iter().map(|&address| (address, Job::List(from.clone())));
     let (mut found, mut unseen) = (Vec::new(), from.clone());
-    for (&address, result) in nodes.iter().zip(jobs::run_jobs(client, "listing", jobs, observe)?) {
+    let results = jobs::run_jobs(client, "listing", jobs, &|_| true, observe)?;
+    let map = &client.description().map;
+    if results.absent.iter().any(|&(address, _)| jobs::is_active(map, address)) {
+        return Err(results.shortage("an active member has not said which checkpoints it has"));
+    }
+    damage.extend(results.absent.into_iter().map(|(_, reason)| reason));
+    for (address, result) in results.finished {
         let JobResult::Listed { folders, directories } = result else {
             return Err(jobs::unexpected(result));
         };

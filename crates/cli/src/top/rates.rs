@@ -33,7 +33,11 @@ pub struct Rates {
 pub struct NodeRates {
     pub address: SocketAddr,
     pub machine: String,
-    pub state: &'static str,
+    pub state: String,
+    /// Why it trails, if it does.
+    pub cause: Option<&'static str>,
+    pub cuts_behind: u64,
+    pub response_ms: f64,
     pub healthy: bool,
     pub shards: usize,
     pub table_bytes: u64,
@@ -81,8 +85,11 @@ impl Span<'_> {
         NodeRates {
             address: node.address,
             machine: node.machine.clone(),
-            state,
-            healthy,
+            state: if node.cause.is_some() { node.standing() } else { state.into() },
+            cause: node.cause,
+            cuts_behind: node.cuts_behind,
+            response_ms: node.response_ms,
+            healthy: healthy && node.cause.is_none(),
             shards: node.shards,
             table_bytes: node.activity.table_bytes,
             memory_bytes: node.memory_bytes,

@@ -12,7 +12,7 @@ use ratatui::widgets::{Block, Borders, Paragraph, RenderDirection, Row, Sparklin
 use super::rates::{Durations, NodeRates, Rates};
 
 const SUMMARY_LINES: u16 = 6;
-const TEXT_COLUMNS: u16 = 110;
+const TEXT_COLUMNS: u16 = 130;
 
 pub struct Screen<'a> {
     pub rates: &'a Rates,
@@ -69,7 +69,12 @@ fn summary(rates: &Rates, trouble: Option<String>) -> Paragraph<'static> {
         (short, true) => format!("rebuilding {short} shards, {left} to go").yellow(),
         (short, false) => format!("{short} shards have fewer than three complete replicas").red(),
     };
-    let heading = format!("epoch {}, {} nodes, {} writers, ", rates.epoch, rates.nodes.len(), rates.writers);
+    let trailing = match rates.nodes.iter().filter(|node| node.cause.is_some()).count() {
+        0 => String::new(),
+        count => format!(" ({count} trailing)"),
+    };
+    let heading =
+        format!("epoch {}, {} nodes{trailing}, {} writers, ", rates.epoch, rates.nodes.len(), rates.writers);
     let line = |name: &str, text: String| Line::from_iter([format!("{name:10}").bold(), text.into()]);
     let evicted = |routine| -> u64 {
         let reasons = Eviction::ALL.into_iter().filter(|reason| reason.is_routine() == routine);
@@ -112,7 +117,9 @@ fn node_table(nodes: &[NodeRates], width: u16) -> Table<'static> {
     let row = |node: &NodeRates| {
         let cells = [
             node.address.to_string(),
-            node.state.into(),
+            node.state.clone(),
+            format!("{:.*}", usize::from(node.response_ms < 100.0), node.response_ms),
+            node.cause.map_or("-".into(), |_| short(node.cuts_behind as f64)),
             format!("{:.2}", node.cores),
             short(node.wire_bytes_per_second),
             short(node.lines_read_per_second),
@@ -125,12 +132,18 @@ fn node_table(nodes: &[NodeRates], width: u16) -> Table<'static> {
         Row::new(cells).style(if node.healthy { Style::new() } else { Style::new().red() })
     };
     let names = [
-        "address", "state", "cores", "bytes/s", "lines/s", "slots/s", "memory", "shards", "to fetch",
-        "machine",
+        "address", "state", "resp ms", "behind", "cores", "bytes/s", "lines/s", "slots/s", "memory",
+        "shards", "to fetch", "machine",
     ];
     // A narrow terminal loses the last columns, so that the others stay whole.
-    let widths = [21, 13, 5, 7, 7, 7, 6, 6, 8].map(Length).into_iter().chain([Min(7)]);
-    let widths = widths.take(if width < 96 { 7 } else { names.len() });
+    let mut used = 0;
+    let widths = [21, 17, 7, 6, 5, 7, 7, 7, 6, 6, 8, 7].into_iter().take_while(|column| {
+        used += column + 1;
+        used <= width + 1
+    });
+    let widths = widths
+        .enumerate()
+        .map(|(index, column)| if index + 1 == names.len() { Min(column) } else { Length(column) });
     Table::new(nodes.iter().map(row), widths).header(Row::new(names).bold()).block(titled("nodes"))
 }
 

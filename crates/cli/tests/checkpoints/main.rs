@@ -6,3 +6,4 @@ mod lab;
 mod replicas;
 mod restoring;
 mod saving;
+mod trailing;

@@ -58,18 +58,21 @@ fn a_power_cut_at_any_stage_leaves_a_good_checkpoint() {
 }
 
 #[test]
-fn a_node_that_is_lost_while_saving_fails_the_checkpoint_and_the_next_one_works() {
+fn the_loss_of_every_replica_while_saving_fails_the_checkpoint_and_leaves_the_one_before() {
     let lab = Lab::new(4);
-    let first = lab.client().checkpoint(|_| {}).unwrap().name;
-    let mut victim = lab.map().members.into_iter().find(|member| member.machine == "local-3");
-    let result = lab.client().checkpoint(|_| {
-        if let Some(node) = victim.take() {
-            signal(node.pid, Signal::KILL)
-        }
-    });
-    assert!(result.unwrap_err().to_string().contains("saving failed on node"));
-    wait_until("its files are gone", || (0..3).all(|node| lab.folders(node) == [first.as_str()]));
-    wait_until("three copies are back", || lab.map().members.len() == 3 && lab.map().short_shards() == 0);
+    let (first, before) = (lab.client().checkpoint(|_| {}).unwrap().name, lab.contents());
+    lab.change_tables();
+    let mut victims = lab.map().members;
+    victims.retain(|member| member.machine != "local-0");
+    let result =
+        lab.client().checkpoint(|_| victims.drain(..).for_each(|node| signal(node.pid, Signal::KILL)));
+    let error = result.unwrap_err().to_string();
+    assert!(error.contains("scanned by no node") && error.contains("saving failed on node"), "{error}");
+    wait_until("its files are gone", || lab.folders(0) == [first.as_str()]);
+    lab.cut_power();
+    lab.up(3);
+    assert_eq!(json(&mut lab.farline("restore"))["checkpoint"], first);
+    assert!(lab.contents() == before);
     succeed(&mut lab.farline("checkpoint"));
 }
 

@@ -29,7 +29,7 @@ impl Scene {
             nodes: 3,
             disorder: Disorder::Mild,
             memory_bytes: Some(64 << 20),
-            history_bytes: None,
+            ..Plan::default()
         });
         let mut client = connect(&cluster);
         let schema = Schema::new().plain("label", Type::U64).counter("total", Type::I64);

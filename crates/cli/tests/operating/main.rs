@@ -12,3 +12,4 @@ mod readme;
 mod records;
 mod status;
 mod top;
+mod trailing;

@@ -13,7 +13,7 @@ use rustix::process::Signal;
 use crate::common::{PATIENCE, assert_serves, connect, pausing_with_locks, signal, wait_until};
 use crate::lab::Lab;
 
-fn get(address: SocketAddr, path: &str) -> String {
+pub fn get(address: SocketAddr, path: &str) -> String {
     let (mut stream, mut response) = (TcpStream::connect(address).unwrap(), String::new());
     stream.set_read_timeout(Some(PATIENCE)).unwrap();
     stream.write_all(format!("GET {path} HTTP/1.1\r\nHost: test\r\n\r\n").as_bytes()).unwrap();
@@ -26,7 +26,7 @@ fn addresses(client: &mut Client) -> Vec<SocketAddr> {
 }
 
 /// The sum of one series over the nodes.
-fn total(addresses: &[SocketAddr], series: &str) -> f64 {
+pub fn total(addresses: &[SocketAddr], series: &str) -> f64 {
     let value = |&address| {
         let text = get(address, "/metrics");
         let value = text.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' '));
@@ -35,7 +35,7 @@ fn total(addresses: &[SocketAddr], series: &str) -> f64 {
     addresses.iter().map(value).sum()
 }
 
-fn logs(lab: &Lab) -> String {
+pub fn logs(lab: &Lab) -> String {
     let files = fs::read_dir(Path::new(lab.cluster.name()).join("logs")).unwrap();
     files.map(|file| fs::read_to_string(file.unwrap().path()).unwrap()).collect()
 }
@@ -93,8 +93,9 @@ fn health_and_the_log_follow_the_loss_of_a_node_and_its_replacement() {
     assert!(total(&[survivor], "farline_under_replicated_shards") > 0.0);
     lab.cluster.add_node().unwrap();
     wait_until("it is healthy again", || get(survivor, "/health").starts_with("HTTP/1.1 200"));
+    wait_until("the lost member has left", || logs(&lab).contains(&format!("gone=[{}]", lost.address)));
     let logs = logs(&lab);
-    for words in ["members are unreachable", &format!("lost=[{}]", lost.address), "a node is joining"] {
+    for words in ["members are late or gone", &format!("({}, \"lost\")", lost.address), "a node is joining"] {
         assert!(logs.contains(words), "no {words:?} in {logs}");
     }
 }

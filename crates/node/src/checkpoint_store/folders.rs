@@ -1,15 +1,17 @@
 //! A node's data directory, which has a folder `checkpoint-STATE` for each checkpoint.
 //!
-//! A folder is marked as confirmed only when every node has synced its own, and a confirmed one is
-//! removed only when every node has marked a later one. So a crash at any point leaves one that is good.
+//! A folder is marked as confirmed only when every shard is synced, and the mark says on how many machines. A
+//! confirmed one is removed only when a later one is marked on as many. So a crash at any point leaves one that is
+//! good, and there is at most one for each number of copies.
 
 use super::format::{CONFIRMED, Manifest};
 use crate::predecessor;
 use anyhow::{Context, Result, ensure};
+use farline_protocol::map::COPIES;
 use farline_protocol::model::job::{Folder, JobResult, StateId};
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, OpenOptions};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -73,26 +75,31 @@ impl DataDirectory {
         self.remove(|other, folder| other == state && !is_confirmed(folder))
     }
 
-    pub fn confirm(&self, state: StateId) -> Result<()> {
+    pub fn confirm(&self, state: StateId, copies: usize) -> Result<()> {
         let (_lock, folder) = (self.lock(), self.folder(state));
         Manifest::read(&folder)?;
         private()
             .create(true)
             .open(folder.join(CONFIRMED))
-            .and_then(|mark| mark.sync_all())
+            .and_then(|mut mark| writeln!(mark, "{copies}").and_then(|()| mark.sync_all()))
             .and_then(|()| sync(&folder))
             .with_context(|| format!("cannot mark {}", folder.display()))
     }
 
     /// Removes only what `state` descends from. A cluster that was bootstrapped anew and never restored must
     /// not cost its predecessor's last checkpoint.
-    pub fn supersede(&self, state: StateId) -> Result<()> {
+    pub fn supersede(&self, state: StateId, copies: usize) -> Result<()> {
         let folder = self.folder(state);
         ensure!(is_confirmed(&folder), "{} is not confirmed", folder.display());
+        // Some nodes may have dropped out since it was marked.
+        if marked_copies(&folder) != copies {
+            self.confirm(state, copies)?;
+        }
         let restored_from = Manifest::read(&folder)?.restored_from;
-        self.remove(|other, _| {
+        self.remove(|other, folder| {
             let leads_to = |later: StateId| other.cluster == later.cluster && other.cut <= later.cut;
-            other != state && (leads_to(state) || restored_from.is_some_and(leads_to))
+            let is_earlier = other != state && (leads_to(state) || restored_from.is_some_and(leads_to));
+            is_earlier && marked_copies(folder) <= copies
         })
     }
 
@@ -113,6 +120,12 @@ impl DataDirectory {
 /// In doubt it is, since only what is not confirmed is removed lightly.
 fn is_confirmed(folder: &Path) -> bool {
     folder.join(CONFIRMED).try_exists().unwrap_or(true)
+}
+
+/// In doubt a checkpoint has all its copies, so that only another such takes its place.
+fn marked_copies(folder: &Path) -> usize {
+    let mark = fs::read_to_string(folder.join(CONFIRMED)).unwrap_or_default();
+    mark.trim().parse().map_or(COPIES, |copies| COPIES.min(copies))
 }
 
 /// The checkpoints' folders in a directory; none if it is missing, or a file.

@@ -13,7 +13,7 @@ pub use folders::confirmed_checkpoints;
 use anyhow::{Context, Result, ensure};
 use farline_config::ClusterName;
 use farline_protocol::model::ids::JobId;
-use farline_protocol::model::job::{Job, JobResult, Progress, ScanCommand};
+use farline_protocol::model::job::{Job, JobResult, Progress, ScanCommand, UNKNOWN_JOB};
 use farline_protocol::node::Scan;
 use folders::DataDirectory;
 use std::collections::VecDeque;
@@ -85,8 +85,8 @@ impl CheckpointStore {
             self.start(id, move |tracker| {
                 match job {
                     Job::Abandon(_) => walker.map_or(Ok(()), |walker| abandon(&walker, data))?,
-                    Job::Confirm(state) => required(data)?.confirm(state)?,
-                    Job::Supersede(state) => required(data)?.supersede(state)?,
+                    Job::Confirm { state, copies } => required(data)?.confirm(state, copies)?,
+                    Job::Supersede { state, copies } => required(data)?.supersede(state, copies)?,
                     Job::List(others) => return folders::list(data.as_deref(), others),
                     Job::Check(parts) => return load::check(&parts, tracker).map(JobResult::Checked),
                     Job::Load { parts, tables } => load::load(&cluster, &parts, &tables, tracker)?,
@@ -95,7 +95,7 @@ impl CheckpointStore {
             });
         }
         let Some(tracker) = self.find(id) else {
-            return Progress::Over(Err("it has restarted, or has too much to do".into()));
+            return Progress::Over(Err(UNKNOWN_JOB.into()));
         };
         let (done_bytes, total_bytes) = (tracker.done_bytes.load(Relaxed), tracker.total_bytes.load(Relaxed));
         tracker.result.get().cloned().map_or(Progress::Running { done_bytes, total_bytes }, Progress::Over)

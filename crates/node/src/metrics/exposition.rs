@@ -1,6 +1,7 @@
 //! A report as Prometheus metrics. `docs/operations.md` says which to watch.
 
-use farline_protocol::model::activity::{Eviction, Waits};
+use farline_protocol::map::Cause;
+use farline_protocol::model::activity::{Activity, Eviction, Observation, Waits};
 use farline_protocol::wire::message::Report;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet, text};
@@ -40,6 +41,7 @@ impl Collector for Scrape {
                 activity.short_shards,
             ),
             ("rebuild_left_bytes", "What it has yet to fetch.", activity.rebuild_left_bytes),
+            ("log_bytes", "The log that it keeps for replicas which are behind.", activity.log_bytes),
             ("table_bytes", "The memory that its shards take.", activity.table_bytes),
             ("budget_bytes", "The memory that its shards may take.", report.memory_bytes),
         ] {
@@ -52,6 +54,8 @@ impl Collector for Scrape {
             ("links_denied", "Connections that did not know the secret.", report.links_denied),
             ("frames_damaged", "Frames to or from it whose checksum was wrong.", report.frames_damaged),
             ("slots_applied", "Slots written or unlocked.", totals.slots_applied),
+            ("bytes_copied", "Slots that it has copied from other replicas.", totals.bytes_copied),
+            ("bytes_replayed", "Log that it has replayed.", totals.bytes_replayed),
             ("updates_combined", "Updates that the combiner decided.", totals.updates_combined),
             ("lock_conflicts", "Times that an update found a lock taken.", totals.lock_conflicts),
         ] {
@@ -62,6 +66,7 @@ impl Collector for Scrape {
         family(encoder, "updates", "Updates decided.", "outcome", outcomes)?;
         let evictions = Eviction::ALL.map(Eviction::name).into_iter().zip(totals.evictions);
         family(encoder, "evictions", "Writers evicted.", "reason", evictions)?;
+        trailing(encoder, activity)?;
         histogram(encoder, "cut_seconds", "From the making of a cut to its closing.", &totals.cuts)?;
         histogram(
             encoder,
@@ -70,6 +75,39 @@ impl Collector for Scrape {
             &totals.commits,
         )
     }
+}
+
+/// A node that is frozen cannot be scraped, so the sequencer speaks of every member.
+fn trailing(encoder: &mut DescriptorEncoder, activity: &Activity) -> fmt::Result {
+    let mut own = encoder.encode_descriptor("trailing", "Whether it trails.", None, MetricType::Gauge)?;
+    for cause in Cause::ALL.map(Cause::name) {
+        let trails = activity.trailing.as_deref() == Some(cause);
+        ConstGauge::new(i64::from(trails)).encode(own.encode_family(&[("cause", cause)])?)?;
+    }
+    let members = activity.sequencer_observations();
+    let labels = |member: &Observation| {
+        // The encoder writes a label as it is given.
+        let machine = member.machine.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n");
+        vec![("member", member.address.to_string()), ("machine", machine)]
+    };
+    let causes = members
+        .iter()
+        .filter_map(|it| Some(([labels(it), vec![("cause", it.cause.clone()?)]].concat(), 1.0)));
+    gauges(encoder, "member_trailing", "The members that trail.", causes)?;
+    let times = members.iter().map(|it| (labels(it), it.response_seconds));
+    gauges(encoder, "member_response_seconds", "How long a member takes to respond.", times)?;
+    let lags = members.iter().map(|it| (labels(it), it.cuts_behind as f64));
+    gauges(encoder, "member_cuts_behind", "The cuts that a member has yet to replay.", lags)
+}
+
+fn gauges(
+    encoder: &mut DescriptorEncoder,
+    name: &str,
+    help: &str,
+    mut series: impl Iterator<Item = (Vec<(&'static str, String)>, f64)>,
+) -> fmt::Result {
+    let mut family = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+    series.try_for_each(|(labels, value)| ConstGauge::new(value).encode(family.encode_family(&labels)?))
 }
 
 fn single(encoder: &mut DescriptorEncoder, name: &str, help: &str, metric: impl EncodeMetric) -> fmt::Result {

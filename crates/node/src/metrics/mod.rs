@@ -15,7 +15,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 const PUBLISH_INTERVAL: Duration = Duration::from_millis(200);
-/// Longer than the node ever sleeps, and than its peers wait before they drop it.
+/// Longer than the node ever sleeps, and than its peers wait before they go on without it.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
 
 type Published = Mutex<(Instant, Arc<Report>)>;
@@ -54,28 +54,29 @@ impl Metrics {
 
 fn respond(published: &Published, path: &str) -> Response {
     let (moment, report) = published.lock().expect("nobody panics with this lock").clone();
-    let ailment = ailment(moment.elapsed(), &report);
-    match (path, ailment) {
-        ("/metrics", _) => Response {
+    match (path, ailment(moment.elapsed(), &report)) {
+        ("/metrics", ailment) => Response {
             status: "200 OK",
             content_type: exposition::CONTENT_TYPE,
             body: exposition::render(report.as_ref(), ailment.is_none()),
         },
         ("/health", None) => Response::text("200 OK", "serving"),
-        ("/health", Some(ailment)) => Response::text("503 Service Unavailable", ailment),
+        ("/health", Some(ailment)) => Response::text("503 Service Unavailable", &ailment),
         _ => Response::text("404 Not Found", "there are /metrics and /health"),
     }
 }
 
-fn ailment(age: Duration, Report { activity, .. }: &Report) -> Option<&str> {
+fn ailment(age: Duration, Report { activity, .. }: &Report) -> Option<String> {
     if age > STUCK_AFTER {
-        Some("the node's thread is stuck")
+        Some("the node's thread is stuck".into())
     } else if let Some(obstacle) = &activity.obstacle {
-        Some(obstacle)
+        Some(obstacle.clone())
+    } else if let Some(cause) = &activity.trailing {
+        Some(format!("the node trails: {cause}"))
     } else if activity.epoch.is_none() {
-        Some("the node is waiting for a map that includes it")
+        Some("the node is waiting for a map that includes it".into())
     } else if !activity.takes_updates {
-        Some("updates wait, since fewer than three machines have room for them")
+        Some("updates wait, since fewer than three machines have room for them".into())
     } else {
         None
     }

@@ -58,6 +58,9 @@ pub enum Cause {
 }
 
 impl Cause {
+    /// All of them.
+    pub const ALL: [Cause; 4] = [Cause::Late, Cause::Behind, Cause::Lost, Cause::Drained];
+
     /// What logs, metrics and `farline status` call it.
     pub fn name(self) -> &'static str {
         match self {

@@ -38,11 +38,22 @@ pub struct Activity {
     pub most_contended: Vec<BusyRecord>,
 }
 
+impl Activity {
+    /// Its observations if it is the sequencer, and otherwise none, so that each member is spoken of once.
+    pub fn sequencer_observations(&self) -> &[Observation] {
+        if self.writers.is_some() { &self.observations } else { &[] }
+    }
+}
+
 /// How one member looks to a node that probes it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Observation {
     /// The member.
     pub address: SocketAddr,
+    /// The machine that it is on.
+    pub machine: String,
+    /// Why it trails, if it does.
+    pub cause: Option<String>,
     /// How long its last response took, or for how long it has owed one.
     pub response_seconds: f64,
     /// If it trails: how many cuts it has yet to replay.

@@ -11,6 +11,11 @@ use std::str::FromStr;
 use twox_hash::XxHash3_64;
 use zerocopy::IntoBytes;
 
+/// What a node says of a job that it has never begun.
+pub const UNKNOWN_JOB: &str = "it missed the start, has restarted, or has too much to do";
+/// Why a node cannot begin a second scan.
+pub const ALREADY_SCANNING: &str = "another checkpoint or verification is under way";
+
 /// Names one committed state, and the checkpoint that holds it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StateId {
@@ -48,7 +53,7 @@ impl FromStr for StateId {
     }
 }
 
-/// Has every node scan over its complete replicas, as they are after the cut that carries this.
+/// Has every active member scan its serving replicas, as they are after the cut that carries this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScanCommand {
     /// The job that it becomes on each node.
@@ -64,10 +69,20 @@ pub struct ScanCommand {
 pub enum Job {
     /// Stop this scan, and remove what it has saved.
     Abandon(JobId),
-    /// Mark a checkpoint that every node has synced.
-    Confirm(StateId),
-    /// Remove the checkpoints that this one, which every node has marked, takes the place of.
-    Supersede(StateId),
+    /// Mark a checkpoint of which every shard is synced.
+    Confirm {
+        /// The checkpoint.
+        state: StateId,
+        /// On how many machines each shard is synced, at least.
+        copies: usize,
+    },
+    /// Remove the checkpoints that this one takes the place of: the earlier ones that have no more copies.
+    Supersede {
+        /// The checkpoint.
+        state: StateId,
+        /// On how many machines each shard is synced and marked, at least.
+        copies: usize,
+    },
     /// Find the checkpoints in the node's data directory and in these.
     List(Vec<PathBuf>),
     /// Compare shards with their checksums.
@@ -113,7 +128,7 @@ pub enum JobResult {
     Scanned {
         /// What it scanned over.
         state: StateId,
-        /// One for each table in each complete replica.
+        /// One for each table in each serving replica.
         digests: Vec<Digest>,
         /// How much went to disk.
         saved_bytes: u64,
@@ -153,7 +168,7 @@ pub struct Folder {
     pub path: PathBuf,
     /// The checkpoint.
     pub state: StateId,
-    /// Whether it has the mark that every node had synced its folder.
+    /// Whether it has the mark that every shard had been synced.
     pub confirmed: bool,
     /// What it holds, or why that is not known.
     #[serde(with = "ContentsOrReason")]

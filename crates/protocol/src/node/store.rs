@@ -1,7 +1,7 @@
 //! The tables' memory on one node, and the snapshot scan that may be going over it.
 
 use crate::model::ids::{CutNumber, ShardId, TableId};
-use crate::model::job::{ScanCommand, StateId};
+use crate::model::job::{ALREADY_SCANNING, ScanCommand, StateId};
 use crate::model::metadata::Metadata;
 use crate::model::table::Shape;
 use crate::node::context::{Effect, Role, Shared};
@@ -170,7 +170,7 @@ impl Tables {
         let lost: Vec<_> = self.stores.iter().map(|store| role.map.lost_tails(store.shape)).collect();
         let damaged = metadata.tables.values().zip(&lost).find(|(_, tails)| !tails.is_empty());
         let scan = if self.handover().is_some_and(|handover| !handover.has_ended()) {
-            Err("another checkpoint or verification is under way".into())
+            Err(ALREADY_SCANNING.into())
         } else if let Some((entry, _)) = damaged.filter(|_| command.save) {
             // A restore would bring them back as zeros, and the checkpoint before may be all that has them.
             Err(format!("table {:?} has lost records, and must be dropped first", entry.spec.name))

@@ -144,6 +144,8 @@ impl Reconfiguration {
                 detector.map.standings[node].trailing.and_then(|it| reported.unwrap_or(Some(it.after)));
             Observation {
                 address: detector.nodes[node].member.address,
+                machine: detector.nodes[node].member.machine.clone(),
+                cause: detector.map.standings[node].trailing.map(|it| it.cause.name().into()),
                 response_seconds: detector.nodes[node].response_time.as_secs_f64(),
                 cuts_behind: applied.map_or(0, |applied| latest.0.saturating_sub(applied.0)),
             }
