@@ -108,8 +108,8 @@ impl Proposal {
         for (status, report) in view.statuses.iter_mut().zip(&reports) {
             *status = report.map(|sealed| &sealed.status).or(*status);
         }
-        // A member that is heard again may have the last copy of a shard.
-        if self.given_up.iter().any(|&node| view.missing().all(|member| member.id != node)) {
+        // A member that is heard again may have the last copy of a shard, and so may one that has gone missing since.
+        if self.is_salvage() && !view.missing().map(|member| &member.id).eq(&self.given_up) {
             return Stage::Failed;
         }
         let chosen = match view.choose() {

@@ -116,9 +116,11 @@ impl<'a> View<'a> {
                 && !(self.map().makes_cuts() && self.given_up.is_empty()))
     }
 
+    /// C4: a shard may be stranded only in a salvage, and only if every member that is left has been asked for it.
     fn will_do(&self, chosen: &[bool]) -> bool {
+        let has_all = (0..self.map().members.len()).all(|node| chosen[node] || self.has_ended(node));
         self.can_end_epoch(chosen)
-            && (!self.given_up.is_empty() || self.survey(chosen).stranded().next().is_none())
+            && ((has_all && !self.given_up.is_empty()) || self.survey(chosen).stranded().next().is_none())
     }
 
     /// The nodes that the next map should have active, or else why there can be no next map.
@@ -134,10 +136,9 @@ impl<'a> View<'a> {
         let mut dispensable: Vec<_> =
             (0..chosen.len()).filter(|&node| chosen[node] && fitness[node] != Fitness::Wanted).collect();
         dispensable.sort_by_key(|&node| Reverse((fitness[node], self.detector.nodes[node].response_time)));
-        // Slowness alone never takes the cluster below three machines, and a salvage loses no more than it must.
-        let (machines, stranded) =
-            (self.machines(&chosen).min(COPIES), self.survey(&chosen).stranded().count());
-        for node in dispensable.into_iter().filter(|_| stranded == 0) {
+        // Slowness alone never takes the cluster below three machines.
+        let machines = self.machines(&chosen).min(COPIES);
+        for node in dispensable {
             chosen[node] = false;
             chosen[node] = self.machines(&chosen) < machines || !self.will_do(&chosen);
         }
