@@ -33,6 +33,16 @@ pub enum Burst {
     DuringFailover,
     /// A second machine fails while copies are being restored
     DuringRebuild,
+    /// A second machine fails while a member trails
+    WhileTrailing,
+    /// Two nodes are killed just as a member that trails wakes, with all its catching up to do
+    KillTwoAtWaking,
+    /// A machine fails about when a member comes back, and it may be that member
+    DuringReturn,
+    /// A member is stopped again each time that it has come back
+    Relapse,
+    /// A member wakes while its shards are being copied to others
+    WakeWhenLost,
     /// A node is added, and another drained
     AddAndDrain,
     /// A worker is killed

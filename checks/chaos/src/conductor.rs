@@ -5,6 +5,7 @@ use crate::nemesis::Notice;
 use crate::pages::{Pages, Purpose};
 use crate::report::Report;
 use crate::waits::{STALL_MAX, Waits};
+use crate::watcher::Spell;
 use crate::worker::{Answer, Ending, Job, Order};
 use crate::{Settings, now, to_pid};
 use anyhow::Result;
@@ -132,6 +133,11 @@ impl Conductor {
             Notice::Fault(kind, victims) => self.fault(kind, victims),
             Notice::Trouble => self.waits.troubled_until = Time::MAX,
             Notice::Calm(time) => self.waits.troubled_until = self.waits.troubled_until.min(time),
+            Notice::Trailed(Spell { cause, time, has_returned }) => {
+                *self.report.trailing_by_cause.entry(cause.name()).or_default() += 1;
+                self.report.returns += u64::from(has_returned);
+                self.report.timeline.shade(time.start - self.began..time.end - self.began, cause.name());
+            }
             Notice::CutOff(worker) => self.workers[worker].is_cut_off = true,
             Notice::Healed(time) => {
                 for worker in self.workers.iter_mut().filter(|worker| worker.is_cut_off) {

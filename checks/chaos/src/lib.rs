@@ -4,6 +4,7 @@
 //! One thread, `conductor`, hands operations to `worker` processes and records their replies in `pages`,
 //! which the simulator's checker then judges; `waits` judges how long they took. Another thread,
 //! `nemesis`, strikes the `machines`, which reach each other through a `network` that it can cut.
+//! A third, `watcher`, notes which members trail.
 
 mod burst;
 mod conductor;
@@ -14,6 +15,7 @@ mod pages;
 mod report;
 mod timeline;
 mod waits;
+mod watcher;
 mod worker;
 
 pub use burst::Burst;
@@ -24,6 +26,7 @@ pub use worker::run as run_worker;
 
 use anyhow::{Context, Result};
 use conductor::Conductor;
+use farline_config::ClusterName;
 use farline_protocol::Time;
 use farline_workers::Launcher;
 use machines::Machines;
@@ -33,7 +36,7 @@ use rustix::process::Pid;
 use rustix::time::{ClockId, clock_gettime};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 /// How many notices may wait for the conductor.
@@ -70,10 +73,14 @@ pub fn run(settings: &Settings, launcher: &Launcher) -> Result<Report> {
     let mut conductor = Conductor::start(settings, launcher, &machines, table.name(), pages)?;
 
     let (notices, noticed) = std::sync::mpsc::sync_channel(NOTICES_MAX);
-    let nemesis = Nemesis::new(&mut machines, random, notices);
+    let config_store = ClusterName::Directory(machines.cluster.name().into()).config_store();
+    let (nemesis, is_over) = (Nemesis::new(&mut machines, random, notices.clone()), AtomicBool::new(false));
     let outcome = std::thread::scope(|scope| {
         scope.spawn(|| nemesis.run(settings, &bursts));
-        conductor.run(noticed)
+        scope.spawn(|| watcher::watch(config_store, notices, &is_over));
+        let outcome = conductor.run(noticed);
+        is_over.store(true, Ordering::Relaxed);
+        outcome
     });
     let report = conductor.into_report();
     if report.violations == 0 || settings.directory.is_some() {

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use farline::{Client, Options, Route};
 use farline_admin::local::{LocalCluster, Plan, Site};
 use farline_config::{ClusterName, ConfigStore, host_name};
-use farline_protocol::map::{COPIES, Configuration, Map};
+use farline_protocol::map::{COPIES, Cause, Configuration, Map};
 use farline_transport::Disorder;
 use rustix::process::{Pid, Signal, kill_process};
 use std::net::SocketAddr;
@@ -18,6 +18,11 @@ const NODES_MIN: usize = COPIES + 2;
 
 /// Its node bears this computer's name, so the worker beside it goes through that node's relay.
 pub const SHARING_MACHINE: usize = 0;
+
+pub fn opened_map(config_store: &mut ConfigStore) -> Result<Arc<Map>> {
+    let (_, bytes) = config_store.read()?.context("the configuration store is empty")?;
+    Configuration::from_stored(&bytes)?.map().cloned().context("no map has opened")
+}
 
 #[derive(Debug, Default)]
 struct Machine {
@@ -49,7 +54,7 @@ impl Machines {
     pub fn adopt(program: &Path, directory: &Path) -> Result<Machines> {
         let mut machines = Machines::new(LocalCluster::attach(program, directory, Plan::default())?, None)?;
         machines.cluster.wait_until_serving()?;
-        let members = machines.map()?.members;
+        let members = machines.map()?.members.clone();
         let names: std::collections::BTreeSet<_> = members.iter().map(|member| &member.machine).collect();
         ensure!(
             members.len() >= NODES_MIN && names.len() == members.len(),
@@ -153,12 +158,8 @@ impl Machines {
     }
 
     /// The map that was last opened.
-    pub fn map(&mut self) -> Result<Map> {
-        let (_, bytes) = self.config_store.read()?.context("the configuration store is empty")?;
-        let map = Configuration::from_stored(&bytes)?
-            .map()
-            .map(|map| Map::clone(map))
-            .context("no map has opened")?;
+    pub fn map(&mut self) -> Result<Arc<Map>> {
+        let map = opened_map(&mut self.config_store)?;
         for member in &map.members {
             let machine = self.machines.iter_mut().find(|machine| machine.pid == Some(member.pid));
             machine.into_iter().for_each(|machine| machine.address = Some(member.address));
@@ -172,7 +173,18 @@ impl Machines {
         self.machines.iter().position(|machine| machine.pid == Some(pid))
     }
 
-    /// Whether the nodes are the map's members, and it has three whole copies of everything.
+    /// Whether a machine's node is an active member.
+    pub fn is_active(&self, map: &Map, machine: usize) -> bool {
+        map.active().any(|member| self.machines[machine].pid == Some(map.members[member.index()].pid))
+    }
+
+    /// Whether a machine's node is a member that is merely late, and so keeps its shards.
+    pub fn is_late(&self, map: &Map, machine: usize) -> bool {
+        let mut late = map.indexes().filter(|&member| map.cause(member) == Some(Cause::Late));
+        late.any(|member| self.machines[machine].pid == Some(map.members[member.index()].pid))
+    }
+
+    /// Whether the nodes are the map's members, none trails, and it has three whole copies of everything.
     pub fn is_whole(&self, map: &Map) -> bool {
         let is_ours = |pid| self.machines.iter().any(|machine| machine.pid == Some(pid));
         map.members.len() == self.with_nodes().len()

@@ -1,10 +1,11 @@
 //! Chooses the faults and carries them out, one burst at a time.
 //!
-//! A burst takes out at most two machines, and the next waits until there are three whole copies again.
-//! So every promise applies throughout.
+//! A burst takes out at most two machines, and the next waits until there are three whole copies
+//! again and no member trails. So every promise applies throughout.
 
 use crate::machines::Machines;
 use crate::network::Path;
+use crate::watcher::Spell;
 use crate::{Burst, Settings, now};
 use anyhow::{Context, Result, anyhow, ensure};
 use farline_admin::Admin;
@@ -34,6 +35,8 @@ pub enum Notice {
     Healed(Time),
     /// There are three whole copies again.
     Calm(Time),
+    /// A member has stopped trailing, or trails for another cause.
+    Trailed(Spell),
     KillWorker(usize),
     PauseWorker(usize, Duration),
     /// No more faults will come. An error says how the cluster failed to recover.
@@ -93,23 +96,36 @@ impl Nemesis<'_> {
         self.tell(Notice::Trouble)?;
         let before = self.machines.map()?;
         match burst {
-            Burst::KillTwo => {
-                let victims = [self.choose_victim()?, self.choose_victim()?];
-                self.machines.kill(&victims.each_ref().map(|(machine, _)| *machine))?;
-                self.killed.extend(victims.iter().map(|(machine, _)| machine));
-                self.fault("two kills at once", format!("{} and {}", victims[0].1, victims[1].1))?;
-            }
+            Burst::KillTwo => self.kill_two("")?,
             Burst::DuringFailover => {
                 self.strike_any("")?;
-                // A dead process is noticed after a third of a second, and silence after one and a half.
+                // About when it is set aside, or soon after it has been found silent.
                 let delay = if self.random.bool() { self.draw(250..450) } else { self.draw(1400..1800) };
                 self.hold(delay)?;
                 self.strike_any(", during the failover")?;
             }
             Burst::DuringRebuild => {
                 self.strike(Burst::Kill, "")?;
-                self.wait_for("a new map", |_, map| map.epoch > before.epoch)?;
+                // A member that is only late has nothing copied.
+                let is_replaced = |map: &Map| map.short_shards() > 0 || map.members != before.members;
+                self.wait_for("a rebuild", |_, map| is_replaced(map))?;
                 self.strike_any(", during the rebuild")?;
+            }
+            Burst::WhileTrailing => {
+                self.leave_behind()?;
+                self.strike_any(", while a member trails")?;
+            }
+            Burst::KillTwoAtWaking => {
+                self.leave_behind()?;
+                self.undo()?;
+                self.kill_two(", as a member wakes")?;
+            }
+            Burst::DuringReturn => self.disturb_return()?,
+            Burst::Relapse => return self.relapse(),
+            Burst::WakeWhenLost => {
+                let victim = self.leave_behind()?;
+                self.wait_for("a member to count as lost", |machines, map| !machines.is_late(map, victim))?;
+                return self.undo();
             }
             Burst::Restart => {
                 let (machine, name) = self.choose_victim()?;
@@ -120,7 +136,7 @@ impl Nemesis<'_> {
             Burst::Reset => return self.reset_links(),
             Burst::Stall => self.stall_links()?,
             Burst::AddAndDrain => return self.add_and_drain(),
-            single => self.strike(single, "")?,
+            single => _ = self.strike(single, "")?,
         }
         if self.random.u8(..4) == 0 {
             let kills = self.random.bool();
@@ -132,15 +148,62 @@ impl Nemesis<'_> {
         self.undo()
     }
 
+    fn kill_two(&mut self, when: &str) -> Result<()> {
+        let victims = [self.choose_victim()?, self.choose_victim()?];
+        self.machines.kill(&victims.each_ref().map(|(machine, _)| *machine))?;
+        self.killed.extend(victims.iter().map(|(machine, _)| machine));
+        self.fault("two kills at once", format!("{} and {}{when}", victims[0].1, victims[1].1))
+    }
+
+    /// Stops a node or cuts it off, and returns its machine when it has trailed for a while.
+    fn leave_behind(&mut self) -> Result<usize> {
+        let cuts = self.machines.network.is_some() && self.random.bool();
+        let victim = self.strike(if cuts { Burst::Cut } else { Burst::Pause }, ", until it trails")?;
+        self.wait_for("a member to trail", |machines, map| !machines.is_active(map, victim))?;
+        let lasts = self.draw(0..3000);
+        self.hold(lasts).map(|()| victim)
+    }
+
+    fn disturb_return(&mut self) -> Result<()> {
+        let victim = self.leave_behind()?;
+        self.undo()?;
+        if self.random.bool() {
+            // While it replays the log, or as its probation ends.
+            let delay = self.draw(0..700);
+            self.hold(delay)?;
+        } else {
+            self.wait_for("a member to come back", |machines, map| machines.is_active(map, victim))?;
+        }
+        self.struck.clear();
+        self.strike_any(", as a member comes back")
+    }
+
+    fn relapse(&mut self) -> Result<()> {
+        let (victim, name) = self.choose_victim()?;
+        let times = self.random.usize(2..=4);
+        self.fault("relapses", format!("{name}, {times} times"))?;
+        for _ in 0..times {
+            self.machines.signal(victim, Signal::STOP)?;
+            self.paused.push(victim);
+            // It wakes before, during or after the change of map that sets it aside.
+            let lasts = self.draw(180..500);
+            self.hold(lasts)?;
+            self.undo()?;
+            self.wait_for("a member to come back", |machines, map| machines.is_active(map, victim))?;
+        }
+        Ok(())
+    }
+
     fn strike_any(&mut self, when: &str) -> Result<()> {
         let has_network = self.machines.network.is_some();
         let kinds: Vec<_> =
             Burst::SINGLE.into_iter().filter(|kind| has_network || !kind.needs_network()).collect();
         let kind = kinds[self.random.usize(..kinds.len())];
-        self.strike(kind, when)
+        self.strike(kind, when).map(drop)
     }
 
-    fn strike(&mut self, burst: Burst, when: &str) -> Result<()> {
+    /// Returns the machine that was struck.
+    fn strike(&mut self, burst: Burst, when: &str) -> Result<usize> {
         let (victim, mut name) = self.choose_victim()?;
         let others: Vec<_> = (0..self.machines.count()).filter(|&other| other != victim).collect();
         let kind = match burst {
@@ -191,7 +254,7 @@ impl Nemesis<'_> {
                 "cut"
             }
         };
-        self.fault(kind, name + when)
+        self.fault(kind, name + when).map(|()| victim)
     }
 
     /// Returns how long it takes until the promise about that worker is due.
@@ -295,9 +358,11 @@ impl Nemesis<'_> {
                 return Ok(());
             }
             let (epoch, members, short) = (map.epoch, map.members.len(), map.short_shards());
+            let active = map.active().count();
             ensure!(
                 now() < deadline,
-                "waited {RECOVERY_LIMIT:?} for {what}: epoch {epoch} has {members} members and {short} short shards"
+                "waited {RECOVERY_LIMIT:?} for {what}: epoch {epoch} has {members} members, {active} of them active, \
+                 and {short} short shards"
             );
             std::thread::sleep(TICK);
         }

@@ -27,6 +27,10 @@ pub struct Report {
     pub operations_by_ending: BTreeMap<&'static str, u64>,
     /// What the faults were.
     pub faults_by_kind: BTreeMap<&'static str, u64>,
+    /// How often a member trailed, for each cause.
+    pub trailing_by_cause: BTreeMap<&'static str, u64>,
+    /// How often one that trailed became active again.
+    pub returns: u64,
     /// Throughput and faults over time.
     #[serde(skip)]
     pub timeline: Timeline,
@@ -59,11 +63,13 @@ impl fmt::Display for Report {
         let lists = [
             ("operations", self.operations, &self.operations_by_ending),
             ("faults", self.faults, &self.faults_by_kind),
+            ("times a member trailed", self.trailing_by_cause.values().sum(), &self.trailing_by_cause),
         ];
         for (name, total, counts) in lists {
             writeln!(formatter, "{total} {name}")?;
             counts.iter().try_for_each(|(kind, count)| writeln!(formatter, "{count:>12} {kind}"))?;
         }
+        writeln!(formatter, "{} times a member came back", self.returns)?;
         writeln!(formatter, "longest stall {:.0} ms", self.longest_stall_ms)?;
         match &self.first_violation {
             None => write!(formatter, "no promise was broken (seed {})", self.seed),

@@ -1,7 +1,8 @@
-//! Throughput and faults over time, drawn for a terminal and as SVG.
+//! Throughput, faults and trailing members over time, drawn for a terminal and as SVG.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::ops::Range;
 use std::time::Duration;
 
 const STEP_MIN: Duration = Duration::from_millis(100);
@@ -11,12 +12,14 @@ const COLUMNS: usize = 80;
 const ROWS: usize = 6;
 const BLOCKS: [char; 9] = [' ', '▁', '▂', '▃', '▄', '▅', '▆', '▇', '█'];
 
-/// How many operations were answered in each step of a run, and when each fault came.
+/// How many operations were answered in each step of a run, when each fault came, and when members trailed.
 #[derive(Debug, Default)]
 pub struct Timeline {
     step: Duration,
     counts: Vec<u32>,
     faults: Vec<(Duration, &'static str, String)>,
+    /// By cause.
+    trailing: BTreeMap<&'static str, Vec<Range<Duration>>>,
 }
 
 impl Timeline {
@@ -32,6 +35,11 @@ impl Timeline {
     pub(crate) fn mark(&mut self, time: Duration, kind: &'static str, victims: String) {
         self.reach(time);
         self.faults.push((time, kind, victims));
+    }
+
+    pub(crate) fn shade(&mut self, time: Range<Duration>, cause: &'static str) {
+        self.reach(time.end);
+        self.trailing.entry(cause).or_default().push(time);
     }
 
     /// Returns the step that `time` is in, which exists afterwards.
@@ -59,7 +67,7 @@ impl Timeline {
         self.faults.iter().map(|&(_, kind, _)| kind).collect()
     }
 
-    /// A picture with a lane for each kind of fault. Pointing at a fault shows whom it struck.
+    /// A picture with a lane for each kind of fault, and for each cause of trailing. Pointing at a fault shows whom it struck.
     pub fn svg(&self) -> String {
         const LEFT: f64 = 190.0;
         const WIDTH: f64 = 1000.0;
@@ -73,7 +81,7 @@ impl Timeline {
         };
         let point =
             |(step, rate)| format!("{:.1},{:.1} ", across(self.step * step), BASE - RISE * rate / peak);
-        let (right, bottom) = (LEFT + WIDTH, BASE + LANE * (kinds.len() + 2) as f64);
+        let (right, bottom) = (LEFT + WIDTH, BASE + LANE * (self.trailing.len() + kinds.len() + 2) as f64);
         let mut parts = vec![
             format!(
                 "<svg xmlns='http://www.w3.org/2000/svg' viewBox='0 0 {} {bottom}' font-family='sans-serif' font-size='12'>",
@@ -90,8 +98,18 @@ impl Timeline {
         for time in (1..=5).map(|fifth| self.length() * fifth / 5) {
             parts.push(label(across(time), BASE + 14.0, &format!("{:.0} s", time.as_secs_f64())));
         }
-        for (lane, kind) in (2..).zip(kinds) {
-            let y = BASE + LANE * f64::from(lane);
+        let mut lanes = (2..).map(|lane| BASE + LANE * f64::from(lane));
+        for ((cause, spells), y) in self.trailing.iter().zip(&mut lanes) {
+            parts.push(label(LEFT - 8.0, y, &format!("trailing: {cause}")));
+            for Range { start, end } in spells {
+                let (x, width) = (across(*start), (across(*end) - across(*start)).max(1.0));
+                parts.push(format!(
+                    "<rect x='{x:.1}' y='{}' width='{width:.1}' height='8' fill='#e0a030' opacity='0.7'/>",
+                    y - 8.0
+                ));
+            }
+        }
+        for (kind, y) in kinds.into_iter().zip(lanes) {
             parts.push(label(LEFT - 8.0, y, kind));
             parts.push(format!("<path d='M{LEFT} {}h{WIDTH}' stroke='#ddd'/>", y - 4.0));
             for (time, _, victims) in self.faults.iter().filter(|fault| fault.1 == kind) {
@@ -120,10 +138,16 @@ impl fmt::Display for Timeline {
         }
         let end = format!(" {:.0} s", self.length().as_secs_f64());
         writeln!(formatter, "{:>27} └{end:─>width$}", 0, width = rates.len())?;
+        let column = |time: &Duration| time.div_duration_f64(self.step) as usize / steps;
+        for (cause, spells) in &self.trailing {
+            let mut lane = vec!['·'; rates.len()];
+            spells.iter().for_each(|spell| lane[column(&spell.start)..=column(&spell.end)].fill('━'));
+            writeln!(formatter, "{:>27}  {}", format!("trailing: {cause}"), String::from_iter(lane))?;
+        }
         for kind in self.kinds() {
             let mut lane = vec!['·'; rates.len()];
             for (time, ..) in self.faults.iter().filter(|fault| fault.1 == kind) {
-                lane[time.div_duration_f64(self.step) as usize / steps] = '▲';
+                lane[column(time)] = '▲';
             }
             writeln!(formatter, "{kind:>27}  {}", String::from_iter(lane))?;
         }
