@@ -69,7 +69,14 @@ pub fn print_losses(lost_records: &BTreeMap<String, u64>) {
 
 fn print_shortfall(Shortfall { missing, shards, shard_count, missing_may_serve }: &Shortfall) {
     let list = |nodes: &[SocketAddr]| nodes.iter().map(SocketAddr::to_string).collect::<Vec<_>>().join(" ");
-    println!("{} of {shard_count} shards have no complete replica within reach:", shards.len());
+    if shards.is_empty() {
+        println!(
+            "No record would be lost, but the cluster cannot tell whether the missing nodes still serve."
+        );
+        println!("It goes on by itself if they are restarted at their addresses.");
+    } else {
+        println!("{} of {shard_count} shards have no complete replica within reach:", shards.len());
+    }
     for StrandedShard { shard, partial } in shards {
         if partial.is_empty() {
             println!("  shard {shard}: all its records would be lost");

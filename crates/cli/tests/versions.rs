@@ -94,7 +94,7 @@ fn cluster_that_points_to(address: std::net::SocketAddr) -> (Sandbox, String) {
     // Or they would put the map right.
     common::map(&name).members.iter().for_each(|member| common::stop(member.pid));
     rewrite_configuration(&name, |value| {
-        let members = value["configuration"]["opened"]["members"].as_array_mut().unwrap();
+        let members = value["configuration"]["opened"]["map"]["members"].as_array_mut().unwrap();
         members.iter_mut().for_each(|member| member["address"] = address.to_string().into());
     });
     (sandbox, name)

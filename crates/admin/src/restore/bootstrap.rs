@@ -62,8 +62,8 @@ pub fn serving_cluster(
                 Err(Error::TimedOut(_)) if restore.force => {}
                 Err(Error::TimedOut(reason)) => {
                     return Err(Error::Invalid(format!(
-                        "the cluster is not serving, but could still recover; only a forced restore \
-                         gives it up ({reason})"
+                        "the cluster is not serving, but could still recover, by itself or through \
+                         `farline salvage`; only a forced restore gives it up ({reason})"
                     )));
                 }
                 Err(other) => return Err(other),

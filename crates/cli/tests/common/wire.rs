@@ -4,8 +4,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use farline_config::ClusterName;
+use farline_protocol::map::{Inventory, Map};
 use farline_protocol::model::table::Shape;
-use farline_protocol::wire::message::{self, Request, Response};
+use farline_protocol::wire::message::{self, Probe, Request, Response};
 use farline_protocol::wire::version::PROTOCOL;
 use farline_transport::{Endpoint, Secret};
 use farline_verbs::{Key, Outbox, Tag, WorkRequest};
@@ -27,6 +28,13 @@ impl Wire {
     pub fn shape(&mut self, node: SocketAddr, table: &str) -> Shape {
         let Response::Described(description) = self.ask(node, &Request::Describe(None)) else { panic!() };
         description.tables.iter().find(|entry| entry.spec.name == table).unwrap().shape
+    }
+
+    /// How far `node` is with the replicas that it copies or follows.
+    pub fn inventory(&mut self, node: SocketAddr, map: &Map) -> Inventory {
+        let probe = Probe { map: (map.cluster, map.epoch), is_witness: false, floors: None, obstacle: None };
+        let Response::Status(status) = self.ask(node, &Request::Probe(probe)) else { panic!() };
+        status.inventory
     }
 
     fn ask(&mut self, node: SocketAddr, request: &Request) -> Response {

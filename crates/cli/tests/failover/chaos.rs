@@ -20,7 +20,9 @@ fn a_short_run_breaks_no_promise_and_draws_its_timeline() {
     let report = json(chaos.args(["--faults", DEALT]));
     assert_eq!(report["violations"], 0);
     assert!(number(&report, "faults") >= 2.0 && number(&report, "operations_checked") > 0.0, "{report}");
-    assert!(number(&report, "longest_stall_ms") > 1000.0, "no cut was felt: {report}");
+    // A node that is killed never comes back, but one that is cut off does.
+    let was_felt = number(&report, "longest_stall_ms") > 200.0 && number(&report, "returns") > 0.0;
+    assert!(was_felt, "no cut was felt: {report}");
 
     let picture = fs::read_to_string(sandbox.path("run.svg")).unwrap();
     assert_eq!(report["faults"], picture.matches("<circle").count());
@@ -34,6 +36,19 @@ fn links_that_stall_break_no_promise() {
     let report = json(&mut sandbox.farline("chaos --seconds 12 --seed 1 --rate 2000 --faults stall"));
     assert_eq!(report["violations"], 0);
     assert!(number(&report, "longest_stall_ms") > 500.0, "no stall was felt: {report}");
+}
+
+#[test]
+fn faults_that_aim_at_trailing_members_break_no_promise_and_show_in_the_timeline() {
+    let (_turn, sandbox) = (share_processors(), Sandbox::new());
+    let mut chaos = sandbox.farline("chaos --seconds 25 --seed 1 --rate 2000 --timeline run.svg");
+    let report = json(chaos.args(["--faults", "while-trailing,kill-two-at-waking,during-return,relapse"]));
+    assert_eq!(report["violations"], 0);
+    assert!(
+        number(&report["trailing_by_cause"], "late") > 0.0 && number(&report, "returns") > 0.0,
+        "{report}"
+    );
+    assert!(fs::read_to_string(sandbox.path("run.svg")).unwrap().contains("trailing: late"));
 }
 
 #[test]
@@ -55,11 +70,11 @@ fn what_cannot_be_done_on_a_named_cluster_is_refused() {
     fail(farline(&cluster(Disorder::Mild)).args(["chaos", "--faults", "cut"]), "only if no cluster is named");
 }
 
-/// A rebuilding replica then misses the updates that are acknowledged while it is filled.
+/// A new replica then misses the updates that are acknowledged while it is copied.
 #[cfg(feature = "sabotage")]
 #[test]
-fn a_run_without_r13_finds_what_was_lost() {
+fn a_run_without_c6_finds_what_was_lost() {
     let (_turn, sandbox) = (share_processors(), Sandbox::new());
     let mut chaos = sandbox.farline("chaos --seconds 60 --seed 1 --faults restart,add-and-drain");
-    fail(chaos.env("FARLINE_WITHOUT", "R13"), "VIOLATION");
+    fail(chaos.env("FARLINE_WITHOUT", "C6"), "VIOLATION");
 }

@@ -4,10 +4,14 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use farline_admin::local::{LocalCluster, Plan, Site};
+use farline_protocol::map::Cause;
 use farline_transport::Disorder;
 
 use crate::common::{FARLINE, cluster, connect, map, wait_until};
-use crate::rig::{Numbers, farline, finish_load, kill, pids, share_processors, start_load, wait_until_whole};
+use crate::rig::{
+    Numbers, active_pids, cause, farline, finish_load, kill, pids, share_processors, start_load,
+    wait_until_whole,
+};
 
 #[test]
 fn the_sequencer_and_another_node_are_killed_together() {
@@ -31,9 +35,10 @@ fn two_nodes_other_than_the_sequencer_are_killed_together() {
 fn the_sequencer_is_killed_and_then_its_successor_as_the_rebuild_begins() {
     let (_turn, cluster) = (share_processors(), cluster(Disorder::Harsh));
     let load = start_load(farline(&cluster), 5);
-    for left in [4, 3] {
-        kill(&pids(&map(cluster.name()))[..1]);
-        wait_until("the map has changed", || map(cluster.name()).members.len() == left);
+    for _ in 0..2 {
+        let sequencer = pids(&map(cluster.name()))[0];
+        kill(&[sequencer]);
+        wait_until("the map has changed", || !active_pids(&map(cluster.name())).contains(&sequencer));
     }
     finish_load(load);
     wait_until_whole(cluster.name(), 3);
@@ -65,7 +70,7 @@ fn nodes_that_share_a_machine_hold_different_shards_and_may_fail_together() {
 
     // Three nodes are left, but on two machines.
     kill(&pids[6..]);
-    wait_until("the map has changed", || map(cluster.name()).members.len() == 3);
+    wait_until("the map has changed", || cause(&map(cluster.name()), pids[6]) == Some(Cause::Lost));
     assert!(!map(cluster.name()).takes_updates());
     assert_eq!(numbers.read(&mut client).unwrap(), 2);
 }

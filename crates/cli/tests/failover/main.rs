@@ -7,12 +7,13 @@ mod crowd;
 mod etcd;
 #[path = "../../../config/tests/etcd_server/mod.rs"]
 mod etcd_server;
-mod inheritance;
 mod kills;
 mod rig;
 mod salvage;
 mod shortage;
 mod surroundings;
+mod survivors;
 mod tally;
 mod throttle;
+mod trailing;
 mod waking;

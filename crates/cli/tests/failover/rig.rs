@@ -4,9 +4,11 @@ use std::process::Command;
 use std::sync::{PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use farline::{Client, Field, Outcome, Result, Schema, Table, Type, Update};
-use farline_admin::local::LocalCluster;
-use farline_protocol::map::Map;
-use rustix::process::Signal;
+use farline_admin::Admin;
+use farline_admin::local::{LocalCluster, Site};
+use farline_protocol::map::{Cause, Map, Member};
+use farline_protocol::model::ids::ShardId;
+use rustix::process::{Pid, Signal};
 use serde_json::Value;
 
 use crate::common::bench::{Run, number};
@@ -59,12 +61,44 @@ pub fn pids(map: &Map) -> Vec<u32> {
     pids
 }
 
+pub fn active_pids(map: &Map) -> Vec<u32> {
+    map.active().map(|member| map.members[member.index()].pid).collect()
+}
+
+/// The processes of a shard's serving replicas, the primary first.
+pub fn serving_pids(map: &Map, shard: ShardId) -> Vec<u32> {
+    map.placement(shard).serving().iter().map(|member| map.members[member.index()].pid).collect()
+}
+
+/// Why that process trails, if it is a member and does.
+pub fn cause(map: &Map, pid: u32) -> Option<Cause> {
+    map.cause(map.indexes().find(|member| map.members[member.index()].pid == pid)?)
+}
+
+#[track_caller]
+pub fn wait_until_trails(cluster: &str, pid: u32) {
+    wait_until("it trails", || cause(&map(cluster), pid).is_some());
+}
+
+/// Starts a node at the address of one that has been killed.
+pub fn restart(cluster: &mut LocalCluster, victim: &Member) -> u32 {
+    let pid = Pid::from_raw(victim.pid as i32).unwrap();
+    wait_until("its address is free", || !cluster.directory().has_node(pid));
+    cluster.add_node_at(Site { listen: Some(victim.address), ..Site::default() }).unwrap()
+}
+
+#[track_caller]
+pub fn assert_replicas_agree(client: &mut Client) {
+    assert_eq!(client.verify(|_| {}).unwrap().differences, []);
+}
+
 pub fn kill(pids: &[u32]) {
     pids.iter().for_each(|&pid| signal(pid, Signal::KILL));
 }
 
 pub fn is_whole(map: &Map, members: usize) -> bool {
-    map.members.len() == members && map.short_shards() == 0 && !map.is_rebuilding()
+    let are_all_active = map.members.len() == members && map.active().count() == members;
+    are_all_active && map.short_shards() == 0 && !map.is_rebuilding()
 }
 
 #[track_caller]

@@ -1,7 +1,6 @@
 //! An operator goes on without a shard's last complete replica. Every record is then exactly right, or lost.
 
 use std::collections::BTreeSet;
-use std::path::Path;
 use std::process::Command;
 use std::sync::mpsc;
 use std::time::Duration;
@@ -9,17 +8,17 @@ use std::time::Duration;
 use farline::{Client, CommitStep, Comparison, Error, Options, Update};
 use farline_admin::local::{LocalCluster, Plan};
 use farline_admin::{Admin, Fate};
-use farline_protocol::map::{Map, Member};
+use farline_protocol::map::{Base, Map, Member, Position};
 use farline_protocol::model::ids::{MemberIndex, ShardId};
 use farline_protocol::wire::layout;
 use rustix::process::Signal;
 
 use crate::common::wire::Wire;
-use crate::common::{FARLINE, PATIENCE, assert_serves, cluster_with, connect, fail, json};
+use crate::common::{PATIENCE, assert_serves, cluster_with, connect, fail, json};
 use crate::common::{map, signal, stop, succeed, wait_until};
-use crate::rig::{farline, kill, pids, share_processors, wait_until_whole};
+use crate::rig::{active_pids, farline, kill, pids, share_processors, wait_until_whole};
 use crate::tally::{LARGE, Tally, patient_client, patient_options};
-use crate::throttle::Throttle;
+use crate::throttle::{Throttle, cluster_behind};
 
 /// Of a table of [`LARGE`] records.
 const SHARD_BYTES: u64 = 2 << 20;
@@ -45,19 +44,25 @@ impl Tally {
         let is_left = |member: MemberIndex| !gone.contains(&map.members[member.index()]);
         let shards: BTreeSet<_> =
             map.shard_ids().filter(|&shard| !map.complete_replicas(shard).any(is_left)).collect();
-        let shape = Wire::to(&cluster.name().parse().unwrap()).shape(gone[0].address, "tally");
+        let sequencer = map.members[map.sequencer().index()].address;
+        let shape = Wire::to(&cluster.name().parse().unwrap()).shape(sequencer, "tally");
         (0..shape.record_count).filter(|&id| shards.contains(&shape.place(id).shard())).collect()
     }
 }
 
-fn give_up(cluster: &LocalCluster, gone: &[Member], flags: &[&str]) -> serde_json::Value {
+#[track_caller]
+pub fn wait_until_missed(cluster: &LocalCluster, members: usize) {
     wait_until("the others miss them", || {
-        farline_admin::shortfall(cluster.name()).is_ok_and(|shortfall| shortfall.missing.len() == gone.len())
+        farline_admin::shortfall(cluster.name()).is_ok_and(|shortfall| shortfall.missing.len() == members)
     });
+}
+
+fn give_up(cluster: &LocalCluster, gone: &[Member], flags: &[&str]) -> serde_json::Value {
+    wait_until_missed(cluster, gone.len());
     json(order_to_give_up(cluster, gone).args(flags))
 }
 
-fn order_to_give_up(cluster: &LocalCluster, gone: &[Member]) -> Command {
+pub fn order_to_give_up(cluster: &LocalCluster, gone: &[Member]) -> Command {
     let mut command = farline(cluster);
     command.args(["salvage", "--give-up"]).args(gone.iter().map(|member| member.address.to_string()));
     command
@@ -76,7 +81,14 @@ fn assert_reported(cluster: &LocalCluster, count: usize) {
 }
 
 fn replenish(cluster: &mut LocalCluster, members: usize) {
-    (map(cluster.name()).members.len()..members).for_each(|_| _ = cluster.add_node().unwrap());
+    (map(cluster.name()).active().count()..members).for_each(|_| _ = cluster.add_node().unwrap());
+}
+
+/// Sees to it that all of `dead` are, and returns how many records the command says are lost.
+fn lose_the_last(cluster: &LocalCluster, throttle: &Throttle, dead: &[Member]) -> usize {
+    kill(&dead.iter().map(|member| member.pid).collect::<Vec<_>>());
+    throttle.set(false);
+    give_up(cluster, dead, &[])["lost_records"]["tally"].as_u64().unwrap() as usize
 }
 
 /// A cluster that is rebuilding slowly on three machines, after two of its founders have died.
@@ -87,6 +99,8 @@ struct Rebuilding {
     tally: Tally,
     /// A founder that has the last complete replica of some shards. Of three founders it is the sequencer.
     last: Member,
+    /// That one, and the two that have died. Those stay members until their shards have been copied.
+    dead: Vec<Member>,
     stranded: BTreeSet<u64>,
 }
 
@@ -94,25 +108,24 @@ impl Rebuilding {
     /// Returns once another member has some of the shards of `last`, and updates have changed them since.
     fn catch(founders: usize) -> Rebuilding {
         let (plan, throttle) = (Plan { nodes: founders, ..Plan::default() }, Throttle::default());
-        let mut cluster = LocalCluster::without_nodes(Path::new(FARLINE), plan).unwrap();
-        (0..founders).for_each(|_| _ = cluster.add_node_at(throttle.site()).unwrap());
-        cluster.wait_until_serving().unwrap();
+        let mut cluster = cluster_behind(&vec![throttle.clone(); founders], plan);
         let mut client = connect(&cluster);
         client.set_timeout(PATIENCE);
         let mut tally = Tally::create(&mut client, LARGE);
-        let pids = pids(&map(cluster.name()));
+        wait_until_whole(cluster.name(), founders);
+        let (pids, mut dead) = (pids(&map(cluster.name())), map(cluster.name()).members);
+        dead.retain(|member| pids[founders - 3..].contains(&member.pid));
         throttle.set(true);
         kill(&pids[founders - 2..]);
         (founders - 2..3).for_each(|_| _ = cluster.add_node().unwrap());
         wait_until("updates go on without the two", || {
             let map = map(cluster.name());
-            map.takes_updates()
-                && map.members.iter().all(|member| !pids[founders - 2..].contains(&member.pid))
+            map.takes_updates() && active_pids(&map).iter().all(|pid| !pids[founders - 2..].contains(pid))
         });
 
         let map = map(cluster.name());
         let last = map.members.iter().find(|member| member.pid == pids[founders - 3]).unwrap().clone();
-        let heir = map.indexes().find(|member| map.members[member.index()] != last).unwrap();
+        let heir = map.active().find(|member| map.members[member.index()] != last).unwrap();
         let sent = map
             .shards_of(heir)
             .filter(|&shard| !map.complete_replicas(shard).any(|member| member == heir))
@@ -120,21 +133,17 @@ impl Rebuilding {
         wait_until("more than a shard has been streamed", || {
             let nodes = client.status().unwrap().nodes;
             let node = nodes.iter().find(|node| node.address == map.members[heir.index()].address).unwrap();
-            node.activity.epoch == Some(map.epoch.0)
+            node.activity.epoch >= Some(map.epoch.0)
                 && node.activity.rebuild_left_bytes < (sent - 1) * SHARD_BYTES
         });
         (0..4096).for_each(|number| tally.submit(&mut client, number));
         assert_eq!(tally.settle(&mut client, 4096), 0);
-        let stranded = tally.stranded(&cluster, &map, std::slice::from_ref(&last));
-        Rebuilding { cluster, throttle, client, tally, last, stranded }
+        let stranded = tally.stranded(&cluster, &map, &dead);
+        Rebuilding { cluster, throttle, client, tally, last, dead, stranded }
     }
 
-    /// Returns how many records the command says are lost.
     fn lose_the_last(&mut self) -> usize {
-        kill(&[self.last.pid]);
-        self.throttle.set(false);
-        let report = give_up(&self.cluster, std::slice::from_ref(&self.last), &[]);
-        report["lost_records"]["tally"].as_u64().unwrap() as usize
+        lose_the_last(&self.cluster, &self.throttle, &self.dead)
     }
 
     /// Returns the lost records. Some others of the same shards are kept, with what changed after their READ.
@@ -170,8 +179,6 @@ fn a_partial_replica_keeps_what_it_has_and_the_rest_stays_lost_through_rebuilds_
 #[test]
 fn the_sequencer_may_be_the_last_complete_replica_of_every_shard() {
     let (_turn, mut scene) = (share_processors(), Rebuilding::catch(3));
-    // Nobody will know whether the last cut closed, so it must be one with no batch.
-    scene.client.tables().unwrap();
     let reported = scene.lose_the_last();
     scene.check_partial(reported);
 }
@@ -201,6 +208,51 @@ fn a_partial_replica_that_may_have_missed_the_last_cut_serves_nothing_stale() {
     assert!(tally.settle(&mut writer, 4096) < 4096);
     let lost = tally.check(client);
     assert!(!lost.is_empty() && lost.is_subset(stranded));
+}
+
+/// The records of which some member other than the `dead` has made a copy by now.
+fn copied(cluster: &LocalCluster, dead: &[Member]) -> BTreeSet<u64> {
+    let (map, mut wire) = (map(cluster.name()), Wire::to(&cluster.name().parse().unwrap()));
+    let living: Vec<_> = map.members.iter().filter(|member| !dead.contains(member)).collect();
+    let shape = wire.shape(living[0].address, "tally");
+    let copies: Vec<_> =
+        living.iter().flat_map(|member| wire.inventory(member.address, &map).copies).collect();
+    let is_copied = |&id: &u64| {
+        let place = shape.place(id);
+        let slot = Position { shard: place.shard(), table: shape.table, offset: place.offset() };
+        copies.iter().filter(|copy| copy.shard == slot.shard).any(|copy| match copy.base {
+            Base::Complete => true,
+            Base::Partial { reached, .. } => slot < reached,
+        })
+    };
+    (0..shape.record_count).filter(is_copied).collect()
+}
+
+fn crash_for_the_third_time_under_load(founders: usize) {
+    let (_turn, mut scene) = (share_processors(), Rebuilding::catch(founders));
+    let Rebuilding { cluster, throttle, client, tally, dead, .. } = &mut scene;
+    let (mut saved, mut reported) = (BTreeSet::new(), 0);
+    tally.under_load(&mut patient_client(cluster), || {
+        saved = copied(cluster, dead);
+        reported = lose_the_last(cluster, throttle, dead);
+        replenish(cluster, 3);
+        wait_until_whole(cluster.name(), 3);
+    });
+    assert_eq!(client.verify(|_| {}).unwrap().differences, []);
+    let lost = scene.check_partial(reported);
+    println!("of {} records at risk, {} were kept", scene.stranded.len(), scene.stranded.len() - lost.len());
+    assert!(!saved.is_disjoint(&scene.stranded), "nothing had been copied");
+    assert_eq!(lost.intersection(&saved).count(), 0, "records that had been copied are lost");
+}
+
+#[test]
+fn after_a_third_crash_under_load_every_record_that_had_been_copied_is_kept() {
+    crash_for_the_third_time_under_load(4);
+}
+
+#[test]
+fn after_the_sequencer_crashes_third_under_load_every_record_that_had_been_copied_is_kept() {
+    crash_for_the_third_time_under_load(3);
 }
 
 #[test]

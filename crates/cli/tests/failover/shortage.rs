@@ -4,13 +4,12 @@ use std::time::Duration;
 
 use farline::{Client, Completion, Error, Schema, Table, Type};
 use farline_admin::Admin;
-use farline_admin::local::{Plan, Site};
-use farline_protocol::map::Map;
+use farline_admin::local::Plan;
+use farline_protocol::map::{Cause, Map};
 use farline_protocol::model::ids::ShardId;
-use rustix::process::Pid;
 
 use crate::common::{PATIENCE, cluster_with, complete, connect, fail, map, wait_until};
-use crate::rig::{Numbers, RECORDS, farline, kill, pids, share_processors, wait_until_whole};
+use crate::rig::{Numbers, RECORDS, cause, farline, kill, pids, restart, share_processors, wait_until_whole};
 
 #[test]
 fn on_two_machines_reads_go_on_and_updates_wait_for_a_third() {
@@ -41,7 +40,7 @@ fn when_memory_is_short_of_three_copies_dropping_a_table_lets_updates_go_on() {
     // Its 18 MiB fit while a node has three shards in four, and not once it needs them all.
     let (numbers, ballast) = (Numbers::create(&mut client), create_ballast(&mut client, 300_000));
     let short = lose_a_node(cluster.name());
-    assert!(short.members.len() == 3 && !short.takes_updates(), "{short:?}");
+    assert!(short.active().count() == 3 && !short.takes_updates(), "{short:?}");
     assert_updates_wait(&mut client, &numbers);
 
     client.drop_table(&ballast).unwrap();
@@ -51,13 +50,16 @@ fn when_memory_is_short_of_three_copies_dropping_a_table_lets_updates_go_on() {
 }
 
 #[test]
-fn when_only_machines_are_short_dropping_a_table_does_not_change_the_map() {
+fn when_only_machines_are_short_dropping_a_table_waits_and_does_not_change_the_map() {
     let (_turn, cluster) = (share_processors(), cluster_with(Plan { nodes: 3, ..Plan::default() }));
     let mut client = connect(&cluster);
     let (numbers, ballast) = (Numbers::create(&mut client), create_ballast(&mut client, 1));
     let short = lose_a_node(cluster.name());
-    client.drop_table(&ballast).unwrap();
     assert_updates_wait(&mut client, &numbers);
+    client.set_timeout(Duration::from_secs(2));
+    let error = client.drop_table(&ballast).unwrap_err();
+    assert!(error.to_string().contains("three machines"), "{error}");
+    assert_eq!(client.read(&ballast, &[0]).unwrap().len(), 1);
     assert_eq!(map(cluster.name()).epoch, short.epoch);
 }
 
@@ -67,11 +69,11 @@ fn create_ballast(client: &mut Client, records: u64) -> Table {
 
 /// Returns the last map that the loss brings about, so that any later one has another reason.
 fn lose_a_node(cluster: &str) -> Map {
-    let before = map(cluster);
-    kill(&pids(&before)[..1]);
+    let victim = pids(&map(cluster))[0];
+    kill(&[victim]);
     wait_until("the others have copied what they can", || {
         let after = map(cluster);
-        after.members.len() < before.members.len() && !after.is_rebuilding()
+        cause(&after, victim) == Some(Cause::Lost) && !after.is_rebuilding()
     });
     map(cluster)
 }
@@ -103,11 +105,7 @@ fn when_a_shard_has_no_complete_replica_the_cluster_names_it_and_serves_no_zeros
 
     kill(&victims.clone().map(|member| member.pid).collect::<Vec<_>>());
     // Empty nodes at the same addresses must not be taken for the old ones.
-    for victim in victims {
-        let pid = Pid::from_raw(victim.pid as i32).unwrap();
-        wait_until("its address is free", || !cluster.directory().has_node(pid));
-        cluster.add_node_at(Site { listen: Some(victim.address), ..Site::default() }).unwrap();
-    }
+    victims.for_each(|victim| _ = restart(&mut cluster, victim));
     fail(farline(&cluster).arg("status"), &lost);
 
     client.set_timeout(Duration::from_secs(3));

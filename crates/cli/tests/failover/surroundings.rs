@@ -11,9 +11,10 @@ use farline_transport::Disorder;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::common::bench::{Run, number};
-use crate::common::{FARLINE, Sandbox, SetOnDrop, cluster, map, succeed, wait_until};
+use crate::common::{FARLINE, Sandbox, SetOnDrop, cluster, connect, map, succeed, wait_until};
 use crate::rig::{
-    farline, finish_load, kill, pids, share_processors, start_load, take_processors, wait_until_whole,
+    active_pids, assert_replicas_agree, farline, finish_load, kill, pids, restart, share_processors,
+    start_load, take_processors, wait_until_trails, wait_until_whole,
 };
 use crate::throttle::Throttle;
 
@@ -98,8 +99,8 @@ fn saturated_cores_are_no_excuse_for_a_node_behind_a_slow_network() {
         let load = start_load(farline(&cluster), 7);
         throttle.set_delay_ms(160);
         let began = Instant::now();
-        wait_until("it is dropped", || !pids(&map(cluster.name())).contains(&late));
-        assert!(began.elapsed() < Duration::from_secs(5), "it was kept for {:?}", began.elapsed());
+        wait_until_trails(cluster.name(), late);
+        assert!(began.elapsed() < Duration::from_secs(5), "it stayed active for {:?}", began.elapsed());
         throttle.set_delay_ms(0);
         finish_load(load);
     });
@@ -117,4 +118,27 @@ fn full_load_on_two_crowded_cores_gets_no_node_dropped() {
         assert!(number(&run.finish_clean(), "moves_per_s") > 0.0);
     });
     assert_eq!(map(cluster.name()), before);
+}
+
+#[test]
+fn a_restarted_node_is_let_in_while_two_crowded_cores_are_under_full_load() {
+    const SECONDS: u64 = 20;
+    let _turn = take_processors();
+    keep_to_cores(2);
+
+    let mut cluster = cluster(Disorder::Mild);
+    beside_spinners(8, || {
+        let arguments = format!("moves --records 300000 --workers 16 --seconds {SECONDS}");
+        let mut run = Run::start(farline(&cluster), &arguments);
+        run.await_measuring();
+        let (began, victim) = (Instant::now(), map(cluster.name()).members.remove(4));
+        kill(&[victim.pid]);
+        let successor = restart(&mut cluster, &victim);
+        wait_until("it is let in", || active_pids(&map(cluster.name())).contains(&successor));
+        println!("it was let in after {:?}", began.elapsed());
+        assert!(began.elapsed().as_secs() < SECONDS, "it was kept out for as long as the load lasted");
+        assert!(number(&run.finish_clean(), "moves_per_s") > 0.0);
+    });
+    wait_until_whole(cluster.name(), 5);
+    assert_replicas_agree(&mut connect(&cluster));
 }

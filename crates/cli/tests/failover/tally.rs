@@ -1,11 +1,14 @@
 //! A table of which the test knows every record, for the tests that lose complete replicas.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::mpsc;
+use std::thread;
 
 use farline::{Client, Completion, Error, Field, Options, Outcome, Schema, Table, Type, Update};
 use farline_admin::local::LocalCluster;
 
-use crate::common::{PATIENCE, complete};
+use crate::common::{PATIENCE, SetOnDrop, complete};
 
 /// So that each of 64 shards takes four READs of a stream, and a second under the throttle.
 pub const LARGE: u64 = 1 << 20;
@@ -68,6 +71,30 @@ impl Tally {
             }
         }
         failures
+    }
+
+    /// Keeps updates in flight from before `body` until after it, and returns how many failed for a lost record.
+    pub fn under_load(&mut self, client: &mut Client, body: impl FnOnce()) -> usize {
+        const WINDOW: usize = 512;
+        let (is_over, (tell, has_begun)) = (&AtomicBool::new(false), mpsc::channel());
+        let write = move || {
+            let (mut numbers, mut failures, mut tell) = (0.., 0, Some(tell));
+            while !is_over.load(SeqCst) {
+                let room = WINDOW - client.in_flight();
+                numbers.by_ref().take(room).for_each(|number| self.submit(client, number));
+                failures += self.settle(client, 1);
+                tell.take().inspect(|tell| tell.send(()).unwrap());
+            }
+            let left = client.in_flight();
+            failures + self.settle(client, left)
+        };
+        thread::scope(|scope| {
+            let (writer, end) = (scope.spawn(write), SetOnDrop(is_over));
+            has_begun.recv().unwrap();
+            body();
+            drop(end);
+            writer.join().unwrap()
+        })
     }
 
     /// Reads every record, and returns the ids of those that are lost.

@@ -2,20 +2,34 @@
 
 use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
-use std::sync::Arc;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use farline_admin::local::Site;
+use farline_admin::local::{LocalCluster, Plan, Site};
+
+use crate::common::FARLINE;
 
 /// For each link. One READ of a stream then takes a quarter of a second, which gets nobody suspected.
 const BYTES_PER_SECOND: u32 = 2 << 20;
+/// How many pieces may be on their way over one link.
+const PIECES_MAX: usize = 4096;
+
+/// A cluster with one node behind each of `throttles`.
+pub fn cluster_behind(throttles: &[Throttle], plan: Plan) -> LocalCluster {
+    let mut cluster = LocalCluster::without_nodes(Path::new(FARLINE), plan).unwrap();
+    throttles.iter().for_each(|throttle| _ = cluster.add_node_at(throttle.site()).unwrap());
+    cluster.wait_until_serving().unwrap();
+    cluster
+}
 
 #[derive(Clone, Default)]
 pub struct Throttle {
     is_on: Arc<AtomicBool>,
     delay_ms: Arc<AtomicU64>,
+    latency_ms: Arc<AtomicU64>,
 }
 
 impl Throttle {
@@ -26,6 +40,11 @@ impl Throttle {
     /// A response that comes while another is being delayed takes up to twice as long.
     pub fn set_delay_ms(&self, delay_ms: u64) {
         self.delay_ms.store(delay_ms, SeqCst);
+    }
+
+    /// Every response takes this much longer, and as much gets through as before.
+    pub fn set_latency_ms(&self, latency_ms: u64) {
+        self.latency_ms.store(latency_ms, SeqCst);
     }
 
     /// A place for a node that others reach through this throttle.
@@ -45,22 +64,28 @@ impl Throttle {
             [(near.try_clone()?, far.try_clone()?, Throttle::default()), (far, near, self.clone())]
         {
             to.set_nodelay(true)?;
+            let (pieces, arrivals) = mpsc::sync_channel(PIECES_MAX);
+            thread::spawn(move || throttle.carry(&from, pieces));
             thread::spawn(move || {
-                let _ = throttle.carry(&from, &to);
+                let _ = arrivals.into_iter().try_for_each(|(due, bytes)| {
+                    thread::sleep(due.saturating_duration_since(Instant::now()));
+                    (&to).write_all(&bytes)
+                });
                 to.shutdown(Shutdown::Both)
             });
         }
         Ok(())
     }
 
-    fn carry(&self, mut from: &TcpStream, mut to: &TcpStream) -> io::Result<()> {
+    fn carry(&self, mut from: &TcpStream, pieces: mpsc::SyncSender<(Instant, Vec<u8>)>) -> io::Result<()> {
         let mut buffer = vec![0; 1 << 16];
         while let length @ 1.. = from.read(&mut buffer)? {
             thread::sleep(Duration::from_millis(self.delay_ms.load(SeqCst)));
             if self.is_on.load(SeqCst) {
                 thread::sleep(Duration::from_secs(length as u64) / BYTES_PER_SECOND);
             }
-            to.write_all(&buffer[..length])?;
+            let due = Instant::now() + Duration::from_millis(self.latency_ms.load(SeqCst));
+            pieces.send((due, buffer[..length].to_vec())).map_err(io::Error::other)?;
         }
         Ok(())
     }

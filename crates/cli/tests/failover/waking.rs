@@ -4,17 +4,17 @@ use std::sync::mpsc::channel;
 use std::time::Duration;
 
 use farline::{Client, CommitStep, Error, Options, Outcome};
-use farline_admin::local::Site;
 use farline_transport::Disorder;
-use rustix::process::{Pid, Signal};
+use rustix::process::Signal;
 
 use crate::common::{PATIENCE, cluster, connect, map, signal, stop, wait_until};
 use crate::rig::{
-    Numbers, farline, finish_load, is_whole, kill, pids, share_processors, start_load, wait_until_whole,
+    Numbers, active_pids, farline, finish_load, is_whole, kill, pids, restart, share_processors, start_load,
+    wait_until_whole,
 };
 
 #[test]
-fn a_paused_sequencer_is_dropped_and_wakes_to_serve_nothing_old() {
+fn a_paused_sequencer_is_set_aside_and_wakes_to_serve_nothing_old() {
     let (_turn, cluster) = (share_processors(), cluster(Disorder::Harsh));
     let (mut writer, mut sleeper) = (connect(&cluster), connect(&cluster));
     let numbers = Numbers::create(&mut writer);
@@ -24,7 +24,7 @@ fn a_paused_sequencer_is_dropped_and_wakes_to_serve_nothing_old() {
     let sequencer = pids(&map(cluster.name()))[0];
     stop(sequencer);
     numbers.add_one(&mut writer).unwrap();
-    assert!(!pids(&map(cluster.name())).contains(&sequencer));
+    assert!(!active_pids(&map(cluster.name())).contains(&sequencer));
     signal(sequencer, Signal::CONT);
     // Both this client and the node still have the old map.
     assert_eq!(numbers.read(&mut sleeper).unwrap(), 2);
@@ -45,10 +45,7 @@ fn a_node_restarted_at_its_address_rejoins_and_answers_nothing_until_it_has_caug
         let before = map(cluster.name());
         let victim = before.members.iter().find(|member| member.pid == pids(&before)[rank]).unwrap();
         kill(&[victim.pid]);
-        let pid = Pid::from_raw(victim.pid as i32).unwrap();
-        wait_until("its address is free", || !cluster.directory().has_node(pid));
-        let successor =
-            cluster.add_node_at(Site { listen: Some(victim.address), ..Site::default() }).unwrap();
+        let successor = restart(&mut cluster, victim);
         wait_until("its successor is whole", || {
             assert_eq!(numbers.read(&mut client).unwrap(), expected);
             numbers.add_one(&mut client).unwrap();

@@ -106,19 +106,24 @@ impl Cluster {
         self.nodes[node] = self.launcher.launch(node);
     }
 
-    /// Waits for a status that `holds`, and returns its members, the sequencer first.
+    /// Waits for a status that `holds`, and returns its active members, the sequencer first.
     fn members_when(&mut self, what: &str, holds: impl Fn(&Status, &[usize]) -> bool) -> Vec<usize> {
         let mut members = Vec::new();
         wait_until(what, || {
             let Ok(status) = self.client.tables().and_then(|_| self.client.status()) else { return false };
-            members = status.nodes.iter().map(|node| node.machine[1..].parse().unwrap()).collect();
+            members = status
+                .nodes
+                .iter()
+                .filter(|node| node.state == "active")
+                .map(|node| node.machine[1..].parse().unwrap())
+                .collect();
             holds(&status, &members)
         });
         members
     }
 
-    pub fn wait_until_dropped(&mut self, nodes: &[usize]) -> Vec<usize> {
-        self.members_when("the nodes are dropped", |_, members| {
+    pub fn wait_until_set_aside(&mut self, nodes: &[usize]) -> Vec<usize> {
+        self.members_when("the nodes are set aside", |_, members| {
             !members.iter().any(|member| nodes.contains(member))
         })
     }

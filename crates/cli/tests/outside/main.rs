@@ -64,7 +64,7 @@ fn nodes_fail_during_recovery() {
         let members = run.recover();
         run.cluster.nodes[members[0]].signal(Signal::KILL);
         let heir = if claimed {
-            run.cluster.wait_until_dropped(&members[..1])[0]
+            run.cluster.wait_until_set_aside(&members[..1])[0]
         } else {
             run.sleep_ms(240..360);
             members[1]
@@ -78,7 +78,7 @@ fn nodes_fail_during_recovery() {
     let members = run.recover();
     [members[0], members[run.random.usize(1..NODES)]].iter().for_each(|&node| run.cluster.restart(node));
 
-    // The sequencer pauses too briefly to be dropped.
+    // The sequencer pauses too briefly to be replaced.
     let members = run.recover();
     run.cluster.nodes[members[0]].signal(Signal::STOP);
     run.sleep_ms(300..1000);

@@ -124,10 +124,10 @@ impl Run {
         self.cluster.wait_until_whole()
     }
 
-    /// Waits until the cluster has dropped `nodes` and serves again. Their fault lasts at least that long,
+    /// Waits until the cluster has set `nodes` aside and serves again. Their fault lasts at least that long,
     /// so that its end cannot be what ends the stall.
     pub fn outlast(&mut self, nodes: &[usize]) {
-        self.cluster.wait_until_dropped(nodes);
+        self.cluster.wait_until_set_aside(nodes);
         self.cluster.client.snapshot().unwrap();
         self.sleep_ms(200..400);
     }
