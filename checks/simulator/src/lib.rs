@@ -35,7 +35,7 @@ pub use diary::{Counts, Detail};
 pub use faults::script::Script;
 pub use plan::{
     DROPPING_SEEDS, LARGE_SEEDS, LIMPING_SEEDS, OVERLOADED_SEEDS, RACING_SEEDS, SLUGGISH_SEEDS,
-    STALLING_SEEDS,
+    STALLING_SEEDS, TRAILING_SEEDS,
 };
 pub use sweep::{Summary, sweep};
 

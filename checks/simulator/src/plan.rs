@@ -17,14 +17,16 @@ pub const LARGE_SEEDS: Range<u64> = 1_000_000_000..2_000_000_000;
 pub const SLUGGISH_SEEDS: Range<u64> = 2_000_000_000..2_100_000_000;
 /// The seeds in which half the faults slow up to three nodes at once, for longer than a stall may last.
 pub const LIMPING_SEEDS: Range<u64> = 2_100_000_000..3_000_000_000;
-/// The seeds that aim at the races which R1, R7, R8 and R11 guard against. Others seldom run into those.
+/// The seeds that aim at the races which R1, R8, C2 and C3 guard against. Others seldom run into those.
 pub const RACING_SEEDS: Range<u64> = 3_000_000_000..4_000_000_000;
 /// The seeds in which most faults either slow some nodes or stall one link, so that the two often meet.
 pub const STALLING_SEEDS: Range<u64> = 4_000_000_000..5_000_000_000;
-/// The seeds in which most faults get live nodes dropped, and then crash two others.
+/// The seeds in which most faults make live nodes trail, and then crash two others.
 pub const DROPPING_SEEDS: Range<u64> = 5_000_000_000..6_000_000_000;
 /// The seeds whose machines can do little, and in which half the faults are spells of more load than that.
 pub const OVERLOADED_SEEDS: Range<u64> = 6_000_000_000..7_000_000_000;
+/// The seeds in which most faults make a node trail and come back, with two crashes at some step of that.
+pub const TRAILING_SEEDS: Range<u64> = 7_000_000_000..8_000_000_000;
 
 /// How the fabric and the machines behave when there is no fault.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -77,6 +79,8 @@ pub struct Tuning {
     pinned_history_bytes: u64,
     apply_step_records: usize,
     applier_lanes: usize,
+    #[serde(default)]
+    log_bytes: Option<u64>,
 }
 
 /// Where a worker runs, and how it behaves.
@@ -117,6 +121,9 @@ impl Plan {
         } else if DROPPING_SEEDS.contains(&seed) {
             // Updates must be under way in each of the short epochs.
             plan.spree *= 3;
+        } else if TRAILING_SEEDS.contains(&seed) {
+            plan.spree *= 3;
+            plan.tuning.log_bytes = dice.pick(&[None, None, Some(4 << 10), Some(32 << 10)]);
         } else if OVERLOADED_SEEDS.contains(&seed) {
             // The ordinary load must be one that such machines can carry.
             (plan.costs, plan.spree) = (Costs::high(dice), 8);
@@ -126,14 +133,20 @@ impl Plan {
     }
 
     pub fn settings(&self) -> Settings {
-        let Tuning { recent_history_bytes, pinned_history_bytes, apply_step_records, applier_lanes } =
-            self.tuning;
+        let Tuning {
+            recent_history_bytes,
+            pinned_history_bytes,
+            apply_step_records,
+            applier_lanes,
+            log_bytes,
+        } = self.tuning;
         Settings {
             founders: self.nodes.len(),
             recent_history_bytes,
             pinned_history_bytes,
             apply_step_records,
             applier_lanes,
+            log_bytes: log_bytes.unwrap_or(Settings::default().log_bytes),
             ..Settings::default()
         }
     }
@@ -160,6 +173,7 @@ impl Plan {
             pinned_history_bytes: dice.pick(&[0, 256 << 10]),
             apply_step_records: dice.pick(&[1, 3, 16, 1 << 14]),
             applier_lanes: dice.pick(&[1, 1, 2, 4]),
+            log_bytes: None,
         };
         let spree = dice.spread(8, 64) as usize;
         let (costs, uses_relays) = (Costs::ordinary(dice), !dice.one_in(4));

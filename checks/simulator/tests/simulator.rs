@@ -3,7 +3,7 @@
 
 use farline_simulator::{
     DROPPING_SEEDS, Detail, LARGE_SEEDS, LIMPING_SEEDS, OVERLOADED_SEEDS, RACING_SEEDS, Report,
-    SLUGGISH_SEEDS, STALLING_SEEDS, Script, Summary, run, sweep,
+    SLUGGISH_SEEDS, STALLING_SEEDS, Script, Summary, TRAILING_SEEDS, run, sweep,
 };
 use std::ops::Range;
 use std::sync::{Mutex, PoisonError};
@@ -144,14 +144,23 @@ fn two_crashes_lose_nothing_even_just_after_live_nodes_were_dropped() {
     let summary = require_range_passes(DROPPING_SEEDS, 160);
     let rare = [
         "fault: a crash follows a drop",
-        "logged: inherited a shard from nodes that were left out",
-        "logged: undoing a cut that the others never had",
+        "logged: a replica that trailed takes over, since no other is left",
+        "logged: dropping a stored cut that did not become the last of its epoch",
+        "logged: applying the last cut of an epoch that ended without this node",
     ];
     require_all_happened(&summary, rare);
 }
 
 #[test]
-#[ignore = "the failure detector drops healthy nodes under overload; see journal/simulator.md"]
+fn two_crashes_lose_nothing_at_any_step_of_stepping_aside_and_coming_back() {
+    let summary = require_range_passes(TRAILING_SEEDS, 160);
+    require_all_happened(
+        &summary,
+        ["logged: this node is active again", "logged: updates wait, since a member's log is full"],
+    );
+}
+
+#[test]
 fn overload_breaks_no_promise_and_service_returns_after_it() {
     let summary = require_range_passes(OVERLOADED_SEEDS, 160);
     require_all_happened(&summary, ["fault: overload", "capacity: work waits for over 100 ms"]);
@@ -167,7 +176,7 @@ fn a_seed_replays_exactly() {
 
 #[cfg(feature = "sabotage")]
 mod without {
-    use super::{DROPPING_SEEDS, RACING_SEEDS, cores, quietly, sweep};
+    use super::{DROPPING_SEEDS, RACING_SEEDS, TRAILING_SEEDS, cores, quietly, sweep};
     use farline_verbs::rules::Rule;
 
     const SEEDS_MAX: usize = 20_000;
@@ -176,11 +185,8 @@ mod without {
     const HARM: [&str; 3] = ["no serial order", "saw bit", "was acknowledged when"];
 
     fn some_seed_fails(rule: Rule) {
-        let seeds = (0..).zip(RACING_SEEDS).flat_map(|(ordinary, racing)| [ordinary, racing]);
-        some_of_these_fails(rule, seeds);
-    }
-
-    fn some_of_these_fails(rule: Rule, seeds: impl Iterator<Item = u64> + Send) {
+        let ranges = [0..SEEDS_MAX as u64, RACING_SEEDS, DROPPING_SEEDS, TRAILING_SEEDS];
+        let seeds = (0..).flat_map(|index| ranges.clone().map(|range| range.start + index));
         let summary = sweep(seeds.take(SEEDS_MAX), cores().min(8), 1, |seed| {
             let mut report = rule.without(|| quietly(seed));
             report.violation.take_if(|violation| !HARM.iter().any(|harm| violation.contains(harm)));
@@ -206,17 +212,15 @@ mod without {
         r4_ready_only_when_posted: R4,
         r5_closed_only_when_applied: R5,
         r6_one_state_per_read: R6,
-        r7_witnesses_of_shard_0: R7,
         r8_locks_void_only_when_closed: R8,
-        r9_a_whole_replica_of_every_shard: R9,
         r10_sealed_members_stop: R10,
-        r11_settled_to_the_highest_cut: R11,
         r12_restarted_means_empty: R12,
-        r13_images_to_rebuilding_replicas: R13,
-    }
-
-    #[test]
-    fn r14_relics_rest_at_the_settled_cut() {
-        some_of_these_fails(Rule::R14, DROPPING_SEEDS);
+        c1_posted_to_spares_too: C1,
+        c2_applied_only_when_stored: C2,
+        c3_witnesses_vouch_for_each_read: C3,
+        c4_serving_only_when_caught_up: C4,
+        c5_log_kept_until_three_have_applied_it: C5,
+        c6_replay_from_where_the_copy_began: C6,
+        c7_no_state_that_was_passed_over: C7,
     }
 }

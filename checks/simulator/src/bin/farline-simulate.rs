@@ -10,7 +10,8 @@ use std::process::ExitCode;
 struct Arguments {
     /// The first seed. From 1000000000 the clusters are large, from 2000000000 their nodes are sluggish,
     /// from 2100000000 several at once, from 3000000000 the faults aim at rare races, from 4000000000
-    /// links stall, from 5000000000 crashes follow drops, and from 6000000000 the machines are overloaded.
+    /// links stall, from 5000000000 crashes follow a node's stepping aside, from 6000000000 the machines are
+    /// overloaded, and from 7000000000 crashes meet its return.
     #[arg(required_unless_present = "script")]
     seed: Option<u64>,
     /// Replay the script in this file. With a seed, its faults strike under the traffic of that seed.

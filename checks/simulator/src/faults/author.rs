@@ -171,6 +171,7 @@ impl Author<'_> {
                 let sequencer = self.sequencer(lasts)?;
                 self.isolate(vec![sequencer], lasts)
             }
+            Kind::ReturnAndCrashTwo => return self.return_and_crash_two(),
             Kind::DropAndCrashTwo => return self.drop_and_crash_two(),
         })
     }
@@ -315,9 +316,45 @@ impl Author<'_> {
             self.steps.extend([Step::Strike(fault), await_a_map.clone()]);
             self.work_a_little();
         }
+        self.crash_two(&[Victim::LastHolder])
+    }
+
+    /// Every step of stepping aside and of coming back begins with a change in the configuration store. So the crashes
+    /// come a moment after one of those changes, before or after the node has woken.
+    fn return_and_crash_two(&mut self) -> Option<Fault> {
+        let node = if self.dice.one_in(3) { Victim::Sequencer } else { Victim::Node(self.some_node()?) };
+        let longest = self.dice.pick(&[1000, 3000, 7000]);
+        let lasts = self.span(millis(300), millis(longest));
+        self.note_hurt(node, lasts);
+        let fault = match self.dice.u8(..3) {
+            0 => self.isolate(vec![node], lasts),
+            _ => Fault::Sicken { node, illness: Illness::Paused, lasts },
+        };
+        self.steps.extend([
+            Step::Load,
+            Step::Await(Moment::CutReaches(node), Span(AMBUSH_MAX)),
+            Step::Strike(fault),
+        ]);
+        if !self.dice.one_in(3) {
+            for _ in 0..4 {
+                self.steps.push(Step::Load);
+                self.wait(lasts.0 / 4, lasts.0 / 4);
+            }
+        }
+        for _ in 0..self.dice.usize(0..=3) {
+            self.steps.extend([Step::Load, Step::Await(Moment::ConfigurationChanges(1), Span(millis(1500)))]);
+        }
+        self.wait(micros(10), 20 * self.plan.weather.latency);
+        let any = Victim::Node(self.some_node()?);
+        self.crash_two(&[Victim::LastHolder, Victim::LastHolder, Victim::Sequencer, any])
+    }
+
+    fn crash_two(&mut self, victims: &[Victim]) -> Option<Fault> {
+        let await_a_map = Step::Await(Moment::MapOpens, Span(millis(3500)));
         while self.crashes + 1 < COPIES {
             let (extent, lasts) = (self.dice.pick(&[Extent::Node, Extent::Machine]), self.duration());
-            let node = self.note_hurt(Victim::LastHolder, lasts);
+            let victim = if let [only] = victims { *only } else { self.dice.pick(victims) };
+            let node = self.note_hurt(victim, lasts);
             self.crashes += 1;
             self.steps.push(Step::Strike(Fault::Crash { node, extent, lasts }));
             if self.dice.one_in(3) {

@@ -4,7 +4,7 @@
 use crate::dice::Dice;
 use crate::plan::{
     DROPPING_SEEDS, LARGE_SEEDS, LIMPING_SEEDS, OVERLOADED_SEEDS, RACING_SEEDS, SLUGGISH_SEEDS,
-    STALLING_SEEDS,
+    STALLING_SEEDS, TRAILING_SEEDS,
 };
 
 /// A kind of fault.
@@ -49,6 +49,8 @@ pub enum Kind {
     IsolateSequencer,
     /// Up to three live nodes are dropped in turn, and then the complete replicas of an under-replicated shard crash.
     DropAndCrashTwo,
+    /// A node trails and comes back, and two others crash at some step of that.
+    ReturnAndCrashTwo,
     Overload,
 }
 
@@ -107,6 +109,8 @@ pub fn draw(seed: u64, dice: &mut Dice) -> Vec<Kind> {
         menu.extend([Kind::HamperSeveral, Kind::LagLink, Kind::LagLink].repeat(count));
     } else if DROPPING_SEEDS.contains(&seed) {
         menu.extend(vec![Kind::DropAndCrashTwo; 3 * count]);
+    } else if TRAILING_SEEDS.contains(&seed) {
+        menu.extend(vec![Kind::ReturnAndCrashTwo; 3 * count]);
     } else if OVERLOADED_SEEDS.contains(&seed) {
         menu.extend(vec![Kind::Overload; count]);
     }

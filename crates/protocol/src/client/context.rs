@@ -25,6 +25,7 @@ pub mod purpose {
     pub const ACKNOWLEDGEMENT: u8 = 7;
     /// Not in any tag, but counted in the same way.
     pub const REQUEST_ID: u8 = 8;
+    pub const COMPLAINT: u8 = 9;
 }
 
 /// The cluster as this client knows it.

@@ -158,6 +158,9 @@ impl ClientEngine {
     /// Takes the fabric's response to a request or RPC. [`drive`](Self::drive) must follow.
     pub fn on_response(&mut self, tag: Tag, result: Result<&[u64], Fault>) {
         let label = tags::label(tag);
+        if label.purpose == purpose::COMPLAINT {
+            return;
+        }
         if let Err(fault) = &result {
             self.shared.trouble = fault.to_string();
             // A node that does not answer when asked for the view is no reason to ask again.

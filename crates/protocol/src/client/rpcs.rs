@@ -3,7 +3,7 @@
 use super::context::{Shared, View, purpose};
 use super::operation::{Done, Failure, Token};
 use crate::Time;
-use crate::timing::{CLIENT_RETRY_INTERVAL, VIEW_STALE_AFTER};
+use crate::timing::{CLIENT_RETRY_INTERVAL, SILENCE_LIMIT, VIEW_STALE_AFTER};
 use crate::wire::message::{self, ClientMetadata, Request, Response};
 use crate::wire::tags::{self, Label};
 use farline_verbs::{Fault, Outbox};
@@ -39,6 +39,10 @@ impl PendingRpc {
 #[derive(Debug, Default)]
 pub struct Rpcs {
     addresses: Vec<SocketAddr>,
+    /// For each of them, since when it has owed this client the view, while that has been in doubt.
+    silent_since: Vec<Option<Time>>,
+    /// Which of them was last asked.
+    last_asked: Option<usize>,
     next_describe: Time,
     /// How often it has asked for the view since a member last answered.
     vain_describes: u32,
@@ -81,6 +85,7 @@ impl Rpcs {
     pub fn introduce(&mut self, addresses: Vec<SocketAddr>) {
         self.vain_describes = 0;
         if !addresses.is_empty() {
+            self.silent_since = vec![None; addresses.len()];
             self.addresses = addresses;
         }
     }
@@ -128,6 +133,9 @@ impl Rpcs {
             self.pending.iter().position(|pending| pending.serial == Some(label.serial))
         } else {
             self.first_describes.retain(|&(serial, _)| serial != label.serial);
+            if let Some(since) = self.silent_since.get_mut(label.part).filter(|_| result.is_ok()) {
+                *since = None;
+            }
             None
         };
         let held = index.and_then(|index| self.pending[index].held.take());
@@ -211,20 +219,48 @@ impl Rpcs {
         }
     }
 
-    /// Asks one node at random whether there is newer metadata.
+    /// Asks one node whether there is newer metadata. It begins at random, and goes round them all.
     fn ask_for_view(&mut self, shared: &mut Shared, view: Option<&View>, outbox: &mut Outbox) {
+        if shared.now > self.next_describe + VIEW_STALE_AFTER {
+            self.silent_since.fill(None);
+        }
         shared.is_view_stale = false;
         self.vain_describes += 1;
         self.next_describe = shared.now + CLIENT_RETRY_INTERVAL;
-        if let Some(&address) = shared.random.choice(&self.addresses)
-            && (view.is_some() || self.has_room_for_first_describe(address))
-        {
+        let next = self.last_asked.map_or_else(|| shared.random.usize(..), |last| last + 1);
+        let Some(index) = next.checked_rem(self.addresses.len()) else { return };
+        self.last_asked = Some(index);
+        let address = self.addresses[index];
+        if view.is_some() || self.has_room_for_first_describe(address) {
             let (peer, serial) = (outbox.peer(address), shared.serials.take(purpose::DESCRIBE));
             self.first_describes.extend(view.is_none().then_some((serial, address)));
+            self.silent_since[index].get_or_insert(shared.now);
             outbox.rpc(
                 peer,
-                tags::tag(purpose::DESCRIBE, serial, 0),
+                tags::tag(purpose::DESCRIBE, serial, index),
                 &message::encode(&Request::Describe(view.map(|view| view.metadata.version))),
+            );
+        }
+        if let Some(view) = view {
+            self.complain(shared, view, outbox);
+        }
+    }
+
+    /// The witnesses cannot see that a link between two other machines is down, so the local node is told.
+    /// A client with no local node accuses nobody, since the fault is as likely its own.
+    fn complain(&self, shared: &Shared, view: &View, outbox: &mut Outbox) {
+        let is_silent =
+            |(_, since): &(_, &Option<Time>)| since.is_some_and(|since| shared.now >= since + SILENCE_LIMIT);
+        let silent: Vec<_> =
+            self.addresses.iter().zip(&self.silent_since).filter(is_silent).map(|(it, _)| *it).collect();
+        let active = view.map().active().map(|member| &view.map().members[member.index()]);
+        let members: Vec<_> =
+            active.filter(|member| silent.contains(&member.address)).map(|member| member.id).collect();
+        if let Some(local_node) = view.local_node.filter(|_| !members.is_empty()) {
+            outbox.rpc(
+                local_node,
+                tags::tag(purpose::COMPLAINT, 0, 0),
+                &message::encode(&Request::Unreachable(members)),
             );
         }
     }

@@ -53,7 +53,7 @@ pub enum Cause {
     Behind,
     /// It refuses connections, or has been silent for long. Its shards are being copied elsewhere.
     Lost,
-    /// It has handed its shards over, and leaves once nobody needs its log.
+    /// It has been asked to leave, and does so once nobody needs its shards or its log.
     Drained,
 }
 

@@ -1,11 +1,12 @@
 //! The failure detector: observations in, verdicts out.
 //!
 //! Only the three witnesses probe, each of them every member and applicant. The sequencer also times the cuts.
+//! A link that none of them uses shows in the complaints of the clients on the machines at its ends.
 //! A verdict costs little and may be wrong, since a member that is set aside keeps all that it has.
 
 use crate::Time;
 use crate::map::{Cause, Map, Member, Standing};
-use crate::model::ids::NodeId;
+use crate::model::ids::{MemberIndex, NodeId};
 use crate::model::limits::MEMBERS_MAX;
 use crate::node::context::{Shared, purpose};
 use crate::node::delays::{Delays, Gauge};
@@ -56,6 +57,8 @@ pub struct Observed {
     late_at: Option<Time>,
     /// When it last stopped trailing.
     returned_at: Option<Time>,
+    /// When a client on this node's machine last said that it cannot reach it.
+    complained_of_at: Option<Time>,
     probe: Option<u32>,
     failures: u32,
 }
@@ -75,6 +78,7 @@ impl Observed {
             needs_news: false,
             late_at,
             returned_at: None,
+            complained_of_at: None,
             probe: None,
             failures: 0,
         }
@@ -195,6 +199,36 @@ impl FailureDetector {
         }
     }
 
+    pub fn take_complaint(&mut self, now: Time, members: &[NodeId]) {
+        for observed in self.nodes.iter_mut().filter(|observed| members.contains(&observed.member.id)) {
+            observed.complained_of_at = Some(now);
+        }
+    }
+
+    /// The members that this node or its clients cannot reach.
+    pub fn unreachable(&self, now: Time) -> impl Iterator<Item = NodeId> {
+        let is_unreachable = move |observed: &&Observed| {
+            observed.verdict == Verdict::Silent
+                || observed.complained_of_at.is_some_and(|it| now < it + PROBATION)
+        };
+        self.nodes[..self.map.members.len()].iter().filter(is_unreachable).map(|observed| observed.member.id)
+    }
+
+    /// Who is to blame where two nodes that respond to this one cannot reach each other. It is the one that is
+    /// complained of, unless the other complains of several, or is not active itself.
+    fn blamed_for_links(&self, now: Time) -> Vec<usize> {
+        let responds = |&index: &usize| self.probes.gauges[index].response_time(now) < DELAY_LIMIT;
+        let index_of = |&node: &NodeId| self.map.index_of(node).map(MemberIndex::index);
+        let blamed = |accuser: usize| {
+            let mut accused =
+                self.nodes[accuser].status.as_ref()?.unreachable.iter().filter_map(index_of).filter(responds);
+            let first = accused.next()?;
+            let is_active = self.map.is_active(MemberIndex(accuser as u16));
+            Some(if is_active && accused.next().is_none() { first } else { accuser })
+        };
+        (0..self.map.members.len()).filter(responds).filter_map(blamed).collect()
+    }
+
     /// Brings the verdicts up to date.
     pub fn judge(&mut self, shared: &mut Shared) {
         let (now, map) = (shared.clock.now, &self.map);
@@ -214,11 +248,12 @@ impl FailureDetector {
         late_with_cuts.retain(|&index| {
             self.nodes.get(index).is_some_and(|it| it.status.as_ref().is_none_or(|it| !it.is_prefaulting))
         });
-        let usual = self.probes.usual(now);
+        let (usual, blamed) = (self.probes.usual(now), self.blamed_for_links(now));
         for (index, (observed, gauge)) in self.nodes.iter_mut().zip(&self.probes.gauges).enumerate() {
             let (silence, evidence) =
                 (gauge.silence(now), late_with_probes.contains(&index).then_some("probes"));
             let evidence = evidence.or(late_with_cuts.contains(&index).then_some("cuts"));
+            let evidence = evidence.or(blamed.contains(&index).then_some("complaints"));
             let is_refusing = observed.failures >= REFUSALS_OF_THE_DEAD;
             observed.response_time = gauge.response_time(now);
             if evidence.is_some() || silence >= SILENCE_LIMIT {

@@ -190,6 +190,10 @@ impl Node {
                 Response::Done
             }
             Request::Probe(probe) => Response::Status(self.reconfig.probed(shared, replica, probe)),
+            Request::Unreachable(members) => {
+                self.reconfig.complained_of(shared, members);
+                Response::Done
+            }
             Request::Enlist(applicant) => {
                 self.reconfig.enlist(shared, applicant);
                 Response::Done

@@ -45,6 +45,8 @@ pub enum Request {
     },
     /// From a monitor: the node's [`Status`].
     Probe(Probe),
+    /// From a client on the node's machine: these members have not responded to it for a while.
+    Unreachable(Vec<NodeId>),
     /// From a node that wants to become a member.
     Enlist(Member),
     /// From a coordinator: stop taking part in earlier epochs, and say how far it came.
@@ -248,6 +250,8 @@ pub struct Status {
     pub inventory: Inventory,
     /// How much of its budget for the log is used, in hundredths.
     pub log_percent: u64,
+    /// The members that it, or a client on its machine, cannot reach.
+    pub unreachable: Vec<NodeId>,
     /// Whether it is touching fresh memory.
     pub is_prefaulting: bool,
     /// Whether it is a monitor that wants a new map.

@@ -222,7 +222,9 @@ impl Applier {
             .keys()
             .for_each(|&writer_id| self.inboxes.discard(layout::inbox_range(writer_id)));
         self.last_cut = None;
-        self.next_cut = None;
+        if let Some(lost) = self.next_cut.take() {
+            tracing::info!(cut = %lost.number, "dropping a stored cut that did not become the last of its epoch");
+        }
     }
 
     /// C7: only a primary fills the recent ring, so a node that comes to lead a shard has no earlier state of it.

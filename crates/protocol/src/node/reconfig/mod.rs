@@ -105,6 +105,11 @@ impl Reconfiguration {
             sealed: replica.sealed,
             inventory: replica.inventory(),
             log_percent: replica.log_percent(),
+            unreachable: self
+                .detector
+                .iter()
+                .flat_map(|detector| detector.unreachable(shared.clock.now))
+                .collect(),
             is_prefaulting: shared.prefaulting,
             wants_change: self.wanting_since.is_some(),
             is_proposing: self.is_proposing,
@@ -122,6 +127,12 @@ impl Reconfiguration {
             }
         }
         self.status(shared, replica)
+    }
+
+    pub fn complained_of(&mut self, shared: &Shared, members: Vec<NodeId>) {
+        if let Some(detector) = &mut self.detector {
+            detector.take_complaint(shared.clock.now, &members);
+        }
     }
 
     pub fn enlist(&mut self, shared: &Shared, applicant: Member) {
@@ -284,8 +295,7 @@ impl Reconfiguration {
         if detector.is_due(now) {
             let view = View::new(now, detector, replica.floor);
             let floors = replica.sequencer().and_then(|sequencer| {
-                sequencer.is_throttled =
-                    view.statuses.iter().flatten().any(|status| status.log_percent >= 100);
+                sequencer.throttle(view.statuses.iter().flatten().any(|status| status.log_percent >= 100));
                 let heard: Vec<_> = view.statuses.iter().map(Option::is_some).collect();
                 Some(view.survey(&heard).floors(sequencer.closed_in_epoch()?))
             });

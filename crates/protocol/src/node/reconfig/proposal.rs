@@ -7,7 +7,7 @@
 use super::selection::View;
 use crate::Time;
 use crate::map::{Ending, Inventory, Opened, Succession, Survey};
-use crate::model::ids::{Epoch, NodeId};
+use crate::model::ids::{Epoch, MemberIndex, NodeId};
 use crate::model::metadata::{Cut, Metadata};
 use crate::node::context::{Shared, purpose};
 use crate::node::detector::FailureDetector;
@@ -186,6 +186,12 @@ impl Proposal {
 
     fn draw(&self, view: &View, chosen: &[bool], last: Option<Cut>, metadata: &Metadata) -> Opened {
         let survey = Survey { last: metadata.cut, ..view.survey(chosen) };
+        let is_left = |member: &MemberIndex| chosen[member.index()];
+        let shards =
+            survey.map.shards.iter().filter(|placement| !placement.serving().iter().any(is_left)).count();
+        if shards > 0 && self.given_up.is_empty() {
+            tracing::warn!(shards, "a replica that trailed takes over, since no other is left");
+        }
         let (salvaged, stand_ins) = survey.salvage(metadata);
         assert!(stand_ins.is_empty() || !self.given_up.is_empty(), "C4: only an operator gives records up");
         // A stand-in counts as in step, whatever it has said of that shard.

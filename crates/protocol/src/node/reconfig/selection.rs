@@ -82,10 +82,9 @@ impl<'a> View<'a> {
         let Some(status) = self.statuses[node] else { return Fitness::Absent };
         let is_level =
             status.inventory.copies.iter().all(|copy| copy.is_caught_up || copy.base != Base::Complete);
-        let has_left = member.draining && status.inventory.copies.is_empty();
         match verdict {
             Verdict::Prompt
-                if is_level && !has_left && self.detector.has_served_probation(self.now, node) =>
+                if is_level && !member.draining && self.detector.has_served_probation(self.now, node) =>
             {
                 Fitness::Wanted
             }
@@ -181,8 +180,8 @@ impl<'a> View<'a> {
     /// Why a member that is not chosen should trail.
     fn cause(&self, node: usize, hopeless: Option<usize>) -> Cause {
         match self.map().cause(MemberIndex(node as u16)) {
-            Some(Cause::Drained) => Cause::Drained,
             _ if self.detector.nodes[node].is_lost => Cause::Lost,
+            _ if self.detector.nodes[node].member.draining => Cause::Drained,
             Some(Cause::Late) if hopeless == Some(node) => Cause::Behind,
             cause => cause.unwrap_or(Cause::Late),
         }

@@ -114,7 +114,7 @@ impl Recovery {
         }
         for (&shard, follower) in &mut self.followers {
             if follower.is_cut_off() && !role.duty(shard).serves && !is_sealed {
-                tracing::warn!(%shard, "copying a shard again, since nobody has the log that it needs");
+                tracing::info!(%shard, applied = %follower.applied, "copying a shard again, since nobody has the log that it needs");
                 *follower = Follower::empty(shard, metadata, tables);
             }
         }

@@ -34,6 +34,9 @@ impl Membership {
             if had < Some(last.number) && !has_events {
                 without_events = Some(applier.metadata.clone());
             }
+            if had < Some(last.number) {
+                tracing::info!(cut = %last.number, "applying the last cut of an epoch that ended without this node");
+            }
             applier.store(&self.role, last.clone());
             applier.commit(last.number);
             self.finish_cut(shared)?;

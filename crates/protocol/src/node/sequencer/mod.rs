@@ -86,7 +86,7 @@ pub struct Sequencer {
     running: Duration,
     last_closed_at: Time,
     /// Whether some member's log is full, so that no further batch is taken.
-    pub is_throttled: bool,
+    is_throttled: bool,
     /// The last cut that has closed, if that is of this epoch.
     closed: Option<CutNumber>,
     first_of_epoch: Incarnation,
@@ -147,6 +147,14 @@ impl Sequencer {
     /// The last cut that has closed, if that is of this epoch. Every serving replica has applied it.
     pub fn closed_in_epoch(&self) -> Option<CutNumber> {
         self.closed
+    }
+
+    /// Says whether some member's log is full. Dropping any of it could lose updates, so they wait instead.
+    pub fn throttle(&mut self, is_full: bool) {
+        if is_full && !self.is_throttled {
+            tracing::warn!("updates wait, since a member's log is full");
+        }
+        self.is_throttled = is_full;
     }
 
     /// Ends with the epoch.
