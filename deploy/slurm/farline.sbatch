@@ -83,7 +83,7 @@ done >"$folder/environment"
 
 for machine in "${etcd_machines[@]}"; do
   clients=https://${address[$machine]}:$((port + 1)) peers=https://${address[$machine]}:$((port + 2))
-  keep_running "$machine" etcd --name "$machine" --data-dir "$folder/etcd/data-$machine" --pre-vote \
+  keep_running "$machine" etcd --name "$machine" --data-dir "$folder/etcd/data-$machine" --pre-vote --auto-compaction-retention 10m \
     --initial-cluster "${members#,}" --initial-cluster-token "job-$SLURM_JOB_ID" \
     --listen-client-urls "$clients" --advertise-client-urls "$clients" \
     --listen-peer-urls "$peers" --initial-advertise-peer-urls "$peers" \

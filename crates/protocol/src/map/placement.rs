@@ -53,7 +53,11 @@ impl Succession<'_> {
         if map.short_shards() == 0 {
             map.shard_ids().for_each(|shard| loads.even_out(&mut map, shard));
         }
-        map.shard_ids().for_each(|shard| loads.add_spares(&mut map, shard));
+        for shard in map.shard_ids() {
+            let former: Vec<_> =
+                old.placement(shard).holders.iter().filter_map(|it| positions[it.index()]).collect();
+            loads.add_spares(&mut map, shard, &former);
+        }
         map.choose_primaries();
         self.let_the_replaced_go(&mut map);
         map
@@ -88,12 +92,12 @@ impl Succession<'_> {
         let leaving =
             old.leaving.and_then(|member| positions[member.index()]).filter(|new| chosen.contains(new));
         for (member, new) in survivors.filter(|(_, new)| !chosen.contains(new)) {
-            let is_successor =
-                leaving.is_some() && map.is_active(new) && !usable.iter().any(|it| it.1 == new);
+            let was_complete = !old.followers.contains(&Follower { member, is_complete: false });
+            let is_complete =
+                self.survey.copy(member, shard).map_or(was_complete, |it| it.base == Base::Complete);
+            let can_succeed = map.is_active(new) || (is_complete && map.cause(new) == Some(Cause::Late));
+            let is_successor = leaving.is_some() && can_succeed && !usable.iter().any(|it| it.1 == new);
             if is_successor || (chosen.len() < COPIES && map.is_apart(new, chosen.iter().copied())) {
-                let was_complete = !old.followers.contains(&Follower { member, is_complete: false });
-                let is_complete =
-                    self.survey.copy(member, shard).map_or(was_complete, |it| it.base == Base::Complete);
                 placement.followers.push(Follower { member: new, is_complete });
                 placement.leaving = placement.leaving.or(leaving.filter(|_| is_successor));
             }
@@ -104,10 +108,17 @@ impl Succession<'_> {
     /// C5: a member leaves only when it has no replica, and nobody needs its log.
     fn let_the_replaced_go(&self, map: &mut Map) {
         for member in map.indexes().collect::<Vec<_>>().into_iter().rev() {
-            let is_spare = || map.shards.iter().any(|placement| placement.holders.contains(&member));
-            let is_draining = map.members[member.index()].draining;
+            // A replica that is about to catch up may need its log.
+            let is_needed = || {
+                let mut others = self.survey.clone();
+                let old = others.map.index_of(map.members[member.index()].id);
+                if let Some(old) = old {
+                    others.inventories[old.index()] = None;
+                }
+                others.stranded().next().is_some()
+            };
             match map.standings[member.index()].trailing {
-                None if is_draining && map.shards_of(member).next().is_none() && !is_spare() => {
+                None if map.is_drained(member) && !is_needed() => {
                     map.standings[member.index()].trailing = Some(self.trailing(Cause::Drained));
                 }
                 Some(_) if map.can_let_go(member, self.floor) => map.remove(member),
@@ -135,6 +146,14 @@ impl Map {
         }
         map.choose_primaries();
         map
+    }
+
+    /// Whether a member has been asked to leave, and has no part in any shard.
+    pub(crate) fn is_drained(&self, member: MemberIndex) -> bool {
+        let has_part = |placement: &Placement| {
+            placement.holders.iter().copied().chain(placement.replicas()).any(|it| it == member)
+        };
+        self.members[member.index()].draining && !self.shards.iter().any(has_part)
     }
 
     /// Whether a member is being replaced and has nothing left that anybody needs, given that no log is needed up to `floor`.
@@ -307,13 +326,19 @@ impl Loads {
         }
     }
 
-    /// C1: gives a shard spares until it has three holders. A follower is the best, since it needs the log anyway.
-    fn add_spares(&mut self, map: &mut Map, shard: ShardId) {
+    /// C1: gives a shard spares until it has three holders. A follower is the best, since it needs the log anyway,
+    /// and then a `former` holder, so that the log stays in one place.
+    fn add_spares(&mut self, map: &mut Map, shard: ShardId, former: &[MemberIndex]) {
         while map.placement(shard).holders.len() < COPIES {
             let Placement { holders, followers, .. } = map.placement(shard);
             let burden = |member: MemberIndex, load: Load| {
                 let follows = followers.iter().any(|follower| follower.member == member);
-                Some((Reverse(follows), map.members[member.index()].draining, load.held))
+                Some((
+                    Reverse(follows),
+                    map.members[member.index()].draining,
+                    Reverse(former.contains(&member)),
+                    load.held,
+                ))
             };
             let Some(spare) = self.lightest(map, holders, burden) else { return };
             map.shards[shard.index()].holders.push(spare);

@@ -20,9 +20,11 @@ const STEP_BYTES: u64 = 256 << 10;
 /// What the applier and the scan share.
 #[derive(Debug)]
 pub struct Handover {
-    cut: CutNumber,
+    pub cut: CutNumber,
     /// The tables of the state, which may have been dropped since.
     pub shapes: Vec<Shape>,
+    /// The shards that are scanned, in rising order.
+    shards: Vec<ShardId>,
     words_max: usize,
     pile: Mutex<Pile>,
 }
@@ -45,9 +47,11 @@ impl Handover {
     /// Takes a slot that is about to be overwritten, if the scan still needs it. The result must be held
     /// until the slot has been written, or the scan could take this version and then scan it as well.
     pub fn offer(&self, table: TableId, offset: u64, slot: &[u64]) -> Option<MutexGuard<'_, Pile>> {
-        if slot[STAMP_WORD] > self.cut.0 || self.shapes.last().is_none_or(|last| table > last.table) {
+        if slot[STAMP_WORD] > self.cut.0 {
             return None;
         }
+        let shape = self.shapes[self.shapes.binary_search_by_key(&table, |shape| shape.table).ok()?];
+        self.shards.binary_search(&shape.occupant(offset).0).ok()?;
         let mut pile = self.pile();
         if pile.ended.is_some() || (table, offset) < pile.scanned {
             return None;
@@ -125,7 +129,13 @@ impl Scan {
         // Only address space until it is used, and the applier never has to move it.
         let pile = Pile { scanned: (TableId(0), 0), words: Vec::with_capacity(words_max), ended: None };
         Scan {
-            handover: Arc::new(Handover { cut: state.cut, shapes, words_max, pile: Mutex::new(pile) }),
+            handover: Arc::new(Handover {
+                cut: state.cut,
+                shapes,
+                shards: shards.clone(),
+                words_max,
+                pile: Mutex::new(pile),
+            }),
             state,
             restored_from: None,
             lost: vec![BTreeMap::new(); tables.len()],

@@ -80,8 +80,9 @@ impl<'a> View<'a> {
             return if *verdict == Verdict::Prompt { Fitness::Wanted } else { Fitness::LateMember };
         }
         let Some(status) = self.statuses[node] else { return Fitness::Absent };
-        let is_level =
-            status.inventory.copies.iter().all(|copy| copy.is_caught_up || copy.base != Base::Complete);
+        // One that has been sealed was found ready then. To change its mind would be to change the map for nothing.
+        let is_level = status.sealed > self.map().epoch
+            || status.inventory.copies.iter().all(|copy| copy.is_caught_up || copy.base != Base::Complete);
         match verdict {
             Verdict::Prompt
                 if is_level && !member.draining && self.detector.has_served_probation(self.now, node) =>
@@ -115,11 +116,9 @@ impl<'a> View<'a> {
                 && !(self.map().makes_cuts() && self.given_up.is_empty()))
     }
 
-    /// C4: a shard may be stranded only in a salvage, and only if every member that is left has been asked for it.
+    /// C4: whether a map of the `chosen` nodes can open with every record.
     fn will_do(&self, chosen: &[bool]) -> bool {
-        let has_all = (0..self.map().members.len()).all(|node| chosen[node] || self.has_ended(node));
-        self.can_end_epoch(chosen)
-            && ((has_all && !self.given_up.is_empty()) || self.survey(chosen).stranded().next().is_none())
+        self.can_end_epoch(chosen) && self.survey(chosen).stranded().next().is_none()
     }
 
     /// The nodes that the next map should have active, or else why there can be no next map.
@@ -129,12 +128,21 @@ impl<'a> View<'a> {
         if (0..chosen.len()).all(|node| self.is_active(node) && fitness[node] == Fitness::Wanted) {
             return Ok(chosen);
         }
+        // A salvage takes all who are left, so that it loses no more than it must.
         if !self.will_do(&chosen) {
+            let has_all = (0..self.map().members.len()).all(|node| chosen[node] || self.has_ended(node));
+            if !self.given_up.is_empty() && has_all && self.can_end_epoch(&chosen) {
+                return Ok(chosen);
+            }
             return Err(self.obstacle(&chosen));
         }
         let mut dispensable: Vec<_> =
             (0..chosen.len()).filter(|&node| chosen[node] && fitness[node] != Fitness::Wanted).collect();
         dispensable.sort_by_key(|&node| Reverse((fitness[node], self.detector.nodes[node].response_time)));
+        // Until every prompt member has reported under this map, it is not known whose log is still needed.
+        if (0..chosen.len()).any(|node| fitness[node] == Fitness::Wanted && self.statuses[node].is_none()) {
+            dispensable.retain(|&node| !self.is_active(node));
+        }
         // Slowness alone never takes the cluster below three machines.
         let machines = self.machines(&chosen).min(COPIES);
         for node in dispensable {
@@ -222,8 +230,9 @@ impl<'a> View<'a> {
             self.statuses[member.index()]
                 .is_some_and(|it| it.inventory.copies.iter().all(|copy| copy.is_caught_up))
         };
+        let can_step_aside = |member: MemberIndex| map.is_drained(member) && self.floor >= map.began;
         let described = |node: usize| &self.detector.nodes[node].member;
-        let reasons: [(&dyn Fn() -> bool, _); 9] = [
+        let reasons: [(&dyn Fn() -> bool, _); 10] = [
             (&|| any_member(&|node| self.is_active(node) && !chosen[node]), "members are late or gone"),
             (&|| self.is_half_changed(), "the last change was left half done"),
             (&|| any_member(&|node| trails(node) && chosen[node]), "a member is coming back"),
@@ -255,6 +264,7 @@ impl<'a> View<'a> {
                 },
                 "a node is draining",
             ),
+            (&|| map.active().any(can_step_aside), "a node has been drained"),
             (
                 &|| tables_have_changed && map.makes_cuts() && !map.takes_updates(),
                 "there may be room for more replicas",

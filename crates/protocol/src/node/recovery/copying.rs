@@ -141,11 +141,11 @@ impl Copier {
         for (slot, offset) in
             slots.chunks_exact_mut(shape.slot_bytes() as usize / 8).zip(offsets.into_iter().flat_map(each))
         {
-            if slot::stamp(slot).is_some() {
+            if let Some(stamp) = slot::stamp(slot) {
                 // The lock word and the links mean something only where they came from.
                 slot[LOCK_WORD] = Lock::FREE.0;
                 slot::set_links(slot, 0);
-                let _held_until_written = offer_to_scan(tables, end.table, offset, slot.len());
+                let _held_until_written = offer_to_scan(tables, end.table, offset, stamp);
                 region.write(offset, slot);
             } else if !role.map.is_lost(Place { offset, table: end.table, shard: end.shard, record_bytes: 0 })
             {
@@ -162,8 +162,9 @@ impl Copier {
 }
 
 /// A scan that began when this node last served the shard may still need the version that is about to go.
-fn offer_to_scan(tables: &Tables, table: TableId, offset: u64, words: usize) -> Option<impl Sized> {
-    let handover = tables.handover()?;
-    let old: Vec<_> = tables.get(table)?.region.settled(offset, words).collect();
+fn offer_to_scan(tables: &Tables, table: TableId, offset: u64, new_stamp: u64) -> Option<impl Sized> {
+    let handover = tables.handover().filter(|handover| handover.cut.0 < new_stamp)?;
+    let Store { shape, region, .. } = tables.get(table)?;
+    let old: Vec<_> = region.settled(offset, shape.slot_bytes() as usize / 8).collect();
     handover.offer(table, offset, &old)
 }

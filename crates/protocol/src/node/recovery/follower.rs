@@ -1,5 +1,6 @@
 //! One replica that is not in step with the cuts: how much it has, and whom it asks for the rest.
 
+use crate::Time;
 use crate::map::{Base, CopyReport, Position};
 use crate::model::ids::{CutNumber, ShardId};
 use crate::model::metadata::Metadata;
@@ -22,7 +23,8 @@ pub struct Search {
     pub has_failed: bool,
     /// Whether the present one has sent anything.
     pub has_found: bool,
-    pub is_caught_up: bool,
+    /// When it last reached the end of the log, unless it has been behind for long since.
+    pub caught_up_at: Option<Time>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -79,6 +81,11 @@ impl Follower {
     }
 
     pub fn report(&self, shard: ShardId) -> CopyReport {
-        CopyReport { shard, base: self.base, applied: self.applied, is_caught_up: self.search.is_caught_up }
+        CopyReport {
+            shard,
+            base: self.base,
+            applied: self.applied,
+            is_caught_up: self.search.caught_up_at.is_some(),
+        }
     }
 }

@@ -11,7 +11,7 @@ use crate::model::metadata::Metadata;
 use crate::model::slot::{self, LOCK_WORD, Lock, STAMP_WORD};
 use crate::node::context::{Role, Settings, Shared, ThreadPool, purpose};
 use crate::node::store::{Store, Tables};
-use crate::timing::RETRY_INTERVAL;
+use crate::timing::{DELAY_LIMIT, RETRY_INTERVAL};
 use crate::wire::log::{self, Chunk, Cursor, LogRequest, LogResponse, Piece};
 use crate::wire::message::{self, Request, Response};
 use crate::wire::tags::{self, Label};
@@ -115,13 +115,11 @@ impl Replayer {
                 has_more |= !is_all && (end.after, end.chunks) != (follower.applied, follower.search.chunks);
                 follower.applied = follower.applied.max(end.after);
                 let passed = follower.search.passed;
-                follower.search = Search {
-                    passed,
-                    chunks: end.chunks,
-                    has_found: true,
-                    is_caught_up: is_all,
-                    ..Search::default()
-                };
+                // One response that could not hold everything does not put it far behind.
+                let lately = follower.search.caught_up_at.filter(|&moment| shared.now < moment + DELAY_LIMIT);
+                let caught_up_at = if is_all { Some(shared.now) } else { lately };
+                follower.search =
+                    Search { passed, chunks: end.chunks, has_found: true, caught_up_at, ..Search::default() };
                 fetched.push((shard, chunks));
             }
             self.resting.insert(member, if has_more { Time::ZERO } else { shared.now + RETRY_INTERVAL });

@@ -178,6 +178,8 @@ impl Sequencer {
             }
             Command::Drop(_) => {}
             Command::Scan(scan) if self.metadata.last_scan == Some(scan.job) => {}
+            // Until a cut has closed, some replica may still be catching up.
+            Command::Scan(_) if self.closed.is_none() && role.map.makes_cuts() => return Ok(None),
             Command::Scan(scan) => self.record(cut, Event::Scan(scan)),
             Command::Restored(state, ref names) => {
                 tables::admit_names(&self.metadata, names).map_err(Response::Rejected)?;
