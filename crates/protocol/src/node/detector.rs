@@ -215,18 +215,20 @@ impl FailureDetector {
     }
 
     /// Who is to blame where two nodes that respond to this one cannot reach each other. It is the one that is
-    /// complained of, unless the other complains of several, or is not active itself.
+    /// complained of, unless the other complains of several machines, or is not active itself.
     fn blamed_for_links(&self, now: Time) -> Vec<usize> {
-        let responds = |&index: &usize| self.probes.gauges[index].response_time(now) < DELAY_LIMIT;
-        let index_of = |&node: &NodeId| self.map.index_of(node).map(MemberIndex::index);
-        let blamed = |accuser: usize| {
-            let mut accused =
-                self.nodes[accuser].status.as_ref()?.unreachable.iter().filter_map(index_of).filter(responds);
-            let first = accused.next()?;
-            let is_active = self.map.is_active(MemberIndex(accuser as u16));
-            Some(if is_active && accused.next().is_none() { first } else { accuser })
+        let responds =
+            |member: &MemberIndex| self.probes.gauges[member.index()].response_time(now) < DELAY_LIMIT;
+        let blamed = |accuser: MemberIndex| {
+            let unreachable =
+                self.nodes[accuser.index()].status.iter().flat_map(|status| &status.unreachable);
+            let accused: Vec<_> =
+                unreachable.filter_map(|&node| self.map.index_of(node)).filter(responds).collect();
+            let is_believed =
+                self.map.is_active(accuser) && self.map.machines_of(accused.iter().copied()) == 1;
+            if is_believed || accused.is_empty() { accused } else { vec![accuser] }
         };
-        (0..self.map.members.len()).filter(responds).filter_map(blamed).collect()
+        self.map.indexes().filter(responds).flat_map(blamed).map(MemberIndex::index).collect()
     }
 
     /// Brings the verdicts up to date.
