@@ -217,8 +217,11 @@ impl FailureDetector {
     /// Who is to blame where two nodes that respond to this one cannot reach each other. It is the one that is
     /// complained of, unless the other complains of several machines, or is not active itself.
     fn blamed_for_links(&self, now: Time) -> Vec<usize> {
-        let responds =
-            |member: &MemberIndex| self.probes.gauges[member.index()].response_time(now) < DELAY_LIMIT;
+        // A new witness knows nothing yet of a member that has not responded to it.
+        let responds = |member: &MemberIndex| {
+            self.nodes[member.index()].status.is_some()
+                && self.probes.gauges[member.index()].response_time(now) < DELAY_LIMIT
+        };
         let blamed = |accuser: MemberIndex| {
             let unreachable =
                 self.nodes[accuser.index()].status.iter().flat_map(|status| &status.unreachable);

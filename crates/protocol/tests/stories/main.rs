@@ -1,6 +1,7 @@
 //! Races that a random schedule would seldom find, each told step by step to one state machine.
 
 mod bootstrap;
+mod cluster;
 mod engine;
 mod locks;
 mod node;

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::process::Command;
 
 /// Folders whose children still import each other. The rule holds in every other one.
-const TANGLED: [&str; 3] = ["map", "node/applier", "node/reconfig"];
+const TANGLED: [&str; 1] = ["map"];
 
 /// Every crate that is linked with the protocol. Before adding one, make sure that it cannot open a socket.
 /// Only `farline-verbs` may use `libc` and `memmap2`, to map memory.

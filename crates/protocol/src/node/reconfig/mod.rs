@@ -329,7 +329,7 @@ impl Reconfiguration {
         if let (Ok(chosen), Some(reason), Some(since)) = (&choice, reason, self.wanting_since)
             && turn(&view, chosen, shared.me.id, replica).is_some_and(|turn| now >= since + turn)
             && !is_behind
-            && !self.yields_to_a_rival(shared, &view, replica)
+            && !self.yields_to_a_rival(shared, &view, chosen, replica)
         {
             let left_out =
                 map.active().filter(|it| !chosen[it.index()]).map(|it| map.members[it.index()].address);
@@ -341,7 +341,7 @@ impl Reconfiguration {
     }
 
     /// Whether another node's proposal should be left to finish.
-    fn yields_to_a_rival(&self, shared: &Shared, view: &View, replica: &Replica) -> bool {
+    fn yields_to_a_rival(&self, shared: &Shared, view: &View, chosen: &[bool], replica: &Replica) -> bool {
         let Configuration { proposed, coordinator, .. } = self.store.known;
         // A seal shows a proposal that this node has yet to see in the store.
         if replica.sealed > proposed {
@@ -352,9 +352,14 @@ impl Reconfiguration {
         else {
             return false;
         };
-        let rival = view.detector.find(coordinator).filter(|rival| rival.verdict == Verdict::Prompt);
+        // Any coordinator would wait for a rival that is slow but has to stay, so nothing is gained by overtaking it.
+        let rival = view.detector.nodes.iter().zip(chosen).find_map(|(node, &stays)| {
+            (node.member.id == coordinator && (stays || node.verdict == Verdict::Prompt)).then_some(node)
+        });
+        // To hear that it is proposing takes the probe that is under way, and one more.
+        let hearing = rival.map_or(Duration::ZERO, |rival| 2 * rival.response_time);
         rival.and_then(|rival| rival.status.as_ref()).is_some_and(|status| status.is_proposing)
-            || shared.now < self.store.proposal_seen_at + TURN * (1 << failed.min(DOUBLINGS_MAX))
+            || shared.now < self.store.proposal_seen_at + hearing + TURN * (1 << failed.min(DOUBLINGS_MAX))
     }
 
     fn propose(

@@ -1,0 +1,152 @@
+//! The drawing of maps, with no nodes: a few known cases, and `histories` of random ones.
+
+mod histories;
+
+use farline_protocol::map::{
+    Base, COPIES, Cause, CopyReport, Inventory, Map, Member, Position, Standing, Stretch, Succession, Survey,
+    Trailing,
+};
+use farline_protocol::model::ids::{CutNumber, Epoch, MemberIndex, NodeId, ShardId};
+use farline_protocol::wire::message;
+
+const SHARD_BYTES: u64 = 250 << 20;
+
+/// Members of the next map, and why each trails if it does.
+type Roll = Vec<(Member, Option<Cause>)>;
+
+fn member(number: u64, machine: u64) -> Member {
+    let (address, machine) = (([127, 0, 0, 1], number as u16).into(), machine.to_string());
+    Member { id: NodeId(number), address, machine, pid: 1, memory_bytes: 1 << 40, draining: false }
+}
+
+fn first(members: impl Iterator<Item = Member>) -> Map {
+    Map::first(7, Epoch(1), members.collect())
+}
+
+fn roll(map: &Map) -> Roll {
+    map.indexes().map(|index| (map.members[index.index()].clone(), map.cause(index))).collect()
+}
+
+/// What a member has. The log is never lacking, and its followers have caught up where it `has_finished`.
+fn inventory(map: &Map, member: MemberIndex, has_finished: impl Fn(ShardId) -> bool) -> Inventory {
+    let report = |shard| {
+        let follower = map.placement(shard).followers.iter().find(|follower| follower.member == member)?;
+        let is_caught_up = has_finished(shard) && (follower.is_complete || map.is_active(member));
+        let reached = Position::start_of(shard);
+        let partial = Base::Partial { reached, new_tables: reached.table.next() };
+        let base = if follower.is_complete || is_caught_up { Base::Complete } else { partial };
+        Some(CopyReport { shard, base, applied: map.began, is_caught_up })
+    };
+    let log = map.shard_ids().map(|shard| Stretch { shard, after: CutNumber(0), through: CutNumber::END });
+    Inventory {
+        copies: map.shard_ids().filter_map(report).collect(),
+        log: log.collect(),
+        empty_cuts: Vec::new(),
+    }
+}
+
+/// The next map, checked for all that must hold of any. `None` if the active members lack some shard.
+fn follow(old: &Map, roll: Roll, has_finished: impl Fn(MemberIndex, ShardId) -> bool) -> Option<Map> {
+    let takes_part = |index: MemberIndex| {
+        roll.iter().any(|(member, cause)| member.id == old.members[index.index()].id && cause.is_none())
+    };
+    let inventory =
+        |index| takes_part(index).then(|| inventory(old, index, |shard| has_finished(index, shard)));
+    let inventories: Vec<_> = old.indexes().map(inventory).collect();
+    let last = old.began.next();
+    let survey = Survey { map: old, inventories: inventories.iter().map(Option::as_ref).collect(), last };
+    if survey.stranded().next().is_some() {
+        return None;
+    }
+    let standing = |(member, cause): (Member, Option<Cause>)| {
+        let before = old.index_of(member.id).and_then(|index| old.standings[index.index()].trailing);
+        let after = before.map_or(last, |trailing| trailing.after);
+        let trailing = cause.map(|cause| Trailing { cause, after, epochs: [old.epoch; 2] });
+        (member, Standing { trailing, relapses: 0 })
+    };
+    let succession = Succession {
+        epoch: old.epoch.next(),
+        survey,
+        previous_epoch: old.epoch,
+        members: roll.into_iter().map(standing).collect(),
+        shard_bytes: SHARD_BYTES,
+        floor: old.began,
+    };
+    let map = succession.draw();
+    assert_eq!(message::decode(&message::encode(&map)).as_ref(), Ok(&map), "it is not sound");
+    let active_machines = map.machines_of(map.active());
+    for placement in &map.shards {
+        let machines = map.machines_of(placement.holders.iter().copied());
+        assert_eq!([placement.holders.len(), machines], [active_machines.min(COPIES); 2], "{placement:?}");
+    }
+    for (index, member) in map.indexes().zip(&map.members) {
+        assert!(
+            map.shards_of(index).count() as u64 * SHARD_BYTES <= member.memory_bytes,
+            "{member:?} is too full"
+        );
+    }
+    Some(map)
+}
+
+/// Lets every copy finish, for as long as that, or a member that is no longer needed, takes a new map.
+fn settle(mut map: Map) -> Map {
+    for _ in 0..100 {
+        let is_unneeded = |member| {
+            map.cause(member).is_some_and(|cause| cause != Cause::Late)
+                && map.shards_of(member).next().is_none()
+        };
+        if !map.is_rebuilding() && !map.indexes().any(is_unneeded) {
+            return map;
+        }
+        map = follow(&map, roll(&map), |_, _| true).expect("nobody has gone");
+    }
+    let moving =
+        map.shards.iter().find(|placement| placement.followers.iter().any(|it| map.is_active(it.member)));
+    panic!("the shards keep moving, such as {moving:?} among {:?}", roll(&map));
+}
+
+/// The map that follows at once when the first `count` members have crashed, and these have joined.
+fn without(map: &Map, count: usize, joining: &[Member]) -> Map {
+    let members = map.members[count..].iter().chain(joining).map(|member| (member.clone(), None));
+    follow(map, members.collect(), |_, _| false).expect("every shard has a replica left")
+}
+
+fn heaviest(map: &Map) -> usize {
+    map.indexes().map(|member| map.shards_of(member).count()).max().unwrap_or(0)
+}
+
+#[test]
+fn two_lost_nodes_of_64_are_made_up_for_evenly() {
+    let first = first((0..64).map(|number| member(number, number)));
+    assert!(heaviest(&first) <= 49 && !first.is_rebuilding());
+    let second = without(&first, 2, &[]);
+    assert!(second.takes_updates() && second.short_shards() > 0 && heaviest(&second) <= 50);
+    assert_eq!(settle(second).short_shards(), 0);
+}
+
+#[test]
+fn a_member_that_is_still_empty_is_not_sent_all_that_a_lost_one_held() {
+    let second = without(&first((0..63).map(|number| member(number, number))), 1, &[member(63, 63)]);
+    let followers = || second.shards.iter().flat_map(|placement| &placement.followers);
+    let sent = |member| followers().filter(|follower| follower.member == member).count();
+    assert!(second.short_shards() > 40 && second.indexes().all(|member| sent(member) <= 2));
+}
+
+#[test]
+fn a_new_node_gets_its_share_and_a_drained_one_goes() {
+    let mut first = first((0..6).map(|number| member(number, number / 2)));
+    first.members[0].draining = true;
+    let second = without(&first, 0, &[member(6, 3)]);
+    assert_eq!(second.short_shards(), 0);
+    let last = settle(second);
+    assert!(last.index_of(NodeId(0)).is_none() && last.short_shards() == 0);
+    assert!(last.shards_of(last.index_of(NodeId(6)).expect("it joined")).count() >= last.shards.len() / 3);
+}
+
+#[test]
+fn two_machines_or_too_little_memory_take_no_updates() {
+    assert!(!first((0..6).map(|number| member(number, number % 2))).takes_updates());
+    let tight = |number| Member { memory_bytes: 80 * SHARD_BYTES, ..member(number, number) };
+    let second = without(&first((0..5).map(tight)), 2, &[]);
+    assert!(!second.takes_updates() && heaviest(&second) <= 80);
+}

@@ -1,0 +1,103 @@
+//! Changes of map whose coordinator fails, or has a rival.
+
+use super::*;
+
+fn is_seal(message: &Message) -> bool {
+    matches!(message.request(), Some(Request::Seal { .. }))
+}
+
+#[test]
+fn two_coordinators_that_cannot_hear_each_other_do_not_overtake_each_other_for_ever() {
+    for lag_ms in [0, 30, 150] {
+        let mut rig = Rig::new(6);
+        let table = rig.create(4);
+        rig.add(table);
+        rig.hosts.values_mut().for_each(|host| host.lag_ms = lag_ms);
+        rig.run(2000);
+        rig.hold(|message| matches!((message.from, message.to), (2, 3) | (3, 2)));
+        rig.crash(1);
+        rig.run_until(FAILOVER_MS / 2, |rig| !rig.is_active(1));
+        rig.run(FAILOVER_MS);
+        rig.add(table);
+        rig.assert_reads(table, 2);
+        rig.run(FAILOVER_MS);
+        let proposed = rig.configuration.proposed;
+        rig.run(10_000);
+        assert_eq!(rig.configuration.proposed, proposed, "with {lag_ms} ms");
+        rig.add(table);
+    }
+}
+
+#[test]
+fn a_map_that_was_drawn_before_another_proposal_is_not_recorded() {
+    let mut rig = Rig::new(6);
+    let table = rig.create(4);
+    rig.add(table);
+    rig.freeze(6);
+    rig.run_until(1000, |rig| rig.host(1).drawn_map().is_some());
+    let drawn = rig.host(1).drawn_map().expect("it has been drawn").epoch;
+    rig.freeze(1);
+    rig.add(table);
+    rig.thaw(1);
+    rig.thaw(6);
+    rig.run_until_calm();
+    assert!(rig.maps.iter().all(|(_, map)| map.epoch != drawn));
+    assert_eq!([1, 2, 3].map(|node| rig.count_on(node, table)), [Some(2); 3]);
+}
+
+#[test]
+fn a_map_whose_coordinator_crashed_before_telling_anybody_is_found_in_the_store() {
+    let mut rig = Rig::new(5);
+    let table = rig.create(4);
+    rig.add(table);
+    rig.freeze(3);
+    rig.run_until(1000, |rig| !rig.is_active(3));
+    rig.crash(1);
+    rig.add(table);
+    rig.thaw(3);
+    rig.run_until_calm();
+    assert_eq!(rig.count_on(3, table), Some(2));
+}
+
+#[test]
+fn a_proposal_goes_on_without_a_member_that_stops_in_the_middle_of_it() {
+    let mut rig = Rig::new(5);
+    let table = rig.create(4);
+    rig.hold(is_seal);
+    rig.freeze(5);
+    rig.run_until(1000, |rig| rig.is_holding());
+    let proposed = rig.configuration.proposed;
+    rig.freeze(2);
+    rig.release();
+    rig.add(table);
+    assert_eq!((rig.map().epoch, rig.ever_trailed()), (proposed, vec![2, 5]));
+}
+
+#[test]
+fn a_change_that_was_left_half_done_is_finished_though_its_reason_has_gone() {
+    let mut rig = Rig::new(5);
+    let table = rig.create(4);
+    let (node, cluster, base) = (rig.host(5).id, rig.map().cluster, rig.map().epoch);
+    (rig.configuration.proposed, rig.configuration.coordinator) = (base.next(), member(2).id);
+    rig.ask(Some(5), &Request::Seal { node, cluster, base, epoch: base.next() });
+    rig.add(table);
+    rig.run_until_calm();
+}
+
+#[test]
+fn members_that_all_find_each_other_slow_do_not_overtake_each_other_for_ever() {
+    for count in [3, 5] {
+        for round_trip_ms in [450, 600, 800] {
+            let mut rig = Rig::new(count);
+            rig.hosts.values_mut().for_each(|host| host.lag_ms = round_trip_ms / 2);
+            rig.run(5000);
+            rig.crash(count);
+            rig.run(FAILOVER_MS);
+            let (active, proposed) = (rig.map().active().count(), rig.configuration.proposed);
+            assert!(
+                active == usize::from(count - 1) && !rig.is_active(count),
+                "{active} of {count} are active with {round_trip_ms} ms, and proposals up to {proposed}"
+            );
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! Who is set aside, and when it comes back.
+
+use super::*;
+
+/// Runs for so long with one update after another.
+fn work(rig: &mut Rig, table: Shape, milliseconds: u64) {
+    let end_ms = rig.now_ms + milliseconds;
+    while rig.now_ms < end_ms {
+        rig.add(table);
+    }
+}
+
+#[test]
+fn a_frozen_member_trails_within_half_a_second_and_is_replaced_only_after_five() {
+    for frozen in [1, 2, 5] {
+        let mut rig = Rig::with_many_shards(5);
+        rig.create(256);
+        rig.freeze(frozen);
+        let waited_ms = rig.run_until(500, |rig| rig.cause(frozen) == Some(Cause::Late));
+        assert!(waited_ms >= 200, "{waited_ms} ms");
+        rig.run(4900 - waited_ms);
+        assert!(rig.maps.len() == 2 && !rig.map().is_rebuilding() && rig.map().short_shards() == 0);
+        rig.run_until(1000, |rig| rig.cause(frozen) == Some(Cause::Lost));
+        rig.run_until_calm();
+        assert_eq!((rig.map().members.len(), rig.ever_trailed()), (4, vec![frozen]));
+    }
+}
+
+#[test]
+fn a_member_that_is_steadily_late_trails_until_it_is_prompt_again() {
+    for (late, lag_ms) in [(5, 20), (2, 60), (1, 60), (3, 400)] {
+        let mut rig = Rig::new(5);
+        let table = rig.create(4);
+        rig.host(late).lag_ms = lag_ms;
+        work(&mut rig, table, 1500);
+        assert_eq!(rig.cause(late), Some(Cause::Late), "{lag_ms} ms");
+        work(&mut rig, table, 10_000);
+        assert_eq!(rig.maps.len(), 2, "it was taken back while it was {lag_ms} ms late");
+        rig.host(late).lag_ms = 0;
+        work(&mut rig, table, 1500);
+        assert!(rig.is_active(late) && rig.ever_trailed() == [late]);
+    }
+}
+
+#[test]
+fn a_member_that_keeps_pausing_trails_and_one_that_pauses_now_and_then_does_not() {
+    for (pause_ms, period_ms, trails) in [(100, 200, true), (150, 5000, false), (10, 500, false)] {
+        let mut rig = Rig::new(5);
+        while rig.now_ms < 15_000 {
+            rig.freeze(4);
+            rig.run(pause_ms);
+            rig.thaw(4);
+            rig.run(period_ms - pause_ms);
+        }
+        assert_eq!(rig.maps.len(), 1 + usize::from(trails), "{pause_ms} ms of every {period_ms}");
+        assert_eq!(rig.is_active(4), !trails);
+    }
+}
+
+#[test]
+fn nobody_trails_when_all_are_slow_alike() {
+    for lag_ms in [10, 100, 300] {
+        let mut rig = Rig::new(5);
+        let table = rig.create(4);
+        rig.hosts.values_mut().for_each(|host| host.lag_ms = lag_ms);
+        work(&mut rig, table, 15_000);
+        assert_eq!(rig.ever_trailed(), [0u16; 0], "with {lag_ms} ms");
+    }
+}
+
+#[test]
+fn two_slow_machines_of_five_trail_but_three_are_what_is_usual() {
+    for (slow, trailing) in [(&[2, 5][..], &[2, 5][..]), (&[3, 4, 5], &[])] {
+        let mut rig = Rig::new(5);
+        let table = rig.create(4);
+        slow.iter().for_each(|&node| rig.host(node).lag_ms = 60);
+        work(&mut rig, table, 10_000);
+        assert_eq!(rig.ever_trailed(), trailing);
+        assert_eq!(rig.map().active().count(), 5 - trailing.len());
+    }
+}
+
+#[test]
+fn slowness_never_takes_the_cluster_below_three_machines_and_a_slow_sequencer_that_stays_is_not_overtaken() {
+    for (count, slow) in [(3, &[3][..]), (3, &[1]), (4, &[3, 4]), (4, &[1, 2])] {
+        let mut rig = Rig::new(count);
+        let table = rig.create(4);
+        slow.iter().for_each(|&node| rig.host(node).lag_ms = 200);
+        rig.run(10_000);
+        let proposed = rig.configuration.proposed;
+        work(&mut rig, table, 15_000);
+        assert!(rig.maps.iter().all(|(_, map)| map.takes_updates()), "{slow:?} of {count}");
+        assert_eq!(rig.configuration.proposed, proposed, "{slow:?} of {count}");
+    }
+}
+
+#[test]
+fn silence_does_and_then_reads_go_on_while_updates_wait() {
+    let mut rig = Rig::new(3);
+    let table = rig.create(4);
+    rig.freeze(1);
+    assert!(rig.run_until(1500, |rig| !rig.is_active(1)) >= 1000);
+    rig.begin_adding(table, 0..4);
+    rig.run(1000);
+    rig.assert_reads(table, 0);
+    rig.thaw(1);
+    rig.await_commit();
+}
+
+#[test]
+fn the_other_witnesses_judge_the_sequencer_and_one_link_that_is_down_does_not_keep_changing_the_map() {
+    for unheard in [1, 5] {
+        let mut rig = Rig::new(5);
+        let table = rig.create(4);
+        rig.hold(move |message| {
+            (message.from, message.to) == (3, unheard) && matches!(message.request(), Some(Request::Probe(_)))
+        });
+        work(&mut rig, table, 20_000);
+        assert!(rig.ever_trailed() == [unheard] && !rig.is_active(unheard));
+        assert!(rig.maps.iter().all(|&(at_ms, _)| at_ms < 3000));
+    }
+}
+
+#[test]
+fn a_new_witness_does_not_blame_the_sequencer_for_missing_two_members_that_it_has_yet_to_miss_itself() {
+    let mut rig = Rig::new(7);
+    rig.freeze(6);
+    rig.freeze(7);
+    rig.run(1500);
+    rig.freeze(3);
+    rig.run(2000);
+    assert_eq!(rig.ever_trailed(), [3, 6, 7]);
+}
+
+#[test]
+fn probation_doubles_with_each_quick_relapse_and_starts_afresh_after_a_calm_while() {
+    let mut rig = Rig::new(4);
+    for (calm_ms, probation_ms) in
+        [(0, 500), (0, 1000), (0, 2000), (0, 4000), (0, 8000), (0, 8000), (8000, 500)]
+    {
+        rig.run(calm_ms + 10);
+        rig.freeze(3);
+        rig.run_until(500, |rig| !rig.is_active(3));
+        rig.thaw(3);
+        let waited_ms = rig.run_until(probation_ms + 200, |rig| rig.is_active(3));
+        assert!(waited_ms >= probation_ms, "{waited_ms} ms, and not {probation_ms}");
+    }
+}
+
+#[test]
+fn a_monitor_blames_nobody_else_for_its_own_pause() {
+    for (paused, pause_ms) in [(&[1][..], 3000), (&[2], 3000), (&[1, 2, 3], 800), (&[1, 2, 3, 4, 5], 10_000)]
+    {
+        let mut rig = Rig::new(5);
+        // Its probes are under way, and the responses of one node reach it only after it has looked at its clock.
+        let has_probe = |message: &Message| matches!(message.request(), Some(Request::Probe(_)));
+        rig.run_until(100, |rig| rig.wire.iter().any(|it| it.from == paused[0] && has_probe(it)));
+        paused.iter().for_each(|&node| rig.freeze(node));
+        let first = paused[0];
+        rig.hold(move |message| (message.from, message.to) == (5, first));
+        rig.run(pause_ms);
+        paused.iter().for_each(|&node| rig.thaw(node));
+        rig.run(30);
+        rig.release();
+        rig.run(3000);
+        assert_eq!(rig.ever_trailed(), if paused.len() == 1 { paused } else { &[] });
+        assert_eq!(rig.map().active().count(), 5);
+    }
+}

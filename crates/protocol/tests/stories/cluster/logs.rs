@@ -1,0 +1,56 @@
+//! The size of the log: in one response, and on one node.
+
+use super::*;
+
+#[test]
+fn one_cuts_log_that_is_larger_than_a_response_comes_in_several() {
+    let mut rig = Rig::new(4);
+    let table = rig.create(60_000);
+    rig.freeze(3);
+    rig.run_until(1000, |rig| !rig.is_active(3));
+    (0..2).for_each(|_| rig.add(table));
+    rig.thaw(3);
+    rig.run_until_calm();
+    let goes_on_within_a_cut =
+        |(_, request): &(_, Request)| matches!(request, Request::Log(log) if log.cursors[0].chunks > 0);
+    assert!(rig.delivered.iter().any(goes_on_within_a_cut));
+    assert_eq!((rig.count_on(3, table), rig.activity(3).totals.bytes_copied), (Some(2), 0));
+    rig.run_until(500, |rig| (1..=4).all(|node| rig.activity(node).log_bytes == 0));
+}
+
+#[test]
+fn half_a_log_has_the_laggard_replaced_and_a_full_one_makes_updates_wait() {
+    const BUDGET: u64 = 20_000;
+    let mut rig = Rig::with_settings(4, Settings { log_bytes: BUDGET, ..Settings::default() });
+    let table = rig.create(4);
+    hold_copies_from(&mut rig, table, 0);
+    rig.freeze(3);
+    let mut commits = 0;
+    while rig.activity(1).log_bytes < BUDGET / 2 {
+        rig.add(table);
+        commits += 1;
+        assert_eq!(rig.cause(3), Some(Cause::Late));
+    }
+    rig.run_until(200, |rig| rig.cause(3) == Some(Cause::Behind));
+
+    // Its successor cannot copy, so the log goes on growing.
+    loop {
+        rig.begin_adding(table, 0..4);
+        commits += 1;
+        let limit_ms = rig.now_ms + 1500;
+        rig.run_until(1500, |rig| rig.client.has_done() || rig.now_ms == limit_ms);
+        assert!(rig.activity(1).log_bytes < BUDGET + BUDGET / 4, "nothing holds the writer back");
+        if !rig.client.has_done() {
+            break;
+        }
+        rig.await_commit();
+    }
+    assert!(rig.activity(1).log_bytes >= BUDGET);
+    rig.assert_reads(table, commits - 1);
+
+    rig.release();
+    rig.await_commit();
+    rig.run_until_calm();
+    assert_eq!((rig.map().members.len(), rig.count_on(4, table)), (3, Some(commits)));
+    assert_eq!(rig.activity(1).log_bytes, 0);
+}

@@ -1,0 +1,405 @@
+//! The nodes, the client, the network and the configuration store. Time goes by the millisecond, and a message
+//! takes one. Nodes go by their number, which is also their port.
+
+use crate::{CLUSTER, map, member};
+use farline_protocol::Time;
+use farline_protocol::client::ClientEngine;
+use farline_protocol::map::{Cause, Configuration, Map, Member, Opened};
+use farline_protocol::model::activity::Activity;
+use farline_protocol::model::ids::{CutNumber, Epoch, MemberIndex, NodeId};
+use farline_protocol::model::limits::FIRST_TABLE;
+use farline_protocol::node::{Effect, Node, RpcId, Settings};
+use farline_protocol::wire::message::{self, Request};
+use farline_verbs::outbox::{self, Action, Header};
+use farline_verbs::{Fault, Key, Memory, Outbox, Peer, Tag};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// The client's number.
+pub const CLIENT: u16 = 0;
+
+pub enum Body {
+    Rpc(Box<Request>),
+    Verbs(Key, Vec<u64>),
+    Response(Result<Vec<u64>, Fault>),
+}
+
+pub struct Message {
+    pub from: u16,
+    pub to: u16,
+    pub body: Body,
+    tag: Tag,
+    due_ms: u64,
+}
+
+impl Message {
+    pub fn request(&self) -> Option<&Request> {
+        let Body::Rpc(request) = &self.body else { return None };
+        Some(request)
+    }
+
+    /// Where in a table it begins to read, if it is part of one node's copying from another.
+    pub fn copied_offset(&self) -> Option<u64> {
+        let Body::Verbs(_, words) = &self.body else { return None };
+        let verb = outbox::parse(words).flatten().find(|verb| verb.region.0 >= FIRST_TABLE.0)?;
+        let Action::Read { offsets, .. } = verb.action else { return None };
+        offsets.first().copied().filter(|_| self.from != CLIENT)
+    }
+}
+
+/// One process.
+pub struct Host {
+    pub node: Node,
+    pub memory: Memory,
+    pub id: NodeId,
+    /// It is not driven, and what is sent to it waits.
+    pub is_frozen: bool,
+    /// How much longer everything takes that it sends to others.
+    pub lag_ms: u64,
+    pub has_exited: bool,
+    outbox: Outbox,
+    /// Who waits for each of its RPCs.
+    callers: BTreeMap<RpcId, (u16, Tag)>,
+    last_read: Configuration,
+    /// What it has asked of the configuration store: a swap, or else a read.
+    store_request: Option<Option<Configuration>>,
+}
+
+pub struct Rig {
+    pub now_ms: u64,
+    pub hosts: BTreeMap<u16, Host>,
+    pub client: ClientEngine,
+    /// What is on its way, or is being held.
+    pub wire: Vec<Message>,
+    pub configuration: Configuration,
+    /// The nodes whose requests to the configuration store wait.
+    pub cut_off_from_store: Vec<u16>,
+    /// Every map so far, and when it was recorded.
+    pub maps: Vec<(u64, Arc<Map>)>,
+    /// Every RPC that a node has been given, and its sender.
+    pub delivered: Vec<(u16, Request)>,
+    is_held: Box<dyn Fn(&Message) -> bool>,
+    client_outbox: Outbox,
+    settings: Settings,
+}
+
+impl Rig {
+    /// Nodes from 1 to `count`, with one shard.
+    pub fn new(count: u16) -> Rig {
+        Rig::with_settings(count, Settings::default())
+    }
+
+    pub fn with_settings(count: u16, settings: Settings) -> Rig {
+        let first = Map { began: CutNumber(0), ..Map::clone(&map(1, &Vec::from_iter(1..=count), 3)) };
+        Rig::begin(first, settings)
+    }
+
+    /// With as many shards as a real cluster has.
+    pub fn with_many_shards(count: u16) -> Rig {
+        Rig::begin(Map::first(CLUSTER, Epoch(1), (1..=count).map(member).collect()), Settings::default())
+    }
+
+    fn begin(first: Map, settings: Settings) -> Rig {
+        let map = Arc::new(first);
+        let opened = Some(Arc::new(Opened { map: Arc::clone(&map), endings: Vec::new() }));
+        let mut rig = Rig {
+            now_ms: 0,
+            hosts: BTreeMap::new(),
+            client: ClientEngine::new(0),
+            wire: Vec::new(),
+            configuration: Configuration { proposed: map.epoch, opened, ..Configuration::default() },
+            cut_off_from_store: Vec::new(),
+            maps: vec![(0, Arc::clone(&map))],
+            delivered: Vec::new(),
+            is_held: Box::new(|_| false),
+            client_outbox: Outbox::default(),
+            settings: settings.with_history(32 << 20),
+        };
+        map.members.iter().for_each(|member| rig.start(member.address.port()));
+        rig.client.introduce(rig.configuration.addresses());
+        rig.run(200);
+        rig
+    }
+
+    pub fn now(&self) -> Time {
+        Time::from_millis(self.now_ms)
+    }
+
+    /// Starts a new process at this number's address.
+    pub fn start(&mut self, number: u16) {
+        let (id, memory) = (NodeId(1000 * self.now_ms + u64::from(number)), Memory::default());
+        let host = Host {
+            node: Node::new(Member { id, ..member(number) }, self.settings.clone(), memory.clone()),
+            memory,
+            id,
+            is_frozen: false,
+            lag_ms: 0,
+            has_exited: false,
+            outbox: Outbox::default(),
+            callers: BTreeMap::new(),
+            last_read: Configuration::default(),
+            store_request: None,
+        };
+        assert!(self.hosts.insert(number, host).is_none(), "node {number} is running");
+    }
+
+    /// Ends a process. What it has sent and has not arrived is lost, and its address refuses connections.
+    pub fn crash(&mut self, number: u16) {
+        self.break_links(number);
+        let callers = self.hosts.remove(&number).expect("it is running").callers;
+        callers.into_values().for_each(|(caller, tag)| self.wire.push(refusal(number, caller, tag)));
+        self.wire.retain(|message| message.to != number);
+    }
+
+    /// Loses all that is on its way to or from a node, and tells those who wait for it.
+    pub fn break_links(&mut self, number: u16) {
+        for message in self.wire.iter_mut().filter(|message| [message.from, message.to].contains(&number)) {
+            *message = match message.body {
+                Body::Response(_) => refusal(message.from, message.to, message.tag),
+                _ => refusal(message.to, message.from, message.tag),
+            };
+        }
+    }
+
+    pub fn host(&mut self, number: u16) -> &mut Host {
+        self.hosts.get_mut(&number).expect("it is running")
+    }
+
+    pub fn activity(&mut self, number: u16) -> Activity {
+        self.host(number).node.activity()
+    }
+
+    pub fn freeze(&mut self, number: u16) {
+        self.host(number).is_frozen = true;
+    }
+
+    pub fn thaw(&mut self, number: u16) {
+        self.host(number).is_frozen = false;
+    }
+
+    /// From now on these messages wait, and no others.
+    pub fn hold(&mut self, is_held: impl Fn(&Message) -> bool + 'static) {
+        self.is_held = Box::new(is_held);
+    }
+
+    pub fn release(&mut self) {
+        self.hold(|_| false);
+    }
+
+    pub fn is_holding(&self) -> bool {
+        self.wire.iter().any(&self.is_held)
+    }
+
+    /// The last map that the configuration store has recorded.
+    pub fn map(&self) -> &Arc<Map> {
+        self.configuration.map().expect("the rig begins with a map")
+    }
+
+    /// Why the member with this number trails, if it is a member and does.
+    pub fn cause(&self, number: u16) -> Option<Cause> {
+        self.map().cause(index_of(self.map(), number)?)
+    }
+
+    pub fn is_active(&self, number: u16) -> bool {
+        index_of(self.map(), number).is_some_and(|member| self.map().is_active(member))
+    }
+
+    /// The numbers of the serving replicas of shard 0, the primary first.
+    pub fn serving(&self) -> Vec<u16> {
+        let map = self.map();
+        map.shards[0].serving().iter().map(|member| map.members[member.index()].address.port()).collect()
+    }
+
+    /// The numbers of all members that have trailed in any map so far.
+    pub fn ever_trailed(&self) -> Vec<u16> {
+        let trails = |map: &Map, number| index_of(map, number).is_some_and(|member| !map.is_active(member));
+        (1..100).filter(|&number| self.maps.iter().any(|(_, map)| trails(map, number))).collect()
+    }
+
+    pub fn run(&mut self, milliseconds: u64) {
+        (0..milliseconds).for_each(|_| self.step());
+    }
+
+    /// Runs until something is so, which must take at most `limit_ms`, and returns how long it took.
+    #[track_caller]
+    pub fn run_until(&mut self, limit_ms: u64, mut is_so: impl FnMut(&mut Rig) -> bool) -> u64 {
+        let start_ms = self.now_ms;
+        while !is_so(self) {
+            assert!(self.now_ms < start_ms + limit_ms, "it is not so after {limit_ms} ms");
+            self.step();
+        }
+        self.now_ms - start_ms
+    }
+
+    /// Runs until every member is active, has three complete replicas of each shard among them, and serves.
+    #[track_caller]
+    pub fn run_until_calm(&mut self) {
+        self.run_until(10_000, |rig| {
+            let map = Arc::clone(rig.map());
+            map.active().count() == map.members.len()
+                && map.short_shards() == 0
+                && !map.is_rebuilding()
+                && map.members.iter().all(|member| {
+                    let host = rig.hosts.get(&member.address.port());
+                    host.is_some_and(|host| host.memory.registry().admits(map.reader_key()))
+                })
+        });
+    }
+
+    fn step(&mut self) {
+        self.now_ms += 1;
+        let is_due = |message: &mut Message| {
+            let is_frozen = self.hosts.get(&message.to).is_some_and(|host| host.is_frozen);
+            message.due_ms <= self.now_ms && !is_frozen && !(self.is_held)(message)
+        };
+        for message in Vec::from_iter(self.wire.extract_if(.., is_due)) {
+            self.deliver(message);
+        }
+        self.client.drive(Time::from_millis(self.now_ms), &mut self.client_outbox);
+        self.client.steps_begun().for_each(drop);
+        let mut sent = take_messages(CLIENT, &mut self.client_outbox);
+        for number in Vec::from_iter(self.hosts.keys().copied()) {
+            if !self.host(number).is_frozen {
+                self.serve_configuration(number);
+                let now = self.now();
+                sent.extend(self.host(number).drive(number, now));
+            }
+        }
+        sent.into_iter().for_each(|message| self.send(message));
+    }
+
+    fn send(&mut self, message: Message) {
+        let sender = self.hosts.get(&message.from).filter(|_| message.from != message.to);
+        let due_ms = self.now_ms + sender.map_or(0, |host| host.lag_ms);
+        self.wire.push(Message { due_ms, ..message });
+    }
+
+    fn deliver(&mut self, Message { from, to, body, tag, .. }: Message) {
+        let now = self.now();
+        match (body, self.hosts.get_mut(&to)) {
+            (Body::Response(result), host) => {
+                let result = result.as_deref().map_err(Fault::clone);
+                match host {
+                    Some(host) => host.node.on_response(now, tag, result),
+                    None if to == CLIENT => self.client.on_response(tag, result),
+                    None => {}
+                }
+            }
+            (_, None) => self.send(refusal(to, from, tag)),
+            (Body::Rpc(request), Some(host)) => {
+                let rpc = RpcId(self.delivered.len() as u64);
+                host.callers.insert(rpc, (from, tag));
+                host.node.rpc(rpc, &message::encode(&request));
+                self.delivered.push((from, *request));
+            }
+            (Body::Verbs(key, words), Some(host)) => {
+                let result = serve_verbs(&host.memory, key, &words);
+                self.send(response(to, from, tag, result));
+            }
+        }
+    }
+
+    /// A swap succeeds only if its node has seen the latest value.
+    fn serve_configuration(&mut self, number: u16) {
+        let host = self.hosts.get_mut(&number).expect("it is running");
+        let Some(request) = host.store_request.take_if(|_| !self.cut_off_from_store.contains(&number)) else {
+            return;
+        };
+        if let Some(value) = request.filter(|_| host.last_read == self.configuration) {
+            let map = value.map().filter(|&map| Some(map) != self.configuration.map());
+            self.maps.extend(map.map(|map| (self.now_ms, Arc::clone(map))));
+            let json = serde_json::to_vec(&value).expect("it is plain data");
+            self.configuration = serde_json::from_slice(&json).expect("what a node stores is sound");
+        }
+        host.last_read = self.configuration.clone();
+        host.node.config_store_holds(Some(self.configuration.clone()));
+    }
+}
+
+/// A story that fails shows how the map has changed.
+impl Drop for Rig {
+    fn drop(&mut self) {
+        for (at_ms, map) in self.maps.iter().filter(|_| std::thread::panicking()) {
+            let number = |member: MemberIndex| map.members[member.index()].address.port();
+            let members: Vec<_> = map.indexes().map(|member| (number(member), map.cause(member))).collect();
+            let witnesses: Vec<_> = map.witnesses().iter().copied().map(number).collect();
+            eprintln!(
+                "{at_ms} of {} ms: epoch {} has {members:?}, and the witnesses {witnesses:?}",
+                self.now_ms, map.epoch
+            );
+        }
+    }
+}
+
+impl Host {
+    /// The map that it is waiting for the configuration store to record.
+    pub fn drawn_map(&self) -> Option<&Arc<Map>> {
+        self.store_request.as_ref()?.as_ref()?.map().filter(|&map| Some(map) != self.last_read.map())
+    }
+
+    fn drive(&mut self, number: u16, now: Time) -> Vec<Message> {
+        self.node.drive(now, &mut self.outbox).expect("the node goes on");
+        let mut sent = take_messages(number, &mut self.outbox);
+        while let Some(effect) = self.node.next_effect() {
+            match effect {
+                Effect::Response(rpc, words) => {
+                    let (caller, tag) = self.callers.remove(&rpc).expect("an RPC gets one response");
+                    sent.push(response(number, caller, tag, Ok(words)));
+                }
+                Effect::ReadConfiguration => self.store_request = Some(None),
+                Effect::SwapConfiguration(value) => self.store_request = Some(Some(*value)),
+                Effect::Exit => self.has_exited = true,
+                _ => {}
+            }
+        }
+        sent
+    }
+}
+
+fn index_of(map: &Map, number: u16) -> Option<MemberIndex> {
+    map.indexes().find(|member| map.members[member.index()].address.port() == number)
+}
+
+fn response(from: u16, to: u16, tag: Tag, result: Result<Vec<u64>, Fault>) -> Message {
+    Message { from, to, body: Body::Response(result), tag, due_ms: 0 }
+}
+
+fn refusal(from: u16, to: u16, tag: Tag) -> Message {
+    response(from, to, tag, Err(Fault::Broken("refused".into())))
+}
+
+fn take_messages(from: u16, outbox: &mut Outbox) -> Vec<Message> {
+    let message = |(header, words): (Header, &[u64])| {
+        let body = if header.kind == Header::RPC {
+            Body::Rpc(message::decode(words).expect("what a node sends is sound"))
+        } else {
+            Body::Verbs(Key(header.key), words.to_vec())
+        };
+        Message { from, to: outbox.address(Peer(header.peer)).port(), body, tag: Tag(header.tag), due_ms: 0 }
+    };
+    let messages = outbox.frames().map(message).collect();
+    outbox.clear();
+    messages
+}
+
+/// Does an agent's work, in order.
+fn serve_verbs(memory: &Memory, key: Key, body: &[u64]) -> Result<Vec<u64>, Fault> {
+    let (registry, mut response) = (memory.registry(), Vec::new());
+    for verb in outbox::parse(body) {
+        let verb = verb?;
+        let region =
+            registry.region(verb.region).filter(|_| registry.admits(key)).ok_or(Fault::KeyRejected)?;
+        match verb.action {
+            Action::Read { words, offsets } => {
+                response.extend(offsets.iter().flat_map(|&offset| region.settled(offset, words)));
+            }
+            Action::CompareAndSwap { expected, new, offsets } => {
+                response.extend(offsets.iter().map(|&offset| region.compare_and_swap(offset, expected, new)));
+            }
+            Action::Write { words, items } => {
+                items.chunks(1 + words).for_each(|item| region.write(item[0], &item[1..]));
+            }
+        }
+    }
+    Ok(response)
+}
