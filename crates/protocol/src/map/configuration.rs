@@ -1,6 +1,6 @@
 //! What the configuration store holds: the last map, how the epochs before it ended, and who is changing it.
 
-use super::{Map, Member};
+use super::arrangement::{Map, Member};
 use crate::model::ids::{Epoch, NodeId, ShardId};
 use crate::model::metadata::Cut;
 use serde::{Deserialize, Serialize};

@@ -1,6 +1,7 @@
 //! Draws maps: three copies of each shard on three machines, spread evenly, and moved as little as may be.
 
-use super::{Base, COPIES, Cause, Follower, Map, Member, Placement, Standing, Survey, Trailing};
+use super::arrangement::{COPIES, Cause, Follower, Map, Member, Placement, Standing, Trailing};
+use super::survey::{Base, Survey};
 use crate::model::ids::{CutNumber, Epoch, MemberIndex, ShardId};
 use farline_verbs::rules::Rule;
 use std::cmp::Reverse;

@@ -1,7 +1,8 @@
 //! What the members say that they have, and what follows: which replicas can be brought up to date (C4),
 //! and how much of the log is still needed (C5).
 
-use super::{COPIES, Map, Position};
+use super::arrangement::{COPIES, Map};
+use super::loss::Position;
 use crate::model::ids::{CutNumber, MemberIndex, ShardId, TableId};
 use farline_verbs::rules::Rule;
 use serde::{Deserialize, Serialize};

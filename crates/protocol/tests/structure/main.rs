@@ -6,9 +6,6 @@ use sources::{Path, Sources};
 use std::collections::{BTreeMap, BTreeSet};
 use std::process::Command;
 
-/// Folders whose children still import each other. The rule holds in every other one.
-const TANGLED: [&str; 1] = ["map"];
-
 /// Every crate that is linked with the protocol. Before adding one, make sure that it cannot open a socket.
 /// Only `farline-verbs` may use `libc` and `memmap2`, to map memory.
 const LINKED: &str = "base64 bitflags cobs farline-protocol farline-verbs fastrand foldhash itoa libc log memchr \
@@ -68,8 +65,7 @@ fn dependencies(options: &[&str]) -> BTreeSet<String> {
 
 #[test]
 fn no_modules_import_each_other() {
-    let mut cycles = cycles(&sources_of("protocol"));
-    cycles.retain(|folder, _| !TANGLED.contains(&folder.as_str()));
+    let cycles = cycles(&sources_of("protocol"));
     assert!(cycles.is_empty(), "these imports form cycles: {cycles:?}");
 }
 

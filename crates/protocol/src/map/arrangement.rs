@@ -1,0 +1,257 @@
+//! The members of one epoch, and where each shard is among them.
+
+use super::loss::Loss;
+use crate::model::ids::{CutNumber, Epoch, MemberIndex, NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+/// How many machines hold each record.
+pub const COPIES: usize = 3;
+
+/// One life of one node, as it describes itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// New at every start.
+    pub id: NodeId,
+    /// Where its agent listens.
+    pub address: SocketAddr,
+    /// Nodes with the same name here fail together, so they count as one copy.
+    pub machine: String,
+    /// Its process id there.
+    pub pid: u32,
+    /// What it may spend on tables.
+    pub memory_bytes: u64,
+    /// Whether it is handing its shards over, in order to leave.
+    pub draining: bool,
+}
+
+/// How many machines these members are on.
+pub fn machines<'a>(members: impl IntoIterator<Item = &'a Member>) -> usize {
+    members.into_iter().map(|member| &member.machine).collect::<BTreeSet<_>>().len()
+}
+
+/// Why a member trails.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cause {
+    /// It held the others up, by being slow or by pausing. It keeps its shards.
+    Late,
+    /// It fell so far behind that the log for it grew too long. Its shards are being copied elsewhere.
+    Behind,
+    /// It refuses connections, or has been silent for long. Its shards are being copied elsewhere.
+    Lost,
+    /// It has been asked to leave, and does so once nobody needs its shards or its log.
+    Drained,
+}
+
+impl Cause {
+    /// All of them.
+    pub const ALL: [Cause; 4] = [Cause::Late, Cause::Behind, Cause::Lost, Cause::Drained];
+
+    /// What logs, metrics and `farline status` call it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Cause::Late => "late",
+            Cause::Behind => "behind",
+            Cause::Lost => "lost",
+            Cause::Drained => "drained",
+        }
+    }
+}
+
+/// A member for which nobody waits. It keeps its memory, and follows the log at its own pace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trailing {
+    /// Why.
+    pub cause: Cause,
+    /// The last cut that it may have logged.
+    pub after: CutNumber,
+    /// The last epoch in which it was active, and the one before. It may not know yet how they ended.
+    pub epochs: [Epoch; 2],
+}
+
+/// What the map says of one member.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// `None` while it is active.
+    pub trailing: Option<Trailing>,
+    /// How often in a row it has been late again soon after coming back.
+    pub relapses: u8,
+}
+
+/// A replica that is brought up to date from the log, and that nobody reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Follower {
+    /// Who has it.
+    pub member: MemberIndex,
+    /// Whether it was known to have every record when the map was drawn.
+    pub is_complete: bool,
+}
+
+/// Where one shard is.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    /// The active members to which its changes are posted, each on a machine of its own. The serving replicas
+    /// come first, led by the primary. The rest are spares, which only log the changes.
+    pub holders: SmallVec<[MemberIndex; COPIES]>,
+    /// For each serving replica, the last cut that it did not apply in step with the others.
+    /// It has no versions older than that (C7).
+    pub since: SmallVec<[CutNumber; COPIES]>,
+    /// The other replicas: those that trail, and those that are being copied.
+    pub followers: Vec<Follower>,
+    /// A serving replica that goes once a follower can take its place.
+    pub leaving: Option<MemberIndex>,
+}
+
+impl Placement {
+    /// The replicas that apply every cut before it closes, the primary first.
+    #[inline]
+    pub fn serving(&self) -> &[MemberIndex] {
+        &self.holders[..self.since.len()]
+    }
+
+    /// Every member that spends memory on the shard's records.
+    pub fn replicas(&self) -> impl Iterator<Item = MemberIndex> + Clone {
+        self.serving().iter().copied().chain(self.followers.iter().map(|follower| follower.member))
+    }
+}
+
+/// One epoch's arrangement of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Map {
+    /// Drawn when the cluster was bootstrapped, so that no key of another cluster fits.
+    pub cluster: u64,
+    /// Its number.
+    pub epoch: Epoch,
+    /// The last cut before this epoch.
+    pub began: CutNumber,
+    /// The nodes.
+    pub members: Vec<Member>,
+    /// One for each member.
+    pub standings: Vec<Standing>,
+    /// One for each shard. Their number is a power of two.
+    pub shards: Vec<Placement>,
+    /// The records that an operator has given up, in rising order.
+    pub losses: Vec<Loss>,
+}
+
+impl Map {
+    /// There are two to this power of shards.
+    pub fn shard_bits(&self) -> u8 {
+        self.shards.len().trailing_zeros() as u8
+    }
+
+    /// Where a shard is.
+    #[inline]
+    pub fn placement(&self, shard: ShardId) -> &Placement {
+        &self.shards[shard.index()]
+    }
+
+    /// The member at which a shard is read and locked.
+    #[inline]
+    pub fn primary(&self, shard: ShardId) -> MemberIndex {
+        self.placement(shard).holders[0]
+    }
+
+    /// The member that makes the cuts: the primary of shard 0.
+    pub fn sequencer(&self) -> MemberIndex {
+        self.primary(ShardId(0))
+    }
+
+    /// The holders of shard 0, the sequencer first. They store each cut before anybody applies it (C2), vouch for
+    /// the epoch in every read (C3), and watch the members.
+    pub fn witnesses(&self) -> &[MemberIndex] {
+        &self.placement(ShardId(0)).holders
+    }
+
+    /// Whether there are three witnesses. With fewer, a cut could be lost, so none is made.
+    pub fn makes_cuts(&self) -> bool {
+        self.witnesses().len() == COPIES
+    }
+
+    /// A serving replica that has the older versions which a read of the state after `cut` may need.
+    pub fn replica_since(&self, shard: ShardId, cut: CutNumber) -> Option<MemberIndex> {
+        let Placement { holders, since, .. } = self.placement(shard);
+        holders.iter().zip(since).find(|&(_, &since)| since <= cut).map(|(&member, _)| member)
+    }
+
+    /// Why a member trails, if it does.
+    pub fn cause(&self, member: MemberIndex) -> Option<Cause> {
+        self.standings[member.index()].trailing.map(|trailing| trailing.cause)
+    }
+
+    /// Whether cuts wait for a member.
+    pub fn is_active(&self, member: MemberIndex) -> bool {
+        self.cause(member).is_none()
+    }
+
+    /// The active members.
+    pub fn active(&self) -> impl Iterator<Item = MemberIndex> {
+        self.indexes().filter(|&member| self.is_active(member))
+    }
+
+    /// The replicas of a shard that are not on their way out.
+    pub fn staying(&self, shard: ShardId) -> impl Iterator<Item = MemberIndex> {
+        let placement = self.placement(shard);
+        // A member that trails does not copy, so a copy that it has not finished is begun elsewhere.
+        let followers = placement.followers.iter().filter(|follower| match self.cause(follower.member) {
+            None => true,
+            Some(cause) => cause == Cause::Late && follower.is_complete,
+        });
+        let replicas = placement.serving().iter().copied().chain(followers.map(|follower| follower.member));
+        replicas.filter(|&member| placement.leaving != Some(member))
+    }
+
+    /// The replicas that have every record of a shard, and have not been given up for lost.
+    pub fn complete_replicas(&self, shard: ShardId) -> impl Iterator<Item = MemberIndex> {
+        let placement = self.placement(shard);
+        let followers = placement.followers.iter().filter(|follower| follower.is_complete);
+        let replicas = placement.serving().iter().copied().chain(followers.map(|follower| follower.member));
+        replicas.filter(|&member| self.cause(member) != Some(Cause::Lost))
+    }
+
+    /// Whether any replica is being copied, or is catching up on an active member.
+    pub fn is_rebuilding(&self) -> bool {
+        self.shards.iter().flat_map(|shard| &shard.followers).any(|follower| self.is_active(follower.member))
+    }
+
+    /// Whether every shard has three machines to hold an update, and three that have or are getting its records.
+    pub fn takes_updates(&self) -> bool {
+        self.shards.iter().all(|placement| {
+            let kept = placement.replicas().filter(|&member| self.cause(member) != Some(Cause::Lost));
+            placement.holders.len() == COPIES && self.machines_of(kept) >= COPIES
+        })
+    }
+
+    /// How many machines these members are on.
+    pub fn machines_of(&self, members: impl IntoIterator<Item = MemberIndex>) -> usize {
+        machines(members.into_iter().map(|member| &self.members[member.index()]))
+    }
+
+    /// Where a node is in the list of members.
+    pub fn index_of(&self, node: NodeId) -> Option<MemberIndex> {
+        self.members.iter().position(|member| member.id == node).map(|index| MemberIndex(index as u16))
+    }
+
+    /// Every member's position.
+    pub fn indexes(&self) -> impl Iterator<Item = MemberIndex> + use<> {
+        (0..self.members.len() as u16).map(MemberIndex)
+    }
+
+    /// Every shard.
+    pub fn shard_ids(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.shards.len() as u16).map(ShardId)
+    }
+
+    /// The shards of which `member` has a replica, complete or not.
+    pub fn shards_of(&self, member: MemberIndex) -> impl Iterator<Item = ShardId> {
+        self.shard_ids().filter(move |&shard| self.placement(shard).replicas().any(|other| other == member))
+    }
+
+    /// The number of under-replicated shards: those with fewer than three complete replicas.
+    pub fn short_shards(&self) -> usize {
+        self.shard_ids().filter(|&shard| self.complete_replicas(shard).count() < COPIES).count()
+    }
+}
