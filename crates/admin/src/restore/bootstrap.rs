@@ -51,7 +51,7 @@ pub fn serving_cluster(
     }
     let name = cluster.parse::<ClusterName>().map_err(|error| Error::Invalid(error.to_string()))?;
     let mut config_store = name.config_store();
-    let (version, configuration) = read_configuration(&mut config_store)?;
+    let (_, configuration) = read_configuration(&mut config_store)?;
     if let Some(map) = configuration.map() {
         // Through a relay, one node that does not answer would silence the probes of all.
         let options = Options { timeout: RECOVERY_TIMEOUT, route: Route::Direct, ..Options::default() };
@@ -69,17 +69,32 @@ pub fn serving_cluster(
                 Err(other) => return Err(other),
             }
         }
-        let cleared = Configuration { founders: Vec::new(), opened: None, ..configuration };
-        // A swap that gets no response may have been made.
-        *has_changed = true;
-        if !swap(&mut config_store, version, &cleared)? {
-            *has_changed = false;
-            return Err(Error::Failed("the map has just changed, so nothing was done".into()));
-        }
+        clear(&mut config_store, map, has_changed)?;
     }
     observe(Progress { stage: "bootstrapping", done_bytes: 0, total_bytes: 0 });
     await_founders(&mut config_store, restore.nodes, has_changed)?;
     Client::connect(cluster)
+}
+
+/// Removes `map` from the store, unless another has been opened. A proposal does not count, since one that is
+/// blocked leads to no map.
+fn clear(config_store: &mut ConfigStore, map: &Map, has_changed: &mut bool) -> Result<()> {
+    loop {
+        let (version, configuration) = read_configuration(config_store)?;
+        if configuration.map().is_none_or(|stored| stored.epoch != map.epoch) {
+            return Err(Error::Failed("the map has just changed, so nothing was done".into()));
+        }
+        // A swap that gets no response may have been made.
+        *has_changed = true;
+        if swap(
+            config_store,
+            version,
+            &Configuration { founders: Vec::new(), opened: None, ..configuration },
+        )? {
+            return Ok(());
+        }
+        *has_changed = false;
+    }
 }
 
 /// Whether the members that are known to have ended have taken a shard with them. Silence proves nothing: the node

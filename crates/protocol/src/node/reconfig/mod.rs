@@ -277,18 +277,18 @@ impl Reconfiguration {
         let (map, now) = (&opened.map, shared.clock.now);
         let me = map.index_of(shared.me.id);
         let is_witness = me.is_some_and(|me| map.witnesses().contains(&me));
-        let is_monitor =
-            is_witness || self.proposal.is_some() || (me.is_some() && now >= self.probed_at + SILENCE_LIMIT);
+        // An applicant proposes nothing. But after a power cut there is nobody else to say what the cluster waits for.
+        let is_monitor = is_witness || self.proposal.is_some() || now >= self.probed_at + SILENCE_LIMIT;
+        if me.is_none() || (!is_monitor && self.obstacle.is_some()) {
+            self.store.poll(shared, POLL_INTERVAL);
+        }
+        if me.is_none() && !shared.me.draining && shared.now >= self.next_application {
+            self.next_application = shared.now + POLL_INTERVAL;
+            apply_to_join(shared, outbox, map);
+        }
         if !is_monitor {
             detector.rest(now);
             self.wanting_since = None;
-            if me.is_none() || self.obstacle.is_some() {
-                self.store.poll(shared, POLL_INTERVAL);
-            }
-            if me.is_none() && !shared.me.draining && shared.now >= self.next_application {
-                self.next_application = shared.now + POLL_INTERVAL;
-                apply_to_join(shared, outbox, map);
-            }
             return;
         }
         detector.judge(shared);
