@@ -80,12 +80,28 @@ disk, which took 1.2 GB/s from `dd`. One run each.
 | the same with a checkpoint, which took 4.8 s | 1.00 M moves/s, p99 12.5 ms |
 | `restore` onto four nodes | 7.5 s |
 
+## With members that trail
+
+At first a checkpoint needed every member of one map, and failed if the map changed. Once a pause of 200 ms could change the map, one flapping
+machine would have prevented every checkpoint. There were three options.
+
+- Wait for the member, or try again. That has no bound, since a member may trail for days.
+- Let a checkpoint with two copies replace the one before. Two lost disks could then take both, where the older one would have survived.
+- Keep each checkpoint until a later one has as many copies. This was chosen. There are three numbers of copies, so at most three checkpoints stay.
+
+The number is written in the mark, and not counted from the folders that can be found. A full checkpoint would otherwise look short just when one of its disks is out of reach.
+A job that fails on an active member still fails the checkpoint, since a full disk would otherwise go unnoticed.
+
+Pinned versions are now kept on three replicas, so the ring fills three times as fast. We exported the benchmark's 10 million records from five nodes on one shared
+machine, under `moves` at 1.1 to 1.4 million a second, with the default of 512 MiB. It took 2.6 s as NumPy, 4.0 to 5.7 s as Parquet and 11 s as CSV, and
+all five exports finished. So the default stayed. With 1 GiB the ring would hold all 6 million slots of a node, at the cost of 640 MiB of the memory for tables.
+
 ## Limits
 
 - It has not been run on 64 machines. There a node changes about 850,000 records a second, so at first up
   to 90 MB/s of old versions must go to disk, and the pile holds 0.8 s of them. A disk that is slower than
   that, or stalls for longer, fails the checkpoint.
-- Any change of map fails a checkpoint or verification that is still walking. It is not tried again by itself.
+- A checkpoint or verification fails if every replica that was scanning some shard dies. It is not tried again by itself.
 - A cluster that is not serving is founded anew *before* the files are checked, since restarted nodes cannot
   be found until then. Its surviving nodes give up their shards even if the restore is then refused.
 - The tests cut the power by killing processes, which loses no unsynced write. They fill a disk by a limit
