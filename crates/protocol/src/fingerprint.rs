@@ -37,6 +37,7 @@ const FINGERPRINTS: &[&str] = &[
     "2b1ad2a57dea3649",
     "e8dcefaac7241703",
     "3bab25f2a828d52b",
+    "aba7f3439eb68656",
 ];
 
 #[test]
