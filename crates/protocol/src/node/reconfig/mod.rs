@@ -436,6 +436,10 @@ impl Reconfiguration {
         let missing: Vec<_> = view.missing().map(|member| member.id).collect();
         let present: Vec<_> =
             detector.nodes.iter().map(|observed| observed.verdict < Verdict::Silent).collect();
+        // A member that has just woken has yet to say what it has, and its records would be reported as lost.
+        if (0..detector.map.members.len()).any(|node| present[node] && view.statuses[node].is_none()) {
+            return refuse("the map is changing");
+        }
         let stranded = view.survey(&present).stranded().collect();
         if given_up.as_ref() == Some(&missing) && !self.proposal.as_ref().is_some_and(Proposal::is_salvage) {
             self.end_proposal();
