@@ -200,8 +200,8 @@ impl Annals {
         Ok(())
     }
 
-    /// Records what is wrong, while the scribe rests. A rescue brings back the tables of an earlier time.
-    pub fn review(&mut self, is_rescued: bool) -> Result<()> {
+    /// Records what is wrong, while the scribe rests.
+    pub fn review(&mut self) -> Result<()> {
         let mut client = Client::connect(&self.cluster)?;
         let annals = client.open_table(NAME)?;
         let found = client.read(&annals, &[0])?.get(0, annals.field::<u64>("free")?);
@@ -212,13 +212,11 @@ impl Annals {
         for model in &self.models {
             if names.contains(&model.name) {
                 self.recorder.note(&model.review(&mut client)?);
-            } else if is_rescued && model.sums[0] == [0; 2] {
-                eprintln!("  {} was created, and the rescue does not have it", model.name);
             } else {
                 self.recorder.note(&Event::Unexpected(format!("{} is gone", model.name)));
             }
         }
-        for name in self.dropped.iter().filter(|name| names.contains(name) && !is_rescued) {
+        for name in self.dropped.iter().filter(|name| names.contains(name)) {
             self.recorder.note(&Event::Unexpected(format!("{name} was dropped, and is back")));
         }
         // A read shows one replica, and a later scene might replace a wrong one.

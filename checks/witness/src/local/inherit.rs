@@ -76,7 +76,7 @@ impl Stage<'_> {
                 stage.cluster.await_health()?;
                 Ok(proof)
             })?;
-            self.annals.as_mut().context("there are no annals")?.review(false)?;
+            self.annals.as_mut().context("there are no annals")?.review()?;
             let logged = self.inheritances_logged()?;
             let inherited = proof.logged_before.map_or(0, |before| logged - before);
             eprintln!("  {} shards were seen stranded, and {inherited} were inherited", proof.stranded);

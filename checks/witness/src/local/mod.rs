@@ -5,9 +5,9 @@ mod aimed;
 mod cluster;
 mod drills;
 mod inherit;
+mod last_two;
 mod lasting;
 mod network;
-mod rescue;
 mod salvage;
 mod scenes;
 mod three;
@@ -33,9 +33,9 @@ use crate::plan::Shape;
 use crate::recording::{Clock, Heading, Role, Span};
 use crate::tables::Tables;
 use cluster::{Cluster, Program, Register};
+use last_two::Decline;
 use network::Network;
 pub use network::SOURCE_VARIABLE;
-use rescue::Decline;
 use salvage::Disaster;
 use scenes::{Scene, Stage};
 
@@ -58,10 +58,10 @@ pub struct Local {
     /// After the scenes, lose three machines in this way, and salvage
     #[arg(long)]
     salvage: Option<Disaster>,
-    /// After the scenes, drop all but two nodes in this way, kill those, and rescue
+    /// After the scenes, set all but two nodes aside in this way, kill those, and start them again
     #[arg(long, conflicts_with = "salvage")]
-    rescue: Option<Decline>,
-    /// The size of the table that makes a rebuild last, in the `inherit` scenes and before a rescue
+    last_two: Option<Decline>,
+    /// The size of the table that makes a rebuild last, in the `inherit` scenes and with `--last-two`
     #[arg(long, default_value_t = 1_000_000)]
     annals_records: u64,
     /// In the `inherit` scenes, the longest time from a drop to the next fault; each try that misses halves it
@@ -158,7 +158,7 @@ impl Local {
         let mut annals = None;
         let last_checkpoint = self.work(&mut cluster, clock, &mut annals).and_then(|taken| match taken {
             Some(checkpoint) => Ok(checkpoint),
-            None => self.rescue(&mut cluster, clock, &mut annals),
+            None => Self::restart_last_two(&mut cluster, clock, &mut annals),
         });
         let heading = |role| Heading { shape: self.shape, role, clock };
         // Even a run that went wrong is audited, so that its recording can be checked.
@@ -179,16 +179,15 @@ impl Local {
         audit::run(&cluster.name, &self.directory, heading(Role::Restored), Some(last_checkpoint))
     }
 
-    /// Gives the time of the checkpoint that is taken after the rescue.
-    fn rescue(&self, cluster: &mut Cluster, clock: Clock, annals: &mut Option<Annals>) -> Result<Span> {
-        let was_needed = rescue::rescue(cluster, self.shape.seed.is_multiple_of(2))?;
-        annals.as_mut().context("there are no annals")?.review(was_needed)?;
-        ensure!(was_needed, "a dropped node was taken back in time, so no rescue was tried");
+    /// Gives the time of the checkpoint that is taken once the cluster serves again.
+    fn restart_last_two(cluster: &mut Cluster, clock: Clock, annals: &mut Option<Annals>) -> Result<Span> {
+        last_two::restart(cluster)?;
+        annals.as_mut().context("there are no annals")?.review()?;
         checkpoint(cluster, clock)
     }
 
     /// Runs the workers through all scenes, and then through a checkpoint, whose time it gives, and any salvage.
-    /// Before a rescue no checkpoint is taken.
+    /// With `--last-two` no checkpoint is taken.
     fn work(&self, cluster: &mut Cluster, clock: Clock, annals: &mut Option<Annals>) -> Result<Option<Span>> {
         let (program, is_over) = (&std::env::current_exe()?, &AtomicBool::new(false));
         let port = fastrand::u16(13_000..30_000);
@@ -257,7 +256,7 @@ impl Local {
             }
             stage.play(scene)?;
         }
-        match (self.salvage, self.rescue) {
+        match (self.salvage, self.last_two) {
             (Some(disaster), _) => stage.salvage(self.shape, disaster).map(Some),
             (_, Some(decline)) => stage.lose_all_members(decline).map(|()| None),
             _ => checkpoint(cluster, clock).map(Some),

@@ -1,4 +1,4 @@
-//! The end of a run in which all but two nodes are dropped, those two are killed, and an operator rescues the updates.
+//! The end of a run in which all but two nodes are set aside, those two are killed, and new ones are started in their place.
 
 use std::fs;
 
@@ -8,7 +8,7 @@ use farline_admin::Status;
 use super::absence::{Absences, Watcher, is_member};
 use super::cluster::Cluster;
 use super::cluster::Program::Node;
-use super::scenes::{Stage, rest};
+use super::scenes::Stage;
 use crate::recording::{FOREVER, Harm, Span};
 
 #[derive(clap::ValueEnum, Clone, Copy, Debug, PartialEq)]
@@ -24,7 +24,7 @@ pub enum Decline {
 impl Stage<'_> {
     /// Leaves the cluster with no living member.
     pub fn lose_all_members(&mut self, decline: Decline) -> Result<()> {
-        // The restore must prefer the rescued state to an older checkpoint.
+        // An older checkpoint must not take the place of the present state.
         if self.random.u8(..4) > 0 {
             eprintln!("a checkpoint is taken first");
             super::checkpoint(self.cluster, self.clock)?;
@@ -45,7 +45,9 @@ impl Stage<'_> {
                 }
                 let may_be_short = is_hasty || to_follow == 0;
                 let is_done = |status: &Status| {
-                    !is_member(status, machine) && (may_be_short || status.short_shards == 0)
+                    // One whose shards nobody can take stays a member.
+                    !is_active(status, machine)
+                        && (may_be_short || !is_member(status, machine) && status.short_shards == 0)
                 };
                 watcher.await_status(60, is_done).context("a node was not dropped and replaced in 60 s")?;
                 stage.rest_up_to(if is_hasty { 200 } else { 2000 });
@@ -63,21 +65,14 @@ impl Stage<'_> {
     }
 }
 
-/// Follows docs/operations.md, once the workers have gone. It says whether the cluster needed that.
-pub fn rescue(cluster: &mut Cluster, are_replaced_first: bool) -> Result<bool> {
-    if are_replaced_first {
-        eprintln!("  new nodes are started first");
-        cluster.start_all(Node)?;
-        rest(3000);
-    }
-    let is_needed = cluster.status().is_err();
-    if is_needed {
-        eprintln!("  {}", cluster.farline(&["rescue"])?.trim_end());
-    }
+fn is_active(status: &Status, machine: usize) -> bool {
+    let mut active = status.clone();
+    active.nodes.retain(|node| node.cause.is_none());
+    is_member(&active, machine)
+}
+
+/// Follows docs/operations.md, once the workers have gone: new nodes at the old addresses are all that it takes.
+pub fn restart(cluster: &mut Cluster) -> Result<()> {
     cluster.start_all(Node)?;
-    if is_needed {
-        eprintln!("  {}", cluster.farline(&["restore", "--force"])?.trim_end());
-    }
-    cluster.await_health()?;
-    Ok(is_needed)
+    cluster.await_health().map(drop)
 }
