@@ -167,6 +167,26 @@ An hour at 6e0ebfc, two small fixes before the last, with seed 10501: 28,568,853
 The faults: add 42, cut 62, drain 42, kill 137, link resets 42, link stalls 42, one-way cut 55, partial cut 43, pause 62, power off 61, restart at a new address 141, restart at once 42,
 restart at the same address 143, slow node 65, two cut off together 43, two kills at once 43, worker killed 114, worker paused 110.
 
+## With members that trail
+
+Five kinds of fault aim at them: `while-trailing`, `kill-two-at-waking`, `during-return`, `relapse` and `wake-when-lost`.
+A cluster counts as whole only when no member trails, and the timeline has a lane for each cause of trailing.
+Three runs of 270 s, side by side on a busy machine, with a build for tests: **no violation**.
+
+| faults chosen from | seed | operations | faults | times a member trailed | times one came back | longest stall |
+| --- | --: | --: | --: | --: | --: | --: |
+| all | 11 | 2,004,191 | 96 | 85 | 27 | 1.14 s |
+| the five | 12 | 1,950,420 | 91 | 95 | 43 | 1.12 s |
+| the five, `add-and-drain`, `slow`, `partial-cut` and `during-rebuild` | 13 | 2,016,821 | 116 | 106 | 45 | 1.19 s |
+
+The suite's run without R13 is now one without C6. The tests on real processes found two bugs in the new protocol:
+
+- **A salvage gave up records that a member still had.** With new nodes to make up three machines, it left out a member
+  that was serving its probation, and lost 249,856 of 1,048,576 records just after saying that it would lose none. A shard may now
+  be stranded only if every member that is left takes part.
+- **A timeout blamed a lost member.** Such a member stays in the map, so clients keep asking it for news, and its refusal hid
+  the true reason, that updates wait for a third machine.
+
 ## Bugs found
 
 1. **No new client could connect while etcd was down**, though the nodes were serving. Clients now keep the

@@ -161,6 +161,10 @@ impl ClientEngine {
         if label.purpose == purpose::COMPLAINT {
             return;
         }
+        // Nothing waits for a member that trails, so its failing to describe the cluster explains no timeout.
+        let is_aside = label.purpose == purpose::DESCRIBE
+            && self.view.as_ref().is_some_and(|view| self.rpcs.went_to_trailing_member(label, view.map()));
+        let trouble_before = is_aside.then(|| self.shared.trouble.clone());
         if let Err(fault) = &result {
             self.shared.trouble = fault.to_string();
             // A node that does not answer when asked for the view is no reason to ask again.
@@ -175,6 +179,9 @@ impl ClientEngine {
                 }
             }
             _ => self.writer.on_response(&mut self.shared, label, result),
+        }
+        if let Some(trouble) = trouble_before {
+            self.shared.trouble = trouble;
         }
     }
 

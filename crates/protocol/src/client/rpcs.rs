@@ -3,6 +3,7 @@
 use super::context::{Shared, View, purpose};
 use super::operation::{Done, Failure, Token};
 use crate::Time;
+use crate::map::Map;
 use crate::timing::{CLIENT_RETRY_INTERVAL, SILENCE_LIMIT, VIEW_STALE_AFTER};
 use crate::wire::message::{self, ClientMetadata, Request, Response};
 use crate::wire::tags::{self, Label};
@@ -88,6 +89,12 @@ impl Rpcs {
             self.silent_since = vec![None; addresses.len()];
             self.addresses = addresses;
         }
+    }
+
+    /// Whether the request for the view with this label went to a member that trails in `map`.
+    pub fn went_to_trailing_member(&self, label: Label, map: &Map) -> bool {
+        let mut trailing = map.indexes().filter(|&member| !map.is_active(member));
+        trailing.any(|member| self.addresses.get(label.part) == Some(&map.members[member.index()].address))
     }
 
     pub fn is_lost(&self) -> bool {
