@@ -64,6 +64,16 @@ pub enum Fault {
     Busy(String),
 }
 
+impl Fault {
+    /// How the operating system says that nothing listens at an address. A broken link's reason quotes it.
+    pub const REFUSED: &str = "Connection refused";
+
+    /// Whether the peer's machine is up, and no process listens at its address.
+    pub fn is_refusal(&self) -> bool {
+        matches!(self, Fault::Broken(why) if why.contains(Fault::REFUSED))
+    }
+}
+
 /// Starts every frame.
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]

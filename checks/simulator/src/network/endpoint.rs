@@ -148,6 +148,7 @@ impl Network {
             Homeward::Alive => {}
             Homeward::Pong => link.pongs += 1,
             Homeward::Reset => self.fail(stage, id, "reset"),
+            Homeward::Refused => self.fail(stage, id, Fault::REFUSED),
         }
     }
 

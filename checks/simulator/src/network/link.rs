@@ -94,6 +94,8 @@ pub enum Homeward {
     Alive,
     Pong,
     Reset,
+    /// Nothing listens at the address.
+    Refused,
 }
 
 impl Homeward {

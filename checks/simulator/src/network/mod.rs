@@ -140,7 +140,7 @@ impl Network {
             Health::Paused => return false,
             Health::Dead => {
                 link.outward.clear();
-                self.reply(stage, id, Homeward::Reset);
+                self.reply(stage, id, Homeward::Refused);
                 return true;
             }
             _ => {}

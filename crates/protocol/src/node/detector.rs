@@ -11,18 +11,15 @@ use crate::model::limits::MEMBERS_MAX;
 use crate::node::context::{Shared, purpose};
 use crate::node::delays::{Delays, Gauge};
 use crate::timing::{
-    DELAY_LIMIT, LOST_AFTER, PROBATION, PROBE_INTERVAL, PROBE_SPACING, RELAPSE_WITHIN, SILENCE_LIMIT, TICK,
+    DELAY_LIMIT, LOST_AFTER, PROBATION, PROBE_INTERVAL, PROBE_SPACING, RELAPSE_WITHIN, SILENCE_LIMIT,
 };
 use crate::wire::message::{self, Probe, Request, Response, Status};
 use crate::wire::tags::{self, Label};
-use farline_verbs::Outbox;
 use farline_verbs::rules::Rule;
+use farline_verbs::{Fault, Outbox};
 use std::sync::Arc;
 use std::time::Duration;
 
-/// A probe that fails is repeated at every tick, until it has failed so often that the process must have ended.
-/// One that is paused fails a probe only every few seconds.
-const REFUSALS_OF_THE_DEAD: u32 = (DELAY_LIMIT.as_millis() / TICK.as_millis()) as u32;
 /// A node that is not active has little to do, so it is held to a limit this many times lower.
 const IDLE_STRICTNESS: u32 = 4;
 /// Probation doubles with each relapse, so many times at most.
@@ -60,14 +57,11 @@ pub struct Observed {
     /// When a client on this node's machine last said that it cannot reach it.
     complained_of_at: Option<Time>,
     probe: Option<u32>,
-    failures: u32,
+    /// Whether nothing listened at its address when it was last probed.
+    is_refusing: bool,
 }
 
 impl Observed {
-    fn has_just_failed(&self) -> bool {
-        self.probe.is_none() && (1..REFUSALS_OF_THE_DEAD).contains(&self.failures)
-    }
-
     fn new(member: Member, late_at: Option<Time>) -> Observed {
         Observed {
             member,
@@ -80,7 +74,7 @@ impl Observed {
             returned_at: None,
             complained_of_at: None,
             probe: None,
-            failures: 0,
+            is_refusing: false,
         }
     }
 }
@@ -164,24 +158,24 @@ impl FailureDetector {
         }
     }
 
-    pub fn on_response(&mut self, now: Time, label: Label, response: Option<Response>) {
+    pub fn on_response(&mut self, now: Time, label: Label, response: Result<Option<Response>, Fault>) {
         let Some(index) = self.nodes.iter().position(|observed| observed.probe == Some(label.serial)) else {
             return;
         };
         let observed = &mut self.nodes[index];
         observed.probe = None;
+        observed.is_refusing = response.as_ref().is_err_and(Fault::is_refusal);
         match response {
-            Some(Response::Status(status))
+            Ok(Some(Response::Status(status)))
                 if status.member.id == observed.member.id || !Rule::R12.holds() =>
             {
                 self.probes.gauges[index].respond(now);
-                observed.failures = 0;
                 observed.needs_news = status.map.is_none_or(|(_, epoch)| epoch < self.map.epoch);
                 observed.member = status.member.clone();
                 observed.status = Some(status);
             }
-            Some(Response::Status(_)) => observed.verdict = Verdict::Ended,
-            _ => observed.failures += 1,
+            Ok(Some(Response::Status(_))) => observed.verdict = Verdict::Ended,
+            _ => {}
         }
     }
 
@@ -259,7 +253,7 @@ impl FailureDetector {
                 (gauge.silence(now), late_with_probes.contains(&index).then_some("probes"));
             let evidence = evidence.or(late_with_cuts.contains(&index).then_some("cuts"));
             let evidence = evidence.or(blamed.contains(&index).then_some("complaints"));
-            let is_refusing = observed.failures >= REFUSALS_OF_THE_DEAD;
+            let is_refusing = observed.is_refusing;
             observed.response_time = gauge.response_time(now);
             if evidence.is_some() || silence >= SILENCE_LIMIT {
                 observed.late_at = Some(now);
@@ -286,29 +280,18 @@ impl FailureDetector {
         }
     }
 
-    /// A large cluster has its rounds of probes less often.
-    fn is_round_due(&self, now: Time) -> bool {
+    /// Whether a round of probes is due. A large cluster has them less often.
+    pub fn is_due(&self, now: Time) -> bool {
         let interval = PROBE_INTERVAL.max(PROBE_SPACING * self.nodes.len() as u32);
         self.probed_at.is_none_or(|moment| now >= moment + interval)
-    }
-
-    /// Whether it has anybody to probe.
-    pub fn is_due(&self, now: Time) -> bool {
-        self.is_round_due(now) || self.nodes.iter().any(Observed::has_just_failed)
     }
 
     /// Probes every node that owes no response yet. It must have judged just before.
     pub fn probe(&mut self, shared: &mut Shared, outbox: &mut Outbox, probe: Probe) {
         let (now, message) = (shared.clock.now, message::encode(&Request::Probe(probe)));
-        let is_round = self.is_round_due(now);
-        if is_round {
-            self.probed_at = Some(now);
-        }
+        self.probed_at = Some(now);
         for (observed, gauge) in self.nodes.iter_mut().zip(&mut self.probes.gauges) {
-            if observed.probe.is_none()
-                && observed.verdict != Verdict::Ended
-                && (is_round || observed.has_just_failed())
-            {
+            if observed.probe.is_none() && observed.verdict != Verdict::Ended {
                 let serial = *observed.probe.insert(shared.serials.take(purpose::PROBE));
                 let peer = outbox.peer(observed.member.address);
                 outbox.priority_rpc(peer, tags::tag(purpose::PROBE, serial, 0), &message);

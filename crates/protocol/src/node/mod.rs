@@ -139,7 +139,7 @@ impl Node {
         match label.purpose {
             purpose::ANNOUNCE => {}
             purpose::PROBE | purpose::PROPOSAL => {
-                let response = result.ok().and_then(|words| message::decode(words).ok());
+                let response = result.map(|words| message::decode(words).ok());
                 self.reconfig.on_response(&self.shared, label, response);
             }
             _ => self.replica.on_response(&mut self.shared, label, result.ok()),

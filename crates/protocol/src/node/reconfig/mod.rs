@@ -21,7 +21,7 @@ use crate::timing::{FAREWELL, MINORITY_DELAY, POLL_INTERVAL, SILENCE_LIMIT, TICK
 use crate::wire::message::{self, Probe, Rejection, Request, Response, Status};
 use crate::wire::tags::{self, Label};
 use bootstrap::Bootstrap;
-use farline_verbs::Outbox;
+use farline_verbs::{Fault, Outbox};
 use proposal::{Proposal, Stage, announce};
 use selection::View;
 use std::io;
@@ -87,11 +87,11 @@ impl Reconfiguration {
         self.store.on_response(configuration);
     }
 
-    pub fn on_response(&mut self, shared: &Shared, label: Label, response: Option<Response>) {
+    pub fn on_response(&mut self, shared: &Shared, label: Label, response: Result<Option<Response>, Fault>) {
         match (label.purpose, &mut self.detector, &mut self.proposal) {
             (purpose::PROBE, Some(detector), _) => detector.on_response(shared.clock.now, label, response),
             (purpose::PROPOSAL, _, Some(proposal)) => {
-                proposal.on_response(label, response);
+                proposal.on_response(label, response.ok().flatten());
                 self.has_news = true;
             }
             _ => {}
@@ -177,8 +177,8 @@ impl Reconfiguration {
             return Ok(());
         }
         log_opening(shared, old.as_deref(), &map);
-        let has_left = shared.me.draining && map.index_of(shared.me.id).is_none();
-        self.exit_at = has_left.then(|| self.exit_at.unwrap_or(shared.now + FAREWELL));
+        // An application that was still on its way may have brought a drained node back.
+        self.exit_at = self.exit_at.filter(|_| map.index_of(shared.me.id).is_none());
         self.table_changes = replica.metadata().map_or(0, |metadata| metadata.table_changes);
         // While bootstrapping a large cluster, the next poll may have been put off for long.
         self.store.next_poll = self.store.next_poll.min(shared.now + POLL_INTERVAL);
@@ -282,7 +282,9 @@ impl Reconfiguration {
         if me.is_none() || (!is_monitor && self.obstacle.is_some()) {
             self.store.poll(shared, POLL_INTERVAL);
         }
-        if me.is_none() && !shared.me.draining && shared.now >= self.next_application {
+        if me.is_none() && shared.me.draining {
+            self.exit_at.get_or_insert(shared.now + FAREWELL);
+        } else if me.is_none() && shared.now >= self.next_application {
             self.next_application = shared.now + POLL_INTERVAL;
             apply_to_join(shared, outbox, map);
         }

@@ -106,7 +106,9 @@ impl Proposal {
         let sealed = |node: usize| self.participants.get(&detector.nodes[node].member.id)?.sealed.as_ref();
         let reports: Vec<_> = (0..detector.nodes.len()).map(sealed).collect();
         for (status, report) in view.statuses.iter_mut().zip(&reports) {
-            *status = report.map(|sealed| &sealed.status).or(*status);
+            // A follower goes on replaying after its seal, and a member that is not sealed yet goes on dropping log.
+            let probed = status.filter(|status| status.sealed == self.epoch);
+            *status = probed.or(report.map(|sealed| &sealed.status)).or(*status);
         }
         // A member that is heard again may have the last copy of a shard, and so may one that has gone missing since.
         if self.is_salvage() && !view.missing().map(|member| &member.id).eq(&self.given_up) {

@@ -365,7 +365,7 @@ fn response(from: u16, to: u16, tag: Tag, result: Result<Vec<u64>, Fault>) -> Me
 }
 
 fn refusal(from: u16, to: u16, tag: Tag) -> Message {
-    response(from, to, tag, Err(Fault::Broken("refused".into())))
+    response(from, to, tag, Err(Fault::Broken(Fault::REFUSED.into())))
 }
 
 fn take_messages(from: u16, outbox: &mut Outbox) -> Vec<Message> {
