@@ -178,7 +178,8 @@ impl Reconfiguration {
         }
         log_opening(shared, old.as_deref(), &map);
         // An application that was still on its way may have brought a drained node back.
-        self.exit_at = self.exit_at.filter(|_| map.index_of(shared.me.id).is_none());
+        let has_left = shared.me.draining && map.index_of(shared.me.id).is_none();
+        self.exit_at = has_left.then(|| self.exit_at.unwrap_or(shared.now + FAREWELL));
         self.table_changes = replica.metadata().map_or(0, |metadata| metadata.table_changes);
         // While bootstrapping a large cluster, the next poll may have been put off for long.
         self.store.next_poll = self.store.next_poll.min(shared.now + POLL_INTERVAL);

@@ -147,7 +147,7 @@ impl Rig {
     pub fn crash(&mut self, number: u16) {
         self.break_links(number);
         let callers = self.hosts.remove(&number).expect("it is running").callers;
-        callers.into_values().for_each(|(caller, tag)| self.wire.push(refusal(number, caller, tag)));
+        callers.into_values().for_each(|(caller, tag)| self.wire.push(reset(number, caller, tag)));
         self.wire.retain(|message| message.to != number);
     }
 
@@ -155,8 +155,8 @@ impl Rig {
     pub fn break_links(&mut self, number: u16) {
         for message in self.wire.iter_mut().filter(|message| [message.from, message.to].contains(&number)) {
             *message = match message.body {
-                Body::Response(_) => refusal(message.from, message.to, message.tag),
-                _ => refusal(message.to, message.from, message.tag),
+                Body::Response(_) => reset(message.from, message.to, message.tag),
+                _ => reset(message.to, message.from, message.tag),
             };
         }
     }
@@ -362,6 +362,10 @@ fn index_of(map: &Map, number: u16) -> Option<MemberIndex> {
 
 fn response(from: u16, to: u16, tag: Tag, result: Result<Vec<u64>, Fault>) -> Message {
     Message { from, to, body: Body::Response(result), tag, due_ms: 0 }
+}
+
+fn reset(from: u16, to: u16, tag: Tag) -> Message {
+    response(from, to, tag, Err(Fault::Broken("the connection was reset".into())))
 }
 
 fn refusal(from: u16, to: u16, tag: Tag) -> Message {
