@@ -14,7 +14,7 @@ as strict, in another, and somebody else has checked that. It can be read at `e1
 ## Where each part went
 
 The tests keep their names, in `checks/witness/tests/short.rs`. The drills have the same sequences of faults, the same random delays, and the same disorder,
-memory and history. **No second person has checked this table yet, and `cli/tests/outside` stays until one has.**
+memory and history.
 
 | in the outside check | new home | the reviewer's verdict |
 | --- | --- | --- |
