@@ -11,8 +11,9 @@ use anyhow::{Result, bail};
 use farline::{Client, Error, Outcome, Schema, Table, Type, Update};
 use fastrand::Rng;
 
+use crate::pauses;
 use crate::plan::fold;
-use crate::recording::{Event, Recorder};
+use crate::recording::{Clock, Event, Recorder};
 
 const NAME: &str = "witness-annals";
 const LEAF_PREFIX: &str = "witness-leaf-";
@@ -33,6 +34,7 @@ struct Model {
 pub struct Annals {
     cluster: String,
     recorder: Recorder,
+    clock: Clock,
     /// The annals themselves, and then the leaves, oldest first.
     models: VecDeque<Model>,
     entries: u64,
@@ -97,7 +99,7 @@ fn persist<T>(is_over: &AtomicBool, mut call: impl FnMut() -> farline::Result<T>
 }
 
 impl Annals {
-    pub fn create(cluster: &str, records: u64, recorder: Recorder) -> Result<Annals> {
+    pub fn create(cluster: &str, records: u64, recorder: Recorder, clock: Clock) -> Result<Annals> {
         let (mut client, model) = (Client::connect(cluster)?, Model::new(NAME.into(), records, true));
         let table = client.create_table(NAME, &schema(), records)?;
         for ids in model.pieces() {
@@ -108,6 +110,7 @@ impl Annals {
         Ok(Annals {
             cluster,
             recorder,
+            clock,
             models,
             entries: 0,
             is_in_doubt: false,
@@ -118,6 +121,15 @@ impl Annals {
 
     /// Makes entries until `is_over`.
     pub fn write(&mut self, turns_leaves: bool, is_over: &AtomicBool) -> Result<()> {
+        let (recorder, clock) = (self.recorder.clone(), self.clock);
+        std::thread::scope(|scope| {
+            let scribe = scope.spawn(|| self.make_entries(turns_leaves, is_over));
+            pauses::watch(&recorder, clock, || !scribe.is_finished());
+            scribe.join().expect("the scribe panicked")
+        })
+    }
+
+    fn make_entries(&mut self, turns_leaves: bool, is_over: &AtomicBool) -> Result<()> {
         let mut client = Client::connect(&self.cluster)?;
         client.set_timeout(Duration::from_secs(3));
         let mut tables = VecDeque::new();
@@ -149,9 +161,14 @@ impl Annals {
                 update.add(id, fields[field], amount);
             }
         }
+        let from = self.clock.now();
         let outcome = match client.update(update) {
             Err(Error::Unknown { update: Some(id), .. }) => persist(is_over, || client.outcome(id))?,
-            Err(Error::TimedOut(_) | Error::Paused) => Some(None),
+            Err(Error::TimedOut(_)) => Some(None),
+            Err(Error::Paused) => {
+                self.recorder.note(&Event::Paused(self.clock.since(from)));
+                Some(None)
+            }
             answer => Some(Some(answer?)),
         };
         match outcome {

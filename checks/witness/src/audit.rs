@@ -23,17 +23,16 @@ pub fn run(cluster: &str, directory: &Path, heading: Heading, checkpoint: Option
         recorder.note(&Event::Read(tables.summarise(book, WHOLE_BOOK, span, &records)));
     }
     if checkpoint.is_none() {
-        verify(&mut client, &recorder)?;
+        // This fails if a node is still joining, which changes the map.
+        let mut verify = || verify(&mut client, &recorder);
+        (0..3).fold(verify(), |last, _| last.or_else(|_| verify()))?;
     }
     recorder.finish();
     Ok(())
 }
 
 pub fn verify(client: &mut Client, recorder: &Recorder) -> Result<()> {
-    // This fails if a node is still joining, which changes the map.
-    let verification =
-        (0..3).fold(client.verify(|_| {}), |last, _| last.or_else(|_| client.verify(|_| {})))?;
-    for difference in verification.differences {
+    for difference in client.verify(|_| {})?.differences {
         recorder.note(&Event::Unexpected(format!("replicas differ: {difference}")));
     }
     Ok(())

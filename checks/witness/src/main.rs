@@ -2,12 +2,14 @@
 
 mod annals;
 mod audit;
+mod ballast;
 mod beacons;
 mod check;
 mod crew;
 mod duels;
 mod local;
 mod loss;
+mod pauses;
 mod plan;
 mod plant;
 mod probe;

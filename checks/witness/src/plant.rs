@@ -9,12 +9,12 @@ use crate::recording::{
     Answer, Attempt, Event, FOREVER, Fault, Harm, Log, MILLISECOND_NS, News, Read, Recording, Role,
     SECOND_NS, Salvage, Span, Waiter,
 };
-use crate::stops::{SLEEPERS_MARK, Stop};
+use crate::stops::{SLEEPERS_MARK, Stop, Told};
 
 /// Changes a recording, or gives `None` if that has nothing to change in this way.
 type Doctor = fn(&mut Recording) -> Option<()>;
 
-const PLANTS: [(&str, Violation, Doctor); 26] = [
+const PLANTS: [(&str, Violation, Doctor); 29] = [
     ("one bit of a read is wrong", Violation::WrongContents, flip_a_bit),
     (
         "a read has the counts of one state and the records of another",
@@ -45,6 +45,15 @@ const PLANTS: [(&str, Violation, Doctor); 26] = [
         stall(recording, Harm::Cluster, Waiter::Update, 5100)
     }),
     ("two nodes acknowledged an update", Violation::TooFewCopies, commit_on_two),
+    ("an update ended as `Paused` with no pause", Violation::WronglyPaused, |recording| {
+        end_as_paused(recording, &[])
+    }),
+    ("an update ended as `Paused` after two short pauses", Violation::WronglyPaused, |recording| {
+        end_as_paused(recording, &[(0, 900), (1000, 1900)])
+    }),
+    ("an update ended as `Paused` for a pause that came before it", Violation::WronglyPaused, |recording| {
+        end_as_paused(recording, &[(-3000, 100)])
+    }),
     ("a call gave an undocumented error", Violation::Unexpected, fail_oddly),
     ("a slow node or a stalled connection kept an update for 5.1 s", Violation::Stalled, |recording| {
         stall(recording, Harm::Lasting, Waiter::Update, 5100)
@@ -91,15 +100,57 @@ const SALVAGE_PLANTS: [(&str, Violation, Doctor); 6] = [
 ];
 
 /// These need the recording of `stop-writers`.
-const DRILL_PLANTS: [(&str, Violation, Doctor); 8] = [
+const DRILL_PLANTS: [(&str, Violation, Doctor); 15] = [
     ("a sleeper held its rival up for over 2 s", Violation::HeldUp, |recording| {
         stop(recording, true).map(|stop| stop.rival.to = stop.stopped + 2 * SECOND_NS + 1)
     }),
     ("a sleeper and its rival both won", Violation::ConditionIgnored, |recording| {
-        stop(recording, true).map(|stop| stop.sleeper_won = Some(true))
+        stop(recording, true).map(|stop| tell(stop, Some(true), 0))
     }),
     ("a sleeper's late write changed one line", Violation::WrongContents, |recording| {
         stop(recording, true)?.readings.last_mut().map(|(_, ends)| ends[5] += SLEEPERS_MARK)
+    }),
+    ("a sleeper was told `Paused` after 300 ms", Violation::WronglyPaused, |recording| {
+        stop(recording, true).map(|stop| tell(stop, None, 0))
+    }),
+    ("a sleeper waited for over 2 s once it had woken", Violation::Stalled, |recording| {
+        stop(recording, true).map(|stop| tell(stop, Some(false), 2001))
+    }),
+    ("a sleeper held a reader up for over 2 s", Violation::HeldUp, |recording| {
+        stop(recording, true)?.readings.last_mut().map(|(span, _)| span.to += 2 * SECOND_NS)
+    }),
+    ("a worker had a read open for long when it was killed", Violation::Stalled, |recording| {
+        let killed = recording.faults.iter().find(|fault| fault.span.to == FOREVER)?.clone();
+        let (_, log) = workers(recording).find(|(lane, _)| killed.harm == Harm::Writer(*lane))?;
+        log.events.retain(|event| !matches!(event, Event::Frozen(_)));
+        log.events.push(Event::OldestWait(Some(killed.span.from - 2001 * MILLISECOND_NS)));
+        Some(())
+    }),
+    (
+        "a wait passed a drill's limit while only its own process stood still",
+        Violation::Stalled,
+        |recording| {
+            let span = add_limit(recording)?;
+            add_event(recording, Event::Stall { span, waiter: Waiter::Read })?;
+            add_event(recording, Event::Frozen(span))
+        },
+    ),
+    ("quick failures added up to more than a drill's limit", Violation::Stalled, |recording| {
+        let whole = add_limit(recording)?;
+        let (_, log) = workers(recording).find(|(lane, _)| worker_of(*lane) == 1)?;
+        let model = commits(log).next()?.clone();
+        for from in (whole.from..whole.to).step_by(100 * MILLISECOND_NS as usize) {
+            let span = Span { from, to: from + 100 * MILLISECOND_NS };
+            log.events.push(Event::Attempt(Attempt { answer: Answer::NeverHappened, span, ..model.clone() }));
+        }
+        Some(())
+    }),
+    ("a record of the ballast is wrong", Violation::WrongContents, |recording| {
+        let mut events = recording.logs.iter_mut().flat_map(|log| &mut log.events);
+        events
+            .find_map(|event| if let Event::Review { wrong, .. } = event { Some(wrong) } else { None })?
+            .push(0);
+        Some(())
     }),
     ("a rival's update was lost", Violation::Stale, |recording| {
         stop(recording, true)?.readings.last_mut().map(|(_, ends)| *ends = [0; 6])
@@ -336,6 +387,30 @@ fn stop(recording: &mut Recording, rival_won: bool) -> Option<&mut Stop> {
     let events = recording.logs.iter_mut().flat_map(|log| &mut log.events);
     let mut stops = events.filter_map(|event| if let Event::Stop(stop) = event { Some(stop) } else { None });
     stops.find(|stop| stop.rival_won == rival_won)
+}
+
+/// The sleeper is woken after 300 ms, and gets this answer so much later.
+fn tell(stop: &mut Stop, won: Option<bool>, milliseconds: i64) {
+    stop.woken = stop.stopped + 300 * MILLISECOND_NS;
+    let span = Span { from: stop.stopped, to: stop.woken + milliseconds * MILLISECOND_NS };
+    stop.told = Some(Told { span, won, late_writes_rejected: 0 });
+}
+
+/// Gives a span of 2.1 s, long after the run, for which the drill's limit is 2 s.
+fn add_limit(recording: &mut Recording) -> Option<Span> {
+    let from = audit(recording)?.span.to + 100 * SECOND_NS;
+    let span = Span { from, to: from + 2100 * MILLISECOND_NS };
+    let player = recording.logs.iter_mut().find(|log| matches!(log.heading.role, Role::Player { .. }))?;
+    player.events.push(Event::Limit { span, milliseconds: 2000 });
+    Some(span)
+}
+
+/// After 3 s, long after the run. The pauses are in milliseconds from the update's start.
+fn end_as_paused(recording: &mut Recording, pauses: &[(i64, i64)]) -> Option<()> {
+    let start = audit(recording)?.span.to + 100 * SECOND_NS;
+    let span = |(from, to)| Span { from: start + from * MILLISECOND_NS, to: start + to * MILLISECOND_NS };
+    pauses.iter().try_for_each(|&pause| add_event(recording, Event::Frozen(span(pause))))?;
+    add_event(recording, Event::Paused(span((0, 3000))))
 }
 
 fn salvage(recording: &mut Recording) -> Option<&mut Salvage> {

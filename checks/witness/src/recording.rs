@@ -214,6 +214,14 @@ pub enum Event {
         milliseconds: i64,
     },
     Stop(Stop),
+    /// The worker did not poll its client.
+    Away(Span),
+    /// An update that was in hand for this span ended with `Error::Paused`.
+    Paused(Span),
+    /// Since when the oldest open operation has waited, from now on. A worker that is killed cannot record that wait.
+    OldestWait(Option<i64>),
+    /// So many transfers of the ballast were acknowledged.
+    Transfers(usize),
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]

@@ -215,6 +215,7 @@ impl Scan {
             (self.plant.into()..self.records).filter(|id| id % self.writers == share).collect();
         fastrand::shuffle(&mut ids);
         let mut ids = ids.into_iter().cycle();
+        let (mut last_polled, mut was_slow) = (Instant::now(), false);
         while !tally.is_over.load(Relaxed) {
             while client.in_flight() * RECORDS_PER_UPDATE < self.writes_in_flight {
                 let mut update = Update::new();
@@ -224,8 +225,10 @@ impl Scan {
                 client.submit_update(0, update)?;
             }
             client.poll(Duration::from_millis(10));
+            let lap = std::mem::replace(&mut last_polled, Instant::now()).elapsed();
+            was_slow |= lap > Duration::from_nanos(crate::check::PAUSE_MIN_NS as u64);
             while let Some(Completion::Update { result, .. }) = client.next_completion() {
-                if matches!(result, Err(farline::Error::Paused)) {
+                if was_slow && matches!(result, Err(farline::Error::Paused)) {
                     continue;
                 }
                 ensure!(result? == Outcome::Committed, "an update without conditions was refused");

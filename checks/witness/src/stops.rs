@@ -32,9 +32,20 @@ pub struct Stop {
     pub rival: Span,
     pub rival_won: bool,
     /// A killed sleeper is told nothing.
-    pub sleeper_won: Option<bool>,
+    pub told: Option<Told>,
+    /// Just before the sleeper was woken or killed.
+    pub woken: i64,
     /// Both ends of all three records. The last reading is from after the sleeper's end.
     pub readings: Vec<(Span, [u64; 6])>,
+}
+
+/// How a sleeper's update ended.
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub struct Told {
+    pub span: Span,
+    /// With `None` it ended as `Paused`.
+    pub won: Option<bool>,
+    pub late_writes_rejected: u64,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -58,7 +69,7 @@ fn claim(table: &Table, case: u64, mark: u64) -> Result<Update> {
 }
 
 impl Sleeper {
-    /// Prints when it stops, and in the end whether it won and how many of its late writes were rejected.
+    /// Prints when it stops, and in the end what it was told.
     pub fn run(&self) -> Result<()> {
         let (clock, mut step) = (self.clock, Some(CommitStep::ALL[self.step]));
         let stop = move |reached| {
@@ -71,11 +82,17 @@ impl Sleeper {
         let options = Options { route, on_commit_step: Some(Box::new(stop)), ..Options::default() };
         let mut client = Client::connect_with(&self.cluster, options)?;
         let update = claim(&client.open_table(TABLE)?, self.case, SLEEPERS_MARK)?;
+        let from = clock.now();
         let won = match client.update(update) {
-            Err(Error::Paused) => false,
-            outcome => outcome? == Outcome::Committed,
+            Err(Error::Paused) => None,
+            outcome => Some(outcome? == Outcome::Committed),
         };
-        println!("{}", serde_json::to_string(&(won, client.counters().late_writes_rejected))?);
+        let told = Told {
+            span: clock.since(from),
+            won,
+            late_writes_rejected: client.counters().late_writes_rejected,
+        };
+        println!("{}", serde_json::to_string(&told)?);
         Ok(())
     }
 
@@ -99,10 +116,12 @@ impl Sleeper {
         }
 
         let (pid, mut readings) = (Pid::from_child(&sleeper.0), Vec::new());
-        let (outcome, rival) = thread::scope(|scope| -> Result<_> {
-            scope.spawn(|| {
+        let ((outcome, rival), woken) = thread::scope(|scope| -> Result<_> {
+            let waking = scope.spawn(|| {
                 thread::sleep(Duration::from_millis(pause_ms.unwrap_or(0)));
+                let woken = clock.now();
                 kill_process(pid, if pause_ms.is_some() { Signal::CONT } else { Signal::KILL })
+                    .map(|()| woken)
             });
             let claiming = scope.spawn(|| {
                 let from = clock.now();
@@ -112,19 +131,22 @@ impl Sleeper {
                 readings.push(read()?);
                 thread::sleep(Duration::from_millis(5));
             }
-            Ok(claiming.join().expect("a rival panicked"))
+            Ok((claiming.join().expect("a rival panicked"), waking.join().expect("a waker panicked")?))
         })?;
         let case = format!("{step:?}, paused for {pause_ms:?} ms");
         ensure!(sleeper.0.wait()?.success() == pause_ms.is_some(), "the sleeper failed: {case}");
         readings.push(read()?);
 
-        let told: Option<(bool, u64)> =
+        let told: Option<Told> =
             lines.next().map(|line| anyhow::Ok(serde_json::from_str(&line?)?)).transpose()?;
         if matches!(step, CommitStep::Post | CommitStep::Ready) && pause_ms == Some(LONG_PAUSE_MS) {
-            ensure!(told.is_some_and(|(_, rejected)| rejected > 0), "no late write was rejected: {case}");
+            ensure!(
+                told.is_some_and(|told| told.late_writes_rejected > 0),
+                "no late write was rejected: {case}"
+            );
         }
-        let (rival_won, sleeper_won) = (outcome? == Outcome::Committed, told.map(|(won, _)| won));
-        Ok(Stop { case, stopped, rival, rival_won, sleeper_won, readings })
+        let rival_won = outcome? == Outcome::Committed;
+        Ok(Stop { case, stopped, rival, rival_won, told, woken, readings })
     }
 }
 

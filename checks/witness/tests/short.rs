@@ -180,6 +180,7 @@ fn drill(arguments: &str, further: impl FnOnce(&Value, &Path)) {
     command.args(arguments.split_whitespace());
     let report = run_locally(command, &scratch.join("run"));
     println!("{report:#}");
+    assert!(number(&report["counts"], "transfers_committed") > 0, "{report}");
     further(&report, &scratch.join("run"));
     std::fs::remove_dir_all(scratch).unwrap();
 }

@@ -1,5 +1,5 @@
 //! The limit that a drill sets on every wait as a whole. A further fault does not start the wait again. Only the
-//! time in which the client itself stood still or was cut off is taken out.
+//! time is taken out in which the client was stopped or cut off, or in which both it and the drill's own process stood still.
 
 use super::{Report, Violation};
 use crate::plan::{is_blocking, worker_of};
@@ -7,18 +7,29 @@ use crate::recording::{Answer, Event, FOREVER, Harm, Log, MILLISECOND_NS, Record
 use crate::worker::is_impatient;
 
 pub fn check(recording: &Recording, report: &mut Report) {
-    let limits = recording.logs.iter().flat_map(|log| &log.events).filter_map(|event| match *event {
-        Event::Limit { span, milliseconds } => Some((span, milliseconds)),
-        _ => None,
-    });
-    for (during, limit_ms) in limits {
-        for log in &recording.logs {
-            check_client(recording, log, during, limit_ms, report);
+    for player in &recording.logs {
+        let machine_stalls: Vec<Span> = frozen(player).collect();
+        for event in &player.events {
+            let &Event::Limit { span, milliseconds } = event else { continue };
+            for log in &recording.logs {
+                check_client(recording, log, span, milliseconds, &machine_stalls, report);
+            }
         }
     }
 }
 
-fn check_client(recording: &Recording, log: &Log, during: Span, limit_ms: i64, report: &mut Report) {
+fn frozen(log: &Log) -> impl Iterator<Item = Span> {
+    log.events.iter().filter_map(|event| if let Event::Frozen(span) = *event { Some(span) } else { None })
+}
+
+fn check_client(
+    recording: &Recording,
+    log: &Log,
+    during: Span,
+    limit_ms: i64,
+    machine_stalls: &[Span],
+    report: &mut Report,
+) {
     let role = log.heading.role;
     let (machine, lane) = match role {
         Role::Worker { machine, lane } => (Some(machine), Some(lane)),
@@ -35,22 +46,40 @@ fn check_client(recording: &Recording, log: &Log, during: Span, limit_ms: i64, r
             killed = Some(fault.span.from);
         }
     }
-    let (mut answered, mut failures) = (vec![None; recording.shape.books.into()], Vec::new());
+    for own in frozen(log).filter(|_| lane.is_some()) {
+        let shared = machine_stalls.iter().filter(|&&stall| overlap(stall, own));
+        absences
+            .extend(shared.map(|stall| Span { from: stall.from.max(own.from), to: stall.to.min(own.to) }));
+    }
+    let (mut attempts, mut oldest_wait) = (Vec::new(), None);
     for event in &log.events {
         match event {
-            Event::Frozen(span) => absences.push(*span),
             Event::Stall { span, .. } => waits.push(*span),
-            Event::Attempt(attempt) if attempt.answer == Answer::NeverHappened => failures.push(attempt),
-            Event::Attempt(attempt) => answered[usize::from(attempt.book)] = Some(attempt.span.to),
+            Event::Attempt(attempt) => attempts.push(attempt),
+            Event::OldestWait(since) => oldest_wait = *since,
             _ => {}
         }
     }
     absences.sort_by_key(|absence| absence.from);
 
     if let Some(worker) = lane.map(worker_of).filter(|&worker| !is_blocking(worker)) {
+        waits.extend(oldest_wait.zip(killed).map(|(from, to)| Span { from, to }));
+        let books = usize::from(recording.shape.books);
+        let (mut answered, mut failing_since) = (vec![None; books], vec![None; books]);
+        for attempt in &attempts {
+            let book = usize::from(attempt.book);
+            let from = failing_since[book].take().unwrap_or(attempt.span.from);
+            waits.push(Span { from, to: attempt.span.to });
+            if attempt.answer == Answer::NeverHappened {
+                failing_since[book] = Some(from);
+            } else {
+                answered[book] = Some(attempt.span.to);
+            }
+        }
         // It always waits for something in every book, and could not record the waits that its death cut short.
         waits.extend(answered.into_iter().filter_map(|from| Some(Span { from: from?, to: killed? })));
-        for attempt in failures.into_iter().filter(|_| !is_impatient(worker)) {
+        let failures = attempts.into_iter().filter(|attempt| attempt.answer == Answer::NeverHappened);
+        for attempt in failures.filter(|_| !is_impatient(worker)) {
             if overlap(attempt.span, during) && !absences.iter().any(|&away| overlap(attempt.span, away)) {
                 report.violate(Violation::Unexpected, format!("{role:?} had time, and failed: {attempt:?}"));
             }

@@ -1,7 +1,7 @@
 //! The checker. It judges each book by itself, and then the waits of all.
 //!
 //! `replay` finds a book's sequence of states and checks the contents of its reads, `order` holds that sequence
-//! against the clock, `waits` and `limits` check the bounds on time, `salvage` what was given up, and
+//! against the clock, `waits` and `limits` check the bounds on time, `pauses` the error of that name, `salvage` what was given up, and
 //! `annals`, `beacons`, `duels` and `stops` the records of those names.
 
 mod annals;
@@ -9,6 +9,7 @@ mod beacons;
 mod duels;
 mod limits;
 mod order;
+mod pauses;
 mod replay;
 mod report;
 mod salvage;
@@ -18,6 +19,7 @@ mod waits;
 use std::collections::HashMap;
 use std::sync::Mutex;
 
+pub use pauses::PAUSE_MIN_NS;
 pub use report::{Report, Violation};
 
 use crate::loss::{Loss, NO_LOSS};
@@ -80,6 +82,7 @@ pub fn check(recording: &Recording, skew_ns: i64) -> Report {
     duels::check(recording, &mut report);
     stops::check(recording, &mut report);
     limits::check(recording, &mut report);
+    pauses::check(recording, &mut report);
     for fault in &recording.faults {
         *report.faults.entry(fault.name.clone()).or_default() += 1;
     }
@@ -115,6 +118,7 @@ fn sort_into_books<'a>(recording: &'a Recording, report: &mut Report) -> Vec<Boo
                     report.count("acknowledgements_passed", 1);
                     books[usize::from(news.book)].heard.push((clock, *news, *at));
                 }
+                (Event::Transfers(count), _) => report.count("transfers_committed", *count),
                 (Event::SnapshotTooOld, _) => report.count("snapshots_too_old", 1),
                 (Event::Unexpected(what), _) => {
                     report.violate(Violation::Unexpected, format!("{role:?}: {what}"))

@@ -39,6 +39,8 @@ pub enum Violation {
     LostServed,
     /// A record was said to be lost that should not be.
     WronglyLost,
+    /// An update ended as `Paused` although its client was not paused for over a second.
+    WronglyPaused,
     /// An error or value that the documents do not allow.
     Unexpected,
 }

@@ -1,5 +1,5 @@
-//! Drills: fixed series of faults, each of which lasts only until the cluster has got over it. Beacons are lit and
-//! watched throughout, and every wait is held to a limit as a whole (`check/limits.rs`).
+//! Drills: fixed series of faults, each of which lasts only until the cluster has got over it. The ballast runs, and beacons
+//! are lit and watched, throughout, and every wait is held to a limit as a whole (`check/limits.rs`).
 
 use std::fs;
 use std::ops::Range;
@@ -16,7 +16,7 @@ use super::network::machine_name;
 use super::scenes::{Stage, rest};
 use crate::crew::Order;
 use crate::recording::{Event, Harm, Heading, Recorder, Role};
-use crate::{beacons, stops};
+use crate::{audit, ballast, beacons, pauses, stops};
 
 /// For the cluster to drop a node, or to become whole.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -40,10 +40,14 @@ impl<'b> Stage<'b> {
         let heading = Heading { shape: self.shape, role: Role::Player { since: clock.now() }, clock };
         let (table, recorder) = (beacons::create(&mut lighter)?, &Recorder::create(self.recording, heading)?);
         beacons::light(&mut lighter, &table, clock, recorder)?;
+        let mut carrier = connect()?;
+        let ballast = ballast::create(&mut carrier)?;
         // On a machine of its own, which can be put on either side of a cut.
         let mut onlooker = self.start_onlooker(Some(self.cluster.machines()))?;
         let (from, is_over) = (clock.now(), AtomicBool::new(false));
         let played = std::thread::scope(|scope| {
+            scope.spawn(|| pauses::watch(recorder, clock, || !is_over.load(Relaxed)));
+            let carrying = scope.spawn(|| ballast::run(&mut carrier, &ballast, recorder, &is_over));
             let lighting = scope.spawn(|| {
                 while !is_over.load(Relaxed) {
                     let span = beacons::light(&mut lighter, &table, clock, recorder)?;
@@ -55,12 +59,16 @@ impl<'b> Stage<'b> {
             let mut drill = Drill { stage: self, client, recorder };
             let played = play(&mut drill).and_then(|()| drill.recover());
             is_over.store(true, Relaxed);
-            played.and(lighting.join().expect("the lighter panicked"))
+            let carried = carrying.join().expect("the ballast panicked");
+            played.and(lighting.join().expect("the lighter panicked")).and(carried)
         });
         recorder.note(&Event::Limit { span: clock.since(from), milliseconds: limit_ms });
+        // The cluster is whole, so this has no reason to fail.
+        let played = played.and_then(|()| audit::verify(&mut lighter, recorder));
         recorder.finish();
         ensure!(onlooker.wait()?.success(), "an onlooker failed");
         played?;
+        lighter.drop_table(&ballast)?;
         Ok(lighter.drop_table(&table)?)
     }
 }
@@ -83,7 +91,8 @@ impl Drill<'_, '_> {
             let pair = ranks.map(|rank| members[rank]);
             self.harm("a pair of nodes killed", &pair, Signal::KILL)?;
             if ranks == [0, 2] {
-                self.order(1, Order::Kill)?;
+                // A patient worker, which goes through a relay.
+                self.order(4, Order::Kill)?;
             }
             self.outlast(&pair)?;
         }

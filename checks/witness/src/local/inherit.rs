@@ -39,7 +39,7 @@ impl Stage<'_> {
                 let role = Role::Player { since: self.clock.now() };
                 let heading = Heading { shape: self.shape, role, clock: self.clock };
                 let recorder = Recorder::create(self.recording, heading)?;
-                Annals::create(&self.cluster.name, self.annals_records, recorder)?
+                Annals::create(&self.cluster.name, self.annals_records, recorder, self.clock)?
             }
         };
         let (turns_leaves, is_over) = (self.random.u8(..3) > 0, AtomicBool::new(false));

@@ -59,10 +59,6 @@ fn persist<T>(
         worker.draw_timeout();
         match call(worker) {
             Ok(value) => break Some((value, worker.clock.since(sent))),
-            Err(Error::SnapshotTooOld) => {
-                worker.recorder.note(&Event::SnapshotTooOld);
-                break None;
-            }
             // Asking for a snapshot is a change too, if a harmless one.
             Err(Error::Unknown { .. }) if waiter == Waiter::Update => {}
             Err(error) => worker.note_error(&error),
@@ -90,9 +86,17 @@ fn read_at(worker: &mut Worker, held: Held, book: u16) -> bool {
     let pick = if fastrand::u8(..8) == 0 { WHOLE_BOOK } else { fastrand::u16(..) };
     let call = |worker: &mut Worker| {
         let client = worker.guest.as_mut().filter(|_| fastrand::bool()).unwrap_or(&mut worker.client);
-        client.read_at(held.snapshot, worker.tables.select(book, pick))
+        match client.read_at(held.snapshot, worker.tables.select(book, pick)) {
+            // No other call may give this answer.
+            Err(Error::SnapshotTooOld) => Ok(None),
+            result => result.map(Some),
+        }
     };
     let Some((records, _)) = persist(worker, Waiter::Read, Some(book), call) else { return false };
+    let Some(records) = records else {
+        worker.recorder.note(&Event::SnapshotTooOld);
+        return false;
+    };
     let read = worker.tables.summarise(book, pick, held.taken, &records);
     worker.recorder.note(&Event::Read(Read { snapshot: Some(held.number), ..read }));
     true
@@ -122,7 +126,7 @@ fn transact(worker: &mut Worker, book: u16, committed: &mut u32) -> bool {
             Ok(Outcome::Committed)
         });
         waits.into_iter().for_each(|span| worker.note_span(span, Waiter::Update));
-        let (answer, asked_later) = match worker.interpret(result) {
+        let (answer, asked_later) = match worker.interpret(result, sent) {
             Ok(answer) => (answer, false),
             Err(update) => (await_outcome(worker, update), true),
         };

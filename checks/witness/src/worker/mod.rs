@@ -6,7 +6,6 @@ mod pipeline;
 
 use std::io::Read as _;
 use std::net::{SocketAddr, ToSocketAddrs, UdpSocket};
-use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
@@ -16,6 +15,7 @@ use farline::{Client, CommitStep, Error, Options, Outcome, UpdateId};
 use rustix::process::{Signal, getpid, kill_process};
 
 use crate::crew::Crew;
+use crate::pauses;
 use crate::plan::{is_blocking, worker_of};
 use crate::recording::{
     Answer, Clock, Event, Heading, NOTABLE_NS, News, Recorder, Role, SECOND_NS, Span, Waiter,
@@ -54,7 +54,12 @@ pub fn run(crew: Crew, lane: u16, clock: Clock) -> Result<()> {
     let recorder = Recorder::create(&crew.recording, Heading { shape, role, clock })?;
     thread::spawn(take_orders);
     let (watching, rest_file) = (recorder.clone(), crew.recording.join(REST_FILE));
-    thread::spawn(move || watch_for_pauses(&watching, clock, &rest_file));
+    thread::spawn(move || {
+        pauses::watch(&watching, clock, || {
+            RESTING.store(rest_file.exists(), Relaxed);
+            true
+        })
+    });
 
     let socket = UdpSocket::bind(("0.0.0.0", crew.port + worker))?;
     socket.set_nonblocking(true)?;
@@ -121,24 +126,16 @@ fn take_orders() {
     ENDING.store(true, Relaxed);
 }
 
-/// Notes when the whole process stood still, which no wait inside the client can cause. It also looks for `rest_file`.
-fn watch_for_pauses(recorder: &Recorder, clock: Clock, rest_file: &Path) {
-    let mut last = clock.now();
-    loop {
-        thread::sleep(Duration::from_millis(10));
-        let span = clock.since(last);
-        if span.to - span.from > NOTABLE_NS {
-            recorder.note(&Event::Frozen(span));
-        }
-        last = span.to;
-        recorder.flush();
-        RESTING.store(rest_file.exists(), Relaxed);
-    }
-}
-
 fn rest_if_told() {
     while RESTING.load(Relaxed) && !ENDING.load(Relaxed) {
         thread::sleep(Duration::from_millis(1));
+    }
+}
+
+fn answer_of(outcome: Outcome) -> Answer {
+    match outcome {
+        Outcome::Committed => Answer::Committed,
+        Outcome::Refused { condition } => Answer::Refused(condition.try_into().unwrap_or(u8::MAX)),
     }
 }
 
@@ -174,7 +171,7 @@ impl Worker {
         }
     }
 
-    /// Records any error but a timeout or a pause, which are all that a fault may cause. If records are lost,
+    /// Records any error but a timeout, which is all that a fault may cause. If records are lost,
     /// it learns which, and leaves them out from then on.
     fn note_error(&mut self, error: &Error) {
         if let Some(event) = self.tables.loss_in(error, self.clock.now()) {
@@ -184,17 +181,18 @@ impl Worker {
             {
                 self.note_error(&error);
             }
-        } else if !matches!(error, Error::TimedOut(_) | Error::Paused) {
+        } else if !matches!(error, Error::TimedOut(_)) {
             self.recorder.note(&Event::Unexpected(error.to_string()));
         }
     }
 
-    /// What an update came to, or else what to ask about.
-    fn interpret(&mut self, result: farline::Result<Outcome>) -> Result<Answer, UpdateId> {
+    /// What an update came to, or else what to ask about. It was handed over no earlier than `since`.
+    fn interpret(&mut self, result: farline::Result<Outcome>, since: i64) -> Result<Answer, UpdateId> {
         match result {
-            Ok(Outcome::Committed) => Ok(Answer::Committed),
-            Ok(Outcome::Refused { condition }) => {
-                Ok(Answer::Refused(condition.try_into().unwrap_or(u8::MAX)))
+            Ok(outcome) => Ok(answer_of(outcome)),
+            Err(Error::Paused) => {
+                self.recorder.note(&Event::Paused(self.clock.since(since)));
+                Ok(Answer::NeverHappened)
             }
             Err(Error::Unknown { update: Some(id), .. }) => Err(id),
             Err(error) => {
@@ -210,7 +208,7 @@ impl Worker {
         let result = self.client.outcome(update);
         self.draw_timeout();
         match result {
-            Ok(Some(outcome)) => self.interpret(Ok(outcome)).ok(),
+            Ok(Some(outcome)) => Some(answer_of(outcome)),
             Ok(None) => Some(Answer::NeverHappened),
             Err(Error::Unknown { .. }) => None,
             Err(error) => {

@@ -8,7 +8,7 @@ use farline::{Comparison, Completion, Records, Update, UpdateId};
 
 use super::{Worker, rest_if_told};
 use crate::plan::{GATES, Plan};
-use crate::recording::{Answer, Attempt, Event, MILLISECOND_NS, Waiter};
+use crate::recording::{Answer, Attempt, Event, MILLISECOND_NS, NOTABLE_NS, Waiter};
 use crate::tables::gate_id;
 
 const READ_EVERY_NS: i64 = 2 * MILLISECOND_NS;
@@ -24,6 +24,8 @@ struct Progress {
     /// The gates are known to hold at least this much.
     gates: [u64; GATES],
     bounds: [u32; 2],
+    /// Just before the update was handed over, and just after.
+    offered: i64,
     sent: i64,
     without_lost: bool,
     waiting_since: Option<i64>,
@@ -46,13 +48,23 @@ struct Pipeline<'a> {
     doubts: VecDeque<(u16, UpdateId)>,
     last_tag: u64,
     last_told: i64,
+    last_polled: i64,
+    oldest_wait: Option<i64>,
 }
 
 pub fn run(worker: &mut Worker) -> Result<()> {
     let book_count = worker.crew.shape.books;
     let books = vec![Progress::default(); book_count.into()];
-    let mut pipeline =
-        Pipeline { worker, books, reads: HashMap::new(), doubts: VecDeque::new(), last_tag: 0, last_told: 0 };
+    let mut pipeline = Pipeline {
+        last_polled: worker.clock.now(),
+        worker,
+        books,
+        reads: HashMap::new(),
+        doubts: VecDeque::new(),
+        last_tag: 0,
+        last_told: 0,
+        oldest_wait: None,
+    };
     (0..book_count).try_for_each(|book| pipeline.begin(book))?;
     let mut last_read = 0;
     while pipeline.worker.client.in_flight() + pipeline.doubts.len() > 0 && !pipeline.worker.must_give_up() {
@@ -65,14 +77,18 @@ pub fn run(worker: &mut Worker) -> Result<()> {
             last_read = now;
             pipeline.read_if_room(fastrand::u16(..book_count))?;
         }
-        pipeline.worker.client.poll(Duration::from_millis(1));
+        pipeline.note_oldest_wait();
+        pipeline.attend(|worker| worker.client.poll(Duration::from_millis(1)));
         while let Some(completion) = pipeline.worker.client.next_completion() {
             match completion {
                 Completion::Read { tag, result } => pipeline.finish_read(tag, result)?,
-                Completion::Update { tag, result } => match pipeline.worker.interpret(result) {
-                    Ok(answer) => pipeline.finish_update(tag.try_into()?, answer, false)?,
-                    Err(update) => pipeline.doubts.push_back((tag.try_into()?, update)),
-                },
+                Completion::Update { tag, result } => {
+                    let book = u16::try_from(tag)?;
+                    match pipeline.worker.interpret(result, pipeline.books[usize::from(book)].offered) {
+                        Ok(answer) => pipeline.finish_update(book, answer, false)?,
+                        Err(update) => pipeline.doubts.push_back((book, update)),
+                    }
+                }
             }
         }
         pipeline.clear_doubts()?;
@@ -82,6 +98,25 @@ pub fn run(worker: &mut Worker) -> Result<()> {
 }
 
 impl Pipeline<'_> {
+    /// Makes a call that polls the client, and notes a long time without one. Waiting inside the call is no pause.
+    fn attend<T>(&mut self, call: impl FnOnce(&mut Worker) -> T) -> T {
+        let away = self.worker.clock.since(self.last_polled);
+        let result = call(self.worker);
+        self.last_polled = self.worker.clock.now();
+        if away.to - away.from > NOTABLE_NS {
+            self.worker.recorder.note(&Event::Away(away));
+        }
+        result
+    }
+
+    fn note_oldest_wait(&mut self) {
+        let updates = self.books.iter().filter_map(|progress| progress.waiting_since);
+        let oldest = self.reads.values().map(|read| read.waiting_since).chain(updates).min();
+        if std::mem::replace(&mut self.oldest_wait, oldest) != oldest {
+            self.worker.recorder.note(&Event::OldestWait(oldest));
+        }
+    }
+
     fn plan(&self, book: u16) -> Plan {
         let number = self.books[usize::from(book)].committed + 1;
         Plan::new(&self.worker.crew.shape, book, self.worker.lane, number)
@@ -119,6 +154,7 @@ impl Pipeline<'_> {
         worker.tables.change(&mut update, book, worker.lane, &plan);
         progress.without_lost = !worker.tables.loss.is_empty();
         worker.draw_timeout();
+        progress.offered = worker.clock.now();
         worker.client.submit_update(book.into(), update)?;
         // Nothing leaves before the next poll, and by now the update has surely been handed over.
         progress.sent = worker.clock.now();
@@ -136,7 +172,7 @@ impl Pipeline<'_> {
 
     fn clear_doubts(&mut self) -> Result<()> {
         while let Some((book, update)) = self.doubts.pop_front() {
-            let Some(answer) = self.worker.ask(update) else {
+            let Some(answer) = self.attend(|worker| worker.ask(update)) else {
                 self.doubts.push_back((book, update));
                 break;
             };

@@ -1,0 +1,41 @@
+//! An update may end as `Paused` only if its client had it in hand, and did not run or did not poll, for over a second on end.
+
+use super::{Report, Violation};
+use crate::recording::{Event, Harm, Recording, Role, SECOND_NS, Span};
+
+/// The guide says 1.1 s. The rest allows for measuring from outside.
+pub const PAUSE_MIN_NS: i64 = SECOND_NS;
+
+pub fn check(recording: &Recording, report: &mut Report) {
+    for log in &recording.logs {
+        let role = log.heading.role;
+        let stops = (recording.faults.iter())
+            .filter(|fault| matches!(role, Role::Worker { lane, .. } if fault.harm == Harm::Writer(lane)));
+        let (mut absences, mut updates) = (Vec::from_iter(stops.map(|fault| fault.span)), Vec::new());
+        for event in &log.events {
+            match *event {
+                Event::Frozen(span) | Event::Away(span) => absences.push(span),
+                Event::Paused(span) => updates.push(span),
+                _ => {}
+            }
+        }
+        absences.sort_by_key(|absence| absence.from);
+        report.count("updates_ended_as_paused", updates.len());
+        for update in updates.into_iter().filter(|&update| longest_ns(update, &absences) <= PAUSE_MIN_NS) {
+            report.violate(Violation::WronglyPaused, format!("{role:?} was not paused in {update:?}"));
+        }
+    }
+}
+
+/// The longest stretch of `span` that the `absences`, which are sorted by their starts, cover without a gap.
+fn longest_ns(span: Span, absences: &[Span]) -> i64 {
+    let (mut longest, mut stretch) = (0, Span { from: span.from, to: span.from });
+    for absence in absences {
+        if absence.from > stretch.to {
+            stretch = *absence;
+        }
+        stretch.to = stretch.to.max(absence.to);
+        longest = longest.max(stretch.to.min(span.to) - stretch.from);
+    }
+    longest
+}
