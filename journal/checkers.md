@@ -1,8 +1,8 @@
 # Three checkers in place of four
 
 **The problem.** Four things judged recorded histories: the simulator, `farline chaos`, the witness, and `cli/tests/outside`. The last two were
-both written from the documents, and each had its own cluster, workers, recorder and checker. The outside check may go once each of its scenes lives on,
-as strict, in another, and somebody else has checked that. It can be read at `e19ba92`.
+both written from the documents, and each had its own cluster, workers, recorder and checker. The outside check could go once each of its scenes lived on,
+as strict, in another, and somebody else had checked that. It can be read at `e19ba92`.
 
 **The options.**
 
@@ -18,36 +18,43 @@ memory and history.
 
 | in the outside check | new home | the reviewer's verdict |
 | --- | --- | --- |
-| `writers_stop_holding_locks`: four steps, three fates, a rival each, late writes rejected, a worker killed and one paused, 2 s | `stop-writers`, `src/stops.rs`, `src/check/stops.rs` | awaited |
-| `any_two_nodes_crash`: ten pairs, and a worker | `every-pair` | awaited |
-| `nodes_fail_during_recovery`: six episodes | `in-recovery` | awaited |
-| `nodes_are_cut_off_with_clients`: three cuts, with no privilege | `cut-with-clients` | awaited |
-| `the_network_flips_bits`: 200 flips, and both messages in the logs | `flip-bits` | awaited |
-| Commits, refusals, failures and unknown outcomes must all come up | `require_every_answer` | awaited |
-| One state, fresh reads, nothing lost, nothing else, conditions, one order | `src/check/replay.rs`, `src/check/order.rs` | awaited |
-| A wait counts as a whole, through failures and further faults | `src/check/limits.rs` | awaited |
-| Direct and shared clients, patient ones and ones with deadlines from 0 to 600 ms | `--direct-machines 2`, `FARLINE_ROUTE=shared`, `--hasty` | awaited |
-| The prober of record 0 | the eager beacon in `src/beacons.rs` | awaited |
-| One client takes a snapshot and another reads at it | the second client of the worker that runs transactions | awaited |
-| The ballast: 100,000 records, exact at the end, and no transfer may fail | 131,072 cells, which the audit reads. A patient worker's update may not fail. | awaited |
-| Replicas agree, and no client fails or meets an undocumented error | the audit, the crews, `unexpected` | awaited |
-| Planted: a torn record, a set from two states, a stale read, a snapshot that moves | `flip_a_bit`, `mix_two_states`, `repeat_an_old_read`, `join_two_snapshots` | awaited |
-| Planted: an update that is lost, happens twice, or happens after it failed | `acknowledge_one_more`, `count_one_more`, `deny_a_commit` | awaited |
-| Planted: an ignored condition, an early refusal, readers that disagree | `lower_a_bound`, `raise_a_bound`, `fork` | awaited |
-| Planted: a long wait, a run of quick failures, locks held too long, a late update | `stall`, `DRILL_PLANTS` | awaited |
+| `writers_stop_holding_locks`: four steps, three fates, a rival each, late writes rejected, a worker killed and one paused, 2 s | `stop-writers`, `src/stops.rs`, `src/check/stops.rs` | Was weaker. A reader's wait, the sleeper's own wait and reads after its answer are now judged too. |
+| `any_two_nodes_crash`: ten pairs, and a worker | `every-pair` | The same faults. The worker that dies is again a patient one behind a relay. |
+| `nodes_fail_during_recovery`: six episodes | `in-recovery` | The same faults. |
+| `nodes_are_cut_off_with_clients`: three cuts, with no privilege | `cut-with-clients` | The same faults. |
+| `the_network_flips_bits`: 200 flips, and both messages in the logs | `flip-bits` | The same faults and checks. |
+| Commits, refusals, failures and unknown outcomes must all come up | `require_every_answer` | As strict. |
+| One state, fresh reads, nothing lost, nothing else, conditions, one order | `src/check/replay.rs`, `src/check/order.rs` | As strict. |
+| A wait counts as a whole, through failures and further faults | `src/check/limits.rs` | Was weaker. An open read of a killed worker now counts, and a process is no longer excused for standing still alone. |
+| Direct and shared clients, patient ones and ones with deadlines from 0 to 600 ms | `--direct-machines 2`, `FARLINE_ROUTE=shared`, `--hasty` | As strict. |
+| The prober of record 0 | the eager beacon in `src/beacons.rs` | As strict. |
+| One client takes a snapshot and another reads at it | the second client of the worker that runs transactions | Was weaker. Only a read at a snapshot may now end as `SnapshotTooOld`. |
+| The ballast: 100,000 records, exact at the end, and no transfer may fail | 131,072 cells, which the audit reads. A patient worker's update may not fail. | Was weaker. The ballast is back as it was, in `src/ballast.rs`. |
+| Replicas agree, and no client fails or meets an undocumented error | the audit, the crews, `unexpected` | Was weaker. Each drill calls `verify` once, and it must succeed. A read may no longer end as `Paused`. |
+| Planted: a torn record, a set from two states, a stale read, a snapshot that moves | `flip_a_bit`, `mix_two_states`, `repeat_an_old_read`, `join_two_snapshots` | As strict. |
+| Planted: an update that is lost, happens twice, or happens after it failed | `acknowledge_one_more`, `count_one_more`, `deny_a_commit` | As strict. |
+| Planted: an ignored condition, an early refusal, readers that disagree | `lower_a_bound`, `raise_a_bound`, `fork` | As strict. |
+| Planted: a long wait, a run of quick failures, locks held too long, a late update | `stall`, `DRILL_PLANTS` | Was weaker. A run of quick failures is now planted too. |
 
-## What differs
+The middle column is the move as it was first made, at `6d65ae0`. The reviewer had written neither check.
 
-- The load has another shape. The ballast kept 256 updates of two records in flight. Four workers now keep 128, of 2 to 4,096 records.
-  Conditions meet on four gates in each of 32 books, and not on 64 records.
-- A worker of the witness adds up a run of quick failures itself, and records one wait. So no doctored recording can try that sum.
-- A read that is still open in a worker when that is killed is not judged. Its open updates are.
-- A client is excused when its own process stood still for 200 ms. Before, all were when the test's process did for 100 ms.
-  Rivals and the clients of beacons are not excused for that at all.
-- The audit calls `verify` up to four times if the call fails. The outside check called it once.
-- Each drill also ends with a checkpoint, a power cut and a restore.
+## What the review changed
 
-Side by side on a busy machine, the five old tests took 56 s and the five drills 57 s. Each drill also passed on two cores.
+- **The load.** The drills first had no ballast, and so made several times fewer updates. With it, `every-pair` committed 480,000 transfers
+  beside the workers' 135,000 updates.
+- **Machine stalls.** The outside check excused everybody when the test's process stood still for 100 ms. The drills excused a worker whenever
+  its own process stood still for 200 ms, even if nothing else did. Now only the time counts in which both stood still, which is as strict as either.
+- **`Paused`.** Neither check had asked whether a client that got this error had been paused. The witness now requires over a second, on end and while
+  the update was in hand, in which the process stood still or did not poll. Two drills gave 53 such errors, and all were justified. Chaos still accepts the error unchecked.
+- Ten more faults are planted, four of them for `Paused`.
+
+## What still differs
+
+- Conditions meet on four gates in each of 32 books, and not on 64 records.
+- A worker adds up a run of failed reads itself, and records one wait. The checker adds up only failed updates.
+- Each drill also ends with a checkpoint, a power cut and a restore. The audits around those still try `verify` up to four times.
+
+Before the review, side by side on a busy machine, the five old tests took 56 s and the five drills 57 s. Each drill also passed on two cores.
 
 ## What the move found
 
