@@ -37,6 +37,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [simulator.md](simulator.md): the simulator, its checker, the bugs that they found, and what they do not see.
 - [review-fixes.md](review-fixes.md): ten bugs that an outside review found, their tests, and what the fixes cost.
 - [chaos.md](chaos.md): faults on real processes, and the bugs that they found.
+- [restructuring.md](restructuring.md): new crates and the field's words, what the renaming broke, and how we know that behaviour stayed.
 - [checkers.md](checkers.md): three checkers in place of four, and where each scene of the fourth went.
 
 **Using it**
