@@ -24,7 +24,7 @@ memory and history.
 | `nodes_are_cut_off_with_clients`: three cuts, with no privilege | `cut-with-clients` | The same faults. |
 | `the_network_flips_bits`: 200 flips, and both messages in the logs | `flip-bits` | The same faults and checks. |
 | Commits, refusals, failures and unknown outcomes must all come up | `require_every_answer` | As strict. |
-| One state, fresh reads, nothing lost, nothing else, conditions, one order | `src/check/replay.rs`, `src/check/order.rs` | As strict. |
+| One state, fresh reads, nothing lost, nothing else, conditions, one order | `src/check/replay.rs`, `src/check/order.rs` | Was weaker. A killed worker's last updates were not recorded, and so any number could appear. They are now recorded before they leave. |
 | A wait counts as a whole, through failures and further faults | `src/check/limits.rs` | Was weaker. An open read of a killed worker now counts, and a process is no longer excused for standing still alone. |
 | Direct and shared clients, patient ones and ones with deadlines from 0 to 600 ms | `--direct-machines 2`, `FARLINE_ROUTE=shared`, `--hasty` | As strict. |
 | The prober of record 0 | the eager beacon in `src/beacons.rs` | As strict. |
@@ -46,7 +46,7 @@ The middle column is the move as it was first made, at `6d65ae0`. The reviewer h
   its own process stood still for 200 ms, even if nothing else did. Now only the time counts in which both stood still, which is as strict as either.
 - **`Paused`.** Neither check had asked whether a client that got this error had been paused. The witness now requires over a second, on end and while
   the update was in hand, in which the process stood still or did not poll. Two drills gave 53 such errors, and all were justified. Chaos still accepts the error unchecked.
-- Ten more faults are planted, four of them for `Paused`.
+- Eleven more faults are planted, four of them for `Paused`.
 
 ## What still differs
 

@@ -39,7 +39,7 @@ pub struct Crew {
     /// The mean time between faults of this machine's workers
     #[arg(long, default_value_t = 20.0)]
     pub seconds_between_faults: f64,
-    /// The impatient workers give up after 100 to 600 ms, and now and then after less than 3 ms
+    /// The impatient workers give up after 100 to 600 ms, and now and then after less than 3 ms; updates are recorded before they leave
     #[arg(long)]
     pub hasty: bool,
 }

@@ -100,7 +100,7 @@ const SALVAGE_PLANTS: [(&str, Violation, Doctor); 6] = [
 ];
 
 /// These need the recording of `stop-writers`.
-const DRILL_PLANTS: [(&str, Violation, Doctor); 15] = [
+const DRILL_PLANTS: [(&str, Violation, Doctor); 16] = [
     ("a sleeper held its rival up for over 2 s", Violation::HeldUp, |recording| {
         stop(recording, true).map(|stop| stop.rival.to = stop.stopped + 2 * SECOND_NS + 1)
     }),
@@ -144,6 +144,11 @@ const DRILL_PLANTS: [(&str, Violation, Doctor); 15] = [
             log.events.push(Event::Attempt(Attempt { answer: Answer::NeverHappened, span, ..model.clone() }));
         }
         Some(())
+    }),
+    ("an update that timed out happened, and its worker was killed later", Violation::Phantom, |recording| {
+        let (_, log) = workers(recording).find(|(lane, _)| worker_of(*lane) == 4)?;
+        log.events.retain(|event| !matches!(event, Event::Finished));
+        commits(log).next_back().map(|attempt| attempt.answer = Answer::NeverHappened)
     }),
     ("a record of the ballast is wrong", Violation::WrongContents, |recording| {
         let mut events = recording.logs.iter_mut().flat_map(|log| &mut log.events);

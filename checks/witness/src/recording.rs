@@ -222,6 +222,8 @@ pub enum Event {
     OldestWait(Option<i64>),
     /// So many transfers of the ballast were acknowledged.
     Transfers(usize),
+    /// An update that is about to leave. With these, a file is complete even if its worker is killed.
+    Sent(Attempt),
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
@@ -321,6 +323,11 @@ impl Log {
         self.events.iter().rev().any(|event| matches!(event, Event::Finished))
     }
 
+    /// Whether it has every update that its worker sent.
+    pub fn is_complete(&self) -> bool {
+        self.is_finished() || self.events.iter().any(|event| matches!(event, Event::Sent(_)))
+    }
+
     /// A killed worker's file may end in the middle of an event, or even of its heading.
     fn parse(bytes: &[u8]) -> Result<Option<Log>> {
         let Ok((heading, mut rest)) = postcard::take_from_bytes(bytes) else { return Ok(None) };
@@ -409,7 +416,9 @@ impl Recording {
 impl Event {
     pub fn book(&self) -> Option<u16> {
         match self {
-            Event::Attempt(Attempt { book, .. }) | Event::Read(Read { book, .. }) => Some(*book),
+            Event::Attempt(Attempt { book, .. })
+            | Event::Sent(Attempt { book, .. })
+            | Event::Read(Read { book, .. }) => Some(*book),
             Event::Heard { news, .. } => Some(news.book),
             _ => None,
         }

@@ -46,10 +46,10 @@ pub fn check(recording: &Recording, skew_ns: i64) -> Report {
     // An excerpt has only one book.
     books.retain(|book| !book.reads.is_empty() || !book.attempts.is_empty());
     report.count("books", books.len());
-    // By lane: whether its worker lived to the end.
-    let finished: HashMap<u16, bool> = (recording.logs.iter())
+    // By lane: whether all its updates were recorded.
+    let complete: HashMap<u16, bool> = (recording.logs.iter())
         .filter_map(|log| match log.heading.role {
-            Role::Worker { lane, .. } => Some((lane, log.is_finished())),
+            Role::Worker { lane, .. } => Some((lane, log.is_complete())),
             _ => None,
         })
         .collect();
@@ -62,7 +62,7 @@ pub fn check(recording: &Recording, skew_ns: i64) -> Report {
                     let mut found = Report::default();
                     // A retired book has no final state to hold the acknowledgements against.
                     if let Some(sequence) = replay::check(&book, &mut found).filter(|_| !book.is_retired()) {
-                        order::check(&book, &sequence, &finished, skew_ns, &mut found);
+                        order::check(&book, &sequence, &complete, skew_ns, &mut found);
                     }
                     waits::check_settling(&book, &recording.faults, skew_ns, &mut found);
                     waits::check_copies(&book, &recording.faults, skew_ns, &mut found);
@@ -96,13 +96,18 @@ fn sort_into_books<'a>(recording: &'a Recording, report: &mut Report) -> Vec<Boo
     let mut books: Vec<Book> = (0..shape.books).map(empty).collect();
     for log in &recording.logs {
         let Heading { role, clock, .. } = log.heading;
+        let mut unanswered = HashMap::new();
         for event in &log.events {
             match (event, role) {
+                (Event::Sent(attempt), Role::Worker { lane, .. }) => {
+                    unanswered.insert(attempt.book, (lane, clock, attempt));
+                }
                 (Event::Read(read), _) => {
                     report.count(if read.snapshot.is_some() { "reads_at_snapshots" } else { "reads" }, 1);
                     books[usize::from(read.book)].reads.push((&log.heading, read));
                 }
                 (Event::Attempt(attempt), Role::Worker { lane, .. }) => {
+                    unanswered.remove(&attempt.book);
                     let what = match attempt.answer {
                         Answer::Committed if is_blocking(worker_of(lane)) => "transactions_committed",
                         Answer::Committed => "updates_committed",
@@ -126,6 +131,7 @@ fn sort_into_books<'a>(recording: &'a Recording, report: &mut Report) -> Vec<Boo
                 _ => {}
             }
         }
+        unanswered.into_iter().for_each(|(book, open)| books[usize::from(book)].attempts.push(open));
     }
     books
 }

@@ -45,7 +45,7 @@ impl Highest {
 pub fn check(
     book: &Book,
     sequence: &Sequence,
-    finished: &HashMap<u16, bool>,
+    complete: &HashMap<u16, bool>,
     skew_ns: i64,
     report: &mut Report,
 ) {
@@ -88,7 +88,7 @@ pub fn check(
             report.violate(Violation::SnapshotMoved, format!("{role:?} read {read:?}"));
         }
     }
-    check_for_phantoms(book, sequence, finished, report);
+    check_for_phantoms(book, sequence, complete, report);
 }
 
 /// A refusal needs enough updates of its gate to have been sent by then. It also tells of a state.
@@ -132,8 +132,8 @@ fn check_refusals(book: &Book, sequence: &Sequence, skew_ns: i64, report: &mut R
     Highest::new(implied, skew_ns)
 }
 
-/// A worker that lived to the end knows of every update of its lane.
-fn check_for_phantoms(book: &Book, sequence: &Sequence, finished: &HashMap<u16, bool>, report: &mut Report) {
+/// A complete recording has every update of its lane.
+fn check_for_phantoms(book: &Book, sequence: &Sequence, complete: &HashMap<u16, bool>, report: &mut Report) {
     let mut possible = vec![0; book.shape.lanes()];
     for &(lane, _, attempt) in &book.attempts {
         possible[usize::from(lane)] +=
@@ -141,7 +141,7 @@ fn check_for_phantoms(book: &Book, sequence: &Sequence, finished: &HashMap<u16, 
     }
     for (lane, possible) in (0..).zip(possible) {
         let more = sequence.final_count(lane).saturating_sub(possible);
-        if more > 0 && finished.get(&lane) == Some(&true) {
+        if more > 0 && complete.get(&lane) == Some(&true) {
             report.violate(
                 Violation::Phantom,
                 format!("lane {lane} has {more} more than its {possible} updates"),

@@ -59,7 +59,7 @@ pub fn check<'a>(book: &Book<'a>, report: &mut Report) -> Option<Sequence<'a>> {
         return None;
     };
     let bounds: HashMap<(u16, u32), [u32; 2]> = (book.attempts.iter())
-        .filter(|(_, _, attempt)| attempt.answer == Answer::Committed)
+        .filter(|(_, _, attempt)| matches!(attempt.answer, Answer::Committed | Answer::InDoubt))
         .map(|&(lane, _, attempt)| ((lane, attempt.number), attempt.bounds))
         .collect();
     let mut reads = book.reads.clone();

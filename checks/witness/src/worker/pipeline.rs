@@ -100,6 +100,9 @@ pub fn run(worker: &mut Worker) -> Result<()> {
 impl Pipeline<'_> {
     /// Makes a call that polls the client, and notes a long time without one. Waiting inside the call is no pause.
     fn attend<T>(&mut self, call: impl FnOnce(&mut Worker) -> T) -> T {
+        if self.worker.crew.hasty {
+            self.worker.recorder.flush();
+        }
         let away = self.worker.clock.since(self.last_polled);
         let result = call(self.worker);
         self.last_polled = self.worker.clock.now();
@@ -159,15 +162,20 @@ impl Pipeline<'_> {
         // Nothing leaves before the next poll, and by now the update has surely been handed over.
         progress.sent = worker.clock.now();
         progress.waiting_since.get_or_insert(progress.sent);
+        if worker.crew.hasty {
+            self.worker.recorder.note(&Event::Sent(self.attempt(book, Answer::InDoubt, false)));
+        }
         Ok(())
     }
 
-    fn note_attempt(&self, book: u16, answer: Answer, asked_later: bool) {
+    fn attempt(&self, book: u16, answer: Answer, asked_later: bool) -> Attempt {
         let Progress { committed, bounds, sent, without_lost, .. } = self.books[usize::from(book)];
         let span = self.worker.clock.since(sent);
-        let attempt =
-            Attempt { book, number: committed + 1, bounds, span, answer, asked_later, without_lost };
-        self.worker.recorder.note(&Event::Attempt(attempt));
+        Attempt { book, number: committed + 1, bounds, span, answer, asked_later, without_lost }
+    }
+
+    fn note_attempt(&self, book: u16, answer: Answer, asked_later: bool) {
+        self.worker.recorder.note(&Event::Attempt(self.attempt(book, answer, asked_later)));
     }
 
     fn clear_doubts(&mut self) -> Result<()> {
