@@ -214,6 +214,16 @@ pub enum Event {
         milliseconds: i64,
     },
     Stop(Stop),
+    /// The worker did not poll its client.
+    Away(Span),
+    /// An update that was in hand for this span ended with `Error::Paused`.
+    Paused(Span),
+    /// Since when the oldest open operation has waited, from now on. A worker that is killed cannot record that wait.
+    OldestWait(Option<i64>),
+    /// So many transfers of the ballast were acknowledged.
+    Transfers(usize),
+    /// An update that is about to leave. With these, a file is complete even if its worker is killed.
+    Sent(Attempt),
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
@@ -313,6 +323,11 @@ impl Log {
         self.events.iter().rev().any(|event| matches!(event, Event::Finished))
     }
 
+    /// Whether it has every update that its worker sent.
+    pub fn is_complete(&self) -> bool {
+        self.is_finished() || self.events.iter().any(|event| matches!(event, Event::Sent(_)))
+    }
+
     /// A killed worker's file may end in the middle of an event, or even of its heading.
     fn parse(bytes: &[u8]) -> Result<Option<Log>> {
         let Ok((heading, mut rest)) = postcard::take_from_bytes(bytes) else { return Ok(None) };
@@ -401,7 +416,9 @@ impl Recording {
 impl Event {
     pub fn book(&self) -> Option<u16> {
         match self {
-            Event::Attempt(Attempt { book, .. }) | Event::Read(Read { book, .. }) => Some(*book),
+            Event::Attempt(Attempt { book, .. })
+            | Event::Sent(Attempt { book, .. })
+            | Event::Read(Read { book, .. }) => Some(*book),
             Event::Heard { news, .. } => Some(news.book),
             _ => None,
         }
