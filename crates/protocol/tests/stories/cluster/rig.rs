@@ -8,7 +8,7 @@ use farline_protocol::map::{Cause, Configuration, Map, Member, Opened};
 use farline_protocol::model::activity::Activity;
 use farline_protocol::model::ids::{CutNumber, Epoch, MemberIndex, NodeId};
 use farline_protocol::model::limits::FIRST_TABLE;
-use farline_protocol::node::{Effect, Node, RpcId, Settings};
+use farline_protocol::node::{Effect, Node, RpcId, Scan, Settings};
 use farline_protocol::wire::message::{self, Request};
 use farline_verbs::outbox::{self, Action, Header};
 use farline_verbs::{Fault, Key, Memory, Outbox, Peer, Tag};
@@ -57,6 +57,8 @@ pub struct Host {
     /// How much longer everything takes that it sends to others.
     pub lag_ms: u64,
     pub has_exited: bool,
+    /// The scans that it has begun.
+    pub scans: Vec<Scan>,
     outbox: Outbox,
     /// Who waits for each of its RPCs.
     callers: BTreeMap<RpcId, (u16, Tag)>,
@@ -135,6 +137,7 @@ impl Rig {
             is_frozen: false,
             lag_ms: 0,
             has_exited: false,
+            scans: Vec::new(),
             outbox: Outbox::default(),
             callers: BTreeMap::new(),
             last_read: Configuration::default(),
@@ -348,6 +351,7 @@ impl Host {
                 }
                 Effect::ReadConfiguration => self.store_request = Some(None),
                 Effect::SwapConfiguration(value) => self.store_request = Some(Some(*value)),
+                Effect::Scan(_, Ok(scan)) => self.scans.push(*scan),
                 Effect::Exit => self.has_exited = true,
                 _ => {}
             }

@@ -123,3 +123,48 @@ fn a_drained_node_stays_while_no_other_machine_can_take_its_shards() {
     rig.run_until(3000, |rig| rig.host(2).has_exited);
     assert_eq!(rig.count_on(4, table), Some(1));
 }
+
+#[test]
+fn a_drained_node_ends_even_if_it_is_late() {
+    let mut rig = Rig::new(4);
+    let table = rig.create(4);
+    hold_copies_from(&mut rig, table, 0);
+    rig.ask(Some(3), &Request::Drain);
+    rig.run_until(1000, |rig| rig.is_holding());
+    rig.host(3).lag_ms = 300;
+    rig.run_until(2000, |rig| !rig.is_active(3));
+    rig.add(table);
+    rig.release();
+    rig.run_until(3000, |rig| rig.host(3).has_exited);
+    assert_eq!((rig.map().members.len(), rig.count_on(4, table)), (3, Some(1)));
+}
+
+#[test]
+fn a_drained_or_late_member_that_is_needed_for_its_log_does_not_cause_map_after_map() {
+    for is_drained in [true, false] {
+        let mut rig = Rig::new(7);
+        let table = rig.create(4);
+        rig.freeze(3);
+        (0..3).for_each(|_| rig.add(table));
+        let spare = rig.map().members[rig.map().shards[0].holders[2].index()].address.port();
+        if is_drained {
+            rig.ask(Some(spare), &Request::Drain);
+            rig.run_until(1000, |rig| rig.cause(spare) == Some(Cause::Drained));
+        } else {
+            rig.host(spare).lag_ms = 300;
+            rig.run_until(2000, |rig| !rig.is_active(spare));
+        }
+        rig.hold(|message| matches!(message.request(), Some(Request::Log(_))));
+        rig.crash(1);
+        rig.crash(2);
+        rig.thaw(3);
+        rig.run_until(FAILOVER_MS, |rig| rig.serving() == [3]);
+
+        // One more map may say that the two are lost.
+        let maps = rig.maps.len();
+        rig.run(4000);
+        assert!(rig.is_active(spare) && rig.maps.len() <= maps + 1);
+        rig.release();
+        rig.assert_reads(table, 3);
+    }
+}

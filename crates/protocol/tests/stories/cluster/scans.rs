@@ -1,0 +1,37 @@
+//! A scan shows one state, also on a replica that has to copy its shard again.
+
+use super::*;
+use farline_protocol::map::Floors;
+use farline_protocol::model::ids::JobId;
+use farline_protocol::model::job::ScanCommand;
+use farline_protocol::wire::message::{Command, Probe};
+
+const SCAN: Command = Command::Scan(ScanCommand { job: JobId(1), save: false, unix_milliseconds: 0 });
+
+/// The table, the id and the count of each record that a node's scan visits, in order.
+fn visits(rig: &mut Rig, node: u16) -> Vec<(usize, u64, u64)> {
+    let (mut scan, mut visits) = (rig.host(node).scans.pop().expect("it has begun a scan"), Vec::new());
+    while scan.step(|it| visits.push((it.table, it.id, it.record[0]))).expect("the scan goes on") {}
+    visits.sort_unstable();
+    visits
+}
+
+#[test]
+fn a_scan_visits_each_record_once_though_its_shard_is_copied_again() {
+    let mut rig = Rig::new(4);
+    let [changed, unchanged] = [2, 2].map(|records| rig.create(records));
+    [changed, unchanged].into_iter().for_each(|table| rig.add(table));
+    rig.command(SCAN);
+    rig.freeze(3);
+    (0..3).for_each(|_| rig.add(changed));
+
+    // The log that node 3 needs is thrown away.
+    let closed = rig.host(1).node.latest_cut().expect("it is a member");
+    let (map, floors) = ((rig.map().cluster, rig.map().epoch), Some(Floors { closed, shards: Vec::new() }));
+    let probe = Request::Probe(Probe { map, is_witness: true, floors, obstacle: None });
+    [1, 2, 4].into_iter().for_each(|node| _ = rig.ask(Some(node), &probe));
+    rig.thaw(3);
+    rig.run_until_calm();
+    assert!(rig.activity(3).totals.bytes_copied > 0 && rig.count_on(3, changed) == Some(4));
+    assert_eq!(visits(&mut rig, 3), [(0, 0, 1), (0, 1, 1), (1, 0, 1), (1, 1, 1)]);
+}
