@@ -45,10 +45,21 @@ fn require_all_happened<'a>(summary: &Summary, things: impl IntoIterator<Item = 
     assert!(missed.is_empty(), "{summary}\nThese never happened: {missed:#?}");
 }
 
+/// No time bound is promised outside the envelope, but runs that have always kept the 5 s there must go on doing so.
+fn require_no_stall_outside_the_envelope(summary: &Summary) {
+    assert!(
+        !summary.counts.contains_key("slack: runs with a stall over 5 s outside the envelope"),
+        "{summary}"
+    );
+}
+
 #[test]
 fn fixed_seeds_keep_every_promise_and_reach_the_rare_branches() {
     let summary = require_all_pass(FIXED_SEEDS);
     require_all_happened(&summary, MUST_HAPPEN.lines());
+    require_no_stall_outside_the_envelope(&summary);
+    // Bad weather alone can make a node late, but seldom.
+    assert!(summary.counts.get("slack: a healthy node trails").is_none_or(|&times| times <= 5), "{summary}");
 }
 
 #[test]
@@ -65,6 +76,7 @@ fn scripts_that_failed_once_strike_all_their_faults_and_pass() {
         report
     });
     assert!(summary.runs >= 97, "{summary}");
+    require_no_stall_outside_the_envelope(&summary);
 }
 
 #[test]
@@ -176,51 +188,67 @@ fn a_seed_replays_exactly() {
 
 #[cfg(feature = "sabotage")]
 mod without {
-    use super::{DROPPING_SEEDS, RACING_SEEDS, TRAILING_SEEDS, cores, quietly, sweep};
+    use super::{DROPPING_SEEDS, RACING_SEEDS, TRAILING_SEEDS, cores};
+    use farline_simulator::{Detail, Script, run, sweep};
     use farline_verbs::rules::Rule;
+    use std::ops::Range;
 
-    const SEEDS_MAX: usize = 20_000;
+    /// Of the runs that suit a rule, one in fifteen or more does harm without it. A test ends at the first.
+    const RUNS_MAX: u64 = 100;
 
     /// A stall or a panic might only show that the code around the rule expects it. These show harm.
-    const HARM: [&str; 3] = ["no serial order", "saw bit", "was acknowledged when"];
+    const HARM: [&str; 4] = ["no serial order", "saw bit", "was acknowledged when", "the replicas of"];
 
-    fn some_seed_fails(rule: Rule) {
-        let ranges = [0..SEEDS_MAX as u64, RACING_SEEDS, DROPPING_SEEDS, TRAILING_SEEDS];
-        let seeds = (0..).flat_map(|index| ranges.clone().map(|range| range.start + index));
-        let summary = sweep(seeds.take(SEEDS_MAX), cores().min(8), 1, |seed| {
-            let mut report = rule.without(|| quietly(seed));
+    fn seeds(range: Range<u64>) -> impl Fn(u64) -> Script + Sync {
+        move |index| Script::draw(range.start + index)
+    }
+
+    /// The same faults under ever other traffic.
+    fn script(text: &str) -> impl Fn(u64) -> Script + Sync {
+        move |seed| {
+            let mut script: Script = text.parse().unwrap();
+            script.seed = seed;
+            script
+        }
+    }
+
+    fn some_run_does_harm(rule: Rule, script_of: impl Fn(u64) -> Script + Sync) {
+        let summary = sweep(0..RUNS_MAX, cores().min(4), 1, |index| {
+            let mut report = rule.without(|| run(&script_of(index), Detail::Quiet));
             report.violation.take_if(|violation| !HARM.iter().any(|harm| violation.contains(harm)));
+            report.seed = index;
             report
         });
-        let (&seed, violation) = summary.violations.first_key_value().expect("no seed needs the rule");
-        println!("without {rule:?}, seed {seed}: {violation}");
-        assert_eq!(quietly(seed).violation, None, "seed {seed} fails with {rule:?} in force too");
+        let (&index, violation) = summary.violations.first_key_value().expect("no run needs the rule");
+        let script = script_of(index);
+        println!("without {rule:?}, seed {}: {violation}", script.seed);
+        assert_eq!(run(&script, Detail::Quiet).violation, None, "it fails with {rule:?} in force too");
     }
 
     macro_rules! rules {
-        ($($name:ident: $rule:ident,)*) => {$(
+        ($($name:ident: $rule:ident in $runs:expr,)*) => {$(
             #[test]
             fn $name() {
-                some_seed_fails(Rule::$rule);
+                some_run_does_harm(Rule::$rule, $runs);
             }
         )*};
     }
 
     rules! {
-        r1_keys_checked_at_touch: R1,
-        r3_stamps_agree: R3,
-        r4_ready_only_when_posted: R4,
-        r5_closed_only_when_applied: R5,
-        r6_one_state_per_read: R6,
-        r8_locks_void_only_when_closed: R8,
-        r10_sealed_members_stop: R10,
-        r12_restarted_means_empty: R12,
-        c1_posted_to_spares_too: C1,
-        c2_applied_only_when_stored: C2,
-        c3_witnesses_vouch_for_each_read: C3,
-        c4_serving_only_when_caught_up: C4,
-        c5_log_kept_until_three_have_applied_it: C5,
-        c6_replay_from_where_the_copy_began: C6,
-        c7_no_state_that_was_passed_over: C7,
+        r1_keys_checked_at_touch: R1 in seeds(RACING_SEEDS),
+        r3_stamps_agree: R3 in seeds(RACING_SEEDS),
+        r4_ready_only_when_posted: R4 in seeds(RACING_SEEDS),
+        r5_closed_only_when_applied: R5 in seeds(RACING_SEEDS),
+        r6_one_state_per_read: R6 in seeds(RACING_SEEDS),
+        r8_locks_void_only_when_closed: R8 in script(include_str!("fraying.ron")),
+        r10_sealed_members_stop: R10 in seeds(DROPPING_SEEDS),
+        r12_restarted_means_empty: R12 in seeds(DROPPING_SEEDS),
+        c1_posted_to_spares_too: C1 in seeds(TRAILING_SEEDS),
+        c2_applied_only_when_stored: C2 in seeds(DROPPING_SEEDS),
+        c3_witnesses_vouch_for_each_read: C3 in seeds(RACING_SEEDS),
+        c4_serving_only_when_caught_up: C4 in seeds(TRAILING_SEEDS),
+        c5_log_kept_until_three_have_applied_it: C5 in seeds(TRAILING_SEEDS),
+        c6_replay_from_where_the_copy_began: C6 in seeds(TRAILING_SEEDS),
+        c7_no_state_that_was_passed_over: C7 in seeds(TRAILING_SEEDS),
     }
 }

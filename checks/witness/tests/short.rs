@@ -1,5 +1,5 @@
 //! The short form: one run with faults, its recording doctored in every way, one with lasting faults, a few
-//! seconds of scanning, a split with and without R7, two crashes just after two drops, and the drills.
+//! seconds of scanning, a split with and without C3, two crashes just after two drops, and the drills.
 
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
@@ -142,7 +142,7 @@ fn the_far_side_of_a_split_serves_nothing_old_but_does_without_r7() {
 
     if cfg!(feature = "sabotage") {
         let mut command = split();
-        command.env("FARLINE_WITHOUT", "R7").args(["--seed", "1", "--farline"]).arg(farline());
+        command.env("FARLINE_WITHOUT", "C3").args(["--seed", "1", "--farline"]).arg(farline());
         let output = command.arg("--directory").arg(scratch.join("without")).output().unwrap();
         assert_eq!(output.status.code(), Some(1), "is `farline-cli/sabotage` in this build? {output:?}");
         let report: Value = serde_json::from_slice(&output.stdout).unwrap();

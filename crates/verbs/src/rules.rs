@@ -60,7 +60,9 @@ mod sabotage {
         use Rule::*;
         let name = std::env::var("FARLINE_WITHOUT").ok()?;
         let rules = [R1, R2, R3, R4, R5, R6, R8, R10, R12, C1, C2, C3, C4, C5, C6, C7];
-        rules.into_iter().find(|rule| format!("{rule:?}") == name).map(|rule| rule as u8)
+        let rule = rules.into_iter().find(|rule| format!("{rule:?}") == name);
+        // To take nothing out would let a run seem to show that the rule is not needed.
+        Some(rule.unwrap_or_else(|| panic!("FARLINE_WITHOUT is {name:?}, which is none of {rules:?}")) as u8)
     });
 
     thread_local! {

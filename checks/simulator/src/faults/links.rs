@@ -73,7 +73,7 @@ impl World {
             _ => "fault: machine cut off one way",
         };
         side.iter().for_each(|&near| self.hurt(what, near));
-        // For R7: the workers beside it could go on reading a state that the others have left behind.
+        // For C3: the workers beside it could go on reading a state that the others have left behind.
         self.stage.diary.add("fault: the sequencer is cut off", nodes.contains(&Victim::Sequencer).into());
         self.partition(&side, &others, stops, lasts)
     }

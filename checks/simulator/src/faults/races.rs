@@ -35,7 +35,7 @@ impl World {
         running.find(|worker| worker.steps_begun.contains(&CommitStep::Post)).map(|worker| worker.id)
     }
 
-    /// For R11: the members then seal with different last cuts.
+    /// For C2: the members then seal with different last cuts.
     pub(super) fn crash_in_mid_cut(&mut self, lasts: Span) -> Result<Struck, Violation> {
         if !self.await_moment(Moment::CutReaches(Victim::Sequencer), AMBUSH_MAX)? {
             return Ok(None);

@@ -37,7 +37,7 @@ impl Stage<'_> {
         Ok(child)
     }
 
-    /// For R7. The sequencer is cut off too, so that its side has all that a read needs but the rest of shard 0.
+    /// For C3. The sequencer is cut off too, so that its side has all that a read needs but the rest of shard 0.
     pub(super) fn split(&mut self, machines: &[usize], sequencer: usize, cut_off: usize) -> Result<()> {
         let mut machines = machines.to_vec();
         machines.sort_by_key(|&machine| machine != sequencer);

@@ -5,7 +5,6 @@ use crate::map::{Base, COPIES, Cause, Inventory, Map, Member, Standing, Survey, 
 use crate::model::ids::{CutNumber, MemberIndex, NodeId};
 use crate::node::detector::{FailureDetector, Observed, Verdict};
 use crate::wire::message::Status;
-use farline_verbs::rules::Rule;
 use std::cmp::Reverse;
 
 /// With more of its budget for the log used on any member, the member that is furthest behind is replaced.
@@ -256,12 +255,7 @@ impl<'a> View<'a> {
                 "a member is no longer needed",
             ),
             (
-                &|| {
-                    any_member(&|node| {
-                        described(node).draining != map.members[node].draining
-                            || (described(node).id != map.members[node].id && !Rule::R12.holds())
-                    })
-                },
+                &|| any_member(&|node| described(node).draining != map.members[node].draining),
                 "a node is draining",
             ),
             (&|| map.active().any(can_step_aside), "a node has been drained"),

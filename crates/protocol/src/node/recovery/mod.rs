@@ -70,6 +70,10 @@ impl Recovery {
             }
             let follower = had.unwrap_or_else(|| {
                 tables.take_shard(shared, shard);
+                // R12: a new process has nothing, whatever an earlier one at its address had.
+                if !Rule::R12.holds() && role.duty(shard).serves {
+                    return Follower::complete(role.map.began);
+                }
                 Follower::empty(shard, metadata, tables)
             });
             self.followers.insert(shard, follower.in_new_epoch());
