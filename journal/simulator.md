@@ -9,7 +9,8 @@
 
 Ordinary seeds have 3 to 10 nodes. The billion from 1,000,000,000 have [large clusters](#large-clusters), the next have
 [slow members](#slow-members) ([several at once](slow-members.md) from 2,100,000,000), the next aim at [rare races](#racing-seeds), and the next [stall links](stalled-links.md) beside slow nodes.
-The suite runs fixed and new seeds of these kinds. The fixed ones are the same on any machine.
+From 5,000,000,000 two crashes follow a member's stepping aside, from 6,000,000,000 the machines are [overloaded](#overload), and from 7,000,000,000
+two crashes meet [a member's return](#members-that-trail). The suite runs fixed and new seeds of these kinds. The fixed ones are the same on any machine.
 
 ## Scripts
 
@@ -74,6 +75,28 @@ Of the first 200 seeds, none had a wrong history, and **37 fail**, each after an
 So their test is ignored for now: `cargo test -p farline-simulator overload -- --ignored`. The simulated host does not tell its node how hard it works,
 so the detector's excuses for an overworked member never apply here.
 
+## Members that trail
+
+In the seeds from 7,000,000,000, three faults in four pause a node or cut it off for 0.3 to 7 s, just as a cut reaches it. Two crashes follow, a moment
+after up to three further changes in the configuration store, and so at some step of its stepping aside or coming back. They aim at the last serving replicas of a shard and at
+the sequencer. The load is three times the usual, and half the runs give the log only 4 or 32 KiB, so that members are replaced and updates wait.
+
+Three checks had to change with the design. Somebody who had not changed them compared each with its former self, and found all three too lenient.
+
+| check | what was too lenient | what it does now |
+| --- | --- | --- |
+| Three copies at an acknowledgement (`audit.rs`). A log now counts as a copy. | Any dead spare counted, even one that had died before the update began. Holders that were excused in different epochs added up. | The logs of dead nodes are kept and read. Only the inboxes go unseen, so a holder is excused only if its epoch has ended, it has not learnt so, and it was alive when the update began. All that are excused must be of one epoch. |
+| When the cluster must serve (`outlook.rs`). | If a shard's serving replicas were paused or cut off, nothing was required. If they were dead, any one other fault excused the cluster. | A connected group must serve whenever it lacks at most two machines, counting those that have crashed since the cluster was last whole. |
+| The 5 s (`progress.rs`), which are promised only while at most two machines are faulty and three are well. | A stall outside that envelope was counted, and no test looked at the count. That included reads on two machines. | The 1,000 fixed seeds and the kept scripts must have no such stall, as before. In other seeds it is only counted. |
+
+A healthy node that is made to trail loses nothing, so that is no longer a violation, as its being dropped was. It happened once in the fixed seeds, and the test
+allows five. To take a healthy node for lost, or to leave it out of a map, is a violation.
+
+Two things are still weaker than they were. After three crashes no shard has to be recoverable unless it has a serving replica, where the former check
+worked out whether the survivors had enough. And the longest stall of a sweep now leaves out the time outside the envelope, so it cannot be compared with those below.
+
+Four kept scripts (275, 3051559, 2100122280 and 2100712465) named a victim or a link that no longer exists at that moment. Each now strikes the equivalent one, and says so.
+
 ## Deciding strict serializability
 
 In general it is NP-hard, so the workload has to give the order away.
@@ -113,7 +136,9 @@ The tests remove each rule and require harm, since a mere stall might only show 
 | R12 | 59 | 5 | 24 |
 | R13 | 54 | 222 | 26 |
 
-That is at ac2946f. R1, R7, R8 and R11 have [seeds of their own](#racing-seeds), and the tests try those and ordinary ones in turn.
+That is at ac2946f, before the C rules replaced R7, R9, R11 and R13. Each test now draws from the range that suits its rule, and gives up after 100 runs.
+All fifteen found harm within their first 11 runs. Without R8 only 5 of 120 [racing seeds](#racing-seeds) do harm, so it has a script of its own, `tests/fraying.ron`, with which 13 of 40 do.
+R12 was at first taken out only of the map and the failure detector. The restarted process then knew that its replicas were empty, and C4 kept it from serving. Now it also takes them for complete.
 R2 needs real threads, and is tested in the fabric.
 
 Eight changes by hand, 2,400 seeds each, before node faults were added: it caught no fence after `applied`, no flush
@@ -423,5 +448,5 @@ The 100,300 committed 37.7 M updates and undid 26,510 cuts. 3,703 ended in need 
 
 A node's turn is atomic, so the order of the applier's own writes is not tested, nor are the real agent, the relay's own code and
 threads: `journal/chaos.md` covers those. It takes no checkpoint. It uses unsigned integers and two comparisons only.
-Images that wait for fresh memory are counted as held without being seen. Clocks run at the same rate.
+The inboxes of a holder that has missed the end of its epoch are counted as a copy without being seen. Clocks run at the same rate.
 Its clusters have at most 26 nodes and little data, so a change of map takes milliseconds. A worker's own computing costs nothing.

@@ -8,7 +8,7 @@ use super::world::World;
 use farline_history::{Operation, OperationId, Request};
 use farline_protocol::Time;
 use farline_protocol::map::{COPIES, Cause, Configuration, Map};
-use farline_protocol::model::ids::{MemberIndex, NodeId, ShardId, TableId};
+use farline_protocol::model::ids::{NodeId, ShardId, TableId};
 use farline_protocol::model::slot;
 use farline_protocol::model::table::Place;
 use farline_protocol::node::Node;
@@ -82,35 +82,36 @@ impl World {
                 .stores
                 .iter()
                 .filter(|it| it.table == place.table() && has_it(&held(&it.region, place).1));
-            let in_log = self.hosts.values().filter(|host| has_it(&logged(&host.node, place)));
-            let nodes = in_table.map(|store| store.node).chain(in_log.map(|host| host.id));
-            let nodes = nodes.chain(self.holders_out_of_sight(place.shard(), *started));
-            let machines: BTreeSet<_> = nodes.map(|node| self.stage[node].machine).collect();
-            if machines.len() < COPIES {
+            let hosts = self.hosts.values().chain(self.dead_hosts.iter().map(|(_, host)| host));
+            let in_log = hosts.filter(|host| has_it(&logged(&host.node, place)));
+            let machine = |node: ProcessId| self.stage[node].machine;
+            let machines: BTreeSet<_> =
+                in_table.map(|store| store.node).chain(in_log.map(|host| host.id)).map(machine).collect();
+            // One epoch took the update, so the holders of different epochs do not add up.
+            let make_up_for_it = |unseen: Vec<ProcessId>| {
+                (&machines | &unseen.into_iter().map(machine).collect()).len() >= COPIES
+            };
+            if machines.len() < COPIES
+                && !self.holders_out_of_sight(place.shard(), *started).any(make_up_for_it)
+            {
                 return Err(format!("{update:?} was acknowledged when {cell:?} had it only on {machines:?}"));
             }
         }
         Ok(())
     }
 
-    /// The holders of a shard, since the moment `from`, whose copy of an update the audit cannot see. It went with a
-    /// dead spare's log, or is in the inbox of one that has yet to learn how its epoch ended.
-    fn holders_out_of_sight(&self, shard: ShardId, from: Time) -> Vec<ProcessId> {
-        let mut nodes = Vec::new();
-        for (index, (_, map)) in self.maps.iter().enumerate() {
-            let ended = self.maps.get(index + 1).map(|&(moment, _)| moment);
-            let placement = map.placement(shard);
-            for holder in placement.holders.iter().filter(|_| ended.is_none_or(|moment| moment >= from)) {
-                let node =
-                    self.process_of(&map.members[holder.index()]).expect("every member has had a process");
-                let is_out_of_sight = match self.hosts.get(&node) {
-                    Some(host) => ended.is_some() && host.node.epoch() <= Some(map.epoch),
-                    None => ended.is_some() || !placement.serving().contains(holder),
-                };
-                nodes.extend(is_out_of_sight.then_some(node));
-            }
-        }
-        nodes
+    /// For each epoch that has ended since the moment `from`, the holders of a shard that were alive at that moment
+    /// and have not learnt of the end. They have the epoch's last cut in their inboxes, which the audit cannot read.
+    fn holders_out_of_sight(&self, shard: ShardId, from: Time) -> impl Iterator<Item = Vec<ProcessId>> {
+        let ended = self.maps.windows(2).filter(move |pair| pair[1].0 >= from).map(|pair| &pair[0].1);
+        ended.map(move |map| {
+            let died_since = self.dead_hosts.iter().filter(|(died, _)| *died >= from).map(|(_, host)| host);
+            let holds = |id| map.index_of(id).is_some_and(|it| map.placement(shard).holders.contains(&it));
+            (self.hosts.values().chain(died_since))
+                .filter(|host| holds(host.member.id) && host.node.epoch() <= Some(map.epoch))
+                .map(|host| host.id)
+                .collect()
+        })
     }
 
     /// A new map leaves out only nodes that have failed or have been drained, unless links have failed too.
@@ -120,15 +121,17 @@ impl World {
         };
         self.maps.push((self.stage.now, Arc::clone(new)));
         let Some(old) = before.map() else { return Ok(()) };
-        let is_set_aside = |member| {
-            new.index_of(old.members[MemberIndex::index(member)].id)
-                .is_some_and(|it| new.cause(it) == Some(Cause::Late))
-        };
-        for member in old.active().filter(|&member| is_set_aside(member)) {
-            if !self.watch.hurt.contains(&machine_of(old.members[member.index()].address))
-                && !self.watch.links_failed
-            {
-                self.stage.diary.count("slack: a healthy node trails");
+        for member in old.active().map(|member| &old.members[member.index()]) {
+            if self.watch.links_failed || self.watch.hurt.contains(&machine_of(member.address)) {
+                continue;
+            }
+            match new.index_of(member.id).and_then(|it| new.cause(it)) {
+                Some(Cause::Late) => self.stage.diary.count("slack: a healthy node trails"),
+                Some(Cause::Lost) => {
+                    let (address, epoch) = (member.address, new.epoch);
+                    return Err(format!("the healthy node at {address} was taken for lost in epoch {epoch}"));
+                }
+                _ => {}
             }
         }
         // One that was asked to go has been drained only if another replica has become whole in each of its places.

@@ -83,10 +83,18 @@ impl World {
             && positions(members).all(|position| neighbours[position] & members == members);
         let register_works = self.config_store.outages == 0 && self.config_store.flaws == 0;
         let near_register = those(&|id| register_works && paths.reach(machine(id), REGISTER));
+        // Any two machines may be missing, also when they have all the serving replicas of a shard.
+        let lacks_at_most_two = |group: Group| {
+            let outside = map.members.iter().zip(&of_member).filter(|&(_, bit)| bit & group == 0);
+            let mut missing = self.watch.crashed.clone();
+            missing.extend(outside.map(|(member, _)| machine_of(member.address)));
+            map.makes_cuts() && missing.len() < COPIES
+        };
         // A group is *able* if it has every shard. Machines beyond three make no difference.
         let machines_if_able = |group: Group| {
             let machines: BTreeSet<_> = positions(group).map(|position| machine(healthy[position])).collect();
-            let is_able = holders_of_shards.iter().flatten().all(|holders| holders & group != 0);
+            let is_able = lacks_at_most_two(group)
+                || holders_of_shards.iter().flatten().all(|holders| holders & group != 0);
             is_able.then_some(machines.len().min(COPIES))
         };
         // For each number of machines, the nodes that are in an able group with so many.

@@ -39,6 +39,8 @@ pub struct World {
     /// Those that are alive.
     pub hosts: BTreeMap<ProcessId, Host>,
     pub workers: BTreeMap<ProcessId, Worker>,
+    /// The nodes that have crashed, and when. The audit still reads their logs.
+    pub dead_hosts: Vec<(Time, Host)>,
     /// Every member that there has been, and its process.
     lives: Vec<(NodeId, ProcessId)>,
     /// Every region in which a node has held a table.
@@ -78,6 +80,7 @@ impl World {
             config_store: ConfigStore::default(),
             hosts: BTreeMap::new(),
             workers: BTreeMap::new(),
+            dead_hosts: Vec::new(),
             lives: Vec::new(),
             stores: Vec::new(),
             maps: Vec::new(),

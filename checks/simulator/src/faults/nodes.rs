@@ -27,6 +27,7 @@ impl World {
             if let Some(host) = self.hosts.remove(&id) {
                 self.network.bury(&mut self.stage, id, farewell);
                 self.heal_at(until, Remedy::RestartNode(host.member.address));
+                self.dead_hosts.push((self.stage.now, host));
             } else {
                 self.kill_worker(id, farewell, until);
             }
