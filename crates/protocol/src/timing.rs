@@ -79,7 +79,7 @@ pub const LOST_AFTER: Duration = Duration::from_secs(5);
 /// A node becomes active when it has been prompt for this long.
 pub const PROBATION: Duration = Duration::from_millis(500);
 /// If it is late again so soon after coming back, its next probation is twice as long.
-pub const RELAPSE_WITHIN: Duration = Duration::from_secs(4);
+pub const RELAPSE_WITHIN: Duration = Duration::from_secs(10);
 /// A monitor lets each one before it have so long to propose, and a rival so long to finish.
 pub const TURN: Duration = Duration::from_millis(200);
 /// A monitor that would leave out more machines than it keeps lets those go first.

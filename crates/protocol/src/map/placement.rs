@@ -2,7 +2,7 @@
 
 use super::arrangement::{COPIES, Cause, Follower, Map, Member, Placement, Standing, Trailing};
 use super::survey::{Base, Survey};
-use crate::model::ids::{CutNumber, Epoch, MemberIndex, ShardId};
+use crate::model::ids::{CutNumber, Epoch, MemberIndex, NodeId, ShardId};
 use farline_verbs::rules::Rule;
 use std::cmp::Reverse;
 
@@ -21,6 +21,8 @@ pub struct Succession<'a> {
     pub previous_epoch: Epoch,
     /// Its members. Those of the old map that are missing have ended, or have been given up.
     pub members: Vec<(Member, Standing)>,
+    /// Those of them that are late, but stay active because there is no doing without them.
+    pub late: Vec<NodeId>,
     /// The memory that one replica of one shard takes, over all tables.
     pub shard_bytes: u64,
     /// No shard needs its log up to this cut.
@@ -51,6 +53,7 @@ impl Succession<'_> {
 
         let mut loads = Loads::new(&map, self.shard_bytes);
         map.shard_ids().for_each(|shard| loads.add_copies(&mut map, shard));
+        map.shard_ids().for_each(|shard| loads.relieve(&mut map, shard, &self.late));
         if map.short_shards() == 0 {
             map.shard_ids().for_each(|shard| loads.even_out(&mut map, shard));
         }
@@ -147,6 +150,22 @@ impl Map {
         }
         map.choose_primaries();
         map
+    }
+
+    /// Whether the next map would begin a copy that lets one of the `late` members step aside.
+    pub(crate) fn can_relieve(&self, late: &[NodeId], shard_bytes: u64) -> bool {
+        let mut loads = None;
+        self.shard_ids().filter(|&shard| self.rests_on(shard, late)).any(|shard| {
+            loads.get_or_insert_with(|| Loads::new(self, shard_bytes)).relief(self, shard, late).is_some()
+        })
+    }
+
+    /// Whether a shard is what keeps one of the `late` members active, and no replica is on its way to end that.
+    fn rests_on(&self, shard: ShardId, late: &[NodeId]) -> bool {
+        let placement = self.placement(shard);
+        matches!(placement.serving(), [only] if late.contains(&self.members[only.index()].id))
+            && !placement.followers.iter().any(|follower| self.is_active(follower.member))
+            && self.machines_of(self.active()) > COPIES
     }
 
     /// Whether a member has been asked to leave, and has no part in any shard.
@@ -299,6 +318,20 @@ impl Loads {
             let Some(member) = self.copier(map, shard, &staying, |_, _| true) else { return };
             self.add_follower(map, shard, member);
             staying.push(member);
+        }
+    }
+
+    fn relief(&mut self, map: &Map, shard: ShardId, late: &[NodeId]) -> Option<MemberIndex> {
+        let replicas: Vec<_> = map.placement(shard).replicas().collect();
+        self.copier(map, shard, &replicas, |member, _| !member.draining && !late.contains(&member.id))
+    }
+
+    /// Gives a shard whose replicas are all late a further one, so that the last of them can step aside too.
+    fn relieve(&mut self, map: &mut Map, shard: ShardId, late: &[NodeId]) {
+        if map.rests_on(shard, late)
+            && let Some(member) = self.relief(map, shard, late)
+        {
+            self.add_follower(map, shard, member);
         }
     }
 

@@ -23,7 +23,7 @@ use std::time::Duration;
 /// A node that is not active has little to do, so it is held to a limit this many times lower.
 const IDLE_STRICTNESS: u32 = 4;
 /// Probation doubles with each relapse, so many times at most.
-const RELAPSES_MAX: u8 = 4;
+const RELAPSES_MAX: u8 = 5;
 
 /// What this node makes of another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -69,6 +69,7 @@ fn follow(old: &Map, roll: Roll, has_finished: impl Fn(MemberIndex, ShardId) -> 
         survey,
         previous_epoch: old.epoch,
         members: roll.into_iter().map(standing).collect(),
+        late: Vec::new(),
         shard_bytes: SHARD_BYTES,
         floor: old.began,
     };

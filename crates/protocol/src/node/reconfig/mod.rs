@@ -322,7 +322,9 @@ impl Reconfiguration {
         let has_newer_map = |status: &Status| status.map.is_some_and(|(_, epoch)| epoch > map.epoch);
         let is_behind = detector.nodes.iter().flat_map(|observed| &observed.status).any(has_newer_map);
         let tables_have_changed = replica.metadata().is_some_and(|it| it.table_changes != self.table_changes);
-        let reason = choice.as_ref().ok().and_then(|chosen| view.reason(chosen, tables_have_changed));
+        let shard_bytes = replica.metadata().map_or(u64::MAX, |it| it.shard_bytes());
+        let reason =
+            choice.as_ref().ok().and_then(|chosen| view.reason(chosen, shard_bytes, tables_have_changed));
         if self.proposal.is_none() {
             // Anything else that is lacking has only not been reported yet.
             let obstacle = choice.as_ref().err().filter(|_| view.missing().next().is_some());

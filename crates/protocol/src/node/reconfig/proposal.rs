@@ -215,6 +215,7 @@ impl Proposal {
             },
             previous_epoch: self.base.previous_epoch(),
             members: Vec::new(),
+            late: view.late(chosen),
             shard_bytes: metadata.shard_bytes(),
             floor: view.floor,
         };

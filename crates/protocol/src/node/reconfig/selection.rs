@@ -214,6 +214,13 @@ impl<'a> View<'a> {
         nodes.filter_map(|(node, observed)| Some((observed.member.clone(), standing(node)?))).collect()
     }
 
+    /// The `chosen` members that would trail if they could be done without.
+    pub fn late(&self, chosen: &[bool]) -> Vec<NodeId> {
+        let late =
+            (0..chosen.len()).filter(|&node| chosen[node] && self.fitness(node) == Fitness::LateMember);
+        late.map(|node| self.detector.nodes[node].member.id).collect()
+    }
+
     /// Whether some active member has been sealed, so that no cut can close.
     pub fn is_half_changed(&self) -> bool {
         let is_sealed = |status: &Status| status.sealed > self.map().epoch;
@@ -221,7 +228,12 @@ impl<'a> View<'a> {
     }
 
     /// Why there should be a new map with the `chosen` nodes active, if there should.
-    pub fn reason(&self, chosen: &[bool], tables_have_changed: bool) -> Option<&'static str> {
+    pub fn reason(
+        &self,
+        chosen: &[bool],
+        shard_bytes: u64,
+        tables_have_changed: bool,
+    ) -> Option<&'static str> {
         let (map, hopeless) = (self.map(), self.hopeless());
         let any_member = |test: &dyn Fn(usize) -> bool| (0..map.members.len()).any(test);
         let trails = |node: usize| !self.is_active(node);
@@ -231,7 +243,7 @@ impl<'a> View<'a> {
         };
         let can_step_aside = |member: MemberIndex| map.is_drained(member) && self.floor >= map.began;
         let described = |node: usize| &self.detector.nodes[node].member;
-        let reasons: [(&dyn Fn() -> bool, _); 10] = [
+        let reasons: [(&dyn Fn() -> bool, _); 11] = [
             (&|| any_member(&|node| self.is_active(node) && !chosen[node]), "members are late or gone"),
             (&|| self.is_half_changed(), "the last change was left half done"),
             (&|| any_member(&|node| trails(node) && chosen[node]), "a member is coming back"),
@@ -245,6 +257,7 @@ impl<'a> View<'a> {
                 },
                 "a member that trails is to be replaced",
             ),
+            (&|| map.can_relieve(&self.late(chosen), shard_bytes), "a shard has only late replicas"),
             (&|| map.is_rebuilding() && map.active().all(has_caught_up), "replicas have caught up"),
             (
                 &|| {

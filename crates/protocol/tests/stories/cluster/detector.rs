@@ -1,6 +1,7 @@
 //! Who is set aside, and when it comes back.
 
 use super::*;
+use farline_protocol::model::ids::{MemberIndex, ShardId};
 
 /// Runs for so long with one update after another.
 fn work(rig: &mut Rig, table: Shape, milliseconds: u64) {
@@ -81,6 +82,25 @@ fn two_slow_machines_of_five_trail_but_three_are_what_is_usual() {
 }
 
 #[test]
+fn a_shard_whose_replicas_are_all_late_gets_another_so_that_all_three_can_trail() {
+    let mut rig = Rig::with_many_shards(7);
+    let table = rig.create(512);
+    let number = |member: &MemberIndex| rig.map().members[member.index()].address.port();
+    let late: Vec<_> = rig.map().placement(ShardId(1)).holders.iter().map(number).collect();
+    let shared =
+        rig.map().shards.iter().filter(|it| it.holders.iter().all(|it| late.contains(&number(it)))).count();
+    late.iter().for_each(|&node| rig.host(node).lag_ms = 60);
+    work(&mut rig, table, 4000);
+    assert!(late.iter().all(|&node| rig.cause(node) == Some(Cause::Late)));
+    let replicas = |rig: &Rig| rig.map().shards.iter().flat_map(|it| it.replicas()).count();
+    assert_eq!(replicas(&rig), 3 * rig.map().shards.len() + shared, "no other shard is copied");
+
+    late.iter().for_each(|&node| rig.host(node).lag_ms = 0);
+    rig.run_until_calm();
+    assert_eq!(replicas(&rig), 3 * rig.map().shards.len());
+}
+
+#[test]
 fn slowness_never_takes_the_cluster_below_three_machines_and_a_slow_sequencer_that_stays_is_not_overtaken() {
     for (count, slow) in [(3, &[3][..]), (3, &[1]), (4, &[3, 4]), (4, &[1, 2])] {
         let mut rig = Rig::new(count);
@@ -136,7 +156,7 @@ fn a_new_witness_does_not_blame_the_sequencer_for_missing_two_members_that_it_ha
 fn probation_doubles_with_each_quick_relapse_and_starts_afresh_after_a_calm_while() {
     let mut rig = Rig::new(4);
     for (calm_ms, probation_ms) in
-        [(0, 500), (0, 1000), (0, 2000), (0, 4000), (0, 8000), (0, 8000), (8000, 500)]
+        [(0, 500), (0, 1000), (0, 2000), (0, 4000), (0, 8000), (0, 16_000), (0, 16_000), (16_000, 500)]
     {
         rig.run(calm_ms + 10);
         rig.freeze(3);
