@@ -1,5 +1,6 @@
 //! The short form: one run with faults, its recording doctored in every way, one with lasting faults, a few
-//! seconds of scanning, a split with and without C3, two crashes just after two drops, and the drills.
+//! seconds of scanning, a split with and without C3, two crashes while two nodes trail, the death of the last two,
+//! and the drills.
 
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
@@ -125,7 +126,7 @@ fn a_short_run_keeps_every_promise_and_planted_faults_are_caught() {
 }
 
 #[test]
-fn the_far_side_of_a_split_serves_nothing_old_but_does_without_r7() {
+fn the_far_side_of_a_split_serves_nothing_old_but_does_without_c3() {
     if !namespaces_work() {
         return println!("there are no network namespaces here, so nothing can be split");
     }
@@ -152,20 +153,34 @@ fn the_far_side_of_a_split_serves_nothing_old_but_does_without_r7() {
 }
 
 #[test]
-fn two_crashes_just_after_two_live_nodes_were_dropped_lose_nothing() {
+fn two_crashes_while_two_live_nodes_trail_lose_nothing() {
     let (_cores, scratch) = (CORES.lock(), tempfile::tempdir().unwrap().keep());
     let mut command = Command::new(WITNESS);
-    command.args(["local", "--books", "4", "--seconds-between-faults", "60", "--scenes", "inherit-chain"]);
+    command.args(["local", "--books", "4", "--seconds-between-faults", "60", "--scenes", "trail-chain"]);
     command.args(["--annals-records", "500000", "--gap-milliseconds", "32"]);
     if !namespaces_work() {
         println!("there are no network namespaces here, so no node is cut off");
         command.arg("--loopback");
     }
     let report = run_locally(command, &scratch.join("run"));
-    assert_eq!(number(&report["faults"], "InheritChain: a shard had no whole replica"), 1, "{report}");
+    assert_eq!(number(&report["faults"], "TrailChain: a shard had no serving replica"), 1, "{report}");
     for (name, least) in [("updates_committed", 50), ("entries_committed", 1), ("records_reviewed", 500_000)]
     {
         assert!(number(&report["counts"], name) >= least, "too few {name}: {report}");
+    }
+    std::fs::remove_dir_all(scratch).unwrap();
+}
+
+#[test]
+fn the_death_of_the_last_two_machines_loses_nothing() {
+    let (_cores, scratch) = (CORES.lock(), tempfile::tempdir().unwrap().keep());
+    for (name, remedy) in [("restarted", None), ("given-up", Some("--give-up"))] {
+        let mut command = Command::new(WITNESS);
+        command.args(["local", "--books", "4", "--seconds-between-faults", "60", "--scenes", "calm"]);
+        command.args(["--last-two", "gradual", "--annals-records", "100000", "--loopback"]).args(remedy);
+        let report = run_locally(command, &scratch.join(name));
+        assert_eq!(number(&report["faults"], "the last two restarted or given up"), 1, "{report}");
+        assert!(number(&report["counts"], "records_reviewed") >= 100_000, "{report}");
     }
     std::fs::remove_dir_all(scratch).unwrap();
 }
@@ -210,6 +225,16 @@ fn any_two_nodes_crash() {
 #[test]
 fn nodes_fail_during_recovery() {
     drill("--scenes in-recovery --loopback", require_every_answer);
+}
+
+#[test]
+fn nodes_are_killed_as_they_come_back() {
+    drill("--scenes kill-returning --loopback", require_every_answer);
+}
+
+#[test]
+fn the_sequencer_freezes_while_another_node_trails() {
+    drill("--scenes freeze-sequencer --loopback", require_every_answer);
 }
 
 #[test]

@@ -1,5 +1,6 @@
-//! Live nodes that are kept away until the cluster drops them, and a client that watches for that.
+//! Live nodes that are kept away until the cluster sets them aside, and ways to watch for that.
 
+use std::fs;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::JoinHandle;
@@ -14,6 +15,9 @@ use super::cluster::Program::Node;
 use super::network::machine_name;
 use super::scenes::{Stage, rest};
 use crate::recording::Harm;
+
+/// A node without which no map can open is never set aside.
+pub const ASIDE_SECONDS_MAX: u64 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Way {
@@ -50,6 +54,10 @@ pub fn is_member(status: &Status, machine: usize) -> bool {
     status.nodes.iter().any(|node| node.machine == machine_name(machine))
 }
 
+pub fn is_active(status: &Status, machine: usize) -> bool {
+    status.nodes.iter().any(|node| node.machine == machine_name(machine) && node.cause.is_none())
+}
+
 /// Asks for the status often, so as to see a new map within milliseconds.
 pub struct Watcher(Client);
 
@@ -73,7 +81,33 @@ impl Watcher {
 }
 
 impl Stage<'_> {
-    /// A way that leaves etcd its quorum. A slow node is dropped only if three prompt ones are left.
+    /// Whether the newest map that any node has logged has this one trail.
+    fn is_logged_as_trailing(&self, machine: usize) -> Result<bool> {
+        let mut newest = (0, false);
+        for logger in 0..self.cluster.machines() {
+            let log = fs::read_to_string(self.cluster.log(Node, logger))?;
+            let Some((_, line)) = log.rsplit_once("a map has opened epoch=") else { continue };
+            let Some((epoch, rest)) = line.split_once(' ') else { continue };
+            let Some((trailing, _)) = rest.split_once(" gone=") else { continue };
+            newest = newest.max((epoch.parse::<u64>()?, trailing.contains(&self.cluster.address(machine))));
+        }
+        Ok(newest.1)
+    }
+
+    /// Says whether the node was set aside in time. It goes by the logs, since a silent member delays the status
+    /// by 0.3 s, and the next fault must be able to come within milliseconds.
+    pub(super) fn await_trailing(&self, machine: usize) -> Result<bool> {
+        let end = Instant::now() + Duration::from_secs(ASIDE_SECONDS_MAX);
+        while Instant::now() < end {
+            if self.is_logged_as_trailing(machine)? {
+                return Ok(true);
+            }
+            rest(2);
+        }
+        Ok(false)
+    }
+
+    /// A way that leaves etcd its quorum. A slow node is set aside only if three prompt ones are left.
     pub(super) fn draw_way(&mut self, absences: &Absences, may_be_slow: bool) -> Way {
         let machines = self.cluster.machines();
         let may_cut = self.cluster.network.can_be_cut() && 2 * (absences.count(Way::CutOff) + 1) < machines;
@@ -124,11 +158,11 @@ impl Stage<'_> {
         eprintln!("  {} nodes {machines:?} are back", self.clock.now());
         for (machine, way, from) in away {
             match way {
-                Way::Paused => self.note("node paused, to be dropped", Harm::Cluster, &[], from)?,
+                Way::Paused => self.note("node paused, to be set aside", Harm::Cluster, &[], from)?,
                 Way::CutOff | Way::Muted => {
-                    self.note("node cut off, to be dropped", Harm::Cluster, &[machine], from)?
+                    self.note("node cut off, to be set aside", Harm::Cluster, &[machine], from)?
                 }
-                Way::Slow => self.note("node slow, to be dropped", Harm::Lasting, &[], from)?,
+                Way::Slow => self.note("node slow, to be set aside", Harm::Lasting, &[], from)?,
             }
         }
         *absences = Absences::default();

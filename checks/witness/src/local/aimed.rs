@@ -37,7 +37,7 @@ impl Stage<'_> {
         Ok(child)
     }
 
-    /// For C3. The sequencer is cut off too, so that its side has all that a read needs but the rest of shard 0.
+    /// For C3. The sequencer is cut off too, so that its side has all that a read needs but the other witnesses.
     pub(super) fn split(&mut self, machines: &[usize], sequencer: usize, cut_off: usize) -> Result<()> {
         let mut machines = machines.to_vec();
         machines.sort_by_key(|&machine| machine != sequencer);
@@ -91,7 +91,7 @@ impl Stage<'_> {
         self.cluster.signal(Node, &[paused], Signal::CONT)
     }
 
-    /// For R8. One node stutters, too briefly to be dropped, so that each cut stays open for a while.
+    /// For R8. One node stutters, too briefly to seem silent, so that each cut stays open for a while.
     pub(super) fn duel(&mut self, machines: &[usize], sequencer: usize) -> Result<()> {
         let slow = *machines.iter().find(|&&machine| machine != sequencer).context("only one machine")?;
         let (node, clock, from) = (self.cluster.node_id(slow)?, self.clock, self.clock.now());

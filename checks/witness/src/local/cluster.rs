@@ -166,7 +166,7 @@ impl Cluster {
         Client::connect_with(&self.name, options)?.status()
     }
 
-    /// Waits until every running node is a member and every shard is whole. Gives the sequencer's machine.
+    /// Waits until every running node is an active member and every shard is whole. Gives the sequencer's machine.
     pub fn await_health(&mut self) -> Result<usize> {
         let began = Instant::now();
         loop {
@@ -177,11 +177,12 @@ impl Cluster {
             }
             let nodes = self.running.iter().filter(|running| running.0 == Program::Node).count();
             let is_whole = |status: &Status| status.short_shards == 0 && !status.rebuilding;
-            let all_answer = |status: &Status| {
-                status.nodes.len() == nodes && status.nodes.iter().all(|node| node.answering)
+            let all_serve = |status: &Status| {
+                status.nodes.len() == nodes
+                    && status.nodes.iter().all(|node| node.answering && node.cause.is_none())
             };
             match self.status() {
-                Ok(status) if is_whole(&status) && all_answer(&status) => {
+                Ok(status) if is_whole(&status) && all_serve(&status) => {
                     let is_sequencer = |&machine: &usize| machine_name(machine) == status.nodes[0].machine;
                     return (0..self.machines()).find(is_sequencer).context("a stranger is the sequencer");
                 }

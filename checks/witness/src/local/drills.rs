@@ -18,7 +18,7 @@ use crate::crew::Order;
 use crate::recording::{Event, Harm, Heading, Recorder, Role};
 use crate::{audit, ballast, beacons, pauses, stops};
 
-/// For the cluster to drop a node, or to become whole.
+/// For the cluster to set a node aside, or to become whole.
 const PATIENCE: Duration = Duration::from_secs(30);
 
 pub struct Drill<'a, 'b> {
@@ -105,7 +105,7 @@ impl Drill<'_, '_> {
             let members = self.recover()?;
             self.harm("the sequencer killed", &members[..1], Signal::KILL)?;
             let heir = if has_claimed {
-                self.await_drop(&members[..1])?[0]
+                self.await_aside(&members[..1])?[0]
             } else {
                 self.rest(240..360);
                 members[1]
@@ -131,6 +131,53 @@ impl Drill<'_, '_> {
         self.outlast(&[members[0], members[rank]])?;
         self.stage.cluster.signal(Node, &members[..1], Signal::CONT)?;
         self.order(0, Order::Wake)
+    }
+
+    pub fn kill_as_they_return(&mut self) -> Result<()> {
+        // The gaps cover its replay of the log, its wait of 0.5 s, and the change of map that takes it back.
+        for (round, gap_ms) in [0..20, 20..400, 400..550, 500..650, 550..800, 0..800].into_iter().enumerate()
+        {
+            let (members, rank) = (self.recover()?, self.draw_rank());
+            self.let_trail(members[rank])?;
+            self.stage.cluster.signal(Node, &[members[rank]], Signal::CONT)?;
+            self.rest(gap_ms);
+            let victims = if round % 2 == 0 { vec![members[rank]] } else { vec![members[rank], members[0]] };
+            self.harm("a node killed as it comes back", &victims, Signal::KILL)?;
+            self.outlast(&victims)?;
+        }
+        Ok(())
+    }
+
+    pub fn freeze_sequencer(&mut self) -> Result<()> {
+        // The other node stays away, or else wakes so long before.
+        for gap_ms in [None, Some(0..20), Some(400..700)] {
+            let (members, rank) = (self.recover()?, self.draw_rank());
+            self.let_trail(members[rank])?;
+            if let Some(gap_ms) = gap_ms {
+                self.stage.cluster.signal(Node, &[members[rank]], Signal::CONT)?;
+                self.rest(gap_ms);
+            }
+            self.harm("the sequencer frozen while another trails", &members[..1], Signal::STOP)?;
+            self.outlast(&members[..1])?;
+            self.stage.cluster.signal(Node, &[members[0], members[rank]], Signal::CONT)?;
+        }
+
+        // The first wakes with a cut that may never have closed, just as its successor freezes.
+        let first = self.recover()?[0];
+        self.let_trail(first)?;
+        let successor = self.await_aside(&[first])?[0];
+        self.harm("the sequencer frozen as the one before wakes", &[successor], Signal::STOP)?;
+        self.stage.cluster.signal(Node, &[first], Signal::CONT)?;
+        self.outlast(&[successor])?;
+        self.stage.cluster.signal(Node, &[successor], Signal::CONT)
+    }
+
+    /// Pauses a node until it trails, and has some log to replay.
+    fn let_trail(&mut self, machine: usize) -> Result<()> {
+        self.harm("a node paused until it trails", &[machine], Signal::STOP)?;
+        self.outlast(&[machine])?;
+        self.rest(0..1000);
+        Ok(())
     }
 
     pub fn cut_off_with_clients(&mut self) -> Result<()> {
@@ -183,14 +230,14 @@ impl Drill<'_, '_> {
         self.stage.note(name, Harm::Cluster, &[], from)
     }
 
-    /// Waits for such a status, and gives its members' machines, the sequencer's first.
+    /// Waits for such a status, and gives its active members' machines, the sequencer's first.
     fn members_when(&mut self, what: &str, holds: impl Fn(&Status, &[usize]) -> bool) -> Result<Vec<usize>> {
         let (began, machines) = (Instant::now(), self.stage.cluster.machines());
         loop {
             if let Ok(status) = self.client.status() {
                 let place = |name: &String| (0..machines).find(|&machine| machine_name(machine) == *name);
-                let members: Vec<usize> =
-                    status.nodes.iter().filter_map(|node| place(&node.machine)).collect();
+                let active = status.nodes.iter().filter(|node| node.cause.is_none());
+                let members: Vec<usize> = active.filter_map(|node| place(&node.machine)).collect();
                 if holds(&status, &members) {
                     return Ok(members);
                 }
@@ -200,15 +247,15 @@ impl Drill<'_, '_> {
         }
     }
 
-    fn await_drop(&mut self, nodes: &[usize]) -> Result<Vec<usize>> {
-        self.members_when("the nodes were dropped", |_, members| {
+    fn await_aside(&mut self, nodes: &[usize]) -> Result<Vec<usize>> {
+        self.members_when("the nodes were set aside", |_, members| {
             !nodes.iter().any(|node| members.contains(node))
         })
     }
 
     /// A fault lasts until the cluster serves without these nodes, so that its end cannot be what ends the stall.
     fn outlast(&mut self, nodes: &[usize]) -> Result<()> {
-        self.await_drop(nodes)?;
+        self.await_aside(nodes)?;
         self.client.snapshot()?;
         self.rest(200..400);
         Ok(())

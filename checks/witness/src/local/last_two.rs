@@ -1,29 +1,30 @@
-//! The end of a run in which all but two nodes are set aside, those two are killed, and new ones are started in their place.
+//! The end of a run in which all but two nodes are set aside, those two are killed, and are then restarted or given up.
 
 use std::fs;
+use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use farline::{Client, Options};
 use farline_admin::Status;
 
-use super::absence::{Absences, Watcher, is_member};
-use super::cluster::Cluster;
+use super::absence::{Absences, Watcher, is_active, is_member};
 use super::cluster::Program::Node;
-use super::scenes::Stage;
-use crate::recording::{FOREVER, Harm, Span};
+use super::scenes::{LONG_MS, Stage, rest};
+use crate::recording::{Harm, MILLISECOND_NS};
 
 #[derive(clap::ValueEnum, Clone, Copy, Debug, PartialEq)]
 pub enum Decline {
-    /// Each node is dropped once the one before has been replaced
+    /// Each node is set aside once the one before has been replaced
     Gradual,
-    /// The last two are dropped together, or the last as the rebuild begins
+    /// The last two are set aside together, or the last as the rebuild begins
     Hasty,
-    /// As `gradual`, but the dropped nodes are just coming back when the last two are killed
+    /// As `gradual`, but the others are just coming back when the last two are killed
     Returning,
 }
 
 impl Stage<'_> {
-    /// Leaves the cluster with no living member.
-    pub fn lose_all_members(&mut self, decline: Decline) -> Result<()> {
+    /// Leaves the cluster with no active member, and then does as docs/operations.md says, while the workers go on.
+    pub fn lose_last_two(&mut self, decline: Decline, gives_up: bool) -> Result<()> {
         // An older checkpoint must not take the place of the present state.
         if self.random.u8(..4) > 0 {
             eprintln!("a checkpoint is taken first");
@@ -31,12 +32,12 @@ impl Stage<'_> {
         }
         let (machines, sequencer) = self.draw_machines()?;
         eprintln!("{} {decline:?}: machines {machines:?}, sequencer {sequencer}", self.clock.now());
-        let (dropped, last_two) = machines.split_at(machines.len() - 2);
-        self.with_scribe(|stage| {
+        let (away, last_two) = machines.split_at(machines.len() - 2);
+        let was_serving = self.with_scribe(|stage| {
             let (mut watcher, mut absences) = (Watcher::new(&stage.cluster.name)?, Absences::default());
             let mut from = 0;
-            for (index, &machine) in dropped.iter().enumerate() {
-                let (way, to_follow) = (stage.draw_way(&absences, false), dropped.len() - 1 - index);
+            for (index, &machine) in away.iter().enumerate() {
+                let (way, to_follow) = (stage.draw_way(&absences, false), away.len() - 1 - index);
                 from = stage.clock.now();
                 stage.send_away(&mut absences, machine, way)?;
                 let is_hasty = decline == Decline::Hasty && to_follow == 1;
@@ -49,10 +50,11 @@ impl Stage<'_> {
                     !is_active(status, machine)
                         && (may_be_short || !is_member(status, machine) && status.short_shards == 0)
                 };
-                watcher.await_status(60, is_done).context("a node was not dropped and replaced in 60 s")?;
+                watcher.await_status(60, is_done).context("a node was not set aside and replaced in 60 s")?;
                 stage.rest_up_to(if is_hasty { 200 } else { 2000 });
             }
-            stage.note_span("down to two members", Harm::Stranded, &[], Span { from, to: FOREVER })?;
+            // The signal takes a moment to reach every thread.
+            stage.note("only two nodes within reach", Harm::TooFew, &[], from + 100 * MILLISECOND_NS)?;
             if decline == Decline::Returning {
                 stage.bring_back(&mut absences)?;
                 stage.rest_up_to(500);
@@ -60,19 +62,35 @@ impl Stage<'_> {
             stage.kill_two(last_two, 700)?;
             last_two.iter().try_for_each(|&machine| fs::remove_dir_all(stage.cluster.disk(machine)))?;
             stage.rest_up_to(4000);
-            stage.bring_back(&mut absences)
-        })
+            stage.bring_back(&mut absences)?;
+            rest(3000);
+            let options = Options { timeout: Duration::from_secs(2), ..Options::default() };
+            let was_serving = Client::connect_with(&stage.cluster.name, options)
+                .and_then(|mut client| client.snapshot().map(drop))
+                .is_ok();
+            if gives_up && !was_serving {
+                let addresses: Vec<_> =
+                    last_two.iter().map(|&machine| stage.cluster.address(machine)).collect();
+                stage.cluster.farline(&[
+                    "salvage",
+                    "--confirm-ended",
+                    "--give-up",
+                    &addresses[0],
+                    &addresses[1],
+                ])?;
+            } else {
+                stage.cluster.start_all(Node)?;
+            }
+            stage.note("down to two members, and those killed", Harm::Stranded, &[], from)?;
+            stage.hold("the last two restarted or given up", Harm::Cluster, &[], LONG_MS)?;
+            stage.cluster.start_all(Node)?;
+            stage.cluster.await_health()?;
+            Ok(was_serving)
+        })?;
+        let lost = self.cluster.status()?.lost_records;
+        ensure!(lost.is_empty(), "records were given up: {lost:?}");
+        self.annals.as_mut().context("there are no annals")?.review()?;
+        ensure!(!was_serving, "a node was taken back in time, so the last two were not the last");
+        Ok(())
     }
-}
-
-fn is_active(status: &Status, machine: usize) -> bool {
-    let mut active = status.clone();
-    active.nodes.retain(|node| node.cause.is_none());
-    is_member(&active, machine)
-}
-
-/// Follows docs/operations.md, once the workers have gone: new nodes at the old addresses are all that it takes.
-pub fn restart(cluster: &mut Cluster) -> Result<()> {
-    cluster.start_all(Node)?;
-    cluster.await_health().map(drop)
 }

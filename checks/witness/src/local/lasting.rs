@@ -13,7 +13,7 @@ use crate::recording::Harm;
 
 /// More than twice the bound, so that a wait which begins late in the fault is not cut short by its end.
 const LASTING_MS: u64 = 12_000;
-/// A slow node stands still for one of these, which all fall short of the 1.5 s that count as silence.
+/// A slow node stands still for one of these, which all fall short of the 5 s after which it counts as lost.
 const STILL_MS: [u64; 6] = [60, 120, 250, 500, 900, 1300];
 
 /// Who opened a connection to a node.

@@ -4,13 +4,13 @@ mod absence;
 mod aimed;
 mod cluster;
 mod drills;
-mod inherit;
 mod last_two;
 mod lasting;
 mod network;
 mod salvage;
 mod scenes;
 mod three;
+mod trail;
 
 use std::fs;
 use std::os::unix::process::CommandExt;
@@ -26,7 +26,6 @@ use farline::Client;
 use farline_admin::Admin;
 use rustix::process::Signal;
 
-use crate::annals::Annals;
 use crate::audit;
 use crate::crew::{Crew, Order};
 use crate::plan::Shape;
@@ -61,10 +60,13 @@ pub struct Local {
     /// After the scenes, set all but two nodes aside in this way, kill those, and start them again
     #[arg(long, conflicts_with = "salvage")]
     last_two: Option<Decline>,
-    /// The size of the table that makes a rebuild last, in the `inherit` scenes and with `--last-two`
+    /// Give the last two up with `farline salvage`, which must lose nothing, instead of starting them again
+    #[arg(long, requires = "last_two")]
+    give_up: bool,
+    /// The size of the table that makes a rebuild last, in the `trail` scenes and with `--last-two`
     #[arg(long, default_value_t = 1_000_000)]
     annals_records: u64,
-    /// In the `inherit` scenes, the longest time from a drop to the next fault; each try that misses halves it
+    /// In the `trail` scenes, the longest time from when a node trails to the next fault; each try that misses halves it
     #[arg(long, default_value_t = 2048)]
     gap_milliseconds: u64,
     /// The workers of so many machines have connections of their own to all nodes
@@ -127,7 +129,7 @@ fn checkpoint(cluster: &mut Cluster, clock: Clock) -> Result<Span> {
 
 impl Local {
     pub fn run(&self) -> Result<()> {
-        let needs_no_spare = |scene: &Scene| matches!(scene, Scene::Calm | Scene::InheritBack);
+        let needs_no_spare = |scene: &Scene| matches!(scene, Scene::Calm | Scene::TrailBack);
         let is_frugal = !self.scenes.is_empty() && self.scenes.iter().all(needs_no_spare);
         let least = if is_frugal && self.salvage.is_none() { 3 } else { 5 };
         ensure!(self.shape.machines >= least, "these scenes need {least} machines or more");
@@ -149,17 +151,13 @@ impl Local {
         node_options
             .extend((self.agent_threads > 0).then(|| format!("--agent-threads={}", self.agent_threads)));
         // These scenes need a new map just as a machine comes back, which without it upsets etcd for seconds.
-        let has_pre_vote = self.scenes.iter().any(|scene| scene.inherits());
+        let has_pre_vote = self.last_two.is_some() || self.scenes.iter().any(|scene| scene.trails());
         let register = if self.no_etcd { Register::Directory } else { Register::Etcd { has_pre_vote } };
         let mut cluster = Cluster::start(network, directory, self.farline.clone(), node_options, register)?;
         Tables::create(&mut Client::connect(&cluster.name)?, &self.shape)?;
 
         let clock = Clock::start();
-        let mut annals = None;
-        let last_checkpoint = self.work(&mut cluster, clock, &mut annals).and_then(|taken| match taken {
-            Some(checkpoint) => Ok(checkpoint),
-            None => Self::restart_last_two(&mut cluster, clock, &mut annals),
-        });
+        let last_checkpoint = self.work(&mut cluster, clock);
         let heading = |role| Heading { shape: self.shape, role, clock };
         // Even a run that went wrong is audited, so that its recording can be checked.
         let audited = audit::run(&cluster.name, &self.directory, heading(Role::Audit), None);
@@ -179,16 +177,8 @@ impl Local {
         audit::run(&cluster.name, &self.directory, heading(Role::Restored), Some(last_checkpoint))
     }
 
-    /// Gives the time of the checkpoint that is taken once the cluster serves again.
-    fn restart_last_two(cluster: &mut Cluster, clock: Clock, annals: &mut Option<Annals>) -> Result<Span> {
-        last_two::restart(cluster)?;
-        annals.as_mut().context("there are no annals")?.review()?;
-        checkpoint(cluster, clock)
-    }
-
     /// Runs the workers through all scenes, and then through a checkpoint, whose time it gives, and any salvage.
-    /// With `--last-two` no checkpoint is taken.
-    fn work(&self, cluster: &mut Cluster, clock: Clock, annals: &mut Option<Annals>) -> Result<Option<Span>> {
+    fn work(&self, cluster: &mut Cluster, clock: Clock) -> Result<Span> {
         let (program, is_over) = (&std::env::current_exe()?, &AtomicBool::new(false));
         let port = fastrand::u16(13_000..30_000);
         std::thread::scope(|scope| {
@@ -218,20 +208,14 @@ impl Local {
                     crew.run(clock, command, || is_over.load(Relaxed), || orders.try_recv().ok())
                 }));
             }
-            let played = self.play(cluster, &senders, clock, annals);
+            let played = self.play(cluster, &senders, clock);
             is_over.store(true, Relaxed);
             crews.into_iter().try_for_each(|crew| crew.join().expect("a crew panicked"))?;
             played
         })
     }
 
-    fn play(
-        &self,
-        cluster: &mut Cluster,
-        crews: &[Sender<Order>],
-        clock: Clock,
-        annals: &mut Option<Annals>,
-    ) -> Result<Option<Span>> {
+    fn play(&self, cluster: &mut Cluster, crews: &[Sender<Order>], clock: Clock) -> Result<Span> {
         let mut scenes = self.scenes.clone();
         if scenes.is_empty() {
             scenes.extend(Scene::value_variants().iter().filter(|scene| scene.is_played_by_default()));
@@ -245,7 +229,7 @@ impl Local {
             recording: &self.directory,
             clock,
             random,
-            annals,
+            annals: &mut None,
             annals_records: self.annals_records,
             gap_max_ms: self.gap_milliseconds,
         };
@@ -256,10 +240,12 @@ impl Local {
             }
             stage.play(scene)?;
         }
-        match (self.salvage, self.last_two) {
-            (Some(disaster), _) => stage.salvage(self.shape, disaster).map(Some),
-            (_, Some(decline)) => stage.lose_all_members(decline).map(|()| None),
-            _ => checkpoint(cluster, clock).map(Some),
+        if let Some(decline) = self.last_two {
+            stage.lose_last_two(decline, self.give_up)?;
+        }
+        match self.salvage {
+            Some(disaster) => stage.salvage(self.shape, disaster),
+            None => checkpoint(cluster, clock),
         }
     }
 }

@@ -10,6 +10,7 @@ use farline::Client;
 use farline_admin::{Admin, Shortfall};
 use rustix::process::Signal;
 
+use super::absence::is_active;
 use super::cluster::Program::Node;
 use super::scenes::{LONG_MS, Scene, Stage, rest};
 use crate::loss::{Loss, ROLES};
@@ -159,7 +160,8 @@ impl Stage<'_> {
                 fs::write(&rest_file, "")?;
             }
             // The streams begin when the next map serves.
-            while client.tables().and_then(|_| client.status())?.nodes.len() > self.cluster.machines() - 2 {
+            let are_aside = |status| !victims[..2].iter().any(|&machine| is_active(&status, machine));
+            while !client.tables().and_then(|_| client.status()).map(are_aside)? {
                 rest(2);
             }
             let gap_ms = self.random.u64(..60);

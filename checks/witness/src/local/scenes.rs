@@ -30,7 +30,7 @@ pub enum Scene {
     KillInTurn,
     /// A node is killed, and at once started with the disk that it had two checkpoints ago
     OldDisk,
-    /// One or two nodes pause, for about as long as it takes to be dropped or for longer
+    /// One or two nodes pause, for about as long as it takes to be set aside or for longer
     Pause,
     /// etcd's leader and a node are killed at once
     KillEtcdLeader,
@@ -68,26 +68,30 @@ pub enum Scene {
     EveryPair,
     /// The sequencer is killed, restarted or paused, and a second node fails during the recovery
     InRecovery,
+    /// A node that trails wakes, and is killed as it comes back, alone or with the sequencer
+    KillReturning,
+    /// The sequencer freezes while another node trails or comes back
+    FreezeSequencer,
     /// The sequencer, another node or both are cut off, with a worker and with clients that read one record each
     CutWithClients,
     /// The network flips 200 bits
     FlipBits,
-    /// A live node is dropped, two others are killed in the rebuild, and it comes back seconds later
-    InheritOne,
+    /// A live node trails, its two partners are killed, and it comes back seconds later
+    TrailOne,
     /// The same at once, to a sequencer that can only receive, and so makes a cut that nobody else gets
-    InheritMuted,
-    /// As `inherit-one`, with two nodes dropped in turn, or three of six or more
-    InheritChain,
-    /// One node is killed before the drops and one after
-    InheritBetween,
-    /// The dropped nodes are back just before or after the two are killed
-    InheritEarly,
-    /// Living nodes pause while the dropped nodes' shards are being fetched
-    InheritShaken,
-    /// One of three nodes is dropped, new ones join, and the other two are killed as those rebuild
-    InheritNewcomers,
-    /// One of three nodes is dropped and taken back, and the other two are killed as it rebuilds
-    InheritBack,
+    TrailMuted,
+    /// As `trail-one`, with two nodes set aside in turn, or three of six or more
+    TrailChain,
+    /// One node is killed before others are set aside, and one after
+    TrailBetween,
+    /// The trailing nodes are back just before or after the two are killed
+    TrailEarly,
+    /// Living nodes pause while the trailing ones catch up
+    TrailShaken,
+    /// One of three nodes trails, new ones join, and the other two are killed as those rebuild
+    TrailNewcomers,
+    /// One of three nodes trails and is taken back, and the other two are killed just then
+    TrailBack,
     /// One connection from a worker to a node stalls for good
     StallWorker,
     /// One connection between two nodes stalls for good
@@ -103,12 +107,12 @@ pub enum Scene {
 impl Scene {
     pub fn cuts_links(self) -> bool {
         matches!(self, Scene::Partition | Scene::OneWay | Scene::Partial | Scene::SplitOne | Scene::SplitTwo)
-            || self == Scene::InheritMuted
+            || self == Scene::TrailMuted
             || self >= Scene::StallWorker
     }
 
-    pub fn inherits(self) -> bool {
-        (Scene::InheritOne..=Scene::InheritBack).contains(&self)
+    pub fn trails(self) -> bool {
+        (Scene::TrailOne..=Scene::TrailBack).contains(&self)
     }
 
     pub fn is_played_by_default(self) -> bool {
@@ -231,16 +235,18 @@ impl Stage<'_> {
             Scene::StopWriters => return self.drill(2000, |drill| drill.stop_writers()),
             Scene::EveryPair => return self.drill(5000, |drill| drill.kill_every_pair()),
             Scene::InRecovery => return self.drill(5000, |drill| drill.fail_in_recovery()),
+            Scene::KillReturning => return self.drill(5000, |drill| drill.kill_as_they_return()),
+            Scene::FreezeSequencer => return self.drill(5000, |drill| drill.freeze_sequencer()),
             Scene::CutWithClients => return self.drill(5000, |drill| drill.cut_off_with_clients()),
             Scene::FlipBits => return self.drill(5000, |drill| drill.flip_bits()),
-            Scene::InheritOne
-            | Scene::InheritMuted
-            | Scene::InheritChain
-            | Scene::InheritBetween
-            | Scene::InheritEarly
-            | Scene::InheritShaken
-            | Scene::InheritNewcomers
-            | Scene::InheritBack => self.inherit(scene)?,
+            Scene::TrailOne
+            | Scene::TrailMuted
+            | Scene::TrailChain
+            | Scene::TrailBetween
+            | Scene::TrailEarly
+            | Scene::TrailShaken
+            | Scene::TrailNewcomers
+            | Scene::TrailBack => self.trail(scene)?,
             Scene::StallWorker => self.stall(Opener::Worker, &machines, "", None)?,
             Scene::StallNodes => self.stall(Opener::Node, &machines, "", None)?,
             Scene::StallSlow => self.stall_beside_slow(&machines, victims.len(), false)?,

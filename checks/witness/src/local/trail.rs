@@ -1,6 +1,6 @@
-//! The scenes for R14: live nodes are dropped, and two others are killed before their shards have been rebuilt.
+//! The scenes for C1, C4 and C5: live nodes are made to trail, and two others are killed before they are back or replaced.
 //!
-//! A try counts only if some shard is shown to have had no whole replica on a living member.
+//! A try counts only if some shard is shown to have had no serving replica left.
 
 use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use rustix::process::Signal;
 
-use super::absence::{Absences, Watcher, Way, is_member};
+use super::absence::{Absences, Way};
 use super::cluster::Program::Node;
 use super::scenes::{LONG_MS, Scene, Stage, rest};
 use crate::annals::Annals;
@@ -17,17 +17,19 @@ use crate::recording::{Harm, Heading, Recorder, Role, Span};
 
 /// The rebuild may end too soon, or the nodes may have no shard in common.
 const TRIES_MAX: u32 = 8;
-/// A node that holds a shard's last whole replica is never dropped.
-pub const DROP_SECONDS_MAX: u64 = 8;
-/// What a node logs when it has made a whole replica from a dropped node's copy.
-const INHERITED: &str = "inherited a shard";
+/// What a node logs when a shard has to be brought up to date from the log.
+const TAKEN_OVER: &str = "a replica that trailed takes over";
 
 /// How a try shows that it reached its case.
-pub struct Proof {
-    /// The shards that the cluster said it was waiting for. If the dropped nodes answer at once, it says nothing.
-    pub stranded: usize,
-    /// How many inheritances had been logged by the last kills, if only those can have caused more.
-    pub logged_before: Option<usize>,
+pub enum Proof {
+    /// It cannot have missed.
+    Certain,
+    Seen {
+        /// The shards that the cluster said it was waiting for. If the trailing nodes answer at once, it says nothing.
+        stranded: usize,
+        /// How many takeovers had been logged by the last kills, if only those can have caused more.
+        logged_before: Option<usize>,
+    },
 }
 
 impl Stage<'_> {
@@ -55,11 +57,11 @@ impl Stage<'_> {
         done
     }
 
-    pub(super) fn inherit(&mut self, scene: Scene) -> Result<()> {
+    pub(super) fn trail(&mut self, scene: Scene) -> Result<()> {
         for misses in 0..TRIES_MAX {
             let (mut machines, sequencer) = self.draw_machines()?;
             let mut gap_max_ms = (self.gap_max_ms >> misses).max(1);
-            if scene == Scene::InheritMuted {
+            if scene == Scene::TrailMuted {
                 machines.sort_by_key(|&machine| machine != sequencer);
                 // Later updates would cover what that cut changed.
                 gap_max_ms = 1;
@@ -68,24 +70,29 @@ impl Stage<'_> {
             let from = self.clock.now();
             let proof = self.with_scribe(|stage| {
                 let proof = match scene {
-                    Scene::InheritBack => stage.take_back_and_kill(&machines, gap_max_ms)?,
-                    Scene::InheritNewcomers => stage.replace_and_kill(&machines, gap_max_ms)?,
-                    _ => stage.drop_and_kill(scene, &machines, gap_max_ms)?,
+                    Scene::TrailBack => stage.take_back_and_kill(&machines, gap_max_ms)?,
+                    Scene::TrailNewcomers => stage.replace_and_kill(&machines, gap_max_ms)?,
+                    _ => stage.set_aside_and_kill(scene, &machines, gap_max_ms)?,
                 };
                 stage.cluster.start_all(Node)?;
                 stage.cluster.await_health()?;
                 Ok(proof)
             })?;
             self.annals.as_mut().context("there are no annals")?.review()?;
-            let logged = self.inheritances_logged()?;
-            let inherited = proof.logged_before.map_or(0, |before| logged - before);
-            eprintln!("  {} shards were seen stranded, and {inherited} were inherited", proof.stranded);
-            if proof.stranded + inherited > 0 {
-                return self.mark(&format!("{scene:?}: a shard had no whole replica"), from);
+            if self.accepts(proof)? {
+                return self.mark(&format!("{scene:?}: a shard had no serving replica"), from);
             }
             self.mark(&format!("{scene:?}: a try missed its case"), from)?;
         }
-        bail!("in {TRIES_MAX} tries of {scene:?}, every shard kept a whole replica")
+        bail!("in {TRIES_MAX} tries of {scene:?}, every shard kept a serving replica")
+    }
+
+    fn accepts(&self, proof: Proof) -> Result<bool> {
+        let Proof::Seen { stranded, logged_before } = proof else { return Ok(true) };
+        let logged = self.takeovers_logged()?;
+        let takeovers = logged_before.map_or(0, |before| logged - before);
+        eprintln!("  {stranded} shards were seen stranded, and {takeovers} takeovers were logged");
+        Ok(stranded + takeovers > 0)
     }
 
     /// Has the report count something. It bears a time at which nothing was wrong, so it excuses no wait.
@@ -93,10 +100,10 @@ impl Stage<'_> {
         self.note_span(name, Harm::Cluster, &[], Span { from: at, to: at })
     }
 
-    pub(super) fn inheritances_logged(&self) -> Result<usize> {
+    fn takeovers_logged(&self) -> Result<usize> {
         let count = |machine| {
-            let log = fs::read_to_string(self.recording.join(format!("node-{machine}.log")))?;
-            Ok(log.matches(INHERITED).count())
+            let log = fs::read_to_string(self.cluster.log(Node, machine))?;
+            Ok(log.matches(TAKEN_OVER).count())
         };
         (0..self.cluster.machines()).map(count).sum()
     }
@@ -112,7 +119,7 @@ impl Stage<'_> {
     pub(super) fn kill(&mut self, machines: &[usize]) -> Result<()> {
         self.cluster.signal(Node, machines, Signal::KILL)?;
         eprintln!("  {} nodes {machines:?} are killed", self.clock.now());
-        self.note("nodes killed after a drop", Harm::Cluster, &[], self.clock.now())
+        self.note("nodes killed after one was set aside", Harm::Cluster, &[], self.clock.now())
     }
 
     /// Kills the two together, or in turn.
@@ -125,27 +132,27 @@ impl Stage<'_> {
         self.kill(&pair[1..])
     }
 
-    fn drop_and_kill(&mut self, scene: Scene, machines: &[usize], gap_max_ms: u64) -> Result<Proof> {
+    fn set_aside_and_kill(&mut self, scene: Scene, machines: &[usize], gap_max_ms: u64) -> Result<Proof> {
         let room = machines.len() - 3;
-        let drops = match scene {
-            Scene::InheritOne | Scene::InheritMuted => 1,
-            Scene::InheritChain => room.min(3),
+        let count = match scene {
+            Scene::TrailOne | Scene::TrailMuted => 1,
+            Scene::TrailChain => room.min(3),
             _ => self.random.usize(1..=room.min(3)),
         };
-        let (dropped, others) = machines.split_at(drops);
-        let (mut watcher, mut absences) = (Watcher::new(&self.cluster.name)?, Absences::default());
+        let (away, others) = machines.split_at(count);
+        let mut absences = Absences::default();
         let (mut doomed, mut third_fault) = (others[..2].to_vec(), None);
-        let (mut faults, mut are_all_dropped) = (0, true);
-        if scene == Scene::InheritBetween {
+        let (mut faults, mut do_all_trail) = (0, true);
+        if scene == Scene::TrailBetween {
             let first = doomed.remove(0);
             self.kill(&[first])?;
-            watcher.await_status(DROP_SECONDS_MAX, |status| !is_member(status, first));
+            self.await_trailing(first)?;
             self.rest_up_to(gap_max_ms);
             faults += 1;
         }
-        for &machine in dropped {
+        for &machine in away {
             let way = match scene {
-                Scene::InheritMuted => Way::Muted,
+                Scene::TrailMuted => Way::Muted,
                 _ => self.draw_way(&absences, machines.len() - faults > 3),
             };
             faults += 1;
@@ -153,35 +160,38 @@ impl Stage<'_> {
                 third_fault = Some(self.clock.now());
             }
             self.send_away(&mut absences, machine, way)?;
-            let status = watcher.await_status(DROP_SECONDS_MAX, |status| !is_member(status, machine));
-            eprintln!("  {} it is {}", self.clock.now(), if status.is_some() { "dropped" } else { "kept" });
-            are_all_dropped &= status.is_some();
+            let trails = self.await_trailing(machine)?;
+            eprintln!("  {} it {}", self.clock.now(), if trails { "trails" } else { "is kept" });
+            do_all_trail &= trails;
             self.rest_up_to(gap_max_ms);
         }
-        // Until three nodes are out, every shard has a whole replica, and the bounds on waits hold.
+        // Until three nodes are out, every shard has a serving replica, and the bounds on waits hold.
         let from = third_fault.unwrap_or(self.clock.now());
-        if scene == Scene::InheritEarly && self.random.bool() {
+        let is_back_first = scene == Scene::TrailEarly && self.random.bool();
+        if is_back_first {
             self.bring_back(&mut absences)?;
+            // They are well again, though they still trail, so the two kills excuse no wait.
+            third_fault.map_or(Ok(()), |from| self.note("three nodes away", Harm::Stranded, &[], from))?;
         }
-        let is_telling = are_all_dropped && scene != Scene::InheritShaken;
-        let mut proof =
-            Proof { stranded: 0, logged_before: is_telling.then_some(self.inheritances_logged()?) };
+        let is_telling = do_all_trail && scene != Scene::TrailShaken;
+        let (mut stranded, logged_before) = (0, is_telling.then_some(self.takeovers_logged()?));
         if doomed.len() == 2 {
             self.kill_two(&doomed, gap_max_ms)?
         } else {
             self.kill(&doomed)?
         }
 
-        if scene == Scene::InheritEarly {
+        if scene == Scene::TrailEarly {
             self.rest_up_to(500);
         } else {
             let all_killed = self.clock.now();
-            proof.stranded = self.count_stranded(&others[..2]);
+            stranded = self.count_stranded(&machines[..count + 2]);
             rest(self.random.u64(..3000));
-            if machines.len() - 2 - drops + absences.count(Way::Slow) < 3 {
+            if machines.len() - 2 - count + absences.count(Way::Slow) < 3 {
                 self.note("fewer than three nodes within reach", Harm::TooFew, &[], all_killed)?;
             }
         }
+        let proof = Proof::Seen { stranded, logged_before };
         let are_replaced_first = self.random.bool();
         if are_replaced_first {
             eprintln!("  new nodes are started first");
@@ -189,31 +199,33 @@ impl Stage<'_> {
             self.rest_up_to(1500);
         }
         self.bring_back(&mut absences)?;
-        self.note("dropped nodes away, and two killed", Harm::Stranded, &[], from)?;
-        if scene == Scene::InheritShaken {
+        if !is_back_first {
+            self.note("trailing nodes away, and two killed", Harm::Stranded, &[], from)?;
+        }
+        if scene == Scene::TrailShaken {
             return self.shake(machines, &others[..2]).map(|()| proof);
         }
         // The three that are left must go on without help.
         let wait_ms = if are_replaced_first { 0 } else { LONG_MS };
-        self.hold("dropped nodes back", Harm::Cluster, &[], wait_ms)?;
+        self.hold("trailing nodes back", Harm::Cluster, &[], wait_ms)?;
         Ok(proof)
     }
 
-    /// Waits for the cluster to say which shards it lacks, while it misses no member but the killed ones.
-    pub(super) fn count_stranded(&self, killed: &[usize]) -> usize {
-        let killed: Vec<String> = killed.iter().map(|&machine| self.cluster.address(machine)).collect();
+    /// Waits for the cluster to say which shards it lacks, while it misses no member but the harmed ones.
+    pub(super) fn count_stranded(&self, harmed: &[usize]) -> usize {
+        let harmed: Vec<String> = harmed.iter().map(|&machine| self.cluster.address(machine)).collect();
         let end = Instant::now() + Duration::from_secs(3);
         while Instant::now() < end {
             rest(250);
             let Ok(shortfall) = farline_admin::shortfall(&self.cluster.name) else { continue };
-            if shortfall.missing.iter().all(|node| killed.contains(&node.to_string())) {
+            if shortfall.missing.iter().all(|node| harmed.contains(&node.to_string())) {
                 return shortfall.shards.len();
             }
         }
         0
     }
 
-    /// Pauses living nodes, one after another, while the shards are being fetched.
+    /// Pauses living nodes, one after another, while the trailing ones catch up.
     fn shake(&mut self, machines: &[usize], killed: &[usize]) -> Result<()> {
         let living: Vec<usize> =
             machines.iter().copied().filter(|machine| !killed.contains(machine)).collect();
@@ -225,7 +237,7 @@ impl Stage<'_> {
             rest(self.random.u64(1000..3500));
             self.bring_back(&mut absences)?;
         }
-        self.note("nodes paused while shards are fetched", Harm::Stranded, &[], from)?;
-        self.hold("dropped nodes back", Harm::Cluster, &[], LONG_MS)
+        self.note("nodes paused while others catch up", Harm::Stranded, &[], from)?;
+        self.hold("trailing nodes back", Harm::Cluster, &[], LONG_MS)
     }
 }
