@@ -8,7 +8,7 @@ use std::time::Duration;
 use farline::{Client, CommitStep, Comparison, Error, Options, Update};
 use farline_admin::local::{LocalCluster, Plan};
 use farline_admin::{Admin, Fate};
-use farline_protocol::map::{Base, Map, Member, Position};
+use farline_protocol::map::{Base, Cause, Map, Member, Position};
 use farline_protocol::model::ids::{MemberIndex, ShardId};
 use farline_protocol::wire::layout;
 use rustix::process::Signal;
@@ -16,7 +16,7 @@ use rustix::process::Signal;
 use crate::common::wire::Wire;
 use crate::common::{PATIENCE, assert_serves, cluster_with, connect, fail, json};
 use crate::common::{map, signal, stop, succeed, wait_until};
-use crate::rig::{active_pids, farline, kill, pids, share_processors, wait_until_whole};
+use crate::rig::{farline, kill, pids, share_processors, wait_until_whole};
 use crate::tally::{LARGE, Tally, patient_client, patient_options};
 use crate::throttle::{Throttle, cluster_behind};
 
@@ -118,9 +118,12 @@ impl Rebuilding {
         throttle.set(true);
         kill(&pids[founders - 2..]);
         (founders - 2..3).for_each(|_| _ = cluster.add_node().unwrap());
-        wait_until("updates go on without the two", || {
+        // A throttle still accepts connections, so the two count as lost only when they have been silent for long.
+        wait_until("updates go on without the two, whose shards are being copied", || {
             let map = map(cluster.name());
-            map.takes_updates() && active_pids(&map).iter().all(|pid| !pids[founders - 2..].contains(pid))
+            let mut killed =
+                map.indexes().filter(|it| pids[founders - 2..].contains(&map.members[it.index()].pid));
+            map.takes_updates() && killed.all(|member| map.cause(member) == Some(Cause::Lost))
         });
 
         let map = map(cluster.name());
