@@ -24,6 +24,14 @@ use std::sync::Arc;
 /// A smaller cut is over before another thread has woken.
 const SHARED_FROM_BYTES: usize = 16 << 10;
 
+/// How far the planning of the next cut has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Preparation {
+    JustStored,
+    Unplanned,
+    Planned,
+}
+
 #[derive(Debug)]
 pub struct Applier {
     pub metadata: Metadata,
@@ -40,6 +48,7 @@ pub struct Applier {
     next_cut: Option<Cut>,
     /// C2: whether that one can no longer be lost, and so is being applied.
     is_committed: bool,
+    preparation: Preparation,
     /// Those of its batches that concern this node.
     batches: Vec<(Incarnation, Posted)>,
     /// R10: a cut that is applied after the seal grants no key.
@@ -70,6 +79,7 @@ impl Applier {
             last_cut: None,
             next_cut: None,
             is_committed: false,
+            preparation: Preparation::Unplanned,
             batches: Vec::new(),
             grants_keys: false,
         })
@@ -90,6 +100,7 @@ impl Applier {
         if follows {
             self.issue_acknowledgements();
             self.next_cut = Some(cut);
+            self.preparation = Preparation::JustStored;
         }
         follows
     }
@@ -106,13 +117,26 @@ impl Applier {
 
     /// Lets [`step`](Self::step) apply the stored cut, if it has this number.
     pub fn commit(&mut self, number: CutNumber) {
-        let Some(cut) = self.next_cut.as_ref().filter(|cut| cut.number == number && !self.is_committed)
-        else {
-            return;
-        };
-        self.is_committed = true;
+        if self.next_cut.as_ref().is_some_and(|cut| cut.number == number) {
+            self.is_committed = true;
+        }
+    }
+
+    /// Plans the stored cut while the witnesses' responses are on their way. That changes no replica, so C2 allows it.
+    pub fn plan_ahead(&mut self, shared: &mut Shared, role: &Role) {
+        let Some(cut) = self.next_cut.take_if(|_| !self.is_committed) else { return };
+        match self.preparation {
+            // What this node has to say about the cut goes out first.
+            Preparation::JustStored => (self.preparation, shared.wake) = (Preparation::Unplanned, shared.now),
+            Preparation::Unplanned => self.step_lanes(role, &cut, 0),
+            Preparation::Planned => {}
+        }
+        self.next_cut = Some(cut);
+    }
+
+    fn find_batches(&mut self, advances: &[Advance]) {
         self.batches.clear();
-        for advance in &cut.advances {
+        for advance in advances {
             let (incarnation, session_outcome) = &self.metadata.sessions[&advance.writer_id];
             let writer = Session { writer_id: advance.writer_id, incarnation: *incarnation };
             let numbers = (session_outcome.last_batch.0 + 1..=advance.batch.0).map(BatchNumber);
@@ -131,7 +155,7 @@ impl Applier {
     pub fn step(&mut self, shared: &mut Shared, role: &Role) -> io::Result<bool> {
         let Some(cut) = self.next_cut.take_if(|_| self.is_committed) else { return Ok(false) };
         assert_eq!(cut.number, self.metadata.cut.next(), "cuts are applied in order, and none is skipped");
-        self.step_lanes(role, cut.number);
+        self.step_lanes(role, &cut, self.step_records);
         self.lanes.iter_mut().for_each(|lane| lane.history.prefault_ahead(shared));
         if !self.lanes.iter().all(Lane::is_finished) {
             self.next_cut = Some(cut);
@@ -182,11 +206,14 @@ impl Applier {
         self.lanes.iter_mut().flat_map(Lane::take_logged)
     }
 
-    fn step_lanes(&mut self, role: &Role, cut: CutNumber) {
+    /// Has each lane plan the cut, unless it has done so, and apply so many of its records.
+    fn step_lanes(&mut self, role: &Role, cut: &Cut, step_records: usize) {
+        if std::mem::replace(&mut self.preparation, Preparation::Planned) != Preparation::Planned {
+            self.find_batches(&cut.advances);
+        }
         let (batches, inboxes, stores) = (&self.batches, &self.inboxes, &self.tables.stores);
         let handover = self.tables.handover();
-        let work =
-            &CutWork { role, cut, batches, inboxes, stores, handover, step_records: self.step_records };
+        let work = &CutWork { role, cut: cut.number, batches, inboxes, stores, handover, step_records };
         let is_large =
             batches.iter().map(|(_, posted)| posted.entry_bytes).sum::<usize>() >= SHARED_FROM_BYTES;
         let lanes = self.lanes.iter_mut().filter(|lane| !lane.is_finished());

@@ -245,6 +245,7 @@ impl Replica {
             if let Some(sequencer) = sequencer {
                 sequencer.drive(shared, role, applier, outbox);
             }
+            applier.plan_ahead(shared, role);
         }
         // The tables must stand still while a cut is half applied, and a cut should not wait for this.
         if !applier.is_applying() {
