@@ -192,7 +192,8 @@ impl Sequencer {
         if let Some(open) = self.open.take_if(may_close) {
             self.close(shared, role, open);
         }
-        if self.open.is_none() {
+        let is_new = self.open.is_none();
+        if is_new {
             self.open = self.draft(shared, role);
             if let Some(open) = self.open.as_ref().filter(|_| role.map.makes_cuts()) {
                 assert!(
@@ -213,6 +214,17 @@ impl Sequencer {
                     tags::tag(purpose, open.serial, member.index()),
                     &open.message,
                 );
+            }
+            if is_new && !open.is_stored {
+                // The others can plan the cut meanwhile. Nothing depends on that, so their responses are ignored.
+                let serial = shared.serials.take(purpose);
+                for member in role.map.active().filter(|member| !role.map.witnesses().contains(member)) {
+                    outbox.priority_rpc(
+                        role.peer(member),
+                        tags::tag(purpose, serial, member.index()),
+                        &open.message,
+                    );
+                }
             }
         }
         self.evictions.log_if_due(shared.now);
