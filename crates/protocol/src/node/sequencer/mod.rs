@@ -1,7 +1,7 @@
 //! The sequencer makes cuts out of the writers' ready lines, one at a time and with no timer.
 //!
-//! This file sends cuts and closes them. `draft` decides what goes in one. A cut goes first to the other two
-//! witnesses, which store it (C2). It then goes to every active member, which responds when it has applied it.
+//! This file sends cuts and closes them. `draft` decides what goes in one. Every active member is sent a cut
+//! twice: first to store and plan it, and then, once the witnesses have stored it (C2), to apply it and respond.
 
 mod draft;
 mod evictions;
