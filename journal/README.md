@@ -12,6 +12,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [race.md](race.md): design A against the design that ships.
 - [older-versions.md](older-versions.md): two rings and a horizon, so that a reader never waits.
 - [hot-conditions.md](hot-conditions.md): back-off, turns and a combiner, raced on contended locks.
+- [planning-ahead.md](planning-ahead.md): hiding the round trip in which the witnesses store a cut.
 - [failover.md](failover.md): the choices in failover that the model leaves open, or that were changed.
 - [paused-writers.md](paused-writers.md): why a paused writer no longer sends its updates again, and how the 2 s are spent.
 - [slow-members.md](slow-members.md): telling a slow half from a busy whole.

@@ -35,7 +35,7 @@ fn a_member_that_missed_its_epochs_last_cut_finds_it_in_its_inbox_two_maps_later
 fn a_cut_that_was_stored_but_lost_is_never_applied() {
     let mut rig = Rig::new(5);
     let table = rig.create(4);
-    rig.hold(|message| stores_batches(message, &[2]));
+    rig.hold(|message| stores_batches(message, &[2, 4, 5]));
     rig.begin_adding(table, 0..4);
     rig.run_until(100, |rig| rig.is_holding());
     rig.run(20);
