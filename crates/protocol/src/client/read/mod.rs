@@ -23,8 +23,8 @@ use farline_verbs::{Fault, Outbox};
 use pace::Pace;
 use policy::{
     ALL_ROUNDS_IN_FLIGHT, CALM_AFTER_PAUSE, FAILING_PER_PAUSE, LONG_READ_WORDS, LONG_TRIP, PAUSE_AFTER_FAULT,
-    PAUSE_AFTER_FAULT_MAX, ROUNDS_IN_FLIGHT, SHORT_READ_RECORDS, SPARE_BUFFER_WORDS_MAX, SPARE_BUFFERS_MAX,
-    STALLED_TRIP,
+    PAUSE_AFTER_FAULT_MAX, ROUND_RECORDS, ROUNDS_IN_FLIGHT, SHORT_READ_RECORDS, SPARE_BUFFER_WORDS_MAX,
+    SPARE_BUFFERS_MAX, STALLED_TRIP,
 };
 use request::Read;
 use round::{Progress, Round};
@@ -218,6 +218,16 @@ impl Reader {
         self.pace.room(shared, self.waiting.len(), under_way + shared.done.len() + updates)
     }
 
+    /// Moves the waiting reads of the first one's state up behind it. Otherwise a backlog in which
+    /// states alternate would cost a round for every read. It looks no further than one round could take.
+    fn bring_forward(&mut self, at: Option<Snapshot>, reads_max: usize) {
+        let is_other = |read: &Read| read.at != at;
+        let near = self.waiting.len().min(reads_max).min(ROUND_RECORDS);
+        if self.waiting.range(..near).any(is_other) {
+            self.waiting.make_contiguous()[..near].sort_by_key(is_other);
+        }
+    }
+
     /// Takes the reads at the head of the queue that are of the same state.
     fn gather(&mut self, shared: &mut Shared, view: &View, reads_max: usize) -> Round {
         let mut round = self.spare_rounds.pop().unwrap_or_default();
@@ -225,6 +235,7 @@ impl Reader {
         let buffer =
             free.and_then(|index| Arc::into_inner(self.spare_buffers.remove(index)?)).unwrap_or_default();
         let at = self.waiting[0].at;
+        self.bring_forward(at, reads_max);
         round.begin(shared, at, self.closed, buffer);
         self.added.forget();
         let fits = |read: &&Read| read.at == at && round.add(read, view.map(), &mut self.added);
@@ -255,6 +266,9 @@ impl Reader {
                     } else if read.at.is_some() || read.places.len() > SHORT_READ_RECORDS {
                         self.pinning.push(Pinning { read, rpc: None, next_try: Time::ZERO });
                     } else {
+                        // Trying again at once would take time from the very cut that it waits for.
+                        let pause = (shared.now - round.started).min(PAUSE_AFTER_FAULT_MAX);
+                        self.paused_until = self.paused_until.max(shared.now + pause);
                         self.waiting.push_back(read);
                     }
                 }
