@@ -51,6 +51,8 @@ pub struct Rpcs {
     first_describes: Vec<(u32, SocketAddr)>,
     learnt: Option<ClientMetadata>,
     pending: Vec<PendingRpc>,
+    /// While commands fail, they take turns to try, and this is when the next may.
+    next_command: Option<Time>,
 }
 
 /// The response in an RPC's result. If there is none, the trouble is noted, and the view may be stale.
@@ -164,6 +166,9 @@ impl Rpcs {
         let Some(index) = index else { return };
         assert!(self.pending[index].is_sent(), "a response came to an RPC that was never sent");
         self.pending[index].rpcs_in_doubt -= u64::from(is_turned_away);
+        if self.pending[index].node.is_none() {
+            self.next_command = response.is_none().then(|| self.next_command.unwrap_or(shared.now));
+        }
         if is_turned_away || (response.is_none() && self.pending[index].node.is_none()) {
             self.pending[index].serial = None;
         } else {
@@ -177,6 +182,7 @@ impl Rpcs {
 
     /// Sends the commands again, to the new map's sequencer.
     pub fn restart(&mut self) {
+        self.next_command = None;
         self.pending
             .iter_mut()
             .filter(|pending| pending.node.is_none())
@@ -199,13 +205,18 @@ impl Rpcs {
     }
 
     pub fn drive(&mut self, shared: &mut Shared, view: Option<&View>, outbox: &mut Outbox) {
+        if self.next_command.is_some() {
+            self.pending.sort_by_key(|pending| pending.next_try);
+        }
         for pending in self.pending.iter_mut().filter(|pending| pending.serial.is_none()) {
             let sequencer = view.map(View::sequencer);
             let Some(peer) = pending.node.map(|address| outbox.peer(address)).or(sequencer) else {
                 shared.is_view_stale = true;
                 continue;
             };
-            if shared.is_due(pending.next_try) {
+            let turn = self.next_command.as_mut().filter(|_| pending.node.is_none());
+            if shared.is_due(pending.next_try.max(turn.as_deref().copied().unwrap_or_default())) {
+                turn.into_iter().for_each(|turn| *turn = shared.now + CLIENT_RETRY_INTERVAL);
                 let serial = shared.serials.take(purpose::ASK);
                 let message = match (&pending.request, view) {
                     (Request::Command(command), Some(view)) => {
