@@ -26,7 +26,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 **Speed**
 
 - [one-machine-speed.md](one-machine-speed.md): the work on speed on one machine.
-- [overload.md](overload.md): telling the host from the store at twice the load, and keeping a backlog before the reads.
+- [overload.md](overload.md): telling the host from the store at twice the load, keeping a backlog before the reads, and what was wasted after an overload.
 - [many-machines.md](many-machines.md): the runs on separate machines, and the walls at 256.
 - [slow-machines.md](slow-machines.md): why the slowest machine set the pace, and how fewer messages gave it slack.
 - [cuts.md](cuts.md): half the messages for a cut, receipts from the same machine, and why cuts do not overlap.

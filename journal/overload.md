@@ -72,3 +72,40 @@ updates in flight and wants more small reads than that should use a second clien
 | Of 100 µs | 2.40, 2.41 | the same |
 | Of 300 µs, with 16 workers | 2.76, 2.60 | 2.65, 2.66 |
 | Half the window, on a busy host | 2.17, 2.04 | 2.5 to 3.2 with 12 workers |
+
+## After an overload has ended
+
+Once slow members only trailed, 11 of the first 400 [overloaded seeds](simulator.md#overload) of the simulator still had an operation that waited too long
+after the overload. To see where the time went, we counted each machine's queue, each worker's open operations and the requests of each kind, for every half second.
+Four kinds of waste showed. The seeds below are offsets from 6,000,000,000, and the counts are for half a second.
+
+| seeds | what the counts showed | what was changed |
+| --- | --- | --- |
+| 130, 180, 237 | One machine was busy with up to 400 read requests, which finished about 50 reads. A round took only neighbouring reads of one state, and in the backlog the states alternated. | A round takes the waiting reads of its state from further back too. |
+| 194, 214, 261, 279, 291 | The map changed about every 0.6 s, and a commit through the combiner took longer. In 291 one worker's 339 updates were sent again under each map, and none ended. Each fresh start was a burst that made another machine late. | While clients are behind, [changes that can wait are spaced out](../docs/design.md). |
+| 141, 1217 | Over 200 read requests and no cut, for seconds. Reads needed versions that an unfinished cut had overwritten, started again at once, and so kept the node from finishing it. | Such a read first pauses for as long as its round took. |
+| 566 | 1,100 to 1,800 commands went to a sequencer that had crashed, since each was repeated every 25 ms. | While a client's commands fail, they take turns. |
+
+Each change was tried on the first 400 seeds, with the check as it was:
+
+| | failures | runs with a stall over 3 s |
+| --- | --- | --- |
+| before | 11 | 59 |
+| gathering reads | 6 | 20 |
+| putting off the changes that set nobody aside | 9 | 51 |
+| both | 4 | 9 |
+| both, and the pause that follows a fault also after a lost version | 5 | 9 |
+| those three, and asking for the map a quarter as often | 5 | 11 |
+
+The last two were dropped. We had suspected the requests for the map, of which a waiting client sends 40 a second, but they made no difference.
+
+**The check was wrong as well.** It took the load to be within the envelope as soon as the workers stopped adding to it. But they then still had up to 400 operations open each,
+on machines that finish a few hundred a second. In seed 33 their 1,900 updates fell to 600 in the last four seconds, with no operation that could have been left out.
+So the 5 s now start again each time that this backlog has been halved, and for the last time when it is gone. The backlog is what each worker has open beyond the 40 of an ordinary load.
+A backlog that does not halve in 5 s fails as before. The limit of 2 s for a calm cluster applies again 2 s after it is gone.
+
+With the new check and the first two changes, 4 of 1,500 seeds failed. With all of them, 1 did, and 4 of 3,300 new seeds: about one in a thousand. Healthy nodes trail 1.8 times a run, where it was 2.4.
+In 3% of the runs a backlog outlasts its overload by 5 s, which the summary counts as slack.
+
+**Five failures are left.** Seeds 200,053 and 201,215 have not been traced. In 566 the sequencer crashes while the queues are half a second long, and the new map takes 3.5 s. In 100,654 and 100,982 a node applies one record for each
+turn, and waits 100 to 400 ms behind the clients' reads for every turn, so one cut takes seconds. None of these changes has been timed with real processes.
