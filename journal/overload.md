@@ -109,3 +109,6 @@ In 3% of the runs a backlog outlasts its overload by 5 s, which the summary coun
 
 **Five failures are left.** Seeds 200,053 and 201,215 have not been traced. In 566 the sequencer crashes while the queues are half a second long, and the new map takes 3.5 s. In 100,654 and 100,982 a node applies one record for each
 turn, and waits 100 to 400 ms behind the clients' reads for every turn, so one cut takes seconds. None of these changes has been timed with real processes.
+
+Once these changes had been merged with planning ahead, 2 of 800 new seeds failed (300,072 and 300,589), and so did seed 64, which is one of the test's own.
+In 64 the nodes also apply one record a turn. These three have not been traced, and the test does not pass yet.
