@@ -191,8 +191,7 @@ impl Reconfiguration {
         }
         log_opening(shared, old.as_deref(), &map);
         // An application that was still on its way may have brought a drained node back.
-        let has_left = shared.me.draining && map.index_of(shared.me.id).is_none();
-        self.exit_at = has_left.then(|| self.exit_at.unwrap_or(shared.now + FAREWELL));
+        self.exit_at = has_left(&shared.me, &map).then(|| self.exit_at.unwrap_or(shared.now + FAREWELL));
         self.table_changes = replica.metadata().map_or(0, |metadata| metadata.table_changes);
         // While bootstrapping a large cluster, the next poll may have been put off for long.
         self.store.next_poll = self.store.next_poll.min(shared.now + POLL_INTERVAL);
@@ -297,9 +296,9 @@ impl Reconfiguration {
         if me.is_none() || (!is_monitor && self.obstacle.is_some()) {
             self.store.poll(shared, POLL_INTERVAL);
         }
-        if me.is_none() && shared.me.draining {
+        if has_left(&shared.me, map) {
             self.exit_at.get_or_insert(shared.now + FAREWELL);
-        } else if me.is_none() && shared.now >= self.next_application {
+        } else if me.is_none() && !shared.me.draining && shared.now >= self.next_application {
             self.next_application = shared.now + POLL_INTERVAL;
             apply_to_join(shared, outbox, map);
         }
@@ -556,4 +555,10 @@ fn log_opening(shared: &Shared, old: Option<&Map>, map: &Map) {
         (trailing.collect::<Vec<_>>(), map.members.len(), map.short_shards());
     let rebuilding = map.is_rebuilding();
     tracing::info!(epoch = %map.epoch, members, ?trailing, ?gone, ?joined, under_replicated, rebuilding, "a map has opened");
+}
+
+/// Whether a node that was asked to drain may end. It stays while the map has an earlier process at its address,
+/// since only its responses show that that one has ended.
+fn has_left(me: &Member, map: &Map) -> bool {
+    me.draining && map.members.iter().all(|member| member.address != me.address)
 }

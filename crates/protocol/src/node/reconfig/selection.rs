@@ -156,9 +156,21 @@ impl<'a> View<'a> {
         let machines = self.machines(&chosen).min(COPIES);
         for node in dispensable {
             chosen[node] = false;
-            chosen[node] = self.machines(&chosen) < machines || !self.will_do(&chosen);
+            chosen[node] = self.machines(&chosen) < machines
+                || (self.is_active(node) && self.are_too_many_late(&chosen, &fitness))
+                || !self.will_do(&chosen);
         }
         Ok(chosen)
+    }
+
+    /// Whether more than three machines, and more than a quarter, would trail although they respond. Each that steps
+    /// aside leaves more work to the rest, so under overload there would otherwise be no end to it.
+    fn are_too_many_late(&self, chosen: &[bool], fitness: &[Fitness]) -> bool {
+        let members = &self.map().members;
+        let is_late =
+            |&node: &usize| !chosen[node] && fitness[node] != Fitness::Absent && !members[node].draining;
+        machines((0..members.len()).filter(is_late).map(|node| &members[node]))
+            > (machines(members) / 4).max(3)
     }
 
     /// The members that do not respond, in the map's order.

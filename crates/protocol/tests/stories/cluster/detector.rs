@@ -101,6 +101,19 @@ fn a_shard_whose_replicas_are_all_late_gets_another_so_that_all_three_can_trail(
 }
 
 #[test]
+fn only_a_few_machines_trail_for_being_late_but_a_silent_one_always_does() {
+    let mut rig = Rig::new(12);
+    let table = rig.create(4);
+    for late in 7..=11 {
+        rig.host(late).lag_ms = 60;
+        work(&mut rig, table, 5000);
+    }
+    assert_eq!(rig.ever_trailed(), [7, 8, 9]);
+    rig.freeze(12);
+    rig.run_until(1500, |rig| !rig.is_active(12));
+}
+
+#[test]
 fn slowness_never_takes_the_cluster_below_three_machines_and_a_slow_sequencer_that_stays_is_not_overtaken() {
     for (count, slow) in [(3, &[3][..]), (3, &[1]), (4, &[3, 4]), (4, &[1, 2])] {
         let mut rig = Rig::new(count);
