@@ -86,13 +86,13 @@ Three checks had to change with the design. Somebody who had not changed them co
 | --- | --- | --- |
 | Three copies at an acknowledgement (`audit.rs`). A log now counts as a copy. | Any dead spare counted, even one that had died before the update began. Holders that were excused in different epochs added up. | The logs of dead nodes are kept and read. Only the inboxes go unseen, so a holder is excused only if its epoch has ended, it has not learnt so, and it was alive when the update began. All that are excused must be of one epoch. |
 | When the cluster must serve (`outlook.rs`). | If a shard's serving replicas were paused or cut off, nothing was required. If they were dead, any one other fault excused the cluster. | A connected group must serve whenever it lacks at most two machines, counting those that have crashed since the cluster was last whole. |
-| The 5 s (`progress.rs`), which are promised only while at most two machines are faulty and three are well. | A stall outside that envelope was counted, and no test looked at the count. That included reads on two machines. | The 1,000 fixed seeds and the kept scripts must have no such stall, as before. In other seeds it is only counted. |
+| The 5 s (`progress.rs`), which are promised only while at most two machines are faulty and three are well. | A stall outside that envelope was counted, and no test looked at the count. That included reads on two machines. | The kept scripts, and the fixed seeds of [most ranges](checkers.md#the-tests-that-changed-when-members-came-to-trail), must have no such stall, as before. In other seeds it is only counted. |
 
 A healthy node that is made to trail loses nothing, so that is no longer a violation, as its being dropped was. It happened once in the fixed seeds, and the test
 allows five. To take a healthy node for lost, or to leave it out of a map, is a violation.
 
-Two things are still weaker than they were. After three crashes no shard has to be recoverable unless it has a serving replica, where the former check
-worked out whether the survivors had enough. And the longest stall of a sweep now leaves out the time outside the envelope, so it cannot be compared with those below.
+One thing is still weaker than it was. After three crashes no shard has to be recoverable unless it has a serving replica, where the former check
+worked out whether the survivors had enough.
 
 Four kept scripts (275, 3051559, 2100122280 and 2100712465) named a victim or a link that no longer exists at that moment. Each now strikes the equivalent one, and says so.
 

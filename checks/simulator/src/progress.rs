@@ -98,15 +98,14 @@ impl Watch {
         let since = open.sent.max(woke).max(self.struck).max(excused_until);
         let limit = if self.was_calm(since..now) { SETTLED_WITHIN } else { STALL_MAX };
         // It may end just before the next patrol.
-        self.has_stalled_outside_envelope |=
-            self.outside_envelope > since && (now + PATROL_INTERVAL).saturating_sub(since) > STALL_MAX;
-        let since = since.max(self.outside_envelope);
         let stall = (now + PATROL_INTERVAL).saturating_sub(since);
+        self.has_stalled_outside_envelope |= self.outside_envelope > since && stall > STALL_MAX;
         if stall.as_secs() > self.longest_stall.as_secs() {
             stage.tell(Detail::Faults, format_args!("{id:?} has waited since {since:?} on {open}"));
         }
         self.longest_stall = self.longest_stall.max(stall);
-        if stall > limit {
+        let since = since.max(self.outside_envelope);
+        if (now + PATROL_INTERVAL).saturating_sub(since) > limit {
             return Err(format!("{id:?} has stalled for {limit:?}, since {since:?}, on {open}"));
         }
         Ok(())

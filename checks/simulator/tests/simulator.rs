@@ -24,8 +24,21 @@ fn quietly(seed: u64) -> Report {
     run(&Script::draw(seed), Detail::Quiet)
 }
 
+/// No time bound is promised outside the envelope, but runs that have always kept the 5 s there must go on doing so.
+fn strictly(mut report: Report) -> Report {
+    let stalls = report.counts.get("slack: runs with a stall over 5 s outside the envelope");
+    if stalls.is_some_and(|&stalls| stalls > 0) {
+        report.violation.get_or_insert("an operation stalled for over 5 s outside the envelope".into());
+    }
+    report
+}
+
 fn require_all_pass(seeds: impl Iterator<Item = u64> + Send) -> Summary {
-    require_runs_pass(seeds, quietly)
+    // The limping seeds are missing because 2,100,000,032 no longer keeps them. See journal/checkers.md.
+    let ranges = [FIXED_SEEDS, LARGE_SEEDS, SLUGGISH_SEEDS, RACING_SEEDS, STALLING_SEEDS, DROPPING_SEEDS];
+    let is_strict =
+        |seed| ranges.iter().any(|range| (range.start..range.start + FIXED_SEEDS.end).contains(&seed));
+    require_runs_pass(seeds, |seed| if is_strict(seed) { strictly(quietly(seed)) } else { quietly(seed) })
 }
 
 fn require_runs_pass<T>(runs: impl Iterator<Item = T> + Send, run: impl Fn(T) -> Report + Sync) -> Summary {
@@ -45,19 +58,10 @@ fn require_all_happened<'a>(summary: &Summary, things: impl IntoIterator<Item = 
     assert!(missed.is_empty(), "{summary}\nThese never happened: {missed:#?}");
 }
 
-/// No time bound is promised outside the envelope, but runs that have always kept the 5 s there must go on doing so.
-fn require_no_stall_outside_the_envelope(summary: &Summary) {
-    assert!(
-        !summary.counts.contains_key("slack: runs with a stall over 5 s outside the envelope"),
-        "{summary}"
-    );
-}
-
 #[test]
 fn fixed_seeds_keep_every_promise_and_reach_the_rare_branches() {
     let summary = require_all_pass(FIXED_SEEDS);
     require_all_happened(&summary, MUST_HAPPEN.lines());
-    require_no_stall_outside_the_envelope(&summary);
     // Bad weather alone can make a node late, but seldom.
     assert!(summary.counts.get("slack: a healthy node trails").is_none_or(|&times| times <= 5), "{summary}");
 }
@@ -70,13 +74,12 @@ fn scripts_that_failed_once_strike_all_their_faults_and_pass() {
         text.parse().unwrap_or_else(|error| panic!("{}: {error}", path.display()))
     });
     let summary = require_runs_pass(scripts.collect::<Vec<Script>>().iter(), |script| {
-        let mut report = run(script, Detail::Quiet);
+        let mut report = strictly(run(script, Detail::Quiet));
         let has_missed = !report.missed.is_empty();
         report.violation = report.violation.or(has_missed.then(|| format!("it missed {:?}", report.missed)));
         report
     });
     assert!(summary.runs >= 97, "{summary}");
-    require_no_stall_outside_the_envelope(&summary);
 }
 
 #[test]

@@ -9,8 +9,7 @@ use farline_transport::Disorder;
 
 use crate::common::{FARLINE, cluster, connect, map, wait_until};
 use crate::rig::{
-    Numbers, active_pids, cause, farline, finish_load, kill, pids, share_processors, start_load,
-    wait_until_whole,
+    Numbers, cause, farline, finish_load, kill, pids, share_processors, start_load, wait_until_whole,
 };
 
 #[test]
@@ -38,7 +37,11 @@ fn the_sequencer_is_killed_and_then_its_successor_as_the_rebuild_begins() {
     for _ in 0..2 {
         let sequencer = pids(&map(cluster.name()))[0];
         kill(&[sequencer]);
-        wait_until("the map has changed", || !active_pids(&map(cluster.name())).contains(&sequencer));
+        // A member that is only late has nothing copied.
+        wait_until("the rebuild has begun", || {
+            let map = map(cluster.name());
+            cause(&map, sequencer) == Some(Cause::Lost) || !pids(&map).contains(&sequencer)
+        });
     }
     finish_load(load);
     wait_until_whole(cluster.name(), 3);

@@ -101,3 +101,18 @@ fn members_that_all_find_each_other_slow_do_not_overtake_each_other_for_ever() {
         }
     }
 }
+
+#[test]
+fn a_cluster_of_64_gets_over_two_silent_members_in_half_the_promised_time() {
+    for silent in [[1, 2], [1, 64], [63, 64]] {
+        let mut rig = Rig::with_many_shards(64);
+        let table = rig.create(256);
+        rig.add(table);
+        let began_ms = rig.now_ms;
+        silent.into_iter().for_each(|node| rig.freeze(node));
+        rig.add(table);
+        assert!(rig.now_ms - began_ms < FAILOVER_MS / 2, "{} ms without {silent:?}", rig.now_ms - began_ms);
+        rig.assert_reads(table, 2);
+        assert_eq!(rig.ever_trailed(), silent);
+    }
+}

@@ -94,3 +94,16 @@ fn lost_records_are_counted_as_they_are_listed_though_the_last_row_is_not_full()
     assert!((1..200).contains(&lost.len()));
     assert_eq!((map.lost_count(shape), Vec::from_iter(map.lost_ids(shape))), (lost.len() as u64, lost));
 }
+
+#[test]
+fn lost_records_are_counted_as_they_are_listed_wherever_a_table_and_a_loss_end() {
+    for (record_count, shard, rows_kept) in
+        (0..13 * 4 * 4).map(|case| (1 + case % 13, case / 13 % 4, case / 52))
+    {
+        let (shape, shard) = (Shape { record_count, shard_bits: 2, ..crate::SHAPE }, ShardId(shard as u16));
+        let offset = shape.shard_range(shard).start + rows_kept * shape.slot_bytes();
+        let loss = Loss { from: Position { shard, table: shape.table, offset }, until: shape.table.next() };
+        let map = Map { losses: vec![loss], ..Map::clone(&crate::map(1, &[1], 1)) };
+        assert_eq!(map.lost_count(shape), map.lost_ids(shape).count() as u64, "{shape:?}, {loss:?}");
+    }
+}
