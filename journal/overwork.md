@@ -7,7 +7,7 @@ answering probes in 100 to 430 ms. Two went within 0.8 s, two machines were then
 So load alone had used up the margin of two failures. [The whole run](promises.md#a-check-that-failed) is told elsewhere.
 
 **What was chosen.** A node says how busy it is. One that works flat out, or is at work on saturated cores, may take 400 ms over a probe, and not 100.
-**That has been shown only on one machine.** The run on ten has not been repeated.
+**That has been shown only on one machine.** The run on ten was [repeated](promises.md#with-members-that-trail) only under the later design.
 
 ## Making it happen
 

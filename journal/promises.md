@@ -20,7 +20,7 @@ members of etcd, which do not outlive two machines.
 
 ## The runs
 
-Commit 35639b1, with the agent at `harsh`, and no violation in any. [Later checks](#the-latest-check) followed.
+Commit 35639b1, with the agent at `harsh`, and no violation in any. [Later checks](#with-members-that-trail) followed.
 The same runs had also passed at 9ae1bd3.
 
 | where | updates committed | reads | faults of the cluster, of workers | longest wait | planted faults caught |
@@ -141,7 +141,7 @@ The scan read **20,002,656,256** records at `harsh`: **52,500,815 tears were cau
 
 One fix earlier (b497d50), another outsider had much the same results, but saw [four healthy nodes dropped](overwork.md#the-accuser-may-be-the-busy-one), and waits of up to 7 s with the default timeout.
 
-## The latest check
+## With inheriting
 
 An outsider added scenes that drop live nodes and then kill two others, against the first form of [inheriting](inheritance.md) (4b78d8b). No answer was wrong, but they found three faults:
 relics given up for lack of memory, a rescue that was refused, and [waits of 8.8 s while a large table was created](failover.md#images-wait-for-their-memory). Those were fixed, and another outsider
@@ -170,6 +170,35 @@ Two small fixes followed, both for simulator seeds, and the check was repeated i
 | --- | --: | --: | --: | --- | --- |
 | a1235c8 | 5 | 2,894,212 | 2.5 s | none | 15.8 billion, 57 million, none |
 | 447d928, the last change to the system | 5 | 1,642,817 | 3.3 s | none | 5.3 billion, 19 million, none |
+
+## With members that trail
+
+Someone who had not read the protocol's code aimed the witness at [trailing](trailing.md), and ran it on ten virtual machines, with five members of etcd among them.
+Their network runs through tunnels on their own cores, and their speeds vary. **No answer was wrong and no update lost, but the overloaded run failed on time.**
+
+| run | commit | updates committed | reads | faults of the cluster, of workers | longest wait | violations |
+| --- | --- | --: | --: | --- | --: | --- |
+| **ten machines of four cores**, at `mild`, beside `moves` | 9a3f989 | 1,809,112 | 2,162,307 | 25, 123 | 2.4 s | none |
+| **ten machines of one core**, at `harsh`, seed 32539 | eea168b | 379,969 | 1,447,689 | 17, 140 | **11.8 s** | **653 `stalled`, 3,349 `held_up`** |
+| one machine, six runs: all `trail` scenes, three aimed scenes, the last two, and a salvage | eea168b | 906,230 | 927,804 | | 2.2 s | none |
+
+In both runs on ten, a stopped writer's update appeared within 0.8 s or never. The files of the two destroyed machines were lost with them, so their workers' waits were not judged.
+
+**Four cores.** Nodes were paused, slowed and cut off two at a time, and killed as they came back. Two were killed while a third trailed, and two machines were destroyed as a third woke. Both times a replica that trailed had to take over.
+No wait was judged for the 3 s in which three nodes were out. `moves` was offered 940,000 a second and made 413,000, so its own backlog grew throughout, and its waits say nothing. Its audit of 10 million records was clean.
+Load alone removed no member. It set a healthy one aside 13 times in 300 s, often the sequencer, and usually for under a second.
+
+**One core.** This repeats [the check that failed](#a-check-that-failed), with the same seed and size of cluster. That run's script had not been kept, so the faults were rebuilt from this page, and the load from the witness's README.
+
+- Load alone removed no member, and this time the audit could read every shard.
+- But **load alone made up to seven of the ten trail**, and 4.8 on average. The map changed 50 times in the 50 s before any fault, and 342 times in all. The sequencer has the most work, so it was late first, and then each successor was.
+  The documents had said that overload sets nobody aside. They have been corrected, and 73df178 limits how many are. That has not been run on these machines.
+- A wait reached 8.7 s with no fault of the cluster. Workers with the default timeout had 238 of the waits over 5 s, and the longest of those was 7.2 s.
+- With so many trailing, each of four checkpoints had at least 217 of 256 shards on fewer than three disks, and some on one. The command said so.
+- Three nodes stayed `lost` for 18 to 27 s after their cuts had healed.
+
+**The checker is still sharp.** It caught all 29 planted faults in the first recording, and all 45 after `stop-writers`. With C1 or C4 taken out, the `trail` scenes gave wrong answers, and without C5 the cluster never recovered.
+In the overloaded recording it first missed one planted fault of 29. Planting a wait also removed the dead writers, and with them more real violations than it added. They now stay, and all 29 are caught. The long scan for torn records was not repeated.
 
 ## What it does not show
 

@@ -375,7 +375,8 @@ fn stall(recording: &mut Recording, harm: Harm, waiter: Waiter, milliseconds: i6
     let from = audit(recording)?.span.to + 100 * SECOND_NS;
     let span = Span { from, to: from + milliseconds * MILLISECOND_NS };
     survivor(recording)?.1.events.push(Event::Stall { span, waiter });
-    recording.faults.retain(|fault| fault.span.to < FOREVER);
+    // Dead writers stay, since without them a recording would have fewer violations to add this one to.
+    recording.faults.retain(|fault| fault.span.to < FOREVER || matches!(fault.harm, Harm::Writer(_)));
     add_fault(recording, harm, from, FOREVER)
 }
 
