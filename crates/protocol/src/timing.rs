@@ -80,8 +80,6 @@ pub const LOST_AFTER: Duration = Duration::from_secs(5);
 pub const PROBATION: Duration = Duration::from_millis(500);
 /// If it is late again so soon after coming back, its next probation is twice as long.
 pub const RELAPSE_WITHIN: Duration = Duration::from_secs(10);
-/// While clients are behind with their work, changes of map that can wait are so far apart.
-pub const CHANGE_SPACING: Duration = Duration::from_secs(4);
 /// A monitor lets each one before it have so long to propose, and a rival so long to finish.
 pub const TURN: Duration = Duration::from_millis(200);
 /// A monitor that would leave out more machines than it keeps lets those go first.

@@ -183,12 +183,7 @@ impl Node {
             Request::Apply(cut) => return Ok(replica.take_cut(shared, cut, Some(rpc))),
             Request::Log(request) => replica.serve_log(request),
             Request::Describe(known) => {
-                let response =
-                    self.reconfig.obstacle().map_or_else(|| replica.describe(known), Response::Blocked);
-                if matches!(response, Response::NoNews) {
-                    self.reconfig.note_waiting_client(shared);
-                }
-                response
+                self.reconfig.obstacle().map_or_else(|| replica.describe(known), Response::Blocked)
             }
             Request::Drain => {
                 shared.me.draining = true;

@@ -215,7 +215,7 @@ impl Cluster {
     fn deliver(&mut self, sender: usize, receiver: usize, header: Header, body: &[u64]) {
         let tag = Tag(header.tag);
         match self.nodes.get_mut(receiver).and_then(Option::as_mut) {
-            None => self.on_response(sender, tag, Err(Fault::Broken("refused".into()))),
+            None => self.on_response(sender, tag, Err(Fault::Broken(Fault::REFUSED.into()))),
             Some(_) if self.paused == Some(receiver) => {
                 self.held.push((sender, receiver, header, body.to_vec()))
             }

@@ -17,15 +17,13 @@ use crate::model::ids::{Epoch, MemberIndex, NodeId};
 use crate::node::context::{Effect, Shared, purpose};
 use crate::node::detector::{FailureDetector, Verdict};
 use crate::node::replica::Replica;
-use crate::timing::{
-    CHANGE_SPACING, FAREWELL, MINORITY_DELAY, POLL_INTERVAL, PROBATION, SILENCE_LIMIT, TICK, TURN,
-};
+use crate::timing::{FAREWELL, MINORITY_DELAY, POLL_INTERVAL, SILENCE_LIMIT, TICK, TURN};
 use crate::wire::message::{self, Probe, Rejection, Request, Response, Status};
 use crate::wire::tags::{self, Label};
 use bootstrap::Bootstrap;
 use farline_verbs::{Fault, Outbox};
 use proposal::{Proposal, Stage, announce};
-use selection::{Urgency, View};
+use selection::View;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -54,10 +52,6 @@ pub struct Reconfiguration {
     obstacle: Option<String>,
     /// When a witness last probed this node, by the clock that skips its own pauses.
     probed_at: Time,
-    /// When the map last changed, and the time before that.
-    changed_at: [Option<Time>; 2],
-    /// Until when clients count as behind with their work, since one has asked in vain for a newer map.
-    clients_wait_until: Time,
     /// The count of changes to tables when the map opened.
     table_changes: u64,
     next_tick: Time,
@@ -78,8 +72,6 @@ impl Reconfiguration {
             wanting_since: None,
             obstacle: None,
             probed_at: Time::ZERO,
-            changed_at: [None; 2],
-            clients_wait_until: Time::ZERO,
             table_changes: 0,
             next_tick: Time::ZERO,
             next_application: Time::ZERO,
@@ -143,11 +135,6 @@ impl Reconfiguration {
         }
     }
 
-    /// A client asks for a newer map when an operation is taking long.
-    pub fn note_waiting_client(&mut self, shared: &Shared) {
-        self.clients_wait_until = shared.now + PROBATION;
-    }
-
     pub fn enlist(&mut self, shared: &Shared, applicant: Member) {
         if let Some(detector) = &mut self.detector {
             detector.enlist(shared.clock.now, applicant);
@@ -200,7 +187,6 @@ impl Reconfiguration {
         self.end_proposal();
         self.wanting_since = None;
         self.obstacle = None;
-        self.changed_at = [old.map(|_| shared.now), self.changed_at[0]];
         self.probed_at = shared.clock.now;
         self.next_application = Time::ZERO;
         Ok(())
@@ -338,7 +324,6 @@ impl Reconfiguration {
         let shard_bytes = replica.metadata().map_or(u64::MAX, |it| it.shard_bytes());
         let reason =
             choice.as_ref().ok().and_then(|chosen| view.reason(chosen, shard_bytes, tables_have_changed));
-        let reason = reason.filter(|_| choice.as_ref().is_ok_and(|it| self.is_timely(view.urgency(it), now)));
         if self.proposal.is_none() {
             // Anything else that is lacking has only not been reported yet.
             let obstacle = choice.as_ref().err().filter(|_| view.missing().next().is_some());
@@ -357,18 +342,6 @@ impl Reconfiguration {
         if is_behind || choice.is_err() || reason.is_some() || self.proposal.is_some() {
             self.store.poll(shared, POLL_INTERVAL);
         }
-    }
-
-    /// Every change makes the writers start again. Clients that are behind with their work would never finish,
-    /// if changes followed each other more quickly than they can commit.
-    fn is_timely(&self, urgency: Urgency, now: Time) -> bool {
-        let recent = match urgency {
-            Urgency::Stopped => None,
-            // Two machines may be faulty at a time. More are late only because the work is too much for them.
-            Urgency::Slowed => self.changed_at[1],
-            Urgency::Serving => self.changed_at[0],
-        };
-        recent.is_none_or(|moment| now >= self.clients_wait_until.min(moment + CHANGE_SPACING))
     }
 
     /// Whether another node's proposal should be left to finish.

@@ -25,16 +25,6 @@ enum Fitness {
     Absent,
 }
 
-/// What it costs to put a change of map off.
-#[derive(Clone, Copy, Debug)]
-pub enum Urgency {
-    /// Operations wait for it, or soon will.
-    Stopped,
-    /// They wait for a member that is late.
-    Slowed,
-    Serving,
-}
-
 /// All that a coordinator knows. Nodes go by their position in the detector: members first, and then applicants.
 #[derive(Debug)]
 pub struct View<'a> {
@@ -247,25 +237,6 @@ impl<'a> View<'a> {
     pub fn is_half_changed(&self) -> bool {
         let is_sealed = |status: &Status| status.sealed > self.map().epoch;
         self.map().active().any(|member| self.statuses[member.index()].is_some_and(is_sealed))
-    }
-
-    /// How the cluster fares until it has a map with the `chosen` nodes active.
-    pub fn urgency(&self, chosen: &[bool]) -> Urgency {
-        let map = self.map();
-        let left_out = || map.active().map(MemberIndex::index).filter(|&node| !chosen[node]);
-        let is_gone =
-            |node: usize| self.fitness(node) == Fitness::Absent || self.detector.nodes[node].is_lost;
-        if !map.takes_updates()
-            || self.is_half_changed()
-            || self.hopeless().is_some()
-            || left_out().any(is_gone)
-        {
-            Urgency::Stopped
-        } else if left_out().next().is_some() || !self.late(chosen).is_empty() {
-            Urgency::Slowed
-        } else {
-            Urgency::Serving
-        }
     }
 
     /// Why there should be a new map with the `chosen` nodes active, if there should.
