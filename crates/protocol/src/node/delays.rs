@@ -5,7 +5,7 @@
 //! how much of that is too much, both go by the median machine. So nobody stands out when all are slow alike.
 
 use crate::Time;
-use crate::timing::{DELAY_LIMIT, DELAY_MEMORY, MARGIN, TICK};
+use crate::timing::{DELAY_MEMORY, MARGIN, TICK};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -122,12 +122,10 @@ impl Delays {
         }
     }
 
-    /// The nodes whose delay has passed the limit, or so many times less as their `strictness` says.
-    /// They start afresh.
-    pub fn take_late(&mut self, strictness: impl Fn(usize) -> u32) -> Vec<usize> {
-        let limit = DELAY_LIMIT + DELAY_RATIO * self.median(|gauge| gauge.delay);
-        let common = limit - DELAY_LIMIT;
-        let is_late = |&node: &usize| self.gauges[node].delay > common + DELAY_LIMIT / strictness(node);
+    /// The nodes whose delay is more than their `limit` beyond what is common. They start afresh.
+    pub fn take_late(&mut self, limit: impl Fn(usize) -> Duration) -> Vec<usize> {
+        let common = DELAY_RATIO * self.median(|gauge| gauge.delay);
+        let is_late = |&node: &usize| self.gauges[node].delay > common + limit(node);
         let late: Vec<_> = (0..self.gauges.len()).filter(is_late).collect();
         late.iter().for_each(|&node| self.gauges[node].delay = Duration::ZERO);
         late

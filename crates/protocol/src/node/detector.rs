@@ -91,12 +91,19 @@ pub struct FailureDetector {
     probes: Delays,
     /// When it last sent probes, if it is probing.
     probed_at: Option<Time>,
+    /// Each sequencer that was late puts this off by [`RELAPSE_WITHIN`]. See [`FailureDetector::sequencer_limit`].
+    sequencers_forgiven_at: Time,
 }
 
 impl FailureDetector {
     /// What has been seen carries over from the `old` map, or each change would hide a failing member anew.
     pub fn new(now: Time, map: Arc<Map>, old: Option<FailureDetector>) -> FailureDetector {
         let (old_map, probed_at) = old.as_ref().map(|old| (Arc::clone(&old.map), old.probed_at)).unzip();
+        let sequencers_forgiven_at = old.as_ref().map_or(Time::ZERO, |old| {
+            let former = map.index_of(old.map.members[old.map.sequencer().index()].id);
+            let was_late = former.is_some_and(|former| map.cause(former) == Some(Cause::Late));
+            old.sequencers_forgiven_at.max(now) + RELAPSE_WITHIN * u32::from(was_late)
+        });
         let mut known: Vec<_> =
             old.into_iter().flat_map(|old| old.nodes.into_iter().zip(old.probes.gauges)).collect();
         let cause_before = |node| old_map.as_ref().and_then(|old| Some(old.cause(old.index_of(node)?)));
@@ -121,6 +128,7 @@ impl FailureDetector {
             nodes: Vec::new(),
             probes: Delays::default(),
             probed_at: probed_at.flatten(),
+            sequencers_forgiven_at,
         };
         detector.observe(now, nodes);
         detector
@@ -228,6 +236,14 @@ impl FailureDetector {
         self.map.indexes().filter(responds).flat_map(blamed).map(MemberIndex::index).collect()
     }
 
+    /// When one sequencer after another is late, the fault is with the work and not with the machines. So the limit
+    /// doubles with each, as a member's probation does, and halves again with time.
+    fn sequencer_limit(&self, now: Time) -> Duration {
+        let relapses =
+            self.sequencers_forgiven_at.saturating_sub(now).div_duration_f64(RELAPSE_WITHIN).ceil();
+        DELAY_LIMIT * (1 << (relapses as u8).min(RELAPSES_MAX))
+    }
+
     /// Brings the verdicts up to date.
     pub fn judge(&mut self, shared: &mut Shared) {
         let (now, map) = (shared.clock.now, &self.map);
@@ -240,9 +256,14 @@ impl FailureDetector {
         }
         self.probes.charge(now);
         shared.cut_delays.charge(now);
-        let late_with_probes =
-            self.probes.take_late(|index| if is_active(index) { 1 } else { IDLE_STRICTNESS });
-        let mut late_with_cuts = shared.cut_delays.take_late(|_| 1);
+        let (sequencer, sequencer_limit) = (map.sequencer().index(), self.sequencer_limit(now));
+        let limit = |index| match is_active(index) {
+            true if index == sequencer => sequencer_limit,
+            true => DELAY_LIMIT,
+            false => DELAY_LIMIT / IDLE_STRICTNESS,
+        };
+        let late_with_probes = self.probes.take_late(limit);
+        let mut late_with_cuts = shared.cut_delays.take_late(limit);
         // Touching a new table's memory slows a node's work, and is no fault.
         late_with_cuts.retain(|&index| {
             self.nodes.get(index).is_some_and(|it| it.status.as_ref().is_none_or(|it| !it.is_prefaulting))

@@ -114,6 +114,17 @@ fn only_a_few_machines_trail_for_being_late_but_a_silent_one_always_does() {
 }
 
 #[test]
+fn a_slowness_that_goes_with_being_the_sequencer_seldom_changes_the_map() {
+    let mut rig = Rig::new(6);
+    while rig.now_ms < 30_000 {
+        let sequencer = rig.map().members[rig.map().sequencer().index()].address.port();
+        (1..=6).for_each(|node| rig.host(node).lag_ms = if node == sequencer { 100 } else { 0 });
+        rig.run(10);
+    }
+    assert!((2..=14).contains(&rig.maps.len()), "{} maps", rig.maps.len());
+}
+
+#[test]
 fn slowness_never_takes_the_cluster_below_three_machines_and_a_slow_sequencer_that_stays_is_not_overtaken() {
     for (count, slow) in [(3, &[3][..]), (3, &[1]), (4, &[3, 4]), (4, &[1, 2])] {
         let mut rig = Rig::new(count);
