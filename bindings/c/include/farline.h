@@ -366,7 +366,8 @@ void farline_json_free(char *json);
 
 // Asks the cluster how it is. The `state` of each node is "active" or "trailing". The `cause` of one that trails
 // is "late", "behind", "lost" or "drained", and that of the others is null.
-FarlineError farline_status(const struct FarlineClient *client, char **json);
+FarlineError farline_status(const struct FarlineClient *client,
+                            char **json);
 
 // Has the node at `address`, as the status gives it, hand its shards over and leave.
 FarlineError farline_drain(const struct FarlineClient *client, const char *address);
