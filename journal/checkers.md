@@ -84,9 +84,9 @@ The test that kills the sequencer's successor "as the rebuild begins" now also w
 
 - Seed 2,100,000,032 kept the 5 s before, and now has an operation wait 5.85 s. Of its three machines one is slow and another is partly cut off, which is outside the envelope.
   So the limping seeds, like all newly drawn ones, are held to the 5 s only inside it.
-- After an overload, the 5 s [start again each time that the backlog has been halved](overload.md#after-an-overload-has-ended). The promise is that the cluster serves again within 5 s,
-  and this rule would pass a wait several times as long. The stricter test had never passed, and was ignored.
 - No story shows any more that, in a large cluster, the last member proposes in time when those before it cannot, or that one which hears from nobody keeps reading the configuration store.
+
+The check also found that the rule for the time after an overload had been loosened. That [was undone](overload.md#after-an-overload-has-ended).
 
 **These follow from the design.** The short run of chaos shows that a cut was felt by a stall of over 200 ms and a member's return, where it asked for 1,000 ms: the longest stall of its seed is now about 590 ms.
 The tests of salvage wait until the dead members count as lost, since no copy begins before, and they still require that the rebuild was caught midway.

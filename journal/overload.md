@@ -82,7 +82,7 @@ Four kinds of waste showed. The seeds below are offsets from 6,000,000,000, and 
 | seeds | what the counts showed | what was changed |
 | --- | --- | --- |
 | 130, 180, 237 | One machine was busy with up to 400 read requests, which finished about 50 reads. A round took only neighbouring reads of one state, and in the backlog the states alternated. | A round takes the waiting reads of its state from further back too. |
-| 194, 214, 261, 279, 291 | The map changed about every 0.6 s, and a commit through the combiner took longer. In 291 one worker's 339 updates were sent again under each map, and none ended. Each fresh start was a burst that made another machine late. | While clients are behind, [changes that can wait are spaced out](../docs/design.md). |
+| 194, 214, 261, 279, 291 | The map changed about every 0.6 s, and a commit through the combiner took longer. In 291 one worker's 339 updates were sent again under each map, and none ended. Each fresh start was a burst that made another machine late. | While clients were behind, changes that could wait were put 4 s apart (467ad97). That was removed again; see below. |
 | 141, 1217 | Over 200 read requests and no cut, for seconds. Reads needed versions that an unfinished cut had overwritten, started again at once, and so kept the node from finishing it. | Such a read first pauses for as long as its round took. |
 | 566 | 1,100 to 1,800 commands went to a sequencer that had crashed, since each was repeated every 25 ms. | While a client's commands fail, they take turns. |
 
@@ -99,16 +99,17 @@ Each change was tried on the first 400 seeds, with the check as it was:
 
 The last two were dropped. We had suspected the requests for the map, of which a waiting client sends 40 a second, but they made no difference.
 
-**The check was wrong as well.** It took the load to be within the envelope as soon as the workers stopped adding to it. But they then still had up to 400 operations open each,
-on machines that finish a few hundred a second. In seed 33 their 1,900 updates fell to 600 in the last four seconds, with no operation that could have been left out.
-So the 5 s now start again each time that this backlog has been halved, and for the last time when it is gone. The backlog is what each worker has open beyond the 40 of an ordinary load.
-A backlog that does not halve in 5 s fails as before. The limit of 2 s for a calm cluster applies again 2 s after it is gone.
+**Spacing out the changes was removed.** It halved the failures, but a monitor took clients to be behind whenever any one of them asked in vain for a newer map.
+One such client could keep a returning member, or the end of a rebuild, waiting for 4 s, which a test of an ordinary failover showed. It also let a frozen member stall the others for a whole second if the map had just changed twice.
 
-With the new check and the first two changes, 4 of 1,500 seeds failed. With all of them, 1 did, and 4 of 3,300 new seeds: about one in a thousand. Healthy nodes trail 1.8 times a run, where it was 2.4.
-In 3% of the runs a backlog outlasts its overload by 5 s, which the summary counts as slack.
+**A looser check was tried, and undone.** When an overload ends, each worker still has up to 400 operations open, on machines that finish a few hundred a second. One can argue that the load is then still outside
+the envelope, so 1816431 started the 5 s again each time that this backlog had halved. An independent check pointed out that this would pass a wait several times as long as the promise, so the rule is as it was.
 
-**Five failures are left.** Seeds 200,053 and 201,215 have not been traced. In 566 the sequencer crashes while the queues are half a second long, and the new map takes 3.5 s. In 100,654 and 100,982 a node applies one record for each
-turn, and waits 100 to 400 ms behind the clients' reads for every turn, so one cut takes seconds. None of these changes has been timed with real processes.
+**12 of the first 800 seeds still fail it**, with no wrong answer in any: 24, 141, 195, 214, 254, 261, 279, 291, 473, 566, 583 and 621. So `overload_breaks_no_promise_and_service_returns_after_it` stays ignored, and
+`overload_costs_only_time` runs the same seeds with every other check. We traced three kinds.
 
-Once these changes had been merged with planning ahead, 2 of 800 new seeds failed (300,072 and 300,589), and so did seed 64, which is one of the test's own.
-In 64 the nodes also apply one record a turn. These three have not been traced, and the test does not pass yet.
+- The backlog is simply more than 5 s of work.
+- A node applies one record for each turn, and waits 100 to 400 ms behind the clients' reads for every turn, so one cut takes seconds.
+- In 141 two members trail and a third crashes. The two that are left get every client's retries, answer probes after more than a second, and so cannot finish a change of map.
+
+All three come from clients that go on sending to machines which cannot keep up. The next thing to try is a window for each client that shrinks as its trips grow longer, in place of a fixed one.

@@ -63,7 +63,7 @@ the 800 stalls. But it shows that `RelayHealth` would not notice a relay that is
 Each machine has one queue of work (`capacity.rs`). Messages, bytes and applied records use up its time, and what it sends waits in that queue, as do
 its nodes' turns. Ordinary seeds have costs like a real machine's. In those from 6,000,000,000 a message takes 100 to 400 µs, and a kilobyte or a record
 400 to 1,600 µs. Half their faults have every worker keep 50 to 400 operations open for 1 to 8 s. Meanwhile the clock of the 2 s and the 5 s stands still.
-Every other check stays in force, and what is open at the end [must be halved within each 5 s](overload.md#after-an-overload-has-ended).
+Every other check stays in force, and what is open at the end must be over within 5 s.
 
 Of the first 200 seeds, none had a wrong history, and **37 fail**, each after an overload had begun. A run stops at its first failure.
 

@@ -1,12 +1,12 @@
 //! The promises about time: nothing waits over 5 s while the cluster can serve, nothing waits over 2 s
-//! for a stopped writer, and deadlines are kept. What an overload leaves behind must halve within each 5 s.
+//! for a stopped writer, and deadlines are kept.
 
 use super::Violation;
 use super::diary::Detail;
 use super::dice::millis;
 use super::outlook::Outlook;
 use super::stage::{Event, Machine, ProcessId, Stage};
-use super::worker::{Open, Worker};
+use super::worker::Open;
 use super::workload::Task;
 use super::world::World;
 use farline_history::{History, SETTLED_WITHIN};
@@ -41,10 +41,6 @@ pub struct Watch {
     pub links_failed: bool,
     /// How many faults have the workers ask for more than the machines can do.
     pub overloads: usize,
-    /// The workers' backlog when it was last halved, or else when the last overload ended.
-    backlog: usize,
-    /// When that overload ended.
-    overloaded_at: Time,
     pub longest_stall: Duration,
     /// `None` after anything that may have changed it.
     pub outlook: Option<Outlook>,
@@ -152,7 +148,7 @@ impl World {
     /// A cluster that has been whole and calm for a while must survive two failures afresh.
     fn note_whether_troubled(&mut self) {
         let now = self.stage.now;
-        if !self.outlook().is_settled || self.watch.faults_in_force > 0 || self.watch.backlog > 0 {
+        if !self.outlook().is_settled || self.watch.faults_in_force > 0 {
             self.watch.troubled.push(now);
         } else if self.watch.was_calm(now..now) && (self.watch.links_failed || !self.watch.hurt.is_empty()) {
             self.watch.links_failed = false;
@@ -162,28 +158,12 @@ impl World {
         }
     }
 
-    /// Whether an overload restarts the clock. While one lasts it always does. The backlog that it leaves is still
-    /// more than the machines can carry, and restarts the clock each time that it has been halved.
-    fn excuses_overload(&mut self) -> bool {
-        let (watch, now) = (&mut self.watch, self.stage.now);
-        let backlog = self.workers.values().map(Worker::backlog).sum();
-        if watch.overloads > 0 {
-            watch.overloaded_at = now;
-        } else if watch.backlog == 0 || backlog > watch.backlog / 2 {
-            return false;
-        } else if backlog == 0 && now > watch.overloaded_at + STALL_MAX {
-            self.stage.diary.count("slack: a backlog outlasts its overload by 5 s");
-        }
-        watch.backlog = backlog;
-        true
-    }
-
     /// Stops the clock, until the next patrol, for the workers that no cluster could serve.
     fn excuse_the_unserved(&mut self) {
         let next_patrol = self.stage.now + PATROL_INTERVAL;
         let Outlook { can_read, can_update, .. } = self.outlook();
         let (can_read, can_update) = (can_read.clone(), *can_update);
-        let is_overloaded = self.excuses_overload();
+        let is_overloaded = self.watch.overloads > 0;
         self.watch.setbacks.extend((!can_update || is_overloaded).then_some(self.stage.now));
         let slow = self.slow_members_fit_to_keep(&can_read);
         for &id in self.workers.keys().filter(|&&id| self.stage[id].thread_runs()) {

@@ -116,11 +116,6 @@ impl Worker {
         (self.spree, self.next_trickle, self.habits.impatient_one_in) = (0, None, 0);
     }
 
-    /// How many more operations it has open than it ever has under an ordinary load.
-    pub fn backlog(&self) -> usize {
-        (self.open.len() + self.queued.len()).saturating_sub(OPEN_MAX)
-    }
-
     pub fn is_idle(&self) -> bool {
         self.open.is_empty() && self.queued.is_empty()
     }
