@@ -2,16 +2,16 @@
 //!
 //! One measure serves for a node that has stopped, one that keeps pausing and one that is steadily slow: the
 //! time for which its responses have been overdue, with older times counting for less. What is overdue, and
-//! how much of that is too much, both go by the median machine. So nobody stands out when all are slow alike.
+//! how much of that is too much, both go by the other machines. So nobody stands out when all are slow alike.
 
 use crate::Time;
 use crate::timing::{DELAY_MEMORY, MARGIN, TICK};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// A response is overdue when it has taken this many times as long as on the median machine, and the margin.
+/// A response is overdue when it has taken this many times as long as is usual, and the margin.
 const OVERDUE_RATIO: u32 = 2;
-/// The limit on a node's delay grows by this many times that of the median machine.
+/// The limit on a node's delay grows by this many times the usual one.
 const DELAY_RATIO: u32 = 2;
 
 /// A clock that stands still while this node does, so that its own pauses count against nobody.
@@ -91,18 +91,20 @@ impl Delays {
         Delays { gauges, machines: machines.into_values().collect(), charged_at: now, scratch: Vec::new() }
     }
 
-    /// Each machine counts once, with its best node. Of two medians it is the lower.
-    fn median(&mut self, figure: impl Fn(&Gauge) -> Duration) -> Duration {
+    /// The worst figure among the machines that are taken to be well: all but a quarter, or all but three if that is
+    /// fewer, and at least half. Healthy machines differ much under load, so the median would make too many late.
+    /// Each machine counts once, with its best node.
+    fn yardstick(&mut self, figure: impl Fn(&Gauge) -> Duration) -> Duration {
         let best = |nodes: &Vec<usize>| nodes.iter().map(|&node| figure(&self.gauges[node])).min();
         self.scratch.clear();
         self.scratch.extend(self.machines.iter().filter_map(best));
         let Some(last) = self.scratch.len().checked_sub(1) else { return Duration::ZERO };
-        *self.scratch.select_nth_unstable(last / 2).1
+        *self.scratch.select_nth_unstable((last * 3 / 4).min(last.saturating_sub(3)).max(last / 2)).1
     }
 
-    /// The response time of the median machine.
+    /// The longest response time of a machine that is well.
     pub fn usual(&mut self, now: Time) -> Duration {
-        self.median(|gauge| gauge.response_time(now))
+        self.yardstick(|gauge| gauge.response_time(now))
     }
 
     /// Adds what has been overdue since the last time. It must be called before a node is asked anew.
@@ -124,7 +126,7 @@ impl Delays {
 
     /// The nodes whose delay is more than their `limit` beyond what is common. They start afresh.
     pub fn take_late(&mut self, limit: impl Fn(usize) -> Duration) -> Vec<usize> {
-        let common = DELAY_RATIO * self.median(|gauge| gauge.delay);
+        let common = DELAY_RATIO * self.yardstick(|gauge| gauge.delay);
         let is_late = |&node: &usize| self.gauges[node].delay > common + limit(node);
         let late: Vec<_> = (0..self.gauges.len()).filter(is_late).collect();
         late.iter().for_each(|&node| self.gauges[node].delay = Duration::ZERO);

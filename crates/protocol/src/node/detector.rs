@@ -135,11 +135,10 @@ impl FailureDetector {
     }
 
     fn observe(&mut self, now: Time, nodes: Vec<(Observed, Gauge)>) {
-        // A member that is lost says nothing of what is usual.
-        let is_lost =
-            |index| self.map.indexes().nth(index).is_some_and(|it| self.map.cause(it) == Some(Cause::Lost));
+        // Only the active members say what is usual, or a few that are late would vouch for each other.
+        let is_active = |index| self.map.indexes().nth(index).is_some_and(|it| self.map.is_active(it));
         let gauges = nodes.iter().enumerate().map(|(index, (observed, gauge))| {
-            (*gauge, (!is_lost(index)).then_some(observed.member.machine.as_str()))
+            (*gauge, is_active(index).then_some(observed.member.machine.as_str()))
         });
         self.probes = Delays::new(now, gauges);
         self.nodes = nodes.into_iter().map(|(observed, _)| observed).collect();
