@@ -39,4 +39,31 @@ that the slowest path through them, with allowances for the change of map and fo
 - **That a slow sequencer can always be overtaken.** If it cannot be done without, the other witnesses proposed one epoch
   after another. They now leave it its turn.
 
-FLAPPING
+## Healthy machines that were set aside
+
+On one machine the map never changed in a calm run. Separate machines showed three ways in which it does.
+
+**The median is too strict a yardstick.** On 16 loaded machines the map changed 72 times in 168 s of calm, and each change cost
+everybody about 0.1 s of work. A response counted as overdue from 7 to 9 ms, while the slowest tenth of a healthy machine's took 8 to 18.
+Our first guess was that members came back too soon. We now remember a relapse for 10 s and not 4, but a replay of the logs showed that this
+alone would have left 37 to 45 of 47 verdicts. So three variants took turns on the same 16 machines, once each.
+
+| variant | calm moves a second | maps a minute in calm | one 20 ms late | one starved |
+|---|--:|--:|--:|--:|
+| against the median | 1.41 M | 12.8 | 87% | 84% |
+| against the median, with a limit of 500 ms for cuts | 1.54 M | 1.2 | 92% | 89% |
+| against the slowest machine but a quarter | 1.57 M | 0, and later 2.7 | 95% | 95% |
+
+That run cannot rank the last two. We chose the last because it adds no threshold, and follows the noise of whatever machines it runs on.
+Its price is that with more than a quarter of the machines slow, the rest of them count as usual. It also took a machine that was 20 ms late
+back once too early, so only active members now count towards the yardstick.
+
+**Lateness can go with a role.** On ten saturated machines of one core, the sequencer answered in 100 ms and the others in 3. It was set aside, its
+successor was then as late, and the map changed 50 times in 50 s. The limit for the sequencer now doubles with each one that was late, as a member's probation does.
+
+**Each member that steps aside leaves more work to the rest.** In that same run up to seven of the ten trailed. At most three machines, or a quarter,
+are now set aside while they still respond.
+
+We also tried spacing all changes that can wait 4 s apart (467ad97), and [removed that](overload.md#after-an-overload-has-ended).
+
+SATURATED

@@ -17,5 +17,6 @@ The last was chosen, since it beat both others in every round, although the rang
 the witnesses to plan, was wrong. The likely reason is that the sequencer is then busy planning when the responses come,
 so the other members hear of the cut later than before and still have all their work to do.
 
-The price is a second RPC to each member for each cut, which has not been measured on many machines. A lone update gains
+The price is a second RPC to each member for each cut. On 16 machines of 4 cores it still paid: switched on and off in five pairs of 9 s, it gave
+1.31 against 1.28 million moves a second, and a median of 84 against 89 ms. It has not been measured on 64, where messages are scarcer. A lone update gains
 nothing, since its cut takes no time to plan.
