@@ -59,7 +59,9 @@ Its price is that with more than a quarter of the machines slow, the rest of the
 back once too early, so only active members now count towards the yardstick.
 
 **Lateness can go with a role.** On ten saturated machines of one core, the sequencer answered in 100 ms and the others in 3. It was set aside, its
-successor was then as late, and the map changed 50 times in 50 s. The limit for the sequencer now doubles with each one that was late, as a member's probation does.
+successor was then as late, and the map changed 50 times in 50 s. We first doubled the limit on the sequencer's sum with each one that was late (c50c007). That kept a sequencer that was
+400 ms late as readily as one that was 100, and 17 of 9,600 simulator seeds waited over 5 s. Now, after two late sequencers in a row, the next may take 100 ms
+longer over each response. That is a special case, and the better cure would be a sequencer with less to do.
 
 **Each member that steps aside leaves more work to the rest.** In that same run up to seven of the ten trailed. At most three machines, or a quarter,
 are now set aside while they still respond.

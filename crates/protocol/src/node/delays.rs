@@ -72,6 +72,8 @@ impl Gauge {
 #[derive(Debug, Default)]
 pub struct Delays {
     pub gauges: Vec<Gauge>,
+    /// A node whose responses may take so much longer than those of the others.
+    pub slack: Option<(usize, Duration)>,
     /// For each machine, which of the gauges are on it.
     machines: Vec<Vec<usize>>,
     charged_at: Time,
@@ -88,7 +90,7 @@ impl Delays {
             }
             gauges.push(gauge);
         }
-        Delays { gauges, machines: machines.into_values().collect(), charged_at: now, scratch: Vec::new() }
+        Delays { gauges, machines: machines.into_values().collect(), charged_at: now, ..Delays::default() }
     }
 
     /// The worst figure among the machines that are taken to be well: all but a quarter, or all but three if that is
@@ -112,13 +114,14 @@ impl Delays {
         let allowed = OVERDUE_RATIO * self.usual(now) + MARGIN;
         let kept = DELAY_MEMORY.div_duration_f64(DELAY_MEMORY + (now - self.charged_at));
         self.charged_at = now;
-        for gauge in &mut self.gauges {
+        for (node, gauge) in self.gauges.iter_mut().enumerate() {
+            let slack = self.slack.filter(|it| it.0 == node).map_or(Duration::ZERO, |it| it.1);
             if !gauge.delay.is_zero() {
                 gauge.delay = gauge.delay.mul_f64(kept);
             }
             let Some(asked) = gauge.asked else { continue };
             let end = gauge.responded.unwrap_or(now);
-            gauge.delay += end.saturating_sub(gauge.charged_until.max(asked + allowed));
+            gauge.delay += end.saturating_sub(gauge.charged_until.max(asked + allowed + slack));
             gauge.charged_until = end;
             gauge.asked = gauge.asked.filter(|_| gauge.responded.is_none());
         }

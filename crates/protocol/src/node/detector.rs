@@ -91,7 +91,7 @@ pub struct FailureDetector {
     probes: Delays,
     /// When it last sent probes, if it is probing.
     probed_at: Option<Time>,
-    /// Each sequencer that was late puts this off by [`RELAPSE_WITHIN`]. See [`FailureDetector::sequencer_limit`].
+    /// Each sequencer that was late puts this off by [`RELAPSE_WITHIN`]. See [`FailureDetector::sequencer_slack`].
     sequencers_forgiven_at: Time,
 }
 
@@ -216,31 +216,33 @@ impl FailureDetector {
     }
 
     /// Who is to blame where two nodes that respond to this one cannot reach each other. It is the one that is
-    /// complained of, unless the other complains of several machines, or is not active itself.
+    /// complained of, unless the other complains of several machines, or is not active itself. But one that is not
+    /// active is not kept out for the sake of a member that is late anyway, since it may be needed in its place.
     fn blamed_for_links(&self, now: Time) -> Vec<usize> {
         // A new witness knows nothing yet of a member that has not responded to it.
         let responds = |member: &MemberIndex| {
             self.nodes[member.index()].status.is_some()
                 && self.probes.gauges[member.index()].response_time(now) < DELAY_LIMIT
         };
+        let is_late = |member: &MemberIndex| self.nodes[member.index()].verdict >= Verdict::Late;
         let blamed = |accuser: MemberIndex| {
             let unreachable =
                 self.nodes[accuser.index()].status.iter().flat_map(|status| &status.unreachable);
             let accused: Vec<_> =
                 unreachable.filter_map(|&node| self.map.index_of(node)).filter(responds).collect();
-            let is_believed =
-                self.map.is_active(accuser) && self.map.machines_of(accused.iter().copied()) == 1;
-            if is_believed || accused.is_empty() { accused } else { vec![accuser] }
+            match (self.map.is_active(accuser), self.map.machines_of(accused.iter().copied())) {
+                (_, 0) | (true, 1) => accused,
+                (false, 1) if accused.iter().all(is_late) => Vec::new(),
+                _ => vec![accuser],
+            }
         };
         self.map.indexes().filter(responds).flat_map(blamed).map(MemberIndex::index).collect()
     }
 
-    /// When one sequencer after another is late, the fault is with the work and not with the machines. So the limit
-    /// doubles with each, as a member's probation does, and halves again with time.
-    fn sequencer_limit(&self, now: Time) -> Duration {
-        let relapses =
-            self.sequencers_forgiven_at.saturating_sub(now).div_duration_f64(RELAPSE_WITHIN).ceil();
-        DELAY_LIMIT * (1 << (relapses as u8).min(RELAPSES_MAX))
+    /// When one sequencer after another is late, the fault is with the work and not with the machines. The next may
+    /// then take longer over each response, though not so long that an operation would miss its 5 s.
+    fn sequencer_slack(&self, now: Time) -> Duration {
+        if self.sequencers_forgiven_at > now + RELAPSE_WITHIN { DELAY_LIMIT / 2 } else { Duration::ZERO }
     }
 
     /// Brings the verdicts up to date.
@@ -253,14 +255,11 @@ impl FailureDetector {
                 .filter(|&index| !is_active(index))
                 .for_each(|index| self.nodes[index].late_at = Some(now));
         }
+        let slack = Some((map.sequencer().index(), self.sequencer_slack(now)));
+        (self.probes.slack, shared.cut_delays.slack) = (slack, slack);
         self.probes.charge(now);
         shared.cut_delays.charge(now);
-        let (sequencer, sequencer_limit) = (map.sequencer().index(), self.sequencer_limit(now));
-        let limit = |index| match is_active(index) {
-            true if index == sequencer => sequencer_limit,
-            true => DELAY_LIMIT,
-            false => DELAY_LIMIT / IDLE_STRICTNESS,
-        };
+        let limit = |index| DELAY_LIMIT / if is_active(index) { 1 } else { IDLE_STRICTNESS };
         let late_with_probes = self.probes.take_late(limit);
         let mut late_with_cuts = shared.cut_delays.take_late(limit);
         // Touching a new table's memory slows a node's work, and is no fault.

@@ -111,7 +111,7 @@ impl Reconfiguration {
                 .flat_map(|detector| detector.unreachable(shared.clock.now))
                 .collect(),
             is_prefaulting: shared.prefaulting,
-            wants_change: self.wanting_since.is_some(),
+            wants_change: self.wanting_since.is_some() || self.obstacle.is_some(),
             is_proposing: self.is_proposing,
         }
     }

@@ -80,7 +80,9 @@ impl<'a> View<'a> {
         }
         let Some(status) = self.statuses[node] else { return Fitness::Absent };
         // One that has been sealed was found ready then. To change its mind would be to change the map for nothing.
+        // One that was given up for lost may search long for a log that is gone, and can do that while it is active.
         let is_level = status.sealed > self.map().epoch
+            || self.standing(node).and_then(|it| it.trailing).is_some_and(|it| it.cause == Cause::Lost)
             || status.inventory.copies.iter().all(|copy| copy.is_caught_up || copy.base != Base::Complete);
         match verdict {
             Verdict::Prompt
