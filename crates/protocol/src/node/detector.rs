@@ -11,7 +11,8 @@ use crate::model::limits::MEMBERS_MAX;
 use crate::node::context::{Shared, purpose};
 use crate::node::delays::{Delays, Gauge};
 use crate::timing::{
-    DELAY_LIMIT, LOST_AFTER, PROBATION, PROBE_INTERVAL, PROBE_SPACING, RELAPSE_WITHIN, SILENCE_LIMIT,
+    DELAY_LIMIT, DELAY_MEMORY, LOST_AFTER, PROBATION, PROBE_INTERVAL, PROBE_SPACING, RELAPSE_WITHIN,
+    SILENCE_LIMIT,
 };
 use crate::wire::message::{self, Probe, Request, Response, Status};
 use crate::wire::tags::{self, Label};
@@ -47,6 +48,8 @@ pub struct Observed {
     pub verdict: Verdict,
     /// Whether it seems gone for good, so that its shards should be copied.
     pub is_lost: bool,
+    /// Whether it is late because a link to it is down. Some operations then wait until it trails.
+    pub has_bad_link: bool,
     pub response_time: Duration,
     /// Whether its last response showed an older map, and it has not been told of this one since.
     pub needs_news: bool,
@@ -68,6 +71,7 @@ impl Observed {
             status: None,
             verdict: if late_at.is_some() { Verdict::Late } else { Verdict::Prompt },
             is_lost: false,
+            has_bad_link: false,
             response_time: Duration::ZERO,
             needs_news: false,
             late_at,
@@ -224,7 +228,9 @@ impl FailureDetector {
             self.nodes[member.index()].status.is_some()
                 && self.probes.gauges[member.index()].response_time(now) < DELAY_LIMIT
         };
-        let is_late = |member: &MemberIndex| self.nodes[member.index()].verdict >= Verdict::Late;
+        let is_late = |member: &MemberIndex| {
+            self.nodes[member.index()].late_at.is_some_and(|it| now < it + DELAY_MEMORY)
+        };
         let blamed = |accuser: MemberIndex| {
             let unreachable =
                 self.nodes[accuser.index()].status.iter().flat_map(|status| &status.unreachable);
@@ -288,6 +294,8 @@ impl FailureDetector {
                 tracing::info!(%member, ?verdict, evidence, ?taking, ?usual, is_refusing, "suspecting a member");
             }
             observed.verdict = verdict;
+            observed.has_bad_link =
+                blamed.contains(&index) || (observed.has_bad_link && verdict == Verdict::Late);
             observed.is_lost = silence >= LOST_AFTER || (is_refusing && verdict != Verdict::Prompt);
         }
         let (members, is_gone) =
