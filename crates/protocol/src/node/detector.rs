@@ -24,7 +24,7 @@ use std::time::Duration;
 /// A node that is not active has little to do, so it is held to a limit this many times lower.
 const IDLE_STRICTNESS: u32 = 4;
 /// Probation doubles with each relapse, so many times at most.
-const RELAPSES_MAX: u8 = 5;
+const RELAPSES_MAX: u8 = 4;
 
 /// What this node makes of another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -221,7 +221,7 @@ impl FailureDetector {
 
     /// Who is to blame where two nodes that respond to this one cannot reach each other. It is the one that is
     /// complained of, unless the other complains of several machines, or is not active itself. But one that is not
-    /// active is not kept out for the sake of a member that is late anyway, since it may be needed in its place.
+    /// active is believed against a member that is late anyway, since it may be needed in its place.
     fn blamed_for_links(&self, now: Time) -> Vec<usize> {
         // A new witness knows nothing yet of a member that has not responded to it.
         let responds = |member: &MemberIndex| {
@@ -238,7 +238,9 @@ impl FailureDetector {
                 unreachable.filter_map(|&node| self.map.index_of(node)).filter(responds).collect();
             match (self.map.is_active(accuser), self.map.machines_of(accused.iter().copied())) {
                 (_, 0) | (true, 1) => accused,
-                (false, 1) if accused.iter().all(is_late) => Vec::new(),
+                (false, 1) if accused.iter().all(is_late) => {
+                    accused.into_iter().filter(|&it| self.map.is_active(it)).collect()
+                }
                 _ => vec![accuser],
             }
         };

@@ -193,7 +193,8 @@ impl<'a> View<'a> {
 
     /// The member for which a log that has grown too long is being kept.
     fn hopeless(&self) -> Option<usize> {
-        self.statuses.iter().flatten().find(|status| status.log_percent >= LOG_PERCENT_OF_THE_HOPELESS)?;
+        let log_percent = self.statuses.iter().flatten().map(|status| status.log_percent).max();
+        let is_full = log_percent.filter(|&it| it >= LOG_PERCENT_OF_THE_HOPELESS)? >= 100;
         let applied = |(node, trailing): (usize, Trailing)| {
             let reported =
                 self.statuses[node].map(|it| it.inventory.copies.iter().map(|copy| copy.applied).min());
@@ -201,7 +202,12 @@ impl<'a> View<'a> {
         };
         let trailing =
             self.map().standings.iter().enumerate().filter_map(|(node, it)| Some((node, it.trailing?)));
-        trailing.filter_map(applied).min().map(|(_, node)| node)
+        // Once updates wait, it is not enough that the furthest behind is already being replaced.
+        trailing
+            .filter(|(_, it)| !is_full || it.cause == Cause::Late)
+            .filter_map(applied)
+            .min()
+            .map(|(_, node)| node)
     }
 
     /// Why a member that is not chosen should trail.

@@ -180,7 +180,7 @@ fn a_new_witness_does_not_blame_the_sequencer_for_missing_two_members_that_it_ha
 fn probation_doubles_with_each_quick_relapse_and_starts_afresh_after_a_calm_while() {
     let mut rig = Rig::new(4);
     for (calm_ms, probation_ms) in
-        [(0, 500), (0, 1000), (0, 2000), (0, 4000), (0, 8000), (0, 16_000), (0, 16_000), (16_000, 500)]
+        [(0, 500), (0, 1000), (0, 2000), (0, 4000), (0, 8000), (0, 8000), (10_000, 500)]
     {
         rig.run(calm_ms + 10);
         rig.freeze(3);
