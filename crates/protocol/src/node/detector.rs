@@ -220,29 +220,27 @@ impl FailureDetector {
     }
 
     /// Who is to blame where two nodes that respond to this one cannot reach each other. It is the one that is
-    /// complained of, unless the other complains of several machines, or is not active itself. But one that is not
-    /// active is believed against a member that is late anyway, since it may be needed in its place.
+    /// complained of, unless the other complains of several machines, or is the worse of the two: a member that
+    /// trails is worse than a prompt one, and an active one that is late is worse still, since it should be replaced.
     fn blamed_for_links(&self, now: Time) -> Vec<usize> {
         // A new witness knows nothing yet of a member that has not responded to it.
         let responds = |member: &MemberIndex| {
             self.nodes[member.index()].status.is_some()
                 && self.probes.gauges[member.index()].response_time(now) < DELAY_LIMIT
         };
-        let is_late = |member: &MemberIndex| {
-            self.nodes[member.index()].late_at.is_some_and(|it| now < it + DELAY_MEMORY)
+        let badness = |member: MemberIndex| match self.nodes[member.index()].late_at {
+            _ if !self.map.is_active(member) => 1,
+            Some(moment) if now < moment + DELAY_MEMORY => 2,
+            _ => 0,
         };
         let blamed = |accuser: MemberIndex| {
             let unreachable =
                 self.nodes[accuser.index()].status.iter().flat_map(|status| &status.unreachable);
             let accused: Vec<_> =
                 unreachable.filter_map(|&node| self.map.index_of(node)).filter(responds).collect();
-            match (self.map.is_active(accuser), self.map.machines_of(accused.iter().copied())) {
-                (_, 0) | (true, 1) => accused,
-                (false, 1) if accused.iter().all(is_late) => {
-                    accused.into_iter().filter(|&it| self.map.is_active(it)).collect()
-                }
-                _ => vec![accuser],
-            }
+            let is_believed = self.map.machines_of(accused.iter().copied()) <= 1
+                && accused.iter().all(|&it| badness(it) >= badness(accuser));
+            if is_believed { accused } else { vec![accuser] }
         };
         self.map.indexes().filter(responds).flat_map(blamed).map(MemberIndex::index).collect()
     }
