@@ -77,7 +77,9 @@ fn a_crowd_of_clients_does_not_keep_a_cluster_from_recovering_when_a_rack_comes_
     let numbers = Numbers::create(&mut client);
     let (map, secret) = (map(cluster.name()), cluster.name().parse::<ClusterName>());
     let (nodes, secret) = (pids(&map), secret.unwrap().secret().unwrap());
-    nodes[1..4].iter().copied().for_each(stop);
+    // The sequencer must miss all three at once. If it missed one first it would seal itself, and queue no commands.
+    nodes[..4].iter().copied().for_each(stop);
+    signal(nodes[0], Signal::CONT);
 
     let mut first = Crowd::new(secret, &map);
     first.press();
