@@ -68,4 +68,33 @@ are now set aside while they still respond.
 
 We also tried spacing all changes that can wait 4 s apart (467ad97), and [removed that](overload.md#after-an-overload-has-ended).
 
-SATURATED
+## What 100,000 seeds found
+
+A sweep of 100,800 new seeds at c50c007 gave no wrong answer, but in 28 an operation waited 5 s inside the envelope, or the cluster took too long to settle.
+Seventeen were the sequencer's doubled limit, told above. The others had four causes.
+
+| seeds | what happened | what was changed |
+|---|---|---|
+| 360615, 380898 | A sequencer that was cut off from two members set them aside, and then another member failed. The sequencer could draw no map. The witness that could waited for the sequencer to want one. | A monitor that is blocked says that it wants a change. |
+| 3000410718, 7000390939, 2100290699 | The member that should have replaced a bad one was not level, since it was asking that very one for the log, or searching for a log that was gone. | A member to which a link is down gives way to one that is still catching up. One that was given up for lost need not be level to come back. |
+| 2100330472 | A slow sequencer complained of the member that should have replaced it, and was believed. | A link is blamed on the worse of its two ends. |
+| 7000340641, 7000320113, 7000270548 | The log was full. The member furthest behind was being replaced already, so the other was left for 5 s. | Once the log is full, every late member is replaced. |
+
+The second row's cause is only worked round. A replica asks one member at a time for the log, and learns that this one is unreachable only when the link breaks, after 3 s.
+Asking all three holders at once would remove it.
+
+Another 100,800 new seeds at ee6144b gave no wrong answer, and **four still fail on time**. In 3000830024 an update waits 5 s while the map keeps changing. In 5000830431, 5000880328 and
+7000900415 the cluster has not settled 20 s after the last fault; in the two that we looked at, it serves, but a healthy member goes on trailing. Their causes have not been found.
+Seed 7000360354 of the first sweep is a fault of the checker, we believe: two nodes crash, and the only one with a stretch of log is then cut off, so the cluster has to wait.
+
+A review also pointed out that the two ends of a link that is down might now keep taking each other's place in a cluster of four. No run has shown it, and no story rules it out.
+
+## The saturated machines again
+
+| ten machines of one core | maps in the first 50 s, before any fault | most that trailed as late | waits over 5 s | waits over 2 s behind a stopped writer | longest wait |
+|---|--:|--:|--:|--:|--:|
+| the former design | | | 523 | 181 | 11.8 s |
+| eea168b | 50 | 7 | 653 | 3,349 | 11.8 s |
+| ee6144b | 13 | 3 | 10 | 288 | 8.6 s |
+
+No answer was wrong, and load alone removed no member. The run is outside the envelope, and the witness still fails it on time.

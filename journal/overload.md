@@ -106,7 +106,7 @@ One such client could keep a returning member, or the end of a rebuild, waiting 
 the envelope, so 1816431 started the 5 s again each time that this backlog had halved. An independent check pointed out that this would pass a wait several times as long as the promise, so the rule is as it was.
 
 **12 of the first 800 seeds still fail it**, with no wrong answer in any: 24, 141, 195, 214, 254, 261, 279, 291, 473, 566, 583 and 621. So `overload_breaks_no_promise_and_service_returns_after_it` stays ignored, and
-`overload_costs_only_time` runs the same seeds with every other check. We traced three kinds.
+`overload_costs_only_time` runs the same seeds with every other check. So no test in the suite requires that service returns after an overload. We traced three kinds.
 
 - The backlog is simply more than 5 s of work.
 - A node applies one record for each turn, and waits 100 to 400 ms behind the clients' reads for every turn, so one cut takes seconds.

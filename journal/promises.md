@@ -180,6 +180,8 @@ Their network runs through tunnels on their own cores, and their speeds vary. **
 | --- | --- | --: | --: | --- | --: | --- |
 | **ten machines of four cores**, at `mild`, beside `moves` | 9a3f989 | 1,809,112 | 2,162,307 | 25, 123 | 2.4 s | none |
 | **ten machines of one core**, at `harsh`, seed 32539 | eea168b | 379,969 | 1,447,689 | 17, 140 | **11.8 s** | **653 `stalled`, 3,349 `held_up`** |
+| **ten machines of four cores**, again | c50c007 | 1,851,525 | 2,161,677 | 25, 123 | 1.9 s | none |
+| **ten machines of one core**, again | ee6144b | 473,002 | 1,454,705 | 17, 140 | **8.6 s** | **10 `stalled`, 288 `held_up`** |
 | one machine, six runs: all `trail` scenes, three aimed scenes, the last two, and a salvage | eea168b | 906,230 | 927,804 | | 2.2 s | none |
 
 In both runs on ten, a stopped writer's update appeared within 0.8 s or never. The files of the two destroyed machines were lost with them, so their workers' waits were not judged.
@@ -192,7 +194,7 @@ Load alone removed no member. It set a healthy one aside 13 times in 300 s, ofte
 
 - Load alone removed no member, and this time the audit could read every shard.
 - But **load alone made up to seven of the ten trail**, and 4.8 on average. The map changed 50 times in the 50 s before any fault, and 342 times in all. The sequencer has the most work, so it was late first, and then each successor was.
-  The documents had said that overload sets nobody aside. They have been corrected, and 73df178 limits how many are. That has not been run on these machines.
+  The documents had said that overload sets nobody aside. They have been corrected, and 73df178 limits how many are. [The second run](failure-detector.md#the-saturated-machines-again) had that limit.
 - A wait reached 8.7 s with no fault of the cluster. Workers with the default timeout had 238 of the waits over 5 s, and the longest of those was 7.2 s.
 - With so many trailing, each of four checkpoints had at least 217 of 256 shards on fewer than three disks, and some on one. The command said so.
 - Three nodes stayed `lost` for 18 to 27 s after their cuts had healed.

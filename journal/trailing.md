@@ -47,7 +47,54 @@ replica that trails, so that an update is still on three machines. [model/traili
 A map of two machines makes no cuts, since a cut could be lost. Reads, snapshots and checkpoints work in it, but
 dropping a table now needs three machines, as creating one does.
 
-FIGURES
+## What it gave
+
+**Sixteen machines of 4 cores**, with `moves` in a closed loop. Each fault lasted 12 s between calm spells, and only the well machines' workers count.
+Each column is one run on its own draw of machines, so compare the ratios and not the rates. No answer was wrong in any.
+
+| the rate, as a share of calm | aim | before (273be96) | first version (377bdc0) | last (ee6144b) | its median move, against calm |
+|---|--:|--:|--:|--:|--:|
+| one machine 20 ms late | 85% | 64% | 91% | 87% | 1.16 |
+| one 60 ms late | 85% | 26% | 125% | 101% | 1.03 |
+| one 400 ms late | 85% | 114%, by dropping it | 91% | **81%** | **1.35** |
+| one starved of CPU | 85% | 74% | 85% | 93% | 1.13 |
+| one loses 2% of its packets | 85% | 98% | 102% | 101% | 1.05 |
+| one pauses for 200 ms of each second | 85% | 72% | 129% | **76%** | **1.31** |
+| the sequencer 60 ms late | 85% | 22% | 99% | 106% | 1.02 |
+| three 60 ms late | 70% | 17% | 36% | 117% | 0.88 |
+
+The aim for the median was 1.25. A share can pass 100% because the slow machine's own workers compete less, and because calm drifted between 0.96 and 1.71 million
+moves a second in the last run. That drift is larger than the two misses, so they need more runs, but they stand until then. The map changed 97 times in that run of 300 s, about
+two thirds of them outside the faults, so healthy machines [are still set aside](failure-detector.md#healthy-machines-that-were-set-aside) too often on shared hosts.
+
+**One machine, eight nodes**, with `scripts/slow-machines`.
+
+| case | rate before | rate after, in three runs | longest stall before, ms | after, ms |
+|---|--:|--:|--:|--:|
+| one runs for 10 ms in every 60 | 9% | 86%, 90%, 93% | 315 | 330, 276, 268 |
+| the sequencer does | 10% | 82%, 89%, 80% | 362 | 304, 362, 293 |
+| one keeps pausing | 71% | 86%, 91%, 85% | 246 | 269, 264, 243 |
+| one is frozen for 3 s | | | 1,788 | 332, 342, 323 |
+| the sequencer is | | | 1,768 | 350, 339, 344 |
+| one is killed | | | 557 | 338, 320, 343 |
+| the sequencer is | | | 554 | 363, 368, 345 |
+
+The first of the three runs was at e4bf726, and the others with planning ahead, all before the last changes to the failure detector. A frozen node was active again 0.7 to 1.2 s after it woke,
+and nothing was copied.
+
+**Calm.** Storing a cut on the witnesses before anybody applies it costs a round trip. Timed alternately on an idle machine, in millions of moves a second:
+
+| commit | runs | median |
+|---|---|--:|
+| before (6db93a7) | 3.45, 3.62, 3.46, 3.48, 3.47 | 3.47 |
+| the first version (ea41c2e) | 3.27, 3.33, 3.38, 3.32, 3.29 | 3.32, or 4.3% less |
+| before (5e6e7ad), while the host grew quieter | 2.87, 3.07, 3.29, 3.35, 3.38, 3.40 | 3.32 |
+| with [planning ahead](planning-ahead.md) (6e82f5f) | 2.84, 3.04, 3.14, 3.17, 3.28, 3.43 | 3.16, or 5.0% less |
+
+Pair by pair, the second comparison lost 2.3% on average and 5.4% at worst. So the cost is at the edge of the 5% that was allowed. A lone move takes 0.86 ms where it took 0.68.
+
+**Size.** Detection and reconfiguration have 16 timers where they had 46, and there is one way of bringing a copy up to date. The code did not shrink:
+the node's and the map's part of the protocol had 7,386 lines, and has 7,387. The log, replay and spares took the place of images, undoing, relics and the rescue.
 
 ## What went wrong
 
@@ -85,4 +132,6 @@ goes when three serve again.
 - If only members that trail survive, which takes three crashes, `salvage` cannot run.
 - A pinned snapshot ends once every replica of some shard has trailed since it was taken.
 - With three of five machines 600 ms late the cluster keeps all five, but moves waited for up to 10.7 s. That is outside the envelope.
+- About one overloaded run of the simulator in 70 is [still working off its backlog](overload.md#after-an-overload-has-ended) 5 s after the overload.
+- Four of 100,800 simulator seeds [still fail](failure-detector.md#what-100000-seeds-found) on time. In three of them a healthy member goes on trailing.
 - One fix has no test of its own: a scan must not start on a replica that is still catching up at an epoch's first cut.
