@@ -179,6 +179,9 @@ Three runs of 270 s, side by side on a busy machine, with a build for tests: **n
 | the five | 12 | 1,950,420 | 91 | 95 | 43 | 1.12 s |
 | the five, `add-and-drain`, `slow`, `partial-cut` and `during-rebuild` | 13 | 2,016,821 | 116 | 106 | 45 | 1.19 s |
 
+At ee6144b six runs of ten minutes, each on a virtual machine of 8 cores, with seeds 172027 to 172032, had 25.0 million operations, 1,193 faults, a longest stall of 1.89 s,
+and **no violation**. That adds up to an hour, but no one cluster has yet run for that long with members that trail.
+
 The suite's run without R13 is now one without C6. The tests on real processes found two bugs in the new protocol:
 
 - **A salvage gave up records that a member still had.** With new nodes to make up three machines, it left out a member

@@ -88,6 +88,9 @@ The test that kills the sequencer's successor "as the rebuild begins" now also w
 
 The check also found that the rule for the time after an overload had been loosened. That [was undone](overload.md#after-an-overload-has-ended).
 
+The test of a crowd of clients failed once, because the sequencer missed one of three stopped members first, sealed itself, and so queued no commands. It now misses all three at once.
+An independent check agreed, and noted that a sealed sequencer under a crowd has no test.
+
 **These follow from the design.** The short run of chaos shows that a cut was felt by a stall of over 200 ms and a member's return, where it asked for 1,000 ms: the longest stall of its seed is now about 590 ms.
 The tests of salvage wait until the dead members count as lost, since no copy begins before, and they still require that the rebuild was caught midway.
 A table cannot be dropped on two machines. A checkpoint outlasts the loss of one node, so the test of a failed checkpoint now kills three.

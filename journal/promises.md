@@ -181,6 +181,7 @@ Their network runs through tunnels on their own cores, and their speeds vary. **
 | **ten machines of four cores**, at `mild`, beside `moves` | 9a3f989 | 1,809,112 | 2,162,307 | 25, 123 | 2.4 s | none |
 | **ten machines of one core**, at `harsh`, seed 32539 | eea168b | 379,969 | 1,447,689 | 17, 140 | **11.8 s** | **653 `stalled`, 3,349 `held_up`** |
 | **ten machines of four cores**, again | c50c007 | 1,851,525 | 2,161,677 | 25, 123 | 1.9 s | none |
+| and on the last code | ee6144b | 1,754,913 | 2,135,707 | 25, 123 | 2.0 s | none |
 | **ten machines of one core**, again | ee6144b | 473,002 | 1,454,705 | 17, 140 | **8.6 s** | **10 `stalled`, 288 `held_up`** |
 | one machine, six runs: all `trail` scenes, three aimed scenes, the last two, and a salvage | eea168b | 906,230 | 927,804 | | 2.2 s | none |
 

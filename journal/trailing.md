@@ -80,7 +80,8 @@ two thirds of them outside the faults, so healthy machines [are still set aside]
 | the sequencer is | | | 554 | 363, 368, 345 |
 
 The first of the three runs was at e4bf726, and the others with planning ahead, all before the last changes to the failure detector. A frozen node was active again 0.7 to 1.2 s after it woke,
-and nothing was copied.
+and nothing was copied. One more run, at ee6144b, had stalls of 173 to 350 ms and a frozen node back after 0.6 s. Its rates were 101 to 128% of calm, which says little,
+since calm itself drifted by up to a factor of two.
 
 **Calm.** Storing a cut on the witnesses before anybody applies it costs a round trip. Timed alternately on an idle machine, in millions of moves a second:
 
