@@ -32,14 +32,23 @@ impl Rig {
         self.client.next_done().expect("it is done")
     }
 
-    /// Asks one node, or else the sequencer.
-    #[track_caller]
-    pub fn ask(&mut self, node: Option<u16>, request: &Request) -> Response {
+    /// Submits a request to one node, or else to the sequencer.
+    pub fn begin_asking(&mut self, node: Option<u16>, request: &Request) {
         self.client.ask(TOKEN, Time::MAX, node.map(|number| member(number).address), request);
+    }
+
+    #[track_caller]
+    pub fn await_response(&mut self) -> Response {
         match self.await_done() {
             Done::Asked(_, Ok(response)) => *response,
             other => panic!("it ended as {other:?}"),
         }
+    }
+
+    #[track_caller]
+    pub fn ask(&mut self, node: Option<u16>, request: &Request) -> Response {
+        self.begin_asking(node, request);
+        self.await_response()
     }
 
     #[track_caller]

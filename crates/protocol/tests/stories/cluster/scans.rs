@@ -1,4 +1,4 @@
-//! A scan shows one state, also on a replica that has to copy its shard again.
+//! A scan shows one state, also on a replica that has to catch up, or to copy its shard again.
 
 use super::*;
 use farline_protocol::map::Floors;
@@ -34,4 +34,36 @@ fn a_scan_visits_each_record_once_though_its_shard_is_copied_again() {
     rig.run_until_calm();
     assert!(rig.activity(3).totals.bytes_copied > 0 && rig.count_on(3, changed) == Some(4));
     assert_eq!(visits(&mut rig, 3), [(0, 0, 1), (0, 1, 1), (1, 0, 1), (1, 1, 1)]);
+}
+
+/// Such a replica's node takes no cut from the sequencer. But if the epoch ends, it applies the last cut all the same.
+#[test]
+fn a_scan_does_not_begin_on_a_serving_replica_that_is_still_catching_up() {
+    let mut rig = Rig::new(4);
+    let table = rig.create(2);
+    rig.freeze(3);
+    rig.add(table);
+    rig.thaw(3);
+    rig.run_until(100, |rig| rig.count_on(3, table) == Some(1));
+
+    // Node 3 has said that it has caught up, and misses one more update before it is made to serve.
+    rig.hold(|message| matches!(message.request(), Some(Request::Log(_))));
+    rig.add(table);
+
+    // Another witness draws that map. The sequencer hears of it and of the scan together, before it drafts a cut.
+    rig.cut_off_from_store.push(1);
+    rig.run_until(2000, |rig| rig.serving().contains(&3));
+    rig.freeze(1);
+    rig.begin_asking(None, &Request::Command(SCAN));
+    rig.run(5);
+    rig.thaw(1);
+    rig.cut_off_from_store.clear();
+
+    // A newcomer ends the epoch before its first cut has closed.
+    rig.start(5);
+    rig.run_until(2000, |rig| rig.is_active(5));
+    rig.await_response();
+    assert_eq!(rig.count_on(3, table), Some(1));
+    assert_eq!(visits(&mut rig, 3), [], "node 3 lacks an update of the state");
+    [1, 2].into_iter().for_each(|node| assert_eq!(visits(&mut rig, node), [(0, 0, 2), (0, 1, 2)]));
 }
