@@ -83,6 +83,26 @@ The first of the three runs was at e4bf726, and the others with planning ahead, 
 and nothing was copied. One more run, at ee6144b, had stalls of 173 to 350 ms and a frozen node back after 0.6 s. Its rates were 101 to 128% of calm, which says little,
 since calm itself drifted by up to a factor of two.
 
+**Exports and checkpoints through a fault**, at aa45147. Eight nodes and their workers shared eight cores, where `moves` in a closed loop made about 0.9 million moves a second on 30 million records.
+`farline export` (to `.npy`, 2.9 GB) and `farline checkpoint` (8.7 GiB) began together, and the fault came 1 s later. Each row is one run, on a new cluster.
+
+| case | export, s | checkpoint, s | its copies | longest stall, ms | active again after, s |
+|---|--:|--:|--:|--:|--:|
+| no fault | 11.7 | 4.5 | 3 | 321 | |
+| one is frozen for 3 s | 10.8 | 5.9 | 3 | 434 | 0.7 |
+| the sequencer is | 10.6 | 5.9 | 3 | 475 | 0.9 |
+| one is killed | 10.2 | 3.8 | 2 | 454 | |
+| the sequencer is | 10.2 | 4.2 | 2 | 438 | |
+
+Another cluster, with 20 million records, went through 14 freezes and then 3 kills, each with an export and a checkpoint of its own. The fault came at moments from 3.4 s before those began to 2.5 s after,
+and struck the sequencer about half the time. The stalls were 280 to 380 ms for a freeze and 345 to 453 ms for a kill, and a frozen node was back within 0.7 s.
+
+Every export and every checkpoint succeeded, and no freeze had anything copied. In every export, each community's total and count agreed with its members' labels, which a mix of two states would break. So they did in the six checkpoints that we restored.
+A frozen node often misses the checkpoint, as 10 of those 14 did. Its shards then have two copies, and the command says so.
+
+The stalls in the table are near the limit of 0.5 s partly because a cluster's first export stalls it for about 0.2 s every second, with no fault at all. The second export's longest stall was 91 ms.
+The likely cause is that all eight nodes back their pinned rings with memory at the same moments, but we did not confirm that. `crates/cli/tests/checkpoints/trailing.rs` has the same four faults as tests, on a small table.
+
 **Calm.** Storing a cut on the witnesses before anybody applies it costs a round trip. Timed alternately on an idle machine, in millions of moves a second:
 
 | commit | runs | median |
@@ -113,6 +133,7 @@ the node's and the map's part of the protocol had 7,386 lines, and has 7,387. Th
 - **Each change of map drew new spares**, so a member that had missed several maps had to search the cluster for each
   stretch of log. The former spare is now preferred.
 - **A scan visited a record twice** if its shard was copied again meanwhile, which would have put duplicates in a checkpoint.
+- **A scan could begin on a replica that was still catching up.** Its node takes no cut from the sequencer, but applies an epoch's last cut when the next map opens. A scan now waits until a cut has closed in its epoch.
 - **Frequent changes of map would fill etcd**, which keeps every revision. It must now be run with
   `--auto-compaction-retention`, as [docs/operations.md](../docs/operations.md) says.
 
@@ -135,4 +156,3 @@ goes when three serve again.
 - With three of five machines 600 ms late the cluster keeps all five, but moves waited for up to 10.7 s. That is outside the envelope.
 - About one overloaded run of the simulator in 70 is [still working off its backlog](overload.md#after-an-overload-has-ended) 5 s after the overload.
 - Four of 100,800 simulator seeds [still fail](failure-detector.md#what-100000-seeds-found) on time. In three of them a healthy member goes on trailing.
-- One fix has no test of its own: a scan must not start on a replica that is still catching up at an epoch's first cut.
