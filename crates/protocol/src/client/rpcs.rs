@@ -8,6 +8,7 @@ use crate::timing::{CLIENT_RETRY_INTERVAL, SILENCE_LIMIT, VIEW_STALE_AFTER};
 use crate::wire::message::{self, ClientMetadata, Request, Response};
 use crate::wire::tags::{self, Label};
 use farline_verbs::{Fault, Outbox};
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 /// After asking for the view so often in vain, a client needs to be told again where the nodes are.
@@ -42,6 +43,8 @@ pub struct Rpcs {
     addresses: Vec<SocketAddr>,
     /// For each of them, since when it has owed this client the view, while that has been in doubt.
     silent_since: Vec<Option<Time>>,
+    /// Those whose links broke while they owed it.
+    broken: BTreeSet<usize>,
     /// Which of them was last asked.
     last_asked: Option<usize>,
     next_describe: Time,
@@ -84,11 +87,17 @@ fn heed(shared: &mut Shared, response: Result<Response, String>) -> Option<Respo
     }
 }
 
+fn may_complain_of(view: &View, address: SocketAddr) -> bool {
+    let map = view.map();
+    view.local_node.is_some() && map.active().any(|member| map.members[member.index()].address == address)
+}
+
 impl Rpcs {
     pub fn introduce(&mut self, addresses: Vec<SocketAddr>) {
         self.vain_describes = 0;
         if !addresses.is_empty() {
             self.silent_since = vec![None; addresses.len()];
+            self.broken.clear();
             self.addresses = addresses;
         }
     }
@@ -142,8 +151,9 @@ impl Rpcs {
             self.pending.iter().position(|pending| pending.serial == Some(label.serial))
         } else {
             self.first_describes.retain(|&(serial, _)| serial != label.serial);
-            if let Some(since) = self.silent_since.get_mut(label.part).filter(|_| result.is_ok()) {
-                *since = None;
+            if let Some(since) = self.silent_since.get_mut(label.part) {
+                *since = since.filter(|_| result.is_err());
+                self.broken.extend(matches!(result, Err(Fault::Broken(_))).then_some(label.part));
             }
             None
         };
@@ -248,16 +258,22 @@ impl Rpcs {
         let next = self.last_asked.map_or_else(|| shared.random.usize(..), |last| last + 1);
         let Some(index) = next.checked_rem(self.addresses.len()) else { return };
         self.last_asked = Some(index);
-        let address = self.addresses[index];
-        if view.is_some() || self.has_room_for_first_describe(address) {
-            let (peer, serial) = (outbox.peer(address), shared.serials.take(purpose::DESCRIBE));
-            self.first_describes.extend(view.is_none().then_some((serial, address)));
-            self.silent_since[index].get_or_insert(shared.now);
-            outbox.rpc(
-                peer,
-                tags::tag(purpose::DESCRIBE, serial, index),
-                &message::encode(&Request::Describe(view.map(|view| view.metadata.version))),
-            );
+        // A member must not be complained of for a reset or two, only because its turn comes round so seldom.
+        let mut asked = std::mem::take(&mut self.broken);
+        asked.retain(|&index| view.is_some_and(|view| may_complain_of(view, self.addresses[index])));
+        asked.insert(index);
+        for index in asked {
+            let address = self.addresses[index];
+            if view.is_some() || self.has_room_for_first_describe(address) {
+                let (peer, serial) = (outbox.peer(address), shared.serials.take(purpose::DESCRIBE));
+                self.first_describes.extend(view.is_none().then_some((serial, address)));
+                self.silent_since[index].get_or_insert(shared.now);
+                outbox.rpc(
+                    peer,
+                    tags::tag(purpose::DESCRIBE, serial, index),
+                    &message::encode(&Request::Describe(view.map(|view| view.metadata.version))),
+                );
+            }
         }
         if let Some(view) = view {
             self.complain(shared, view, outbox);
