@@ -38,6 +38,7 @@ const FINGERPRINTS: &[&str] = &[
     "e8dcefaac7241703",
     "3bab25f2a828d52b",
     "aba7f3439eb68656",
+    "1649d6099afd930f",
 ];
 
 #[test]

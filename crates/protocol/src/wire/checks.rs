@@ -4,8 +4,8 @@
 //! All but a cut and the endings are checked as they are decoded, so that a malformed one never exists.
 
 use crate::map::{COPIES, Configuration, Map, Opened, Placement};
+use crate::model::ids::MemberIndex;
 use crate::model::ids::{CutNumber, Epoch, Incarnation, TableId, WriterId};
-use crate::model::ids::{MemberIndex, ShardId};
 use crate::model::limits::{BATCHES_IN_FLIGHT, COMBINER_ID, FIRST_TABLE, MEMBERS_MAX, WRITERS_MAX};
 use crate::model::metadata::{Cut, Event, Metadata};
 use crate::model::schema::RECORD_BYTES_MAX;
@@ -104,9 +104,9 @@ impl Shape {
 }
 
 /// Whether this can be the response to a request for the log of `shards`.
-pub fn is_sound_log(LogResponse { tables, pieces }: &LogResponse, map: &Map, shards: &[ShardId]) -> bool {
+pub fn is_sound_log(LogResponse { tables, pieces }: &LogResponse, map: &Map, cursors: usize) -> bool {
     let mut shapes = tables.iter().flat_map(|(_, shapes)| shapes);
-    pieces.len() == shards.len()
+    pieces.len() == cursors
         && pieces.iter().flatten().all(|piece| piece.end.after < CutNumber(COUNT_MAX))
         && shapes.all(|shape| shape.is_sound() && shape.shard_bits == map.shard_bits())
 }

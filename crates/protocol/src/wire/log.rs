@@ -48,6 +48,8 @@ pub struct LogRequest {
     pub table_changes: Option<u64>,
     /// What it wants.
     pub cursors: Vec<Cursor>,
+    /// For these it wants no chunks, but only to know whether the member has them.
+    pub inquiries: Vec<Cursor>,
 }
 
 /// The part of a shard's log that follows a cursor.
@@ -66,7 +68,7 @@ pub struct Piece {
 pub struct LogResponse {
     /// The count of changes and the tables, if the follower asked and is out of date.
     pub tables: Option<(u64, Vec<Shape>)>,
-    /// One for each cursor, unless the member lacks the cut that follows it.
+    /// One for each cursor and then for each inquiry, unless the member lacks the cut that follows it.
     pub pieces: Vec<Option<Piece>>,
 }
 

@@ -1,33 +1,17 @@
-//! One replica that is not in step with the cuts: how much it has, and whom it asks for the rest.
+//! One replica that is not in step with the cuts, and how much it has.
 
-use crate::Time;
+use super::search::Search;
 use crate::map::{Base, CopyReport, Position};
-use crate::model::ids::{CutNumber, ShardId};
+use crate::model::ids::{CutNumber, MemberIndex, ShardId};
 use crate::model::metadata::Metadata;
 use crate::node::store::{Store, Tables};
+use crate::wire::log::Cursor;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 pub type Followers = BTreeMap<ShardId, Follower>;
 
-/// A follower's search among the members for the next part of its log.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Search {
-    /// How many members it has passed over in this round.
-    pub passed: usize,
-    /// How many chunks of the next cut the present one has sent.
-    pub chunks: u32,
-    /// Whether one that it passed over may have the log after all.
-    pub is_in_doubt: bool,
-    /// Whether, in the last round, all said that they lack it.
-    pub has_failed: bool,
-    /// Whether the present one has sent anything.
-    pub has_found: bool,
-    /// When it last reached the end of the log, unless it has been behind for long since.
-    pub caught_up_at: Option<Time>,
-}
-
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Follower {
     pub base: Base,
     /// Every record that it has is at least as new as this cut. Some may be newer.
@@ -59,9 +43,10 @@ impl Follower {
         matches!(self.base, Base::Partial { reached, .. } if reached == Position::start_of(reached.shard))
     }
 
-    /// Whether no log leads on from its base, so that this is of no use.
-    pub fn is_cut_off(&self) -> bool {
-        self.search.has_failed
+    /// What it would ask of `member`. Nothing is replayed onto a base that is still being copied (C6).
+    pub fn cursor(&self, shard: ShardId, member: MemberIndex) -> Option<Cursor> {
+        let cursor = Cursor { shard, after: self.applied, chunks: self.search.chunks_from(member) };
+        (self.base == Base::Complete).then_some(cursor)
     }
 
     /// What it has yet to copy of each table, in order.
@@ -81,11 +66,6 @@ impl Follower {
     }
 
     pub fn report(&self, shard: ShardId) -> CopyReport {
-        CopyReport {
-            shard,
-            base: self.base,
-            applied: self.applied,
-            is_caught_up: self.search.caught_up_at.is_some(),
-        }
+        CopyReport { shard, base: self.base, applied: self.applied, is_caught_up: self.search.is_caught_up() }
     }
 }

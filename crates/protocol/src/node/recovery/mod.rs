@@ -8,6 +8,7 @@ mod copying;
 mod follower;
 pub mod log;
 mod replay;
+mod search;
 
 use crate::map::{Base, Inventory, StandIn};
 use crate::model::ids::{CutNumber, ShardId};
@@ -117,7 +118,7 @@ impl Recovery {
             return Ok(());
         }
         for (&shard, follower) in &mut self.followers {
-            if follower.is_cut_off() && !role.duty(shard).serves && !is_sealed {
+            if follower.search.has_failed(role) && !role.duty(shard).serves && !is_sealed {
                 tracing::info!(%shard, applied = %follower.applied, "copying a shard again, since nobody has the log that it needs");
                 *follower = Follower::empty(shard, metadata, tables);
             }

@@ -3,9 +3,9 @@
 //! It never skips a cut (C5). Nobody reads a follower, so no older versions are saved, and shards can be
 //! replayed side by side.
 
-use super::follower::{Follower, Followers, Search};
+use super::follower::Followers;
 use crate::Time;
-use crate::map::{Base, Cause};
+use crate::map::Base;
 use crate::model::ids::{CutNumber, MemberIndex, ShardId};
 use crate::model::metadata::Metadata;
 use crate::model::slot::{self, LOCK_WORD, Lock, STAMP_WORD};
@@ -31,7 +31,9 @@ const SHARED_FROM_BYTES: usize = 64 << 10;
 #[derive(Debug)]
 struct Fetch {
     serial: u32,
-    shards: Vec<ShardId>,
+    sent_at: Time,
+    /// With the inquiries last.
+    cursors: Vec<Cursor>,
     /// How it ended, until that has been acted on.
     response: Option<Option<LogResponse>>,
 }
@@ -44,18 +46,6 @@ pub struct Replayer {
     resting: BTreeMap<MemberIndex, Time>,
     /// When to look for followers that have something to ask.
     next_round: Time,
-}
-
-/// The members in the order in which they are asked for a shard's log. This node is the cheapest, the holders are
-/// the most likely, and of those the primary is the busiest.
-fn source(role: &Role, shard: ShardId, passed: usize) -> Option<MemberIndex> {
-    let (map, holders) = (&role.map, &role.map.placement(shard).holders);
-    let others = |is_active| {
-        map.indexes()
-            .filter(move |&it| map.is_active(it) == is_active && it != role.me && !holders.contains(&it))
-    };
-    let holders = holders.iter().rev().copied().filter(|&holder| holder != role.me);
-    [role.me].into_iter().chain(holders).chain(others(true)).chain(others(false)).nth(passed)
 }
 
 impl Replayer {
@@ -91,36 +81,39 @@ impl Replayer {
         outbox: &mut Outbox,
     ) -> io::Result<()> {
         let mut fetched = Vec::new();
-        for (member, Fetch { shards, response, .. }) in
+        for (member, Fetch { cursors, response, .. }) in
             self.fetches.extract_if(.., |_, it| it.response.is_some())
         {
-            let is_sound = |response: &LogResponse| checks::is_sound_log(response, &role.map, &shards);
+            let is_sound = |response: &LogResponse| checks::is_sound_log(response, &role.map, cursors.len());
             let response = response.flatten().filter(is_sound);
             if let Some((changes, shapes)) =
                 response.as_ref().and_then(|it| it.tables.as_ref()).filter(|_| !role.is_active)
             {
                 tables.follow(shared, role, *changes, shapes)?;
             }
-            let has_responded = response.is_some();
-            let mut pieces = response.map_or(Vec::new(), |response| response.pieces).into_iter();
+            let mut pieces = response.map(|response| response.pieces.into_iter());
             let mut has_more = false;
-            for shard in shards {
-                let (piece, Some(follower)) = (pieces.next().flatten(), followers.get_mut(&shard)) else {
+            for cursor @ Cursor { shard, .. } in cursors {
+                let piece = pieces.as_mut().and_then(Iterator::next);
+                // Another member's response may have taken the follower further meanwhile.
+                let Some(follower) =
+                    followers.get_mut(&shard).filter(|it| it.cursor(shard, member) == Some(cursor))
+                else {
                     continue;
                 };
-                let Some(Piece { chunks, end, is_all }) = piece else {
-                    pass_over(role, member, has_responded, shard, &mut follower.search);
-                    continue;
-                };
-                has_more |= !is_all && (end.after, end.chunks) != (follower.applied, follower.search.chunks);
-                follower.applied = follower.applied.max(end.after);
-                let passed = follower.search.passed;
-                // One response that could not hold everything does not put it far behind.
-                let lately = follower.search.caught_up_at.filter(|&moment| shared.now < moment + DELAY_LIMIT);
-                let caught_up_at = if is_all { Some(shared.now) } else { lately };
-                follower.search =
-                    Search { passed, chunks: end.chunks, has_found: true, caught_up_at, ..Search::default() };
-                fetched.push((shard, chunks));
+                match piece {
+                    None => follower.search.on_failure(member),
+                    Some(None) => follower.search.on_lack(member),
+                    Some(Some(Piece { chunks, end, is_all })) => {
+                        has_more |= !is_all && (end != cursor || follower.search.source.is_none());
+                        if end.after > follower.applied {
+                            follower.applied = end.after;
+                            follower.search.move_on();
+                        }
+                        follower.search.on_piece(shared.now, member, end.chunks, is_all);
+                        fetched.push((shard, chunks));
+                    }
+                }
             }
             self.resting.insert(member, if has_more { Time::ZERO } else { shared.now + RETRY_INTERVAL });
             self.next_round = Time::ZERO;
@@ -138,32 +131,36 @@ impl Replayer {
         &mut self,
         shared: &mut Shared,
         role: &Role,
-        followers: &Followers,
+        followers: &mut Followers,
         metadata: &Metadata,
         tables: &Tables,
         outbox: &mut Outbox,
     ) {
-        let mut wanted = BTreeMap::<MemberIndex, Vec<Cursor>>::new();
-        for (&shard, &Follower { base, applied, search }) in followers {
-            let member =
-                source(role, shard, search.passed).expect("a search starts again after the last member");
-            if base == Base::Complete && !self.fetches.contains_key(&member) {
-                wanted.entry(member).or_default().push(Cursor {
-                    shard,
-                    after: applied,
-                    chunks: search.chunks,
-                });
+        let is_overdue = |member: &mut MemberIndex| {
+            self.fetches.get(member).is_some_and(|fetch| shared.now >= fetch.sent_at + DELAY_LIMIT)
+        };
+        let is_free = |member: &MemberIndex| {
+            !self.fetches.contains_key(member) && self.resting.get(member).is_none_or(|&it| shared.now >= it)
+        };
+        let mut wanted = BTreeMap::<MemberIndex, (Vec<Cursor>, Vec<Cursor>)>::new();
+        for (&shard, follower) in followers.iter_mut().filter(|(_, it)| it.base == Base::Complete) {
+            // Its response is still welcome, and makes it the source again unless another comes first.
+            follower.search.source.take_if(is_overdue);
+            if let Some(source) = follower.search.source {
+                if is_free(&source) {
+                    wanted.entry(source).or_default().0.extend(follower.cursor(shard, source));
+                }
+            } else {
+                for member in follower.search.candidates(role, shard).into_iter().filter(is_free) {
+                    wanted.entry(member).or_default().1.extend(follower.cursor(shard, member));
+                }
             }
         }
-        for (member, mut cursors) in wanted {
-            if self.resting.get(&member).is_some_and(|&until| shared.now < until) {
-                continue;
-            }
+        for (member, (mut cursors, inquiries)) in wanted {
             // A response has room for only so much, and the log goes only when the last follower has had it.
             cursors.sort_by_key(|cursor| cursor.after);
-            let (serial, shards) =
-                (shared.serials.take(purpose::LOG), cursors.iter().map(|it| it.shard).collect());
-            self.fetches.insert(member, Fetch { serial, shards, response: None });
+            let (serial, all) = (shared.serials.take(purpose::LOG), [&cursors[..], &inquiries].concat());
+            self.fetches.insert(member, Fetch { serial, sent_at: shared.now, cursors: all, response: None });
             let request = Request::Log(LogRequest {
                 cluster: role.map.cluster,
                 epoch: role.map.epoch,
@@ -171,6 +168,7 @@ impl Replayer {
                 until: if role.is_active { metadata.cut } else { CutNumber::END },
                 table_changes: (!role.is_active).then_some(tables.changes),
                 cursors,
+                inquiries,
             });
             let tag = tags::tag(purpose::LOG, serial, member.index());
             outbox.priority_rpc(role.peer(member), tag, &message::encode(&request));
@@ -186,18 +184,6 @@ impl Replayer {
             None => tasks.for_each(|task| task()),
         }
     }
-}
-
-/// Moves a search on from a member that lacks the log, or has not said.
-fn pass_over(role: &Role, member: MemberIndex, has_responded: bool, shard: ShardId, search: &mut Search) {
-    let is_in_doubt = search.is_in_doubt || !(has_responded || role.map.cause(member) == Some(Cause::Lost));
-    // One that trails may take seconds to respond, so it is asked only when all the active ones have said no.
-    let is_worth_asking =
-        |&next: &MemberIndex| !search.has_found && (role.map.is_active(next) || !is_in_doubt);
-    *search = match source(role, shard, search.passed + 1).filter(is_worth_asking) {
-        Some(_) => Search { passed: search.passed + 1, is_in_doubt, ..Search::default() },
-        None => Search { has_failed: !is_in_doubt && !search.has_found, ..Search::default() },
-    };
 }
 
 /// An entry whose slot is on its way into the cache.

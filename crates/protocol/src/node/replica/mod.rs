@@ -192,13 +192,14 @@ impl Replica {
         };
         let (tables, mut room_bytes) = (&applier.tables, LOG_RESPONSE_BYTES);
         let is_news = request.table_changes.is_some_and(|known| known < tables.changes);
-        let piece = |cursor: log::Cursor| {
+        let piece = |cursor: log::Cursor, room_bytes: &mut u64| {
             let exists = cursor.shard.index() < role.map.shards.len();
-            exists.then(|| log.piece(role, cursor, request.until, &mut room_bytes))?
+            exists.then(|| log.piece(role, cursor, request.until, room_bytes))?
         };
+        let fetched = request.cursors.iter().map(|&cursor| piece(cursor, &mut room_bytes));
         Response::Log(LogResponse {
             tables: is_news.then(|| (tables.changes, tables.shapes().collect())),
-            pieces: request.cursors.iter().copied().map(piece).collect(),
+            pieces: fetched.chain(request.inquiries.iter().map(|&cursor| piece(cursor, &mut 0))).collect(),
         })
     }
 

@@ -1,6 +1,27 @@
-//! The size of the log: in one response, and on one node.
+//! The log: where it comes from, and its size in one response and on one node.
 
 use super::*;
+
+#[test]
+fn a_holder_that_does_not_respond_keeps_no_follower_from_its_log() {
+    for (holder, says_that_it_has_it) in [1, 2, 4].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut rig = Rig::new(4);
+        let table = rig.create(100);
+        rig.freeze(3);
+        rig.run_until(1000, |rig| !rig.is_active(3));
+        (0..2).for_each(|_| rig.add(table));
+        let log_bytes = rig.activity(1).log_bytes;
+        rig.hold(move |message| {
+            let Some(Request::Log(log)) = message.request() else { return false };
+            message.to == holder && !(says_that_it_has_it && log.cursors.is_empty())
+        });
+        rig.thaw(3);
+        rig.run_until(1000, |rig| rig.is_active(3));
+        rig.run_until_calm();
+        assert_eq!(rig.count_on(3, table), Some(2));
+        assert!((1..=log_bytes).contains(&rig.activity(3).totals.bytes_replayed), "the log comes once");
+    }
+}
 
 #[test]
 fn one_cuts_log_that_is_larger_than_a_response_comes_in_several() {
@@ -11,8 +32,7 @@ fn one_cuts_log_that_is_larger_than_a_response_comes_in_several() {
     (0..2).for_each(|_| rig.add(table));
     rig.thaw(3);
     rig.run_until_calm();
-    let goes_on_within_a_cut =
-        |(_, request): &(_, Request)| matches!(request, Request::Log(log) if log.cursors[0].chunks > 0);
+    let goes_on_within_a_cut = |(_, request): &(_, Request)| matches!(request, Request::Log(log) if log.cursors.iter().any(|it| it.chunks > 0));
     assert!(rig.delivered.iter().any(goes_on_within_a_cut));
     assert_eq!((rig.count_on(3, table), rig.activity(3).totals.bytes_copied), (Some(2), 0));
     rig.run_until(500, |rig| (1..=4).all(|node| rig.activity(node).log_bytes == 0));

@@ -1,0 +1,75 @@
+//! Whom a follower asks for the next part of its log.
+//!
+//! It asks several members at once whether they have it, and fetches from the first that says so. So it does not wait
+//! for a member that it cannot reach, and each part of the log is still sent once.
+
+use crate::Time;
+use crate::map::Cause;
+use crate::model::ids::{MemberIndex, ShardId};
+use crate::node::context::Role;
+use crate::timing::DELAY_LIMIT;
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Clone, Debug, Default)]
+pub struct Search {
+    /// The member from which it fetches.
+    pub source: Option<MemberIndex>,
+    /// How many chunks of the next cut each member has sent. Each divides a cut in its own way.
+    chunks: BTreeMap<MemberIndex, u32>,
+    /// The members that have said that they lack the next cut.
+    lacking: BTreeSet<MemberIndex>,
+    /// When it last reached the end of the log, unless it has been behind for long since.
+    caught_up_at: Option<Time>,
+}
+
+impl Search {
+    /// Those to ask while there is no source. The holders usually have it, and if one does not, anybody may.
+    pub fn candidates(&self, role: &Role, shard: ShardId) -> Vec<MemberIndex> {
+        if self.lacking.is_empty() {
+            return role.map.placement(shard).holders.to_vec();
+        }
+        role.map.indexes().filter(|member| !self.lacking.contains(member)).collect()
+    }
+
+    pub fn chunks_from(&self, member: MemberIndex) -> u32 {
+        self.chunks.get(&member).copied().unwrap_or(0)
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        self.caught_up_at.is_some()
+    }
+
+    /// Whether all have said that they lack the next cut. Nobody waits for another member that has been given up.
+    pub fn has_failed(&self, role: &Role) -> bool {
+        let is_given_up = |member| member != role.me && role.map.cause(member) == Some(Cause::Lost);
+        self.source.is_none()
+            && role.map.indexes().all(|member| self.lacking.contains(&member) || is_given_up(member))
+    }
+
+    /// All that it has heard was about a cut that the follower has now had.
+    pub fn move_on(&mut self) {
+        self.chunks.clear();
+        self.lacking.clear();
+    }
+
+    pub fn on_piece(&mut self, now: Time, member: MemberIndex, chunks: u32, is_all: bool) {
+        self.source.get_or_insert(member);
+        if chunks > 0 {
+            self.chunks.insert(member, chunks);
+        }
+        // One response that could not hold everything does not put it far behind.
+        let lately = self.caught_up_at.filter(|&moment| now < moment + DELAY_LIMIT);
+        self.caught_up_at = if is_all { Some(now) } else { lately };
+    }
+
+    pub fn on_lack(&mut self, member: MemberIndex) {
+        self.lacking.insert(member);
+        self.on_failure(member);
+    }
+
+    pub fn on_failure(&mut self, member: MemberIndex) {
+        if self.source.is_none_or(|source| source == member) {
+            (self.source, self.caught_up_at) = (None, None);
+        }
+    }
+}
