@@ -79,7 +79,7 @@ fn scripts_that_failed_once_strike_all_their_faults_and_pass() {
         report.violation = report.violation.or(has_missed.then(|| format!("it missed {:?}", report.missed)));
         report
     });
-    assert!(summary.runs >= 97, "{summary}");
+    assert!(summary.runs >= 101, "{summary}");
 }
 
 #[test]
@@ -140,6 +140,21 @@ fn a_link_that_stalls_is_seldom_waited_out() {
     let summary = require_all_pass(STALLING_SEEDS.take(300));
     let long_stalls = summary.counts.get("slack: runs with a stall over 3 s").copied().unwrap_or(0);
     assert!(long_stalls <= 15, "{summary}");
+}
+
+/// One end has to trail. If the other then took its place, and so on, each turn would stop all the workers.
+#[test]
+fn the_ends_of_a_link_that_is_down_do_not_take_turns() {
+    let script: Script = include_str!("link-down.ron").parse().unwrap();
+    require_runs_pass(0..48, |seed| {
+        let mut script = script.clone();
+        script.seed = seed;
+        let mut report = strictly(run(&script, Detail::Quiet));
+        let times = report.counts.get(r#"logged: this node trails "late""#).copied().unwrap_or(0);
+        report.violation =
+            report.violation.or((times != 1).then(|| format!("{times} members stepped aside")));
+        report
+    });
 }
 
 #[test]

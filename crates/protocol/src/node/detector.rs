@@ -1,7 +1,8 @@
 //! The failure detector: observations in, verdicts out.
 //!
-//! Only the three witnesses probe, each of them every member and applicant. The sequencer also times the cuts.
-//! A link that none of them uses shows in the complaints of the clients on the machines at its ends.
+//! The three witnesses probe, each of them every member and applicant. The sequencer also times the cuts.
+//! A link that none of them uses shows in the complaints of the clients on the machines at its ends, and in the
+//! probes of an end that trails.
 //! A verdict costs little and may be wrong, since a member that is set aside keeps all that it has.
 
 use crate::Time;
@@ -11,8 +12,7 @@ use crate::model::limits::MEMBERS_MAX;
 use crate::node::context::{Shared, purpose};
 use crate::node::delays::{Delays, Gauge};
 use crate::timing::{
-    DELAY_LIMIT, DELAY_MEMORY, LOST_AFTER, PROBATION, PROBE_INTERVAL, PROBE_SPACING, RELAPSE_WITHIN,
-    SILENCE_LIMIT,
+    DELAY_LIMIT, LOST_AFTER, PROBATION, PROBE_INTERVAL, PROBE_SPACING, RELAPSE_WITHIN, SILENCE_LIMIT,
 };
 use crate::wire::message::{self, Probe, Request, Response, Status};
 use crate::wire::tags::{self, Label};
@@ -48,13 +48,13 @@ pub struct Observed {
     pub verdict: Verdict,
     /// Whether it seems gone for good, so that its shards should be copied.
     pub is_lost: bool,
-    /// Whether it is late because a link to it is down. Some operations then wait until it trails.
-    pub has_bad_link: bool,
     pub response_time: Duration,
     /// Whether its last response showed an older map, and it has not been told of this one since.
     pub needs_news: bool,
     /// When it was last late, or stopped being active.
     late_at: Option<Time>,
+    /// From when its probation counts, while it is not active.
+    probation_began: Time,
     /// When it last stopped trailing.
     returned_at: Option<Time>,
     /// When a client on this node's machine last said that it cannot reach it.
@@ -71,15 +71,27 @@ impl Observed {
             status: None,
             verdict: if late_at.is_some() { Verdict::Late } else { Verdict::Prompt },
             is_lost: false,
-            has_bad_link: false,
             response_time: Duration::ZERO,
             needs_news: false,
             late_at,
+            probation_began: late_at.unwrap_or_default(),
             returned_at: None,
             complained_of_at: None,
             probe: None,
             is_refusing: false,
         }
+    }
+
+    fn begin_probation(&mut self, now: Time) {
+        self.late_at = Some(now);
+        self.probation_began = now;
+    }
+
+    /// Each finding puts the end of a probation off, and only a run of them makes it begin anew. A node on probation is
+    /// held to a limit that any machine passes now and then, so a long probation would otherwise never end.
+    fn find_late(&mut self, now: Time) {
+        self.late_at = Some(now);
+        self.probation_began = now.min(self.probation_began + PROBATION);
     }
 }
 
@@ -92,6 +104,8 @@ pub struct FailureDetector {
     pub map: Arc<Map>,
     /// The map's members in its order, and then the applicants.
     pub nodes: Vec<Observed>,
+    /// Pairs of members that both respond to this node, of which the first cannot reach the second.
+    pub broken_links: Vec<(MemberIndex, MemberIndex)>,
     probes: Delays,
     /// When it last sent probes, if it is probing.
     probed_at: Option<Time>,
@@ -120,7 +134,7 @@ impl FailureDetector {
             );
             match (cause_before(member.id), map.is_active(index)) {
                 (Some(Some(_)), true) => observed.returned_at = Some(now),
-                (Some(None) | None, false) => observed.late_at = Some(now),
+                (Some(None) | None, false) => observed.begin_probation(now),
                 _ => {}
             }
             observed.member.draining |= member.draining;
@@ -130,6 +144,7 @@ impl FailureDetector {
         let mut detector = FailureDetector {
             map,
             nodes: Vec::new(),
+            broken_links: Vec::new(),
             probes: Delays::default(),
             probed_at: probed_at.flatten(),
             sequencers_forgiven_at,
@@ -152,7 +167,7 @@ impl FailureDetector {
         self.nodes.drain(..).zip(self.probes.gauges.drain(..)).collect()
     }
 
-    pub fn is_probing(&self) -> bool {
+    fn is_probing(&self) -> bool {
         self.probed_at.is_some()
     }
 
@@ -210,39 +225,35 @@ impl FailureDetector {
         }
     }
 
-    /// The members that this node or its clients cannot reach.
-    pub fn unreachable(&self, now: Time) -> impl Iterator<Item = NodeId> {
-        let is_unreachable = move |observed: &&Observed| {
+    /// The members that this node or its clients cannot reach. One that trails says so within its shortest probation.
+    pub fn unreachable(&self, now: Time, me: NodeId) -> impl Iterator<Item = NodeId> {
+        let trails = self.map.index_of(me).is_some_and(|me| !self.map.is_active(me));
+        let is_unreachable = move |(observed, gauge): &(&Observed, &Gauge)| {
             observed.verdict == Verdict::Silent
+                || (trails && gauge.silence(now) >= DELAY_LIMIT)
                 || observed.complained_of_at.is_some_and(|it| now < it + PROBATION)
         };
-        self.nodes[..self.map.members.len()].iter().filter(is_unreachable).map(|observed| observed.member.id)
+        let members = self.nodes[..self.map.members.len()].iter().zip(&self.probes.gauges);
+        members.filter(is_unreachable).map(|(observed, _)| observed.member.id)
     }
 
-    /// Who is to blame where two nodes that respond to this one cannot reach each other. It is the one that is
-    /// complained of, unless the other complains of several machines, or is the worse of the two: a member that
-    /// trails is worse than a prompt one, and an active one that is late is worse still, since it should be replaced.
-    fn blamed_for_links(&self, now: Time) -> Vec<usize> {
+    fn find_broken_links(&mut self, now: Time) {
         // A new witness knows nothing yet of a member that has not responded to it.
         let responds = |member: &MemberIndex| {
             self.nodes[member.index()].status.is_some()
                 && self.probes.gauges[member.index()].response_time(now) < DELAY_LIMIT
         };
-        let badness = |member: MemberIndex| match self.nodes[member.index()].late_at {
-            _ if !self.map.is_active(member) => 1,
-            Some(moment) if now < moment + DELAY_MEMORY => 2,
-            _ => 0,
+        let links_of = |from: MemberIndex| {
+            let unreachable = self.nodes[from.index()].status.iter().flat_map(|status| &status.unreachable);
+            unreachable.filter_map(|&node| self.map.index_of(node)).filter(responds).map(move |to| (from, to))
         };
-        let blamed = |accuser: MemberIndex| {
-            let unreachable =
-                self.nodes[accuser.index()].status.iter().flat_map(|status| &status.unreachable);
-            let accused: Vec<_> =
-                unreachable.filter_map(|&node| self.map.index_of(node)).filter(responds).collect();
-            let is_believed = self.map.machines_of(accused.iter().copied()) <= 1
-                && accused.iter().all(|&it| badness(it) >= badness(accuser));
-            if is_believed { accused } else { vec![accuser] }
-        };
-        self.map.indexes().filter(responds).flat_map(blamed).map(MemberIndex::index).collect()
+        let links = self.map.indexes().filter(responds).flat_map(links_of);
+        let links: Vec<_> = links.filter(|(from, to)| from != to).collect();
+        for (from, to) in links.iter().filter(|link| !self.broken_links.contains(link)) {
+            let (from, to) = (self.map.members[from.index()].address, self.map.members[to.index()].address);
+            tracing::info!(%from, %to, "a link is down");
+        }
+        self.broken_links = links;
     }
 
     /// When one sequencer after another is late, the fault is with the work and not with the machines. The next may
@@ -253,13 +264,14 @@ impl FailureDetector {
 
     /// Brings the verdicts up to date.
     pub fn judge(&mut self, shared: &mut Shared) {
+        self.find_broken_links(shared.clock.now);
         let (now, map) = (shared.clock.now, &self.map);
         let is_active = |index| map.standings.get(index).is_some_and(|it: &Standing| it.trailing.is_none());
         if self.probed_at.is_none() {
             // Their probation begins when somebody is looking.
             (0..self.nodes.len())
                 .filter(|&index| !is_active(index))
-                .for_each(|index| self.nodes[index].late_at = Some(now));
+                .for_each(|index| self.nodes[index].begin_probation(now));
         }
         let slack = Some((map.sequencer().index(), self.sequencer_slack(now)));
         (self.probes.slack, shared.cut_delays.slack) = (slack, slack);
@@ -272,16 +284,15 @@ impl FailureDetector {
         late_with_cuts.retain(|&index| {
             self.nodes.get(index).is_some_and(|it| it.status.as_ref().is_none_or(|it| !it.is_prefaulting))
         });
-        let (usual, blamed) = (self.probes.usual(now), self.blamed_for_links(now));
+        let usual = self.probes.usual(now);
         for (index, (observed, gauge)) in self.nodes.iter_mut().zip(&self.probes.gauges).enumerate() {
             let (silence, evidence) =
                 (gauge.silence(now), late_with_probes.contains(&index).then_some("probes"));
             let evidence = evidence.or(late_with_cuts.contains(&index).then_some("cuts"));
-            let evidence = evidence.or(blamed.contains(&index).then_some("complaints"));
             let is_refusing = observed.is_refusing;
             observed.response_time = gauge.response_time(now);
             if evidence.is_some() || silence >= SILENCE_LIMIT {
-                observed.late_at = Some(now);
+                observed.find_late(now);
             }
             let verdict = match observed.late_at {
                 _ if observed.verdict == Verdict::Ended => Verdict::Ended,
@@ -294,8 +305,6 @@ impl FailureDetector {
                 tracing::info!(%member, ?verdict, evidence, ?taking, ?usual, is_refusing, "suspecting a member");
             }
             observed.verdict = verdict;
-            observed.has_bad_link =
-                blamed.contains(&index) || (observed.has_bad_link && verdict == Verdict::Late);
             observed.is_lost = silence >= LOST_AFTER || (is_refusing && verdict != Verdict::Prompt);
         }
         let (members, is_gone) =
@@ -333,7 +342,7 @@ impl FailureDetector {
 
     /// Whether a node that is not active has been prompt for long enough to be.
     pub fn has_served_probation(&self, now: Time, index: usize) -> bool {
-        self.nodes[index].late_at.is_none_or(|moment| now >= moment + probation(self.relapses(index)))
+        now >= self.nodes[index].probation_began + probation(self.relapses(index))
     }
 
     /// The count of relapses for a member that begins to trail now.

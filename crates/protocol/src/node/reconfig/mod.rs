@@ -39,6 +39,8 @@ pub struct Reconfiguration {
     store: ConfigStore,
     /// Present when this node knows of a map.
     detector: Option<FailureDetector>,
+    /// Whether it acts on what the detector finds.
+    is_monitor: bool,
     /// The epoch that this node is asking the store for, and the members that an operator has given up.
     intent: Option<(Epoch, Vec<NodeId>)>,
     proposal: Option<Proposal>,
@@ -65,6 +67,7 @@ impl Reconfiguration {
             bootstrap: Bootstrap::new(founders),
             store: ConfigStore::default(),
             detector: None,
+            is_monitor: false,
             intent: None,
             proposal: None,
             has_news: false,
@@ -108,7 +111,7 @@ impl Reconfiguration {
             unreachable: self
                 .detector
                 .iter()
-                .flat_map(|detector| detector.unreachable(shared.clock.now))
+                .flat_map(|detector| detector.unreachable(shared.clock.now, shared.me.id))
                 .collect(),
             is_prefaulting: shared.prefaulting,
             wants_change: self.wanting_since.is_some() || self.obstacle.is_some(),
@@ -119,7 +122,7 @@ impl Reconfiguration {
     pub fn probed(&mut self, shared: &Shared, replica: &mut Replica, probe: Probe) -> Status {
         if probe.is_witness && replica.map().is_some_and(|map| (map.cluster, map.epoch) == probe.map) {
             self.probed_at = shared.clock.now;
-            if !self.detector.as_ref().is_some_and(FailureDetector::is_probing) {
+            if !self.is_monitor {
                 self.obstacle = probe.obstacle;
             }
             if let Some(floors) = &probe.floors {
@@ -143,7 +146,7 @@ impl Reconfiguration {
 
     /// What this node sees of each member, if it is a monitor.
     pub fn observations(&self, replica: &Replica) -> Vec<Observation> {
-        let Some(detector) = self.detector.as_ref().filter(|detector| detector.is_probing()) else {
+        let Some(detector) = self.detector.as_ref().filter(|_| self.is_monitor) else {
             return Vec::new();
         };
         let (view, latest) =
@@ -278,8 +281,8 @@ impl Reconfiguration {
         let me = map.index_of(shared.me.id);
         let is_witness = me.is_some_and(|me| map.witnesses().contains(&me));
         // An applicant proposes nothing. But after a power cut there is nobody else to say what the cluster waits for.
-        let is_monitor = is_witness || self.proposal.is_some() || now >= self.probed_at + SILENCE_LIMIT;
-        if me.is_none() || (!is_monitor && self.obstacle.is_some()) {
+        self.is_monitor = is_witness || self.proposal.is_some() || now >= self.probed_at + SILENCE_LIMIT;
+        if me.is_none() || (!self.is_monitor && self.obstacle.is_some()) {
             self.store.poll(shared, POLL_INTERVAL);
         }
         if has_left(&shared.me, map) {
@@ -288,10 +291,10 @@ impl Reconfiguration {
             self.next_application = shared.now + POLL_INTERVAL;
             apply_to_join(shared, outbox, map);
         }
-        if !is_monitor {
-            detector.rest(now);
-            self.wanting_since = None;
-            return;
+        self.wanting_since = self.wanting_since.filter(|_| self.is_monitor);
+        // A member that trails probes too, so that it does not come back while a link of its own is down.
+        if !self.is_monitor && me.is_none_or(|me| map.is_active(me)) {
+            return detector.rest(now);
         }
         detector.judge(shared);
         if detector.is_due(now) {
@@ -310,7 +313,9 @@ impl Reconfiguration {
                 Probe { map: (map.cluster, map.epoch), is_witness, floors, obstacle: self.obstacle.clone() };
             detector.probe(shared, outbox, probe);
         }
-        self.consider_change(shared, replica);
+        if self.is_monitor {
+            self.consider_change(shared, replica);
+        }
     }
 
     /// Proposes the next epoch, if the map should change and it is this monitor's turn.
@@ -433,7 +438,7 @@ impl Reconfiguration {
         if self.obstacle.is_none() && !self.proposal.as_ref().is_some_and(Proposal::is_salvage) {
             return refuse("it can reach a complete replica of every shard");
         }
-        if !detector.is_probing() || !can_coordinate(&detector.map, shared.me.id, replica) {
+        if !self.is_monitor || !can_coordinate(&detector.map, shared.me.id, replica) {
             return Response::NoNews;
         }
         let view = View::new(shared.clock.now, detector, replica.floor);

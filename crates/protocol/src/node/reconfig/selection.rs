@@ -6,6 +6,7 @@ use crate::model::ids::{CutNumber, MemberIndex, NodeId};
 use crate::node::detector::{FailureDetector, Observed, Verdict};
 use crate::wire::message::Status;
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 /// With more of its budget for the log used on any member, the member that is furthest behind is replaced.
 const LOG_PERCENT_OF_THE_HOPELESS: u64 = 50;
@@ -16,13 +17,11 @@ static NOTHING: Inventory = Inventory { copies: Vec::new(), log: Vec::new(), emp
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Fitness {
     Wanted,
-    /// This and the next three are taken only if there is no doing without them.
+    /// This and the next two are taken only if there is no doing without them.
     LateMember,
     /// It is prompt, but has yet to serve its probation or to catch up. If it could displace a late member, then
     /// overloaded machines would take each other's places without end.
     Reserve,
-    /// An active member that some cannot reach at all. That is worse than waiting for another to catch up.
-    Unreachable,
     LateOutsider,
     Absent,
 }
@@ -68,7 +67,7 @@ impl<'a> View<'a> {
     }
 
     fn fitness(&self, node: usize) -> Fitness {
-        let Observed { member, verdict, has_bad_link, .. } = &self.detector.nodes[node];
+        let Observed { member, verdict, .. } = &self.detector.nodes[node];
         // A newcomer takes the place of an earlier process at its address, which must be seen to have ended.
         let is_in_the_way =
             |(other, old): (usize, &Member)| old.address == member.address && !self.has_ended(other);
@@ -78,15 +77,11 @@ impl<'a> View<'a> {
             return Fitness::Absent;
         }
         if self.is_active(node) {
-            return match verdict {
-                Verdict::Prompt => Fitness::Wanted,
-                _ if *has_bad_link => Fitness::Unreachable,
-                _ => Fitness::LateMember,
-            };
+            return if *verdict == Verdict::Prompt { Fitness::Wanted } else { Fitness::LateMember };
         }
         let Some(status) = self.statuses[node] else { return Fitness::Absent };
         // One that has been sealed was found ready then. To change its mind would be to change the map for nothing.
-        // One that was given up for lost may search long for a log that is gone, and can do that while it is active.
+        // One that was given up for lost may wait long to hear that its log is gone, and can do that while it is active.
         let is_level = status.sealed > self.map().epoch
             || self.standing(node).and_then(|it| it.trailing).is_some_and(|it| it.cause == Cause::Lost)
             || status.inventory.copies.iter().all(|copy| copy.is_caught_up || copy.base != Base::Complete);
@@ -132,7 +127,8 @@ impl<'a> View<'a> {
     pub fn choose(&self) -> Result<Vec<bool>, String> {
         let fitness: Vec<_> = (0..self.statuses.len()).map(|node| self.fitness(node)).collect();
         let mut chosen: Vec<_> = fitness.iter().map(|&fitness| fitness != Fitness::Absent).collect();
-        if (0..chosen.len()).all(|node| self.is_active(node) && fitness[node] == Fitness::Wanted) {
+        let is_well = |node: usize| self.is_active(node) && fitness[node] == Fitness::Wanted;
+        if (0..chosen.len()).all(is_well) && self.detector.broken_links.is_empty() {
             return Ok(chosen);
         }
         // A salvage takes all who are left, so that it loses no more than it must.
@@ -143,22 +139,48 @@ impl<'a> View<'a> {
             }
             return Err(self.obstacle(&chosen));
         }
+        // Until every prompt member has reported under this map, it is not known whose log is still needed.
+        let is_unsure =
+            (0..chosen.len()).any(|node| fitness[node] == Fitness::Wanted && self.statuses[node].is_none());
+        // Slowness alone never takes the cluster below three machines.
+        let machines = self.machines(&chosen).min(COPIES);
+        let leave_out = |chosen: &mut [bool], node: usize| {
+            chosen[node] = false;
+            chosen[node] = self.machines(chosen) < machines
+                || (self.is_active(node) && (is_unsure || self.are_too_many_late(chosen, &fitness)))
+                || !self.will_do(chosen);
+            !chosen[node]
+        };
+        // A link that is down stops some operations altogether, so it comes before slowness.
+        while self.ends_of_links(&chosen, &fitness).into_iter().any(|node| leave_out(&mut chosen, node)) {}
         let mut dispensable: Vec<_> =
             (0..chosen.len()).filter(|&node| chosen[node] && fitness[node] != Fitness::Wanted).collect();
         dispensable.sort_by_key(|&node| Reverse((fitness[node], self.detector.nodes[node].response_time)));
-        // Until every prompt member has reported under this map, it is not known whose log is still needed.
-        if (0..chosen.len()).any(|node| fitness[node] == Fitness::Wanted && self.statuses[node].is_none()) {
-            dispensable.retain(|&node| !self.is_active(node));
-        }
-        // Slowness alone never takes the cluster below three machines.
-        let machines = self.machines(&chosen).min(COPIES);
         for node in dispensable {
-            chosen[node] = false;
-            chosen[node] = self.machines(&chosen) < machines
-                || (self.is_active(node) && self.are_too_many_late(&chosen, &fitness))
-                || !self.will_do(&chosen);
+            leave_out(&mut chosen, node);
         }
         Ok(chosen)
+    }
+
+    /// The `chosen` members with a broken link to another, in the order in which they should give way. Neither end
+    /// is counted as late for it, and of two that are alike the one that trails stays out. So they do not take turns.
+    fn ends_of_links(&self, chosen: &[bool], fitness: &[Fitness]) -> Vec<usize> {
+        let mut ends = BTreeMap::<usize, (Vec<MemberIndex>, bool)>::new();
+        for &(from, to) in &self.detector.broken_links {
+            if chosen[from.index()] && chosen[to.index()] {
+                ends.entry(from.index()).or_default().0.push(to);
+                let (others, is_accused) = ends.entry(to.index()).or_default();
+                others.push(from);
+                *is_accused = true;
+            }
+        }
+        let mut order: Vec<_> = ends.keys().copied().collect();
+        order.sort_by_cached_key(|&node| {
+            let (others, is_accused) = &ends[&node];
+            let machines_missed = self.map().machines_of(others.iter().copied());
+            Reverse((machines_missed, fitness[node], !self.is_active(node), *is_accused, node))
+        });
+        order
     }
 
     /// Whether more than three machines, and more than a quarter, would trail although they respond. Each that steps
@@ -242,9 +264,8 @@ impl<'a> View<'a> {
 
     /// The `chosen` members that would trail if they could be done without.
     pub fn late(&self, chosen: &[bool]) -> Vec<NodeId> {
-        let late = (0..chosen.len()).filter(|&node| {
-            chosen[node] && matches!(self.fitness(node), Fitness::LateMember | Fitness::Unreachable)
-        });
+        let late =
+            (0..chosen.len()).filter(|&node| chosen[node] && self.fitness(node) == Fitness::LateMember);
         late.map(|node| self.detector.nodes[node].member.id).collect()
     }
 
