@@ -33,8 +33,8 @@ that the slowest path through them, with allowances for the change of map and fo
 - **That a prompt member on probation is better than a late one that is active.** Under overload the idle one always looks
   prompt, so the two took each other's places without end. A late member now keeps its place until a successor has served its probation.
 - **That three monitors see every fault.** They do not see a link that is down between two other machines. Clients now
-  complain through their local node. The member that is complained of steps aside, unless the accuser complains of
-  several machines, in which case the accuser does. A new witness at first blamed healthy members on this evidence,
+  complain through their local node. One [end of the link](#the-two-ends-of-a-link)
+  then steps aside. A new witness at first blamed healthy members on this evidence,
   before it had heard from them itself.
 - **That a slow sequencer can always be overtaken.** If it cannot be done without, the other witnesses proposed one epoch
   after another. They now leave it its turn.
@@ -80,14 +80,40 @@ Seventeen were the sequencer's doubled limit, told above. The others had four ca
 | 2100330472 | A slow sequencer complained of the member that should have replaced it, and was believed. | A link is blamed on the worse of its two ends. |
 | 7000340641, 7000320113, 7000270548 | The log was full. The member furthest behind was being replaced already, so the other was left for 5 s. | Once the log is full, every late member is replaced. |
 
-The second row's cause is only worked round. A replica asks one member at a time for the log, and learns that this one is unreachable only when the link breaks, after 3 s.
-Asking all three holders at once would remove it.
+Another 100,800 new seeds at ee6144b gave no wrong answer, and four failed on time. They had two causes.
 
-Another 100,800 new seeds at ee6144b gave no wrong answer, and **four still fail on time**. In 3000830024 an update waits 5 s while the map keeps changing. In 5000830431, 5000880328 and
-7000900415 the cluster has not settled 20 s after the last fault; in the two that we looked at, it serves, but a healthy member goes on trailing. Their causes have not been found.
-Seed 7000360354 of the first sweep is a fault of the checker, we believe: two nodes crash, and the only one with a stretch of log is then cut off, so the cluster has to wait.
+| seeds | what happened | what was changed |
+|---|---|---|
+| 5000830431, 5000880328, 7000900415 | A healthy member trailed for ever. We guessed that its search for the log was stuck, but it had caught up. It had earned a probation of 8 s, during which the limit is 50 ms, and every machine in those runs has hiccups of 60 ms. Each began the probation anew. | Each finding adds 0.5 s to a probation. A node that is found late twice a second, which is the rate at which an active one would be late, still never comes back. |
+| 3000830024 | Links were being reset, and the map changed 12 times in 5 s, half of them over complaints. A client asks each node for the map only once a round, so three resets passed for a second of silence. | A client asks a member again at once when its link breaks. |
 
-A review also pointed out that the two ends of a link that is down might now keep taking each other's place in a cluster of four. No run has shown it, and no story rules it out.
+Under 160 other seeds of traffic, the faults of 3000830024 set a member aside 1,598 times and broke the 5 s twice. With all the changes of this section they did so 489 times, and never broke it.
+They still bring waits of over 4 s, since every worker's links keep breaking for 11 s.
+
+### Asking for the log
+
+The second row of the first table was only worked round. A replica asked one member at a time for the log, and learned that this one was unreachable only when the link broke, after 3 s.
+It now asks all the holders who has the log, with a request that brings no entries, and fetches from the first that responds. Fetching from all three would have tripled the bytes. A source can
+still fail between the two requests, which no order of asking prevents, so after 200 ms, the limit on lateness, the follower asks round again.
+
+We hoped that a member which was given up for lost could then be made to catch up like any other before it comes back. It cannot: it learns that its log is gone only when all have said so, and one of them may be
+frozen. Without that exception, the faults of 2100290699 brought a wait of over 3 s in 6 runs of 96, and with it in none.
+
+The long wait had also hidden a gap. It kept a member out while a link of its own was down, by accident. So a member that trails now probes the others, and says whom it cannot reach.
+
+### The two ends of a link
+
+A review feared that the two ends of a link that is down might keep taking each other's place in a cluster of four. They did, up to 36 times in 30 s. Being blamed made a member late,
+and a late member was the worse end, so the blame fed itself.
+
+A broken link is now a constraint on who may be active together, and makes nobody late. That replaced the ranking of the two ends in the detector, and the special fitness of a member to which a link is down.
+In 96 runs of 30 s, members stepped aside 515 times before, and now once in each run.
+
+### What still fails
+
+- A link that is down goes unnoticed if neither end is a witness, trails, or has a client on its machine. That harms only a client elsewhere that is cut off from one end too. No drawn seed has failed so, but the faults
+  of seed 2100408 do under 12 of 200 other seeds of traffic, and did under 17 before.
+- Seed 7000360354 of the first sweep is a fault of the checker, we believe: two nodes crash, and the only one with a stretch of log is then cut off, so the cluster has to wait.
 
 ## The saturated machines again
 

@@ -155,4 +155,5 @@ goes when three serve again.
 - A pinned snapshot ends once every replica of some shard has trailed since it was taken.
 - With three of five machines 600 ms late the cluster keeps all five, but moves waited for up to 10.7 s. That is outside the envelope.
 - About one overloaded run of the simulator in 70 is [still working off its backlog](overload.md#after-an-overload-has-ended) 5 s after the overload.
-- Four of 100,800 simulator seeds [still fail](failure-detector.md#what-100000-seeds-found) on time. In three of them a healthy member goes on trailing.
+- A link that no witness, no member that trails and no client beside a node uses [is not found to be down](failure-detector.md#what-still-fails).
+- A new replica still copies its base from one member at a time, and waits 3 s for one that it cannot reach. The log is [no longer fetched so](failure-detector.md#asking-for-the-log).
