@@ -109,8 +109,14 @@ and a late member was the worse end, so the blame fed itself.
 A broken link is now a constraint on who may be active together, and makes nobody late. That replaced the ranking of the two ends in the detector, and the special fitness of a member to which a link is down.
 In 96 runs of 30 s, members stepped aside 515 times before, and now once in each run.
 
+### A newcomer is not late
+
+After these changes, 50,400 new seeds of every family but the overloaded one gave one failure, which the older code had too. In 7002401909 a new node joined before its probation was over, because it was needed.
+A node on probation counted as late, so it was set aside 40 ms later, and let go when the log filled. It now counts as prompt until it is seen to be late.
+
 ### What still fails
 
+- A slow member that has a shard's only serving replica stays active until a further replica has been copied from it, or a member that trails has served its probation. In seed 5002200553 that took 5 s, and an update waited 4.2 s.
 - A link that is down goes unnoticed if neither end is a witness, trails, or has a client on its machine. That harms only a client elsewhere that is cut off from one end too. No drawn seed has failed so, but the faults
   of seed 2100408 do under 12 of 200 other seeds of traffic, and did under 17 before.
 - Seed 7000360354 of the first sweep is a fault of the checker, we believe: two nodes crash, and the only one with a stretch of log is then cut off, so the cluster has to wait.

@@ -65,16 +65,16 @@ pub struct Observed {
 }
 
 impl Observed {
-    fn new(member: Member, late_at: Option<Time>) -> Observed {
+    fn new(member: Member) -> Observed {
         Observed {
             member,
             status: None,
-            verdict: if late_at.is_some() { Verdict::Late } else { Verdict::Prompt },
+            verdict: Verdict::Prompt,
             is_lost: false,
             response_time: Duration::ZERO,
             needs_news: false,
-            late_at,
-            probation_began: late_at.unwrap_or_default(),
+            late_at: None,
+            probation_began: Time::ZERO,
             returned_at: None,
             complained_of_at: None,
             probe: None,
@@ -129,7 +129,7 @@ impl FailureDetector {
         for (index, member) in map.indexes().zip(&map.members) {
             let position = known.iter().position(|(observed, _)| observed.member.id == member.id);
             let (mut observed, gauge) = position.map_or_else(
-                || (Observed::new(member.clone(), None), Gauge::default()),
+                || (Observed::new(member.clone()), Gauge::default()),
                 |it| known.swap_remove(it),
             );
             match (cause_before(member.id), map.is_active(index)) {
@@ -179,7 +179,8 @@ impl FailureDetector {
     pub fn enlist(&mut self, now: Time, member: Member) {
         if self.is_probing() && self.find(member.id).is_none() && self.nodes.len() < MEMBERS_MAX {
             let mut nodes = self.take_nodes();
-            nodes.push((Observed::new(member, Some(now)), Gauge::default()));
+            // It is not late, or it would be set aside again if it had to join before its probation was over.
+            nodes.push((Observed { probation_began: now, ..Observed::new(member) }, Gauge::default()));
             self.observe(now, nodes);
         }
     }
@@ -210,7 +211,7 @@ impl FailureDetector {
         if self.probed_at.take().is_some() {
             let fresh = |(observed, _): (Observed, Gauge)| {
                 (
-                    Observed { returned_at: observed.returned_at, ..Observed::new(observed.member, None) },
+                    Observed { returned_at: observed.returned_at, ..Observed::new(observed.member) },
                     Gauge::default(),
                 )
             };
