@@ -11,12 +11,15 @@ use super::workload::{Task, Workload};
 use farline_history::{self as history, History, OperationId, Reply};
 use farline_protocol::Time;
 use farline_protocol::client::{ClientEngine, CommitStep, Done, Failure, Token};
+use farline_protocol::map::Map;
+use farline_protocol::model::ids::MemberIndex;
 use farline_protocol::model::table::Place;
 use farline_protocol::model::update::Outcome;
 use farline_protocol::wire::message::{Command, Rejection, Request, Response};
 use farline_verbs::Outbox;
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// The library's default.
@@ -126,6 +129,7 @@ impl Worker {
         stage: &mut Stage,
         workload: &mut Workload,
         history: &mut History,
+        maps: &[(Time, Arc<Map>)],
     ) -> Result<(), Violation> {
         let last_turn = std::mem::replace(&mut self.last_turn, stage.now);
         if stage[self.id].woke > last_turn && stage.now > last_turn + HARMLESS_PAUSE {
@@ -151,6 +155,9 @@ impl Worker {
         let mut wake = self.engine.drive(stage.clock(self.id), &mut self.outbox);
         self.steps_begun = self.engine.steps_begun().collect();
         while let Some(done) = self.engine.next_done() {
+            if self.has_read_across_a_return(workload, maps, &done) {
+                stage.diary.count("read: of a pinned snapshot, on a replica that has trailed since");
+            }
             self.finish(stage, workload, history, done)?;
             wake = Time::ZERO;
         }
@@ -218,6 +225,24 @@ impl Worker {
         stage.tell(Detail::Operations, format_args!("{:?} sends {id:?} {task:?}", self.id));
         self.open
             .insert(token.serial, Open { task, sent: stage.now, deadline: Some(stage.now + timeout), id });
+    }
+
+    /// Whether this is a read of a pinned snapshot that a replica served after it had trailed and come back.
+    fn has_read_across_a_return(&self, workload: &Workload, maps: &[(Time, Arc<Map>)], done: &Done) -> bool {
+        let (Done::Read(token, Ok(_)), Some(known)) = (done, self.engine.description()) else { return false };
+        let Some(Open { task: Task::Read(records, Some((_, snapshot))), .. }) = self.open.get(&token.serial)
+        else {
+            return false;
+        };
+        let has_trailed = |member: MemberIndex| {
+            let id = known.map.members[member.index()].id;
+            let mut since =
+                maps.iter().filter(|(_, map)| (snapshot.epoch..known.map.epoch).contains(&map.epoch));
+            since.any(|(_, map)| map.index_of(id).is_some_and(|member| !map.is_active(member)))
+        };
+        let places = records.iter().map(|&record| workload.tables.place(record));
+        let pinned = places.filter(|place| snapshot.pinned.is_some_and(|pin| pin.covers(place.table())));
+        pinned.filter_map(|place| known.map.replica_since(place.shard(), snapshot.cut)).any(has_trailed)
     }
 
     /// Records how an operation ended. An ending that its job and deadline do not allow is a violation.

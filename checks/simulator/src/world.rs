@@ -217,7 +217,7 @@ impl World {
             let responses = self.config_store.is_reached(&self.network.paths, self.stage[id].machine);
             worker.engine.introduce(if responses { self.config_store.holds.addresses() } else { Vec::new() });
         }
-        worker.run(&mut self.stage, &mut self.workload, &mut self.history)?;
+        worker.run(&mut self.stage, &mut self.workload, &mut self.history, &self.maps)?;
         if let Some(known) = worker.engine.description().filter(|_| self.plan.uses_relays) {
             self.network.follow_map(&mut self.stage, id, &known.map);
         }

@@ -39,6 +39,7 @@ const FINGERPRINTS: &[&str] = &[
     "3bab25f2a828d52b",
     "aba7f3439eb68656",
     "1649d6099afd930f",
+    "486a07431c643a1a",
 ];
 
 #[test]
@@ -168,7 +169,13 @@ fn layouts() -> Vec<String> {
     posts.post(MemberIndex(0), writer_id, batch, &mut outbox.request(Peer(0), Key(0), Tag(0)));
 
     let mut entry = Vec::new();
-    log::push_entry(&mut entry, shape.table, 640, [&[1, 2][..], &[3]].into_iter());
+    log::push_entry(
+        &mut entry,
+        CutNumber(9),
+        (shape.table, 640),
+        Some(CutNumber(2)),
+        [&[1, 2][..], &[3]].into_iter(),
+    );
 
     let outcomes = [Outcome::Committed, Outcome::Refused { condition: 4 }];
     let statistics = Statistics { committed: 5, refused: 6, lock_conflicts: 7, commit_microseconds: 8 };

@@ -112,8 +112,13 @@ fn has_lost_a_shard(client: &mut Client, map: &Map) -> Result<bool> {
     let responses = client.ask_each(addresses().map(|address| (address, Request::Probe(probe.clone()))));
     // One that has not said what it has is taken to have all that it might.
     let might_have = |member| {
-        let copy =
-            |shard| CopyReport { shard, base: Base::Complete, applied: CutNumber::END, is_caught_up: true };
+        let copy = |shard| CopyReport {
+            shard,
+            base: Base::Complete,
+            applied: CutNumber::END,
+            since: CutNumber::END,
+            is_caught_up: true,
+        };
         let stretch = |shard| Stretch { shard, after: CutNumber(0), through: CutNumber::END };
         let (copies, log) =
             (map.shards_of(member).map(copy).collect(), map.shard_ids().map(stretch).collect());

@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use farline::{Client, Snapshot};
 use farline_admin::{Admin, Checkpoint, Progress};
@@ -12,7 +12,7 @@ use farline_protocol::map::Member;
 use rustix::process::Signal;
 
 use crate::common::{fail, json, signal, stop, succeed, wait_until};
-use crate::lab::Lab;
+use crate::lab::{Lab, Traffic};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Fault {
@@ -149,6 +149,33 @@ all_goes_on! {
     all_goes_on_while_the_last_sequencer_comes_back: ComingBack, true;
     all_goes_on_while_a_member_is_rebuilt: BeingRebuilt, false;
     all_goes_on_while_the_last_sequencer_is_rebuilt: BeingRebuilt, true;
+}
+
+#[test]
+fn an_export_goes_on_while_every_member_freezes_in_turn() {
+    let lab = Lab::new(5);
+    let ([_, wide], mut client, mut bytes) = (lab.contents(), lab.client(), Vec::new());
+    let (table, snapshot) = (client.open_table("wide").unwrap(), client.snapshot().unwrap());
+    let freeze_each = |traffic: &Traffic| {
+        for node in 0..5 {
+            let (victim, began) = (member(&lab, node), Instant::now());
+            set_aside(&lab, &victim);
+            traffic.await_more();
+            thread::sleep(Duration::from_millis(400).saturating_sub(began.elapsed()));
+            signal(victim.pid, Signal::CONT);
+            await_calm(&lab, 5);
+        }
+    };
+    let sink = |_, piece: &[u8]| {
+        if bytes.is_empty() {
+            lab.under_load(freeze_each);
+        }
+        bytes.extend_from_slice(piece);
+        Ok(())
+    };
+    client.export(&table, sink).unwrap();
+    assert!(bytes == wide, "the export is not of its state");
+    assert!(read_wide(&mut client, snapshot) == wide, "the snapshot has changed");
 }
 
 /// Takes a checkpoint of a new state, with one of three nodes frozen from `stage` until it is over.

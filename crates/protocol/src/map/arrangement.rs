@@ -95,8 +95,8 @@ pub struct Placement {
     /// The active members to which its changes are posted, each on a machine of its own. The serving replicas
     /// come first, led by the primary. The rest are spares, which only log the changes.
     pub holders: SmallVec<[MemberIndex; COPIES]>,
-    /// For each serving replica, the last cut that it did not apply in step with the others.
-    /// It has no versions older than that (C7).
+    /// For each serving replica, the cut at which it first served after it was copied. It has the versions of no
+    /// snapshot that was pinned earlier (C7).
     pub since: SmallVec<[CutNumber; COPIES]>,
     /// The other replicas: those that trail, and those that are being copied.
     pub followers: Vec<Follower>,
@@ -109,6 +109,11 @@ impl Placement {
     #[inline]
     pub fn serving(&self) -> &[MemberIndex] {
         &self.holders[..self.since.len()]
+    }
+
+    /// What [`since`](Self::since) says of a member, if it is a serving replica.
+    pub fn since_of(&self, member: MemberIndex) -> Option<CutNumber> {
+        self.holders.iter().zip(&self.since).find(|&(&holder, _)| holder == member).map(|(_, &since)| since)
     }
 
     /// Every member that spends memory on the shard's records.

@@ -87,10 +87,10 @@ impl Succession<'_> {
             }
         }
         let mut placement = Placement::default();
-        for &(member, new, _) in usable.iter().filter(|(_, new, _)| chosen.contains(new)) {
-            let rank = old.serving().iter().position(|&other| other == member);
+        for &(member, new, copy) in usable.iter().filter(|(_, new, _)| chosen.contains(new)) {
             placement.holders.push(new);
-            placement.since.push(rank.map_or(map.began, |rank| old.since[rank]));
+            // C7: only a follower itself knows whether it has been copied again since it last served.
+            placement.since.push(old.since_of(member).unwrap_or(copy.since.min(map.began)));
         }
         // C5: a replica is given up only when three others serve, or when another on its own machine does.
         let leaving =

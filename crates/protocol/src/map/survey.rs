@@ -30,6 +30,8 @@ pub struct CopyReport {
     pub base: Base,
     /// Every record that it has is at least as new as this cut.
     pub applied: CutNumber,
+    /// It has the versions of the snapshots pinned at this cut or later (C7).
+    pub since: CutNumber,
     /// Whether it reached the end of the log when it last asked.
     pub is_caught_up: bool,
 }
@@ -99,8 +101,14 @@ impl<'a> Survey<'a> {
     pub fn copy(&self, member: MemberIndex, shard: ShardId) -> Option<CopyReport> {
         let copies = &self.inventories[member.index()]?.copies;
         let reported = copies.binary_search_by_key(&shard, |copy| copy.shard).ok().map(|index| copies[index]);
-        let in_step = CopyReport { shard, base: Base::Complete, applied: CutNumber::END, is_caught_up: true };
-        reported.or(self.map.placement(shard).serving().contains(&member).then_some(in_step))
+        let in_step = |since| CopyReport {
+            shard,
+            base: Base::Complete,
+            applied: CutNumber::END,
+            since,
+            is_caught_up: true,
+        };
+        reported.or_else(|| self.map.placement(shard).since_of(member).map(in_step))
     }
 
     /// Whether the members have between them an unbroken log from what `member` has applied to the last cut.

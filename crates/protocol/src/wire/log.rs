@@ -1,18 +1,22 @@
 //! A shard's log, as its holders keep it and send it to followers.
 //!
 //! ```text
-//! entry   offset of the slot (64 bits), table (32), bytes of edits (32), then the edits as in an inbox
+//! entry   offset of the slot (64 bits), table (32), bytes of edits (32), age of the pin (32),
+//!         then the edits as in an inbox
 //! ```
 //!
 //! A record has one entry for each cut that changed it. So replay can tell by a slot's stamp alone whether
 //! it has had an entry, and the entries of one cut may be replayed in any order, or twice.
+//!
+//! The age is how many cuts earlier the table was last pinned, or zero if it never was. A follower has no other way
+//! of knowing that, since it does not see the cuts' events.
 
 use crate::model::ids::{CutNumber, Epoch, ShardId, TableId};
 use crate::model::table::Shape;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
-const HEADING_BYTES: usize = 16;
+const HEADING_BYTES: usize = 20;
 
 /// Some entries of one cut of one shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,30 +76,50 @@ pub struct LogResponse {
     pub pieces: Vec<Option<Piece>>,
 }
 
+/// One record's changes in one cut.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Entry {
+    pub table: TableId,
+    pub offset: u64,
+    /// The table's latest pinned snapshot before that cut.
+    pub pinned: Option<CutNumber>,
+    /// Where its edits are in the chunk.
+    pub edits: Range<usize>,
+}
+
 /// Adds the entry of one record, whose edits come in several runs.
 #[inline]
 pub(crate) fn push_entry<'a>(
     bytes: &mut Vec<u8>,
-    table: TableId,
-    offset: u64,
+    cut: CutNumber,
+    (table, offset): (TableId, u64),
+    pinned: Option<CutNumber>,
     runs: impl Iterator<Item = &'a [u8]>,
 ) {
+    // A pin that is too old to name passes for a later one, which saves more versions and never fewer.
+    let age = pinned.map_or(0, |pinned| cut.0.saturating_sub(pinned.0).clamp(1, u32::MAX.into()) as u32);
     bytes.extend(offset.to_le_bytes());
     bytes.extend(u64::from(table.0).to_le_bytes());
+    bytes.extend(age.to_le_bytes());
     let start = bytes.len();
     runs.for_each(|run| bytes.extend_from_slice(run));
     let length = u32::try_from(bytes.len() - start).expect("one cut has under 4 GiB of edits for one record");
-    bytes[start - 4..start].copy_from_slice(&length.to_le_bytes());
+    bytes[start - 8..start - 4].copy_from_slice(&length.to_le_bytes());
 }
 
-/// The table, offset and place of the edits of each entry, up to the first that is malformed.
-#[inline]
-pub(crate) fn entries(bytes: &[u8]) -> impl Iterator<Item = (TableId, u64, Range<usize>)> {
-    let mut start = 0;
-    std::iter::from_fn(move || {
-        let heading = u128::from_le_bytes(*bytes.get(start..)?.first_chunk::<HEADING_BYTES>()?);
-        let edits = start + HEADING_BYTES..start + HEADING_BYTES + (heading >> 96) as usize;
-        start = edits.end;
-        (edits.end <= bytes.len()).then_some((TableId((heading >> 64) as u32), heading as u64, edits))
-    })
+impl Chunk {
+    /// Its entries, up to the first that is malformed.
+    #[inline]
+    pub(crate) fn entries(&self) -> impl Iterator<Item = Entry> {
+        let mut start = 0;
+        std::iter::from_fn(move || {
+            let (heading, rest) = self.bytes.get(start..)?.split_first_chunk()?;
+            let (heading, age) = (u128::from_le_bytes(*heading), u32::from_le_bytes(*rest.first_chunk()?));
+            let edits = start + HEADING_BYTES..start + HEADING_BYTES + (heading >> 96) as usize;
+            start = edits.end;
+            let pinned = (age > 0).then(|| CutNumber(self.cut.0.saturating_sub(age.into())));
+            let (table, offset) = (TableId((heading >> 64) as u32), heading as u64);
+            (edits.end <= self.bytes.len()).then_some(Entry { table, offset, pinned, edits })
+        })
+    }
 }

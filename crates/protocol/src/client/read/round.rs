@@ -181,7 +181,7 @@ impl Round {
         true
     }
 
-    /// C7: a replica that has caught up from the log lacks the versions that it passed over, so another is read.
+    /// C7: a replica that was copied after the snapshot lacks its versions, so another is read.
     fn add_pinned(&mut self, map: &Map, place: Place, entry: u32) {
         let is_choosy = self.ring(place) == Ring::Pinned && Rule::C7.holds();
         let member = if is_choosy {

@@ -1,7 +1,7 @@
 //! Older versions of records, in two rings that readers fetch from one-sidedly.
 //!
 //! Every version that a primary replaces goes in the recent ring, which serves reads that take milliseconds.
-//! A version that belongs to a pinned snapshot goes in the pinned ring as well, on every serving replica. That ring takes each record
+//! A version that belongs to a pinned snapshot goes in the pinned ring as well, on every replica. That ring takes each record
 //! at most once for each such state, so it lasts far longer, and the way back through it is short.
 //!
 //! A reader of state *s* only follows links that were made in cuts after *s*. So one word for each
@@ -25,7 +25,7 @@ struct Writing {
     ring: Ring,
     start: u64,
     segment_bytes: u64,
-    /// For each segment, the last cut that saved a version in it.
+    /// For each segment, the highest cut that saved a version in it.
     last_cuts: Vec<CutNumber>,
     segment: usize,
     /// Where the next version goes, and where its segment ends.
@@ -83,7 +83,8 @@ impl Writing {
                 (self.segment_start(self.segment), self.segment_start(self.segment + 1));
             self.raise_horizon(control, self.last_cuts[self.segment]);
         }
-        self.last_cuts[self.segment] = cut;
+        // Replay saves versions of earlier cuts than the applier's, and of several shards in no common order.
+        self.last_cuts[self.segment] = self.last_cuts[self.segment].max(cut);
         region.prefetch_to_change(self.head + 16 * LINE_BYTES);
         region.prefetch_to_change(self.head + 17 * LINE_BYTES);
         region.write_unpublished(self.head, slot);
@@ -159,5 +160,19 @@ impl History {
                 writing.touched = wanted;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_horizon_passes_every_version_that_is_overwritten_though_cuts_come_out_of_order() {
+        let mut writing = Writing::new(Ring::Pinned, 0, 0);
+        let (region, control) = (Region::new(writing.end()).unwrap(), Region::new(control::BYTES).unwrap());
+        let first = writing.save(&region, &control, &[0; 8], CutNumber(9));
+        while writing.save(&region, &control, &[0; 8], CutNumber(5)) != first {}
+        assert_eq!(control.load(control::horizon(Ring::Pinned)), 9);
     }
 }

@@ -66,8 +66,9 @@ impl Lane {
             let bytes = &mut self.logged[record.shard.index()];
             log::push_entry(
                 bytes,
-                shape.table,
-                record.offset,
+                work.cut,
+                (shape.table, record.offset),
+                *pinned,
                 self.plan.edits(record).map(|run| &self.plan.bytes()[run]),
             );
             if bytes.len() >= CHUNK_BYTES {

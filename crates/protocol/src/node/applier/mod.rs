@@ -2,11 +2,13 @@
 //!
 //! It applies each cut in the order (writer, batch, position), the same on every node, so replicas
 //! stay identical. `plan` gathers the cut's entries by record, so that each slot is written once (R3),
-//! `lane` writes them, and `history` keeps the versions that it replaces.
+//! `lane` writes them, and `history` keeps the versions that it replaces. The same lanes `replay` the log
+//! into the followers.
 
 mod history;
 mod lane;
 mod plan;
+mod replay;
 
 use crate::model::ids::{BatchNumber, CutNumber, Incarnation, ShardId};
 use crate::model::metadata::{Advance, Cut, Event, Metadata};
@@ -14,6 +16,7 @@ use crate::node::context::{Role, Settings, Shared, ThreadPool};
 use crate::node::store::Tables;
 use crate::wire::inbox::{Posted, Session};
 use crate::wire::layout::{self, CONTROL, INBOXES, INBOXES_BYTES, control};
+use crate::wire::log::Chunk;
 use farline_verbs::{Memory, Region};
 use history::History;
 use lane::Lane;
@@ -23,6 +26,9 @@ use std::sync::Arc;
 
 /// A smaller cut is over before another thread has woken.
 const SHARED_FROM_BYTES: usize = 16 << 10;
+
+/// The same for the log, whose entries need no planning.
+const SHARED_REPLAY_FROM_BYTES: usize = 64 << 10;
 
 /// How far the planning of the next cut has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -223,6 +229,25 @@ impl Applier {
             }
             None => lanes.for_each(|lane| lane.step(work)),
         }
+    }
+
+    /// Applies parts of the log to the followers of their shards.
+    pub fn replay(&mut self, shared: &mut Shared, fetched: &[(ShardId, Vec<Chunk>)]) {
+        let bytes: usize = fetched.iter().flat_map(|(_, chunks)| chunks).map(|chunk| chunk.bytes.len()).sum();
+        if bytes == 0 {
+            return;
+        }
+        shared.totals.bytes_replayed += bytes as u64;
+        let (tables, lanes) = (&self.tables, self.lanes.len() as u64);
+        let histories = self.lanes.iter_mut().map(|lane| &mut lane.history);
+        let tasks = histories
+            .zip(0..)
+            .map(|(history, lane)| move || replay::replay(tables, fetched, lane, lanes, history));
+        match self.thread_pool.as_ref().filter(|_| bytes >= SHARED_REPLAY_FROM_BYTES) {
+            Some(thread_pool) => thread_pool.run(&mut tasks.map(|task| Box::new(task) as _)),
+            None => tasks.for_each(|mut task| task()),
+        }
+        self.lanes.iter_mut().for_each(|lane| lane.history.prefault_ahead(shared));
     }
 
     fn change_keys(&self, role: &Role, event: &Event) {

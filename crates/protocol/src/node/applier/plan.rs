@@ -13,6 +13,12 @@ use zerocopy::IntoBytes;
 
 const END: u32 = u32::MAX;
 
+/// Which of so many lanes a slot belongs to.
+#[inline]
+pub fn lane_of(offset: u64, lanes: u64) -> u64 {
+    ((offset.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32) * lanes) >> 32
+}
+
 /// What all lanes need to know of the cut that is being applied.
 pub struct CutWork<'a> {
     pub role: &'a Role,
@@ -122,8 +128,7 @@ impl Plan {
         let (mut words, mut mine) = (std::mem::take(&mut self.words), std::mem::take(&mut self.mine));
         words.clear();
         let (lane, lanes) = self.lane;
-        let is_mine =
-            |entry: &Entry| ((entry.offset.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32) * lanes) >> 32 == lane;
+        let is_mine = |entry: &Entry| lane_of(entry.offset, lanes) == lane;
         for &(writer, posted) in work.batches {
             let range = posted.copy_entries(work.inboxes, &mut words);
             for entry in inbox::entries(words.as_bytes(), range) {

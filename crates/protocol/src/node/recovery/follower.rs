@@ -16,12 +16,15 @@ pub struct Follower {
     pub base: Base,
     /// Every record that it has is at least as new as this cut. Some may be newer.
     pub applied: CutNumber,
+    /// C7: it has the versions of the snapshots pinned at this cut or later. A copy vouches for none until it has
+    /// served, and has [`CutNumber::END`] here.
+    pub since: CutNumber,
     pub search: Search,
 }
 
 impl Follower {
     pub fn complete(applied: CutNumber) -> Follower {
-        Follower { base: Base::Complete, applied, search: Search::default() }
+        Follower { base: Base::Complete, applied, since: CutNumber::END, search: Search::default() }
     }
 
     /// One that has copied nothing. If there are no tables, that is all that there is.
@@ -66,6 +69,7 @@ impl Follower {
     }
 
     pub fn report(&self, shard: ShardId) -> CopyReport {
-        CopyReport { shard, base: self.base, applied: self.applied, is_caught_up: self.search.is_caught_up() }
+        let Follower { base, applied, since, .. } = *self;
+        CopyReport { shard, base, applied, since, is_caught_up: self.search.is_caught_up() }
     }
 }

@@ -13,6 +13,7 @@ mod search;
 use crate::map::{Base, Inventory, StandIn};
 use crate::model::ids::{CutNumber, ShardId};
 use crate::model::metadata::Metadata;
+use crate::node::applier::Applier;
 use crate::node::context::{Role, Settings, Shared, purpose};
 use crate::node::store::Tables;
 use crate::wire::tags::Label;
@@ -41,11 +42,7 @@ pub struct Past<'a> {
 
 impl Recovery {
     pub fn new(settings: &Settings) -> Recovery {
-        Recovery {
-            followers: Followers::new(),
-            copier: Copier::new(settings),
-            replayer: Replayer::new(settings),
-        }
+        Recovery { followers: Followers::new(), copier: Copier::new(settings), replayer: Replayer::default() }
     }
 
     /// Takes up this node's place in a new map. Copies and replay go on from where they were.
@@ -61,8 +58,9 @@ impl Recovery {
         self.copier.restart();
         self.replayer.restart();
         for shard in role.map.shard_ids() {
-            let was_serving = past.role.is_some_and(|old| old.duty(shard).serves);
-            let had = self.followers.remove(&shard).or(was_serving.then(|| Follower::complete(past.applied)));
+            let since = past.role.and_then(|old| old.map.placement(shard).since_of(old.me));
+            let served = since.map(|since| Follower { since, ..Follower::complete(past.applied) });
+            let had = self.followers.remove(&shard).or(served);
             if role.map.placement(shard).replicas().all(|member| member != role.me) {
                 if had.is_some() {
                     tables.give_back(shard);
@@ -110,13 +108,13 @@ impl Recovery {
         shared: &mut Shared,
         role: &Role,
         is_sealed: bool,
-        metadata: &Metadata,
-        tables: &mut Tables,
+        applier: &mut Applier,
         outbox: &mut Outbox,
     ) -> io::Result<()> {
         if self.followers.is_empty() {
             return Ok(());
         }
+        let Applier { metadata, tables, .. } = &*applier;
         for (&shard, follower) in &mut self.followers {
             if follower.search.has_failed(role) && !role.duty(shard).serves && !is_sealed {
                 tracing::info!(%shard, applied = %follower.applied, "copying a shard again, since nobody has the log that it needs");
@@ -127,7 +125,7 @@ impl Recovery {
         if role.is_active && !is_sealed {
             self.copier.drive(shared, role, &mut self.followers, metadata, tables, outbox);
         }
-        self.replayer.drive(shared, role, &mut self.followers, metadata, tables, outbox)
+        self.replayer.drive(shared, role, &mut self.followers, applier, outbox)
     }
 
     /// Adds what it has to `inventory`.

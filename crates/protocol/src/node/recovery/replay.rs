@@ -1,31 +1,21 @@
-//! Fetches the log of each follower from whoever has it, and applies it to the slots.
-//!
-//! It never skips a cut (C5). Nobody reads a follower, so no older versions are saved, and shards can be
-//! replayed side by side.
+//! Fetches the log of each follower from whoever has it, and has the applier replay it. It never skips a cut (C5).
 
 use super::follower::Followers;
 use crate::Time;
 use crate::map::Base;
-use crate::model::ids::{CutNumber, MemberIndex, ShardId};
+use crate::model::ids::{CutNumber, MemberIndex};
 use crate::model::metadata::Metadata;
-use crate::model::slot::{self, LOCK_WORD, Lock, STAMP_WORD};
-use crate::node::context::{Role, Settings, Shared, ThreadPool, purpose};
-use crate::node::store::{Store, Tables};
+use crate::node::applier::Applier;
+use crate::node::context::{Role, Shared, purpose};
+use crate::node::store::Tables;
 use crate::timing::{DELAY_LIMIT, RETRY_INTERVAL};
-use crate::wire::log::{self, Chunk, Cursor, LogRequest, LogResponse, Piece};
+use crate::wire::checks;
+use crate::wire::log::{Cursor, LogRequest, LogResponse, Piece};
 use crate::wire::message::{self, Request, Response};
 use crate::wire::tags::{self, Label};
-use crate::wire::{checks, inbox};
-use farline_verbs::{LINE_BYTES, Outbox};
+use farline_verbs::Outbox;
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::Range;
-use std::sync::Arc;
-
-/// So many slots are prefetched together, so that their misses in the cache overlap.
-const PREFETCH_BURST: usize = 32;
-/// Fewer bytes are replayed before another thread has woken.
-const SHARED_FROM_BYTES: usize = 64 << 10;
 
 /// The one request that a member is being asked.
 #[derive(Debug)]
@@ -38,9 +28,8 @@ struct Fetch {
     response: Option<Option<LogResponse>>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Replayer {
-    thread_pool: Option<Arc<dyn ThreadPool>>,
     fetches: BTreeMap<MemberIndex, Fetch>,
     /// When a member that had no more is asked again.
     resting: BTreeMap<MemberIndex, Time>,
@@ -49,11 +38,6 @@ pub struct Replayer {
 }
 
 impl Replayer {
-    pub fn new(settings: &Settings) -> Replayer {
-        let thread_pool = settings.thread_pool.clone();
-        Replayer { thread_pool, fetches: BTreeMap::new(), resting: BTreeMap::new(), next_round: Time::ZERO }
-    }
-
     /// Forgets the requests that are under way, since the map has changed.
     pub fn restart(&mut self) {
         self.fetches.clear();
@@ -76,8 +60,7 @@ impl Replayer {
         shared: &mut Shared,
         role: &Role,
         followers: &mut Followers,
-        metadata: &Metadata,
-        tables: &mut Tables,
+        applier: &mut Applier,
         outbox: &mut Outbox,
     ) -> io::Result<()> {
         let mut fetched = Vec::new();
@@ -89,7 +72,7 @@ impl Replayer {
             if let Some((changes, shapes)) =
                 response.as_ref().and_then(|it| it.tables.as_ref()).filter(|_| !role.is_active)
             {
-                tables.follow(shared, role, *changes, shapes)?;
+                applier.tables.follow(shared, role, *changes, shapes)?;
             }
             let mut pieces = response.map(|response| response.pieces.into_iter());
             let mut has_more = false;
@@ -121,9 +104,9 @@ impl Replayer {
         if shared.is_due(self.next_round) {
             self.next_round = shared.now + RETRY_INTERVAL;
             shared.is_due(self.next_round);
-            self.ask(shared, role, followers, metadata, tables, outbox);
+            self.ask(shared, role, followers, &applier.metadata, &applier.tables, outbox);
         }
-        self.replay_all(shared, tables, &fetched);
+        applier.replay(shared, &fetched);
         Ok(())
     }
 
@@ -172,53 +155,6 @@ impl Replayer {
             });
             let tag = tags::tag(purpose::LOG, serial, member.index());
             outbox.priority_rpc(role.peer(member), tag, &message::encode(&request));
-        }
-    }
-
-    fn replay_all(&self, shared: &mut Shared, tables: &Tables, fetched: &[(ShardId, Vec<Chunk>)]) {
-        let bytes: usize = fetched.iter().flat_map(|(_, chunks)| chunks).map(|chunk| chunk.bytes.len()).sum();
-        shared.totals.bytes_replayed += bytes as u64;
-        let tasks = fetched.iter().map(|(shard, chunks)| move || replay(tables, *shard, chunks));
-        match self.thread_pool.as_ref().filter(|_| bytes >= SHARED_FROM_BYTES) {
-            Some(thread_pool) => thread_pool.run(&mut tasks.map(|task| Box::new(task) as _)),
-            None => tasks.for_each(|task| task()),
-        }
-    }
-}
-
-/// An entry whose slot is on its way into the cache.
-struct Entry<'a> {
-    store: &'a Store,
-    offset: u64,
-    chunk: &'a Chunk,
-    edits: Range<usize>,
-}
-
-fn replay(tables: &Tables, shard: ShardId, chunks: &[Chunk]) {
-    let mut entries = chunks.iter().flat_map(|chunk| {
-        log::entries(&chunk.bytes).filter_map(move |(table, offset, edits)| {
-            // The table may have been dropped since.
-            let store = tables.get(table).filter(|store| store.shape.contains(shard, offset))?;
-            offset.is_multiple_of(LINE_BYTES).then_some(Entry { store, offset, chunk, edits })
-        })
-    });
-    let (mut burst, mut slot) = (Vec::with_capacity(PREFETCH_BURST), Vec::new());
-    loop {
-        burst.extend(entries.by_ref().take(PREFETCH_BURST));
-        if burst.is_empty() {
-            return;
-        }
-        burst.iter().for_each(|entry| entry.store.prefetch_to_change(entry.offset));
-        for Entry { store: Store { shape, region, .. }, offset, chunk, edits } in burst.drain(..) {
-            slot.resize(slot::words(shape.record_words()), 0);
-            region.read_settled(offset, &mut slot);
-            if slot[STAMP_WORD] < chunk.cut.0 {
-                let _held_until_written =
-                    tables.handover().and_then(|it| it.offer(shape.table, offset, &slot));
-                inbox::apply_edits(&chunk.bytes, edits, shape.record_words(), &mut slot);
-                slot::set_stamp(&mut slot, chunk.cut.0);
-                region.write_around(offset, slot.as_chunks().0, LOCK_WORD, |_| Lock::FREE.0);
-            }
         }
     }
 }

@@ -217,7 +217,7 @@ impl Replica {
     /// Applies to `slot` every edit of `place` that is in this node's log, for those who audit it.
     pub fn replay_logged(&self, place: Place, slot: &mut [u64]) {
         for chunk in self.membership.iter().flat_map(|membership| membership.log.chunks(place.shard)) {
-            for (table, offset, edits) in log::entries(&chunk.bytes) {
+            for log::Entry { table, offset, edits, .. } in chunk.entries() {
                 if (table, offset) == (place.table, place.offset) {
                     inbox::apply_edits(&chunk.bytes, edits, place.record_words(), slot);
                 }
@@ -250,7 +250,7 @@ impl Replica {
         }
         // The tables must stand still while a cut is half applied, and a cut should not wait for this.
         if !applier.is_applying() {
-            recovery.drive(shared, role, is_sealed, &applier.metadata, &mut applier.tables, outbox)?;
+            recovery.drive(shared, role, is_sealed, applier, outbox)?;
             applier.tables.discard_some(shared);
         }
         self.serve_if_ready(shared)

@@ -6,10 +6,10 @@ use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::ScanCommand;
 use farline_protocol::wire::message::{Command, Probe};
 
-const SCAN: Command = Command::Scan(ScanCommand { job: JobId(1), save: false, unix_milliseconds: 0 });
+pub const SCAN: Command = Command::Scan(ScanCommand { job: JobId(1), save: false, unix_milliseconds: 0 });
 
 /// The table, the id and the count of each record that a node's scan visits, in order.
-fn visits(rig: &mut Rig, node: u16) -> Vec<(usize, u64, u64)> {
+pub fn visits(rig: &mut Rig, node: u16) -> Vec<(usize, u64, u64)> {
     let (mut scan, mut visits) = (rig.host(node).scans.pop().expect("it has begun a scan"), Vec::new());
     while scan.step(|it| visits.push((it.table, it.id, it.record[0]))).expect("the scan goes on") {}
     visits.sort_unstable();

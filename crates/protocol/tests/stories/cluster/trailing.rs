@@ -72,29 +72,6 @@ fn a_member_that_trails_follows_the_tables_that_are_created_and_dropped() {
 }
 
 #[test]
-fn a_pinned_snapshot_is_not_read_from_a_replica_that_passed_over_it() {
-    let mut rig = Rig::with_many_shards(4);
-    let table = rig.create(256);
-    rig.add(table);
-    rig.freeze(3);
-    rig.add(table);
-    let snapshot = Some(rig.pin());
-    rig.add(table);
-    rig.thaw(3);
-    rig.run_until_calm();
-    rig.add(table);
-    let map = rig.map();
-    assert!(map.shard_ids().any(|shard| map.members[map.primary(shard).index()] == member(3)));
-    assert_eq!(rig.read_at(table, 0..256, snapshot), Ok(vec![2; 256]));
-
-    // Now it has the only replica of some shards.
-    rig.crash(1);
-    rig.crash(2);
-    rig.assert_reads(table, 4);
-    assert_eq!(rig.read_at(table, 0..256, snapshot), Err(Failure::SnapshotTooOld));
-}
-
-#[test]
 fn a_drained_node_ends_only_when_three_others_have_its_shards() {
     for (drained, is_another_late) in [(1, false), (3, false), (1, true)] {
         let mut rig = Rig::with_many_shards(5);

@@ -1,0 +1,94 @@
+//! A pinned snapshot outlasts any number of members that trail and come back, and is never read from a replica
+//! that lacks its versions (C7).
+
+use super::scans::{SCAN, visits};
+use super::*;
+use farline_protocol::map::Floors;
+use farline_protocol::wire::message::Probe;
+
+/// Freezes a node until it trails and `work` is done, and waits until it is back.
+fn while_trailing<T>(rig: &mut Rig, node: u16, work: impl FnOnce(&mut Rig) -> T) -> T {
+    rig.freeze(node);
+    rig.run_until(2000, |rig| !rig.is_active(node));
+    let result = work(rig);
+    rig.thaw(node);
+    rig.run_until_calm();
+    result
+}
+
+#[test]
+fn a_pinned_snapshot_and_a_scan_outlast_every_member_trailing_in_turn() {
+    let mut rig = Rig::with_many_shards(4);
+    let table = rig.create(256);
+    rig.add(table);
+    let snapshot = Some(rig.pin());
+    rig.command(SCAN);
+    for node in 1..=4 {
+        // Each turn is the first to change a quarter of the records, so one of their replicas has that from the log.
+        let changed = 0..64 * u64::from(node);
+        while_trailing(&mut rig, node, |rig| {
+            for _ in 0..2 {
+                rig.begin_adding(table, changed.clone());
+                rig.await_commit();
+            }
+            assert_eq!(rig.read_at(table, 0..256, snapshot), Ok(vec![1; 256]), "while {node} trails");
+        });
+        assert_eq!(rig.read_at(table, 0..256, snapshot), Ok(vec![1; 256]), "when {node} is back");
+    }
+    let mut visited: Vec<_> = (1..=4).flat_map(|node| visits(&mut rig, node)).collect();
+    visited.sort_unstable();
+    assert_eq!(visited, Vec::from_iter((0..256).flat_map(|id| [(0, id, 1); 3])));
+}
+
+#[test]
+fn a_member_serves_the_snapshots_that_were_pinned_while_it_trailed() {
+    let mut rig = Rig::with_many_shards(4);
+    let table = rig.create(256);
+    let snapshots = while_trailing(&mut rig, 3, |rig| {
+        [2, 4, 6].map(|count| {
+            (0..2).for_each(|_| rig.add(table));
+            (count, Some(rig.pin()))
+        })
+    });
+    rig.add(table);
+
+    // Now it has the only replica of some shards.
+    rig.crash(1);
+    rig.crash(2);
+    for (count, snapshot) in snapshots {
+        assert_eq!(rig.read_at(table, 0..256, snapshot), Ok(vec![count; 256]));
+    }
+}
+
+#[test]
+fn a_pinned_snapshot_is_not_read_from_a_replica_that_was_copied_since() {
+    let mut rig = Rig::with_many_shards(4);
+    let table = rig.create(256);
+    rig.add(table);
+    let snapshot = while_trailing(&mut rig, 3, |rig| {
+        rig.add(table);
+        let snapshot = Some(rig.pin());
+        rig.add(table);
+
+        // The log that node 3 needs is thrown away, so it copies its shards again. No map says so.
+        let closed = rig.host(1).node.latest_cut().expect("it is a member");
+        let floors = Some(Floors { closed, shards: Vec::new() });
+        let map = (rig.map().cluster, rig.map().epoch);
+        let probe = Request::Probe(Probe { map, is_witness: true, floors, obstacle: None });
+        [1, 2, 4].into_iter().for_each(|node| _ = rig.ask(Some(node), &probe));
+        snapshot
+    });
+    assert!(rig.activity(3).totals.bytes_copied > 0);
+
+    // Trailing once more does not give it what it never had.
+    while_trailing(&mut rig, 3, |rig| rig.add(table));
+    let map = rig.map();
+    assert!(map.shard_ids().any(|shard| map.members[map.primary(shard).index()] == member(3)));
+    assert_eq!(rig.read_at(table, 0..256, snapshot), Ok(vec![2; 256]));
+
+    // Now it has the only replica of some shards.
+    rig.crash(1);
+    rig.crash(2);
+    rig.assert_reads(table, 4);
+    assert_eq!(rig.read_at(table, 0..256, snapshot), Err(Failure::SnapshotTooOld));
+}
