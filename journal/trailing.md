@@ -147,12 +147,32 @@ Replacing the whole member would have copied 48 shards to free two. Instead, a s
 gets a fourth replica on a prompt member. When that has caught up, the late member steps aside, and the extra replica
 goes when three serve again.
 
+### Exports ended once every replica had trailed
+
+At first replay saved no older versions, since nobody reads a follower, and a read at a pinned snapshot went to a replica that had served ever since. We took it to be rare
+that none was left. But healthy members step aside several times a minute on shared machines, so an export of some minutes would have failed as a rule. With four
+members that trailed in turn, the snapshot ended at the third. Checkpoints and `verify` were not affected, since their scans are handed the old versions directly.
+
+Replay has to know which versions a pin needs, and a member that trails sees no events.
+
+| Option | Verdict |
+|---|---|
+| Go by the pins that the member knew when it began to trail. | It would not serve those pinned meanwhile, and each replica would need a list of the stretches that it lacks. |
+| Send the latest pins with each response. | An earlier pin may lie inside the stretch, so every version up to the latest would have to be saved. That fills the ring, and gives a hot record a long chain. |
+| Have each entry of the log name its table's latest pin. | Chosen. It costs 4 bytes an entry, and replay saves exactly what the applier does. |
+
+Replay now runs on the applier's lanes, because each lane owns a part of the ring. That also closed a race that we found by reading: two responses for one shard could be replayed on two threads at once.
+The ring is no longer filled in the order of the cuts, so a segment notes its highest cut instead of its last.
+
+In 6,860 new seeds the simulator made 6,370 reads of a pinned snapshot on a replica that had come back since, with no violation. With the saving taken out, 65 of 400 trailing seeds gave a wrong answer, so it does see such a fault.
+On six real nodes under 200,000 moves a second, an export of 15 million records took 15 s while the nodes were frozen in turn for 400 ms, ten times in all. Each of its 150,000 communities agreed with its members' labels.
+
 ## What is left
 
 - The budget allows 1 s for a replica to replay its log when both its partners crash. Nothing enforces that but the
   log's size of 1 GiB. With real processes it took 1.0 to 1.2 s from the crash to the next commit.
 - If only members that trail survive, which takes three crashes, `salvage` cannot run.
-- A pinned snapshot ends once every replica of some shard has trailed since it was taken.
+- A copy brings no older versions, so a pinned snapshot cannot be read where every serving replica of a shard has been copied since. The read fails at once, even if a replica that has the versions is about to come back.
 - With three of five machines 600 ms late the cluster keeps all five, but moves waited for up to 10.7 s. That is outside the envelope.
 - About one overloaded run of the simulator in 70 is [still working off its backlog](overload.md#after-an-overload-has-ended) 5 s after the overload.
 - A link that no witness, no member that trails and no client beside a node uses [is not found to be down](failure-detector.md#what-still-fails).
