@@ -96,8 +96,33 @@ Pinned versions are now kept on three replicas, so the ring fills three times as
 machine, under `moves` at 1.1 to 1.4 million a second, with the default of 512 MiB. It took 2.6 s as NumPy, 4.0 to 5.7 s as Parquet and 11 s as CSV, and
 all five exports finished. So the default stayed. With 1 GiB the ring would hold all 6 million slots of a node, at the cost of 640 MiB of the memory for tables.
 
+## A mark that comes too late
+
+With 16 copies at once on 8 cores, `checkpoints_with_fewer_copies_replace_each_other_and_leave_the_full_one` failed in 28 of 80 runs. The node that had been
+frozen had three folders. We printed the marks: that node's said 3 for a checkpoint whose other marks said 2. The request to confirm had waited in its
+socket. On waking, the agent drops a request whose caller has hung up, but the node's thread can take it first. The node was never told that it had been left out.
+So each such freeze left a folder that passed for a full checkpoint, and that only a full one would remove.
+
+| option | why not, or why |
+| --- | --- |
+| Refuse a late request, or look for the hang-up first | A node can also freeze between marking and answering, with the same result. |
+| Send the silent node a request to take the mark back | It can be lost, as can any request to a silent node. |
+| Let a node drop a marked folder of which it heard no more | It may have been counted, and only have missed the last request. The others have then removed the checkpoint before. |
+| Record the outcome in a cut | With one of three machines frozen, no cuts are made. |
+| Name the silent nodes in the others' marks | This was chosen. The outcome is on the same disks as the copies that count. |
+
+A checkpoint now begins by listing the active members' folders. If a member has marked one and the others name it as not counted, that folder goes. A restore
+would use it, though. So the others first compare its shards with their checksums, and it stays unless each is good on as many machines as their marks say.
+The usual cost is the listing. After a late mark, the copies of one node's shards are read once.
+
+The same test then failed in none of 80 runs. The two tests in `crates/cli/tests/checkpoints/uncounted.rs` deliver the late request themselves. One fails every time
+without the removal, and the other without the comparison.
+
 ## Limits
 
+- A folder that was marked late stays until the next full checkpoint if its node restarts, or is away until the others have replaced that checkpoint.
+  So do the older folders of a node that was counted but missed the request to remove them, if their marks claim more copies than later checkpoints have. Both cost only room.
+- A folder that was never marked goes at the next checkpoint with no such comparison, although a restore would use it too.
 - It has not been run on 64 machines. There a node changes about 850,000 records a second, so at first up
   to 90 MB/s of old versions must go to disk, and the pile holds 0.8 s of them. A disk that is slower than
   that, or stalls for longer, fails the checkpoint.

@@ -3,7 +3,9 @@
 use crate::jobs::{self, Progress, Results};
 use crate::restore::is_unfinished;
 use crate::scan::{Scanned, scan};
+use crate::uncounted;
 use farline::{Client, Error, Result};
+use farline_protocol::model::ids::NodeId;
 use farline_protocol::model::job::Job;
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -63,14 +65,16 @@ impl fmt::Display for Difference {
 
 pub(crate) fn checkpoint(client: &mut Client, mut observe: impl FnMut(Progress)) -> Result<Checkpoint> {
     refuse_unfit_tables(client)?;
+    uncounted::discard(client, &mut observe)?;
     let mut saved = scan(client, true, &mut observe)?;
     let state = saved.state;
-    confirm(client, &mut saved, &mut observe).map_err(|error| {
+    let uncounted = confirm(client, &mut saved, &mut observe).map_err(|error| {
         Error::Partial(format!("{error}; a restore may find checkpoint {state} or the one before"))
     })?;
     // The checkpoint stands whatever comes of this, and the next one removes what is left.
     let copies = saved.copies(|_| true);
-    let tidying = saved.nodes().map(|address| (address, Job::Supersede { state, copies }));
+    let supersede = Job::Supersede { state, copies, uncounted };
+    let tidying = saved.nodes().map(|address| (address, supersede.clone()));
     let _ = jobs::run_jobs(client, "tidying", tidying, &|_| true, &mut observe);
     Ok(Checkpoint {
         name: state.to_string(),
@@ -87,8 +91,13 @@ pub(crate) fn verify(client: &mut Client, mut observe: impl FnMut(Progress)) -> 
     Ok(scan(client, false, &mut observe)?.verification())
 }
 
-/// Has the nodes mark their folders. One that is not marked goes at the next checkpoint, so it counts as no copy.
-fn confirm(client: &mut Client, saved: &mut Scanned, observe: &mut dyn FnMut(Progress)) -> Result<()> {
+/// Has the nodes mark their folders. Returns those that did not answer. Their folders go at the next checkpoint, so
+/// they count as no copy.
+fn confirm(
+    client: &mut Client,
+    saved: &mut Scanned,
+    observe: &mut dyn FnMut(Progress),
+) -> Result<Vec<NodeId>> {
     let mark = Job::Confirm { state: saved.state, copies: saved.copies(|_| true) };
     let has_marked = |results: &Results, node| results.finished.iter().any(|&(address, _)| address == node);
     let is_enough = |results: &Results| saved.copies(|node| has_marked(results, node)) > 0;
@@ -97,8 +106,7 @@ fn confirm(client: &mut Client, saved: &mut Scanned, observe: &mut dyn FnMut(Pro
     if !is_enough(&results) {
         return Err(results.shortage("some shards were confirmed by no node"));
     }
-    saved.retain(|node| has_marked(&results, node));
-    Ok(())
+    Ok(saved.retain(|node| has_marked(&results, node)))
 }
 
 /// A checkpoint of these would pass for the newest at the next restore.

@@ -22,6 +22,7 @@ mod restore;
 mod salvage;
 mod scan;
 mod status;
+mod uncounted;
 
 pub use checkpoint::{Checkpoint, Difference, Verification};
 pub use farline_protocol::model::activity::{Activity, BusyRecord, Eviction, Totals, Waits};

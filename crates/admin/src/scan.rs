@@ -9,7 +9,7 @@ use crate::salvage;
 use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
 use farline_protocol::map::{COPIES, Member, machines};
-use farline_protocol::model::ids::{JobId, ShardId, TableId};
+use farline_protocol::model::ids::{JobId, NodeId, ShardId, TableId};
 use farline_protocol::model::job::{Digest, Job, JobResult, ScanCommand, StateId};
 use farline_protocol::wire::message::{ClientMetadata, Command, Request, Response};
 use std::collections::{BTreeMap, BTreeSet};
@@ -102,9 +102,9 @@ impl Scanned {
         self.shares.keys().copied()
     }
 
-    /// Leaves out the nodes that do not count.
-    pub fn retain(&mut self, counts: impl Fn(SocketAddr) -> bool) {
-        self.shares.retain(|&address, _| counts(address));
+    /// Leaves out the nodes that do not count, and returns them.
+    pub fn retain(&mut self, counts: impl Fn(SocketAddr) -> bool) -> Vec<NodeId> {
+        self.shares.extract_if(.., |&address, _| !counts(address)).map(|(_, share)| share.member.id).collect()
     }
 
     pub fn saved_bytes(&self) -> u64 {

@@ -40,6 +40,7 @@ const FINGERPRINTS: &[&str] = &[
     "aba7f3439eb68656",
     "1649d6099afd930f",
     "486a07431c643a1a",
+    "057a4e305447e14b",
 ];
 
 #[test]

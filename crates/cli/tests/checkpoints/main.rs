@@ -7,3 +7,4 @@ mod replicas;
 mod restoring;
 mod saving;
 mod trailing;
+mod uncounted;

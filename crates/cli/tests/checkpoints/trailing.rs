@@ -39,7 +39,7 @@ fn await_calm(lab: &Lab, nodes: usize) {
     });
 }
 
-fn member(lab: &Lab, node: usize) -> Member {
+pub fn member(lab: &Lab, node: usize) -> Member {
     lab.map().members.into_iter().find(|member| member.machine == format!("local-{node}")).unwrap()
 }
 
@@ -179,7 +179,7 @@ fn an_export_goes_on_while_every_member_freezes_in_turn() {
 }
 
 /// Takes a checkpoint of a new state, with one of three nodes frozen from `stage` until it is over.
-fn checkpoint_without(lab: &Lab, node: usize, stage: &str) -> Checkpoint {
+pub fn checkpoint_without(lab: &Lab, node: usize, stage: &str) -> Checkpoint {
     lab.change_tables();
     let (victim, mut has_struck) = (member(lab, node), false);
     let checkpoint = lab.client().checkpoint(|progress| {

@@ -2,12 +2,16 @@
 //!
 //! A folder is marked as confirmed only when every shard is synced, and the mark says on how many machines. A
 //! confirmed one is removed only when a later one is marked on as many. So a crash at any point leaves one that is
-//! good, and there is at most one for each number of copies.
+//! good, and there is at most one for each number of copies. The exception is a folder that was marked too late to count,
+//! which the next checkpoint's client has removed.
+//!
+//! The mark's first line is the number of copies. Each further line is the id of a node that was not counted.
 
 use super::format::{CONFIRMED, Manifest};
 use crate::predecessor;
 use anyhow::{Context, Result, ensure};
 use farline_protocol::map::COPIES;
+use farline_protocol::model::ids::NodeId;
 use farline_protocol::model::job::{Folder, JobResult, StateId};
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, OpenOptions};
@@ -75,25 +79,32 @@ impl DataDirectory {
         self.remove(|other, folder| other == state && !is_confirmed(folder))
     }
 
-    pub fn confirm(&self, state: StateId, copies: usize) -> Result<()> {
+    pub fn discard_even_if_confirmed(&self, state: StateId) -> Result<()> {
+        self.remove(|other, _| other == state)
+    }
+
+    pub fn confirm(&self, state: StateId, copies: usize, uncounted: &[NodeId]) -> Result<()> {
+        let ids: String = uncounted.iter().map(|node| format!("{}\n", node.0)).collect();
         let (_lock, folder) = (self.lock(), self.folder(state));
         Manifest::read(&folder)?;
         private()
             .create(true)
             .open(folder.join(CONFIRMED))
-            .and_then(|mut mark| writeln!(mark, "{copies}").and_then(|()| mark.sync_all()))
+            .and_then(|mut mark| {
+                mark.write_all(format!("{copies}\n{ids}").as_bytes()).and_then(|()| mark.sync_all())
+            })
             .and_then(|()| sync(&folder))
             .with_context(|| format!("cannot mark {}", folder.display()))
     }
 
     /// Removes only what `state` descends from. A cluster that was bootstrapped anew and never restored must
     /// not cost its predecessor's last checkpoint.
-    pub fn supersede(&self, state: StateId, copies: usize) -> Result<()> {
+    pub fn supersede(&self, state: StateId, copies: usize, uncounted: &[NodeId]) -> Result<()> {
         let folder = self.folder(state);
         ensure!(is_confirmed(&folder), "{} is not confirmed", folder.display());
         // Some nodes may have dropped out since it was marked.
-        if marked_copies(&folder) != copies {
-            self.confirm(state, copies)?;
+        if marked_copies(&folder) != copies || !uncounted.is_empty() {
+            self.confirm(state, copies, uncounted)?;
         }
         let restored_from = Manifest::read(&folder)?.restored_from;
         self.remove(|other, folder| {
@@ -125,7 +136,13 @@ fn is_confirmed(folder: &Path) -> bool {
 /// In doubt a checkpoint has all its copies, so that only another such takes its place.
 fn marked_copies(folder: &Path) -> usize {
     let mark = fs::read_to_string(folder.join(CONFIRMED)).unwrap_or_default();
-    mark.trim().parse().map_or(COPIES, |copies| COPIES.min(copies))
+    mark.lines().next().and_then(|line| line.parse().ok()).map_or(COPIES, |copies| COPIES.min(copies))
+}
+
+/// In doubt every node was counted, so that none loses its folder.
+fn marked_uncounted(folder: &Path) -> Vec<NodeId> {
+    let mark = fs::read_to_string(folder.join(CONFIRMED)).unwrap_or_default();
+    mark.lines().skip(1).filter_map(|line| line.parse().ok().map(NodeId)).collect()
 }
 
 /// The checkpoints' folders in a directory; none if it is missing, or a file.
@@ -163,7 +180,8 @@ pub fn list(own: Option<&DataDirectory>, mut others: Vec<PathBuf>) -> Result<Job
                 Ok(manifest.contents)
             });
             let contents = contents.map_err(|error| format!("{error:#}"));
-            found.push(Folder { confirmed: is_confirmed(&path), path, state, contents });
+            let (copies, uncounted) = (marked_copies(&path), marked_uncounted(&path));
+            found.push(Folder { confirmed: is_confirmed(&path), copies, uncounted, path, state, contents });
         }
     }
     Ok(JobResult::Listed { folders: found, directories: others })

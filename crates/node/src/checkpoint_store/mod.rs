@@ -85,8 +85,11 @@ impl CheckpointStore {
             self.start(id, move |tracker| {
                 match job {
                     Job::Abandon(_) => walker.map_or(Ok(()), |walker| abandon(&walker, data))?,
-                    Job::Confirm { state, copies } => required(data)?.confirm(state, copies)?,
-                    Job::Supersede { state, copies } => required(data)?.supersede(state, copies)?,
+                    Job::Confirm { state, copies } => required(data)?.confirm(state, copies, &[])?,
+                    Job::Supersede { state, copies, uncounted } => {
+                        required(data)?.supersede(state, copies, &uncounted)?
+                    }
+                    Job::Discard(state) => required(data)?.discard_even_if_confirmed(state)?,
                     Job::List(others) => return folders::list(data.as_deref(), others),
                     Job::Check(parts) => return load::check(&parts, tracker).map(JobResult::Checked),
                     Job::Load { parts, tables } => load::load(&cluster, &parts, &tables, tracker)?,

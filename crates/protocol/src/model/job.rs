@@ -2,7 +2,7 @@
 //!
 //! An RPC must get its response at once, so a client starts a job and then asks how it is going.
 
-use crate::model::ids::{CutNumber, Epoch, JobId, ShardId, TableId};
+use crate::model::ids::{CutNumber, Epoch, JobId, NodeId, ShardId, TableId};
 use crate::model::table::TableSpec;
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -82,7 +82,11 @@ pub enum Job {
         state: StateId,
         /// On how many machines each shard is synced and marked, at least.
         copies: usize,
+        /// See [`Folder::uncounted`].
+        uncounted: Vec<NodeId>,
     },
+    /// Remove this node's folder of a checkpoint, marked or not. It is not among the checkpoint's copies.
+    Discard(StateId),
     /// Find the checkpoints in the node's data directory and in these.
     List(Vec<PathBuf>),
     /// Compare shards with their checksums.
@@ -170,6 +174,10 @@ pub struct Folder {
     pub state: StateId,
     /// Whether it has the mark that every shard had been synced.
     pub confirmed: bool,
+    /// On how many machines the mark says that every shard is.
+    pub copies: usize,
+    /// The nodes that were asked to mark the checkpoint and did not answer, so that it does not count on them.
+    pub uncounted: Vec<NodeId>,
     /// What it holds, or why that is not known.
     #[serde(with = "ContentsOrReason")]
     pub contents: Result<Contents, String>,
