@@ -89,6 +89,9 @@ machine would have prevented every checkpoint. There were three options.
 - Let a checkpoint with two copies replace the one before. Two lost disks could then take both, where the older one would have survived.
 - Keep each checkpoint until a later one has as many copies. This was chosen. There are three numbers of copies, so at most three checkpoints stay.
 
+Healthy machines turned out to trail often, for about a second each time, and a checkpoint that began in such a second had two copies for no good reason.
+So it now waits first, but only for late members that respond, and for at most 5 s.
+
 The number is written in the mark, and not counted from the folders that can be found. A full checkpoint would otherwise look short just when one of its disks is out of reach.
 A job that fails on an active member still fails the checkpoint, since a full disk would otherwise go unnoticed.
 

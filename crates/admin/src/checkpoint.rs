@@ -4,13 +4,18 @@ use crate::jobs::{self, Progress, Results};
 use crate::restore::is_unfinished;
 use crate::scan::{Scanned, scan};
 use crate::uncounted;
+use farline::rpc::Rpc;
 use farline::{Client, Error, Result};
+use farline_protocol::map::Cause;
 use farline_protocol::model::ids::NodeId;
 use farline_protocol::model::job::Job;
+use farline_protocol::timing::{LOST_AFTER, PROBE_INTERVAL, SILENCE_LIMIT};
+use farline_protocol::wire::message::Request;
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::net::SocketAddr;
+use std::time::Instant;
 
 /// A checkpoint that is confirmed.
 #[derive(Clone, Debug, Serialize)]
@@ -64,6 +69,7 @@ impl fmt::Display for Difference {
 }
 
 pub(crate) fn checkpoint(client: &mut Client, mut observe: impl FnMut(Progress)) -> Result<Checkpoint> {
+    await_late_members(client)?;
     refuse_unfit_tables(client)?;
     uncounted::discard(client, &mut observe)?;
     let mut saved = scan(client, true, &mut observe)?;
@@ -89,6 +95,24 @@ pub(crate) fn verify(client: &mut Client, mut observe: impl FnMut(Progress)) -> 
     // For a fresh map, which says whom to ask.
     client.tables()?;
     Ok(scan(client, false, &mut observe)?.verification())
+}
+
+/// Most members that step aside are back within a second, whereas a checkpoint that begins without one is short
+/// of a copy for good. This gives up on those that are silent, and on those that take long.
+fn await_late_members(client: &mut Client) -> Result<()> {
+    let deadline = Instant::now() + LOST_AFTER;
+    while Instant::now() < deadline {
+        // For a fresh map.
+        client.tables()?;
+        let map = client.description().map.clone();
+        let late = map.indexes().filter(|&member| map.cause(member) == Some(Cause::Late));
+        let requests = late.map(|member| (map.members[member.index()].address, Request::Report));
+        if !client.ask_each_within(SILENCE_LIMIT, requests).iter().any(Result::is_ok) {
+            break;
+        }
+        std::thread::sleep(PROBE_INTERVAL);
+    }
+    Ok(())
 }
 
 /// Has the nodes mark their folders. Returns those that did not answer. Their folders go at the next checkpoint, so

@@ -246,6 +246,22 @@ fn the_commands_say_what_is_short_and_the_next_full_checkpoint_replaces_all() {
 }
 
 #[test]
+fn a_checkpoint_waits_for_a_member_that_is_about_to_come_back() {
+    wait_until("the victim alone has stepped aside", || {
+        let lab = Lab::new(4);
+        let (mut client, victim) = (lab.client(), member(&lab, 3));
+        set_aside(&lab, &victim);
+        let without = lab.map();
+        signal(victim.pid, Signal::CONT);
+        let checkpoint = client.checkpoint(|_| {}).unwrap();
+        // Its return accounts for one change of map.
+        let was_alone = without.active().count() == 3 && lab.map().epoch <= without.epoch.next();
+        assert!(checkpoint.copies == 3 || !was_alone, "{checkpoint:?}");
+        checkpoint.copies == 3
+    });
+}
+
+#[test]
 fn a_restore_goes_on_without_a_member_that_trails() {
     let lab = Lab::new(5);
     succeed(&mut lab.farline("checkpoint"));
