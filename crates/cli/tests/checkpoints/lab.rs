@@ -1,5 +1,6 @@
 //! A cluster that can lose its power, with two tables whose totals show any mix of two states.
 
+use std::fmt::Debug;
 use std::fs;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
@@ -9,8 +10,9 @@ use std::time::Duration;
 use farline::{Client, Completion, Outcome, Schema, Table, Type, Update};
 use farline_protocol::map::Map;
 use rustix::process::Signal;
+use serde_json::Value;
 
-use crate::common::{self, Sandbox, SetOnDrop, export, signal, succeed, wait_until};
+use crate::common::{self, Sandbox, SetOnDrop, calm_map, export, json, signal, succeed, wait_until};
 
 /// Neither fills its last row of shards, and the first takes several steps of a scan in each.
 const WIDE_RECORDS: u64 = 200_003;
@@ -50,6 +52,11 @@ pub fn create_tables(client: &mut Client) {
     client.load(&wide, 0, &bytes).unwrap();
 }
 
+/// Whether the report of a checkpoint or a verification has every member, and three replicas of every shard.
+pub fn is_full(report: &Value) -> bool {
+    report["short_shards"] == 0 && report["absent"].as_array().unwrap().is_empty()
+}
+
 fn tables(client: &mut Client) -> [Table; 2] {
     ["narrow", "wide"].map(|name| client.open_table(name).unwrap())
 }
@@ -76,6 +83,31 @@ impl Lab {
 
     pub fn map(&self) -> Map {
         common::map(&self.name())
+    }
+
+    /// Runs a checkpoint or a verification until its report `is_full`. One that is not fails the test, unless it
+    /// has the excuse that the map changed under it.
+    #[track_caller]
+    pub fn with_every_member<T: Debug>(
+        &self,
+        mut step: impl FnMut() -> T,
+        is_full: impl Fn(&T) -> bool,
+    ) -> T {
+        let mut full = None;
+        wait_until("every member has taken part", || {
+            let (before, report) = (calm_map(&self.name()), step());
+            assert!(is_full(&report) || self.map().epoch != before.epoch, "nobody trailed: {report:?}");
+            full = Some(report).filter(&is_full);
+            full.is_some()
+        });
+        full.unwrap()
+    }
+
+    /// Takes a checkpoint of three copies by the command, and returns its name.
+    #[track_caller]
+    pub fn full_checkpoint(&self) -> String {
+        let report = self.with_every_member(|| json(&mut self.farline("checkpoint")), is_full);
+        report["name"].as_str().unwrap().to_owned()
     }
 
     pub fn up(&self, nodes: usize) -> String {

@@ -10,7 +10,7 @@ use farline_admin::{Admin, Restore};
 use farline_protocol::model::ids::ShardId;
 use rustix::process::Signal;
 
-use crate::common::{fail, fail_midway, json, signal, stop, succeed, wait_until};
+use crate::common::{calm_map, fail, fail_midway, json, signal, stop, succeed, wait_until};
 use crate::lab::Lab;
 
 /// `share` says how far into the file.
@@ -101,7 +101,7 @@ fn restart(lab: &Lab, node: usize, arguments: &str) -> Child {
 #[test]
 fn after_a_power_cut_the_nodes_wait_until_a_restore_bootstraps_the_cluster_anew() {
     let lab = Lab::new(5);
-    succeed(&mut lab.farline("checkpoint"));
+    lab.full_checkpoint();
     let (before, old_map, mut old_client) = (lab.contents(), lab.map(), lab.client());
     lab.cut_power();
     // One machine keeps its disk, and two disks are copied from machines that are gone.
@@ -135,9 +135,10 @@ fn after_a_power_cut_the_nodes_wait_until_a_restore_bootstraps_the_cluster_anew(
 #[test]
 fn a_forced_restore_takes_in_the_survivors_of_a_cluster_that_waits() {
     let lab = Lab::new(6);
-    succeed(&mut lab.farline("checkpoint"));
-    let (before, map) = (lab.contents(), lab.map());
+    lab.full_checkpoint();
+    let before = lab.contents();
     lab.change_tables();
+    let map = calm_map(&lab.name());
     let holders = map.placement(ShardId(0)).serving().iter();
     let pids: Vec<_> = holders.map(|member| map.members[member.index()].pid).collect();
     pids.iter().for_each(|&pid| signal(pid, Signal::STOP));

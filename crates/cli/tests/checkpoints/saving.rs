@@ -8,7 +8,7 @@ use farline_admin::{Admin, Progress};
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 
 use crate::common::{fail, json, signal, succeed, wait_until};
-use crate::lab::{Lab, create_tables};
+use crate::lab::{Lab, create_tables, is_full};
 
 #[test]
 fn a_checkpoint_under_load_is_one_state_and_comes_back_on_other_nodes_with_two_disks_missing() {
@@ -16,8 +16,8 @@ fn a_checkpoint_under_load_is_one_state_and_comes_back_on_other_nodes_with_two_d
     let (name, least, most) = lab.under_load(|traffic| {
         succeed(&mut lab.farline("checkpoint"));
         traffic.await_more();
-        let least = traffic.acknowledged.load(SeqCst);
-        let checkpoint = json(&mut lab.farline("checkpoint"));
+        let take = || (traffic.acknowledged.load(SeqCst), json(&mut lab.farline("checkpoint")));
+        let (least, checkpoint) = lab.with_every_member(take, |(_, checkpoint)| is_full(checkpoint));
         let most = traffic.submitted.load(SeqCst);
         traffic.await_more();
         (checkpoint["name"].as_str().unwrap().to_owned(), least, most)
@@ -60,7 +60,7 @@ fn a_power_cut_at_any_stage_leaves_a_good_checkpoint() {
 #[test]
 fn the_loss_of_every_replica_while_saving_fails_the_checkpoint_and_leaves_the_one_before() {
     let lab = Lab::new(4);
-    let (first, before) = (lab.client().checkpoint(|_| {}).unwrap().name, lab.contents());
+    let (first, before) = (lab.full_checkpoint(), lab.contents());
     lab.change_tables();
     let mut victims = lab.map().members;
     victims.retain(|member| member.machine != "local-0");

@@ -264,7 +264,7 @@ fn a_checkpoint_waits_for_a_member_that_is_about_to_come_back() {
 #[test]
 fn a_restore_goes_on_without_a_member_that_trails() {
     let lab = Lab::new(5);
-    succeed(&mut lab.farline("checkpoint"));
+    lab.full_checkpoint();
     let before = lab.contents();
     lab.change_tables();
     let victim = member(&lab, 3);

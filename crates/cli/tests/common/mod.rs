@@ -51,6 +51,18 @@ pub fn map(cluster: &str) -> Map {
     Map::clone(Configuration::from_stored(&bytes).unwrap().map().unwrap())
 }
 
+/// Waits until no member trails and no replica is catching up, and returns that very map. On a busy machine a healthy
+/// member steps aside now and then, so a map that is read at any other moment may lack it.
+#[track_caller]
+pub fn calm_map(cluster: &str) -> Map {
+    let mut seen = map(cluster);
+    wait_until("no member trails", || {
+        seen = map(cluster);
+        seen.active().count() == seen.members.len() && !seen.is_rebuilding()
+    });
+    seen
+}
+
 /// Options for a client that stands still in a commit, with its locks taken. It says so on the receiver,
 /// and goes on once the sender is dropped.
 pub fn pausing_with_locks() -> (Options, Receiver<()>, Sender<()>) {
