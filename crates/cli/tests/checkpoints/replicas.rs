@@ -1,5 +1,6 @@
 //! Comparing replicas, and moving them off a node.
 
+use std::process::Output;
 use std::sync::atomic::Ordering::SeqCst;
 
 use farline_admin::{Admin, Difference};
@@ -8,13 +9,13 @@ use farline_protocol::model::ids::ShardId;
 use farline_protocol::wire::layout::table_region;
 
 use crate::common::wire::Wire;
-use crate::common::{fail, json, succeed, wait_until};
+use crate::common::{calm_map, fail, json, succeed, wait_until};
 use crate::lab::Lab;
 
 /// Overwrites the last word of a backup's first slot in a shard, by a WRITE through its agent.
 fn corrupt(lab: &Lab, table: &str, shard: u16) -> Difference {
     let mut wire = Wire::to(&ClusterName::Directory(lab.sandbox.path("lab")));
-    let (map, shard) = (lab.map(), ShardId(shard));
+    let (map, shard) = (calm_map(&lab.name()), ShardId(shard));
     let address = map.members[map.placement(shard).serving()[2].index()].address;
     let shape = wire.shape(address, table);
     let (region, offset) =
@@ -30,22 +31,30 @@ fn verify_passes_under_load_and_then_names_a_corrupted_replica() {
     let lab = Lab::new(5);
     lab.under_load(|traffic| {
         for _ in 0..10 {
-            let verification = lab.client().verify(|_| {}).unwrap();
-            assert_eq!(
-                (verification.tables, verification.short_shards, verification.differences),
-                (2, 0, vec![])
-            );
+            let verify = || {
+                let verification = lab.client().verify(|_| {}).unwrap();
+                assert_eq!((verification.tables, &verification.differences[..]), (2, &[][..]));
+                verification
+            };
+            lab.with_every_member(verify, |verification| verification.short_shards == 0);
             traffic.await_more();
         }
     });
     // While no update is under way, since one could write the slot back as it was.
     let corrupted = [corrupt(&lab, "wide", 17), corrupt(&lab, "wide", 40)];
     lab.under_load(|_| {
-        assert_eq!(lab.client().verify(|_| {}).unwrap().differences, corrupted);
-        let output = lab.farline("verify").output().unwrap();
+        let verify = || lab.client().verify(|_| {}).unwrap();
+        assert_eq!(lab.with_every_member(verify, |it| it.short_shards == 0).differences, corrupted);
+        let run = |command| {
+            let has_all = |output: &Output| !String::from_utf8_lossy(&output.stdout).contains("took no part");
+            lab.with_every_member(|| lab.farline(command).output().unwrap(), has_all)
+        };
+        let output = run("verify");
         assert_eq!(output.status.code(), Some(1));
         assert!(String::from_utf8_lossy(&output.stdout).contains("table \"wide\" differs in shard 17"));
-        fail(&mut lab.farline("checkpoint"), "the replicas are not the same");
+        let output = run("checkpoint");
+        assert_eq!(output.status.code(), Some(1));
+        assert!(String::from_utf8_lossy(&output.stderr).contains("the replicas are not the same"));
     });
 }
 
