@@ -5,7 +5,7 @@ use farline_admin::local::{LocalCluster, Plan};
 use farline_transport::Disorder;
 
 use crate::common::bank::Bank;
-use crate::common::{Sandbox, cluster, cluster_with, connect, fail, wait_until};
+use crate::common::{Sandbox, cluster, cluster_with, connect, fail, map, wait_until};
 
 /// Several times what [`forgetful_cluster`] can keep, and more than an export has in flight.
 const MANY_ACCOUNTS: u64 = 80_000;
@@ -26,6 +26,24 @@ const WAYS: [fn(&mut Client, &Bank) -> Snapshot; 3] = [
     |client, bank| client.snapshot_of(&bank.table).unwrap(),
 ];
 
+/// Runs `round` to its end with each of the [`WAYS`]. The free snapshot of a read may end with its map, and then that
+/// round begins again. No other error is allowed.
+fn for_each_way(
+    cluster: &LocalCluster,
+    mut round: impl FnMut(fn(&mut Client, &Bank) -> Snapshot) -> farline::Result<()>,
+) {
+    let [free, pinned @ ..] = WAYS;
+    wait_until("a free snapshot has lasted", || {
+        let epoch = map(cluster.name()).epoch;
+        match round(free) {
+            Ok(()) => true,
+            Err(Error::SnapshotTooOld) if map(cluster.name()).epoch != epoch => false,
+            Err(error) => panic!("{error}"),
+        }
+    });
+    pinned.into_iter().for_each(|take| round(take).unwrap());
+}
+
 #[test]
 fn reads_of_one_snapshot_fit_together_while_updates_go_on() {
     const ACCOUNTS: u64 = 200;
@@ -34,17 +52,18 @@ fn reads_of_one_snapshot_fit_together_while_updates_go_on() {
     let mut clients = [connect(&cluster), connect(&cluster)];
     let bank = Bank::open(&mut clients[0], "accounts", ACCOUNTS);
     bank.under_load(&cluster, 3, |await_transfers| {
-        for take in WAYS {
+        for_each_way(&cluster, |take| {
             let (snapshot, mut pieces) = (Some(take(&mut clients[0], &bank)), Vec::new());
             for piece in 0..ACCOUNTS / PIECE {
                 await_transfers();
                 let (client, first) = (&mut clients[piece as usize % 2], piece * PIECE);
-                pieces.extend(bank.balances(client, snapshot, first..first + PIECE).unwrap());
+                pieces.extend(bank.balances(client, snapshot, first..first + PIECE)?);
             }
             bank.assert_conserved(&pieces);
-            assert_eq!(bank.balances(&mut clients[0], snapshot, 0..ACCOUNTS).unwrap(), pieces);
+            assert_eq!(bank.balances(&mut clients[0], snapshot, 0..ACCOUNTS)?, pieces);
             assert_ne!(bank.balances(&mut clients[0], None, 0..ACCOUNTS).unwrap(), pieces);
-        }
+            Ok(())
+        });
     });
 }
 
@@ -53,15 +72,18 @@ fn a_snapshot_has_what_was_acknowledged_before_it_and_nothing_later_even_in_a_ne
     let cluster = cluster(Disorder::Harsh);
     let (mut writer, mut reader) = (connect(&cluster), connect(&cluster));
     let bank = Bank::open(&mut writer, "accounts", 20);
-    for (round, take) in (100..).zip(WAYS) {
+    let mut rounds = 100..;
+    for_each_way(&cluster, |take| {
+        let round = rounds.next().unwrap();
         bank.fill(&mut writer, round);
         let snapshot = Some(take(&mut reader, &bank));
         bank.fill(&mut writer, -1);
         let later = Bank::open(&mut writer, &format!("later-{round}"), 20);
-        assert_eq!(bank.balances(&mut reader, snapshot, 0..20).unwrap(), [round; 20]);
-        assert_eq!(later.balances(&mut reader, snapshot, 0..20).unwrap(), [0; 20]);
+        assert_eq!(bank.balances(&mut reader, snapshot, 0..20)?, [round; 20]);
+        assert_eq!(later.balances(&mut reader, snapshot, 0..20)?, [0; 20]);
         assert_eq!(later.balances(&mut reader, None, 0..20).unwrap(), [Bank::OPENING_BALANCE; 20]);
-    }
+        Ok(())
+    });
 }
 
 /// The reads race with the very updates that overwrite the versions which they follow.
