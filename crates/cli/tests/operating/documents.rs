@@ -9,6 +9,13 @@ pub const GUIDE: &str = include_str!("../../../../docs/guide.md");
 pub const README: &str = include_str!("../../../../README.md");
 const OPERATIONS: &str = include_str!("../../../../docs/operations.md");
 const SEPARATOR: &str = "--next-command--";
+/// The documents show what these print while no member trails. They are run again while they say that one does.
+const OF_A_CALM_CLUSTER: [&str; 2] = ["farline checkpoint", "farline top --once"];
+const WHEN_CALM: &str = r#"when_calm() {
+    local printed deadline=$((SECONDS + 60))
+    while printed=$("$@" 2>&1) && grep -qE '[0-9] trailing\)|took no part' <<<"$printed" && ((SECONDS < deadline)); do :; done
+    echo "$printed"
+}"#;
 
 /// The fenced blocks in one language.
 fn blocks<'a>(document: &'a str, language: &str) -> impl Iterator<Item = &'a str> {
@@ -42,11 +49,15 @@ fn run_commands(document: &str) {
     let steps: Vec<_> =
         steps.split("\n$ ").skip(1).map(|step| step.split_once('\n').unwrap_or((step, ""))).collect();
     assert!(!steps.is_empty());
-    let script: String = steps.iter().map(|(command, _)| format!("{command}\necho {SEPARATOR}\n")).collect();
+    let line = |&(command, _): &(&str, &str)| {
+        let prefix = if OF_A_CALM_CLUSTER.contains(&command) { "when_calm " } else { "" };
+        format!("{prefix}{command}\necho {SEPARATOR}\n")
+    };
+    let script: String = steps.iter().map(line).collect();
     let (sandbox, mut shell) = (Sandbox::new(), Command::new("bash"));
     let path =
         format!("{}:{}", Path::new(FARLINE).parent().unwrap().display(), std::env::var("PATH").unwrap());
-    shell.args(["-c", &format!("exec 2>&1\n{script}")]).current_dir(sandbox.path(""));
+    shell.args(["-c", &format!("exec 2>&1\n{WHEN_CALM}\n{script}")]).current_dir(sandbox.path(""));
     let output = succeed(shell.env("PATH", path).env("TMPDIR", sandbox.path("").components().as_path()));
     assert_eq!(output.matches(SEPARATOR).count(), steps.len(), "{output}");
     for ((command, shown), printed) in steps.iter().zip(output.split(SEPARATOR)) {
