@@ -51,8 +51,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         }
         ensure!(
             last_busy.elapsed() < IDLE_LIMIT,
-            "{address} still holds {} shards, and none is moving: the other nodes may have no room. \
-             It goes on draining once they have",
+            "{address} still holds {} shards, and none is moving: the other nodes may trail, or have no room. \
+             It goes on draining once they can take its shards",
             node.shards
         );
         thread::sleep(LOOK_INTERVAL);
