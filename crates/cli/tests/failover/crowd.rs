@@ -12,7 +12,7 @@ use farline_transport::{Disorder, Endpoint, Secret};
 use farline_verbs::{Outbox, Tag};
 use rustix::process::Signal;
 
-use crate::common::{cluster, connect, map, signal, stop, wait_until};
+use crate::common::{cluster, connect, signal, stop, wait_until};
 use crate::rig::{Numbers, kill, pids, share_processors, wait_until_whole};
 
 /// More than all the queues of a node hold together.
@@ -75,7 +75,7 @@ fn a_crowd_of_clients_does_not_keep_a_cluster_from_recovering_when_a_rack_comes_
     let (_turn, cluster) = (share_processors(), cluster(Disorder::Mild));
     let mut client = connect(&cluster);
     let numbers = Numbers::create(&mut client);
-    let (map, secret) = (map(cluster.name()), cluster.name().parse::<ClusterName>());
+    let (map, secret) = (wait_until_whole(cluster.name(), 5), cluster.name().parse::<ClusterName>());
     let (nodes, secret) = (pids(&map), secret.unwrap().secret().unwrap());
     // The sequencer must miss all three at once. If it missed one first it would seal itself, and queue no commands.
     nodes[..4].iter().copied().for_each(stop);

@@ -132,7 +132,7 @@ fn a_crowd_of_clients_does_not_keep_a_cluster_from_recovering_when_two_nodes_cra
     let (_turn, etcd) = (share_processors(), EtcdServer::start_group(1));
     let lab = Lab::start(&etcd);
     succeed(lab.farline().args(["table", "create", "first", "--records", "1", "a:u64"]));
-    let map = map(&lab.name);
+    let map = wait_until_whole(&lab.name, 5);
     etcd[0].silence();
     kill(&pids(&map)[1..3]);
     let mut crowd = run_again(&this_test());

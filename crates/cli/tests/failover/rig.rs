@@ -12,7 +12,7 @@ use rustix::process::{Pid, Signal};
 use serde_json::Value;
 
 use crate::common::bench::{Run, number};
-use crate::common::{FARLINE, map, signal, wait_until};
+use crate::common::{FARLINE, map, signal, stop, wait_until};
 
 /// The fifth promise.
 const STALL_MAX_MS: f64 = 5000.0;
@@ -101,9 +101,31 @@ pub fn is_whole(map: &Map, members: usize) -> bool {
     are_all_active && map.short_shards() == 0 && !map.is_rebuilding()
 }
 
+/// Returns the map that was whole. In the next, a member may have stepped aside.
 #[track_caller]
-pub fn wait_until_whole(cluster: &str, members: usize) {
-    wait_until(&format!("{members} members hold three whole copies"), || is_whole(&map(cluster), members));
+pub fn wait_until_whole(cluster: &str, members: usize) -> Map {
+    let mut seen = map(cluster);
+    wait_until(&format!("{members} members hold three whole copies"), || {
+        seen = map(cluster);
+        is_whole(&seen, members)
+    });
+    seen
+}
+
+/// Stops the three replicas of a shard in a whole cluster, and returns the map in which that has caught it.
+pub fn stop_every_replica(cluster: &str, members: usize, shard: ShardId) -> Map {
+    let mut caught = None;
+    wait_until("they have stopped before the map has changed", || {
+        let whole = wait_until_whole(cluster, members);
+        let victims = serving_pids(&whole, shard);
+        victims.iter().copied().for_each(stop);
+        caught = Some(map(cluster)).filter(|map| *map == whole);
+        if caught.is_none() {
+            victims.iter().for_each(|&pid| signal(pid, Signal::CONT));
+        }
+        caught.is_some()
+    });
+    caught.unwrap()
 }
 
 /// A table in which all records have the same number, which is never zero.

@@ -16,7 +16,7 @@ use rustix::process::Signal;
 use crate::common::wire::Wire;
 use crate::common::{PATIENCE, assert_serves, cluster_with, connect, fail, json};
 use crate::common::{map, signal, stop, succeed, wait_until};
-use crate::rig::{farline, kill, pids, share_processors, wait_until_whole};
+use crate::rig::{farline, kill, pids, share_processors, stop_every_replica, wait_until_whole};
 use crate::tally::{LARGE, Tally, patient_client, patient_options};
 use crate::throttle::{Throttle, cluster_behind};
 
@@ -44,8 +44,9 @@ impl Tally {
         let is_left = |member: MemberIndex| !gone.contains(&map.members[member.index()]);
         let shards: BTreeSet<_> =
             map.shard_ids().filter(|&shard| !map.complete_replicas(shard).any(is_left)).collect();
-        let sequencer = map.members[map.sequencer().index()].address;
-        let shape = Wire::to(&cluster.name().parse().unwrap()).shape(sequencer, "tally");
+        let living = map.active().find(|&member| is_left(member)).unwrap();
+        let shape =
+            Wire::to(&cluster.name().parse().unwrap()).shape(map.members[living.index()].address, "tally");
         (0..shape.record_count).filter(|&id| shards.contains(&shape.place(id).shard())).collect()
     }
 }
@@ -112,8 +113,8 @@ impl Rebuilding {
         let mut client = connect(&cluster);
         client.set_timeout(PATIENCE);
         let mut tally = Tally::create(&mut client, LARGE);
-        wait_until_whole(cluster.name(), founders);
-        let (pids, mut dead) = (pids(&map(cluster.name())), map(cluster.name()).members);
+        let whole = wait_until_whole(cluster.name(), founders);
+        let (pids, mut dead) = (pids(&whole), whole.members);
         dead.retain(|member| pids[founders - 3..].contains(&member.pid));
         throttle.set(true);
         kill(&pids[founders - 2..]);
@@ -265,7 +266,14 @@ fn only_an_operator_gives_shards_up_and_nothing_then_takes_their_records_for_zer
     let mut tally = Tally::create(&mut client, 1000);
     reader.open_table("tally").unwrap();
     client.checkpoint(|_| {}).unwrap();
-    let (before, saved_totals) = (map(cluster.name()), tally.totals.clone());
+    let saved_totals = tally.totals.clone();
+    let any = map(cluster.name()).members[0].address.to_string();
+    fail(farline(&cluster).arg("salvage"), "nothing to salvage");
+    fail(farline(&cluster).args(["salvage", "--give-up", &any]), "nothing to salvage");
+
+    (0..100).for_each(|number| tally.submit(&mut client, number));
+    assert_eq!(tally.settle(&mut client, 100), 0);
+    let before = stop_every_replica(cluster.name(), 5, ShardId(0));
     let gone: Vec<_> = before
         .placement(ShardId(0))
         .serving()
@@ -275,12 +283,6 @@ fn only_an_operator_gives_shards_up_and_nothing_then_takes_their_records_for_zer
     let stranded = tally.stranded(&cluster, &before, &gone);
     let (kept, lost) = ((0..).find(|id| !stranded.contains(id)).unwrap(), *stranded.first().unwrap());
     let first = gone[0].address.to_string();
-    fail(farline(&cluster).arg("salvage"), "nothing to salvage");
-    fail(farline(&cluster).args(["salvage", "--give-up", &first]), "nothing to salvage");
-
-    (0..100).for_each(|number| tally.submit(&mut client, number));
-    assert_eq!(tally.settle(&mut client, 100), 0);
-    gone.iter().for_each(|member| stop(member.pid));
     (100..1100).for_each(|number| tally.submit(&mut client, number));
     wait_until("the others miss them", || farline_admin::shortfall(cluster.name()).is_ok());
     let preview = succeed(farline(&cluster).arg("salvage"));

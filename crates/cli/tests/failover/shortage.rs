@@ -9,7 +9,10 @@ use farline_protocol::map::{Cause, Map};
 use farline_protocol::model::ids::ShardId;
 
 use crate::common::{PATIENCE, cluster_with, complete, connect, fail, map, wait_until};
-use crate::rig::{Numbers, RECORDS, cause, farline, kill, pids, restart, share_processors, wait_until_whole};
+use crate::rig::{
+    Numbers, RECORDS, cause, farline, kill, pids, restart, share_processors, stop_every_replica,
+    wait_until_whole,
+};
 
 #[test]
 fn on_two_machines_reads_go_on_and_updates_wait_for_a_third() {
@@ -93,7 +96,7 @@ fn when_a_shard_has_no_complete_replica_the_cluster_names_it_and_serves_no_zeros
     let (_turn, mut cluster) = (share_processors(), cluster_with(Plan::default()));
     let mut client = connect(&cluster);
     let numbers = Numbers::create(&mut client);
-    let before = map(cluster.name());
+    let before = stop_every_replica(cluster.name(), 5, ShardId(1));
     let victims = before.placement(ShardId(1)).serving();
     let lost: Vec<_> = before
         .shard_ids()

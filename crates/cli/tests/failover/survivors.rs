@@ -39,8 +39,7 @@ impl Lost {
         let cluster = cluster_behind(&vec![throttle.clone(); nodes], plan);
         let mut client = patient_client(&cluster);
         let tally = Tally::create(&mut client, LARGE);
-        wait_until_whole(cluster.name(), nodes);
-        let first = map(cluster.name());
+        let first = wait_until_whole(cluster.name(), nodes);
         let sleeper = first.members[first.sequencer().index()].clone();
         let partners = serving_pids(&first, ShardId(0)).split_off(1);
         let mut scene = Lost { cluster, throttle, client, tally, sleeper, partners, rounds: 0 };

@@ -38,8 +38,7 @@ fn freeze_for_three_seconds(rank: usize) {
     let mut client = connect(&cluster);
     let numbers = Numbers::create(&mut client);
     let load = start_load(farline(&cluster), 10);
-    wait_until_whole(cluster.name(), 5);
-    let sleeper = pids(&map(cluster.name()))[rank];
+    let sleeper = pids(&wait_until_whole(cluster.name(), 5))[rank];
 
     let frozen = Instant::now();
     stop(sleeper);
@@ -120,8 +119,7 @@ fn kill_the_other_two_replicas_while_one_trails(shard: ShardId) {
     let mut client = connect(&cluster);
     let numbers = Numbers::create(&mut client);
     let load = start_load(farline(&cluster), 8);
-    wait_until_whole(cluster.name(), 5);
-    let replicas = serving_pids(&map(cluster.name()), shard);
+    let replicas = serving_pids(&wait_until_whole(cluster.name(), 5), shard);
 
     set_latency_ms(&nodes, replicas[0], LATENCY_MS);
     wait_until_trails(cluster.name(), replicas[0]);
@@ -173,8 +171,7 @@ fn change_tables_while_one_trails(cluster: &LocalCluster, hinder: impl Fn(u32, b
     let mut client = patient_client(cluster);
     let old = Tally::create(&mut client, 3000);
     let load = start_load(farline(cluster), 8);
-    wait_until_whole(cluster.name(), 5);
-    let replicas = serving_pids(&map(cluster.name()), ShardId(1));
+    let replicas = serving_pids(&wait_until_whole(cluster.name(), 5), ShardId(1));
 
     hinder(replicas[0], true);
     wait_until_trails(cluster.name(), replicas[0]);
