@@ -3,11 +3,12 @@
 use std::fs;
 
 use farline_admin::local::Plan;
+use farline_protocol::map::Cause;
 use farline_transport::Disorder;
 
 use crate::common::bench::number;
 use crate::common::{Sandbox, assert_serves, cluster, cluster_with, connect, fail, json, map};
-use crate::rig::{farline, is_whole, share_processors};
+use crate::rig::{farline, share_processors, wait_until_whole};
 
 /// The kinds of fault that the short run's seed shuffles. With one more, it would meet other faults.
 const DEALT: &str = "kill,power-off,pause,slow,cut,one-way-cut,partial-cut,split,reset,restart,kill-two,\
@@ -57,7 +58,11 @@ fn a_cluster_that_is_named_is_left_whole_and_serving() {
     let report = json(farline(&cluster).args("chaos --seconds 3 --rate 2000 --faults kill-two".split(' ')));
     assert_eq!(report["violations"], 0);
     let after = map(cluster.name());
-    assert!(is_whole(&after, 5) && connect(&cluster).tables().unwrap().is_empty());
+    // A healthy member may have stepped aside since, but then it keeps its shards, and comes back.
+    assert!(after.indexes().all(|member| matches!(after.cause(member), None | Some(Cause::Late))));
+    assert_eq!((after.members.len(), after.short_shards()), (5, 0));
+    assert_eq!(wait_until_whole(cluster.name(), 5).members, after.members);
+    assert!(connect(&cluster).tables().unwrap().is_empty());
     assert!(after.members.iter().any(|member| !cluster.pids().contains(&member.pid)));
     assert_serves(cluster.name());
 }
