@@ -9,7 +9,7 @@ use farline_protocol::model::table::Shape;
 use farline_protocol::wire::message::{self, Probe, Request, Response};
 use farline_protocol::wire::version::PROTOCOL;
 use farline_transport::{Endpoint, Secret};
-use farline_verbs::{Key, Outbox, Tag, WorkRequest};
+use farline_verbs::{Fault, Key, Outbox, Tag, WorkRequest};
 
 use super::wait_until;
 
@@ -40,21 +40,32 @@ impl Wire {
     fn ask(&mut self, node: SocketAddr, request: &Request) -> Response {
         let peer = self.outbox.peer(node);
         self.outbox.rpc(peer, Tag(0), &message::encode(request));
-        message::decode(&self.on_response()).unwrap()
+        message::decode(&self.on_response().unwrap()).unwrap()
     }
 
     /// Sends one request, and waits for its response.
     pub fn request(&mut self, node: SocketAddr, key: Key, verbs: impl FnOnce(&mut WorkRequest)) -> Vec<u64> {
+        self.try_request(node, key, verbs).unwrap()
+    }
+
+    /// The same, for a key that a change of map may have revoked.
+    pub fn try_request(
+        &mut self,
+        node: SocketAddr,
+        key: Key,
+        verbs: impl FnOnce(&mut WorkRequest),
+    ) -> Result<Vec<u64>, Fault> {
         let peer = self.outbox.peer(node);
         verbs(&mut self.outbox.request(peer, key, Tag(0)));
         self.on_response()
     }
 
-    fn on_response(&mut self) -> Vec<u64> {
+    fn on_response(&mut self) -> Result<Vec<u64>, Fault> {
         let mut response = None;
         wait_until("the node answers", || {
             let wait = Duration::from_millis(10);
-            self.endpoint.poll(&mut self.outbox, wait, |_, result| response = Some(result.unwrap().to_vec()));
+            self.endpoint
+                .poll(&mut self.outbox, wait, |_, result| response = Some(result.map(<[u64]>::to_vec)));
             response.is_some()
         });
         response.unwrap()

@@ -20,7 +20,7 @@ use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 
 use crate::common::wire::Wire;
-use crate::common::{PATIENCE, cluster, connect, map, signal, this_test, wait_until_stopped};
+use crate::common::{PATIENCE, cluster, connect, map, signal, this_test, wait_until, wait_until_stopped};
 use crate::writer::{self, Moment, Trap, Writer, unless_paused};
 use crate::{Fate, LONG_PAUSE, SETTLING_LIMIT, SHORT_PAUSE};
 
@@ -93,6 +93,7 @@ struct State {
 
 /// What one case came to, so that a test can tell that its cases were the hard ones.
 struct Seen {
+    were_locks_seen: bool,
     rival_met_a_lock: bool,
     guarded_happened: bool,
 }
@@ -132,17 +133,17 @@ fn locks_due(step: CommitStep, moment: Moment) -> Option<usize> {
     }
 }
 
-/// Reads the lock words themselves.
-fn locks_held(wire: &mut Wire, map: &Map, shape: Shape, ids: &[u64]) -> usize {
-    let is_held = |&&id: &&u64| {
+/// Reads the lock words themselves. It gives `None` if the map has been sealed, which frees every lock.
+fn locks_held(wire: &mut Wire, map: &Map, shape: Shape, ids: &[u64]) -> Option<usize> {
+    let is_held = |&id: &u64| {
         let place = shape.place(id);
         let primary = map.members[map.primary(place.shard()).index()].address;
-        let word = wire.request(primary, map.reader_key(), |request| {
+        let word = wire.try_request(primary, map.reader_key(), |request| {
             request.read(table_region(shape.table), 1, [place.offset() + LOCK_OFFSET]);
         });
-        word != [Lock::FREE.0]
+        Some(usize::from(word.ok()? != [Lock::FREE.0]))
     };
-    ids.iter().filter(is_held).count()
+    ids.iter().map(is_held).sum()
 }
 
 fn whole_state(client: &mut Client, table: &Table, ids: &[u64]) -> State {
@@ -164,7 +165,12 @@ fn run_case(test: &str, cluster: &LocalCluster, fate: Fate, step: usize, moment:
     let ids = ids_on_three_primaries(&map);
     let shape = wire.shape(map.members[map.sequencer().index()].address, table.name());
     // This also opens the links, before the clock runs.
-    assert_eq!(locks_held(&mut wire, &map, shape, &ids), 0);
+    let mut were_locks_seen = true;
+    let mut expect_locks = |due: usize| match locks_held(&mut wire, &map, shape, &ids) {
+        Some(held) => assert_eq!(held, due, "the records have other locks"),
+        None => were_locks_seen = false,
+    };
+    expect_locks(0);
     let resends = fate == Fate::WakesLateAndResends;
     let wakes_late = resends || fate == Fate::WakesLate;
     let orders =
@@ -175,7 +181,7 @@ fn run_case(test: &str, cluster: &LocalCluster, fate: Fate, step: usize, moment:
     let (stopped, pid) = (Instant::now(), writer.pid());
     wait_until_stopped(pid);
     if let Some(due) = locks_due(CommitStep::ALL[step], moment) {
-        assert_eq!(locks_held(&mut wire, &map, shape, &ids), due, "the writer stopped with other locks");
+        expect_locks(due);
     }
     let sleep_until = |pause: Duration| thread::sleep(pause.saturating_sub(stopped.elapsed()));
     let settled = thread::scope(|scope| {
@@ -200,6 +206,7 @@ fn run_case(test: &str, cluster: &LocalCluster, fate: Fate, step: usize, moment:
     assert!(stopped.elapsed() < SETTLING_LIMIT, "others waited for {:?}", stopped.elapsed());
     assert!(settled.rival == 1 && settled.guarded <= 1 && settled.unguarded <= 1, "{settled:?}");
     let seen = Seen {
+        were_locks_seen,
         rival_met_a_lock: rival.counters().lock_conflicts > 0,
         guarded_happened: settled.guarded == 1,
     };
@@ -231,10 +238,16 @@ fn run_case(test: &str, cluster: &LocalCluster, fate: Fate, step: usize, moment:
     seen
 }
 
-/// Runs all cases side by side, each on a thread that bears its name.
+/// A change of map frees the locks, and so makes the cases easier. Such a run must pass too, but does not suffice.
 fn run_every_step(fate: Fate) {
     writer::serve_if_ordered(serve);
+    wait_until("the writers have been stopped with their locks", || run_cases(fate));
+}
+
+/// Runs all cases side by side, each on a thread that bears its name. Returns whether they were the hard ones.
+fn run_cases(fate: Fate) -> bool {
     let (test, cluster) = (&this_test(), &cluster(Disorder::Harsh));
+    let epoch = map(cluster.name()).epoch;
     let seen: Vec<Seen> = thread::scope(|scope| {
         let mut cases = Vec::new();
         for (index, step) in CommitStep::ALL.iter().enumerate() {
@@ -245,11 +258,15 @@ fn run_every_step(fate: Fate) {
         }
         cases.into_iter().map(|case| case.unwrap().join().unwrap()).collect()
     });
-    assert!(seen.iter().any(|seen| seen.rival_met_a_lock), "no writer was stopped with its locks");
+    if !seen.iter().all(|seen| seen.were_locks_seen) || !seen.iter().any(|seen| seen.rival_met_a_lock) {
+        assert_ne!(map(cluster.name()).epoch, epoch, "no writer was stopped with its locks");
+        return false;
+    }
     assert!(seen.iter().any(|seen| seen.guarded_happened), "no writer was stopped late enough to commit");
     if fate != Fate::WakesSoon {
         assert!(seen.iter().any(|seen| !seen.guarded_happened), "no writer was stopped early enough to fail");
     }
+    true
 }
 
 #[test]
