@@ -31,7 +31,7 @@ fn status_top_the_metrics_and_the_log_name_a_frozen_member() {
     assert!(node["cuts_behind"].as_u64().unwrap() >= 90, "{node}");
     let labels = format!("member=\"{address}\",machine=\"{}\"", victim.machine);
     wait_until("the sequencer's metrics name it", || {
-        let text = get(all[0], "/metrics");
+        let text = get(client.status().unwrap().nodes[0].metrics.unwrap(), "/metrics");
         let figure = |name: &str| {
             let series = format!("farline_member_{name}{{{labels}}} ");
             text.lines().find_map(|line| line.strip_prefix(&series)?.parse().ok()).unwrap_or(0.0)
