@@ -63,8 +63,9 @@ def test_records_that_an_operator_has_given_up_raise_lost_error(cluster, client,
             [PROGRAM, *words, "--json", f"--cluster={os.fspath(cluster)}"], capture_output=True
         )
 
-    # The one node that is left holds three shards in five.
-    before, total, gone = client.export(graph), graph.field("total"), client.status()["nodes"][:4]
+    # The one node that is left holds three shards in five. A salvage needs it to be active.
+    before, total, gone = client.export(graph), graph.field("total"), client.status()["nodes"]
+    gone.remove([node for node in gone if node["state"] == "active"][-1])
     for node in gone:
         os.kill(node["pid"], signal.SIGKILL)
     order = ["salvage", "--confirm-ended", "--give-up", *(node["address"] for node in gone)]
