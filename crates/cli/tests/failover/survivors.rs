@@ -201,11 +201,12 @@ fn a_shard_that_had_no_room_for_another_copy_goes_on_from_its_lost_member() {
     let tally = updated_tally(&mut connect(&cluster), 128 * 1536);
     let sleeper = map(cluster.name()).members[4].pid;
     stop(sleeper);
-    wait_until("the others have copied what they can", || {
-        let map = map(cluster.name());
-        cause(&map, sleeper) == Some(Cause::Lost) && !map.is_rebuilding()
+    let current = || map(cluster.name());
+    let mut map = current();
+    wait_until("the others have copied what they can, and none of them trails", || {
+        map = current();
+        cause(&map, sleeper) == Some(Cause::Lost) && !map.is_rebuilding() && map.active().count() == 4
     });
-    let map = map(cluster.name());
     let shard = map.shard_ids().find(|&shard| map.complete_replicas(shard).count() == 2).unwrap();
     kill(&serving_pids(&map, shard));
     (0..2).for_each(|_| _ = cluster.add_node().unwrap());
