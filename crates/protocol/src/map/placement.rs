@@ -52,7 +52,11 @@ impl Succession<'_> {
         map.shards = old.shard_ids().map(|shard| self.carry_over(&map, &positions, shard)).collect();
 
         let mut loads = Loads::new(&map, self.shard_bytes);
-        map.shard_ids().for_each(|shard| loads.add_copies(&mut map, shard));
+        // Where room is short, it goes to the shards with the fewest replicas. A member that joins later can give
+        // each of them only one more.
+        let mut by_need: Vec<_> = map.shard_ids().collect();
+        by_need.sort_by_cached_key(|&shard| map.staying(shard).count());
+        by_need.into_iter().for_each(|shard| loads.add_copies(&mut map, shard));
         map.shard_ids().for_each(|shard| loads.relieve(&mut map, shard, &self.late));
         if map.short_shards() == 0 {
             map.shard_ids().for_each(|shard| loads.even_out(&mut map, shard));

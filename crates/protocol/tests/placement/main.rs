@@ -151,3 +151,14 @@ fn two_machines_or_too_little_memory_take_no_updates() {
     let second = without(&first((0..5).map(tight)), 2, &[]);
     assert!(!second.takes_updates() && heaviest(&second) <= 80);
 }
+
+/// The first newcomer can give a shard only one replica, so it must not fill up with those that lack no more.
+#[test]
+fn two_newcomers_that_join_one_by_one_make_up_for_two_lost_nodes_when_memory_is_tight() {
+    let tight = |number| Member { memory_bytes: 80 * SHARD_BYTES, ..member(number, number) };
+    let mut map = without(&first((0..5).map(tight)), 2, &[]);
+    for newcomer in [5, 6] {
+        map = without(&map, 0, &[tight(newcomer)]);
+    }
+    assert_eq!(settle(map).short_shards(), 0);
+}
