@@ -3,6 +3,9 @@
 //! One measure serves for a node that has stopped, one that keeps pausing and one that is steadily slow: the
 //! time for which its responses have been overdue, with older times counting for less. What is overdue, and
 //! how much of that is too much, both go by the other machines. So nobody stands out when all are slow alike.
+//!
+//! This is a CUSUM chart. As in any, the limit grows with the noise: where every machine's responses vary widely,
+//! chance alone makes large sums.
 
 use crate::Time;
 use crate::timing::{DELAY_MEMORY, MARGIN, TICK};
@@ -13,6 +16,10 @@ use std::time::Duration;
 const OVERDUE_RATIO: u32 = 2;
 /// The limit on a node's delay grows by this many times the usual one.
 const DELAY_RATIO: u32 = 2;
+/// It also grows by this many times the usual jitter.
+const JITTER_RATIO: u32 = 16;
+/// Jitter is an average over about so many responses.
+const JITTER_MEMORY: u32 = 8;
 
 /// A clock that stands still while this node does, so that its own pauses count against nobody.
 #[derive(Debug, Default)]
@@ -38,6 +45,8 @@ pub struct Gauge {
     charged_until: Time,
     /// How long its last response took.
     latest: Duration,
+    /// How much one response time differs from the one before, as RTP measures it.
+    jitter: Duration,
     delay: Duration,
 }
 
@@ -52,6 +61,8 @@ impl Gauge {
 
     pub fn respond(&mut self, now: Time) {
         if let Some(asked) = self.asked.filter(|_| self.responded.is_none()) {
+            let difference = self.latest.abs_diff(now - asked);
+            self.jitter = (self.jitter * (JITTER_MEMORY - 1) + difference) / JITTER_MEMORY;
             self.latest = now - asked;
             self.responded = Some(now);
         }
@@ -129,7 +140,8 @@ impl Delays {
 
     /// The nodes whose delay is more than their `limit` beyond what is common. They start afresh.
     pub fn take_late(&mut self, limit: impl Fn(usize) -> Duration) -> Vec<usize> {
-        let common = DELAY_RATIO * self.yardstick(|gauge| gauge.delay);
+        let common = DELAY_RATIO * self.yardstick(|gauge| gauge.delay)
+            + JITTER_RATIO * self.yardstick(|gauge| gauge.jitter);
         let is_late = |&node: &usize| self.gauges[node].delay > common + limit(node);
         let late: Vec<_> = (0..self.gauges.len()).filter(is_late).collect();
         late.iter().for_each(|&node| self.gauges[node].delay = Duration::ZERO);
