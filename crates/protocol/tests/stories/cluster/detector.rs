@@ -69,6 +69,28 @@ fn nobody_trails_when_all_are_slow_alike() {
     }
 }
 
+/// As on a host that keeps taking the cores away.
+#[test]
+fn where_every_machine_is_erratic_a_short_pause_is_no_evidence_but_a_long_one_is() {
+    let (mut rig, mut random) = (Rig::new(5), fastrand::Rng::with_seed(1));
+    let mut run_erratically = |rig: &mut Rig, milliseconds: u64| {
+        for _ in 0..milliseconds / 50 {
+            (1..=5).for_each(|node| rig.host(node).lag_ms = random.u64(..60));
+            rig.run(50);
+        }
+    };
+    for paused in (1..=5).cycle().take(10) {
+        run_erratically(&mut rig, 1500);
+        rig.freeze(paused);
+        run_erratically(&mut rig, 350);
+        rig.thaw(paused);
+    }
+    assert_eq!(rig.ever_trailed(), [0u16; 0]);
+    rig.freeze(3);
+    run_erratically(&mut rig, 1300);
+    assert_eq!(rig.ever_trailed(), [3]);
+}
+
 #[test]
 fn two_slow_machines_of_five_trail_but_three_are_what_is_usual() {
     for (slow, trailing) in [(&[2, 5][..], &[2, 5][..]), (&[3, 4, 5], &[])] {
