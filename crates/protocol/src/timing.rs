@@ -68,6 +68,7 @@ pub const PROBE_SPACING: Duration = Duration::from_micros(1500);
 /// A response is not overdue by less than this. Waiting for a core takes about as long.
 pub const MARGIN: Duration = Duration::from_millis(3);
 /// A member is late when its responses have been overdue for this long, beyond what is common.
+/// Where all machines respond erratically it takes longer, and only [`SILENCE_LIMIT`] is certain.
 pub const DELAY_LIMIT: Duration = Duration::from_millis(200);
 /// That sum fades over about this time. So a member may cost the others a tenth of their time.
 pub const DELAY_MEMORY: Duration = Duration::from_secs(2);
@@ -122,7 +123,7 @@ const REPLAY_ALLOWANCE: Duration = Duration::from_millis(1000);
 /// The longest time between two probes of one node, in a cluster of 256.
 const PROBE_INTERVAL_MAX: Duration = PROBE_SPACING.saturating_mul(256);
 
-// A member that stops is set aside within half a second in a small cluster, and a client has asked for the map by then.
+// A member that stops is set aside within half a second in a small, quiet cluster, and a client has asked for the map by then.
 const _: () = assert!(total_ms(&[PROBE_INTERVAL, TICK, DELAY_LIMIT, TICK, CLIENT_RETRY_INTERVAL]) <= 400);
 const _: () = assert!(total_ms(&[VIEW_STALE_AFTER, EXPIRY_INTERVAL]) <= 400);
 // One that is paused for 3 s has none of its shards copied.

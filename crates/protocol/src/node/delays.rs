@@ -8,7 +8,7 @@
 //! chance alone makes large sums.
 
 use crate::Time;
-use crate::timing::{DELAY_MEMORY, MARGIN, TICK};
+use crate::timing::{DELAY_LIMIT, DELAY_MEMORY, MARGIN, TICK};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -138,11 +138,11 @@ impl Delays {
         }
     }
 
-    /// The nodes whose delay is more than their `limit` beyond what is common. They start afresh.
-    pub fn take_late(&mut self, limit: impl Fn(usize) -> Duration) -> Vec<usize> {
-        let common = DELAY_RATIO * self.yardstick(|gauge| gauge.delay)
-            + JITTER_RATIO * self.yardstick(|gauge| gauge.jitter);
-        let is_late = |&node: &usize| self.gauges[node].delay > common + limit(node);
+    /// The nodes whose delay is over the limit, which is lower by a node's `strictness`. They start afresh.
+    pub fn take_late(&mut self, strictness: impl Fn(usize) -> u32) -> Vec<usize> {
+        let common = DELAY_RATIO * self.yardstick(|gauge| gauge.delay);
+        let limit = DELAY_LIMIT + JITTER_RATIO * self.yardstick(|gauge| gauge.jitter);
+        let is_late = |&node: &usize| self.gauges[node].delay > common + limit / strictness(node);
         let late: Vec<_> = (0..self.gauges.len()).filter(is_late).collect();
         late.iter().for_each(|&node| self.gauges[node].delay = Duration::ZERO);
         late

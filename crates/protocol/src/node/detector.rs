@@ -278,9 +278,9 @@ impl FailureDetector {
         (self.probes.slack, shared.cut_delays.slack) = (slack, slack);
         self.probes.charge(now);
         shared.cut_delays.charge(now);
-        let limit = |index| DELAY_LIMIT / if is_active(index) { 1 } else { IDLE_STRICTNESS };
-        let late_with_probes = self.probes.take_late(limit);
-        let mut late_with_cuts = shared.cut_delays.take_late(limit);
+        let strictness = |index| if is_active(index) { 1 } else { IDLE_STRICTNESS };
+        let late_with_probes = self.probes.take_late(strictness);
+        let mut late_with_cuts = shared.cut_delays.take_late(strictness);
         // Touching a new table's memory slows a node's work, and is no fault.
         late_with_cuts.retain(|&index| {
             self.nodes.get(index).is_some_and(|it| it.status.as_ref().is_none_or(|it| !it.is_prefaulting))
