@@ -4,6 +4,7 @@ use crate::Time;
 use crate::map::{Base, COPIES, Cause, Inventory, Map, Member, Standing, Survey, Trailing, machines};
 use crate::model::ids::{CutNumber, MemberIndex, NodeId};
 use crate::node::detector::{FailureDetector, Observed, Verdict};
+use crate::timing::DELAY_LIMIT;
 use crate::wire::message::Status;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -217,19 +218,20 @@ impl<'a> View<'a> {
     fn hopeless(&self) -> Option<usize> {
         let log_percent = self.statuses.iter().flatten().map(|status| status.log_percent).max();
         let is_full = log_percent.filter(|&it| it >= LOG_PERCENT_OF_THE_HOPELESS)? >= 100;
-        let applied = |(node, trailing): (usize, Trailing)| {
-            let reported =
-                self.statuses[node].map(|it| it.inventory.copies.iter().map(|copy| copy.applied).min());
-            Some((reported.unwrap_or(Some(trailing.after))?, node))
+        // The log may also be kept for a new replica on an active member, or on one that has yet to report.
+        let applied = |node: usize| match self.statuses[node] {
+            Some(status) => status.inventory.copies.iter().map(|copy| copy.applied).min(),
+            None => Some(self.map().standings[node].trailing.map_or(CutNumber(0), |it| it.after)),
         };
-        let trailing =
-            self.map().standings.iter().enumerate().filter_map(|(node, it)| Some((node, it.trailing?)));
-        // Once updates wait, it is not enough that the furthest behind is already being replaced.
-        trailing
-            .filter(|(_, it)| !is_full || it.cause == Cause::Late)
-            .filter_map(applied)
-            .min()
-            .map(|(_, node)| node)
+        let mut behind: Vec<_> =
+            (0..self.map().members.len()).filter_map(|it| Some((applied(it)?, it))).collect();
+        behind.sort_unstable();
+        // Once updates wait, it is not enough to replace the furthest behind while another makes no progress.
+        let is_stuck = |node: usize| is_full && self.detector.nodes[node].response_time >= DELAY_LIMIT;
+        let candidates = behind.iter().enumerate().filter(|&(rank, &(_, node))| rank == 0 || is_stuck(node));
+        candidates
+            .map(|(_, &(_, node))| node)
+            .find(|&node| self.map().cause(MemberIndex(node as u16)) == Some(Cause::Late))
     }
 
     /// Why a member that is not chosen should trail.
