@@ -79,8 +79,10 @@ pub const SILENCE_LIMIT: Duration = Duration::from_millis(1000);
 pub const LOST_AFTER: Duration = Duration::from_secs(5);
 /// A node becomes active when it has been prompt for this long.
 pub const PROBATION: Duration = Duration::from_millis(500);
-/// If it is late again so soon after coming back, its next probation is twice as long.
+/// To be late again so soon after coming back is a relapse.
 pub const RELAPSE_WITHIN: Duration = Duration::from_secs(10);
+/// The member then trails for at least this long.
+pub const PROBATION_AFTER_RELAPSE: Duration = Duration::from_secs(7);
 /// A monitor lets each one before it have so long to propose, and a rival so long to finish.
 pub const TURN: Duration = Duration::from_millis(200);
 /// A monitor that would leave out more machines than it keeps lets those go first.
@@ -128,6 +130,10 @@ const _: () = assert!(total_ms(&[PROBE_INTERVAL, TICK, DELAY_LIMIT, TICK, CLIENT
 const _: () = assert!(total_ms(&[VIEW_STALE_AFTER, EXPIRY_INTERVAL]) <= 400);
 // One that is paused for 3 s has none of its shards copied.
 const _: () = assert!(total_ms(&[Duration::from_secs(3), SILENCE_LIMIT]) <= LOST_AFTER.as_millis());
+// However often that happens to it, it is active again 5 s after it wakes.
+const _: () = assert!(
+    total_ms(&[DELAY_LIMIT, CHANGE_ALLOWANCE, PROBATION_AFTER_RELAPSE, CHANGE_ALLOWANCE]) <= 3000 + 5000
+);
 
 /// The slowest way to a verdict: the member cannot be done without unless it is silent.
 const NOTICING_MS: u128 = total_ms(&[PROBE_INTERVAL_MAX, TICK, SILENCE_LIMIT, TICK]);

@@ -76,8 +76,8 @@ pub struct Trailing {
 pub struct Standing {
     /// `None` while it is active.
     pub trailing: Option<Trailing>,
-    /// How often in a row it has been late again soon after coming back.
-    pub relapses: u8,
+    /// Whether it last stepped aside soon after coming back.
+    pub has_relapsed: bool,
 }
 
 /// A replica that is brought up to date from the log, and that nobody reads.

@@ -12,7 +12,8 @@ use crate::model::limits::MEMBERS_MAX;
 use crate::node::context::{Shared, purpose};
 use crate::node::delays::{Delays, Gauge};
 use crate::timing::{
-    DELAY_LIMIT, LOST_AFTER, PROBATION, PROBE_INTERVAL, PROBE_SPACING, RELAPSE_WITHIN, SILENCE_LIMIT,
+    DELAY_LIMIT, DELAY_MEMORY, LOST_AFTER, PROBATION, PROBATION_AFTER_RELAPSE, PROBE_INTERVAL, PROBE_SPACING,
+    RELAPSE_WITHIN, SILENCE_LIMIT,
 };
 use crate::wire::message::{self, Probe, Request, Response, Status};
 use crate::wire::tags::{self, Label};
@@ -23,8 +24,6 @@ use std::time::Duration;
 
 /// A node that is not active has little to do, so it is held to a limit this many times lower.
 const IDLE_STRICTNESS: u32 = 4;
-/// Probation doubles with each relapse, so many times at most.
-const RELAPSES_MAX: u8 = 4;
 
 /// What this node makes of another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,8 +52,8 @@ pub struct Observed {
     pub needs_news: bool,
     /// When it was last late, or stopped being active.
     late_at: Option<Time>,
-    /// From when its probation counts, while it is not active.
-    probation_began: Time,
+    /// When it may be active again, while it is not.
+    probation_ends: Time,
     /// When it last stopped trailing.
     returned_at: Option<Time>,
     /// When a client on this node's machine last said that it cannot reach it.
@@ -74,7 +73,7 @@ impl Observed {
             response_time: Duration::ZERO,
             needs_news: false,
             late_at: None,
-            probation_began: Time::ZERO,
+            probation_ends: Time::ZERO,
             returned_at: None,
             complained_of_at: None,
             probe: None,
@@ -82,21 +81,20 @@ impl Observed {
         }
     }
 
-    fn begin_probation(&mut self, now: Time) {
+    /// A machine that is slow only under load looks prompt while it trails. The only test is to let it come back, which
+    /// costs the others about a second, so after one such failure it is tried seldom.
+    fn begin_probation(&mut self, now: Time, has_relapsed: bool) {
         self.late_at = Some(now);
-        self.probation_began = now;
+        self.probation_ends = now + if has_relapsed { PROBATION_AFTER_RELAPSE } else { PROBATION };
     }
 
-    /// Each finding puts the end of a probation off, and only a run of them makes it begin anew. A node on probation is
-    /// held to a limit that any machine passes now and then, so a long probation would otherwise never end.
-    fn find_late(&mut self, now: Time) {
+    /// A node on probation is held to a limit that any machine passes now and then. So one finding puts the end off
+    /// only a little, and it takes a run of them to keep a node out.
+    fn find_late(&mut self, now: Time, has_relapsed: bool) {
         self.late_at = Some(now);
-        self.probation_began = now.min(self.probation_began + PROBATION);
+        let latest = now + if has_relapsed { DELAY_MEMORY } else { PROBATION };
+        self.probation_ends = self.probation_ends.max(latest.min(self.probation_ends + PROBATION));
     }
-}
-
-fn probation(relapses: u8) -> Duration {
-    PROBATION * (1 << relapses.min(RELAPSES_MAX))
 }
 
 #[derive(Debug)]
@@ -134,7 +132,9 @@ impl FailureDetector {
             );
             match (cause_before(member.id), map.is_active(index)) {
                 (Some(Some(_)), true) => observed.returned_at = Some(now),
-                (Some(None) | None, false) => observed.begin_probation(now),
+                (Some(None) | None, false) => {
+                    observed.begin_probation(now, map.standings[index.index()].has_relapsed)
+                }
                 _ => {}
             }
             observed.member.draining |= member.draining;
@@ -180,7 +180,10 @@ impl FailureDetector {
         if self.is_probing() && self.find(member.id).is_none() && self.nodes.len() < MEMBERS_MAX {
             let mut nodes = self.take_nodes();
             // It is not late, or it would be set aside again if it had to join before its probation was over.
-            nodes.push((Observed { probation_began: now, ..Observed::new(member) }, Gauge::default()));
+            nodes.push((
+                Observed { probation_ends: now + PROBATION, ..Observed::new(member) },
+                Gauge::default(),
+            ));
             self.observe(now, nodes);
         }
     }
@@ -268,11 +271,12 @@ impl FailureDetector {
         self.find_broken_links(shared.clock.now);
         let (now, map) = (shared.clock.now, &self.map);
         let is_active = |index| map.standings.get(index).is_some_and(|it: &Standing| it.trailing.is_none());
+        let has_relapsed = |index| map.standings.get(index).is_some_and(|it: &Standing| it.has_relapsed);
         if self.probed_at.is_none() {
             // Their probation begins when somebody is looking.
             (0..self.nodes.len())
                 .filter(|&index| !is_active(index))
-                .for_each(|index| self.nodes[index].begin_probation(now));
+                .for_each(|index| self.nodes[index].begin_probation(now, has_relapsed(index)));
         }
         let slack = Some((map.sequencer().index(), self.sequencer_slack(now)));
         (self.probes.slack, shared.cut_delays.slack) = (slack, slack);
@@ -293,7 +297,7 @@ impl FailureDetector {
             let is_refusing = observed.is_refusing;
             observed.response_time = gauge.response_time(now);
             if evidence.is_some() || silence >= SILENCE_LIMIT {
-                observed.find_late(now);
+                observed.find_late(now, has_relapsed(index));
             }
             let verdict = match observed.late_at {
                 _ if observed.verdict == Verdict::Ended => Verdict::Ended,
@@ -337,20 +341,13 @@ impl FailureDetector {
         }
     }
 
-    fn relapses(&self, index: usize) -> u8 {
-        self.map.standings.get(index).map_or(0, |standing| standing.relapses)
-    }
-
     /// Whether a node that is not active has been prompt for long enough to be.
     pub fn has_served_probation(&self, now: Time, index: usize) -> bool {
-        now >= self.nodes[index].probation_began + probation(self.relapses(index))
+        now >= self.nodes[index].probation_ends
     }
 
-    /// The count of relapses for a member that begins to trail now.
-    pub fn relapses_if_set_aside(&self, now: Time, index: usize) -> u8 {
-        let (relapses, returned_at) = (self.relapses(index), self.nodes[index].returned_at);
-        let is_relapse =
-            returned_at.is_some_and(|moment| now < moment + RELAPSE_WITHIN.max(probation(relapses)));
-        if is_relapse { (relapses + 1).min(RELAPSES_MAX) } else { 0 }
+    /// Whether a member that begins to trail now has only just come back.
+    pub fn is_relapsing(&self, now: Time, index: usize) -> bool {
+        self.nodes[index].returned_at.is_some_and(|moment| now < moment + RELAPSE_WITHIN)
     }
 }

@@ -62,7 +62,7 @@ fn follow(old: &Map, roll: Roll, has_finished: impl Fn(MemberIndex, ShardId) -> 
         let before = old.index_of(member.id).and_then(|index| old.standings[index.index()].trailing);
         let after = before.map_or(last, |trailing| trailing.after);
         let trailing = cause.map(|cause| Trailing { cause, after, epochs: [old.epoch; 2] });
-        (member, Standing { trailing, relapses: 0 })
+        (member, Standing { trailing, has_relapsed: false })
     };
     let succession = Succession {
         epoch: old.epoch.next(),

@@ -250,13 +250,13 @@ impl<'a> View<'a> {
         let standing = |node: usize| match self.standing(node) {
             old if chosen[node] => Some(Standing { trailing: None, ..old.unwrap_or_default() }),
             _ if self.has_ended(node) => None,
-            Some(Standing { trailing: Some(trailing), relapses }) => Some(Standing {
+            Some(Standing { trailing: Some(trailing), has_relapsed }) => Some(Standing {
                 trailing: Some(Trailing { cause: self.cause(node, hopeless), ..trailing }),
-                relapses,
+                has_relapsed,
             }),
             Some(_) => Some(Standing {
                 trailing: Some(set_aside(self.cause(node, hopeless))),
-                relapses: self.detector.relapses_if_set_aside(self.now, node),
+                has_relapsed: self.detector.is_relapsing(self.now, node),
             }),
             None => None,
         };

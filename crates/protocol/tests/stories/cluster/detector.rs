@@ -199,11 +199,9 @@ fn a_new_witness_does_not_blame_the_sequencer_for_missing_two_members_that_it_ha
 }
 
 #[test]
-fn probation_doubles_with_each_quick_relapse_and_starts_afresh_after_a_calm_while() {
+fn probation_is_long_after_a_quick_relapse_and_short_again_after_a_calm_while() {
     let mut rig = Rig::new(4);
-    for (calm_ms, probation_ms) in
-        [(0, 500), (0, 1000), (0, 2000), (0, 4000), (0, 8000), (0, 8000), (10_000, 500)]
-    {
+    for (calm_ms, probation_ms) in [(0, 500), (0, 7000), (0, 7000), (9000, 7000), (10_000, 500), (0, 7000)] {
         rig.run(calm_ms + 10);
         rig.freeze(3);
         rig.run_until(500, |rig| !rig.is_active(3));
@@ -211,6 +209,30 @@ fn probation_doubles_with_each_quick_relapse_and_starts_afresh_after_a_calm_whil
         let waited_ms = rig.run_until(probation_ms + 200, |rig| rig.is_active(3));
         assert!(waited_ms >= probation_ms, "{waited_ms} ms, and not {probation_ms}");
     }
+}
+
+#[test]
+fn a_member_that_is_frozen_for_three_seconds_again_and_again_is_always_back_within_five() {
+    let mut rig = Rig::new(5);
+    for _ in 0..6 {
+        rig.freeze(4);
+        rig.run(3000);
+        assert!(!rig.is_active(4));
+        rig.thaw(4);
+        rig.run_until(5000, |rig| rig.is_active(4));
+    }
+}
+
+#[test]
+fn a_member_that_pauses_once_a_second_is_tried_only_once_more() {
+    let mut rig = Rig::new(5);
+    for _ in 0..30 {
+        rig.freeze(4);
+        rig.run(200);
+        rig.thaw(4);
+        rig.run(800);
+    }
+    assert!(rig.maps.len() <= 4 && !rig.is_active(4), "{} maps", rig.maps.len());
 }
 
 #[test]
