@@ -25,13 +25,19 @@ const JITTER_MEMORY: u32 = 8;
 #[derive(Debug, Default)]
 pub struct Clock {
     pub now: Time,
+    /// When it last went on after a pause that others will have noticed.
+    pub woke_at: Option<Time>,
     last_read: Time,
 }
 
 impl Clock {
     /// A node is driven at least once a tick.
     pub fn advance(&mut self, now: Time) {
-        self.now += now.saturating_sub(self.last_read).min(2 * TICK);
+        let gap = now.saturating_sub(self.last_read);
+        self.now += gap.min(2 * TICK);
+        if gap >= DELAY_LIMIT {
+            self.woke_at = Some(self.now);
+        }
         self.last_read = now;
     }
 }

@@ -58,6 +58,8 @@ pub struct Observed {
     returned_at: Option<Time>,
     /// When a client on this node's machine last said that it cannot reach it.
     complained_of_at: Option<Time>,
+    /// When it last seemed to have stopped. What others say of it may be from then.
+    stalled_at: Option<Time>,
     probe: Option<u32>,
     /// Whether nothing listened at its address when it was last probed.
     is_refusing: bool,
@@ -76,6 +78,7 @@ impl Observed {
             probation_ends: Time::ZERO,
             returned_at: None,
             complained_of_at: None,
+            stalled_at: None,
             probe: None,
             is_refusing: false,
         }
@@ -241,15 +244,26 @@ impl FailureDetector {
         members.filter(is_unreachable).map(|(observed, _)| observed.member.id)
     }
 
-    fn find_broken_links(&mut self, now: Time) {
-        // A new witness knows nothing yet of a member that has not responded to it.
-        let responds = |member: &MemberIndex| {
-            self.nodes[member.index()].status.is_some()
-                && self.probes.gauges[member.index()].response_time(now) < DELAY_LIMIT
-        };
+    /// A complaint of a member outlasts its pause, and then says nothing about the link.
+    fn find_broken_links(&mut self, shared: &Shared) {
+        let now = shared.clock.now;
+        for (observed, gauge) in self.nodes.iter_mut().zip(&self.probes.gauges) {
+            // A new witness knows nothing yet of a member that has not responded to it.
+            if observed.status.is_none() || gauge.response_time(now) >= DELAY_LIMIT {
+                observed.stalled_at = Some(now);
+            } else if observed.member.id == shared.me.id {
+                observed.stalled_at = observed.stalled_at.max(shared.clock.woke_at);
+            }
+        }
+        let stalled_at = |member: &MemberIndex| self.nodes[member.index()].stalled_at;
+        let responds = |member: &MemberIndex| stalled_at(member) != Some(now);
+        let is_steady = |member: &MemberIndex| stalled_at(member).is_none_or(|it| now >= it + PROBATION);
         let links_of = |from: MemberIndex| {
             let unreachable = self.nodes[from.index()].status.iter().flat_map(|status| &status.unreachable);
-            unreachable.filter_map(|&node| self.map.index_of(node)).filter(responds).map(move |to| (from, to))
+            unreachable
+                .filter_map(|&node| self.map.index_of(node))
+                .filter(is_steady)
+                .map(move |to| (from, to))
         };
         let links = self.map.indexes().filter(responds).flat_map(links_of);
         let links: Vec<_> = links.filter(|(from, to)| from != to).collect();
@@ -268,7 +282,7 @@ impl FailureDetector {
 
     /// Brings the verdicts up to date.
     pub fn judge(&mut self, shared: &mut Shared) {
-        self.find_broken_links(shared.clock.now);
+        self.find_broken_links(shared);
         let (now, map) = (shared.clock.now, &self.map);
         let is_active = |index| map.standings.get(index).is_some_and(|it: &Standing| it.trailing.is_none());
         let has_relapsed = |index| map.standings.get(index).is_some_and(|it: &Standing| it.has_relapsed);

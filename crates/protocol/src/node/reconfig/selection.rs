@@ -227,8 +227,13 @@ impl<'a> View<'a> {
             (0..self.map().members.len()).filter_map(|it| Some((applied(it)?, it))).collect();
         behind.sort_unstable();
         // Once updates wait, it is not enough to replace the furthest behind while another makes no progress.
-        let is_stuck = |node: usize| is_full && self.detector.nodes[node].response_time >= DELAY_LIMIT;
-        let candidates = behind.iter().enumerate().filter(|&(rank, &(_, node))| rank == 0 || is_stuck(node));
+        let is_stuck = |node: usize| {
+            let has_gap =
+                |status: &Status| status.inventory.copies.iter().any(|it| it.applied < self.map().began);
+            self.detector.nodes[node].response_time >= DELAY_LIMIT || self.statuses[node].is_some_and(has_gap)
+        };
+        let candidates =
+            behind.iter().enumerate().filter(|&(rank, &(_, node))| rank == 0 || (is_full && is_stuck(node)));
         candidates
             .map(|(_, &(_, node))| node)
             .find(|&node| self.map().cause(MemberIndex(node as u16)) == Some(Cause::Late))
