@@ -89,7 +89,7 @@ fn heed(shared: &mut Shared, response: Result<Response, String>) -> Option<Respo
 
 fn may_complain_of(view: &View, address: SocketAddr) -> bool {
     let map = view.map();
-    view.local_node.is_some() && map.active().any(|member| map.members[member.index()].address == address)
+    map.active().any(|member| map.members[member.index()].address == address)
 }
 
 impl Rpcs {
@@ -281,18 +281,23 @@ impl Rpcs {
     }
 
     /// The witnesses cannot see that a link between two other machines is down, so the local node is told.
-    /// A client with no local node accuses nobody, since the fault is as likely its own.
+    /// A client with no local node tells a witness, and only of one machine. If it misses more, the fault is its own.
     fn complain(&self, shared: &Shared, view: &View, outbox: &mut Outbox) {
         let is_silent =
             |(_, since): &(_, &Option<Time>)| since.is_some_and(|since| shared.now >= since + SILENCE_LIMIT);
         let silent: Vec<_> =
             self.addresses.iter().zip(&self.silent_since).filter(is_silent).map(|(it, _)| *it).collect();
-        let active = view.map().active().map(|member| &view.map().members[member.index()]);
-        let members: Vec<_> =
-            active.filter(|member| silent.contains(&member.address)).map(|member| member.id).collect();
-        if let Some(local_node) = view.local_node.filter(|_| !members.is_empty()) {
+        let map = view.map();
+        let accused: Vec<_> =
+            map.active().filter(|it| silent.contains(&map.members[it.index()].address)).collect();
+        let witness = || {
+            let witness = map.witnesses().iter().find(|witness| !accused.contains(witness))?;
+            (map.machines_of(accused.iter().copied()) == 1).then(|| view.peer(*witness))
+        };
+        if let Some(told) = view.local_node.or_else(witness).filter(|_| !accused.is_empty()) {
+            let members = accused.iter().map(|member| map.members[member.index()].id).collect();
             outbox.rpc(
-                local_node,
+                told,
                 tags::tag(purpose::COMPLAINT, 0, 0),
                 &message::encode(&Request::Unreachable(members)),
             );
