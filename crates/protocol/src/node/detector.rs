@@ -84,6 +84,10 @@ impl Observed {
         }
     }
 
+    pub fn has_lately_stalled(&self, now: Time) -> bool {
+        self.stalled_at.is_some_and(|moment| now < moment + PROBATION)
+    }
+
     /// A machine that is slow only under load looks prompt while it trails. The only test is to let it come back, which
     /// costs the others about a second, so after one such failure it is tried seldom.
     fn begin_probation(&mut self, now: Time, has_relapsed: bool) {
@@ -232,12 +236,16 @@ impl FailureDetector {
         }
     }
 
-    /// The members that this node or its clients cannot reach. One that trails says so within its shortest probation.
+    /// The members that this node or its clients cannot reach. One that trails says so within its shortest
+    /// probation, of those that have not responded under this map. The others may only be slow.
     pub fn unreachable(&self, now: Time, me: NodeId) -> impl Iterator<Item = NodeId> {
         let trails = self.map.index_of(me).is_some_and(|me| !self.map.is_active(me));
+        let map = Some((self.map.cluster, self.map.epoch));
+        let has_responded =
+            move |observed: &Observed| observed.status.as_ref().is_some_and(|it| it.map == map);
         let is_unreachable = move |(observed, gauge): &(&Observed, &Gauge)| {
             observed.verdict == Verdict::Silent
-                || (trails && gauge.silence(now) >= DELAY_LIMIT)
+                || (trails && !has_responded(observed) && gauge.silence(now) >= DELAY_LIMIT)
                 || observed.complained_of_at.is_some_and(|it| now < it + PROBATION)
         };
         let members = self.nodes[..self.map.members.len()].iter().zip(&self.probes.gauges);
@@ -255,9 +263,8 @@ impl FailureDetector {
                 observed.stalled_at = observed.stalled_at.max(shared.clock.woke_at);
             }
         }
-        let stalled_at = |member: &MemberIndex| self.nodes[member.index()].stalled_at;
-        let responds = |member: &MemberIndex| stalled_at(member) != Some(now);
-        let is_steady = |member: &MemberIndex| stalled_at(member).is_none_or(|it| now >= it + PROBATION);
+        let responds = |member: &MemberIndex| self.nodes[member.index()].stalled_at != Some(now);
+        let is_steady = |member: &MemberIndex| !self.nodes[member.index()].has_lately_stalled(now);
         let links_of = |from: MemberIndex| {
             let unreachable = self.nodes[from.index()].status.iter().flat_map(|status| &status.unreachable);
             unreachable

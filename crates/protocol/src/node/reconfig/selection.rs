@@ -18,11 +18,14 @@ static NOTHING: Inventory = Inventory { copies: Vec::new(), log: Vec::new(), emp
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Fitness {
     Wanted,
-    /// This and the next two are taken only if there is no doing without them.
+    /// This and the next three are taken only if there is no doing without them.
     LateMember,
     /// It is prompt, but has yet to serve its probation or to catch up. If it could displace a late member, then
     /// overloaded machines would take each other's places without end.
     Reserve,
+    /// A late member whose single responses take so long that an operation could miss its 5 s. Probation only saves
+    /// time, so it is no reason to keep this one.
+    StallingMember,
     LateOutsider,
     Absent,
 }
@@ -68,7 +71,7 @@ impl<'a> View<'a> {
     }
 
     fn fitness(&self, node: usize) -> Fitness {
-        let Observed { member, verdict, .. } = &self.detector.nodes[node];
+        let observed @ Observed { member, verdict, .. } = &self.detector.nodes[node];
         // A newcomer takes the place of an earlier process at its address, which must be seen to have ended.
         let is_in_the_way =
             |(other, old): (usize, &Member)| old.address == member.address && !self.has_ended(other);
@@ -78,7 +81,11 @@ impl<'a> View<'a> {
             return Fitness::Absent;
         }
         if self.is_active(node) {
-            return if *verdict == Verdict::Prompt { Fitness::Wanted } else { Fitness::LateMember };
+            return match verdict {
+                Verdict::Prompt => Fitness::Wanted,
+                _ if observed.has_lately_stalled(self.now) => Fitness::StallingMember,
+                _ => Fitness::LateMember,
+            };
         }
         let Some(status) = self.statuses[node] else { return Fitness::Absent };
         // One that has been sealed was found ready then. To change its mind would be to change the map for nothing.
@@ -271,8 +278,9 @@ impl<'a> View<'a> {
 
     /// The `chosen` members that would trail if they could be done without.
     pub fn late(&self, chosen: &[bool]) -> Vec<NodeId> {
-        let late =
-            (0..chosen.len()).filter(|&node| chosen[node] && self.fitness(node) == Fitness::LateMember);
+        let late = (0..chosen.len()).filter(|&node| {
+            chosen[node] && matches!(self.fitness(node), Fitness::LateMember | Fitness::StallingMember)
+        });
         late.map(|node| self.detector.nodes[node].member.id).collect()
     }
 

@@ -224,6 +224,22 @@ fn a_member_that_is_frozen_for_three_seconds_again_and_again_is_always_back_with
 }
 
 #[test]
+fn a_long_probation_is_cut_short_only_to_replace_a_member_that_stalls() {
+    for (lag_ms, is_replaced) in [(60, false), (400, true)] {
+        let mut rig = Rig::new(4);
+        for _ in 0..2 {
+            rig.run_until_calm();
+            rig.freeze(4);
+            rig.run_until(500, |rig| !rig.is_active(4));
+            rig.thaw(4);
+        }
+        rig.host(3).lag_ms = lag_ms;
+        rig.run(2000);
+        assert_eq!((rig.is_active(3), rig.is_active(4)), (!is_replaced, is_replaced), "{lag_ms} ms");
+    }
+}
+
+#[test]
 fn a_member_that_pauses_once_a_second_is_tried_only_once_more() {
     let mut rig = Rig::new(5);
     for _ in 0..30 {
