@@ -41,6 +41,7 @@ const FINGERPRINTS: &[&str] = &[
     "1649d6099afd930f",
     "486a07431c643a1a",
     "057a4e305447e14b",
+    "ac1d4d3e8883507c",
 ];
 
 #[test]
