@@ -34,7 +34,9 @@ impl RelayHealth {
         let elapsed = self.last_poll.replace(looked).map_or(Duration::ZERO, |last| looked - last);
         match &mut self.spell {
             _ if quiet < PATIENCE => {
-                let worn = |lag: Duration| lag.min(LAG_LIMIT).saturating_sub(elapsed.min(WATCH_INTERVAL) / 3);
+                // The end of a spell is no prompt time, or spells that follow each other would hardly add up.
+                let prompt = if self.spell.is_some() { Duration::ZERO } else { elapsed.min(WATCH_INTERVAL) };
+                let worn = |lag: Duration| lag.min(LAG_LIMIT).saturating_sub(prompt / 3);
                 self.lag = worn(self.lag + self.added());
                 self.long_lag = worn(self.long_lag + self.added_if_long());
                 self.spell = None;
