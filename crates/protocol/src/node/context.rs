@@ -6,7 +6,7 @@ use crate::model::activity::Totals;
 use crate::model::ids::{JobId, MemberIndex, ShardId};
 use crate::model::job::{Job, ScanCommand};
 use crate::node::busiest::Busiest;
-use crate::node::delays::{Clock, Delays, Gauge};
+use crate::node::delays::{Clock, Delays, Gauge, Part};
 use crate::node::scan::Scan;
 use crate::wire::message::{self, MetadataVersion, Response};
 use crate::wire::tags;
@@ -138,11 +138,11 @@ impl Shared {
 
     /// Begins afresh to time the active members of `map`.
     pub fn time_cuts_under(&mut self, map: &Map) {
-        let machines = map
+        let parts = map
             .indexes()
             .zip(&map.members)
-            .map(|(index, it)| map.is_active(index).then_some(it.machine.as_str()));
-        self.cut_delays = Delays::new(self.clock.now, machines.map(|machine| (Gauge::default(), machine)));
+            .map(|(index, it)| if map.is_active(index) { Part::Active(&it.machine) } else { Part::None });
+        self.cut_delays = Delays::new(self.clock.now, parts.map(|part| (Gauge::default(), part)));
     }
 
     pub fn respond(&mut self, rpc: RpcId, response: &Response) {

@@ -85,29 +85,44 @@ impl Gauge {
     }
 }
 
+/// What a node's responses say about what is usual, and on which machine it is.
+#[derive(Clone, Copy, Debug)]
+pub enum Part<'a> {
+    Active(&'a str),
+    /// It can only lower what is usual. If it could raise that, a few that are late would vouch for each other.
+    /// If it did not count, so would two of the last three that are active.
+    Reserve(&'a str),
+    None,
+}
+
 /// The gauges of the nodes that are compared with each other.
 #[derive(Debug, Default)]
 pub struct Delays {
     pub gauges: Vec<Gauge>,
     /// A node whose responses may take so much longer than those of the others.
     pub slack: Option<(usize, Duration)>,
-    /// For each machine, which of the gauges are on it.
-    machines: Vec<Vec<usize>>,
+    /// For each machine, which of the gauges are on it. The second list has the reserves too.
+    machines: [Vec<Vec<usize>>; 2],
     charged_at: Time,
     scratch: Vec<Duration>,
 }
 
 impl Delays {
-    /// Each node has its gauge so far, and its machine unless it is left out of the comparison.
-    pub fn new<'a>(now: Time, nodes: impl Iterator<Item = (Gauge, Option<&'a str>)>) -> Delays {
-        let (mut gauges, mut machines) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-        for (gauge, machine) in nodes {
-            if let Some(machine) = machine {
-                machines.entry(machine).or_default().push(gauges.len());
+    /// Each node has its gauge so far, and the part that it takes in the comparison.
+    pub fn new<'a>(now: Time, nodes: impl Iterator<Item = (Gauge, Part<'a>)>) -> Delays {
+        let (mut gauges, mut active, mut all) =
+            (Vec::new(), BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
+        for (gauge, part) in nodes {
+            if let Part::Active(machine) = part {
+                active.entry(machine).or_default().push(gauges.len());
+            }
+            if let Part::Active(machine) | Part::Reserve(machine) = part {
+                all.entry(machine).or_default().push(gauges.len());
             }
             gauges.push(gauge);
         }
-        Delays { gauges, machines: machines.into_values().collect(), charged_at: now, ..Delays::default() }
+        let machines = [active, all].map(|machines| machines.into_values().collect());
+        Delays { gauges, machines, charged_at: now, ..Delays::default() }
     }
 
     /// The worst figure among the machines that are taken to be well: all but a quarter, or all but three if that is
@@ -115,10 +130,15 @@ impl Delays {
     /// Each machine counts once, with its best node.
     fn yardstick(&mut self, figure: impl Fn(&Gauge) -> Duration) -> Duration {
         let best = |nodes: &Vec<usize>| nodes.iter().map(|&node| figure(&self.gauges[node])).min();
-        self.scratch.clear();
-        self.scratch.extend(self.machines.iter().filter_map(best));
-        let Some(last) = self.scratch.len().checked_sub(1) else { return Duration::ZERO };
-        *self.scratch.select_nth_unstable((last * 3 / 4).min(last.saturating_sub(3)).max(last / 2)).1
+        let of_list = |machines: &Vec<Vec<usize>>| {
+            self.scratch.clear();
+            self.scratch.extend(machines.iter().filter_map(best));
+            let last = self.scratch.len().checked_sub(1)?;
+            Some(
+                *self.scratch.select_nth_unstable((last * 3 / 4).min(last.saturating_sub(3)).max(last / 2)).1,
+            )
+        };
+        self.machines.iter().filter_map(of_list).min().unwrap_or_default()
     }
 
     /// The longest response time of a machine that is well.

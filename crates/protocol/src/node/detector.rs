@@ -10,7 +10,7 @@ use crate::map::{Cause, Map, Member, Standing};
 use crate::model::ids::{MemberIndex, NodeId};
 use crate::model::limits::MEMBERS_MAX;
 use crate::node::context::{Shared, purpose};
-use crate::node::delays::{Delays, Gauge};
+use crate::node::delays::{Delays, Gauge, Part};
 use crate::timing::{
     DELAY_LIMIT, DELAY_MEMORY, LOST_AFTER, PROBATION, PROBATION_AFTER_RELAPSE, PROBE_INTERVAL, PROBE_SPACING,
     RELAPSE_WITHIN, SILENCE_LIMIT,
@@ -161,10 +161,13 @@ impl FailureDetector {
     }
 
     fn observe(&mut self, now: Time, nodes: Vec<(Observed, Gauge)>) {
-        // Only the active members say what is usual, or a few that are late would vouch for each other.
-        let is_active = |index| self.map.indexes().nth(index).is_some_and(|it| self.map.is_active(it));
         let gauges = nodes.iter().enumerate().map(|(index, (observed, gauge))| {
-            (*gauge, is_active(index).then_some(observed.member.machine.as_str()))
+            let part = match self.map.standings.get(index) {
+                Some(Standing { trailing: None, .. }) => Part::Active(&observed.member.machine),
+                Some(_) => Part::Reserve(&observed.member.machine),
+                None => Part::None,
+            };
+            (*gauge, part)
         });
         self.probes = Delays::new(now, gauges);
         self.nodes = nodes.into_iter().map(|(observed, _)| observed).collect();

@@ -104,6 +104,19 @@ fn two_slow_machines_of_five_trail_but_three_are_what_is_usual() {
 }
 
 #[test]
+fn two_slow_machines_of_the_last_three_are_compared_with_those_that_trail() {
+    let mut rig = Rig::new(5);
+    for _ in 0..2 {
+        rig.run_until_calm();
+        [4, 5].into_iter().for_each(|node| rig.freeze(node));
+        rig.run_until(500, |rig| !rig.is_active(4) && !rig.is_active(5));
+        [4, 5].into_iter().for_each(|node| rig.thaw(node));
+    }
+    [2, 3].into_iter().for_each(|node| rig.host(node).lag_ms = 400);
+    rig.run_until(3000, |rig| !rig.is_active(2) && !rig.is_active(3));
+}
+
+#[test]
 fn a_shard_whose_replicas_are_all_late_gets_another_so_that_all_three_can_trail() {
     let mut rig = Rig::with_many_shards(7);
     let table = rig.create(512);
