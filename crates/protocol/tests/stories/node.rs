@@ -224,6 +224,22 @@ fn a_node_emptied_for_a_new_cluster_ignores_late_news_of_the_old_one() {
     assert_eq!(newcomer.serves(&new), None);
 }
 
+/// A first map needs no metadata, so the node would serve it with no tables.
+#[test]
+fn a_node_emptied_for_a_new_cluster_does_not_open_the_first_map_of_the_old_one_again() {
+    let mut founding = Configuration { founders: [1, 2, ME].map(member).into(), ..Configuration::default() };
+    founding.open_first_map(CLUSTER);
+    let (mut founder, first) = (Newcomer::start(), Arc::clone(founding.map().unwrap()));
+    founder.open(&first);
+    assert!(founder.serves(&first).is_some());
+    founder
+        .node
+        .config_store_holds(Some(Configuration { proposed: first.epoch, ..Configuration::default() }));
+    founder.drive();
+    founder.open(&first);
+    assert_eq!(founder.serves(&first), None);
+}
+
 #[test]
 fn a_writers_inbox_is_given_back_when_it_is_evicted_or_its_epoch_ends() {
     let maps = [map(1, &[1, 2, 3], 3), map(2, &[1, 2, ME], 2), map(3, &[1, 2, ME], 2)];

@@ -241,7 +241,7 @@ impl Reconfiguration {
             // An operator who clears the store, to restore a checkpoint, brings every node back here. But the
             // response may also have been overtaken by the first map.
             if replica.map().is_none_or(|map| map.epoch <= proposed) {
-                replica.wipe(shared)?;
+                replica.wipe(shared, proposed)?;
                 self.end_proposal();
                 self.detector = None;
                 self.obstacle = None;

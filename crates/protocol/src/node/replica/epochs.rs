@@ -118,7 +118,10 @@ impl Replica {
         let (map, old) = (&opened.map, self.map());
         let is_same_cluster = old.is_none_or(|old| old.cluster == map.cluster);
         let fits = |old: &Arc<Map>| !is_same_cluster || old.shards.len() == map.shards.len();
-        if old.is_some_and(|old| old.epoch >= map.epoch || !fits(old)) || !opened.is_sound() {
+        if map.epoch <= self.wiped
+            || old.is_some_and(|old| old.epoch >= map.epoch || !fits(old))
+            || !opened.is_sound()
+        {
             return Ok(false);
         }
         self.stop(shared)?;
@@ -197,8 +200,9 @@ impl Replica {
         metadata.begin(epoch);
     }
 
-    /// Forgets a cluster that is gone.
-    pub fn wipe(&mut self, shared: &mut Shared) -> io::Result<()> {
+    /// Forgets a cluster that is gone, and that got no further than the epoch `last`.
+    pub fn wipe(&mut self, shared: &mut Shared, last: Epoch) -> io::Result<()> {
+        self.wiped = last;
         self.stop(shared)?;
         self.give_up_everything(shared);
         self.opened = None;

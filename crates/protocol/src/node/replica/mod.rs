@@ -51,6 +51,8 @@ pub struct Replica {
     settings: Settings,
     /// R10: it ignores every step of an earlier epoch than this.
     pub sealed: Epoch,
+    /// The maps up to this epoch are of a cluster that is gone. Its other nodes may not know that yet.
+    wiped: Epoch,
     /// The last map that it knows of.
     pub opened: Option<Arc<Opened>>,
     membership: Option<Membership>,
@@ -78,7 +80,16 @@ impl Membership {
 impl Replica {
     pub fn new(memory: Memory, settings: Settings) -> Replica {
         let (sealed, floor) = (Epoch(0), CutNumber(0));
-        Replica { memory, settings, sealed, opened: None, membership: None, settled: None, floor }
+        Replica {
+            memory,
+            settings,
+            sealed,
+            wiped: Epoch(0),
+            opened: None,
+            membership: None,
+            settled: None,
+            floor,
+        }
     }
 
     pub fn map(&self) -> Option<&Arc<Map>> {
