@@ -37,6 +37,8 @@ pub struct View {
     /// A direct queue to a member on this client's machine. Reads keep to `peers`, since a round whose
     /// first request came early would find an older state, and have to go back for it more often.
     pub local_node: Option<Peer>,
+    /// Whether this client's machine has never been seen to have a member, not even one that trails.
+    pub is_apart: bool,
     pub takes_updates: bool,
     /// Whether any table has lost records.
     pub has_losses: bool,

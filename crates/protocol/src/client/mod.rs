@@ -256,8 +256,11 @@ impl ClientEngine {
             .map(|member| &map.members[member.index()])
             .find(|member| Some(&member.machine) == self.machine.as_ref());
         let local_node = local.map(|member| outbox.direct_peer(member.address));
+        let is_apart = self.view.as_ref().is_none_or(|old| old.is_apart)
+            && map.members.iter().all(|member| Some(&member.machine) != self.machine.as_ref());
         let takes_updates = map.takes_updates();
-        let view = self.view.insert(View { metadata, peers, local_node, takes_updates, has_losses });
+        let view =
+            self.view.insert(View { metadata, peers, local_node, is_apart, takes_updates, has_losses });
         if dropped || has_losses {
             self.reader.fail_unusable(&mut self.shared, view);
         }

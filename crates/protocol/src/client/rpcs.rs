@@ -281,7 +281,8 @@ impl Rpcs {
     }
 
     /// The witnesses cannot see that a link between two other machines is down, so the local node is told.
-    /// A client with no local node tells a witness, and only of one machine. If it misses more, the fault is its own.
+    /// A client on a machine with no member tells a witness, and only of one machine. If it misses more, the fault is
+    /// its own. One beside a node that is not active tells nobody, since that may stand aside for the same link.
     fn complain(&self, shared: &Shared, view: &View, outbox: &mut Outbox) {
         let is_silent =
             |(_, since): &(_, &Option<Time>)| since.is_some_and(|since| shared.now >= since + SILENCE_LIMIT);
@@ -292,7 +293,7 @@ impl Rpcs {
             map.active().filter(|it| silent.contains(&map.members[it.index()].address)).collect();
         let witness = || {
             let witness = map.witnesses().iter().find(|witness| !accused.contains(witness))?;
-            (map.machines_of(accused.iter().copied()) == 1).then(|| view.peer(*witness))
+            (view.is_apart && map.machines_of(accused.iter().copied()) == 1).then(|| view.peer(*witness))
         };
         if let Some(told) = view.local_node.or_else(witness).filter(|_| !accused.is_empty()) {
             let members = accused.iter().map(|member| map.members[member.index()].id).collect();
