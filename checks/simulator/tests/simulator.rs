@@ -79,7 +79,7 @@ fn scripts_that_failed_once_strike_all_their_faults_and_pass() {
         report.violation = report.violation.or(has_missed.then(|| format!("it missed {:?}", report.missed)));
         report
     });
-    assert!(summary.runs >= 102, "{summary}");
+    assert!(summary.runs >= 109, "{summary}");
 }
 
 #[test]

@@ -12,7 +12,9 @@ use farline_protocol::map::Map;
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::common::{self, Sandbox, SetOnDrop, calm_map, export, json, signal, succeed, wait_until};
+use crate::common::{
+    self, Sandbox, SetOnDrop, calm_map, export, has_stepped_aside_since, json, signal, succeed, wait_until,
+};
 
 /// Neither fills its last row of shards, and the first takes several steps of a scan in each.
 const WIDE_RECORDS: u64 = 200_003;
@@ -86,17 +88,21 @@ impl Lab {
     }
 
     /// Runs a checkpoint or a verification until its report `is_full`. One that is not fails the test, unless it
-    /// has the excuse that the map changed under it.
+    /// has the excuse that a member stepped aside meanwhile.
     #[track_caller]
     pub fn with_every_member<T: Debug>(
         &self,
         mut step: impl FnMut() -> T,
         is_full: impl Fn(&T) -> bool,
     ) -> T {
-        let mut full = None;
+        let (first, mut full) = (self.map(), None);
         wait_until("every member has taken part", || {
             let (before, report) = (calm_map(&self.name()), step());
-            assert!(is_full(&report) || self.map().epoch != before.epoch, "nobody trailed: {report:?}");
+            assert_eq!(before.members, first.members, "the members have changed");
+            assert!(
+                is_full(&report) || has_stepped_aside_since(&self.name(), &before),
+                "nobody trailed: {report:?}"
+            );
             full = Some(report).filter(&is_full);
             full.is_some()
         });

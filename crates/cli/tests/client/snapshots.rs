@@ -5,7 +5,9 @@ use farline_admin::local::{LocalCluster, Plan};
 use farline_transport::Disorder;
 
 use crate::common::bank::Bank;
-use crate::common::{Sandbox, cluster, cluster_with, connect, fail, map, wait_until};
+use crate::common::{
+    Sandbox, cluster, cluster_with, connect, fail, has_stepped_aside_since, map, wait_until,
+};
 
 /// Several times what [`forgetful_cluster`] can keep, and more than an export has in flight.
 const MANY_ACCOUNTS: u64 = 80_000;
@@ -34,10 +36,10 @@ fn for_each_way(
 ) {
     let [free, pinned @ ..] = WAYS;
     wait_until("a free snapshot has lasted", || {
-        let epoch = map(cluster.name()).epoch;
+        let before = map(cluster.name());
         match round(free) {
             Ok(()) => true,
-            Err(Error::SnapshotTooOld) if map(cluster.name()).epoch != epoch => false,
+            Err(Error::SnapshotTooOld) if has_stepped_aside_since(cluster.name(), &before) => false,
             Err(error) => panic!("{error}"),
         }
     });

@@ -18,7 +18,7 @@ use std::{env, fs};
 use farline::{Client, CommitStep, Completion, Options, Outcome, Schema, Table, Type, Update};
 use farline_admin::local::{LocalCluster, Plan};
 use farline_config::ClusterName;
-use farline_protocol::map::{Configuration, Map};
+use farline_protocol::map::{Cause, Configuration, Map};
 use farline_transport::Disorder;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -61,6 +61,17 @@ pub fn calm_map(cluster: &str) -> Map {
         seen.active().count() == seen.members.len() && !seen.is_rebuilding()
     });
     seen
+}
+
+/// Whether the map has changed, in a test that harms no node. A member may have stepped aside, but one that has died
+/// or been given up fails the test, so that trying again does not hide it.
+#[track_caller]
+pub fn has_stepped_aside_since(cluster: &str, before: &Map) -> bool {
+    let after = map(cluster);
+    let causes = Vec::from_iter(after.indexes().filter_map(|member| after.cause(member)));
+    assert!(causes.iter().all(|&cause| cause == Cause::Late), "members trail as {causes:?}");
+    assert_eq!(after.members, before.members, "the members have changed");
+    after.epoch != before.epoch
 }
 
 /// Options for a client that stands still in a commit, with its locks taken. It says so on the receiver,

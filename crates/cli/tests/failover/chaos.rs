@@ -61,6 +61,8 @@ fn a_cluster_that_is_named_is_left_whole_and_serving() {
     // A healthy member may have stepped aside since, but then it keeps its shards, and comes back.
     assert!(after.indexes().all(|member| matches!(after.cause(member), None | Some(Cause::Late))));
     assert_eq!((after.members.len(), after.short_shards()), (5, 0));
+    let mut followers = after.shards.iter().flat_map(|shard| &shard.followers);
+    assert!(followers.all(|follower| follower.is_complete), "a replica is still being copied");
     assert_eq!(wait_until_whole(cluster.name(), 5).members, after.members);
     assert!(connect(&cluster).tables().unwrap().is_empty());
     assert!(after.members.iter().any(|member| !cluster.pids().contains(&member.pid)));

@@ -16,11 +16,15 @@ use farline_protocol::model::slot::{LOCK_OFFSET, Lock};
 use farline_protocol::model::table::Shape;
 use farline_protocol::wire::layout::table_region;
 use farline_transport::Disorder;
+use farline_verbs::Fault;
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 
 use crate::common::wire::Wire;
-use crate::common::{PATIENCE, cluster, connect, map, signal, this_test, wait_until, wait_until_stopped};
+use crate::common::{
+    PATIENCE, cluster, connect, has_stepped_aside_since, map, signal, this_test, wait_until,
+    wait_until_stopped,
+};
 use crate::writer::{self, Moment, Trap, Writer, unless_paused};
 use crate::{Fate, LONG_PAUSE, SETTLING_LIMIT, SHORT_PAUSE};
 
@@ -141,7 +145,10 @@ fn locks_held(wire: &mut Wire, map: &Map, shape: Shape, ids: &[u64]) -> Option<u
         let word = wire.try_request(primary, map.reader_key(), |request| {
             request.read(table_region(shape.table), 1, [place.offset() + LOCK_OFFSET]);
         });
-        Some(usize::from(word.ok()? != [Lock::FREE.0]))
+        match word {
+            Err(Fault::KeyRejected) => None,
+            word => Some(usize::from(word.unwrap() != [Lock::FREE.0])),
+        }
     };
     ids.iter().map(is_held).sum()
 }
@@ -247,7 +254,7 @@ fn run_every_step(fate: Fate) {
 /// Runs all cases side by side, each on a thread that bears its name. Returns whether they were the hard ones.
 fn run_cases(fate: Fate) -> bool {
     let (test, cluster) = (&this_test(), &cluster(Disorder::Harsh));
-    let epoch = map(cluster.name()).epoch;
+    let before = map(cluster.name());
     let seen: Vec<Seen> = thread::scope(|scope| {
         let mut cases = Vec::new();
         for (index, step) in CommitStep::ALL.iter().enumerate() {
@@ -259,7 +266,7 @@ fn run_cases(fate: Fate) -> bool {
         cases.into_iter().map(|case| case.unwrap().join().unwrap()).collect()
     });
     if !seen.iter().all(|seen| seen.were_locks_seen) || !seen.iter().any(|seen| seen.rival_met_a_lock) {
-        assert_ne!(map(cluster.name()).epoch, epoch, "no writer was stopped with its locks");
+        assert!(has_stepped_aside_since(cluster.name(), &before), "no writer was stopped with its locks");
         return false;
     }
     assert!(seen.iter().any(|seen| seen.guarded_happened), "no writer was stopped late enough to commit");
