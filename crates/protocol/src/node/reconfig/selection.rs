@@ -167,7 +167,29 @@ impl<'a> View<'a> {
         for node in dispensable {
             leave_out(&mut chosen, node);
         }
+        // The workers beside the end that gave way still need the other end, so that goes too if it can be spared.
+        for node in 0..self.map().members.len() {
+            if !chosen[node] && fitness[node] <= Fitness::Reserve {
+                let others: Vec<_> =
+                    self.only_machine_missed_by(node).filter(|&other| chosen[other]).collect();
+                for other in others {
+                    leave_out(&mut chosen, other);
+                }
+            }
+        }
         Ok(chosen)
+    }
+
+    /// The members that `node` says it cannot reach, if they are all on one machine.
+    fn only_machine_missed_by(&self, node: usize) -> impl Iterator<Item = usize> {
+        let missed = self
+            .detector
+            .broken_links
+            .iter()
+            .filter(move |(from, _)| from.index() == node)
+            .map(|&(_, to)| to);
+        let is_one = self.map().machines_of(missed.clone()) == 1;
+        missed.filter(move |_| is_one).map(MemberIndex::index)
     }
 
     /// The `chosen` members with a broken link to another, in the order in which they should give way. Neither end

@@ -39,11 +39,12 @@ impl Search {
         self.caught_up_at.is_some()
     }
 
-    /// Whether all have said that they lack the next cut. Nobody waits for another member that has been given up.
+    /// Whether all have said that they lack the next cut. Nobody waits for another member that is being replaced.
     pub fn has_failed(&self, role: &Role) -> bool {
-        let is_given_up = |member| member != role.me && role.map.cause(member) == Some(Cause::Lost);
+        let is_being_replaced =
+            |member| member != role.me && matches!(role.map.cause(member), Some(Cause::Lost | Cause::Behind));
         self.source.is_none()
-            && role.map.indexes().all(|member| self.lacking.contains(&member) || is_given_up(member))
+            && role.map.indexes().all(|member| self.lacking.contains(&member) || is_being_replaced(member))
     }
 
     /// All that it has heard was about a cut that the follower has now had.
