@@ -74,6 +74,11 @@ impl World {
         else {
             return Ok(());
         };
+        let served = self.maps.partition_point(|(opened, _)| opened <= started).saturating_sub(1);
+        if served > self.watch.last_map_served {
+            self.watch.last_map_served = served;
+            self.watch.reconsider();
+        }
         let tables = &self.workload.tables;
         for &(cell, bit) in additions {
             let place = tables.place(tables.record_of(cell));

@@ -70,6 +70,15 @@ impl World {
         let mut holders_of_shards: BTreeSet<_> =
             map.shards.iter().map(|placement| needed(placement.serving())).collect();
         holders_of_shards.insert(needed(map.witnesses()));
+        // A replica is listed as serving before it has caught up. So until an update shows that it has, a group also
+        // needs a holder of the earlier maps, for the log. That excuses nothing unless three machines are missing.
+        let earlier = &self.maps[self.watch.last_map_served..self.maps.len().saturating_sub(1)];
+        for (_, old) in earlier.iter().filter(|(_, old)| old.takes_updates()) {
+            let bit = |holder: &MemberIndex| {
+                map.index_of(old.members[holder.index()].id).map_or(0, |member| of_member[member.index()])
+            };
+            holders_of_shards.extend(old.shards.iter().map(|it| vec![it.holders.iter().map(bit).sum()]));
+        }
         if map.witnesses().iter().all(|&member| self.is_dead(map, member)) {
             // Only another process at its address shows that a witness is not merely cut off.
             let successor = |it: &MemberIndex| {

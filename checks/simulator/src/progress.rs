@@ -39,6 +39,8 @@ pub struct Watch {
     pub crashed: BTreeSet<Machine>,
     /// Whether links have failed since then, which may get a healthy node dropped.
     pub links_failed: bool,
+    /// The latest map, by its place among all, in or after which an update is known to have committed.
+    pub last_map_served: usize,
     /// How many faults have the workers ask for more than the machines can do.
     pub overloads: usize,
     pub longest_stall: Duration,
