@@ -483,7 +483,8 @@ fn turn(view: &View, chosen: &[bool], me: NodeId, replica: &Replica) -> Option<D
         (view.map(), view.map().index_of(me).filter(|_| can_coordinate(view.map(), me, replica))?);
     // What only another witness has seen may be the fault of that witness, or of one link.
     let sequencer = map.sequencer().index();
-    let is_urgent = !chosen[sequencer] || view.is_half_changed();
+    let ends_a_shortage = !map.makes_cuts() && view.machines(chosen) >= COPIES;
+    let is_urgent = !chosen[sequencer] || view.is_half_changed() || ends_a_shortage;
     if me.index() != sequencer && !is_urgent && !view.statuses[sequencer]?.wants_change {
         return None;
     }
