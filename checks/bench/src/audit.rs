@@ -8,6 +8,7 @@ use farline::{Client, Table};
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
+use crate::dataset::Limit;
 use crate::intent_log::Page;
 use crate::part::Part;
 use crate::record::{Record, Word};
@@ -116,6 +117,18 @@ pub fn inspect(
                     tally.find(Violation::TornRecord, format!("record {id} was left as {:x?}", record.0));
                 }
                 books.fingerprint -= keys.fingerprint(id, &record);
+                if let Some(Limit { places, is_popular }) = part.dataset.limit(id) {
+                    let size = record.count();
+                    if size > places {
+                        let description =
+                            format!("community {id} was left with {size} members in {places} places");
+                        tally.find(Violation::LeftOverLimit, description);
+                    }
+                    if is_popular {
+                        tally[Count::PopularMembers] += size.min(places);
+                        tally[Count::PopularPlaces] += places;
+                    }
+                }
                 if id < vertices {
                     books.imbalance += keys.imbalance(id, &record);
                     if has_accounts && record.balance().cast_signed() < 0 {

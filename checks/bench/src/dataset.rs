@@ -15,6 +15,8 @@ pub const FIRST_BALANCE: u64 = 100;
 pub const GROUP_SIZE: u64 = 6;
 /// After the vertices, each worker has a closed group, a beacon, and the beacon's source.
 const RECORDS_PER_WORKER: u64 = GROUP_SIZE + 2;
+/// In `bounded`, one community in this many is popular.
+const POPULAR_PERIOD: u64 = 10;
 
 /// Records between which balance is moved, and to or from no other.
 #[derive(Clone, Copy, Debug)]
@@ -34,11 +36,19 @@ impl ClosedSet {
     }
 }
 
+/// The most members that a community may have.
+#[derive(Clone, Copy)]
+pub struct Limit {
+    pub places: u64,
+    pub is_popular: bool,
+}
+
 pub struct Dataset {
     pub keys: Keys,
     pub vertices: u64,
     pub record_count: u64,
     communities: u64,
+    has_limits: bool,
     vertex_ranks: Zipf,
     vertex_ids: Scramble,
     community_ranks: Zipf,
@@ -56,7 +66,11 @@ impl Dataset {
         let (vertex_skew, community_skew) = match settings.workload {
             Workload::Uniform => (0.0, 0.0),
             Workload::Contended => (0.99, 0.9),
-            Workload::Moves | Workload::HotTotal | Workload::BigReads | Workload::Lone => (0.74, 0.9),
+            Workload::Moves
+            | Workload::HotTotal
+            | Workload::BigReads
+            | Workload::Bounded
+            | Workload::Lone => (0.74, 0.9),
         };
         let community_ranks = Zipf::new(communities, community_skew);
         let seed = |purpose: u64| mix(mix(settings.seed) ^ purpose);
@@ -65,6 +79,7 @@ impl Dataset {
             vertices,
             record_count: vertices + settings.all_workers() as u64 * RECORDS_PER_WORKER,
             communities,
+            has_limits: settings.workload == Workload::Bounded,
             vertex_ranks: Zipf::new(vertices, vertex_skew),
             vertex_ids: Scramble::new(vertices, seed(2)),
             first_labels: community_ranks.deal(vertices),
@@ -93,6 +108,21 @@ impl Dataset {
 
     pub fn hottest_community(&self) -> u64 {
         self.community_ids.apply(0)
+    }
+
+    /// The limit of `id` as a community, if this run has limits. Targets are drawn as the first labels were dealt,
+    /// so a size wanders about its first value. A popular community starts full, and so stays nearly full.
+    /// Any other may double.
+    #[inline]
+    pub fn limit(&self, id: u64) -> Option<Limit> {
+        if !self.has_limits {
+            return None;
+        }
+        let rank = if id < self.vertices { self.community_ids.undo(id) } else { self.communities };
+        let members = if rank < self.communities { self.first_labels.members_of(rank) } else { 0..0 };
+        let (first_size, is_popular) =
+            (members.end - members.start, rank * POPULAR_PERIOD < self.communities);
+        Some(Limit { places: if is_popular { first_size } else { 2 * first_size }, is_popular })
     }
 
     pub fn member(&self, set: ClosedSet, index: u64) -> u64 {

@@ -11,7 +11,7 @@ use farline::{Client, Completion, Counters, Outcome, Records, Update};
 use signal_hook::consts::SIGCONT;
 
 use crate::clock::{self, SECOND_NS};
-use crate::dataset::Dataset;
+use crate::dataset::{Dataset, Limit};
 use crate::intent_log::{IntentLog, Ticket};
 use crate::record::{Change, LINE_WORDS, Record, RecordTable};
 use crate::settings::{Plant, Workload};
@@ -34,7 +34,8 @@ pub enum Answer {
     /// The records must each go through [`Driver::check`].
     Read(Records),
     Committed,
-    Refused,
+    /// With the number of a condition that did not hold.
+    Refused(usize),
     Failed,
 }
 
@@ -143,7 +144,7 @@ impl<'run> Driver<'run> {
     pub fn update(&mut self, tag: usize, kind: Kind, due_ns: u64, change: Change) -> Result<()> {
         let ticket = self.log.enter(self.dataset.keys.effect(change))?;
         let mut update = Update::new();
-        self.records.add_condition(&mut update, change);
+        self.records.add_condition(&mut update, self.with_planted_limit(change));
         for _ in 0..self.copies_to_send(tag, kind) {
             self.records.add_writes(&mut update, change);
             update.add(self.receipts.id(self.worker, ticket.page), self.receipts.bits, ticket.bit());
@@ -188,9 +189,11 @@ impl<'run> Driver<'run> {
                 Answer::Read(records)
             }
             Completion::Update { result: Ok(outcome), .. } => {
-                let committed = matches!(outcome, Outcome::Committed);
-                self.log.answer(flight.ticket, committed);
-                if committed { Answer::Committed } else { Answer::Refused }
+                self.log.answer(flight.ticket, outcome == Outcome::Committed);
+                match outcome {
+                    Outcome::Committed => Answer::Committed,
+                    Outcome::Refused { condition } => Answer::Refused(condition),
+                }
             }
             Completion::Update { result: Err(error), .. } if error.may_have_happened() => {
                 self.tally[Count::Unknown] += 1;
@@ -277,6 +280,15 @@ impl<'run> Driver<'run> {
             self.tally
                 .find(Violation::Overdrawn, format!("account {id} held {}", record.balance().cast_signed()));
         }
+        // Most records have no members, and their limits need not be worked out.
+        let size = record.count();
+        if size > 0
+            && let Some(Limit { places, .. }) = self.dataset.limit(id)
+            && size > places
+        {
+            let description = format!("community {id} was read with {size} members in {places} places");
+            self.tally.find(Violation::ReadOverLimit, description);
+        }
         Some(record)
     }
 
@@ -302,6 +314,19 @@ impl<'run> Driver<'run> {
     fn take_cpu(&mut self) {
         let before_ns = std::mem::replace(&mut self.cpu_taken_ns, clock::cpu_ns());
         self.measure(Count::CpuNanoseconds, self.cpu_taken_ns - before_ns);
+    }
+
+    /// The change as its conditions are to be sent.
+    #[inline]
+    fn with_planted_limit(&self, mut change: Change) -> Change {
+        if let Change::Move { limit: Some(limit), .. } = &mut change {
+            match self.plant {
+                Some(Plant::IgnoredLimit) => *limit = u64::MAX,
+                Some(Plant::EarlyRefusal) => *limit = limit.saturating_sub(1),
+                _ => {}
+            }
+        }
+        change
     }
 
     /// One, unless this update is to be lost or doubled. It is tried again if this one is refused.

@@ -1,4 +1,4 @@
-//! `farline bench`: six workloads, with every answer checked. See `docs/benchmarks.md`.
+//! `farline bench`: seven workloads, with every answer checked. See `docs/benchmarks.md`.
 //!
 //! This file is a run from start to finish, as one part sees it.
 
@@ -14,6 +14,7 @@ mod part;
 mod pool;
 mod probes;
 mod record;
+mod refusals;
 mod report;
 mod scramble;
 mod settings;

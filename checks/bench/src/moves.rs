@@ -7,7 +7,8 @@ use fastrand::Rng;
 use crate::clock::SECOND_NS;
 use crate::dataset::{Dataset, FIRST_BALANCE};
 use crate::driver::{Answer, Driver, Kind};
-use crate::record::Change;
+use crate::record::{Change, LABEL_CONDITION, LIMIT_CONDITION};
+use crate::refusals::{self, Sighting};
 use crate::settings::{Plant, Settings, Workload};
 use crate::tally::Count;
 
@@ -23,6 +24,8 @@ struct Visit {
     size: usize,
     of_top_vertex: bool,
     to_hottest: bool,
+    /// Set if the move was refused for the limit, and the target is being read again to check that.
+    is_checking: bool,
 }
 
 /// When an open loop's operations fall due. A backlog is only a number, however long it grows.
@@ -43,6 +46,8 @@ pub struct Moves {
     random: Rng,
     /// By tag.
     visits: Vec<Visit>,
+    /// By tag, and only in `bounded`: what the visit saw of its target, unless that was torn.
+    targets: Vec<Option<Sighting>>,
     free_tags: Vec<usize>,
     arrivals: Option<Arrivals>,
     turn: usize,
@@ -66,6 +71,7 @@ impl Moves {
             workload: settings.workload,
             random,
             visits: vec![Visit::default(); settings.window],
+            targets: vec![None; if settings.workload == Workload::Bounded { settings.window } else { 0 }],
             free_tags: (0..settings.window).collect(),
             arrivals,
             turn: 0,
@@ -133,11 +139,16 @@ impl Moves {
     pub fn answer(&mut self, driver: &mut Driver, tag: usize, answer: Answer) -> Result<()> {
         let visit = &self.visits[tag];
         match answer {
+            answer if visit.is_checking => self.check_refusal(driver, tag, answer),
             Answer::Read(records) => {
                 assert_eq!(records.len(), visit.size, "a read returns the records asked for");
                 driver.measure(Count::RecordsReadByVisits, visit.size as u64);
                 let vertex = driver.check(&records, 0, visit.ids[0], Plant::TornRecord);
-                for index in 1..visit.size {
+                let target = driver.check(&records, 1, visit.ids[1], Plant::TornRecord);
+                if let Some(sighting) = self.targets.get_mut(tag) {
+                    *sighting = target.as_ref().map(Sighting::of);
+                }
+                for index in 2..visit.size {
                     driver.check(&records, index, visit.ids[index], Plant::TornRecord);
                 }
                 // Letting go waits for all earlier stores, so it is done before the update makes many.
@@ -146,7 +157,8 @@ impl Moves {
                     let (id, from) = (visit.ids[0], vertex.label());
                     if let Some(to) = self.choose_target(visit.ids[1], from) {
                         self.visits[tag].to_hottest = to == self.hottest;
-                        let change = Change::Move { vertex: id, weight: vertex.weight(), from, to };
+                        let limit = driver.dataset.limit(to).map(|limit| limit.places);
+                        let change = Change::Move { vertex: id, weight: vertex.weight(), from, to, limit };
                         return driver.update(tag, Kind::Move, driver.now_ns, change);
                     }
                     driver.measure(Count::Stayed, 1);
@@ -157,11 +169,37 @@ impl Moves {
                 driver.measure(Count::MovesToHottest, visit.to_hottest.into());
                 driver.measure(Count::MovesOfTopVertices, visit.of_top_vertex.into());
             }
-            Answer::Refused => driver.measure(Count::Refused, 1),
+            Answer::Refused(condition) => {
+                driver.measure(Count::Refused, 1);
+                match (self.workload, condition) {
+                    (Workload::Contended, _) => {}
+                    (_, LABEL_CONDITION) => driver.measure(Count::RefusedForLabel, 1),
+                    (Workload::Bounded, LIMIT_CONDITION) => {
+                        driver.measure(Count::RefusedForLimit, 1);
+                        let target = std::iter::once(visit.ids[1]);
+                        self.visits[tag].is_checking = true;
+                        return driver.read(tag, Kind::Read, driver.now_ns, target);
+                    }
+                    _ => panic!("a move was refused for condition {condition}, which it does not have"),
+                }
+            }
             Answer::Failed => {}
         }
         self.free_tags.push(tag);
         Ok(())
+    }
+
+    /// Takes the answer to the read that follows a refusal for the limit.
+    fn check_refusal(&mut self, driver: &mut Driver, tag: usize, answer: Answer) {
+        self.visits[tag].is_checking = false;
+        let target = self.visits[tag].ids[1];
+        if let Answer::Read(records) = answer
+            && let Some(after) = driver.check(&records, 0, target, Plant::TornRecord)
+            && let Some(before) = self.targets[tag]
+        {
+            let limit = driver.dataset.limit(target).expect("the move had a limit").places;
+            refusals::check(&mut driver.tally, target, limit, before, Sighting::of(&after));
+        }
     }
 
     /// Where to move a vertex that is in `from`, unless it is there already. The hot community is

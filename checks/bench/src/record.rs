@@ -1,12 +1,13 @@
 //! The 96-byte record, the check that ties its two lines, and the two changes made to it.
 //!
 //! ```text
-//! line 0   label        total        count          balance  parent  weight
-//! line 1   label_check  total_check  balance_check  degree   filler  seal
+//! line 0   label        total        count          balance  parent    weight
+//! line 1   label_check  total_check  balance_check  degree   arrivals  seal
 //! ```
 //!
 //! Every check depends on the record's id, so another record's bytes fail it too. Those of the
-//! totals are linear, so that additions can keep them true. All arithmetic wraps.
+//! totals are linear, so that additions can keep them true. All arithmetic wraps. Only `bounded` adds
+//! to `arrivals`, which starts at a random value.
 
 use std::num::Wrapping;
 
@@ -22,6 +23,11 @@ pub const LINE_WORDS: usize = 6;
 
 const TOTAL_FACTOR: Word = Wrapping(0x9e37_79b9_7f4a_7c15);
 const COUNT_FACTOR: Word = Wrapping(0xc2b2_ae3d_27d4_eb4f);
+const ARRIVAL_FACTOR: Word = Wrapping(0x1656_67b1_9e37_79f9);
+
+/// A move's conditions, by the numbers with which a refusal names them.
+pub const LABEL_CONDITION: usize = 0;
+pub const LIMIT_CONDITION: usize = 1;
 
 /// A record's fields, in the order in which they are stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,13 +62,17 @@ impl Record {
     pub fn weight(&self) -> u64 {
         self.0[5]
     }
+
+    pub fn arrivals(&self) -> u64 {
+        self.0[10]
+    }
 }
 
 /// An update, as the workloads think of it.
 #[derive(Clone, Copy)]
 pub enum Change {
-    /// On condition that the vertex is still in `from`.
-    Move { vertex: u64, weight: u64, from: u64, to: u64 },
+    /// On condition that the vertex is still in `from`, and that `to` has fewer members than `limit`.
+    Move { vertex: u64, weight: u64, from: u64, to: u64, limit: Option<u64> },
     /// From one balance to another; if `guarded`, on condition that the source holds enough.
     Transfer { from: u64, to: u64, amount: u64, guarded: bool },
 }
@@ -80,8 +90,8 @@ impl Keys {
     pub fn build(self, id: u64, contents: Contents) -> Record {
         let Contents { label, weight, total, count, balance } = contents;
         let key = self.of(id);
-        let (parent, degree, filler) = (id, 1 + key.0 % 1000, mix(key.0));
-        let mut record = Record([label, total, count, balance, parent, weight, 0, 0, 0, degree, filler, 0]);
+        let (parent, degree, arrivals) = (id, 1 + key.0 % 1000, mix(key.0));
+        let mut record = Record([label, total, count, balance, parent, weight, 0, 0, 0, degree, arrivals, 0]);
         [record.0[6], record.0[7], record.0[8], record.0[11]] = checks(key, &record);
         record
     }
@@ -103,7 +113,7 @@ impl Keys {
     pub fn effect(self, change: Change) -> Word {
         let shift = |from, to, amount| (self.of(to) - self.of(from)) * Wrapping(amount);
         match change {
-            Change::Move { vertex, weight, from, to } => {
+            Change::Move { vertex, weight, from, to, .. } => {
                 let key = self.of(vertex);
                 label_check(key, to) - label_check(key, from) + shift(from, to, weight)
             }
@@ -132,9 +142,10 @@ fn holding(total: u64, count: u64) -> Word {
 /// What `label_check`, `total_check`, `balance_check` and `seal` must be.
 #[inline]
 fn checks(key: Word, record: &Record) -> [u64; 4] {
-    let [label, total, count, balance, parent, weight, _, _, _, degree, filler, _] = record.0;
-    let seal = key + holding(parent, weight) + holding(degree, filler) * TOTAL_FACTOR * TOTAL_FACTOR;
-    [label_check(key, label).0, (key + holding(total, count)).0, (key + holding(balance, 0)).0, seal.0]
+    let [label, total, count, balance, parent, weight, _, _, _, degree, arrivals, _] = record.0;
+    let seal = key + holding(parent, weight) + holding(degree, 0) * TOTAL_FACTOR * TOTAL_FACTOR;
+    let total_check = key + holding(total, count) + Wrapping(arrivals) * ARRIVAL_FACTOR;
+    [label_check(key, label).0, total_check.0, (key + holding(balance, 0)).0, seal.0]
 }
 
 pub fn schema(workload: Workload) -> Schema {
@@ -143,13 +154,16 @@ pub fn schema(workload: Workload) -> Schema {
         Workload::Contended => schema.plain(name, Type::U64),
         _ => schema.counter(name, Type::U64),
     };
-    let schema =
-        Schema::new().plain("label", Type::U64).counter("total", Type::U64).counter("count", Type::U64);
+    let schema = Schema::new().plain("label", Type::U64).counter("total", Type::U64);
+    let schema = match workload {
+        Workload::Bounded => schema.plain("count", Type::U64),
+        _ => schema.counter("count", Type::U64),
+    };
     let schema = balance(schema, "balance").plain("parent", Type::U64).plain("weight", Type::U64);
     let schema = schema.plain("label_check", Type::U64).counter("total_check", Type::U64);
     balance(schema, "balance_check")
         .plain("degree", Type::U64)
-        .plain("filler", Type::U64)
+        .counter("arrivals", Type::U64)
         .plain("seal", Type::U64)
 }
 
@@ -161,6 +175,7 @@ pub struct RecordTable {
     label_check: Field<u64>,
     total: Field<u64>,
     count: Field<u64>,
+    arrivals: Field<u64>,
     total_check: Field<u64>,
     balance: Field<u64>,
     balance_check: Field<u64>,
@@ -174,6 +189,7 @@ impl RecordTable {
             label_check: table.field("label_check")?,
             total: table.field("total")?,
             count: table.field("count")?,
+            arrivals: table.field("arrivals")?,
             total_check: table.field("total_check")?,
             balance: table.field("balance")?,
             balance_check: table.field("balance_check")?,
@@ -184,8 +200,11 @@ impl RecordTable {
     #[inline]
     pub fn add_condition(&self, update: &mut Update, change: Change) {
         match change {
-            Change::Move { vertex, from, .. } => {
+            Change::Move { vertex, from, to, limit, .. } => {
                 update.require(vertex, self.label, Comparison::Equal, from);
+                if let Some(limit) = limit {
+                    update.require(to, self.count, Comparison::Less, limit);
+                }
             }
             Change::Transfer { from, amount, guarded: true, .. } => {
                 update.require(from, self.balance, Comparison::GreaterOrEqual, amount);
@@ -201,10 +220,16 @@ impl RecordTable {
             update.add(to, field, amount);
         };
         match change {
-            Change::Move { vertex, weight, from, to } => {
+            Change::Move { vertex, weight, from, to, limit } => {
                 shift(from, to, self.total, weight);
                 shift(from, to, self.count, 1);
-                shift(from, to, self.total_check, holding(weight, 1).0);
+                let mut checked = holding(weight, 1);
+                update.add(from, self.total_check, (-checked).0);
+                if limit.is_some() {
+                    update.add(to, self.arrivals, 1);
+                    checked += ARRIVAL_FACTOR;
+                }
+                update.add(to, self.total_check, checked.0);
                 let check = label_check(self.keys.of(vertex), to).0;
                 update.set(vertex, self.label, to).set(vertex, self.label_check, check);
             }

@@ -24,6 +24,8 @@ pub struct Report {
 
     moves_per_s: f64,
     refused_per_s: f64,
+    refused_for_label_per_s: f64,
+    refused_for_limit_per_s: f64,
     stayed_per_s: f64,
     reads_per_s: f64,
     visit_reads_per_s: f64,
@@ -39,6 +41,7 @@ pub struct Report {
     wire_bytes_per_move: f64,
     hottest_share: f64,
     top_vertices_share: f64,
+    popular_fill: Option<f64>,
     big_reads: Vec<SetReport>,
     timeline: Vec<u64>,
     timeline_update_max_ms: Vec<u64>,
@@ -58,6 +61,8 @@ pub struct Report {
     torn_reads_caught: u64,
     closed_sets_checked: u64,
     acknowledgements_checked: u64,
+    refusals_checked: u64,
+    refusals_checked_exactly: u64,
     records_audited: u64,
     /// How many times a check failed. One fails the run.
     pub violations: u64,
@@ -131,6 +136,8 @@ impl Report {
             rate: settings.rate,
             moves_per_s: per_second(Count::Moves),
             refused_per_s: per_second(Count::Refused),
+            refused_for_label_per_s: per_second(Count::RefusedForLabel),
+            refused_for_limit_per_s: per_second(Count::RefusedForLimit),
             stayed_per_s: per_second(Count::Stayed),
             reads_per_s: per_second(Count::RecordsRead),
             visit_reads_per_s: per_second(Count::RecordsReadByVisits),
@@ -146,6 +153,8 @@ impl Report {
             wire_bytes_per_move: nodes.wire_bytes_per_s * seconds / moves,
             hottest_share: tally[Count::MovesToHottest] as f64 / moves,
             top_vertices_share: tally[Count::MovesOfTopVertices] as f64 / moves,
+            popular_fill: (tally[Count::PopularPlaces] > 0)
+                .then(|| tally[Count::PopularMembers] as f64 / tally[Count::PopularPlaces] as f64),
             big_reads: tally.set_waits.iter().map(set_report).collect(),
             timeline: timeline(|second| second.moves),
             timeline_update_max_ms: timeline(|second| second.longest_update_ns / MILLISECOND_NS),
@@ -166,6 +175,8 @@ impl Report {
             torn_reads_caught: tally[Count::TornReadsCaught],
             closed_sets_checked: tally[Count::ClosedSetsChecked],
             acknowledgements_checked: tally[Count::AcknowledgementsChecked],
+            refusals_checked: tally[Count::RefusalsChecked],
+            refusals_checked_exactly: tally[Count::RefusalsCheckedExactly],
             records_audited: tally[Count::RecordsAudited],
             violations: tally.findings.values().map(|finding| finding.count).sum(),
             findings: tally.findings,
@@ -181,6 +192,13 @@ impl fmt::Display for Report {
             out,
             "            p50 {move_p50_ms:.3} ms, p99 {move_p99_ms:.3} ms, longest {move_max_ms:.3} ms"
         )?;
+        if let Some(fill) = self.popular_fill {
+            let Self { refused_for_limit_per_s, refused_for_label_per_s, refusals_checked, .. } = self;
+            write!(out, "limits      {refused_for_limit_per_s:.0} refused a second for want of room, ")?;
+            writeln!(out, "and {refused_for_label_per_s:.0} for a stale label")?;
+            write!(out, "            {refusals_checked} refusals for want of room checked; ")?;
+            writeln!(out, "the popular communities ended {:.1}% full", 100.0 * fill)?;
+        }
         let Self { reads_per_s, read_p50_ms, read_p99_ms, read_max_ms, .. } = self;
         writeln!(out, "reads       {reads_per_s:.0} records a second")?;
         writeln!(

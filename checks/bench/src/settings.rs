@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 
-/// The six workloads. `docs/benchmarks.md` describes each in full.
+/// The seven workloads. `docs/benchmarks.md` describes each in full.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Workload {
@@ -20,6 +20,8 @@ pub enum Workload {
     Contended,
     /// `moves`, beside readers of sets of 10 to 1,000,000 records.
     BigReads,
+    /// `moves`, on condition that the target is below its size limit; the popular ones are nearly full.
+    Bounded,
     /// One worker, one operation at a time.
     Lone,
 }
@@ -31,14 +33,15 @@ impl Workload {
         match self {
             Self::Lone => 1,
             Self::Contended => 256,
-            Self::Moves | Self::Uniform | Self::HotTotal | Self::BigReads => {
+            Self::Moves | Self::Uniform | Self::HotTotal | Self::BigReads | Self::Bounded => {
                 (records_per_worker / 20).clamp(8, 2800) as usize
             }
         }
     }
 }
 
-/// A fault that the first worker commits on purpose, once, to show that a check catches it.
+/// A fault that the first worker commits on purpose, to show that a check catches it. It does so once,
+/// but gets a limit wrong in every move, since only a few moves meet their limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
 pub enum Plant {
     /// A record's second line is replaced by that of an earlier state.
@@ -51,6 +54,10 @@ pub enum Plant {
     LostUpdate,
     /// A move is acknowledged once, but its additions were sent twice.
     DoubledUpdate,
+    /// The moves of `bounded` are sent with a limit that nothing reaches.
+    IgnoredLimit,
+    /// They are sent with a limit that is one too low, so the last place is refused.
+    EarlyRefusal,
 }
 
 /// Everything that decides a run.

@@ -91,6 +91,17 @@ fn big_reads_reports_its_waits_by_size() {
 }
 
 #[test]
+fn bounded_keeps_the_popular_communities_nearly_full_and_checks_its_refusals() {
+    let report = run_clean("bounded");
+    let [for_label, for_limit, all] = ["refused_for_label_per_s", "refused_for_limit_per_s", "refused_per_s"]
+        .map(|field| number(&report, field));
+    assert_eq!(for_label + for_limit, all);
+    assert!(number(&report, "refusals_checked_exactly") > 0.0);
+    // A size lies below its limit by about its square root, which comes to 3% here.
+    assert!(number(&report, "popular_fill") > 0.9);
+}
+
+#[test]
 fn lone_is_one_worker_with_one_operation() {
     let report = bench("lone --records 20000 --seconds 1 --warm-up 0").finish_clean();
     assert!(number(&report, "moves_per_s") > 0.0);
@@ -134,6 +145,20 @@ fn a_lost_update_is_caught() {
 #[test]
 fn a_doubled_update_is_caught() {
     assert_eq!(planted("moves", "doubled-update"), ["wrong_fingerprint", "wrong_receipt", "wrong_totals"]);
+}
+
+/// With one worker no move heeds its limit, so each of the 100 popular communities is as likely to end above it as below.
+#[test]
+fn an_exceeded_limit_is_caught_by_reads_and_by_the_audit() {
+    let run = bench(
+        "bounded --records 100000 --workers 1 --window 64 --warm-up 0 --seconds 2 --plant ignored-limit",
+    );
+    assert_eq!(run.finish_caught(), ["left_over_limit", "read_over_limit"]);
+}
+
+#[test]
+fn a_refusal_of_the_last_place_is_caught() {
+    assert_eq!(planted("bounded", "early-refusal"), ["needless_refusal"]);
 }
 
 /// Leaves a worker stopped at a moment when it has updates in flight, and returns how many. At other
