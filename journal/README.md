@@ -33,6 +33,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [slow-machines.md](slow-machines.md): why the slowest machine set the pace, and how fewer messages gave it slack.
 - [cuts.md](cuts.md): half the messages for a cut, receipts from the same machine, and why cuts do not overlap.
 - [louvain.md](louvain.md): Louvain on the store, against sequential Louvain and plain memory.
+- [bounded.md](bounded.md): why size limits run at a fifth of the rate of `moves`, and five designs on paper, of which none is built.
 
 **Evidence**
 

@@ -97,7 +97,7 @@ fn bounded_keeps_the_popular_communities_nearly_full_and_checks_its_refusals() {
         .map(|field| number(&report, field));
     assert_eq!(for_label + for_limit, all);
     assert!(number(&report, "refusals_checked_exactly") > 0.0);
-    // A size lies below its limit by about its square root, which comes to 3% here.
+    // A size lies below its limit by less than its square root, as a rule, and that comes to 3% here.
     assert!(number(&report, "popular_fill") > 0.9);
 }
 

@@ -1,0 +1,180 @@
+# Size limits
+
+`bounded` is `moves` on condition that the target community is below its size limit, with the popular ones nearly full. The aim is
+half the rate of `moves`, the slowest 1% within 50 ms, and a rate that grows with the machines. **Today it makes about a fifth of
+the rate of `moves`, and more machines cannot help.** This entry has the workload, the measurements, and five designs compared on paper.
+**None of those designs is built.** Every figure given for one is arithmetic, not a measurement.
+
+## The problem
+
+No condition can test a counter, so the size has to be a plain field. A move then needs three locks: the vertex, the target, and the
+source, whose size it only lowers. The most popular community is the target of 4% of all moves and the source of as many. Every batch
+wants its lock, so it goes to the [combiner](hot-conditions.md), which must then also take the other two locks of each move that touches it.
+It keeps those for 50 ms, which draws in further moves.
+
+## The workload and its checks
+
+The most popular tenth of the communities start at their limits, and any other may double. The popular ones end 99.3% full, and about a tenth
+of the moves that are sent are refused for want of room.
+
+That no limit is exceeded can be seen in each record. That no move is refused while there is room is harder, since a worker does not know the serial order.
+
+| way to check it | verdict |
+| --- | --- |
+| Communities that can never fill must never refuse. | It says nothing about the last places, which is where a design would go wrong. |
+| Each worker has private communities, whose sizes it knows. | It is exact, but no two writers ever compete, so it misses the path that matters. |
+| The popular ones must end nearly full. | It is only statistical: with one worker's limits one too low, they still ended 99% full. It is reported as `popular_fill`. |
+| **Count arrivals, and read the target again after each refusal.** | Chosen. The size seen before, plus the arrivals since, bounds every size in between. It judges the real load, and needs nothing from other workers. |
+
+The chosen check was exact for 54% of the refusals in the runs below, because no member had left between the two reads. With one of two workers
+sending limits one too low, it fired 61 to 145 times in each of 20 runs of 2 s. It costs a move one more addition, and a refusal one more read.
+
+## The numbers
+
+Eight cores of a machine that was busy with other work, 5 nodes, 4 workers, 10 million records, 10 s a run. The two workloads were run alternately,
+in two series of three. The ratios say more than the rates. No run had a violation.
+
+| `moves`, thousands a second | `bounded` | ratio | p99 of `moves`, ms | of `bounded` | refused for the limit, thousands a second | for the label |
+| --: | --: | --: | --: | --: | --: | --: |
+| 725 | 202 | 0.28 | 24 | 83 | 22 | 12 |
+| 857 | 192 | 0.22 | 19 | 84 | 21 | 12 |
+| 880 | 152 | 0.17 | 18 | 109 | 19 | 9 |
+| 1,062 | 198 | 0.19 | 13 | 80 | 21 | 12 |
+| 668 | 203 | 0.30 | 24 | 79 | 22 | 12 |
+| 946 | 172 | 0.18 | 16 | 98 | 20 | 10 |
+
+Single runs of 5 s show a fixed ceiling, with a queue before it. So the 50 ms can be had today by offering less, but the rate cannot be had at all.
+
+| `bounded` with | thousands a second | p50, p99 ms |
+| --- | --: | --- |
+| `--workers 8` | 199 | 99, 157 |
+| `--window 500` | 177 | 10, 17 |
+| `--rate 150000` | 126 | 10, 21 |
+
+## The bottleneck
+
+It is the thread on the sequencer's node that runs the combiner, as expected. These figures are from `top -H` and `farline top`, in one run of each.
+
+| | `moves` | `bounded` |
+| --- | --: | --: |
+| that thread, share of a core | 66% | **100%** |
+| the same thread on the other nodes | 54% | 27% |
+| updates decided a second | 1,050,000 | 228,000 |
+| of those, by the combiner | 163 | 169,000 |
+| lock conflicts for each update | 0.04 | 3.1 |
+| a cut, ms | 1.8 | 7.5 |
+| bytes on the wire for each move | 1,290 | 2,900 |
+
+By `perf`, 62% of that thread's time is in the combiner's code, 23% in allocating and copying, 7% in the kernel and 4% in applying cuts.
+The largest items are `Making::attempt` (25%), the heap of idle locks with `let_go` and `vacate` (14%), and `decide_blocked` (6%).
+
+Two things were not expected.
+
+- **A decision takes about 6 µs, ten times as long as in `contended`.** There the combiner holds all 1,000 accounts for good. Here nearly every move brings a vertex
+  that it does not hold. So the move is copied and set aside, and the vertex's lock is sought, held, listed as idle and freed.
+- **A move fails to lock up to four times before it is forwarded.** It tests and sets a label, so `is_a_race` takes it for a race, although what it misses is a community's lock.
+
+Both could be tuned. But even at its speed in `contended` the combiner stops near 1.5 million decisions a second, and it would still make cuts late.
+Half of `moves` is 1.8 million on [32 cores](../docs/performance.md), and 3 million on 64 machines. `bounded` was not run on either.
+
+## What any design must get right
+
+Keeping under the limit is easy: count arrivals early and departures late. **The hard part is to refuse.** A refusal needs a point in the serial order at which the community
+is really full. Two shortcuts break that.
+
+1. *Refusing because the last places are reserved.* The moves that hold them may yet fail for their labels, or their writers may be evicted.
+2. *Letting each target admit what it has room for at the start of a cut, and refuse the rest.* Say A and B each have one place. One move goes from A to B, one from B to A,
+   and a further arrival at each is refused. Whichever move is first frees a place in its source, so that community is never full, and its refusal fits no order.
+
+The benchmark can catch the first. It cannot catch the second, since the arrivals alone would have filled both. So a design must also pass
+the history checker, in the simulator, with a few small communities that trade members.
+
+Note too that `moves` itself has a p99 of [about 200 ms on 64 machines](cuts.md#on-64-machines). No design here shortens a commit. The 50 ms can be met on one machine;
+on many, the question is how much a design adds.
+
+## The designs
+
+### 1. Counters with bounds, by escrow
+
+The size is a counter again, and an arrival must first hold one of the free places. Places are either dealt out to writers ahead of time, or reserved at the target's
+primary in the trip that locks the vertex. Dealing them out fails at once: a typical popular community has a few free places, and there are 512 writers. That leaves reserving.
+
+- **Changes.** A bounded counter in the schema. An RPC for reserving, since the verbs have no fetch-and-add and CAS collapses on a hot word; `Batch::lock` would
+  wait for a node's thread for the first time. Reservations and a queue of waiters on each primary, which eviction and each new epoch must clear.
+- **Order.** An admitted move has a place whatever else happens, so it commits where it does today.
+- **Refusals.** Only when the size after some cut is at the limit. If the last places are merely reserved, the move waits.
+- **Cost.** None while there is room, and it scales. But a busy community is hardly ever full after a cut: members leave in every cut, and each place takes a commit to fill again.
+  Its queue then grows until departures are held back too. That needs a gate at the source, and adds two or three commits to just the moves that this workload is about.
+
+### 2. A combiner on each primary
+
+Each primary runs the updates on its own hot records.
+
+- **Changes.** A combiner, a writer id and a ring of outcomes on every node, in place of one of each. Forwarding by shard in `client/commit/queues.rs`.
+- **Order and refusals.** Both are as today, if one combiner holds all three locks. But only one party may wait for a lock while it holds others, so
+  several combiners need an order among locks, and must give up locks that they are keeping.
+- **Cost.** A move ties two communities, which on *n* machines have the same primary once in *n* times. The hot locks would travel between combiners, once a commit at best.
+  That is the way of [turns](hot-conditions.md#the-ways), which lost by 21 times. If departures take no lock instead, the target's combiner does not know the size, and is back at shortcut 2.
+  It would suit hot records that fall into separate groups, which these do not.
+
+### 3. Every node decides in the cut
+
+As in deterministic databases, the cut fixes the order first, and the conditions are tested as it is applied.
+
+- **Changes.** Conditions travel in the inboxes, and the appliers exchange what they find.
+- **Order and refusals.** Both are exact, in the order (writer, batch, position).
+- **Cost.** An arrival at a full community depends on an earlier departure, which depends on that move's target on another machine, and so on. The number of round trips in a cut has no useful bound.
+  Sending every move to every node avoids them, but then each node does the whole cluster's deciding. Replay from one shard's log would no longer be enough, either.
+
+### What designs 4 and 5 share
+
+The writer locks only the vertex and tests the label, as in `moves`. The size is a counter, with one new kind of condition. The writer posts the move's changes as *guarded* entries,
+and somebody else gives the outcome, which travels in a cut. The witnesses store it with the cut, so a failover keeps both or neither. An applier skips the edits of a refused
+move and still frees its lock. The log takes only the edits that were applied, so replay stays as it is.
+
+- `model/update.rs` and the client's `Update::require` allow a bound on a counter. `wire/inbox.rs` gains guarded entries, and the protocol a new version.
+- `client/commit/batch.rs` cannot sum guarded additions, so posts grow. It must also keep a second update of the same vertex for a later batch, since it no longer knows the first one's outcome. So must the combiner.
+- `node/applier/plan.rs` looks up each guarded entry's outcome. Session outcomes must keep those that an evicted writer has not fetched, and the Spin models need the new step.
+
+### 4. The sequencer decides, from the sizes alone
+
+With its ready line, a batch sends the sequencer about 16 bytes for each move: the source, the target and the limit. `Sequencer::draft` runs through them in the cut's order, with a table of sizes, and puts one bit for each in the cut.
+
+- **Changes.** Those above, and the table. Every change to such a counter, loads included, must pass through it. A missing entry is filled from the value that the writer read in its locking trip, which is good if no entry
+  was dropped since the cut at which it was read. So a new sequencer starts empty, and needs no extra trip.
+- **Order and refusals.** Both are exact, by one serial pass. The label cannot change meanwhile, since the writer holds its lock. Any number of bounds in one update will do.
+- **Cost.** No more trips than `moves`. A move costs two prefetched lookups, with no lock, copy or allocation. At a guessed 50 ns, 3 million a second take 15% of a core, and bring 48 MB/s to the sequencer.
+  **It does not scale**: it moves the ceiling to perhaps 10 to 20 million, and loads the machine that is [already the wall at 128](cuts.md).
+
+### 5. Each target's primary decides, by a rule that needs no exchange
+
+Cut *k* names the batches to be decided. Each primary applies *k*, decides the arrivals at its own communities, and returns the outcomes with its response. They take effect in cut *k* + 1.
+Each community has a rank, which is a hash of its id and *k*.
+
+| the community | its arrivals |
+| --- | --- |
+| is full | are all refused. |
+| has room for all of them | are all admitted. |
+| has room for some | are admitted only from sources of lower rank, oldest first. If that fills it, the rest are refused. Otherwise the rest wait for the next cut. |
+
+- **Order and refusals.** The serial order has the first row's refusals first. Then come the third row's communities by rising rank, each with its admissions and then its refusals. The second row and all
+  other updates come last. Whoever leaves a community of the third row goes to a higher rank or to the second row, and so leaves after that community's turn. Its size at its turn is therefore exactly what its primary counted.
+  The updates of a cut are all unacknowledged until it closes, and reads see only whole cuts, so this order is as good as any.
+- **Changes.** Those above; deciding in `node/applier/`; outcomes in the response to a cut; and moves that outlast their batch's cut, which inboxes, eviction and a change of map must allow for. An update may have only one bound,
+  and a community's arrivals must agree on its limit. Anything else needs a slower path.
+- **Cost.** No new messages, but one more cut for every move: about 2 ms here and 20 ms on 64 machines, during which the vertex stays locked. A move that waits has about an even chance in each further cut,
+  so the tail is geometric and has no hard bound. **It scales**: the sequencer only passes outcomes on, and the busiest primary decides 4% of the moves more than the others.
+
+## Which two to race
+
+| | half the rate of `moves` | added wait | grows with machines | size of the change |
+| --- | --- | --- | --- | --- |
+| 1. escrow | likely | commits, near the limit | yes | large |
+| 2. a combiner on each primary | unlikely | commits | no | large |
+| 3. every node decides | unlikely | no useful bound | no | largest |
+| **4. the sequencer decides** | likely | next to none | up to a ceiling above the aim | medium |
+| **5. each primary decides** | likely | a cut, and sometimes several | yes | large |
+
+**Race 4 and 5.** They share the guarded entries, which are much of the work, and differ in just what paper cannot settle: whether the sequencer's link or the further cuts cost more.
+Build 4 first, since it is simpler and plainly right. Race them on one machine and on 16 and 64, each beside `moves`, which must not get slower. For 5, first count
+how many moves fall in the third row and how often they wait, which a small model with no cluster can do. Choose 4 unless its ceiling shows at the sizes that matter.
