@@ -94,3 +94,22 @@ An independent check agreed, and noted that a sealed sequencer under a crowd has
 **These follow from the design.** The short run of chaos shows that a cut was felt by a stall of over 200 ms and a member's return, where it asked for 1,000 ms: the longest stall of its seed is now about 590 ms.
 The tests of salvage wait until the dead members count as lost, since no copy begins before, and they still require that the rebuild was caught midway.
 A table cannot be dropped on two machines. A checkpoint outlasts the loss of one node, so the test of a failed checkpoint now kills three.
+
+## A serving replica that still needs the log
+
+The simulator used to require service from any connected group with a serving replica of each shard. But a map lists a replica as serving before it has replayed its log. In the script `7005560219.ron`,
+two nodes crash, and the link between such a replica and the last holder of its log is cut. No connected group then has both the records and the log, and that is a third fault. Only a design
+that passed the log on through a third node could serve. So `12d6c2b` excused the wait, and somebody who had not written that checked it.
+
+**The old rule was wrong, but the new one was too loose.** It took a replica for behind until an update had been acknowledged under a later map. A map of two machines acknowledges none, and nor does a cluster that hangs, so the excuse
+could last long after the replica had caught up. Now it also ends for each node as soon as that lets readers in, which the simulator sees in the node's memory. That can only end an excuse, so a node still cannot excuse itself.
+
+| where the outlook differs from the old rule's | runs | in all | most in one run |
+| --- | --: | --: | --: |
+| 2,000 seeds from 5,019,050,000, as first changed | 150 | 321 s | 17.7 s |
+| the same, now | 15 | 1.05 s | 0.2 s |
+| 2,000 seeds from 7,019,050,000, as first changed | 50 | 49 s | 6.5 s |
+| the same, now | 3 | 0.15 s | 0.05 s |
+
+All 4,000 pass the present rule, so the looser one had hidden nothing in them. Three faults were planted: no follower asks a spare for the log, a replica that has been made to serve does not,
+and such a replica asks only the present holders. Of 120 seeds, 26, 9 and 3 failed, and as many under each of the three rules.

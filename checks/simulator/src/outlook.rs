@@ -1,13 +1,13 @@
 //! What the faults in force leave possible, and so what the cluster can be required to do.
 //!
 //! It is worked out from the faults and the configuration store alone. The nodes are never asked, or one that had
-//! wrongly given up would excuse itself.
+//! wrongly given up would excuse itself. What they are seen to do can only end an excuse.
 
 use super::network::paths::{REGISTER, machine_of};
 use super::stage::{Health, ProcessId};
 use super::world::World;
 use farline_protocol::map::{COPIES, Map};
-use farline_protocol::model::ids::MemberIndex;
+use farline_protocol::model::ids::{MemberIndex, NodeId, ShardId};
 use std::collections::BTreeSet;
 
 #[derive(Debug, Default)]
@@ -70,14 +70,13 @@ impl World {
         let mut holders_of_shards: BTreeSet<_> =
             map.shards.iter().map(|placement| needed(placement.serving())).collect();
         holders_of_shards.insert(needed(map.witnesses()));
-        // A replica is listed as serving before it has caught up. So until an update shows that it has, a group also
-        // needs a holder of the earlier maps, for the log. That excuses nothing unless three machines are missing.
-        let earlier = &self.maps[self.watch.last_map_served..self.maps.len().saturating_sub(1)];
-        for (_, old) in earlier.iter().filter(|(_, old)| old.takes_updates()) {
-            let bit = |holder: &MemberIndex| {
-                map.index_of(old.members[holder.index()].id).map_or(0, |member| of_member[member.index()])
-            };
-            holders_of_shards.extend(old.shards.iter().map(|it| vec![it.holders.iter().map(bit).sum()]));
+        // A replica is listed as serving before it has caught up. So for each earlier map, a group also needs somebody
+        // who has the changes made under it. That excuses nothing unless three machines are missing.
+        let bit = |node| map.index_of(node).map_or(0, |member| of_member[member.index()]);
+        let earlier = self.watch.last_map_served..self.maps.len().saturating_sub(1);
+        for old in earlier.filter(|&old| self.maps[old].1.takes_updates()) {
+            let keepers = |shard| self.keepers(old, shard).map(bit).fold(0, |all, one| all | one);
+            holders_of_shards.extend(map.shard_ids().map(|shard| vec![keepers(shard)]));
         }
         if map.witnesses().iter().all(|&member| self.is_dead(map, member)) {
             // Only another process at its address shows that a witness is not merely cut off.
@@ -159,6 +158,29 @@ impl World {
             .filter(|&id| matches!(self.stage[id].health, Health::Slow(_)))
             .filter(|&id| healthy.clone().all(|other| self.are_linked(id, other)))
             .collect()
+    }
+
+    /// The nodes that have a shard's changes from the time of the map at the place `old`: its holders then, and the
+    /// replicas that have served it since.
+    fn keepers(&self, old: usize, shard: ShardId) -> impl Iterator<Item = NodeId> {
+        let map = &self.maps[old].1;
+        let holders = map.placement(shard).holders.iter().map(|holder| map.members[holder.index()].id);
+        let has_served = move |&&(later, node): &&(usize, NodeId)| {
+            let map = &self.maps[later].1;
+            map.index_of(node).is_some_and(|member| map.placement(shard).serving().contains(&member))
+        };
+        let since = self.watch.began_to_serve.range((old + 1, NodeId(0))..);
+        holders.chain(since.filter(has_served).map(|&(_, node)| node))
+    }
+
+    /// A node lets readers in only when its serving replicas have caught up (C4), and then they need nobody's log.
+    pub fn note_whether_serving(&mut self, id: ProcessId) {
+        let Some((_, map)) = self.maps.last() else { return };
+        let is_serving =
+            self.stage[id].memory.as_ref().is_some_and(|it| it.registry().admits(map.reader_key()));
+        if is_serving && self.watch.began_to_serve.insert((self.maps.len() - 1, self.hosts[&id].member.id)) {
+            self.watch.reconsider();
+        }
     }
 
     fn is_dead(&self, map: &Map, member: MemberIndex) -> bool {

@@ -11,6 +11,7 @@ use super::workload::Task;
 use super::world::World;
 use farline_history::{History, SETTLED_WITHIN};
 use farline_protocol::Time;
+use farline_protocol::model::ids::NodeId;
 use foldhash::HashMap;
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -41,6 +42,8 @@ pub struct Watch {
     pub links_failed: bool,
     /// The latest map, by its place among all, in or after which an update is known to have committed.
     pub last_map_served: usize,
+    /// Each map, by its place among all, with each node that has let readers in under it.
+    pub began_to_serve: BTreeSet<(usize, NodeId)>,
     /// How many faults have the workers ask for more than the machines can do.
     pub overloads: usize,
     pub longest_stall: Duration,

@@ -206,6 +206,8 @@ impl World {
             self.hosts.remove(&id);
             self.network.bury(&mut self.stage, id, Farewell::Reset);
             self.watch.reconsider();
+        } else {
+            self.note_whether_serving(id);
         }
         Ok(())
     }
