@@ -136,8 +136,10 @@ fn check_refusals(book: &Book, sequence: &Sequence, skew_ns: i64, report: &mut R
 fn check_for_phantoms(book: &Book, sequence: &Sequence, complete: &HashMap<u16, bool>, report: &mut Report) {
     let mut possible = vec![0; book.shape.lanes()];
     for &(lane, _, attempt) in &book.attempts {
-        possible[usize::from(lane)] +=
-            u32::from(matches!(attempt.answer, Answer::Committed | Answer::InDoubt));
+        // One that was left in doubt and did not happen must not stand in for an earlier one that was denied.
+        let may_have_happened =
+            attempt.answer == Answer::InDoubt && attempt.number <= sequence.final_count(lane);
+        possible[usize::from(lane)] += u32::from(attempt.answer == Answer::Committed || may_have_happened);
     }
     for (lane, possible) in (0..).zip(possible) {
         let more = sequence.final_count(lane).saturating_sub(possible);
