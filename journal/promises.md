@@ -203,6 +203,39 @@ Load alone removed no member. It set a healthy one aside 13 times in 300 s, ofte
 **The checker is still sharp.** It caught all 29 planted faults in the first recording, and all 45 after `stop-writers`. With C1 or C4 taken out, the `trail` scenes gave wrong answers, and without C5 the cluster never recovered.
 In the overloaded recording it first missed one planted fault of 29. Planting a wait also removed the dead writers, and with them more real violations than it added. They now stay, and all 29 are caught. The long scan for torn records was not repeated.
 
+## After the changes to probation and to broken links
+
+Commit 3b77765, with new seeds, played by someone who had not read its code. **All of it ran on eight cores of one machine**, two runs at a time.
+No answer was wrong, no update was lost, and no wait passed its limit. A stopped writer's update appeared within 0.9 s or never.
+
+| run | seed | updates committed | reads | longest wait |
+| --- | --: | --: | --: | --: |
+| the usual faults, as eight machines | 190501 | 128,248 | 275,312 | 2.8 s |
+| slow nodes, and stalled links | 190502 | 125,603 | 208,274 | 1.2 s |
+| 200 s of partial, one-way and full cuts, and pauses | 190503 | 220,721 | 328,767 | 1.2 s |
+| the aimed scenes, and the last two (`hasty`) | 190504 | 26,530 | 106,730 | 1.1 s |
+| a salvage, and a forced restore | 190505 | 204,888 | 52,787 | 0.9 s |
+| all seven drills | 190511 | 247,311 | 204,389 | 0.8 s |
+| all eight `trail` scenes, as eight machines | 190512 | 182,266 | 405,600 | 1.4 s |
+| `trail-back` on three machines | 190513 | 12,868 | 61,201 | 2.1 s |
+| the last two (`returning`), which **missed its case** | 190514 | 11,342 | 48,397 | 1.0 s |
+| the last two (`gradual`), given up | 190515 | 17,270 | 70,630 | 1.0 s |
+
+Seed 190514 ended with status 2, and was not repeated. The second node was killed 0.8 s after the others were back, and by then the cluster had taken one of them in, so it went on serving.
+
+**The checker missed one planted fault of 45** in the drills' recording: an update that happened although it had timed out, of a worker that was killed later. It only counted a lane's updates,
+and so one that was in flight at the kill, and never happened, stood in for the one that was denied. Now an update in doubt counts only if the lane got that far.
+All ten recordings pass the stricter check, and it catches every planted fault in the five that were tried (29, 29, 29, 35 and 45).
+
+No scene judges the following, so they were tried once by hand:
+
+- A node was frozen for 3 s, 17 times, under `moves`. It was active 0.5 to 0.6 s after waking, and 4.3 s after if it had only just come back.
+- An export of 20 million records was held back for 30 s, while all five nodes were frozen in turn, 12 times in all. It succeeded, and 40 records that were being raised together agreed in it.
+- A restore of a serving cluster was refused. With `--force` it gave the checkpoint's state.
+- In the first cut of one link, both ends trailed after 1 s. But each came back once and was set aside again, so it took six changes of map and 2 s until both stayed aside.
+
+Nothing here tried a client that alone cannot reach a member, overload, most nodes being slow, or the scan for torn records.
+
 ## What it does not show
 
 The witness does not check the bindings, loading and export, draining, TLS or any speed; our own tests do. Its load is some 12,000 updates a second. It accepts `SnapshotTooOld` at any
