@@ -1,7 +1,7 @@
 # Telling who is late
 
 Since a member that is set aside keeps all that it has ([trailing.md](trailing.md)), the verdict can be quick, simple
-and sometimes wrong. This entry tells how 46 timers became 16, and which of our simplifications went too far.
+and sometimes wrong. This entry tells how 46 timers became 17, and which of our simplifications went too far.
 
 ## The problem
 
@@ -23,7 +23,7 @@ clock stands still while the monitor does, so its own pauses count against nobod
 The plan was to judge by the cuts alone. But a member that trails takes no part in cuts, an idle cluster makes none, and
 somebody has to judge the sequencer. Probes from three nodes cover all of that with one mechanism.
 
-[timing.rs](../crates/protocol/src/timing.rs) has all 16 timers for detection and reconfiguration. The compiler checks
+[timing.rs](../crates/protocol/src/timing.rs) has all 17 timers for detection and reconfiguration. The compiler checks
 that the slowest path through them, with allowances for the change of map and for replay, fits in 5 s.
 
 ## Wrong guesses
@@ -67,6 +67,44 @@ longer over each response. That is a special case, and the better cure would be 
 are now set aside while they still respond.
 
 We also tried spacing all changes that can wait 4 s apart (467ad97), and [removed that](overload.md#after-an-overload-has-ended).
+
+## Machines that are all erratic
+
+A test that runs five nodes, 16 workers and eight busy loops on two cores, and requires that the map does not change, failed on a shared build machine.
+It passed in all of 12 runs here, and in 96 of 96 by hand on other machines. Our first guesses were a slower processor and another scheduler, but even one core with 20 busy loops did not bring it on.
+The failed run had used 1.0 cores where ours used 1.2 to 1.4, which pointed at stolen time. So we took the cores away in turn, for 70 ms on average, with some of the threads stuck on them.
+That gave the same rate and the same waits as the failed run, and the map changed in 7 runs of 16.
+
+The sum of delays is a CUSUM chart, and such a chart needs a limit that follows the noise. Ours went by the others' sums, which are near zero between two hiccups.
+We recorded every response time with verdicts switched off, there and on 16 virtual machines, and replayed the records through some 40 variants.
+
+| the limit of 200 ms grows by | records of healthy nodes with a verdict, of 192 | seconds to find one that is 20 ms late; starved; pausing |
+|---|--:|--:|
+| nothing | 23 | 0.5; 0.9; 1.5 |
+| four times the highest recent sum of a usual machine | 7 | 0.7; 4.2; 2.5 |
+| four times its longest recent response | 3 | 0.6; 2.9; 1.5 |
+| **16 times its jitter** | 4 | 0.6; 2.9; 1.5 |
+| 32 times its jitter | 3 | 0.7; 4.2; 2.5 |
+
+Three of those verdicts are left by every variant. Their sum is 238 ms in all, so we take them for one pause before any noise had been seen, which nothing can tell from a frozen node.
+We chose jitter over the longest response because it forgets sooner: after a stall of 3 s that all share, the other would be blind for about 8 s.
+With real verdicts, the map then changed in 2 runs of 16 under the same theft, so that test can still fail on a host that is as bad. On 16 virtual machines, healthy members were set aside once or twice
+in 225 s, where the run before the change had about 70 changes of map in 300 s. Those were different draws of machines. The price is that a machine which is only a little slow is found later.
+
+## How long a member stays out
+
+A starved machine looks prompt as soon as it trails, so the only test is to let it come back. On 16 machines each such trial took 1.3 s and two changes of map, and cost the others about 0.65 s of work.
+A probation that began at 0.5 s and doubled made three or four trials in the first 12 s.
+
+| the others' rate, as a share of calm, in turns of 12 s | one 20 ms late | one pausing | one starved |
+|---|--:|--:|--:|
+| 0.5 s, doubling up to 8 s | 90%, 99%, 69% | 76%, 89% | 83%, 76%, 89% |
+| **0.5 s, and 7 s after a relapse** | 90%, 89%, 94% | 99%, 100% | 80%, 85%, 97% |
+
+The 7 s count from when the member stepped aside, and not from when it was last late. So a node that is frozen for 3 s is back within 5 s of waking however often that happens, which was not true of the doubling.
+
+We had expected the longer probation to be harmless, and it was not: 9 of 100,000 seeds then waited 5 s, because a member that was 400 ms late stayed while the one that could replace it served its time.
+Probation only saves time, so it now gives way to replace a member whose single responses take over 200 ms.
 
 ## What 100,000 seeds found
 
@@ -114,12 +152,31 @@ In 96 runs of 30 s, members stepped aside 515 times before, and now once in each
 After these changes, 50,400 new seeds of every family but the overloaded one gave one failure, which the older code had too. In 7002401909 a new node joined before its probation was over, because it was needed.
 A node on probation counted as late, so it was set aside 40 ms later, and let go when the log filled. It now counts as prompt until it is seen to be late.
 
+### Five more sweeps
+
+Each sweep of about 100,000 new seeds found a few more. None gave a wrong answer.
+
+| seed | what happened | what was changed |
+|---|---|---|
+| 7002700715 | A member that all needed woke from a pause. The complaints of it were still about, so the healthy members that had made them were set aside. The log was full for a rebuild, and they were replaced for that. | A complaint counts only when its object has been responding for 0.5 s. A member is replaced only if the log is being kept for it. |
+| 4000000053 | A member that trailed took two slow ones for broken links, and its return was given up half way. | It names only those that have not responded at all under the present map. |
+| 1671376336 | A machine was cut off from some others, and from workers with no node beside them. Those told nobody. | They tell a witness, if they miss only one machine. |
+| 7005700745 | One end of a broken link stepped aside, and the workers beside it still needed the other end. | That steps aside too, if it can be spared. |
+| 2104540956 | Two of the last three active members were slow, and so counted as usual. | The members that trail can lower what is usual. |
+| 2104630435 | A worker kept a relay that ran every 200 ms, since the end of each late spell was counted as prompt time. | It no longer is. |
+| 7005730353 | A replica waited for a frozen member to say that it had no log, while the log was full. | Nobody waits for a member that is being replaced. |
+| 6650250 | Two machines were active, and the sequencer was cut off from both that could make a third. The other witness waited for it to ask. | Any witness may propose a map that has three again. |
+
+Letting every client without an active local node complain to a witness was wrong. The workers beside the end of a link that had stepped aside then had the other end take its place, and so on for ever.
+
+Seeds 7003710147 and 7005560219 were faults of the checker, as we had believed of 7000360354. A map lists a replica as serving before it has replayed its log. With three machines missing just then,
+no cluster can go on. The checker now knows that, until an update has committed under the new map.
+
 ### What still fails
 
-- A slow member that has a shard's only serving replica stays active until a further replica has been copied from it, or a member that trails has served its probation. In seed 5002200553 that took 5 s, and an update waited 4.2 s.
-- A link that is down goes unnoticed if neither end is a witness, trails, or has a client on its machine. That harms only a client elsewhere that is cut off from one end too. No drawn seed has failed so, but the faults
-  of seed 2100408 do under 12 of 200 other seeds of traffic, and did under 17 before.
-- Seed 7000360354 of the first sweep is a fault of the checker, we believe: two nodes crash, and the only one with a stretch of log is then cut off, so the cluster has to wait.
+- A slow member that has a shard's only serving replica stays active until a further replica has been copied from it.
+- Two clients on machines with no node, each of which misses another machine, may get the witness that they tell set aside in place of those two. A review found that, and no run has shown it.
+- About one run in 1,000 with slow members has a wait of over 4 s, so further sweeps will probably find one of over 5 s now and then.
 
 ## The saturated machines again
 

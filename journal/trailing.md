@@ -114,7 +114,7 @@ The likely cause is that all eight nodes back their pinned rings with memory at 
 
 Pair by pair, the second comparison lost 2.3% on average and 5.4% at worst. So the cost is at the edge of the 5% that was allowed. A lone move takes 0.86 ms where it took 0.68.
 
-**Size.** Detection and reconfiguration have 16 timers where they had 46, and there is one way of bringing a copy up to date. The code did not shrink:
+**Size.** Detection and reconfiguration have 17 timers where they had 46, and there is one way of bringing a copy up to date. The code did not shrink:
 the node's and the map's part of the protocol had 7,386 lines, and has 7,387. The log, replay and spares took the place of images, undoing, relics and the rescue.
 
 ## What went wrong
@@ -134,6 +134,8 @@ the node's and the map's part of the protocol had 7,386 lines, and has 7,387. Th
   stretch of log. The former spare is now preferred.
 - **A scan visited a record twice** if its shard was copied again meanwhile, which would have put duplicates in a checkpoint.
 - **A scan could begin on a replica that was still catching up.** Its node takes no cut from the sequencer, but applies an epoch's last cut when the next map opens. A scan now waits until a cut has closed in its epoch.
+- **A node that had been emptied for a forced restore opened the old cluster's first map again**, when a node that was not yet emptied told it of that, and served it with no tables.
+  It showed in 5 of 44 runs of a test in which nodes were paused at random. A node now refuses every map up to the epoch at which the store was cleared.
 - **Frequent changes of map would fill etcd**, which keeps every revision. It must now be run with
   `--auto-compaction-retention`, as [docs/operations.md](../docs/operations.md) says.
 
@@ -175,5 +177,4 @@ On six real nodes under 200,000 moves a second, an export of 15 million records 
 - A copy brings no older versions, so a pinned snapshot cannot be read where every serving replica of a shard has been copied since. The read fails at once, even if a replica that has the versions is about to come back.
 - With three of five machines 600 ms late the cluster keeps all five, but moves waited for up to 10.7 s. That is outside the envelope.
 - About one overloaded run of the simulator in 70 is [still working off its backlog](overload.md#after-an-overload-has-ended) 5 s after the overload.
-- A link that no witness, no member that trails and no client beside a node uses [is not found to be down](failure-detector.md#what-still-fails).
 - A new replica still copies its base from one member at a time, and waits 3 s for one that it cannot reach. The log is [no longer fetched so](failure-detector.md#asking-for-the-log).
