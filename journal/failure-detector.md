@@ -152,9 +152,9 @@ In 96 runs of 30 s, members stepped aside 515 times before, and now once in each
 After these changes, 50,400 new seeds of every family but the overloaded one gave one failure, which the older code had too. In 7002401909 a new node joined before its probation was over, because it was needed.
 A node on probation counted as late, so it was set aside 40 ms later, and let go when the log filled. It now counts as prompt until it is seen to be late.
 
-### Five more sweeps
+### Further sweeps
 
-Each sweep of about 100,000 new seeds found a few more. None gave a wrong answer.
+Five sweeps of 86,000 to 143,000 new seeds each found a few more, and so did two smaller runs. None gave a wrong answer.
 
 | seed | what happened | what was changed |
 |---|---|---|
@@ -172,6 +172,10 @@ Letting every client without an active local node complain to a witness was wron
 Seeds 7003710147 and 7005560219 were faults of the checker, as we had believed of 7000360354. A map lists a replica as serving before it has replayed its log. With three machines missing just then,
 no cluster can go on. The checker now knows that, until an update has committed under the new map.
 
+An independent check found that excuse too long, since a cluster that hangs never commits an update. It now also ends when the replica's node lets readers in.
+
+**The last code, 3b77765, then passed all of 101,500 new seeds**, from every family but overload. Five of those runs had a wait of over 5 s while outside the envelope, and the longest was 7.2 s.
+
 ### What still fails
 
 - A slow member that has a shard's only serving replica stays active until a further replica has been copied from it.
@@ -185,5 +189,6 @@ no cluster can go on. The checker now knows that, until an update has committed 
 | the former design | | | 523 | 181 | 11.8 s |
 | eea168b | 50 | 7 | 653 | 3,349 | 11.8 s |
 | ee6144b | 13 | 3 | 10 | 288 | 8.6 s |
+| 3b77765 | 11 | 2 | 7 | 1,003 | 6.8 s |
 
 No answer was wrong, and load alone removed no member. The run is outside the envelope, and the witness still fails it on time.

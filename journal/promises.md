@@ -181,11 +181,13 @@ Their network runs through tunnels on their own cores, and their speeds vary. **
 | **ten machines of four cores**, at `mild`, beside `moves` | 9a3f989 | 1,809,112 | 2,162,307 | 25, 123 | 2.4 s | none |
 | **ten machines of one core**, at `harsh`, seed 32539 | eea168b | 379,969 | 1,447,689 | 17, 140 | **11.8 s** | **653 `stalled`, 3,349 `held_up`** |
 | **ten machines of four cores**, again | c50c007 | 1,851,525 | 2,161,677 | 25, 123 | 1.9 s | none |
-| and on the last code | ee6144b | 1,754,913 | 2,135,707 | 25, 123 | 2.0 s | none |
+| and again | ee6144b | 1,754,913 | 2,135,707 | 25, 123 | 2.0 s | none |
+| and on the last code | 3b77765 | 1,699,888 | 2,110,662 | 25, 123 | 2.1 s | none |
 | **ten machines of one core**, again | ee6144b | 473,002 | 1,454,705 | 17, 140 | **8.6 s** | **10 `stalled`, 288 `held_up`** |
+| and on the last code | 3b77765 | 502,012 | 1,496,232 | 17, 142 | **6.8 s** | **7 `stalled`, 1,003 `held_up`** |
 | one machine, six runs: all `trail` scenes, three aimed scenes, the last two, and a salvage | eea168b | 906,230 | 927,804 | | 2.2 s | none |
 
-In both runs on ten, a stopped writer's update appeared within 0.8 s or never. The files of the two destroyed machines were lost with them, so their workers' waits were not judged.
+In every run on ten, a stopped writer's update appeared within 1 s or never. The files of the two destroyed machines were lost with them, so their workers' waits were not judged.
 
 **Four cores.** Nodes were paused, slowed and cut off two at a time, and killed as they came back. Two were killed while a third trailed, and two machines were destroyed as a third woke. Both times a replica that trailed had to take over.
 No wait was judged for the 3 s in which three nodes were out. `moves` was offered 940,000 a second and made 413,000, so its own backlog grew throughout, and its waits say nothing. Its audit of 10 million records was clean.

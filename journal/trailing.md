@@ -52,20 +52,22 @@ dropping a table now needs three machines, as creating one does.
 **Sixteen machines of 4 cores**, with `moves` in a closed loop. Each fault lasted 12 s between calm spells, and only the well machines' workers count.
 Each column is one run on its own draw of machines, so compare the ratios and not the rates. No answer was wrong in any.
 
-| the rate, as a share of calm | aim | before (273be96) | first version (377bdc0) | last (ee6144b) | its median move, against calm |
-|---|--:|--:|--:|--:|--:|
-| one machine 20 ms late | 85% | 64% | 91% | 87% | 1.16 |
-| one 60 ms late | 85% | 26% | 125% | 101% | 1.03 |
-| one 400 ms late | 85% | 114%, by dropping it | 91% | **81%** | **1.35** |
-| one starved of CPU | 85% | 74% | 85% | 93% | 1.13 |
-| one loses 2% of its packets | 85% | 98% | 102% | 101% | 1.05 |
-| one pauses for 200 ms of each second | 85% | 72% | 129% | **76%** | **1.31** |
-| the sequencer 60 ms late | 85% | 22% | 99% | 106% | 1.02 |
-| three 60 ms late | 70% | 17% | 36% | 117% | 0.88 |
+| the rate, as a share of calm | aim | before (273be96) | first version (377bdc0) | ee6144b | last (3b77765) | its median move, against calm |
+|---|--:|--:|--:|--:|--:|--:|
+| one machine 20 ms late | 85% | 64% | 91% | 87% | 91% | 1.02 |
+| one 60 ms late | 85% | 26% | 125% | 101% | 96% | 1.01 |
+| one 400 ms late | 85% | 114%, by dropping it | 91% | 81% | 98% | 1.01 |
+| one starved of CPU | 85% | 74% | 85% | 93% | 87%, and **84%** | 1.13, and 1.19 |
+| one loses 2% of its packets | 85% | 98% | 102% | 101% | 98% | 1.03 |
+| one pauses for 200 ms of each second | 85% | 72% | 129% | 76% | 95% | 1.03 |
+| the sequencer 60 ms late | 85% | 22% | 99% | 106% | 94% | 1.08 |
+| three 60 ms late | 70% | 17% | 36% | 117% | 96% | 1.01 |
 
-The aim for the median was 1.25. A share can pass 100% because the slow machine's own workers compete less, and because calm drifted between 0.96 and 1.71 million
-moves a second in the last run. That drift is larger than the two misses, so they need more runs, but they stand until then. The map changed 97 times in that run of 300 s, about
-two thirds of them outside the faults, so healthy machines [are still set aside](failure-detector.md#healthy-machines-that-were-set-aside) too often on shared hosts.
+The aim for the median was 1.25, and the first 3 s of each fault are left out. A share can pass 100% because the slow machine's own workers compete less, and because calm drifts:
+at ee6144b it went from 0.96 to 1.71 million moves a second. In the last run it stayed between 1.20 and 1.53, and no healthy member was set aside in its 290 s.
+
+**A starved machine is at the edge of the aim.** Five turns with the present rules gave 80% to 97%. It costs the others about a quarter while it is active, which is close to what passes for noise, so it
+took from 1.4 to 11 s to find. It then looks prompt, is let back once, and has to be found again. We would next let each node report how long its threads wait for a core, which shows starvation without a trial.
 
 **One machine, eight nodes**, with `scripts/slow-machines`.
 
@@ -82,6 +84,9 @@ two thirds of them outside the faults, so healthy machines [are still set aside]
 The first of the three runs was at e4bf726, and the others with planning ahead, all before the last changes to the failure detector. A frozen node was active again 0.7 to 1.2 s after it woke,
 and nothing was copied. One more run, at ee6144b, had stalls of 173 to 350 ms and a frozen node back after 0.6 s. Its rates were 101 to 128% of calm, which says little,
 since calm itself drifted by up to a factor of two.
+
+Three runs of the last code, on 24 cores, gave 99 to 116% with one node starved, 102 to 111% with the sequencer starved, and 96 to 117% with one pausing. Calm itself varied by a fifth within a run.
+A frozen or killed member stalled the others for 292 to 324 ms, and the sequencer for 300 to 343 ms. A frozen node was active again after 0.6 to 0.9 s, with nothing copied.
 
 **Exports and checkpoints through a fault**, at aa45147. Eight nodes and their workers shared eight cores, where `moves` in a closed loop made about 0.9 million moves a second on 30 million records.
 `farline export` (to `.npy`, 2.9 GB) and `farline checkpoint` (8.7 GiB) began together, and the fault came 1 s later. Each row is one run, on a new cluster.
@@ -111,11 +116,16 @@ The likely cause is that all eight nodes back their pinned rings with memory at 
 | the first version (ea41c2e) | 3.27, 3.33, 3.38, 3.32, 3.29 | 3.32, or 4.3% less |
 | before (5e6e7ad), while the host grew quieter | 2.87, 3.07, 3.29, 3.35, 3.38, 3.40 | 3.32 |
 | with [planning ahead](planning-ahead.md) (6e82f5f) | 2.84, 3.04, 3.14, 3.17, 3.28, 3.43 | 3.16, or 5.0% less |
+| before (5e6e7ad), on a host that took cores away | 2.37, 2.61, 2.88, 3.08, 3.13, 3.21 | 2.98 |
+| the last code (3b77765) | 2.36, 2.56, 2.61, 2.61, 2.73, 2.89 | 2.61, or **12% less** |
+| before (5e6e7ad), on a quiet host | ten runs, from 2.76 to 3.35 | 3.04 |
+| the last code (3b77765) | ten runs, from 2.79 to 3.32 | 2.96, or 2.7% less |
 
-Pair by pair, the second comparison lost 2.3% on average and 5.4% at worst. So the cost is at the edge of the 5% that was allowed. A lone move takes 0.86 ms where it took 0.68.
+Pair by pair, the second comparison lost 2.3% on average and 5.4% at worst. In the third, the new code's runs lost more time to the host, and runs that lost alike differ by about 7%.
+So the cost is within the 5% that was allowed on a quiet host, and above it on a busy one. A lone move takes 0.86 ms where it took 0.68.
 
 **Size.** Detection and reconfiguration have 17 timers where they had 46, and there is one way of bringing a copy up to date. The code did not shrink:
-the node's and the map's part of the protocol had 7,386 lines, and has 7,387. The log, replay and spares took the place of images, undoing, relics and the rescue.
+the node's and the map's part of the protocol had 7,386 lines, and has 7,637. The log, replay and spares took the place of images, undoing, relics and the rescue.
 
 ## What went wrong
 
@@ -168,6 +178,25 @@ The ring is no longer filled in the order of the cuts, so a segment notes its hi
 
 In 6,860 new seeds the simulator made 6,370 reads of a pinned snapshot on a replica that had come back since, with no violation. With the saving taken out, 65 of 400 trailing seeds gave a wrong answer, so it does see such a fault.
 On six real nodes under 200,000 moves a second, an export of 15 million records took 15 s while the nodes were frozen in turn for 400 ms, ten times in all. Each of its 150,000 communities agreed with its members' labels.
+
+## On 64 machines
+
+One run of 3b77765 on 64 virtual machines of 8 cores, with 2,000 M records, 512 workers, and 1,024 operations in flight for each. The median machine lost half a core to its host, 16 lost more than one, and the worst 2.8.
+No answer was wrong, and the audit of every record was clean.
+
+| | measured | the customer needs |
+|---|--:|--:|
+| moves a second, in the 56 s before the fault | 2.77 M (2.25 M before members trailed, on other machines) | 6 M |
+| move p50 / p99, over all 120 s | 120 / 675 ms | p99 200 ms |
+| read p50 / p99 | 36 / 135 ms | p99 100 ms |
+| the sequencer's machine and another destroyed: the longest wait | 1.65 s (2.7 to 3.7 before) | |
+| three copies again after | 28 s | |
+
+The median machine had 4.7 cores idle, so it is the trips that bind, and not the work. Setting members aside does not cure that, because many machines are a little slow and none stands out for long.
+
+**At this size healthy members still step aside too often.** That happened five times in those 56 s. Each time, with the return, cost up to a second of work and brought waits of 1 to 2 s, since every writer joins again and repeats what it had under way.
+The longest wait of the run, 2.2 s, came of that and not of the two machines. The map also changed 90 times while the table was being loaded, which took 200 s where earlier runs took 83 to 127. We have not found out whether the one caused the other.
+The next thing to try is a change of map that keeps the writers' sessions.
 
 ## What is left
 
