@@ -86,7 +86,7 @@ We recorded every response time with verdicts switched off, there and on 16 virt
 | **16 times its jitter** | 4 | 0.6; 2.9; 1.5 |
 | 32 times its jitter | 3 | 0.7; 4.2; 2.5 |
 
-Three of those verdicts are left by every variant. Their sum is 238 ms in all, so we take them for one pause before any noise had been seen, which nothing can tell from a frozen node.
+No variant left fewer than three, and the highest sum stayed at 238 ms however the limit grew. So we take those for a pause before any noise had been seen, which nothing can tell from a frozen node.
 We chose jitter over the longest response because it forgets sooner: after a stall of 3 s that all share, the other would be blind for about 8 s.
 With real verdicts, the map then changed in 2 runs of 16 under the same theft, so that test can still fail on a host that is as bad. On 16 virtual machines, healthy members were set aside once or twice
 in 225 s, where the run before the change had about 70 changes of map in 300 s. Those were different draws of machines. The price is that a machine which is only a little slow is found later.
@@ -154,7 +154,7 @@ A node on probation counted as late, so it was set aside 40 ms later, and let go
 
 ### Further sweeps
 
-Five sweeps of 86,000 to 143,000 new seeds each found a few more, and so did two smaller runs. None gave a wrong answer.
+Five sweeps of 86,000 to about 140,000 new seeds each found a few more, and so did two smaller runs. None gave a wrong answer.
 
 | seed | what happened | what was changed |
 |---|---|---|

@@ -202,6 +202,8 @@ Load alone removed no member. It set a healthy one aside 13 times in 300 s, ofte
 - With so many trailing, each of four checkpoints had at least 217 of 256 shards on fewer than three disks, and some on one. The command said so.
 - Three nodes stayed `lost` for 18 to 27 s after their cuts had healed.
 
+**An hour of `farline chaos`** at 3b77765, in one run on 8 cores (seed 198214462916395), made 1,031 faults beside 28,349,906 operations. It broke no promise, and the longest wait was 2.2 s.
+
 **The checker is still sharp.** It caught all 29 planted faults in the first recording, and all 45 after `stop-writers`. With C1 or C4 taken out, the `trail` scenes gave wrong answers, and without C5 the cluster never recovered.
 In the overloaded recording it first missed one planted fault of 29. Planting a wait also removed the dead writers, and with them more real violations than it added. They now stay, and all 29 are caught. The long scan for torn records was not repeated.
 
