@@ -111,7 +111,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Verify(arguments) => verify::run(arguments),
         Command::Drain(arguments) => drain::run(arguments),
         Command::Louvain(arguments) => louvain::run(arguments),
-        Command::Node(arguments) => node::run(arguments),
+        Command::Node(arguments) => return node::run(arguments),
         Command::Secret(arguments) => secret::run(arguments),
         Command::Bench(arguments) => bench::run(arguments),
         Command::Completions { shell } => print_completions(shell),

@@ -3,6 +3,7 @@
 use std::io::IsTerminal;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::process::ExitCode;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use farline_admin::local::{ClusterDirectory, Plan};
 use farline_config::ClusterName;
+use farline_node::LogQueue;
 use tracing_subscriber::EnvFilter;
 
 use crate::arguments::{Tuning, parse_bytes, resolve};
@@ -56,23 +58,33 @@ pub struct Arguments {
     detach: bool,
 }
 
-pub fn run(arguments: Arguments) -> Result<()> {
+/// Nothing here writes to standard error but through the queue, since that may fail or block.
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
     if arguments.detach {
         rustix::process::setsid().context("cannot leave the terminal")?;
     }
+    // A limit on the size of files should fail a checkpoint or a log line, as a full disk does, and not end the node.
+    signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default())?;
+    let log = LogQueue::start()?;
     tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info")))
-        .with_writer(std::io::stderr)
+        .with_writer(move || log)
         .with_ansi(std::io::stderr().is_terminal())
+        .log_internal_errors(false)
         .init();
-    // A limit on the size of files should fail a checkpoint, as a full disk does, and not end the node.
-    signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default())?;
+    let served =
+        serve(arguments, log).inspect_err(|error| log.push(format!("farline: {error:#}\n").as_bytes()));
+    log.finish();
+    Ok(served.map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS))
+}
+
+fn serve(arguments: Arguments, log: LogQueue) -> Result<()> {
     if let Some(source) = arguments.source {
         farline_transport::set_source_address(source);
     }
     let cluster = arguments.cluster.required()?.clone();
     if let ClusterName::Directory(path) = &cluster {
-        end_with_directory(path)?;
+        end_with_directory(path, log)?;
     }
     farline_node::run(farline_node::Options {
         cluster,
@@ -92,13 +104,14 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
 /// Lets `farline down` find this process. If the directory is simply deleted, nothing could find the
 /// process any more, so it ends by itself.
-fn end_with_directory(path: &Path) -> Result<()> {
+fn end_with_directory(path: &Path, log: LogQueue) -> Result<()> {
     let entry = ClusterDirectory::new(path).enrol(rustix::process::getpid())?;
     thread::Builder::new().name("directory".to_owned()).spawn(move || {
         while entry.try_exists().unwrap_or(true) {
             thread::sleep(WATCH_INTERVAL);
         }
-        eprintln!("farline: the cluster's directory has been removed");
+        log.push(b"farline: the cluster's directory has been removed\n");
+        log.finish();
         std::process::exit(1);
     })?;
     Ok(())

@@ -53,6 +53,9 @@ fn a_node_logs_once_which_versions_met() {
     for _ in 0..3 {
         greet(&name, 999, PROTOCOL);
     }
+    // Lines reach the log a moment later, in order.
+    greet(&name, 998, PROTOCOL);
+    wait_until("the last greeting is logged", || logs(&sandbox).contains("the endpoint speaks 998"));
     let both = format!("the endpoint speaks 999, and the agent {FABRIC}");
     assert_eq!(logs(&sandbox).matches(&both).count(), 1, "lines that say {both:?}");
 }

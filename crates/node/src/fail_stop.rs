@@ -3,7 +3,9 @@
 //! The agent serves reads on threads of its own. If a panic ended only the thread that it happened on, the
 //! agent would go on serving memory that nobody vouches for. The cluster survives a node that is gone.
 
+use crate::log_queue;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use std::time::Duration;
 
 /// The same as for a panic on the main thread of any Rust program.
 const EXIT_STATUS: i32 = 101;
@@ -11,21 +13,30 @@ const EXIT_STATUS: i32 = 101;
 /// A pipe that can be written to takes this much without blocking.
 const MESSAGE_BYTES_MAX: usize = 4096;
 
+/// A file always seems ready to be written to, but one on a disk that has hung blocks for ever.
+const LAST_WORDS_LIMIT: Duration = Duration::from_secs(1);
+
 /// Makes a panic on any thread end the process, with no unwinding. There is no backtrace and no core dump,
 /// since the agent would serve during the one, and its sockets would stay open during the other.
 pub fn end_process_on_panic() {
     std::panic::set_hook(Box::new(|panic| {
+        let _ = std::thread::Builder::new().spawn(|| {
+            std::thread::sleep(LAST_WORDS_LIMIT);
+            signal_hook::low_level::exit(EXIT_STATUS)
+        });
+        log_queue::take_lines().iter().for_each(|line| log_without_waiting(line));
         let thread = std::thread::current();
-        log_without_waiting(&format!("the node stops: thread {} {panic}\n", thread.name().unwrap_or("?")));
+        let message = format!("the node stops: thread {} {panic}\n", thread.name().unwrap_or("?"));
+        log_without_waiting(message.as_bytes());
         signal_hook::low_level::exit(EXIT_STATUS)
     }));
 }
 
 /// Neither a full pipe nor another thread that holds the lock of standard error may keep the node alive.
-fn log_without_waiting(message: &str) {
+fn log_without_waiting(message: &[u8]) {
     let log = std::io::stderr();
     if poll(&mut [PollFd::new(&log, PollFlags::OUT)], Some(&Timespec::default())) == Ok(1) {
-        let _ = rustix::io::write(&log, &message.as_bytes()[..message.len().min(MESSAGE_BYTES_MAX)]);
+        let _ = rustix::io::write(&log, &message[..message.len().min(MESSAGE_BYTES_MAX)]);
     }
 }
 

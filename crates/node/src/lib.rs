@@ -6,6 +6,7 @@ mod checkpoint_store;
 mod config_client;
 mod fail_stop;
 mod host;
+mod log_queue;
 mod metrics;
 mod predecessor;
 mod prefaulter;
@@ -14,3 +15,4 @@ mod trailing_log;
 
 pub use checkpoint_store::confirmed_checkpoints;
 pub use host::{Options, run};
+pub use log_queue::LogQueue;

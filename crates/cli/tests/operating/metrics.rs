@@ -94,9 +94,8 @@ fn health_and_the_log_follow_the_loss_of_a_node_and_its_replacement() {
     lab.cluster.add_node().unwrap();
     wait_until("it is healthy again", || get(survivor, "/health").starts_with("HTTP/1.1 200"));
     wait_until("the lost member has left", || logs(&lab).contains(&format!("gone=[{}]", lost.address)));
-    let logs = logs(&lab);
     for words in ["members are late or gone", &format!("({}, \"lost\")", lost.address), "a node is joining"] {
-        assert!(logs.contains(words), "no {words:?} in {logs}");
+        wait_until(&format!("the logs say {words:?}"), || logs(&lab).contains(words));
     }
 }
 
@@ -140,6 +139,7 @@ fn idle_writers_share_a_line_of_the_log_and_one_that_holds_others_up_has_its_own
     wait_until("they are evicted", || {
         total(&nodes, "farline_evictions_total{reason=\"silent\"}") >= IDLERS as f64
     });
+    wait_until("that is logged", || logs(&lab).contains("evict"));
     assert!((1..IDLERS / 4).contains(&logs(&lab).matches("evict").count()), "{}", logs(&lab));
 
     let (options, has_locked, wake) = pausing_with_locks();
@@ -150,5 +150,5 @@ fn idle_writers_share_a_line_of_the_log_and_one_that_holds_others_up_has_its_own
         set(&mut client);
         drop(wake);
     });
-    assert!(logs(&lab).contains("reason=\"silent_with_lock\""), "{}", logs(&lab));
+    wait_until("its eviction is logged", || logs(&lab).contains("reason=\"silent_with_lock\""));
 }

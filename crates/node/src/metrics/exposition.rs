@@ -1,5 +1,6 @@
 //! A report as Prometheus metrics. `docs/operations.md` says which to watch.
 
+use crate::log_queue;
 use farline_protocol::map::Cause;
 use farline_protocol::model::activity::{Activity, Eviction, Observation, Waits};
 use farline_protocol::wire::message::Report;
@@ -53,6 +54,7 @@ impl Collector for Scrape {
             ("keys_rejected", "Requests of evicted writers or old epochs.", report.keys_rejected),
             ("links_denied", "Connections that did not know the secret.", report.links_denied),
             ("frames_damaged", "Frames to or from it whose checksum was wrong.", report.frames_damaged),
+            ("log_lines_lost", "Lines that standard error did not take.", log_queue::lines_lost()),
             ("slots_applied", "Slots written or unlocked.", totals.slots_applied),
             ("bytes_copied", "Slots that it has copied from other replicas.", totals.bytes_copied),
             ("bytes_replayed", "Log that it has replayed.", totals.bytes_replayed),

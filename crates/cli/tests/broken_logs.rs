@@ -1,0 +1,70 @@
+//! A log that fails or blocks on every node costs lines, and nothing else.
+
+mod common;
+
+use std::fs::File;
+use std::io::{ErrorKind, Read, Write};
+use std::net::TcpStream;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::process::{Child, Stdio};
+
+use common::{Sandbox, assert_serves, map, succeed, wait_until};
+use farline::Client;
+use farline_admin::Admin;
+
+/// Starts four nodes with such logs, and has them go through a failover, which all of them log.
+fn outlive_a_crash(sandbox: &Sandbox, mut log: impl FnMut() -> Stdio) -> (String, Vec<Child>) {
+    succeed(&mut sandbox.farline("secret --cluster lab"));
+    let mut start = |machine| {
+        let options = format!("node --cluster lab --nodes 4 --machine m{machine} --metrics 127.0.0.1:0");
+        sandbox.farline(&options).env_remove("RUST_LOG").stderr(log()).spawn().unwrap()
+    };
+    let mut nodes = Vec::from_iter((0..4).map(&mut start));
+    let cluster = sandbox.path("lab").to_str().unwrap().to_owned();
+    assert_serves(&cluster);
+    let mut victim = nodes.pop().unwrap();
+    victim.kill().and_then(|()| victim.wait()).unwrap();
+    wait_until("the node has left the map", || map(&cluster).members.len() == 3);
+    assert_serves(&cluster);
+    assert!(nodes.iter_mut().all(|node| node.try_wait().unwrap().is_none()));
+    (cluster, nodes)
+}
+
+#[test]
+fn a_full_disk_costs_lines_which_are_counted() {
+    let sandbox = Sandbox::new();
+    let full = || File::options().write(true).open("/dev/full").unwrap().into();
+    let (cluster, _nodes) = outlive_a_crash(&sandbox, full);
+    let mut client = Client::connect(&cluster).unwrap();
+    wait_until("the lines are counted", || {
+        let Some(address) = client.status().unwrap().nodes[0].metrics else { return false };
+        let (mut stream, mut text) = (TcpStream::connect(address).unwrap(), String::new());
+        stream.write_all(b"GET /metrics HTTP/1.1\r\n\r\n").unwrap();
+        stream.read_to_string(&mut text).unwrap();
+        text.lines()
+            .any(|line| line.strip_prefix("farline_log_lines_lost_total ").is_some_and(|lost| lost != "0"))
+    });
+}
+
+#[test]
+fn a_reader_that_has_gone_ends_no_node() {
+    outlive_a_crash(&Sandbox::new(), || std::io::pipe().unwrap().1.into());
+}
+
+#[test]
+fn a_reader_that_has_stalled_holds_up_no_node_and_gets_the_lines_later() {
+    let (mut reader, mut log) = UnixStream::pair().unwrap();
+    log.set_nonblocking(true).unwrap();
+    while !log.write(b"\n").is_err_and(|error| error.kind() == ErrorKind::WouldBlock) {}
+    log.set_nonblocking(false).unwrap();
+    let sandbox = Sandbox::new();
+    outlive_a_crash(&sandbox, || OwnedFd::from(log.try_clone().unwrap()).into());
+
+    reader.set_nonblocking(true).unwrap();
+    let mut lines = Vec::new();
+    wait_until("the lines have come", || {
+        let _would_block = reader.read_to_end(&mut lines);
+        String::from_utf8_lossy(&lines).contains("a map has opened")
+    });
+}
