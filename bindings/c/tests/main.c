@@ -59,6 +59,12 @@ static void run(void (*test)(Bank *)) {
 int main(int count, char **names) {
     for (int index = 1; index < count; index++) {
         const char *name = names[index];
+        if (!strcmp(name, "connecting")) {
+            FarlineClient *client;
+            OK(farline_from_environment(&client));
+            farline_client_free(client);
+            continue;
+        }
         void (*test)(Bank *) = !strcmp(name, "abilities")   ? test_abilities
                                : !strcmp(name, "bad_input") ? test_bad_input
                                : !strcmp(name, "faults")    ? test_faults

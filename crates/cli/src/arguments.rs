@@ -1,12 +1,12 @@
 //! The arguments that several subcommands have, other than the cluster.
 
-use std::io::Write;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use farline_admin::local::Plan;
 use farline_transport::Disorder;
+use farline_workers::println;
 use serde::Serialize;
 
 use crate::cluster::ClusterArguments;
@@ -25,8 +25,7 @@ pub struct Reporting {
 impl Reporting {
     pub fn print<T: Serialize>(&self, report: &T, as_text: impl FnOnce(&T)) -> Result<()> {
         if self.json {
-            // With many nodes this is long, and `head` may not wait for its end.
-            writeln!(std::io::stdout(), "{}", serde_json::to_string(report)?)?;
+            println!("{}", serde_json::to_string(report)?);
         } else {
             as_text(report);
         }

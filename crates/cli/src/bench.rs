@@ -3,10 +3,9 @@
 use std::num::NonZero;
 use std::time::Duration;
 
-use anstream::println;
 use anyhow::{Result, ensure};
 use farline_bench::{self as bench, Plant, Report, Settings, Trace, Workload};
-use farline_workers::Launcher;
+use farline_workers::{Launcher, eprintln, println};
 
 use crate::arguments::new_seed;
 use crate::cluster::ClusterArguments;

@@ -5,14 +5,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anstream::println;
 use anyhow::{Context, Result, bail, ensure};
 use clap::value_parser;
 use farline_chaos::{Burst, Settings};
 use farline_config::ClusterName;
-use farline_workers::Launcher;
-use farline_workers::interruption;
 use farline_workers::output::Destination;
+use farline_workers::{Launcher, eprintln, interruption, println};
 
 use crate::arguments::new_seed;
 use crate::cluster::ClusterArguments;

@@ -2,10 +2,10 @@
 
 use std::time::Instant;
 
-use anstream::println;
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use farline_admin::{Admin, Checkpoint};
+use farline_workers::println;
 
 use crate::arguments::Reporting;
 use crate::progress;

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail};
 use farline::{Client, Options};
 use farline_admin::local::{LocalCluster, Plan};
 use farline_config::ClusterName;
+use farline_workers::{eprintln, interruption};
 
 #[derive(clap::Args, Clone, Debug)]
 pub struct ClusterArguments {
@@ -28,6 +29,12 @@ impl ClusterArguments {
     /// A client of the cluster that was named.
     pub fn connect(&self) -> Result<Client> {
         self.connect_with(Options::default())
+    }
+
+    /// As [`connect`](Self::connect), but a signal ends the client's call instead of the process, which can
+    /// then say whether its change has happened.
+    pub fn connect_for_change(&self) -> Result<Client> {
+        self.connect_with(interruption::ending_calls(&interruption::by_any_signal()?))
     }
 
     pub fn connect_with(&self, options: Options) -> Result<Client> {

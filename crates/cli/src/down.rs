@@ -1,8 +1,8 @@
 //! `farline down`: stops a cluster on this machine and removes its files, but not its checkpoints unasked.
 
-use anstream::println;
 use anyhow::Result;
 use farline_admin::local::ClusterDirectory;
+use farline_workers::println;
 
 use crate::cluster::ClusterArguments;
 

@@ -4,9 +4,9 @@ use std::net::SocketAddr;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anstream::println;
 use anyhow::{Result, ensure};
 use farline_admin::Admin;
+use farline_workers::println;
 
 use crate::arguments::resolve;
 use crate::cluster::ClusterArguments;

@@ -3,6 +3,8 @@
 use std::io::{self, ErrorKind};
 use std::process::ExitCode;
 
+use farline_workers::{eprintln, printing};
+
 /// A condition of an update did not hold.
 pub const REFUSED: u8 = 3;
 const MAY_HAVE_CHANGED: u8 = 4;
@@ -14,6 +16,19 @@ Exit status:
   2  A wrong command line
   3  An update was refused by one of its conditions
   4  A change failed, but all or part of it may have happened";
+
+/// The status of a command that has done its work. If that was a change, the status must say how the change went
+/// even though the output was lost, or a script would make it again.
+pub fn after_printing(status: ExitCode, makes_a_change: bool) -> ExitCode {
+    let Some(error) = printing::failure() else { return status };
+    if makes_a_change {
+        eprintln!("farline: the exit status tells the outcome, which could not be printed: {error}");
+        status
+    } else {
+        eprintln!("farline: cannot print: {error}");
+        ExitCode::FAILURE
+    }
+}
 
 pub fn report(error: anyhow::Error) -> ExitCode {
     // A reader such as `head` has seen enough.

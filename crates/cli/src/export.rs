@@ -8,11 +8,10 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use anstream::println;
 use anyhow::{Context, Result, ensure};
-use farline::{Client, Options, Schema, Table, Type};
-use farline_workers::interruption;
+use farline::{Client, Schema, Table, Type};
 use farline_workers::output::Destination;
+use farline_workers::{interruption, println};
 use signal_hook::consts::SIGXFSZ;
 
 use crate::arguments::TableFile;
@@ -33,14 +32,9 @@ pub fn run(Arguments { target, surviving }: Arguments) -> Result<()> {
     // Signals end the export with an error, and not the process, so that the draft is removed.
     let interrupted = interruption::by_any_signal()?;
     signal_hook::flag::register(SIGXFSZ, Arc::default())?;
-    let flag = Arc::clone(&interrupted);
-    let options = Options {
-        is_interrupted: Some(Box::new(move || flag.load(Ordering::Relaxed))),
-        ..Options::default()
-    };
 
     let export = || {
-        let mut client = cluster.connect_with(options)?;
+        let mut client = cluster.connect_with(interruption::ending_calls(&interrupted))?;
         let table = client.open_table(&table)?;
         let write_rows = if surviving { write_surviving } else { write_all };
         replace(&file, |draft| write_rows(&mut client, &table, format, draft))

@@ -2,9 +2,11 @@
 //!
 //! The file is read twice, first only to check it. So a fault in its last line changes nothing.
 
-use anstream::println;
+use std::sync::atomic::Ordering;
+
 use anyhow::{Context, Result, anyhow, ensure};
 use farline::Error;
+use farline_workers::{interruption, println};
 
 use crate::arguments::TableFile;
 use crate::progress;
@@ -21,13 +23,16 @@ pub struct Arguments {
 
 pub fn run(Arguments { source, first_id }: Arguments) -> Result<()> {
     let (format, TableFile { cluster, table, file, .. }) = (source.format()?, source);
-    let mut client = cluster.connect()?;
+    // Signals end the load with an error, and not the process, so that it can say how far it came.
+    let interrupted = interruption::by_any_signal()?;
+    let mut client = cluster.connect_with(interruption::ending_calls(&interrupted))?;
     let table = client.open_table(&table)?;
     let (name, limit, record_bytes) = (table.name(), table.record_count(), table.record_bytes());
     let bar = progress::records("checking", limit);
 
     let check = || {
         format.read(&file, table.schema(), &mut |records| {
+            ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
             bar.inc((records.len() / record_bytes) as u64);
             Ok(())
         })?;
@@ -54,6 +59,7 @@ pub fn run(Arguments { source, first_id }: Arguments) -> Result<()> {
     bar.finish_and_clear();
     let bar = progress::records("loading", rows);
     let loaded = format.read(&file, table.schema(), &mut |records| {
+        ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
         let count = (records.len() / record_bytes) as u64;
         ensure!(bar.position() + count <= rows, "the file has grown");
         client.load(&table, first_id + bar.position(), records)?;

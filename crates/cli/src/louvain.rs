@@ -4,12 +4,10 @@ use std::io::BufWriter;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
-use anstream::println;
 use anyhow::{Context, Result, ensure};
 use farline_graph::{self as louvain, Columns, Layout, Options, Planted, Separator, Source, Summary};
-use farline_workers::Launcher;
-use farline_workers::interruption;
 use farline_workers::output::Destination;
+use farline_workers::{Launcher, eprintln, interruption, println};
 
 use crate::arguments::new_seed;
 use crate::cluster::ClusterArguments;
@@ -85,6 +83,12 @@ struct Parts {
     /// A name for the run, the same in all its parts
     #[arg(long, value_name = "NAME")]
     run: Option<String>,
+}
+
+impl Arguments {
+    pub fn makes_a_change(&self) -> bool {
+        self.out.is_some()
+    }
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {

@@ -91,7 +91,30 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    run(Command::parse()).unwrap_or_else(exit::report)
+    let command = Command::parse();
+    let makes_a_change = command.makes_a_change();
+    run(command).map_or_else(exit::report, |status| exit::after_printing(status, makes_a_change))
+}
+
+impl Command {
+    /// Otherwise what it prints is all that it is run for.
+    fn makes_a_change(&self) -> bool {
+        match self {
+            Command::Table(arguments) => arguments.makes_a_change(),
+            Command::Salvage(arguments) => arguments.makes_a_change(),
+            Command::Louvain(arguments) => arguments.makes_a_change(),
+            Command::Up(_)
+            | Command::Down(_)
+            | Command::Update(_)
+            | Command::Load(_)
+            | Command::Export(_)
+            | Command::Checkpoint(_)
+            | Command::Restore(_)
+            | Command::Drain(_)
+            | Command::Secret(_) => true,
+            _ => false,
+        }
+    }
 }
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {

@@ -3,11 +3,11 @@
 use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
-use anstream::println;
 use anyhow::Result;
 use farline_admin::Restore;
 use farline_admin::local::ClusterDirectory;
 use farline_config::ClusterName;
+use farline_workers::{eprintln, println};
 use indicatif::HumanDuration;
 
 use crate::arguments::Reporting;

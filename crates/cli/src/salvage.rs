@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use anstream::println;
 use anyhow::{Context, Result};
 use farline::Client;
 use farline_admin::{Admin, Fate, Shortfall, Status, StrandedShard};
+use farline_workers::println;
 use serde::Serialize;
 
 use crate::arguments::{Reporting, resolve};
@@ -25,6 +25,12 @@ pub struct Arguments {
     /// every replica of shard 0, since nothing could then stop them from serving old records
     #[arg(long, requires = "give_up")]
     confirm_ended: bool,
+}
+
+impl Arguments {
+    pub fn makes_a_change(&self) -> bool {
+        !self.give_up.is_empty()
+    }
 }
 
 #[derive(Serialize)]

@@ -1,9 +1,9 @@
 //! `farline secret`: makes the secret of a cluster whose nodes are started by hand.
 
-use anstream::println;
 use anyhow::Result;
 use farline_admin::local::ClusterDirectory;
 use farline_config::ClusterName;
+use farline_workers::{eprintln, println};
 
 use crate::cluster::ClusterArguments;
 

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use anstream::println;
 use anyhow::Result;
 use bytesize::ByteSize;
 use farline::Options;
 use farline_admin::{NodeStatus, Status};
+use farline_workers::println;
 
 use crate::arguments::Reporting;
 use crate::salvage;

@@ -5,6 +5,7 @@ use std::io::{BufWriter, Write};
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use farline::{FieldSpec, Schema, Table};
+use farline_workers::println;
 use serde::Serializer;
 use serde_json::{Value, json};
 
@@ -55,8 +56,16 @@ enum Action {
     },
 }
 
-pub fn run(Arguments { cluster, json, action }: Arguments) -> Result<()> {
-    let mut client = cluster.connect()?;
+impl Arguments {
+    pub fn makes_a_change(&self) -> bool {
+        matches!(self.action, Action::Create { .. } | Action::Drop { .. })
+    }
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let makes_a_change = arguments.makes_a_change();
+    let Arguments { cluster, json, action } = arguments;
+    let mut client = if makes_a_change { cluster.connect_for_change() } else { cluster.connect() }?;
     let (object, text) = match action {
         Action::Create { name, records, fields } => {
             let table =
@@ -81,8 +90,9 @@ pub fn run(Arguments { cluster, json, action }: Arguments) -> Result<()> {
             (to_json(&table), format!("dropped {name}\n"))
         }
     };
-    let output = if json { format!("{object}\n") } else { text };
-    Ok(std::io::stdout().write_all(output.as_bytes())?)
+    let output = if json { object.to_string() } else { text };
+    output.lines().for_each(|line| println!("{line}"));
+    Ok(())
 }
 
 /// There may be more than would fit in memory.

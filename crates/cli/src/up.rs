@@ -1,8 +1,8 @@
 //! `farline up`: starts a cluster of separate processes on this machine, and leaves it running.
 
-use anstream::println;
 use anyhow::Result;
 use farline_admin::local::{ClusterDirectory, LocalCluster, Plan};
+use farline_workers::println;
 
 use crate::arguments::{Tuning, parse_bytes};
 use crate::cluster::{ClusterArguments, this_program};

@@ -2,9 +2,9 @@
 
 use std::process::ExitCode;
 
-use anstream::println;
 use anyhow::{Context, Result};
 use farline::{Comparison, Field, Outcome, Table, Untyped, Update};
+use farline_workers::println;
 
 use crate::cluster::ClusterArguments;
 use crate::{exit, value};
@@ -44,7 +44,7 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { cluster, table, changes, conditions }: Arguments) -> Result<ExitCode> {
-    let mut client = cluster.connect()?;
+    let mut client = cluster.connect_for_change()?;
     let (table, mut update) = (client.open_table(&table)?, Update::new());
     for text in &conditions {
         let Term { id, field, sign, value } =

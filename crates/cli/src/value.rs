@@ -1,8 +1,8 @@
 //! Fields' types and values as text. Bytes are written in hexadecimal.
 
-use std::fmt::Write;
+use std::fmt::{Display, Write};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use farline::Type;
 
 /// Evaluates `$numbers` with `$number` as the Rust type of `$kind`, or else `$bytes`.
@@ -32,17 +32,40 @@ pub fn parse_type(text: &str) -> Result<Type> {
 }
 
 /// Fills `value`, which has the size of `kind`.
+#[allow(clippy::unnecessary_cast, reason = "the same code serves every type")]
 pub fn parse(kind: Type, text: &str, value: &mut [u8]) -> Result<()> {
     by_type!(
         kind,
         Number => {
             let number: Number = text.parse().map_err(|_| anyhow!("{text:?} is not a number of type {kind}"))?;
+            if matches!(kind, Type::F32 | Type::F64) {
+                refuse_changed(kind, text, number, (number as f64).abs())?;
+            }
             value.copy_from_slice(&number.to_le_bytes());
             Ok(())
         },
         hex::decode_to_slice(text, value)
             .map_err(|_| anyhow!("{text:?} is not {} hexadecimal digits", 2 * kind.bytes()))
     )
+}
+
+/// A fraction such as 0.1 has to become the nearest float. But no number may become infinite or zero, and an
+/// integer must stay as it is, or be the shortest way to write the float.
+fn refuse_changed(kind: Type, text: &str, float: impl Display, magnitude: f64) -> Result<()> {
+    let unsigned = text.trim_start_matches(['+', '-']);
+    let significand = || unsigned.bytes().take_while(|byte| !b"eE".contains(byte));
+    let is_kept = match magnitude {
+        f64::INFINITY => !significand().any(|byte| byte.is_ascii_digit()),
+        0.0 => significand().all(|byte| b"0.".contains(&byte)),
+        // Every float holds the integers of seven digits.
+        1e7.. if unsigned.bytes().all(|byte| byte.is_ascii_digit()) => {
+            let digits = unsigned.trim_start_matches('0');
+            digits == float.to_string().trim_start_matches('-') || digits == format!("{magnitude:.0}")
+        }
+        _ => true,
+    };
+    ensure!(is_kept, "{text:?} does not fit in an {kind}, and would become {float}");
+    Ok(())
 }
 
 /// Appends what [`parse`] turns into `value` again.

@@ -1,8 +1,8 @@
 //! `farline verify`: compares all replicas at one committed state, and fails if any differ.
 
-use anstream::println;
 use anyhow::{Result, ensure};
 use farline_admin::{Admin, Verification};
+use farline_workers::println;
 
 use crate::arguments::Reporting;
 use crate::{progress, salvage};

@@ -1,6 +1,8 @@
 //! `farline louvain` on real clusters. Modularity is always recomputed here, from the files alone.
 
 mod common;
+#[path = "louvain/endings.rs"]
+mod endings;
 
 use std::collections::{HashMap, HashSet};
 use std::fmt::Write as _;

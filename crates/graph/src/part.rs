@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use farline::Client;
 use farline_workers::output::{Destination, Draft};
-use farline_workers::{Event, Launcher, Workers};
+use farline_workers::{Event, Launcher, Workers, eprintln};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 use crate::edge_list::{Name, Numbered};

@@ -2,6 +2,7 @@
 
 pub mod interruption;
 pub mod output;
+pub mod printing;
 
 mod processes;
 

@@ -240,7 +240,8 @@ impl Drop for LocalCluster {
             let _ = child.kill();
         }
         if let Err(error) = self.directory.tear_down(self.is_temporary) {
-            eprintln!("farline: {error:#}");
+            let _ =
+                std::io::Write::write_all(&mut std::io::stderr(), format!("farline: {error:#}\n").as_bytes());
         }
         for (_, child) in &mut self.nodes {
             let _ = child.wait();

@@ -1,6 +1,7 @@
 //! CSV, with the fields' names in the first line.
 
 use std::fs::File;
+use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 
 use anyhow::{Context, Result, ensure};
@@ -16,7 +17,7 @@ pub fn read(file: File, schema: &Schema, sink: Sink) -> Result<()> {
     file.read_exact_at(&mut last, file.metadata()?.len().checked_sub(1).context("it is empty")?)?;
     ensure!(last == *b"\n", "its last line has no end, so it may be truncated");
 
-    let mut reader = ReaderBuilder::new().trim(Trim::Headers).from_reader(file);
+    let mut reader = ReaderBuilder::new().trim(Trim::Headers).from_reader(Unbroken::new(file));
     let columns = Column::named(schema, reader.headers()?)?;
     let (mut row, mut piece, record_bytes) = (StringRecord::new(), Vec::new(), schema.record_bytes());
     while reader.read_record(&mut row)? {
@@ -33,6 +34,43 @@ pub fn read(file: File, schema: &Schema, sink: Sink) -> Result<()> {
         }
     }
     sink(&piece)
+}
+
+/// Refuses an empty line between others. The library would skip it, and so move every later row to another record.
+struct Unbroken {
+    file: File,
+    previous: u8,
+    /// How many lines have ended.
+    lines: u64,
+    last_line_with_text: Option<u64>,
+}
+
+impl Unbroken {
+    fn new(file: File) -> Unbroken {
+        Unbroken { file, previous: 0, lines: 0, last_line_with_text: None }
+    }
+}
+
+impl Read for Unbroken {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = self.file.read(buffer)?;
+        for &byte in &buffer[..count] {
+            match (std::mem::replace(&mut self.previous, byte), byte) {
+                (b'\r', b'\n') => {}
+                (_, b'\r' | b'\n') => self.lines += 1,
+                _ => match self.last_line_with_text.replace(self.lines + 1) {
+                    Some(line) if line < self.lines => {
+                        return Err(io::Error::other(format!(
+                            "line {} is empty, and so is no row",
+                            line + 1
+                        )));
+                    }
+                    _ => {}
+                },
+            }
+        }
+        Ok(count)
+    }
 }
 
 pub struct Writer {

@@ -6,7 +6,7 @@ use std::io::{BufReader, Read, Seek, Write};
 
 use anyhow::{Context, Result, bail, ensure};
 use farline::{Schema, Type};
-use npyz::{DType, Endianness, Field, NpyHeader, TypeChar, WriteOptions, WriterBuilder};
+use npyz::{DType, Endianness, Field, NpyHeader, TypeChar};
 
 use super::{Column, PIECE_BYTES, Sink};
 
@@ -91,7 +91,7 @@ fn field(name: &str, letter: TypeChar, bytes: usize) -> Field {
 pub struct Writer(File);
 
 impl Writer {
-    pub fn new(file: File, schema: &Schema, rows: u64) -> Result<Writer> {
+    pub fn new(mut file: File, schema: &Schema, rows: u64) -> Result<Writer> {
         let padding = |bytes| (bytes > 0).then(|| field("", TypeChar::RawData, bytes));
         let (mut fields, mut end) = (Vec::new(), 0);
         for Column { name, kind, range } in Column::all(schema) {
@@ -100,9 +100,28 @@ impl Writer {
             end = range.end;
         }
         fields.extend(padding(schema.record_bytes() - end));
-        let options = WriteOptions::new_header_only().dtype(DType::Record(fields));
-        Ok(Writer(options.shape(&[rows]).writer(file).write_header_only()?))
+        file.write_all(&header(&DType::Record(fields), rows))?;
+        Ok(Writer(file))
     }
+}
+
+/// The library panics where a header needs more than the first version's two bytes for its length.
+fn header(dtype: &DType, rows: u64) -> Vec<u8> {
+    const MAGIC: &[u8] = b"\x93NUMPY";
+    const ALIGNMENT_BYTES: usize = 64;
+    let text = format!("{{'descr': {}, 'fortran_order': False, 'shape': ({rows},), }}", dtype.descr());
+    let (version, length_bytes) = match text.is_ascii() {
+        true if text.len() + ALIGNMENT_BYTES <= u16::MAX.into() => (1, 2),
+        true => (2, 4),
+        false => (3, 4),
+    };
+    let start = MAGIC.len() + 2 + length_bytes;
+    let end = (start + text.len() + 1).next_multiple_of(ALIGNMENT_BYTES);
+    let mut header =
+        [MAGIC, &[version, 0], &(end - start).to_le_bytes()[..length_bytes], text.as_bytes()].concat();
+    header.resize(end - 1, b' ');
+    header.push(b'\n');
+    header
 }
 
 impl super::Writer for Writer {

@@ -71,14 +71,14 @@ fn read_groups(file: File, schema: &Schema, sink: Sink) -> Result<()> {
             (0..columns.len()).map(|index| group.get_column_reader(index)).collect::<Result<Vec<_>, _>>()?;
         for first in (0..rows).step_by(step) {
             piece.resize(step.min(rows - first) * record_bytes, 0);
-            for (source, Column { name, range, .. }) in sources.iter_mut().zip(&columns) {
+            for (source, Column { name, kind, range }) in sources.iter_mut().zip(&columns) {
                 let cells = piece.chunks_mut(record_bytes).map(|record| &mut record[range.clone()]);
                 match source {
-                    ColumnReader::Int32ColumnReader(source) => fill(source, cells),
-                    ColumnReader::Int64ColumnReader(source) => fill(source, cells),
-                    ColumnReader::FloatColumnReader(source) => fill(source, cells),
-                    ColumnReader::DoubleColumnReader(source) => fill(source, cells),
-                    ColumnReader::FixedLenByteArrayColumnReader(source) => fill(source, cells),
+                    ColumnReader::Int32ColumnReader(source) => fill(source, *kind, first, cells),
+                    ColumnReader::Int64ColumnReader(source) => fill(source, *kind, first, cells),
+                    ColumnReader::FloatColumnReader(source) => fill(source, *kind, first, cells),
+                    ColumnReader::DoubleColumnReader(source) => fill(source, *kind, first, cells),
+                    ColumnReader::FixedLenByteArrayColumnReader(source) => fill(source, *kind, first, cells),
                     _ => bail!("column {name:?} is not of the type that the footer gives"),
                 }
                 .with_context(|| format!("row group {number}, column {name:?}"))?;
@@ -91,6 +91,8 @@ fn read_groups(file: File, schema: &Schema, sink: Sink) -> Result<()> {
 
 fn fill<'a, T: DataType>(
     source: &mut ColumnReaderImpl<T>,
+    kind: Type,
+    first_row: usize,
     cells: impl ExactSizeIterator<Item = &'a mut [u8]>,
 ) -> Result<()> {
     use parquet::data_type::AsBytes;
@@ -98,8 +100,13 @@ fn fill<'a, T: DataType>(
     let (rows, ..) = source.read_records(cells.len(), Some(&mut Vec::new()), None, &mut values)?;
     ensure!(rows == cells.len(), "it ends too soon");
     ensure!(values.len() == rows, "it has nulls");
-    // A small integer is the low bytes of a wider one, and those come first.
-    cells.zip(&values).for_each(|(cell, value)| cell.copy_from_slice(&value.as_bytes()[..cell.len()]));
+    for (row, (cell, value)) in (first_row..).zip(cells.zip(&values)) {
+        // A small integer is the low bytes of a wider one, and those come first.
+        let bytes = value.as_bytes();
+        cell.copy_from_slice(&bytes[..cell.len()]);
+        let fits = bytes.len() == cell.len() || widen(kind, cell).to_le_bytes().starts_with(bytes);
+        ensure!(fits, "row {row} holds {value}, which is no {kind}");
+    }
     Ok(())
 }
 

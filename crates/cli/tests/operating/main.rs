@@ -4,6 +4,7 @@ mod architecture;
 #[path = "../common/mod.rs"]
 mod common;
 mod documents;
+mod endings;
 mod files;
 mod guide;
 mod lab;
@@ -13,3 +14,4 @@ mod records;
 mod status;
 mod top;
 mod trailing;
+mod values;

@@ -1,0 +1,87 @@
+//! However a command ends, its exit status says whether its change happened.
+
+use std::fs::{self, File};
+use std::process::{Child, Stdio};
+
+use rustix::process::Signal;
+
+use crate::common::{connect, signal, stop, wait_until};
+use crate::lab::Lab;
+
+fn full_disk() -> File {
+    File::options().write(true).open("/dev/full").unwrap()
+}
+
+#[test]
+fn output_that_cannot_be_written_fails_only_a_command_that_changes_nothing() {
+    let lab = Lab::new();
+    fs::write(lab.sandbox.path("t.csv"), "x\n7\n").unwrap();
+    for (arguments, status) in [
+        ("table create t --records 1 x:i64", 0),
+        ("table create u --records 1 x:i64 --json", 0),
+        ("load t t.csv", 0),
+        ("update t 0.x+=5", 0),
+        ("update t --if 0.x==0 0.x=1", 3),
+        ("update t 1.x=1", 1),
+        ("export t copy.csv", 0),
+        ("checkpoint", 0),
+        ("checkpoint --json", 0),
+        ("table drop u", 0),
+        ("table list", 1),
+        ("get t 0", 1),
+        ("status", 1),
+        ("verify --json", 1),
+    ] {
+        let ended = lab.command(arguments).stdout(full_disk()).stderr(full_disk()).status().unwrap();
+        assert_eq!(ended.code(), Some(status), "{arguments}");
+    }
+    assert_eq!(fs::read_to_string(lab.sandbox.path("copy.csv")).unwrap(), "x\n12\n");
+    let said = lab.command("update t 0.x+=1").stdout(full_disk()).output().unwrap().stderr;
+    assert!(String::from_utf8_lossy(&said).contains("No space left"));
+}
+
+fn catches(command: &Child, signal: Signal) -> bool {
+    let status = fs::read_to_string(format!("/proc/{}/status", command.id())).unwrap();
+    let mask = status.lines().find_map(|line| line.strip_prefix("SigCgt:")).unwrap();
+    u64::from_str_radix(mask.trim(), 16).unwrap() >> (signal.as_raw() - 1) & 1 == 1
+}
+
+/// Returns its exit status and what it said.
+fn interrupt(mut command: Child) -> (Option<i32>, String) {
+    // One signal could be lost, if it came just as its handler was being set up.
+    wait_until("it has ended", || {
+        signal(command.id(), Signal::TERM);
+        command.try_wait().unwrap().is_some()
+    });
+    let ended = command.wait_with_output().unwrap();
+    (ended.status.code(), String::from_utf8(ended.stderr).unwrap())
+}
+
+#[test]
+fn a_change_that_a_signal_cuts_short_says_whether_it_may_have_happened() {
+    let lab = Lab::new();
+    lab.run("table create t --records 1 x:i64");
+    lab.cluster.pids().into_iter().for_each(stop);
+    for arguments in ["update t 0.x+=1", "table create u --records 1 x:i64", "table drop t"] {
+        let command = lab.command(arguments).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+        wait_until("it has begun", || catches(&command, Signal::TERM));
+        let (status, said) = interrupt(command);
+        assert!(status == Some(1) && said.contains("interrupted"), "{arguments}: {status:?}, {said}");
+    }
+    lab.cluster.pids().into_iter().for_each(|pid| signal(pid, Signal::CONT));
+}
+
+#[test]
+fn a_load_that_a_signal_cuts_short_says_so() {
+    // So long a load cannot end before its first record has been seen.
+    const RECORDS: usize = 3_000_000;
+    let lab = Lab::new();
+    lab.run(&format!("table create t --records {RECORDS} a:u8"));
+    fs::write(lab.sandbox.path("t.csv"), format!("a\n{}", "1\n".repeat(RECORDS))).unwrap();
+    let mut client = connect(&lab.cluster);
+    let table = client.open_table("t").unwrap();
+    let load = lab.command("load t t.csv").stderr(Stdio::piped()).spawn().unwrap();
+    wait_until("the load has begun", || client.read(&table, &[0]).unwrap().bytes(0) == [1]);
+    let (status, said) = interrupt(load);
+    assert!(status == Some(4) && said.contains("stopped part of the way"), "{status:?}, {said}");
+}
