@@ -5,6 +5,10 @@ use super::network::paths::{Paths, REGISTER};
 use super::stage::{Event, Input, Machine, ProcessId, Stage};
 use farline_protocol::map::Configuration;
 use foldhash::HashMap;
+use std::time::Duration;
+
+/// A change of map may take four answers, so with slower ones no store could keep the 5 s.
+const LAG_MAX: Duration = Duration::from_millis(500);
 
 /// A request to the configuration store, or its answer on the way back.
 #[derive(Debug)]
@@ -22,6 +26,8 @@ pub struct ConfigStore {
     /// How many faults keep it down, and how many make it lose answers.
     pub outages: usize,
     pub flaws: usize,
+    /// How much longer than usual its answers take.
+    pub lag: Duration,
     /// The version that each process was last given.
     known: HashMap<ProcessId, u64>,
 }
@@ -29,6 +35,11 @@ pub struct ConfigStore {
 impl ConfigStore {
     pub fn is_reached(&self, paths: &Paths, from: Machine) -> bool {
         self.outages == 0 && paths.reach(from, REGISTER)
+    }
+
+    /// Whether a failover can count on it.
+    pub fn works(&self) -> bool {
+        self.outages == 0 && self.flaws == 0 && self.lag <= LAG_MAX
     }
 
     /// Whether it has told anybody what it now holds. A swap whose answer is lost leaves that a secret.
@@ -56,6 +67,7 @@ impl ConfigStore {
                 if is_reached && !is_lost {
                     travel(
                         stage,
+                        self.lag,
                         Visit::Returning(process, Some((self.version, Box::new(self.holds.clone())))),
                     );
                 } else {
@@ -74,10 +86,10 @@ impl ConfigStore {
 
 /// Sends a request: to swap `value` in, or else only to read.
 pub fn ask(stage: &mut Stage, process: ProcessId, value: Option<Box<Configuration>>) {
-    travel(stage, Visit::Arriving(process, value));
+    travel(stage, Duration::ZERO, Visit::Arriving(process, value));
 }
 
-fn travel(stage: &mut Stage, visit: Visit) {
-    let arrival = stage.now + stage.dice.time(micros(200), millis(15)) + stage.hiccup();
+fn travel(stage: &mut Stage, lag: Duration, visit: Visit) {
+    let arrival = stage.now + lag + stage.dice.time(micros(200), millis(15)) + stage.hiccup();
     stage.schedule(arrival, Event::ConfigStore(Box::new(visit)));
 }

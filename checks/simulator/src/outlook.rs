@@ -89,7 +89,7 @@ impl World {
             healthy.iter().map(|&near| those(&|far| self.are_linked(near, far))).collect();
         let is_intact = !of_member.contains(&0)
             && positions(members).all(|position| neighbours[position] & members == members);
-        let register_works = self.config_store.outages == 0 && self.config_store.flaws == 0;
+        let register_works = self.config_store.works();
         let near_register = those(&|id| register_works && paths.reach(machine(id), REGISTER));
         // Any two machines may be missing, also when they have all the serving replicas of a shard.
         let lacks_at_most_two = |group: Group| {

@@ -158,6 +158,16 @@ fn the_ends_of_a_link_that_is_down_do_not_take_turns() {
 }
 
 #[test]
+fn a_slow_configuration_store_breaks_no_promise() {
+    require_runs_pass(0..48, |seed| {
+        let lag = ["250ms", "500ms", "1300ms", "4s"][seed as usize % 4];
+        let mut script: Script = include_str!("slow-register.ron").replace("LAG", lag).parse().unwrap();
+        script.seed = seed;
+        strictly(run(&script, Detail::Quiet))
+    });
+}
+
+#[test]
 fn faults_aimed_at_rare_races_break_no_promise() {
     let summary = require_range_passes(RACING_SEEDS, 160);
     let aimed = [

@@ -19,6 +19,8 @@ const ROUND: Duration = Duration::from_millis(500);
 /// The limit for a request, and for each copy of it. A copy has a thread and a connection while it lasts,
 /// so this and `ROUND` bound those too.
 const TIMEOUT: Duration = Duration::from_millis(1500);
+/// An etcd that is slow must still be usable. So the limit doubles while requests run into it, up to this.
+const TIMEOUT_MAX: Duration = Duration::from_secs(6);
 
 #[derive(Debug)]
 pub(crate) struct Members {
@@ -28,6 +30,8 @@ pub(crate) struct Members {
     endpoints: Vec<String>,
     /// The member to ask next. After a response, it is the one that gave it.
     next: usize,
+    /// The limit for the next request.
+    timeout: Duration,
 }
 
 /// The first response to a request.
@@ -59,13 +63,12 @@ impl Members {
         let tls = tls::etcd_config();
         let uses_tls = tls.clone().map(|config| config.is_some());
         let http = ureq::Agent::config_builder()
-            .timeout_global(Some(TIMEOUT))
             .proxy(None)
             .max_redirects(0)
             .tls_config(tls.ok().flatten().unwrap_or_default())
             .build()
             .into();
-        Self { http, uses_tls, endpoints: endpoints.to_vec(), next: 0 }
+        Self { http, uses_tls, endpoints: endpoints.to_vec(), next: 0, timeout: TIMEOUT }
     }
 
     /// Gives up when every member has failed, or time is up.
@@ -75,8 +78,8 @@ impl Members {
         let (request, (reply_to, replies)) = (Arc::new(request), channel());
         let stagger = ROUND / self.endpoints.len().max(1) as u32;
         let (mut failures, mut in_doubt) = (vec![None; self.endpoints.len()], 0);
-        let deadline = Instant::now() + TIMEOUT;
-        while failures.contains(&None) && Instant::now() < deadline {
+        let (began, timeout) = (Instant::now(), self.timeout);
+        while failures.contains(&None) && began.elapsed() < timeout {
             let url = format!("{scheme}://{}/v3/kv/{call}", self.endpoints[self.next]);
             self.send_copy(url, Arc::clone(&request), reply_to.clone())?;
             self.next = (self.next + 1) % self.endpoints.len();
@@ -85,6 +88,7 @@ impl Members {
             match result {
                 Ok(body) => {
                     self.next = member;
+                    self.timeout = (2 * began.elapsed()).clamp(TIMEOUT, TIMEOUT_MAX);
                     let other_copies = OtherCopies { replies, in_doubt: in_doubt - 1, patience: stagger };
                     return Ok(Answer { body, other_copies });
                 }
@@ -94,17 +98,18 @@ impl Members {
                 }
             }
         }
+        self.timeout = (2 * began.elapsed()).clamp(timeout, TIMEOUT_MAX);
         let describe = |(endpoint, failure): (&String, Option<String>)| {
-            format!("{endpoint}: {}", failure.unwrap_or_else(|| format!("silent for {TIMEOUT:?}")))
+            format!("{endpoint}: {}", failure.unwrap_or_else(|| format!("silent for {timeout:?}")))
         };
         let failures: Vec<_> = self.endpoints.iter().zip(failures).map(describe).collect();
         Err(Error::Etcd(format!("{} ({})", failures.join("; "), tls::hint(uses_tls))))
     }
 
     fn send_copy(&self, url: String, request: Arc<Value>, reply_to: Sender<Reply>) -> Result<(), Error> {
-        let (http, member) = (self.http.clone(), self.next);
+        let (http, member, timeout) = (self.http.clone(), self.next, self.timeout);
         let send = move || {
-            let response = http.post(url).send_json(&*request);
+            let response = http.post(url).config().timeout_global(Some(timeout)).build().send_json(&*request);
             let result = match response.and_then(|mut response| response.body_mut().read_json::<Value>()) {
                 Ok(body) if body.get("header").is_some() => Ok(body),
                 Ok(_) => {

@@ -280,3 +280,22 @@ fn members_are_asked_only_as_needed_and_a_bounded_number_of_times() {
     // Once, unless the machine is so busy that etcd seems silent too.
     assert!((1..10).contains(&times_asked(&silent[0])));
 }
+
+#[test]
+fn an_etcd_that_takes_longer_than_the_first_limit_is_given_more_time() {
+    let (etcd, proxy) = (EtcdServer::start(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let name: ClusterName = format!("etcd://{}/test", proxy.local_addr().unwrap()).parse().unwrap();
+    let endpoint = etcd.endpoint.clone();
+    thread::spawn(move || {
+        loop {
+            let (mut client, request) = take_request(&proxy);
+            let Ok(mut upstream) = TcpStream::connect(&endpoint) else { return };
+            thread::spawn(move || {
+                thread::sleep(Duration::from_millis(2200));
+                upstream.write_all(&request).and_then(|()| io::copy(&mut upstream, &mut client))
+            });
+        }
+    });
+    let mut config_store = name.config_store();
+    assert!((0..3).any(|_| config_store.read().is_ok()));
+}

@@ -6,6 +6,7 @@ use crate::stage::{Event, Health, ProcessId};
 use crate::world::World;
 use farline_protocol::Time;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Remedy {
@@ -21,6 +22,7 @@ pub enum Remedy {
     EndOverload,
     StartRegister,
     MendRegister,
+    SpeedRegisterUp,
 }
 
 impl World {
@@ -61,6 +63,7 @@ impl World {
             }
             Remedy::StartRegister => self.config_store.outages -= 1,
             Remedy::MendRegister => self.config_store.flaws -= 1,
+            Remedy::SpeedRegisterUp => self.config_store.lag = Duration::ZERO,
         }
         self.network.try_parked(&mut self.stage);
         self.watch.reconsider();

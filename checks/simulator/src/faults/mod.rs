@@ -117,6 +117,10 @@ impl World {
                 self.config_store.flaws += 1;
                 self.disturb_for("fault: register loses answers", lasts.0, Remedy::MendRegister)
             }
+            Fault::SlowRegister { by, lasts } => {
+                self.config_store.lag = by.0;
+                self.disturb_for("fault: register is slow", lasts.0, Remedy::SpeedRegisterUp)
+            }
         })
     }
 

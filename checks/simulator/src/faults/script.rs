@@ -166,6 +166,11 @@ pub enum Fault {
     FlawRegister {
         lasts: Span,
     },
+    /// Each request to the configuration store takes so much longer.
+    SlowRegister {
+        by: Span,
+        lasts: Span,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

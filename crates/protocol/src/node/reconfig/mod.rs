@@ -365,8 +365,10 @@ impl Reconfiguration {
         let rival = view.detector.nodes.iter().zip(chosen).find_map(|(node, &stays)| {
             (node.member.id == coordinator && (stays || node.verdict == Verdict::Prompt)).then_some(node)
         });
-        // To hear that it is proposing takes the probe that is under way, and one more.
-        let hearing = rival.map_or(Duration::ZERO, |rival| 2 * rival.response_time);
+        // To hear that it is proposing takes the probe that is under way, and one more. Its map may also have to wait
+        // for a read of the store.
+        let hearing =
+            rival.map_or(Duration::ZERO, |rival| 2 * rival.response_time + self.store.response_time);
         rival.and_then(|rival| rival.status.as_ref()).is_some_and(|status| status.is_proposing)
             || shared.now < self.store.proposal_seen_at + hearing + TURN * (1 << failed.min(DOUBLINGS_MAX))
     }

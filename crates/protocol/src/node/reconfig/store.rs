@@ -1,9 +1,11 @@
 //! A node's dealings with the configuration store, of which one is under way at a time.
+//!
+//! The pause between two reads counts from the response. So however slow the store is, reads leave room for a swap.
 
 use crate::Time;
 use crate::map::Configuration;
 use crate::node::context::{Effect, Shared};
-use crate::timing::TURN;
+use crate::timing::{POLL_INTERVAL, TURN};
 use std::time::Duration;
 
 #[derive(Debug, Default)]
@@ -13,7 +15,10 @@ pub struct ConfigStore {
     pub proposal_seen_at: Time,
     /// Its response, if that has come and has not been acted on.
     fresh: Option<Option<Configuration>>,
-    is_busy: bool,
+    /// When the request was made that is under way, or whose response has not been acted on.
+    asked_at: Option<Time>,
+    /// How long the last response took.
+    pub response_time: Duration,
     /// Whether what is under way is a swap.
     pub is_swapping: bool,
     pub next_poll: Time,
@@ -23,16 +28,18 @@ pub struct ConfigStore {
 impl ConfigStore {
     pub fn on_response(&mut self, configuration: Option<Configuration>) {
         self.fresh = Some(configuration);
-        self.is_busy = false;
         self.is_swapping = false;
     }
 
     /// If a response has come, takes it into `known` and returns whether the store could be reached.
     pub fn take_response(&mut self, now: Time) -> Option<bool> {
-        let Some(configuration) = self.fresh.take()? else {
+        let (response, asked_at) = (self.fresh.take()?, self.asked_at.take());
+        let Some(configuration) = response else {
             self.next_swap = now + TURN;
             return Some(false);
         };
+        self.response_time = now - asked_at.unwrap_or(now);
+        self.next_poll += self.response_time;
         if configuration.proposed != self.known.proposed {
             self.proposal_seen_at = now;
         }
@@ -42,21 +49,27 @@ impl ConfigStore {
 
     /// Reads it, unless that was done less than the last `interval` ago.
     pub fn poll(&mut self, shared: &mut Shared, interval: Duration) {
-        if !self.is_busy && shared.now >= self.next_poll {
-            self.is_busy = true;
+        if self.asked_at.is_none() && shared.now >= self.next_poll {
+            self.asked_at = Some(shared.now);
             self.next_poll = shared.now + interval;
             shared.effects.push_back(Effect::ReadConfiguration);
         }
     }
 
+    /// The host swaps against the last response that it had. So `known` must be that one, and no older.
     pub fn can_swap(&self, now: Time) -> bool {
-        !self.is_busy && now >= self.next_swap
+        self.asked_at.is_none() && now >= self.next_swap
     }
 
     /// Replaces `known`, if the store still holds that.
     pub fn swap(&mut self, shared: &mut Shared, configuration: Configuration) {
-        self.is_busy = true;
+        assert!(
+            self.asked_at.replace(shared.now).is_none(),
+            "one request to the store is under way at a time"
+        );
         self.is_swapping = true;
+        // Its response is as good as a read's.
+        self.next_poll = self.next_poll.max(shared.now + POLL_INTERVAL);
         shared.effects.push_back(Effect::SwapConfiguration(Box::new(configuration)));
     }
 }

@@ -56,6 +56,15 @@ impl Rig {
         self.ask(None, &Request::Command(command))
     }
 
+    /// Does what `farline salvage --give-up ... --confirm-ended` does, if `coordinator` waits for somebody.
+    pub fn give_up_the_missing(&mut self, coordinator: u16) {
+        let (node, epoch) = (self.host(coordinator).id, self.map().epoch);
+        let survey = self.ask(Some(coordinator), &Request::Salvage { node, epoch, given_up: None });
+        if let Response::Missing { members, .. } = survey {
+            self.ask(Some(coordinator), &Request::Salvage { node, epoch, given_up: Some(members) });
+        }
+    }
+
     #[track_caller]
     pub fn create(&mut self, record_count: u64) -> Shape {
         let schema = Schema::new().counter("first", Type::I64).plain("rest", Type::Bytes(80));

@@ -65,6 +65,7 @@ pub struct Host {
     last_read: Configuration,
     /// What it has asked of the configuration store: a swap, or else a read.
     store_request: Option<Option<Configuration>>,
+    store_asked_at: Time,
 }
 
 pub struct Rig {
@@ -76,6 +77,8 @@ pub struct Rig {
     pub configuration: Configuration,
     /// The nodes whose requests to the configuration store wait.
     pub cut_off_from_store: Vec<u16>,
+    /// How long the configuration store takes over each request.
+    pub store_lag_ms: u64,
     /// Every map so far, and when it was recorded.
     pub maps: Vec<(u64, Arc<Map>)>,
     /// Every RPC that a node has been given, and its sender.
@@ -111,6 +114,7 @@ impl Rig {
             wire: Vec::new(),
             configuration: Configuration { proposed: map.epoch, opened, ..Configuration::default() },
             cut_off_from_store: Vec::new(),
+            store_lag_ms: 0,
             maps: vec![(0, Arc::clone(&map))],
             delivered: Vec::new(),
             is_held: Box::new(|_| false),
@@ -142,6 +146,7 @@ impl Rig {
             callers: BTreeMap::new(),
             last_read: Configuration::default(),
             store_request: None,
+            store_asked_at: Time::ZERO,
         };
         assert!(self.hosts.insert(number, host).is_none(), "node {number} is running");
     }
@@ -305,9 +310,10 @@ impl Rig {
     /// A swap succeeds only if its node has seen the latest value.
     fn serve_configuration(&mut self, number: u16) {
         let host = self.hosts.get_mut(&number).expect("it is running");
-        let Some(request) = host.store_request.take_if(|_| !self.cut_off_from_store.contains(&number)) else {
-            return;
-        };
+        let is_due = host.store_asked_at + Time::from_millis(self.store_lag_ms)
+            <= Time::from_millis(self.now_ms)
+            && !self.cut_off_from_store.contains(&number);
+        let Some(request) = host.store_request.take_if(|_| is_due) else { return };
         if let Some(value) = request.filter(|_| host.last_read == self.configuration) {
             let map = value.map().filter(|&map| Some(map) != self.configuration.map());
             self.maps.extend(map.map(|map| (self.now_ms, Arc::clone(map))));
@@ -349,8 +355,10 @@ impl Host {
                     let (caller, tag) = self.callers.remove(&rpc).expect("an RPC gets one response");
                     sent.push(response(number, caller, tag, Ok(words)));
                 }
-                Effect::ReadConfiguration => self.store_request = Some(None),
-                Effect::SwapConfiguration(value) => self.store_request = Some(Some(*value)),
+                Effect::ReadConfiguration => (self.store_request, self.store_asked_at) = (Some(None), now),
+                Effect::SwapConfiguration(value) => {
+                    (self.store_request, self.store_asked_at) = (Some(Some(*value)), now)
+                }
                 Effect::Scan(_, Ok(scan)) => self.scans.push(*scan),
                 Effect::Exit => self.has_exited = true,
                 _ => {}

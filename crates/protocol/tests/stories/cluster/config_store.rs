@@ -1,0 +1,79 @@
+//! A configuration store that answers slowly, or just as something else happens.
+
+use super::*;
+
+#[test]
+fn a_change_of_map_ends_however_slowly_the_store_answers() {
+    for (lag_ms, victim) in [250, 500, 900, 2000, 4000].into_iter().flat_map(|it| [(it, 1), (it, 5)]) {
+        let mut rig = Rig::new(5);
+        let table = rig.create(4);
+        rig.add(table);
+        rig.store_lag_ms = lag_ms;
+        rig.freeze(victim);
+        rig.begin_adding(table, 0..4);
+        // A change takes two swaps, and each may have to wait for a read.
+        rig.run_until(1000 + 4 * lag_ms, |rig| rig.client.has_done());
+        rig.await_commit();
+        rig.thaw(victim);
+        rig.run_until(FAILOVER_MS + 8 * lag_ms, |rig| rig.is_active(victim));
+        rig.assert_reads(table, 2);
+    }
+}
+
+#[test]
+fn a_coordinator_that_loses_the_store_after_its_proposal_is_overtaken() {
+    let mut rig = Rig::new(5);
+    let table = rig.create(4);
+    let proposed = rig.configuration.proposed;
+    rig.freeze(5);
+    rig.run_until(1000, |rig| rig.configuration.proposed > proposed);
+    rig.cut_off_from_store.push(1);
+    rig.add(table);
+}
+
+#[test]
+fn an_order_to_salvage_gets_through_to_a_slow_store() {
+    let mut rig = Rig::new(5);
+    rig.create(4);
+    rig.store_lag_ms = 400;
+    (1..=3).for_each(|node| rig.crash(node));
+    rig.run(4000);
+    let epoch = rig.map().epoch;
+    // The command repeats its order like this.
+    for _ in 0..30 {
+        rig.give_up_the_missing(4);
+        rig.run(100);
+    }
+    assert!(rig.map().epoch > epoch);
+}
+
+/// Node 4 stalls with a read of the store under way, and an order to salvage waits for it. Meanwhile the missing
+/// members come back, and the cluster goes on. Node 4 then finds the order and the store's response in one turn.
+#[test]
+fn a_late_order_to_salvage_leaves_a_newer_map_in_the_store() {
+    let mut rig = Rig::new(7);
+    let table = rig.create(4);
+    rig.add(table);
+    (1..=3).for_each(|node| rig.freeze(node));
+    rig.run(4000);
+    let (node, epoch) = (rig.host(4).id, rig.map().epoch);
+    let survey = rig.ask(Some(4), &Request::Salvage { node, epoch, given_up: None });
+    let Response::Missing { members, .. } = survey else { panic!("the response is {survey:?}") };
+    rig.cut_off_from_store.push(4);
+    rig.run(300);
+    rig.freeze(4);
+    rig.begin_asking(Some(4), &Request::Salvage { node, epoch, given_up: Some(members) });
+    rig.run(5);
+    (1..=3).for_each(|node| rig.thaw(node));
+    rig.run_until(FAILOVER_MS, |rig| !rig.is_active(4));
+    rig.run(100);
+
+    rig.thaw(4);
+    rig.cut_off_from_store.clear();
+    rig.await_response();
+    rig.run(10_000);
+    assert!(rig.maps.is_sorted_by_key(|(_, map)| map.epoch), "the store has gone back to an old map");
+    rig.crash(7);
+    rig.add(table);
+    rig.assert_reads(table, 2);
+}
