@@ -89,12 +89,15 @@ pub struct Survey<'a> {
     pub inventories: Vec<Option<&'a Inventory>>,
     /// The last cut of the epoch, or [`CutNumber::END`] while that is not known.
     pub last: CutNumber,
+    /// Whether that is known to have changed no record, so that no replica needs a log of it.
+    pub is_last_empty: bool,
 }
 
 impl<'a> Survey<'a> {
     /// For an epoch that has not ended.
     pub fn new(map: &'a Map, inventories: Vec<Option<&'a Inventory>>) -> Survey<'a> {
-        Survey { map, inventories, last: if map.makes_cuts() { CutNumber::END } else { map.began } }
+        let last = if map.makes_cuts() { CutNumber::END } else { map.began };
+        Survey { map, inventories, last, is_last_empty: false }
     }
 
     /// What a replica of `shard` has, if its member takes part.
@@ -115,7 +118,8 @@ impl<'a> Survey<'a> {
     pub fn has_log_for(&self, member: MemberIndex, copy: CopyReport) -> bool {
         // While a serving replica is catching up no cut closes, so no writer joins, and no record changes.
         let is_serving = self.map.placement(copy.shard).serving().contains(&member);
-        let goal = if is_serving { self.map.began } else { self.last };
+        let goal =
+            if is_serving { self.map.began } else { CutNumber(self.last.0 - u64::from(self.is_last_empty)) };
         let mut reached = copy.applied;
         while reached < goal {
             let Some(further) = self.continuation(copy.shard, reached) else { return false };

@@ -54,7 +54,7 @@ fn follow(old: &Map, roll: Roll, has_finished: impl Fn(MemberIndex, ShardId) -> 
         |index| takes_part(index).then(|| inventory(old, index, |shard| has_finished(index, shard)));
     let inventories: Vec<_> = old.indexes().map(inventory).collect();
     let last = old.began.next();
-    let survey = Survey { map: old, inventories: inventories.iter().map(Option::as_ref).collect(), last };
+    let survey = Survey { last, ..Survey::new(old, inventories.iter().map(Option::as_ref).collect()) };
     if survey.stranded().next().is_some() {
         return None;
     }

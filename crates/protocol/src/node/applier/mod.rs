@@ -96,6 +96,12 @@ impl Applier {
         self.next_cut.as_ref().or(self.last_cut.as_ref())
     }
 
+    /// Whether the last cut that it has applied is later than `cut`, and created or dropped a table.
+    pub fn has_changed_tables_after(&self, cut: CutNumber) -> bool {
+        let mut events = self.last_cut.iter().filter(|last| last.number > cut).flat_map(|last| &last.events);
+        events.any(|event| matches!(event, Event::Create(_) | Event::Drop(_)))
+    }
+
     /// Keeps a cut of this epoch without applying it, and returns whether it has that cut now. Garbage is
     /// passed over, since a cut that ended one node would end them all.
     pub fn store(&mut self, role: &Role, cut: Cut) -> bool {

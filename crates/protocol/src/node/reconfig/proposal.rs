@@ -187,7 +187,8 @@ impl Proposal {
     }
 
     fn draw(&self, view: &View, chosen: &[bool], last: Option<Cut>, metadata: &Metadata) -> Opened {
-        let survey = Survey { last: metadata.cut, ..view.survey(chosen) };
+        let is_last_empty = last.as_ref().is_some_and(|cut| cut.advances.is_empty());
+        let survey = Survey { last: metadata.cut, is_last_empty, ..view.survey(chosen) };
         let is_left = |member: &MemberIndex| chosen[member.index()];
         let shards =
             survey.map.shards.iter().filter(|placement| !placement.serving().iter().any(is_left)).count();

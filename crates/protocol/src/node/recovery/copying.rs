@@ -16,8 +16,8 @@ use crate::node::store::{Store, Tables};
 use crate::timing::RETRY_INTERVAL;
 use crate::wire::layout::{self, CONTROL, control};
 use crate::wire::tags::{self, Label};
-use farline_verbs::Outbox;
 use farline_verbs::rules::Rule;
+use farline_verbs::{LINE_WORDS, Outbox};
 
 /// One READ. Only one is under way, which leaves most of the link to the traffic.
 const CHUNK_BYTES: u64 = 512 << 10;
@@ -71,6 +71,13 @@ impl Copier {
         tables: &Tables,
         outbox: &mut Outbox,
     ) {
+        // A source may be one cut ahead of this node, and a salvage could still lose that cut.
+        let is_ahead = |words: &Vec<u64>| {
+            words.iter().skip(1).step_by(LINE_WORDS).any(|&stamp| stamp == metadata.cut.next().0)
+        };
+        if self.response.iter().flatten().any(is_ahead) {
+            return;
+        }
         if let Some(response) = self.response.take()
             && self.take(shared, role, followers, tables, response).is_none()
         {

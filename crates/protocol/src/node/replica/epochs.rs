@@ -176,7 +176,7 @@ impl Replica {
             applier.metadata.pin_all();
         }
         let empty = endings.iter().flat_map(|ending| &ending.last).filter(|cut| cut.advances.is_empty());
-        empty.filter(|cut| cut.number > self.floor).for_each(|cut| log.note_empty(cut.number));
+        empty.for_each(|cut| log.note_empty(cut.number));
         log.begin(&role);
         applier.tables.follow_metadata(shared, &role, &applier.metadata)?;
         let led_before = |shard| old_role.as_ref().is_some_and(|old| old.duty(shard).leads);
@@ -184,11 +184,17 @@ impl Replica {
         {
             applier.forget_recent_versions(role.map.began);
         }
+        let is_new = |loss| old_role.as_ref().is_some_and(|old| !old.map.losses.contains(loss));
+        if let Some(scan) = applier.tables.handover().filter(|_| role.map.losses.iter().any(is_new)) {
+            // What is copied over a lost record may bear any stamp, and would pass for the scan's state.
+            scan.end("an operator has given records up");
+        }
         let stand_ins = endings.last().map_or(&[][..], |ending| &ending.stand_ins);
         let past = Past { role: old_role.as_ref(), applied };
         recovery.begin(shared, &role, past, stand_ins, &applier.metadata, &mut applier.tables);
         shared.time_cuts_under(&role.map);
-        self.membership = Some(Membership { role, applier, log, recovery, serving: None });
+        let closed = role.map.began;
+        self.membership = Some(Membership { role, applier, log, recovery, serving: None, closed });
         Ok(())
     }
 

@@ -43,6 +43,8 @@ struct Membership {
     log: Log,
     recovery: Recovery,
     serving: Option<Serving>,
+    /// The last cut that the sequencer's probes have shown to be closed, or else the last before this epoch.
+    closed: CutNumber,
 }
 
 #[derive(Debug)]
@@ -74,6 +76,13 @@ impl Membership {
             self.log.append(&self.role, cut, self.applier.take_logged());
         }
         Ok(())
+    }
+
+    /// The last cut that every active member is known to have, so that not even a salvage can lose it. A cut is made
+    /// only when the one before has closed (R5).
+    fn last_safe_cut(&self) -> CutNumber {
+        let before_latest = self.applier.latest_cut().map(|cut| CutNumber(cut.number.0 - 1));
+        self.closed.max(before_latest.unwrap_or_default())
     }
 }
 
@@ -137,7 +146,7 @@ impl Replica {
 
     /// Those figures that follow from its place in the map.
     pub fn standing(&self) -> Activity {
-        let Some(Membership { role, applier, log, recovery, serving }) = &self.membership else {
+        let Some(Membership { role, applier, log, recovery, serving, .. }) = &self.membership else {
             return Activity::default();
         };
         let shard_bytes: u64 = applier.tables.shapes().map(|shape| shape.shard_bytes()).sum();
@@ -198,14 +207,21 @@ impl Replica {
     }
 
     pub fn serve_log(&mut self, request: LogRequest) -> Response {
-        let Some(Membership { role, applier, log, .. }) = self.under(request.cluster, request.epoch) else {
+        let Some(membership) = self.under(request.cluster, request.epoch) else {
             return not_now("the node has another map");
         };
+        // A member that trails has no say in how the epoch ends, so it is given nothing that could still be undone.
+        let (safe, trails) = (membership.last_safe_cut(), request.table_changes.is_some());
+        let until = if trails { request.until.min(safe) } else { request.until };
+        let Membership { role, applier, log, .. } = membership;
         let (tables, mut room_bytes) = (&applier.tables, LOG_RESPONSE_BYTES);
         let is_news = request.table_changes.is_some_and(|known| known < tables.changes);
+        if is_news && applier.has_changed_tables_after(safe) {
+            return not_now("the tables have changed in a cut that has yet to close");
+        }
         let piece = |cursor: log::Cursor, room_bytes: &mut u64| {
             let exists = cursor.shard.index() < role.map.shards.len();
-            exists.then(|| log.piece(role, cursor, request.until, room_bytes))?
+            exists.then(|| log.piece(role, cursor, until, room_bytes))?
         };
         let fetched = request.cursors.iter().map(|&cursor| piece(cursor, &mut room_bytes));
         Response::Log(LogResponse {
@@ -218,8 +234,9 @@ impl Replica {
     /// what it has, and must keep it.
     pub fn trim(&mut self, floors: &Floors) {
         if !self.is_sealed()
-            && let Some(Membership { role, log, .. }) = &mut self.membership
+            && let Some(Membership { role, log, closed, .. }) = &mut self.membership
         {
+            *closed = floors.closed.max(*closed);
             log.trim(role, floors);
             self.floor = floors.lowest();
         }

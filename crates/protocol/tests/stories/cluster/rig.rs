@@ -161,7 +161,12 @@ impl Rig {
 
     /// Loses all that is on its way to or from a node, and tells those who wait for it.
     pub fn break_links(&mut self, number: u16) {
-        for message in self.wire.iter_mut().filter(|message| [message.from, message.to].contains(&number)) {
+        self.reset(|message| [message.from, message.to].contains(&number));
+    }
+
+    /// The same for these messages.
+    pub fn reset(&mut self, is_lost: impl Fn(&Message) -> bool) {
+        for message in self.wire.iter_mut().filter(|message| is_lost(message)) {
             *message = match message.body {
                 Body::Response(_) => reset(message.from, message.to, message.tag),
                 _ => reset(message.to, message.from, message.tag),
@@ -216,6 +221,12 @@ impl Rig {
     pub fn serving(&self) -> Vec<u16> {
         let map = self.map();
         map.shards[0].serving().iter().map(|member| map.members[member.index()].address.port()).collect()
+    }
+
+    /// The numbers of the holders of shard 0, the sequencer first.
+    pub fn witnesses(&self) -> Vec<u16> {
+        let map = self.map();
+        map.witnesses().iter().map(|member| map.members[member.index()].address.port()).collect()
     }
 
     /// The numbers of all members that have trailed in any map so far.
