@@ -293,7 +293,8 @@ impl Reconfiguration {
         }
         self.wanting_since = self.wanting_since.filter(|_| self.is_monitor);
         // A member that trails probes too, so that it does not come back while a link of its own is down.
-        if !self.is_monitor && me.is_none_or(|me| map.is_active(me)) {
+        // So does one whose new replicas make no progress, or nobody would learn that it cannot reach their sources.
+        if !self.is_monitor && me.is_none_or(|me| map.is_active(me) && !replica.is_stalled(shared.now)) {
             return detector.rest(now);
         }
         detector.judge(shared);

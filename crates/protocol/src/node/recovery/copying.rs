@@ -7,13 +7,13 @@
 use super::follower::{Follower, Followers};
 use crate::Time;
 use crate::map::{Base, Position};
-use crate::model::ids::TableId;
+use crate::model::ids::{ShardId, TableId};
 use crate::model::metadata::Metadata;
 use crate::model::slot::{self, LOCK_WORD, Lock};
 use crate::model::table::Place;
 use crate::node::context::{Role, Settings, Shared, purpose};
 use crate::node::store::{Store, Tables};
-use crate::timing::RETRY_INTERVAL;
+use crate::timing::{RETRY_INTERVAL, SILENCE_LIMIT};
 use crate::wire::layout::{self, CONTROL, control};
 use crate::wire::tags::{self, Label};
 use farline_verbs::rules::Rule;
@@ -43,17 +43,51 @@ pub struct Copier {
     next_try: Time,
     /// Each failure moves on to another serving replica.
     failures: usize,
+    /// Since when it has asked for the present shard in vain, and how many failures there had been by then.
+    waiting_since: Option<(Time, usize)>,
+    /// The shards that no source would give, in the order in which they are tried again after all others.
+    postponed: Vec<ShardId>,
 }
 
 impl Copier {
     pub fn new(settings: &Settings) -> Copier {
         let run_slots = settings.apply_step_records as u64;
-        Copier { run_slots, run: None, serial: None, response: None, next_try: Time::ZERO, failures: 0 }
+        let (waiting_since, postponed) = (None, Vec::new());
+        Copier {
+            run_slots,
+            run: None,
+            serial: None,
+            response: None,
+            next_try: Time::ZERO,
+            failures: 0,
+            waiting_since,
+            postponed,
+        }
     }
 
     /// Forgets the READ that is under way, since the map has changed.
     pub fn restart(&mut self) {
-        *self = Copier { run: None, serial: None, response: None, ..*self };
+        (self.run, self.serial, self.response, self.waiting_since) = (None, None, None, None);
+        self.postponed.clear();
+    }
+
+    /// Whether some shard's slots do not come.
+    pub fn is_stalled(&self, now: Time) -> bool {
+        !self.postponed.is_empty()
+            || self.waiting_since.is_some_and(|(since, _)| now >= since + SILENCE_LIMIT)
+    }
+
+    /// Moves on to the next source, or to the next shard if all of this one's have failed for long.
+    fn on_failure(&mut self, now: Time, role: &Role, shard: ShardId) {
+        self.failures += 1;
+        self.next_try = now + RETRY_INTERVAL;
+        let sources = role.map.placement(shard).serving().len();
+        let is_hopeless =
+            |&mut (since, before): &mut _| now >= since + SILENCE_LIMIT && self.failures >= before + sources;
+        if self.waiting_since.take_if(is_hopeless).is_some() {
+            self.postponed.retain(|&other| other != shard);
+            self.postponed.push(shard);
+        }
     }
 
     pub fn on_response(&mut self, label: Label, words: Option<&[u64]>) {
@@ -78,12 +112,14 @@ impl Copier {
         if self.response.iter().flatten().any(is_ahead) {
             return;
         }
-        if let Some(response) = self.response.take()
-            && self.take(shared, role, followers, tables, response).is_none()
+        if let Some((response, shard)) = self.response.take().zip(self.run.as_ref().map(|run| run.end.shard))
         {
-            self.run = None;
-            self.failures += 1;
-            self.next_try = shared.now + RETRY_INTERVAL;
+            if self.take(shared, role, followers, tables, response).is_some() {
+                self.waiting_since = None;
+                self.postponed.retain(|&other| other != shard);
+            } else {
+                self.on_failure(shared.now, role, shard);
+            }
         }
         for (&shard, follower) in followers.iter_mut() {
             // One that is waiting for its turn needs no log yet.
@@ -99,7 +135,8 @@ impl Copier {
             return;
         }
         self.run = self.run.take().or_else(|| self.next_run(role, followers, tables));
-        let Some(Run { end, slots_each, offsets }) = &self.run else { return };
+        let Some(Run { end, slots_each, offsets }) = &self.run else { return self.restart() };
+        self.waiting_since.get_or_insert((shared.now, self.failures));
         let Some(store) = tables.get(end.table) else {
             self.run = None;
             shared.wake = shared.now;
@@ -120,7 +157,9 @@ impl Copier {
         let is_wanted =
             |(shard, follower): &(_, &Follower)| follower.base != Base::Complete && !role.duty(*shard).serves;
         let partial = followers.iter().map(|(&shard, follower)| (shard, follower)).filter(is_wanted);
-        let (shard, follower) = partial.min_by_key(|(_, follower)| follower.has_yet_to_begin())?;
+        let turn = |shard| self.postponed.iter().position(|&other| other == shard);
+        let (shard, follower) =
+            partial.min_by_key(|&(shard, follower)| (turn(shard), follower.has_yet_to_begin()))?;
         let (Store { shape, .. }, range) = follower.uncopied(tables).next()?;
         let slots_each = self.run_slots.min((range.end - range.start).min(CHUNK_BYTES) / shape.slot_bytes());
         let end =

@@ -10,6 +10,7 @@ pub mod log;
 mod replay;
 mod search;
 
+use crate::Time;
 use crate::map::{Base, Inventory, StandIn};
 use crate::model::ids::{CutNumber, ShardId};
 use crate::model::metadata::Metadata;
@@ -126,6 +127,11 @@ impl Recovery {
             self.copier.drive(shared, role, &mut self.followers, metadata, tables, outbox);
         }
         self.replayer.drive(shared, role, &mut self.followers, applier, outbox)
+    }
+
+    /// Whether some follower has long waited for its slots or its log.
+    pub fn is_stalled(&self, now: Time) -> bool {
+        self.copier.is_stalled(now) || self.followers.values().any(|follower| follower.search.is_stalled(now))
     }
 
     /// Adds what it has to `inventory`.

@@ -127,6 +127,7 @@ impl Replayer {
         };
         let mut wanted = BTreeMap::<MemberIndex, (Vec<Cursor>, Vec<Cursor>)>::new();
         for (&shard, follower) in followers.iter_mut().filter(|(_, it)| it.base == Base::Complete) {
+            follower.search.on_asking(shared.now);
             // Its response is still welcome, and makes it the source again unless another comes first.
             follower.search.source.take_if(is_overdue);
             if let Some(source) = follower.search.source {

@@ -7,7 +7,7 @@ use crate::Time;
 use crate::map::Cause;
 use crate::model::ids::{MemberIndex, ShardId};
 use crate::node::context::Role;
-use crate::timing::DELAY_LIMIT;
+use crate::timing::{DELAY_LIMIT, SILENCE_LIMIT};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Debug, Default)]
@@ -20,6 +20,8 @@ pub struct Search {
     lacking: BTreeSet<MemberIndex>,
     /// When it last reached the end of the log, unless it has been behind for long since.
     caught_up_at: Option<Time>,
+    /// Since when it has asked without being sent any.
+    waiting_since: Option<Time>,
 }
 
 impl Search {
@@ -39,6 +41,15 @@ impl Search {
         self.caught_up_at.is_some()
     }
 
+    pub fn on_asking(&mut self, now: Time) {
+        self.waiting_since.get_or_insert(now);
+    }
+
+    /// Whether the log does not come.
+    pub fn is_stalled(&self, now: Time) -> bool {
+        self.waiting_since.is_some_and(|since| now >= since + SILENCE_LIMIT)
+    }
+
     /// Whether all have said that they lack the next cut. Nobody waits for another member that is being replaced.
     pub fn has_failed(&self, role: &Role) -> bool {
         let is_being_replaced =
@@ -55,6 +66,7 @@ impl Search {
 
     pub fn on_piece(&mut self, now: Time, member: MemberIndex, chunks: u32, is_all: bool) {
         self.source.get_or_insert(member);
+        self.waiting_since = None;
         if chunks > 0 {
             self.chunks.insert(member, chunks);
         }

@@ -5,6 +5,7 @@
 
 mod epochs;
 
+use crate::Time;
 use crate::map::{Floors, Inventory, Map, Opened};
 use crate::model::activity::Activity;
 use crate::model::ids::{CutNumber, Epoch};
@@ -135,6 +136,11 @@ impl Replica {
             log.list(role, &mut inventory);
         }
         inventory
+    }
+
+    /// Whether a replica that is to be brought up to date here makes no progress.
+    pub fn is_stalled(&self, now: Time) -> bool {
+        self.membership.as_ref().is_some_and(|membership| membership.recovery.is_stalled(now))
     }
 
     /// How much of its budget for the log is used, in hundredths.
