@@ -3,13 +3,11 @@
 //! A name is `bench-SEED-MACHINE-PID-PURPOSE`. The machine and process are part 0's, so runs never
 //! collide, and a later run on that machine can tell for certain that a table's owner has gone.
 
-use std::os::unix::ffi::OsStrExt;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use farline::{Client, Field, Options, Schema, Table, Type};
-use rustix::io::Errno;
-use rustix::process::{Pid, test_kill_process};
+use farline_workers::owner::{has_gone, this_machine};
 
 use crate::probes::LANES_MAX;
 use crate::settings::Settings;
@@ -125,22 +123,10 @@ pub fn drop_abandoned(client: &mut Client) -> Result<()> {
     Ok(())
 }
 
-/// A name for the space in which this process's id means something.
-fn this_machine() -> Result<String> {
-    let boot = std::fs::read("/proc/sys/kernel/random/boot_id").context("cannot read the boot id")?;
-    let namespace = std::fs::read_link("/proc/self/ns/pid").context("cannot read the process namespace")?;
-    let names =
-        [rustix::system::uname().nodename().to_bytes(), &boot, namespace.as_os_str().as_bytes()].concat();
-    // It goes into tables' names, where another build must know it again.
-    Ok(format!("{:012x}", twox_hash::XxHash3_64::oneshot(&names) >> 16))
-}
-
 fn is_abandoned(table: &str, this_machine: &str) -> bool {
     let ["bench", _, machine, pid, RECORDS | RECEIPTS | MEETING] = table.split('-').collect::<Vec<_>>()[..]
     else {
         return false;
     };
-    // This process has made no table yet, so one with its id is an earlier process's.
-    let has_gone = |pid| pid == rustix::process::getpid() || test_kill_process(pid) == Err(Errno::SRCH);
-    machine == this_machine && pid.parse().ok().and_then(Pid::from_raw).is_some_and(has_gone)
+    machine == this_machine && has_gone(pid)
 }

@@ -36,7 +36,9 @@ pub fn report(error: anyhow::Error) -> ExitCode {
     if error.chain().count() > 1 || !error.downcast_ref().is_some_and(is_closed_pipe) {
         eprintln!("farline: {error:#}");
     }
-    if error.downcast_ref().is_some_and(farline::Error::may_have_happened) {
+    if error.downcast_ref().is_some_and(farline::Error::may_have_happened)
+        || error.is::<farline_graph::InDoubt>()
+    {
         MAY_HAVE_CHANGED.into()
     } else {
         ExitCode::FAILURE

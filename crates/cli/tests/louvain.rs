@@ -1,8 +1,14 @@
 //! `farline louvain` on real clusters. Modularity is always recomputed here, from the files alone.
 
+#[path = "louvain/collisions.rs"]
+mod collisions;
 mod common;
 #[path = "louvain/endings.rs"]
 mod endings;
+#[path = "louvain/misreadings.rs"]
+mod misreadings;
+#[path = "louvain/publishing.rs"]
+mod publishing;
 
 use std::collections::{HashMap, HashSet};
 use std::fmt::Write as _;
@@ -226,7 +232,7 @@ fn a_matrix_market_file_is_read_as_its_matrix() {
     for (file, graph, isolated) in [
         (matrix("coordinate pattern general", "6 6 7", BOWTIE), BOWTIE, 0),
         (matrix("coordinate real symmetric", "9 9 8", WEIGHTED), WEIGHTED, 3),
-        (matrix("Coordinate Integer General", " 3  3  2", "01 2 5\r\n3 1 7"), "1 2 5\n3 1 7\n", 0),
+        (matrix("Coordinate Integer General", " 3  3  2", "01 2 5\r\n3 1 7\n"), "1 2 5\n3 1 7\n", 0),
     ] {
         assert_read_as(&scene, "", &file, graph, isolated, "Matrix Market");
     }

@@ -23,6 +23,11 @@ const FREE: u64 = 0;
 const TAKEN: u64 = 1;
 const CHALLENGED: u64 = 2;
 
+/// The states of the run's verdict, which is in part 0's record.
+const OPEN: u64 = 0;
+const PUBLISHED: u64 = 1;
+const ABANDONED: u64 = 2;
+
 /// The error of a process that came for a place in a run that is not its own.
 #[derive(Debug)]
 pub struct Latecomer;
@@ -42,15 +47,32 @@ pub struct Heartbeat {
 }
 
 impl Heartbeat {
-    pub fn create(client: &mut Client, prefix: &str, parts: usize) -> Result<()> {
-        let schema = Schema::new().counter("beats", Type::U64).plain("place", Type::U64);
+    pub fn create(client: &mut Client, prefix: &str, parts: usize) -> farline::Result<()> {
+        let schema =
+            Schema::new().counter("beats", Type::U64).plain("place", Type::U64).plain("verdict", Type::U64);
         client.create_table(&table_name(prefix), &schema, parts as u64)?;
         Ok(())
     }
 
     /// Whether a part has dropped the run's tables, of which this is the first to go.
-    pub fn is_gone(client: &mut Client, prefix: &str) -> bool {
-        matches!(client.open_table(&table_name(prefix)), Err(farline::Error::NoSuchTable(_)))
+    pub fn is_gone(all: &[Table], prefix: &str) -> bool {
+        all.iter().all(|table| table.name() != table_name(prefix))
+    }
+
+    /// Whether the run's new output stands. The first part to ask decides that, by `all_have_published`.
+    pub fn settle_verdict(client: &mut Client, prefix: &str, all_have_published: bool) -> Result<bool> {
+        let settled = client.open_table(&table_name(prefix)).and_then(|table| {
+            let (verdict, mut update) = (table.field::<u64>("verdict")?, Update::new());
+            update.require(0, verdict, Comparison::Equal, OPEN);
+            update.set(0, verdict, if all_have_published { PUBLISHED } else { ABANDONED });
+            let _first_or_not = client.update(update)?;
+            Ok(client.read(&table, &[0])?.get(0, verdict) == PUBLISHED)
+        });
+        match settled {
+            // Only a run that has failed loses this table before every part has read the verdict.
+            Err(farline::Error::NoSuchTable(_)) => Ok(false),
+            other => Ok(other?),
+        }
     }
 
     /// Tells the run that another process has come for this part's place.
@@ -63,8 +85,7 @@ impl Heartbeat {
     }
 
     /// Fails with [`Latecomer`] if this part has been started before.
-    pub fn start(cluster: &str, prefix: &str, part: usize) -> Result<Self> {
-        let mut client = farline_workers::connect(cluster)?;
+    pub fn start(mut client: Client, prefix: &str, part: usize) -> Result<Self> {
         let table = client.open_table(&table_name(prefix))?;
         let (place, mut update) = (table.field::<u64>("place")?, Update::new());
         update.require(part as u64, place, Comparison::Equal, FREE).set(part as u64, place, TAKEN);
@@ -88,7 +109,7 @@ impl Heartbeat {
     }
 }
 
-fn table_name(prefix: &str) -> String {
+pub fn table_name(prefix: &str) -> String {
     format!("{prefix}heartbeat")
 }
 

@@ -64,9 +64,13 @@ impl Level {
         }
         group.barrier()?;
         let level = Self::open(&mut group.client, prefix, depth)?;
+        level.separate(group, share).map(|()| level)
+    }
+
+    /// Puts each vertex in a community of its own.
+    pub fn separate(&self, group: &mut Group, share: &Share) -> Result<()> {
         let alone = |vertex| Entry { label: vertex, coarse: 0, total: share.degree(vertex) as i64 };
-        level.write(group, share, &share.vertices.clone().map(alone).collect::<Vec<_>>())?;
-        Ok(level)
+        self.write(group, share, &share.vertices.clone().map(alone).collect::<Vec<_>>())
     }
 
     pub fn record(&self, id: u32) -> RecordId {

@@ -6,6 +6,7 @@
 //! | file | role |
 //! | --- | --- |
 //! | `part`, `heartbeat` | the parent: input, workers, progress, output, and watching the other parts |
+//! | `publishing`, `tables` | replacing every part's output or none, and leaving no table behind |
 //! | `input`, `edge_list`, `planted` | graphs from a file, and generated ones |
 //! | `worker` | the way up through the levels, and back down |
 //! | `moving` | sweeps of visits and moves |
@@ -26,7 +27,9 @@ mod moving;
 mod numbering;
 mod part;
 mod planted;
+mod publishing;
 mod share;
+mod tables;
 mod worker;
 
 use std::path::PathBuf;
@@ -36,6 +39,7 @@ use serde::{Deserialize, Serialize};
 pub use input::{Columns, Layout, Separator};
 pub use part::run;
 pub use planted::Planted;
+pub use publishing::InDoubt;
 pub use worker::run_worker;
 
 /// Where the graph comes from.

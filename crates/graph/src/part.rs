@@ -3,6 +3,7 @@
 
 use std::cell::{Cell, OnceCell};
 use std::io::{BufWriter, Write};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
@@ -16,68 +17,75 @@ use crate::edge_list::{Name, Numbered};
 use crate::group::{Check, Group};
 use crate::heartbeat::{Heartbeat, Latecomer, PATIENCE};
 use crate::level::Level;
+use crate::publishing::{self, CANNOT_WRITE, InDoubt};
+use crate::tables::{ENDING_TIMEOUT, Tables};
 use crate::worker::{self, Edges, Order, Report};
 use crate::{Options, Source, Summary, input};
 
 const TICK: Duration = Duration::from_millis(100);
+/// How long a call that is under way may go on after a signal.
+const SIGNAL_GRACE: Duration = Duration::from_secs(1);
 const PARTS_WINDOW_BYTES: usize = 1 << 20;
 /// A worker's window has a byte for each of its edges, so dealing them out takes about 10 windows.
 /// A larger one would make a long read, whose state the nodes would have to keep.
 const WORKER_WINDOW_BYTES: std::ops::RangeInclusive<u64> = (32 << 10)..=(2 << 20);
 
 /// Runs one part. `launcher` must start a process that calls [`work`](crate::run_worker). Setting
-/// `interrupted` ends the run with an error.
-pub fn run(options: &Options, launcher: &Launcher, interrupted: &AtomicBool) -> Result<Summary> {
+/// `interrupted` ends the run with an error. Any error but [`InDoubt`] means that the older output is as it was.
+pub fn run(options: &Options, launcher: &Launcher, interrupted: &Arc<AtomicBool>) -> Result<Summary> {
     let Options { run, part, parts, workers, .. } = options;
     ensure!(part < parts, "there is no part {part} among {parts}; they are numbered from zero");
     ensure!(*workers > 0, "a part needs at least one worker");
     let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || byte == b'_';
     ensure!(run.bytes().all(is_plain), "the run's name {run:?} may hold only letters, digits and `_`");
 
-    let prefix = format!("louvain-{run}-");
-    let mut client = farline_workers::connect(&options.cluster)?;
-    let in_use = client.tables()?.iter().any(|table| table.name().starts_with(&prefix));
-    let has_met = Cell::new(false);
-    let result = if *part == 0 && in_use {
+    let client = farline_workers::connect_until(&options.cluster, interrupted, SIGNAL_GRACE)?;
+    let mut tables =
+        Tables::new(farline_workers::connect_until(&options.cluster, interrupted, ENDING_TIMEOUT)?, run);
+    let (prefix, has_place) = (tables.prefix.clone(), Cell::new(false));
+    let result = if *part == 0 && tables.clear_abandoned(*parts == 1)? {
         Err(anyhow!(Latecomer))
     } else {
-        Part { options, prefix: &prefix, has_met: &has_met }.run(launcher, &|| {
-            ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
-            Ok(())
-        })
+        Part { options, prefix: &prefix, interrupted, has_place: &has_place }.run(
+            launcher,
+            client,
+            &mut tables,
+        )
     };
-    let result = match result {
-        // The run may be well, and this process a mistake, so the tables are left to its parts.
-        Err(error) if error.is::<Latecomer>() => {
-            // Without the mark they still notice a loss, only later.
-            let _ = Heartbeat::challenge(&mut client, &prefix, *part);
-            return Err(error);
-        }
-        Err(error) if *parts > 1 && has_met.get() && Heartbeat::is_gone(&mut client, &prefix) => {
-            Err(error.context("another part has failed or was lost, which ends the run"))
-        }
-        other => other,
-    };
-    // A part that fails drops the tables too, which stops the others.
-    let dropped = if *part == 0 || result.is_err() { drop_tables(&mut client, &prefix) } else { Ok(()) };
-    let summary = result?;
-    dropped.map(|()| summary)
-}
+    // A signal cuts calls short, and is the better explanation of their errors.
+    let result = result.map_err(|error| {
+        let is_in_doubt = error.is::<InDoubt>();
+        if interrupted.load(Ordering::Relaxed) && !is_in_doubt { anyhow!("interrupted") } else { error }
+    });
 
-fn drop_tables(client: &mut Client, prefix: &str) -> Result<()> {
-    let mut outcome = Ok(());
-    for table in client.tables()?.iter().filter(|table| table.name().starts_with(prefix)) {
-        outcome =
-            outcome.and(client.drop_table(table).with_context(|| format!("cannot drop {}", table.name())));
+    tables.client.set_timeout(ENDING_TIMEOUT);
+    if result.as_ref().is_err_and(|error| error.is::<Latecomer>()) {
+        // Without the mark the run's parts still notice a loss, only later.
+        let _ = Heartbeat::challenge(&mut tables.client, &prefix, *part);
     }
-    outcome
+    // With no place in the run, this process may be a mistake and the run well, so the tables are left to its parts.
+    if !has_place.get() || (*part != 0 && result.is_ok()) {
+        return result;
+    }
+    // A part that fails drops the tables too, which stops the others.
+    let all = tables.client.tables();
+    tables.drop_own(&all);
+    result.map_err(|error| {
+        let Ok(all) = &all else { return error };
+        tables.name_other_runs(all);
+        match *parts > 1 && Heartbeat::is_gone(all, &prefix) {
+            true => error.context("another part has failed or was lost, which ends the run"),
+            false => error,
+        }
+    })
 }
 
 struct Part<'a> {
     options: &'a Options,
     prefix: &'a str,
-    /// Whether the run's tables have been seen.
-    has_met: &'a Cell<bool>,
+    interrupted: &'a Arc<AtomicBool>,
+    /// Whether this process has made the run's tables, or taken its place in them.
+    has_place: &'a Cell<bool>,
 }
 
 /// This part's share of the graph, on its way to the workers.
@@ -97,18 +105,23 @@ struct Output {
 }
 
 impl Part<'_> {
-    fn run(&self, launcher: &Launcher, uninterrupted: Check) -> Result<Summary> {
+    fn run(&self, launcher: &Launcher, mut client: Client, tables: &mut Tables) -> Result<Summary> {
+        let uninterrupted = &|| {
+            ensure!(!self.interrupted.load(Ordering::Relaxed), "interrupted");
+            Ok(())
+        };
         let started = Instant::now();
         let options = self.options;
         let name = format!("{}parts", self.prefix);
-        let client = self.open(&name, uninterrupted)?;
-        self.has_met.set(true);
+        self.open(&mut client, &name, uninterrupted)?;
         let heartbeat = OnceCell::<Heartbeat>::new();
         let check = &|| uninterrupted().and_then(|()| heartbeat.get().map_or(Ok(()), Heartbeat::check));
         let mut parts = Group::join(client, &name, options.part, check)?;
         ensure!(parts.size == options.parts, "part 0 was told that there are {} parts", parts.size);
         if options.parts > 1 {
-            let _ = heartbeat.set(Heartbeat::start(&options.cluster, self.prefix, options.part)?);
+            let client = farline_workers::connect_until(&options.cluster, self.interrupted, SIGNAL_GRACE)?;
+            let _ = heartbeat.set(Heartbeat::start(client, self.prefix, options.part)?);
+            self.has_place.set(true);
         }
         let destination = options.out.as_deref().map(Destination::check).transpose()?;
         let plans = parts.gather((options.workers, matches!(options.source, Source::File(..))))?;
@@ -139,31 +152,28 @@ impl Part<'_> {
         let summary = supervise(workers, started, check)?;
 
         let write = |destination| self.write(&mut parts.client, output, destination);
-        let draft = destination.map(write).transpose().context("cannot write the communities")?;
-        // No part replaces its old output until all have a new one.
-        check()?;
-        parts.barrier()?;
-        draft.map(Draft::publish).transpose().context("cannot write the communities")?;
-        // Part 0 drops the tables once all are here, so only it is sure to see that they were.
-        let farewell = parts.barrier();
-        if options.part == 0 { farewell.map(|()| summary) } else { Ok(summary) }
+        let draft = destination.map(write).transpose().context(CANNOT_WRITE)?;
+        publishing::publish(draft, &mut parts, tables, check).map(|()| summary)
     }
 
     /// Part 0 creates the tables in which the parts meet, and the others wait for them.
-    fn open(&self, name: &str, check: Check) -> Result<Client> {
-        let Options { cluster, part, parts, .. } = self.options;
-        let mut client = farline_workers::connect(cluster)?;
+    fn open(&self, client: &mut Client, name: &str, check: Check) -> Result<()> {
+        let Options { part, parts, .. } = self.options;
         if *part == 0 {
-            Heartbeat::create(&mut client, self.prefix, *parts)?;
-            Group::create(&mut client, name, *parts, if *parts > 1 { PARTS_WINDOW_BYTES } else { 0 })?;
+            let created = Heartbeat::create(client, self.prefix, *parts);
+            self.has_place.set(!matches!(created, Err(farline::Error::TableExists(_))));
+            ensure!(self.has_place.get(), Latecomer);
+            created?;
+            Tables::claim(client, self.prefix)?;
+            Group::create(client, name, *parts, if *parts > 1 { PARTS_WINDOW_BYTES } else { 0 })?;
         }
         let started = Instant::now();
-        while !Group::exists(&mut client, name)? {
+        while !Group::exists(client, name)? {
             check()?;
             ensure!(started.elapsed() < PATIENCE, "part 0 did not start within {PATIENCE:?}");
             std::thread::sleep(TICK);
         }
-        Ok(client)
+        Ok(())
     }
 
     fn input(&self, parts: &mut Group, check: Check) -> Result<Input> {
@@ -171,7 +181,7 @@ impl Part<'_> {
         match &self.options.source {
             Source::File(path, layout) => {
                 let bar = progress("reading {wide_bar} {bytes} of {total_bytes}");
-                let (list, notes) = input::read(path, *layout, &bar, check)?;
+                let (list, notes) = input::read(path, *layout, parts.size > 1, &bar, check)?;
                 bar.finish_and_clear();
                 notes.iter().for_each(|note| eprintln!("{}: {note}", path.display()));
                 let Numbered { vertices, edges, names, first_named } = list.agree(parts)?;

@@ -20,6 +20,9 @@ use crate::share::{Edge, Share};
 /// While coarsening, sums are set aside at this many, so that their table stays in the cache.
 const OPEN_SUMS_MAX: usize = 14_000;
 
+/// Two sums for one modularity differ by less than this.
+const ROUNDING: f64 = 1e-10;
+
 /// A worker's only order.
 #[derive(Serialize, Deserialize)]
 pub struct Order {
@@ -79,7 +82,8 @@ fn detect(order: Order, parent: &mut Parent<Order, Report>) -> Result<Summary> {
     let summary = Summary { vertices: order.vertices.into(), edges: edge_count, ..Summary::default() };
     let mut worker = Worker { group, parent, prefix: order.prefix, started: Instant::now(), summary };
 
-    let share = Share::deal(&mut worker.group, order.vertices, edges)?;
+    let workers = worker.group.size;
+    let share = Share::deal(&mut worker.group, order.vertices, edges, workers)?;
     if share.graph_degree == 0 {
         bail!("the graph has no edge of any weight");
     }
@@ -93,6 +97,12 @@ fn detect(order: Order, parent: &mut Parent<Order, Report>) -> Result<Summary> {
     summary.seconds = shares.iter().map(|share| share.1).fold(0.0, f64::max);
     summary.reads = shares.iter().map(|share| share.2).sum();
     summary.communities = audited.communities.into();
+    // Moves on the way down can collide too, and nothing else checks those.
+    let alone = share.modularity_alone(&mut group)?;
+    if summary.modularity < alone - ROUNDING {
+        level.separate(&mut group, &share)?;
+        (summary.modularity, summary.communities) = (alone, summary.vertices);
+    }
     Ok(summary)
 }
 
@@ -111,12 +121,31 @@ impl Worker<'_> {
         self.summary.levels += 1;
         let mut level = Level::create(&mut self.group, &self.prefix, depth, share)?;
         let (audited, gain) = self.settle(&mut level, share, Start::Alone, &format!("level {depth}"))?;
-        let communities = audited.communities;
-        if gain < moving::GAIN_MIN || communities == share.owners.vertices {
+        let is_top = gain < moving::GAIN_MIN;
+        let has_merged = audited.communities < share.owners.vertices;
+        let may_have_collided = share.owners.count > 1 && gain > 0.0;
+        if !may_have_collided && (is_top || !has_merged) {
             return Ok((level, audited));
         }
-        level.publish(&mut self.group, share, &audited)?;
-        let coarse = coarsen(&mut self.group, &mut level, share, audited)?;
+        let workers = self.group.size;
+        let mut coarse = coarsen(&mut self.group, &mut level, share, &audited, workers)?;
+        // Workers that move at once each reckon on the others standing still. Two vertices may only swap labels, and
+        // many may join a community that had room for one. The next level shows what was really gained.
+        if may_have_collided
+            && (!has_merged
+                || coarse.modularity_alone(&mut self.group)? < share.modularity_alone(&mut self.group)?)
+        {
+            level.separate(&mut self.group, share)?;
+            let audited = level.audit(&mut self.group, share)?;
+            if is_top {
+                return Ok((level, audited));
+            }
+            // The next level is this one again, with fewer owners. One alone never collides.
+            coarse = coarsen(&mut self.group, &mut level, share, &audited, share.owners.count / 2)?;
+        } else if is_top {
+            return Ok((level, audited));
+        }
+        drop(audited);
         let (mut above, audited) = self.solve(&coarse, depth + 1)?;
         drop((coarse, audited));
 
@@ -175,10 +204,17 @@ fn visit_edges(
 }
 
 /// Louvain's second phase: builds the graph whose vertices are this level's communities.
-fn coarsen(group: &mut Group, level: &mut Level, share: &Share, audited: Audited) -> Result<Share> {
+fn coarsen(
+    group: &mut Group,
+    level: &mut Level,
+    share: &Share,
+    audited: &Audited,
+    owners_max: usize,
+) -> Result<Share> {
+    level.publish(group, share, audited)?;
     let (mut sums, mut edges) = (HashMap::<(u32, u32), u64>::default(), Vec::new());
     let edge = |((from, to), weight)| Edge { from, to, weight };
-    visit_edges(group, level, share, &audited, |block, visit| {
+    visit_edges(group, level, share, audited, |block, visit| {
         let (own, mut inside) = (block.label(visit), share.loop_weight(visit.vertex));
         for (label, link) in block.labels_around(visit).zip(visit.links.clone()) {
             *if label == own { &mut inside } else { sums.entry((own, label)).or_default() } +=
@@ -196,7 +232,7 @@ fn coarsen(group: &mut Group, level: &mut Level, share: &Share, audited: Audited
     let entries = level.read(&mut group.client, numbers.keys().copied())?;
     numbers.values_mut().zip(entries).for_each(|(number, entry)| *number = entry.coarse);
     edges.iter_mut().for_each(|edge| (edge.from, edge.to) = (numbers[&edge.from], numbers[&edge.to]));
-    Share::deal(group, audited.communities, edges)
+    Share::deal(group, audited.communities, edges, owners_max)
 }
 
 /// What this worker's vertices and communities add to the modularity.

@@ -29,6 +29,12 @@ pub struct Draft {
     renaming: Option<(NamedTempFile, PathBuf)>,
 }
 
+/// New contents that are in place, and can still be taken back, unless they went to a stream.
+pub struct Replaced {
+    path: Option<PathBuf>,
+    older: Option<TempPath>,
+}
+
 impl Destination {
     /// Call this before long work, so that a bad path does not waste it.
     pub fn check(path: &Path) -> Result<Self> {
@@ -86,15 +92,65 @@ impl Draft {
         &self.file
     }
 
+    /// Finds out now whether the disk takes what was written.
+    pub fn sync(&self) -> Result<()> {
+        Ok(self.renaming.as_ref().map_or(Ok(()), |_| self.file.sync_all())?)
+    }
+
+    /// As [`publish`](Self::publish), but the old contents are kept under another name until the result is dropped.
+    pub fn publish_on_trial(self) -> Result<Replaced> {
+        let path = self.renaming.as_ref().map(|(_, path)| path.clone());
+        let older = path.as_deref().filter(|path| path.exists()).map(keep_beside).transpose()?;
+        self.publish().map(|()| Replaced { path, older })
+    }
+
     /// Puts what was written in the place of the old contents.
     pub fn publish(self) -> Result<()> {
         let Some((draft, path)) = self.renaming else { return Ok(()) };
         self.file.sync_all()?;
         draft.persist(&path)?;
-        // The file is there by now, and some file systems cannot sync a folder.
-        let _ = File::open(folder(&path)).and_then(|folder| folder.sync_all());
+        sync_folder(&path);
         Ok(())
     }
+}
+
+impl Replaced {
+    /// Puts back what was there before. The error says where that is instead.
+    pub fn undo(mut self) -> Result<()> {
+        let Some(path) = &self.path else { return Ok(()) };
+        let undone = match &self.older {
+            Some(older) => fs::rename(older, path),
+            None => fs::remove_file(path),
+        };
+        sync_folder(path);
+        undone.with_context(|| self.keep_both())
+    }
+
+    /// Leaves the old contents under their other name, and says how things stand.
+    pub fn keep_both(&mut self) -> String {
+        let new = self.path.as_ref().map_or("the stream".into(), |path| path.display().to_string());
+        match self.older.take().and_then(|older| older.keep().ok()) {
+            Some(older) => format!("{new} has the new contents, and {} the old", older.display()),
+            None => format!("{new} has the new contents"),
+        }
+    }
+}
+
+fn keep_beside(path: &Path) -> Result<TempPath> {
+    let mut builder = tempfile::Builder::new();
+    builder.prefix(".farline-older-");
+    if let Ok(link) = builder.make_in(folder(path), |name| fs::hard_link(path, name)) {
+        return Ok(link.into_temp_path());
+    }
+    // Some file systems have no hard links.
+    let copy = builder.tempfile_in(folder(path))?;
+    fs::copy(path, &copy).and_then(|_| copy.as_file().sync_all()).context("cannot keep the older file")?;
+    Ok(copy.into_temp_path())
+}
+
+/// The file has its name by now, and some file systems cannot sync a folder, so this does not fail.
+fn sync_folder(path: &Path) {
+    let _ = File::open(folder(path)).and_then(|folder| folder.sync_all());
 }
 
 fn find(path: &Path) -> Result<Place> {

@@ -2,11 +2,24 @@
 
 use std::fs::File;
 use std::process::{Command, Stdio};
+use std::time::Instant;
 
 use rustix::process::Signal;
 
-use super::common::{self, FARLINE};
-use super::{Scene, succeed};
+use super::common::{self, FARLINE, PATIENCE};
+use super::{Scene, fail, succeed};
+
+#[test]
+fn a_signal_ends_a_run_whose_cluster_does_not_answer_and_the_tables_are_named() {
+    let scene = Scene::new();
+    let (child, _) = scene.start_stuck("--run test");
+    scene.cluster.pids().into_iter().for_each(common::stop);
+    let signalled = Instant::now();
+    common::signal(child.id(), Signal::TERM);
+    fail(child, "farline table drop");
+    assert!(signalled.elapsed() < PATIENCE / 2);
+    scene.cluster.pids().into_iter().for_each(|pid| common::signal(pid, Signal::CONT));
+}
 
 #[test]
 fn a_run_does_not_need_its_standard_error() {
@@ -26,4 +39,28 @@ fn a_run_under_nohup_outlives_a_hangup() {
     common::wait_until("the workers have started", || common::children(&child).len() == 2);
     common::signal(child.id(), Signal::HUP);
     succeed(child);
+}
+
+#[test]
+fn a_stray_part_that_is_refused_does_no_harm() {
+    let scene = Scene::new();
+    let first = scene.start("louvain --workers 2 --run test --parts 2 --part 0");
+    let (second, worker) = scene.start_stuck("--run test --parts 2 --part 1");
+    fail(scene.start("louvain --run test --parts 3 --part 2"), "there are 2 parts");
+    common::signal(worker, Signal::CONT);
+    [first, second].into_iter().for_each(|part| drop(succeed(part)));
+}
+
+#[test]
+fn the_next_run_drops_the_tables_of_one_that_was_killed_but_not_of_one_that_stands_still() {
+    let scene = Scene::new();
+    let (mut killed, _) = scene.start_stuck("--run killed");
+    let (still, worker) = scene.start_stuck("--run still");
+    common::stop(still.id());
+    killed.kill().unwrap();
+    killed.wait().unwrap();
+    succeed(scene.start("louvain --vertices 3000 --workers 1"));
+    [still.id(), worker].into_iter().for_each(|pid| common::signal(pid, Signal::CONT));
+    succeed(still);
+    assert_eq!(scene.tables(), [""; 0]);
 }

@@ -32,6 +32,7 @@ enum Class {
 
 pub struct Splitter {
     classes: [Class; 256],
+    has_padding: bool,
     /// The first that was met.
     separator: Option<Separator>,
     fields: Vec<Range<usize>>,
@@ -54,6 +55,22 @@ impl<'a> Fields<'a> {
         self.ranges.get(index).map(|range| &self.text[range.clone()])
     }
 
+    /// Refuses a name that holds what elsewhere starts a comment. At the start of a line `#rust` would be one, so
+    /// a graph that had such a vertex would lose edges unseen.
+    #[inline]
+    pub fn refuse_comment(self, index: usize) -> Result<()> {
+        let Range { start, end } = self.ranges[index];
+        let name = &self.text[start..end];
+        let starts_comment =
+            |at: usize| is_comment_mark(name[at]) && (at == 0 || name[at - 1].is_ascii_whitespace());
+        ensure!(
+            !(0..name.len()).any(starts_comment) || self.text[..start].ends_with(b"\""),
+            "the name {} looks like a comment; put it in double quotes wherever it occurs",
+            quote(name)
+        );
+        Ok(())
+    }
+
     pub fn iter(self) -> impl Iterator<Item = &'a [u8]> {
         self.ranges.iter().map(move |range| &self.text[range.clone()])
     }
@@ -71,7 +88,7 @@ impl Splitter {
             0..0x20 => Class::Control,
             _ => Class::Letter,
         });
-        Self { classes, separator: None, fields: Vec::new() }
+        Self { has_padding: !mark(Separator::Space), classes, separator: None, fields: Vec::new() }
     }
 
     /// What has separated the fields so far.
@@ -81,7 +98,7 @@ impl Splitter {
 
     #[inline(always)]
     pub fn split<'a>(&'a mut self, text: &'a [u8]) -> Result<Fields<'a>> {
-        let Self { classes, separator, fields } = self;
+        let Self { classes, has_padding, separator, fields } = self;
         let class = |at: usize| text.get(at).map(|&byte| classes[usize::from(byte)]);
         let skip_blanks = |mut at| {
             while matches!(class(at), Some(Class::Blank | Class::Padding)) {
@@ -100,6 +117,10 @@ impl Splitter {
                 let is_inside =
                     |&&byte: &&u8| matches!(classes[usize::from(byte)], Class::Letter | Class::Padding);
                 end += text[start..].iter().take_while(is_inside).count();
+                // Where names may hold blanks, a mark that stands alone starts a comment.
+                if *has_padding {
+                    end = (start + 1..end).find(|&at| is_lone_mark(text, at)).unwrap_or(end);
+                }
                 fields.push(start..start + text[start..end].trim_ascii_end().len());
             }
             start = skip_blanks(end);
@@ -113,7 +134,7 @@ impl Splitter {
                     bail!("a carriage return alone does not end a line; convert the file with tr '\\r' '\\n'")
                 }
                 Some(Class::Control) => bail!("this is not text: it holds the byte {:#04x}", text[start]),
-                Some(_) if matches!(text[start], b'#' | b'%') => break,
+                Some(_) if is_comment_mark(text[start]) => break,
                 Some(_) => {
                     ensure!(
                         class(end) == Some(Class::Blank),
@@ -134,6 +155,16 @@ impl Splitter {
         }
         Ok(Fields { text, ranges: fields })
     }
+}
+
+fn is_comment_mark(byte: u8) -> bool {
+    matches!(byte, b'#' | b'%')
+}
+
+fn is_lone_mark(text: &[u8], at: usize) -> bool {
+    is_comment_mark(text[at])
+        && text[at - 1].is_ascii_whitespace()
+        && text.get(at + 1).is_none_or(u8::is_ascii_whitespace)
 }
 
 /// As in CSV, two quotes in a row do not close a field. Both stay in the name.

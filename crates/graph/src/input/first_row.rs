@@ -18,13 +18,26 @@ pub enum Role {
     Header,
 }
 
-pub fn judge(first: Fields, rest: &Rows) -> Result<Role> {
-    let Some((fewest, most)) = rest.widths else { return Ok(Role::Edge) };
+pub fn judge(first: Fields, rest: &Rows, is_share: bool) -> Result<Role> {
     let doubt = |reason: &str| {
         format!(
             "{} {reason}; skip it with --header, or take it for an edge with --no-header",
             quote(first.text)
         )
+    };
+    let is_number = |word: &[u8]| parse_word::<f64>(word).is_some();
+    let ends = rest.ends(first)?;
+    let weight = rest.columns().weight.and_then(|column| first.get(column)).filter(|word| !word.is_empty());
+    let has_number = ends.into_iter().chain(weight).any(is_number);
+    let are_column_names = !has_number && ends.iter().all(|end| is_among(end, END_NAMES));
+
+    let Some((fewest, most)) = rest.widths else {
+        // An export writes its header even in a share that has no rows.
+        ensure!(
+            has_number || are_column_names || !is_share,
+            doubt("is the share's only row, and may be a header")
+        );
+        return Ok(if are_column_names { Role::Header } else { Role::Edge });
     };
     if let Some(numbers) = first.iter().map(parse_word).collect::<Option<Vec<u64>>>() {
         ensure!(
@@ -36,13 +49,9 @@ pub fn judge(first: Fields, rest: &Rows) -> Result<Role> {
     }
     ensure!(fewest < most || first.len() == most, doubt("is not as wide as the other rows"));
 
-    let is_number = |word: &[u8]| parse_word::<f64>(word).is_some();
-    let ends = rest.ends(first)?;
-    let weight = rest.columns().weight.and_then(|column| first.get(column)).filter(|word| !word.is_empty());
-    if ends.into_iter().chain(weight).any(is_number) {
+    if has_number {
         return Ok(Role::Edge);
     }
-    let are_column_names = ends.iter().all(|end| is_among(end, END_NAMES));
     if ends.iter().any(|end| rest.list.has(end)) {
         ensure!(!are_column_names, doubt("looks like a header, but later rows use its words as vertices"));
         return Ok(Role::Edge);

@@ -20,6 +20,8 @@ pub struct Lines<'a> {
     line: Vec<u8>,
     /// Of the present line, from one.
     pub number: u64,
+    /// The first comment so far that could be a row which begins with a name such as `#rust`.
+    pub doubtful_comment: Option<u64>,
 }
 
 impl<'a> Lines<'a> {
@@ -31,7 +33,14 @@ impl<'a> Lines<'a> {
             true => Box::new(MultiGzDecoder::new(input)),
             false => Box::new(input),
         };
-        Ok(Self { input: BufReader::with_capacity(1 << 16, input), path, check, line: Vec::new(), number: 0 })
+        Ok(Self {
+            input: BufReader::with_capacity(1 << 16, input),
+            path,
+            check,
+            line: Vec::new(),
+            number: 0,
+            doubtful_comment: None,
+        })
     }
 
     /// Goes to the next line, if there is one.
@@ -79,6 +88,7 @@ impl<'a> Lines<'a> {
             if !self.is_comment() {
                 return Ok(true);
             }
+            self.note_comment();
             ensure!(
                 !super::matrix_market::is_banner(self.text()),
                 "{}: a Matrix Market banner must come first, and only once",
@@ -86,6 +96,14 @@ impl<'a> Lines<'a> {
             );
         }
         Ok(false)
+    }
+
+    /// Call this for each comment that is skipped.
+    pub fn note_comment(&mut self) {
+        if matches!(self.text().trim_ascii_start(), [_, next, ..] if next.is_ascii_alphanumeric() || !next.is_ascii())
+        {
+            self.doubtful_comment.get_or_insert(self.number);
+        }
     }
 
     pub fn has_ending(&self) -> bool {

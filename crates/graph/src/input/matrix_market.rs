@@ -32,6 +32,12 @@ pub fn read(lines: &mut Lines) -> Result<(EdgeList, Vec<String>)> {
 
     let (mut list, mut side) = (EdgeList::default(), None);
     while lines.advance_to_row()? {
+        // A cut index or value is still a number, and the count of entries still fits.
+        ensure!(
+            lines.has_ending(),
+            "{}: the line has no ending, so the file seems cut short; if it is whole, end that line",
+            lines.place()
+        );
         let entry = splitter.split(lines.text()).and_then(|fields| parse_entry(fields, &kind, vertices));
         let (row, column, weight) = entry.with_context(|| lines.place())?;
         ensure!(

@@ -65,14 +65,26 @@ impl FromStr for Columns {
     }
 }
 
-/// Returns the edges, and notes on how the file was read.
-pub fn read(path: &Path, layout: Layout, bar: &ProgressBar, check: Check) -> Result<(EdgeList, Vec<String>)> {
+/// Returns the edges, and notes on how the file was read. `is_share` says that other parts have more of the graph.
+pub fn read(
+    path: &Path,
+    layout: Layout,
+    is_share: bool,
+    bar: &ProgressBar,
+    check: Check,
+) -> Result<(EdgeList, Vec<String>)> {
     let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
     bar.set_length(file.metadata()?.len());
-    parse(BufReader::with_capacity(1 << 16, bar.wrap_read(file)), path, layout, check)
+    parse(BufReader::with_capacity(1 << 16, bar.wrap_read(file)), path, layout, is_share, check)
 }
 
-fn parse(input: impl BufRead, path: &Path, layout: Layout, check: Check) -> Result<(EdgeList, Vec<String>)> {
+fn parse(
+    input: impl BufRead,
+    path: &Path,
+    layout: Layout,
+    is_share: bool,
+    check: Check,
+) -> Result<(EdgeList, Vec<String>)> {
     let mut lines = Lines::new(input, path, check)?;
     while lines.advance()? {
         if matrix_market::is_banner(lines.text()) {
@@ -89,8 +101,9 @@ fn parse(input: impl BufRead, path: &Path, layout: Layout, check: Check) -> Resu
             foreign::refuse_text(lines.text()).with_context(|| lines.place())?;
         }
         if !lines.is_comment() {
-            return rows::read(&mut lines, layout);
+            return rows::read(&mut lines, layout, is_share);
         }
+        lines.note_comment();
     }
     Ok(Default::default())
 }
@@ -120,7 +133,7 @@ mod tests {
     const TEXT: &[u8] = b"# heading\n% too\n\n18446744073709551615 ann\r\n ann\tbob 2.5 # why\nbob bob";
 
     fn parse(bytes: &[u8]) -> Result<(EdgeList, Vec<String>)> {
-        super::parse(bytes, Path::new("graph.txt"), Layout::default(), &|| Ok(()))
+        super::parse(bytes, Path::new("graph.txt"), Layout::default(), false, &|| Ok(()))
     }
 
     #[test]

@@ -30,7 +30,7 @@ pub struct Rows {
 }
 
 /// `lines` is at the first row, which waits until the others have shown what it is.
-pub fn read(lines: &mut Lines, layout: Layout) -> Result<(EdgeList, Vec<String>)> {
+pub fn read(lines: &mut Lines, layout: Layout, is_share: bool) -> Result<(EdgeList, Vec<String>)> {
     let mut rows = Rows { chosen: layout.columns, unweighted: (0, u64::MAX), ..Rows::default() };
     let (first_text, first_line, first_place) = (lines.text().to_vec(), lines.number, lines.place());
     let at_first = || first_place.clone();
@@ -40,7 +40,7 @@ pub fn read(lines: &mut Lines, layout: Layout) -> Result<(EdgeList, Vec<String>)
         rows.ends(first).with_context(at_first)?;
     }
 
-    let mut unended_line = None;
+    let mut unended_line = (!lines.has_ending()).then_some(first_line);
     while lines.advance_to_row()? {
         if let Err(error) = splitter.split(lines.text()).and_then(|fields| rows.add(fields, lines.number)) {
             return Err(foreign::refuse_text(lines.text()).err().unwrap_or(error).context(lines.place()));
@@ -52,7 +52,7 @@ pub fn read(lines: &mut Lines, layout: Layout) -> Result<(EdgeList, Vec<String>)
     let role = match layout.header {
         Some(true) => Role::Header,
         Some(false) => Role::Edge,
-        None => first_row::judge(splitter.split(&first_text)?, &rows).with_context(at_first)?,
+        None => first_row::judge(splitter.split(&first_text)?, &rows, is_share).with_context(at_first)?,
     };
     if role == Role::Edge {
         rows.add(splitter.split(&first_text)?, first_line).with_context(at_first)?;
@@ -82,6 +82,12 @@ pub fn read(lines: &mut Lines, layout: Layout) -> Result<(EdgeList, Vec<String>)
             "warning: edges with no weight, as on line {unweighted_line}, are given 1 ({unweighted} of them)"
         ));
     }
+    notes.extend(
+        unended_line.map(|line| format!("warning: line {line} has no ending, so the file may be cut short")),
+    );
+    notes.extend(lines.doubtful_comment.map(|line| {
+        format!("warning: line {line} and any like it are skipped as comments; a name that begins with # or % needs quotes")
+    }));
     notes.extend(odd_names(&rows.list));
     Ok((rows.list, notes))
 }
@@ -107,7 +113,9 @@ impl Rows {
         let [from, to] = self.columns().ends;
         match [fields.get(from), fields.get(to)] {
             [Some([]), _] | [_, Some([])] => bail!("a vertex's name is empty in {}", quote(fields.text)),
-            [Some(from), Some(to)] => Ok([from, to]),
+            [Some(first), Some(second)] => {
+                fields.refuse_comment(from).and_then(|()| fields.refuse_comment(to)).map(|()| [first, second])
+            }
             _ => bail!("expected two vertices, but found {}", quote(fields.text)),
         }
     }

@@ -1,0 +1,53 @@
+//! Files that were once read as another graph, with exit status 0.
+
+use super::{BOWTIE, NAMED, Scene, assert_modularity, assert_read_as, fail, matrix};
+
+#[test]
+fn a_comment_is_no_part_of_a_name() {
+    let scene = Scene::new();
+    for (name, separator) in [("comma", ","), ("tab", "\t"), ("semicolon", ";")] {
+        let file = NAMED.replace(' ', separator).replacen("cat\n", "cat # met in 2019, or so\n", 1);
+        let file = file.replacen("dan\n", "dan %\n", 1);
+        assert_read_as(&scene, &format!("--separator {name}"), &file, NAMED, 0, "separated by");
+    }
+}
+
+#[test]
+fn a_name_that_could_be_a_comment_needs_quotes() {
+    let scene = Scene::new();
+    for (options, line) in [("", "bob,#rust"), ("", "bob, %rust"), (" --separator comma", "bob,flat #5")] {
+        scene.write("graph", &format!("ann,bob\n{line}\n#rust,ann\n"));
+        fail(scene.start(&format!("louvain graph --workers 1{options}")), "graph, line 2: the name");
+    }
+    let (file, graph) = ("ann,c#\nc#,\"#rust\"\n\"#rust\",ann\n", "ann c#\nc# #rust\n#rust ann\n");
+    assert_read_as(&scene, "", file, graph, 0, "commas");
+    assert_read_as(&scene, "", &format!("{NAMED}#rust ann\n"), NAMED, 0, "warning: line 8");
+}
+
+#[test]
+fn a_share_with_only_a_header_adds_no_edge() {
+    let scene = Scene::new();
+    scene.write("whole", BOWTIE);
+    for header in ["source,target\n", "Source Target Weight\n"] {
+        scene.write("empty", header);
+        let (modularity, output) = scene.run_parts(&["whole --workers 1", "empty --workers 1"]);
+        assert_eq!(output.lines().count(), 6, "{output}");
+        assert_modularity(BOWTIE, &output, modularity);
+    }
+    // Whether other words are a header depends on the other shares. In a whole graph they are its one edge.
+    scene.write("empty", "left right\n");
+    let [whole, empty] = [("whole", 0), ("empty", 1)].map(|(file, part)| {
+        scene.start(&format!("louvain {file} --workers 1 --run test --parts 2 --part {part}"))
+    });
+    fail(empty, "--no-header");
+    fail(whole, "");
+    assert_read_as(&scene, "", "left right\n", "left right\n", 0, "the first edge");
+}
+
+#[test]
+fn a_file_that_is_cut_within_its_last_line_is_not_taken_for_whole() {
+    let scene = Scene::new();
+    scene.write("graph", &matrix("coordinate real general", "3 3 2", "1 2 1.0e-03\n2 3 1.0"));
+    fail(scene.start("louvain graph --workers 1"), "graph, line 5: the line has no ending");
+    assert_read_as(&scene, "", BOWTIE.trim_end(), BOWTIE, 0, "warning: line 7 has no ending");
+}

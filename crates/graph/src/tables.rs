@@ -1,0 +1,95 @@
+//! A run's tables, whose names begin with `louvain-RUN-`, and seeing that none outlives the run.
+//!
+//! One of them is only a name, `owner-MACHINE-PID`, which is part 0's. If that is killed, the next run on its
+//! machine finds it gone, and drops the rest.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::Result;
+use farline::{Client, Schema, Table, Type};
+use farline_workers::{eprintln, owner};
+
+use crate::heartbeat;
+
+/// For each call that ends a run: time enough for a failover, without keeping a user waiting on a cluster that has gone.
+pub const ENDING_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct Tables {
+    /// It outlasts a signal by [`ENDING_TIMEOUT`].
+    pub client: Client,
+    pub prefix: String,
+    /// Whether the table with the run's verdict must stay, for a part that may not have read it.
+    pub keeps_verdict: bool,
+}
+
+impl Tables {
+    pub fn new(client: Client, run: &str) -> Self {
+        Self { client, prefix: format!("louvain-{run}-"), keeps_verdict: false }
+    }
+
+    /// Drops what killed runs have left, and returns whether this run's name is still in use. Other parts may
+    /// be left of a run with this very name, and are told in another way, so a part of several leaves that alone.
+    pub fn clear_abandoned(&mut self, is_only_part: bool) -> Result<bool> {
+        let (machine, all) = (owner::this_machine()?, self.client.tables()?);
+        for table in &all {
+            if let ["louvain", run, "owner", there, pid] = table.name().split('-').collect::<Vec<_>>()[..]
+                && there == machine
+                && owner::has_gone(pid)
+                && (is_only_part || !table.name().starts_with(&self.prefix))
+            {
+                let prefix = format!("louvain-{run}-");
+                drop_each(&mut self.client, all.iter().filter(|table| table.name().starts_with(&prefix)))?;
+                eprintln!("dropped the tables {prefix}*, left by a run that was killed");
+            }
+        }
+        Ok(self.client.tables()?.iter().any(|table| table.name().starts_with(&self.prefix)))
+    }
+
+    /// Names this process as the run's owner.
+    pub fn claim(client: &mut Client, prefix: &str) -> Result<()> {
+        let name = format!("{prefix}owner-{}-{}", owner::this_machine()?, std::process::id());
+        client.create_table(&name, &Schema::new().plain("nothing", Type::U8), 1)?;
+        Ok(())
+    }
+
+    /// Drops the run's tables, or says which are left. `all` is what the cluster holds.
+    pub fn drop_own(&mut self, all: &farline::Result<Vec<Table>>) {
+        let (prefix, verdict) = (&self.prefix, heartbeat::table_name(&self.prefix));
+        let is_due = |name: &str| name.starts_with(prefix) && !(self.keeps_verdict && name == verdict);
+        let failure = match all {
+            Ok(all) => drop_each(&mut self.client, all.iter().filter(|table| is_due(table.name())))
+                .err()
+                .map(|error| error.to_string()),
+            Err(error) => Some(error.to_string()),
+        };
+        if let Some(failure) = failure {
+            eprintln!(
+                "warning: the tables {prefix}* may be left, and `farline table drop` removes them: {failure}"
+            );
+        } else if self.keeps_verdict {
+            eprintln!(
+                "warning: {verdict} is left for the other parts; once they have ended, `farline table drop` removes it"
+            );
+        }
+    }
+
+    /// For a run that has failed, perhaps for want of memory.
+    pub fn name_other_runs(&self, all: &[Table]) {
+        let others = all.iter().map(Table::name).filter(|name| !name.starts_with(&self.prefix));
+        let runs: BTreeSet<_> =
+            others.filter_map(|name| Some(name.strip_prefix("louvain-")?.split_once('-')?.0)).collect();
+        for run in runs {
+            eprintln!(
+                "another run holds the tables louvain-{run}-*; if it was killed, `farline table drop` frees their memory"
+            );
+        }
+    }
+}
+
+/// Oldest first, which stops the other parts; but the owner's name goes last, in case this process is killed too.
+fn drop_each<'a>(client: &mut Client, tables: impl Iterator<Item = &'a Table>) -> farline::Result<()> {
+    let mut tables = Vec::from_iter(tables);
+    tables.sort_by_key(|table| table.name().split('-').nth(2) == Some("owner"));
+    tables.into_iter().try_for_each(|table| client.drop_table(table))
+}
