@@ -57,17 +57,24 @@ def test_the_status_says_that_a_frozen_node_trails_and_why(client):
     wait_until(lambda: standing() == [("active", None)])
 
 
-def test_records_that_an_operator_has_given_up_raise_lost_error(cluster, client, graph):
+@pytest.mark.parametrize("is_survivor_paused", [False, True])
+def test_records_that_an_operator_has_given_up_raise_lost_error(cluster, client, graph, is_survivor_paused):
     def command(*words):
         return subprocess.run(
             [PROGRAM, *words, "--json", f"--cluster={os.fspath(cluster)}"], capture_output=True
         )
 
-    # The one node that is left holds three shards in five. A salvage needs it to be active.
-    before, total, gone = client.export(graph), graph.field("total"), client.status()["nodes"]
-    gone.remove([node for node in gone if node["state"] == "active"][-1])
+    # The one node that is left holds three shards in five. It knows of the table once it has been active.
+    wait_until(lambda: all(node["state"] == "active" for node in client.status()["nodes"]))
+    before, total, (*gone, survivor) = client.export(graph), graph.field("total"), client.status()["nodes"]
+    if is_survivor_paused:
+        os.kill(survivor["pid"], signal.SIGSTOP)
+        # This commits only once the survivor trails, so that its records are stale.
+        client.update_each(farline.Update().add(EVERY_ID, total, 1))
+        before["total"] += 1
     for node in gone:
         os.kill(node["pid"], signal.SIGKILL)
+    os.kill(survivor["pid"], signal.SIGCONT)
     order = ["salvage", "--confirm-ended", "--give-up", *(node["address"] for node in gone)]
     wait_until(lambda: command(*order).returncode == 0)
     lost = json.loads(command("table", "lost", graph.name).stdout)

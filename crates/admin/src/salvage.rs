@@ -27,6 +27,8 @@ pub struct Shortfall {
     /// records to the clients that reach them, if they are only cut off or paused. So a salvage needs
     /// [`Fate::Ended`].
     pub missing_may_serve: bool,
+    /// Whether all that are left trail. Unless the map made no cuts, they cannot tell which updates they have missed.
+    pub only_trailing_are_left: bool,
 }
 
 /// A shard with no complete replica within reach.
@@ -79,9 +81,7 @@ impl Survey {
             }
         }
         let Some((coordinator, _, stranded)) = opinions.first() else {
-            return Err(Error::Failed(
-                "no active member responds, so only a checkpoint is left to restore".into(),
-            ));
+            return Err(Error::Failed("no member responds, so only a checkpoint is left to restore".into()));
         };
         let (coordinator, stranded) = ((*coordinator).clone(), stranded.clone());
         // A member that some can still reach may be brought back with all that it holds.
@@ -108,6 +108,7 @@ impl Survey {
             shards: stranded.collect(),
             shard_count: map.shards.len(),
             missing_may_serve: !map.witnesses().iter().any(|&member| is_left(member)),
+            only_trailing_are_left: !map.active().any(is_left),
         }
     }
 }

@@ -73,17 +73,24 @@ pub fn print_losses(lost_records: &BTreeMap<String, u64>) {
     lost_records.iter().for_each(|(table, count)| println!("{table}: {count} records are lost"));
 }
 
-fn print_shortfall(Shortfall { missing, shards, shard_count, missing_may_serve }: &Shortfall) {
+fn print_shortfall(shortfall: &Shortfall) {
+    let Shortfall { missing, shards, shard_count, missing_may_serve, only_trailing_are_left } = shortfall;
+    let is_total = *only_trailing_are_left && shards.len() == *shard_count;
     let list = |nodes: &[SocketAddr]| nodes.iter().map(SocketAddr::to_string).collect::<Vec<_>>().join(" ");
     if shards.is_empty() {
         println!(
             "No record would be lost, but the cluster cannot tell whether the missing nodes still serve."
         );
         println!("It goes on by itself if they are restarted at their addresses.");
+    } else if is_total {
+        println!("Only nodes that trail are left, and they cannot tell which updates they have missed.");
+        println!(
+            "EVERY record would be lost, and so would the tables that were created since they began to trail."
+        );
     } else {
         println!("{} of {shard_count} shards have no complete replica within reach:", shards.len());
     }
-    for StrandedShard { shard, partial } in shards {
+    for StrandedShard { shard, partial } in shards.iter().filter(|_| !is_total) {
         if partial.is_empty() {
             println!("  shard {shard}: all its records would be lost");
         } else {

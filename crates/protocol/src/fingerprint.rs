@@ -42,6 +42,7 @@ const FINGERPRINTS: &[&str] = &[
     "486a07431c643a1a",
     "057a4e305447e14b",
     "ac1d4d3e8883507c",
+    "1f990e42630cb36b",
 ];
 
 #[test]

@@ -352,3 +352,25 @@ fn only_an_operator_gives_shards_up_and_nothing_then_takes_their_records_for_zer
     cluster.add_node().unwrap();
     wait_until("the map forgets the loss", || map(cluster.name()).losses.is_empty());
 }
+
+#[test]
+fn a_salvage_goes_on_from_a_node_that_trails_and_says_first_that_every_record_would_be_lost() {
+    let (_turn, mut cluster) = (share_processors(), cluster_with(Plan::default()));
+    let mut client = patient_client(&cluster);
+    let mut tally = Tally::create(&mut client, 1000);
+    let mut gone = wait_until_whole(cluster.name(), 5).members;
+    let survivor = gone.pop().unwrap().pid;
+    stop(survivor);
+    (0..100).for_each(|number| tally.submit(&mut client, number));
+    assert_eq!(tally.settle(&mut client, 100), 0);
+    kill(&gone.iter().map(|member| member.pid).collect::<Vec<_>>());
+    signal(survivor, Signal::CONT);
+
+    wait_until_missed(&cluster, 4);
+    let preview = succeed(farline(&cluster).arg("salvage"));
+    assert!(preview.contains("EVERY record would be lost"), "{preview}");
+    assert_eq!(give_up(&cluster, &gone, &["--confirm-ended"])["lost_records"]["tally"], 1000);
+    assert_eq!(tally.check(&mut client).len(), 1000);
+    replenish(&mut cluster, 3);
+    assert_serves(cluster.name());
+}

@@ -10,6 +10,15 @@ use std::sync::Arc;
 /// The events of a last cut are left out if they take more than this, since etcd limits a value to 1.5 MiB.
 const EVENT_BYTES_MAX: usize = 256 << 10;
 
+impl Cut {
+    /// Whether the configuration store has room for its events. If not, the sequencer shows them to every active member
+    /// before the cut can become the last of its epoch.
+    pub(crate) fn fits_in_store(&self) -> bool {
+        self.events.is_empty()
+            || postcard::to_stdvec(&self.events).is_ok_and(|bytes| bytes.len() <= EVENT_BYTES_MAX)
+    }
+}
+
 /// What a shard's new primary starts from, after an operator has given up the members that had it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StandIn {
@@ -38,9 +47,8 @@ impl Ending {
     /// If the `next` map has fewer than three machines, they may all crash. A member that trails then has
     /// nobody to get the metadata from, so only in that case are the events kept.
     pub(crate) fn new(epoch: Epoch, mut last: Option<Cut>, next: &Map) -> Ending {
-        let is_small = postcard::to_stdvec(&last).is_ok_and(|bytes| bytes.len() <= EVENT_BYTES_MAX);
         let mut has_events = true;
-        if let Some(cut) = last.as_mut().filter(|_| next.makes_cuts() || !is_small) {
+        if let Some(cut) = last.as_mut().filter(|cut| next.makes_cuts() || !cut.fits_in_store()) {
             has_events = cut.events.is_empty();
             cut.events.clear();
         }

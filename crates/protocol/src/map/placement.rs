@@ -184,6 +184,16 @@ impl Map {
     pub(crate) fn can_let_go(&self, member: MemberIndex, floor: CutNumber) -> bool {
         self.standings[member.index()].trailing.is_some_and(|it| it.cause != Cause::Late && it.after <= floor)
             && self.shards_of(member).next().is_none()
+            && !self.may_need_metadata_of(member)
+    }
+
+    /// With no cuts, all the active members may crash and lose nothing. A replica that trails then takes over, and needs
+    /// the metadata from a member that was active when the last cut was made.
+    fn may_need_metadata_of(&self, member: MemberIndex) -> bool {
+        let trailing = self.standings[member.index()].trailing;
+        !self.makes_cuts()
+            && trailing.is_some_and(|it| it.cause != Cause::Drained && it.after == self.began)
+            && self.shards.iter().flat_map(|it| &it.followers).any(|it| !self.is_active(it.member))
     }
 
     fn is_apart(&self, member: MemberIndex, mut others: impl Iterator<Item = MemberIndex>) -> bool {

@@ -135,6 +135,22 @@ impl Metadata {
         }
     }
 
+    /// What can be said after any number of unknown cuts that followed `known`, unless the counts are used up. Each leaps
+    /// further than months of work could take it, so that no snapshot, table or writer is taken for one of that time.
+    pub(crate) fn after_unknown_cuts(&self, known: CutNumber) -> Option<Metadata> {
+        let metadata = Metadata {
+            cut: CutNumber(known.0 + (1 << 44)),
+            table_changes: self.table_changes + (1 << 44),
+            next_table: TableId(self.next_table.0.checked_add(1 << 26)?),
+            next_incarnation: Incarnation(self.next_incarnation.0 + (1 << 33)),
+            sessions: BTreeMap::new(),
+            departed: Departed::default(),
+            pinned: BTreeMap::new(),
+            ..self.clone()
+        };
+        (!metadata.next_incarnation.is_combiner()).then_some(metadata)
+    }
+
     /// The memory that one replica of one shard takes, over all tables.
     pub fn shard_bytes(&self) -> u64 {
         self.tables.values().map(|entry| entry.shape.shard_bytes()).sum()

@@ -181,6 +181,7 @@ impl Node {
             Request::Command(command) => return Ok(replica.command(rpc, command)),
             Request::Store(cut) => return Ok(replica.take_cut(shared, cut, None)),
             Request::Apply(cut) => return Ok(replica.take_cut(shared, cut, Some(rpc))),
+            Request::Preview(cut) => replica.preview(cut),
             Request::Log(request) => replica.serve_log(request),
             Request::Describe(known) => {
                 self.reconfig.obstacle().map_or_else(|| replica.describe(known), Response::Blocked)

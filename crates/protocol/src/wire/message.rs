@@ -75,6 +75,9 @@ pub enum Request {
     Store(CutMessage),
     /// From the sequencer: apply a cut, and respond only then. Asking twice does no harm.
     Apply(CutMessage),
+    /// From the sequencer: this cut will be made, and the configuration store has no room for its events. Keep them,
+    /// in case it ends the epoch without this member.
+    Preview(CutMessage),
     /// From a follower: some of the log.
     Log(LogRequest),
 }
@@ -248,6 +251,8 @@ pub struct Status {
     pub sealed: Epoch,
     /// What it has under that map.
     pub inventory: Inventory,
+    /// Whether it has the metadata with which that map's epoch began, or a later one.
+    pub has_metadata: bool,
     /// How much of its budget for the log is used, in hundredths.
     pub log_percent: u64,
     /// The members that it, or a client on its machine, cannot reach.
@@ -267,8 +272,6 @@ pub struct Sealed {
     pub status: Status,
     /// The last cut of that epoch that it has stored or applied.
     pub last: Option<Cut>,
-    /// Whether it has the metadata up to that cut.
-    pub has_metadata: bool,
 }
 
 /// Why a command was turned down.

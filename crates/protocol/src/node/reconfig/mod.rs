@@ -107,6 +107,7 @@ impl Reconfiguration {
             map: replica.map().map(|map| (map.cluster, map.epoch)),
             sealed: replica.sealed,
             inventory: replica.inventory(),
+            has_metadata: replica.has_metadata(),
             log_percent: replica.log_percent(),
             unreachable: self
                 .detector
@@ -441,13 +442,15 @@ impl Reconfiguration {
         if self.obstacle.is_none() && !self.proposal.as_ref().is_some_and(Proposal::is_salvage) {
             return refuse("it can reach a complete replica of every shard");
         }
-        if !self.is_monitor || !can_coordinate(&detector.map, shared.me.id, replica) {
-            return Response::NoNews;
-        }
         let view = View::new(shared.clock.now, detector, replica.floor);
         let missing: Vec<_> = view.missing().map(|member| member.id).collect();
         let present: Vec<_> =
             detector.nodes.iter().map(|observed| observed.verdict < Verdict::Silent).collect();
+        // If only members that trail are left, any of them will do.
+        let is_as_good_as_any = replica.metadata().is_some() && !view.knows_last_cut(&present);
+        if !self.is_monitor || !(can_coordinate(&detector.map, shared.me.id, replica) || is_as_good_as_any) {
+            return Response::NoNews;
+        }
         // A member that has just woken has yet to say what it has, and its records would be reported as lost.
         if (0..detector.map.members.len()).any(|node| present[node] && view.statuses[node].is_none()) {
             return refuse("the map is changing");
@@ -477,7 +480,7 @@ fn set_obstacle(known: &mut Option<String>, obstacle: Option<String>) {
 /// A coordinator hands out the metadata, so it must have that up to the last cut but one.
 fn can_coordinate(map: &Map, me: NodeId, replica: &Replica) -> bool {
     let is_active = map.index_of(me).is_some_and(|me| map.is_active(me));
-    replica.metadata().is_some_and(|metadata| metadata.cut >= map.began) && (is_active || !map.makes_cuts())
+    replica.has_metadata() && (is_active || !map.makes_cuts())
 }
 
 /// How long this monitor leaves a change to the others, or `None` if it is not for it to make.

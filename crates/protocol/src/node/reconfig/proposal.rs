@@ -136,7 +136,11 @@ impl Proposal {
         let mut requests: Vec<_> = unsealed.into_iter().map(seal).collect();
         let mut stage = Stage::Waiting;
         if are_all_sealed {
-            if self.ending.is_none() {
+            if self.ending.is_none() && !view.knows_last_cut(&chosen) {
+                // Only a salvage gets here. No replica can reach such a cut, so every record is given up.
+                let metadata = replica.metadata().and_then(|old| old.after_unknown_cuts(self.base.map.began));
+                self.ending = metadata.map(|metadata| (None, metadata));
+            } else if self.ending.is_none() {
                 // C2: a cut that anybody has applied is stored on every witness, and one of them is among these.
                 let cuts = reports.iter().flatten().filter_map(|sealed| sealed.last.as_ref());
                 let last = cuts.filter(|cut| cut.number > self.base.map.began).max_by_key(|cut| cut.number);
@@ -149,7 +153,7 @@ impl Proposal {
                 let (participant, report) =
                     (&self.participants[&detector.nodes[node].member.id], reports[node]);
                 let report = report.expect("all that are chosen have been sealed");
-                let has_metadata = view.is_active(node) && report.has_metadata;
+                let has_metadata = view.is_active(node) && report.status.has_metadata;
                 if participant.is_settled || (has_metadata && number(&report.last) >= number(last)) {
                     continue;
                 }

@@ -108,7 +108,18 @@ impl<'a> View<'a> {
     pub fn survey(&self, chosen: &[bool]) -> Survey<'a> {
         let inventory =
             |node: usize| chosen[node].then(|| self.statuses[node].map_or(&NOTHING, |it| &it.inventory));
-        Survey::new(self.map(), (0..self.map().members.len()).map(inventory).collect())
+        let survey = Survey::new(self.map(), (0..self.map().members.len()).map(inventory).collect());
+        // A replica is of no use unless somebody knows which tables there are.
+        if self.knows_last_cut(chosen) { survey } else { Survey { last: CutNumber::END, ..survey } }
+    }
+
+    /// Whether any of the `chosen` members knows how far the cuts have come, and what they add up to.
+    pub fn knows_last_cut(&self, chosen: &[bool]) -> bool {
+        let knows = |node: usize| {
+            self.is_active(node)
+                || (!self.map().makes_cuts() && self.statuses[node].is_some_and(|it| it.has_metadata))
+        };
+        (0..self.map().members.len()).any(|node| chosen[node] && knows(node))
     }
 
     pub fn machines(&self, chosen: &[bool]) -> usize {

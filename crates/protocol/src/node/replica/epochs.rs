@@ -31,13 +31,14 @@ impl Membership {
         let mut without_events = None;
         if let Some(Ending { last: Some(last), has_events, .. }) = ending.filter(|_| self.role.is_active) {
             let had = applier.latest_cut().map(|cut| cut.number);
-            if had < Some(last.number) && !has_events {
+            let previewed = self.previewed.take().filter(|cut| cut.number == last.number);
+            if had < Some(last.number) && !has_events && previewed.is_none() {
                 without_events = Some(applier.metadata.clone());
             }
             if had < Some(last.number) {
                 tracing::info!(cut = %last.number, "applying the last cut of an epoch that ended without this node");
             }
-            applier.store(&self.role, last.clone());
+            applier.store(&self.role, previewed.unwrap_or_else(|| last.clone()));
             applier.commit(last.number);
             self.finish_cut(shared)?;
         }
@@ -84,11 +85,7 @@ impl Replica {
     /// Its response to a seal.
     pub fn report(&self, status: Status) -> Sealed {
         let active = self.membership.as_ref().filter(|membership| membership.role.is_active);
-        Sealed {
-            status,
-            last: active.and_then(|membership| membership.applier.latest_cut().cloned()),
-            has_metadata: active.is_some_and(|it| it.applier.metadata.cut >= it.role.map.began),
-        }
+        Sealed { status, last: active.and_then(|membership| membership.applier.latest_cut().cloned()) }
     }
 
     /// Takes what it lacks in order to be active in `epoch`: the `last` cut of the old one, or else the `metadata`.
@@ -194,7 +191,8 @@ impl Replica {
         recovery.begin(shared, &role, past, stand_ins, &applier.metadata, &mut applier.tables);
         shared.time_cuts_under(&role.map);
         let closed = role.map.began;
-        self.membership = Some(Membership { role, applier, log, recovery, serving: None, closed });
+        self.membership =
+            Some(Membership { role, applier, log, recovery, serving: None, closed, previewed: None });
         Ok(())
     }
 

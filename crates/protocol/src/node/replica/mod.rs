@@ -46,6 +46,8 @@ struct Membership {
     serving: Option<Serving>,
     /// The last cut that the sequencer's probes have shown to be closed, or else the last before this epoch.
     closed: CutNumber,
+    /// The last cut of this epoch that was too large for the configuration store.
+    previewed: Option<Cut>,
 }
 
 #[derive(Debug)]
@@ -112,6 +114,11 @@ impl Replica {
 
     pub fn metadata(&self) -> Option<&Metadata> {
         self.membership.as_ref().map(|membership| &membership.applier.metadata)
+    }
+
+    /// Whether it has the metadata with which this epoch began, or a later one.
+    pub fn has_metadata(&self) -> bool {
+        self.membership.as_ref().is_some_and(|it| it.applier.metadata.cut >= it.role.map.began)
     }
 
     /// The last cut that it has made, stored or applied.
@@ -210,6 +217,16 @@ impl Replica {
         applier.commit(number);
         serving.awaiting.push((rpc, number));
         None
+    }
+
+    pub fn preview(&mut self, CutMessage { cluster, epoch, cut }: CutMessage) -> Response {
+        let Some(Membership { previewed, serving: Some(_), .. }) = self.under(cluster, epoch) else {
+            return not_now("the node is not serving in that epoch");
+        };
+        if previewed.as_ref().is_none_or(|earlier| earlier.number < cut.number) {
+            *previewed = Some(cut);
+        }
+        Response::Done
     }
 
     pub fn serve_log(&mut self, request: LogRequest) -> Response {

@@ -2,6 +2,7 @@
 //!
 //! This file sends cuts and closes them. `draft` decides what goes in one. Every active member is sent a cut
 //! twice: first to store and plan it, and then, once the witnesses have stored it (C2), to apply it and respond.
+//! A cut that is too large for the configuration store is shown to them all before that.
 
 mod draft;
 mod evictions;
@@ -40,6 +41,14 @@ enum Owed {
     WriterId { session: Session, previous: Option<Incarnation> },
 }
 
+/// What the members are being asked to do with a cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    Preview,
+    Store,
+    Apply,
+}
+
 #[derive(Debug)]
 struct OpenCut {
     cut: Cut,
@@ -47,8 +56,7 @@ struct OpenCut {
     made: Time,
     message: Vec<u64>,
     owed: Vec<(RpcId, Owed)>,
-    /// Whether every witness has it, so that `message` asks for it to be applied.
-    is_stored: bool,
+    phase: Phase,
     /// The members to which `message` has yet to be sent, and when.
     unsent: Vec<(MemberIndex, Time)>,
     /// How many of them have yet to say that they have done it.
@@ -187,24 +195,21 @@ impl Sequencer {
         // R5: a cut closes only when every active member has applied it.
         let may_close = |open: &mut OpenCut| {
             let others_have = if Rule::R5.holds() { open.undone == 0 } else { open.unsent.is_empty() };
-            open.is_stored && applier.metadata.cut == open.cut.number && others_have
+            open.phase == Phase::Apply && applier.metadata.cut == open.cut.number && others_have
         };
         if let Some(open) = self.open.take_if(may_close) {
             self.close(shared, role, open);
         }
-        let is_new = self.open.is_none();
-        if is_new {
+        if self.open.is_none() {
             self.open = self.draft(shared, role);
-            if let Some(open) = self.open.as_ref().filter(|_| role.map.makes_cuts()) {
-                assert!(
-                    applier.store(role, open.cut.clone()),
-                    "the sequencer's own cut follows from its last"
-                );
-            }
         }
         if let Some(open) = &mut self.open {
+            let is_new = open.phase == Phase::Preview && open.undone == 0;
+            if is_new {
+                open.store(shared, role, applier);
+            }
             // C2: nobody applies a cut until it can no longer be lost.
-            if !open.is_stored && (open.undone == 0 || !Rule::C2.holds()) {
+            if open.phase == Phase::Store && (open.undone == 0 || !Rule::C2.holds()) {
                 open.commit(shared, role, applier);
             }
             let purpose = open.purpose();
@@ -215,7 +220,7 @@ impl Sequencer {
                     &open.message,
                 );
             }
-            if is_new && !open.is_stored {
+            if is_new && open.phase == Phase::Store {
                 // The others can plan the cut meanwhile. Nothing depends on that, so their responses are ignored.
                 let serial = shared.serials.take(purpose);
                 for member in role.map.active().filter(|member| !role.map.witnesses().contains(member)) {
@@ -312,9 +317,9 @@ impl Sequencer {
     fn open(&mut self, shared: &mut Shared, role: &Role, cut: Cut, owed: Vec<(RpcId, Owed)>) -> OpenCut {
         self.metadata.cut = cut.number;
         let (serial, made, message, unsent) = (0, shared.now, Vec::new(), Vec::new());
-        let mut open = OpenCut { cut, serial, made, message, owed, is_stored: false, unsent, undone: 0 };
-        if role.map.makes_cuts() {
-            open.send(shared, role, Request::Store, role.map.witnesses().iter().copied());
+        let mut open = OpenCut { cut, serial, made, message, owed, phase: Phase::Preview, unsent, undone: 0 };
+        if role.map.makes_cuts() && !open.cut.fits_in_store() {
+            open.send(shared, role, Request::Preview, role.map.active());
         }
         open
     }
@@ -322,7 +327,7 @@ impl Sequencer {
 
 impl OpenCut {
     fn purpose(&self) -> u8 {
-        if self.is_stored { purpose::CUT } else { purpose::STORE }
+        if self.phase == Phase::Apply { purpose::CUT } else { purpose::STORE }
     }
 
     /// Has the cut sent to those of `members` that are not this node.
@@ -341,9 +346,18 @@ impl OpenCut {
         self.undone = self.unsent.len();
     }
 
+    /// Has the witnesses store the cut.
+    fn store(&mut self, shared: &mut Shared, role: &Role, applier: &mut Applier) {
+        self.phase = Phase::Store;
+        if role.map.makes_cuts() {
+            self.send(shared, role, Request::Store, role.map.witnesses().iter().copied());
+            assert!(applier.store(role, self.cut.clone()), "the sequencer's own cut follows from its last");
+        }
+    }
+
     /// Has every active member apply the cut.
     fn commit(&mut self, shared: &mut Shared, role: &Role, applier: &mut Applier) {
-        self.is_stored = true;
+        self.phase = Phase::Apply;
         self.send(shared, role, Request::Apply, role.map.active());
         role.map.active().for_each(|member| shared.cut_delays.gauges[member.index()].ask(shared.clock.now));
         // This node has the most to do, so it should not also wait for its own agent.

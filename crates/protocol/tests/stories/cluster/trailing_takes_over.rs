@@ -1,0 +1,100 @@
+//! Every active member crashes, and only members that trail are left.
+
+use super::*;
+use farline_protocol::client::Done;
+use farline_protocol::model::schema::{NAME_BYTES_MAX, Schema, Type};
+use farline_protocol::model::table::TableSpec;
+use farline_protocol::wire::message::{self, Command};
+
+fn restart(rig: &mut Rig, nodes: [u16; 2]) {
+    for node in nodes {
+        rig.crash(node);
+        rig.start(node);
+    }
+}
+
+fn is_large(message: &Message) -> bool {
+    message.request().is_some_and(|request| message::encode(request).len() > 32 << 10)
+}
+
+/// The cut that creates the table is too large for the configuration store. Node 3 pauses at each step of it in turn.
+#[test]
+fn two_crashes_lose_nothing_though_the_third_member_has_missed_a_large_cut() {
+    for messages_taken in 0..3 {
+        let mut rig = Rig::new(3);
+        let table = rig.create(4);
+        rig.add(table);
+        rig.run(2000);
+        let name = |field: u32| format!("f{field:0width$}", width = NAME_BYTES_MAX - 1);
+        let schema = (0..4096).fold(Schema::new(), |schema, field| schema.plain(name(field), Type::U8));
+        let spec = TableSpec { name: "wide".into(), schema, record_count: 1, nonce: 0 };
+        rig.begin_asking(None, &Request::Command(Command::Create(spec)));
+        let is_due = |rig: &mut Rig| rig.wire.iter().any(|it| it.to == 3 && is_large(it));
+        for _ in 0..messages_taken {
+            rig.run_until(100, is_due);
+            rig.run(1);
+        }
+        rig.run_until(100, is_due);
+        rig.freeze(3);
+        rig.run_until(2000, |rig| !rig.is_active(3));
+        rig.client.interrupt();
+        rig.client.next_done();
+        let Response::Described(before) = rig.command(Command::Describe) else { panic!("it serves") };
+        restart(&mut rig, [1, 2]);
+        rig.thaw(3);
+        rig.assert_reads(table, 1);
+        let Response::Described(after) = rig.command(Command::Describe) else { panic!("it serves") };
+        assert_eq!(before.tables, after.tables);
+    }
+}
+
+/// Node 3 has every update, but only the spare, which has no replica, knows the tables and the writers.
+#[test]
+fn a_map_of_two_keeps_the_spare_that_a_member_which_trails_would_need() {
+    let mut rig = Rig::new(4);
+    let table = rig.create(4);
+    rig.host(3).lag_ms = 300;
+    rig.run_until(3000, |rig| !rig.is_active(3));
+    rig.add(table);
+    rig.run(3000);
+    [3, 4].into_iter().for_each(|node| rig.freeze(node));
+    rig.run(8000);
+    restart(&mut rig, [1, 2]);
+    rig.host(3).lag_ms = 0;
+    [3, 4].into_iter().for_each(|node| rig.thaw(node));
+    rig.assert_reads(table, 1);
+}
+
+/// Node 3 cannot tell whether it has missed an update, so it can vouch for no record.
+#[test]
+fn a_salvage_goes_on_from_members_that_trail_and_serves_nothing_that_may_be_stale() {
+    for coordinator in [3, 5] {
+        let mut rig = Rig::new(5);
+        let table = rig.create(4);
+        rig.add(table);
+        [3, 5].into_iter().for_each(|node| rig.freeze(node));
+        rig.add(table);
+        let unseen = rig.create(4);
+        rig.hold(|message| message.from == rig::CLIENT);
+        rig.begin_adding(unseen, 0..4);
+        rig.run(1);
+        [1, 2, 4].into_iter().for_each(|node| rig.crash(node));
+        rig.release();
+        [3, 5].into_iter().for_each(|node| rig.thaw(node));
+        rig.run(4000);
+        rig.give_up_the_missing(coordinator);
+        rig.start(6);
+        rig.run_until(FAILOVER_MS, |rig| rig.client.has_done());
+        let update = rig.client.next_done();
+        assert!(matches!(update, Some(Done::Update(_, Err(_)))), "it ended as {update:?}");
+        for id in 0..4 {
+            assert_eq!(rig.read_at(table, [id], None), Err(Failure::Lost(table.table, id)));
+        }
+
+        let new = rig.create(4);
+        assert_ne!(new.table, unseen.table);
+        rig.add(new);
+        rig.run_until_calm();
+        rig.assert_reads(new, 1);
+    }
+}
