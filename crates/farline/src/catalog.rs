@@ -4,6 +4,7 @@ use crate::rpc::Rpc;
 use crate::{Client, Error, Result, Schema, Table, random};
 use farline_protocol::client::{Done, Token};
 use farline_protocol::model::ids::TableId;
+use farline_protocol::model::schema::check_name;
 use farline_protocol::model::table::TableSpec;
 use farline_protocol::wire::message::{Command, Request, Response};
 use std::time::{Duration, Instant};
@@ -15,9 +16,13 @@ impl Client {
     /// for each GiB, or else at the deadline. Either way the table is there.
     pub fn create_table(&mut self, name: &str, schema: &Schema, record_count: u64) -> Result<Table> {
         let started = Instant::now();
-        let spec =
-            TableSpec { name: name.into(), schema: schema.clone(), record_count, nonce: random::draw() };
-        let table = find(self.command(Command::Create(spec))?, name)?;
+        check_name("table", name).map_err(Error::Invalid)?;
+        let nonce = random::draw();
+        let spec = TableSpec { name: name.into(), schema: schema.clone(), record_count, nonce };
+        // If the first answer was lost, another client may have dropped the table and taken its name since.
+        let mut tables = self.command(Command::Create(spec))?;
+        tables.retain(|table| table.0.spec.nonce == nonce);
+        let table = find(tables, name)?;
         let mut pause = Duration::from_millis(1);
         while started.elapsed() < self.connection.options.timeout && self.is_touching_memory() {
             self.poll(Duration::ZERO);

@@ -315,6 +315,7 @@ impl Client {
         now..now.saturating_add(self.connection.options.timeout)
     }
 
+    /// Fetches the view if a table is news. That may show that an earlier one has gone, which the engine then finds.
     #[inline]
     fn check_places(&mut self, places: impl Iterator<Item = Place>) -> Result<()> {
         let mut checked = None;

@@ -69,7 +69,8 @@ pub enum Error {
     /// many steps, and running one again does no harm.
     #[error("stopped part of the way, and can be run again: {0}")]
     Partial(String),
-    /// So much has changed since the snapshot that some of its records are no longer kept.
+    /// So much has changed since the snapshot that some of its records are no longer kept, or it is from before
+    /// one of the tables was created or restored.
     #[error("the snapshot is too old: take a new one")]
     SnapshotTooOld,
     /// The record went with its shard's last complete replica, and an operator has given it up. It can be neither

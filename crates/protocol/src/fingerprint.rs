@@ -43,6 +43,7 @@ const FINGERPRINTS: &[&str] = &[
     "057a4e305447e14b",
     "ac1d4d3e8883507c",
     "1f990e42630cb36b",
+    "a92d02a987abdd6f",
 ];
 
 #[test]

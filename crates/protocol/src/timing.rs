@@ -47,6 +47,8 @@ pub const IDLE_CUT_INTERVAL: Duration = Duration::from_millis(100);
 pub const EXPIRY_INTERVAL: Duration = Duration::from_millis(20);
 /// When an operation takes longer than this, the map may have changed.
 pub const VIEW_STALE_AFTER: Duration = Duration::from_millis(250);
+/// An order must reach the sequencer within this time of its ticket, so that of a stopped client is in time too.
+pub const TICKET_LIFETIME: Duration = PROMISED_SETTLING.saturating_sub(COMMIT_ALLOWANCE);
 /// The least time between two tries of a call.
 pub const CLIENT_RETRY_INTERVAL: Duration = Duration::from_millis(25);
 /// Every version on the way back costs a trip. After the first few, which may be large, a state that

@@ -82,7 +82,8 @@ fn a_snapshot_has_what_was_acknowledged_before_it_and_nothing_later_even_in_a_ne
         bank.fill(&mut writer, -1);
         let later = Bank::open(&mut writer, &format!("later-{round}"), 20);
         assert_eq!(bank.balances(&mut reader, snapshot, 0..20)?, [round; 20]);
-        assert_eq!(later.balances(&mut reader, snapshot, 0..20)?, [0; 20]);
+        let of_later = later.balances(&mut reader, snapshot, 0..20);
+        assert!(matches!(of_later, Err(Error::SnapshotTooOld)), "{of_later:?}");
         assert_eq!(later.balances(&mut reader, None, 0..20).unwrap(), [Bank::OPENING_BALANCE; 20]);
         Ok(())
     });

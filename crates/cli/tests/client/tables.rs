@@ -124,3 +124,26 @@ fn an_export_stops_at_its_sinks_error() {
     assert!(error.to_string().contains("the disk is full"), "{error}");
     assert_eq!(export(&mut client, &table), [0; 80]);
 }
+
+/// The second table is news to the client, which learns only with it that the first has gone.
+#[test]
+fn an_update_or_a_read_that_names_a_dropped_table_and_then_a_new_one_fails_as_a_whole() {
+    let cluster = cluster(Disorder::Mild);
+    let (mut maker, schema) = (connect(&cluster), Schema::new().counter("total", Type::U64));
+    let [side, old] = ["side", "old"].map(|name| maker.create_table(name, &schema, 1).unwrap());
+    let (mut writer, mut reader) = (connect(&cluster), connect(&cluster));
+    maker.drop_table(&old).unwrap();
+    let new = maker.create_table("new", &schema, 1).unwrap();
+    let add_to = |tables: &[&Table]| {
+        let mut update = Update::new();
+        tables.iter().for_each(|table| _ = update.add(0, table.field::<u64>("total").unwrap(), 1));
+        update
+    };
+    // This has it join while it looks for the new table.
+    writer.submit_update(0, add_to(&[&side])).unwrap();
+    let result = writer.update(add_to(&[&old, &new]));
+    assert!(matches!(result, Err(Error::NoSuchTable(_))), "{result:?}");
+    assert_eq!(export(&mut maker, &new), [0; 8]);
+    let result = reader.read_set([old.record(0), new.record(0)]);
+    assert!(matches!(result, Err(Error::NoSuchTable(_))), "{result:?}");
+}

@@ -6,6 +6,7 @@ use crate::map::Map;
 use crate::model::ids::MemberIndex;
 use crate::model::table::Place;
 use crate::wire::message::ClientMetadata;
+use crate::wire::snapshot::Snapshot;
 use crate::wire::tags;
 use farline_verbs::Peer;
 use std::collections::VecDeque;
@@ -58,14 +59,25 @@ impl View {
     }
 
     /// Why an operation on these records can never succeed, if their table is gone or one of them is lost.
-    pub fn unusable(&self, mut places: impl Iterator<Item = Place>) -> Option<Failure> {
-        places.find_map(|place| {
+    #[inline]
+    pub fn unusable(&self, places: impl Iterator<Item = Place>) -> Option<Failure> {
+        let mut last = None;
+        let mut unchecked =
+            places.filter(|place| last.replace(place.table) != Some(place.table) || self.has_losses);
+        unchecked.find_map(|place| {
             let Some(entry) = self.metadata.table(place.table) else {
                 return Some(Failure::NoSuchTable(place.table));
             };
             let is_lost = self.has_losses && self.map().is_lost(place);
             is_lost.then(|| Failure::Lost(place.table, entry.shape.occupant(place.offset).1))
         })
+    }
+
+    /// Whether the tables of these records are part of that state. One that came later would read as zeros.
+    pub fn had_tables_at(&self, at: Snapshot, places: &[Place]) -> bool {
+        let runs = places.chunk_by(|one, next| one.table == next.table);
+        let mut entries = runs.filter_map(|run| self.metadata.table(run[0].table));
+        at.cluster == self.map().cluster && entries.all(|entry| entry.since <= at.cut)
     }
 }
 

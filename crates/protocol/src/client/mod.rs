@@ -100,9 +100,9 @@ impl ClientEngine {
     }
 
     /// Reads records from one committed state: `at`, or else the latest.
-    /// Their places must be in range, and in known tables.
+    /// Their places must be in range.
     pub fn read(&mut self, token: Token, deadline: Time, places: &[Place], at: Option<Snapshot>) {
-        if at.zip(self.view.as_ref()).is_some_and(|(at, view)| at.cluster != view.map().cluster) {
+        if at.zip(self.view.as_ref()).is_some_and(|(at, view)| !view.had_tables_at(at, places)) {
             return self.shared.done.push_back(Done::Read(token, Err(Failure::SnapshotTooOld)));
         }
         match self.refusal(places.iter().copied()) {
@@ -111,7 +111,7 @@ impl ClientEngine {
         }
     }
 
-    /// Carries out an update as one step. Its places must be in range, and in known tables.
+    /// Carries out an update as one step. Its places must be in range.
     /// `time` runs from when the caller handed it over to its deadline.
     pub fn update(&mut self, token: Token, time: Range<Time>, steps: &[Step]) {
         match self.refusal(steps.iter().map(|step| step.place)) {
@@ -120,10 +120,11 @@ impl ClientEngine {
         }
     }
 
-    /// Records are lost only with a new epoch, which has every waiting operation looked at again.
+    /// Every operation is held against the one view that there is when it is taken. A view in which a table has
+    /// gone or records are lost has every waiting operation looked at again.
     #[inline]
     fn refusal(&self, places: impl Iterator<Item = Place>) -> Option<Failure> {
-        self.view.as_ref().filter(|view| view.has_losses)?.unusable(places)
+        self.view.as_ref()?.unusable(places)
     }
 
     /// Asks one node until it takes the RPC, or with no address the sequencer, until it answers.

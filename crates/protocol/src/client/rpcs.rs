@@ -4,8 +4,9 @@ use super::context::{Shared, View, purpose};
 use super::operation::{Done, Failure, Token};
 use crate::Time;
 use crate::map::Map;
+use crate::model::ids::OrderId;
 use crate::timing::{CLIENT_RETRY_INTERVAL, SILENCE_LIMIT, VIEW_STALE_AFTER};
-use crate::wire::message::{self, ClientMetadata, Request, Response};
+use crate::wire::message::{self, ClientMetadata, Fence, Request, Response};
 use crate::wire::tags::{self, Label};
 use farline_verbs::{Fault, Outbox};
 use std::collections::BTreeSet;
@@ -28,13 +29,31 @@ struct PendingRpc {
     /// The RPC that is under way.
     serial: Option<u32>,
     next_try: Time,
-    /// Its RPCs, less those that a full queue turned away. With none, nothing can have happened.
+    /// Its RPCs, less those that were turned away or given a ticket. With none, nothing can have happened.
     rpcs_in_doubt: u64,
+    /// For an order that has been sent: what its next copy bears.
+    fence: Option<Fence>,
 }
 
 impl PendingRpc {
     fn is_sent(&self) -> bool {
         self.rpcs_in_doubt > 0
+    }
+
+    /// The next copy of the request.
+    fn encode(&mut self, shared: &mut Shared, view: Option<&View>) -> Vec<u64> {
+        let (Request::Command(command), Some(view)) = (&self.request, view) else {
+            return message::encode(&self.request);
+        };
+        let held = self.held.insert(view.metadata.clone()).metadata_version();
+        if !command.needs_fence() {
+            return message::encode(&Request::CommandHolding(command.clone(), held));
+        }
+        let first = || Fence { order: OrderId(shared.random.u64(..)), ticket: None, sent_after: None };
+        let fence = self.fence.unwrap_or_else(first);
+        let sent_after = fence.sent_after.or(fence.ticket.map(|ticket| ticket.closed));
+        self.fence = Some(Fence { ticket: None, sent_after, ..fence });
+        message::encode(&Request::Order(command.clone(), held, fence))
     }
 }
 
@@ -122,6 +141,7 @@ impl Rpcs {
             serial: None,
             next_try: Time::ZERO,
             rpcs_in_doubt: 0,
+            fence: None,
         });
     }
 
@@ -159,7 +179,7 @@ impl Rpcs {
         };
         let held = index.and_then(|index| self.pending[index].held.take());
         let response = decode(result);
-        let is_turned_away = matches!(response, Ok(Response::Busy(_)));
+        let is_turned_away = matches!(response, Ok(Response::Busy(_) | Response::Ticket(_)));
         let response = heed(shared, response).map(|response| match held {
             Some(held) => response.in_full(held),
             None => response,
@@ -179,10 +199,15 @@ impl Rpcs {
         if self.pending[index].node.is_none() {
             self.next_command = response.is_none().then(|| self.next_command.unwrap_or(shared.now));
         }
+        if let (Some(Response::Ticket(ticket)), pending) = (&response, &mut self.pending[index]) {
+            pending.fence.iter_mut().for_each(|fence| fence.ticket = Some(*ticket));
+            pending.next_try = shared.now;
+        }
         if is_turned_away || (response.is_none() && self.pending[index].node.is_none()) {
             self.pending[index].serial = None;
         } else {
             let token = self.pending.remove(index).token;
+            let response = response.filter(|response| *response != Response::Forgotten);
             shared.done.push_back(Done::Asked(
                 token,
                 response.map(Box::new).ok_or_else(|| Failure::Unknown(shared.trouble.clone())),
@@ -228,13 +253,7 @@ impl Rpcs {
             if shared.is_due(pending.next_try.max(turn.as_deref().copied().unwrap_or_default())) {
                 turn.into_iter().for_each(|turn| *turn = shared.now + CLIENT_RETRY_INTERVAL);
                 let serial = shared.serials.take(purpose::ASK);
-                let message = match (&pending.request, view) {
-                    (Request::Command(command), Some(view)) => {
-                        let held = pending.held.insert(view.metadata.clone());
-                        message::encode(&Request::CommandHolding(command.clone(), held.metadata_version()))
-                    }
-                    (request, _) => message::encode(request),
-                };
+                let message = pending.encode(shared, view);
                 let rpc = if pending.request.is_for_recovery() { Outbox::priority_rpc } else { Outbox::rpc };
                 rpc(outbox, peer, tags::tag(purpose::ASK, serial, 0), &message);
                 pending.serial = Some(serial);

@@ -52,6 +52,8 @@ ids! {
     RequestId(u32);
     /// A piece of long work on a node, drawn at random by the client that starts it.
     JobId(u64);
+    /// An order to the sequencer, however often it is sent. Its client draws that at random.
+    OrderId(u64);
 }
 
 impl CutNumber {

@@ -1,9 +1,10 @@
 //! Cuts, and the metadata: the tables and writers that every node knows of after applying them.
 
 use crate::model::departed::Departed;
-use crate::model::ids::{BatchNumber, CutNumber, Epoch, Incarnation, JobId, TableId, WriterId};
+use crate::model::ids::{BatchNumber, CutNumber, Epoch, Incarnation, JobId, OrderId, TableId, WriterId};
 use crate::model::job::{ScanCommand, StateId};
 use crate::model::limits::{COMBINER_ID, FIRST_TABLE};
+use crate::model::orders::RecentOrders;
 use crate::model::session_outcome::{RequestOutcome, SessionOutcome};
 use crate::model::table::TableEntry;
 use serde::{Deserialize, Serialize};
@@ -53,6 +54,8 @@ pub enum Event {
     Scan(ScanCommand),
     /// These tables hold the whole of this checkpoint, and take these names.
     Restored(StateId, Vec<(TableId, String)>),
+    /// This cut carries out this order, so no later one may.
+    Ordered(OrderId),
 }
 
 /// How far a cut takes one writer.
@@ -101,6 +104,8 @@ pub struct Metadata {
     pub pinned: BTreeMap<TableId, CutNumber>,
     /// The last scan that was asked for. Its client may ask again after a change of map.
     pub last_scan: Option<JobId>,
+    /// The orders that were carried out last.
+    pub orders: RecentOrders,
 }
 
 impl Metadata {
@@ -118,6 +123,7 @@ impl Metadata {
             restored_from: None,
             pinned: BTreeMap::new(),
             last_scan: None,
+            orders: RecentOrders::default(),
         }
     }
 
@@ -221,7 +227,9 @@ impl Metadata {
             Event::Restored(state, names) => {
                 for (table, name) in names {
                     let entry = self.tables.get_mut(table).expect("only a table that exists is renamed");
-                    Arc::make_mut(entry).spec.name.clone_from(name);
+                    let entry = Arc::make_mut(entry);
+                    entry.spec.name.clone_from(name);
+                    entry.since = self.cut.next();
                 }
                 self.restored_from = Some(*state);
                 self.table_changes += 1;
@@ -231,6 +239,7 @@ impl Metadata {
                 self.pinned.extend(covered.map(|&table| (table, self.cut.next())));
             }
             Event::Scan(command) => self.last_scan = Some(command.job),
+            Event::Ordered(order) => self.orders.insert(self.cut.next(), *order),
         }
     }
 }

@@ -6,6 +6,7 @@ pub mod ids;
 pub mod job;
 pub mod limits;
 pub mod metadata;
+pub mod orders;
 pub mod schema;
 pub mod session_outcome;
 pub mod slot;

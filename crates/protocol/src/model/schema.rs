@@ -139,6 +139,8 @@ impl Schema {
 /// Says what is wrong with the name of a table or field, if anything.
 pub fn check_name(what: &str, name: &str) -> Result<(), String> {
     if name.is_empty() || name.len() > NAME_BYTES_MAX || name.chars().any(char::is_control) {
+        // The reason may travel in a message, and the name may be of any length.
+        let name = String::from_iter(name.chars().take(NAME_BYTES_MAX + 1));
         return Err(format!("{what} name {name:?} must be 1 to {NAME_BYTES_MAX} bytes of printable text"));
     }
     Ok(())

@@ -4,7 +4,7 @@
 //! only on the shards that it holds. So a record has the same offset on each of its replicas, and
 //! no map change moves it.
 
-use crate::model::ids::{ShardId, TableId};
+use crate::model::ids::{CutNumber, ShardId, TableId};
 use crate::model::schema::Schema;
 use crate::model::slot;
 use serde::{Deserialize, Serialize};
@@ -31,6 +31,8 @@ pub struct TableEntry {
     pub spec: TableSpec,
     /// How its records are placed.
     pub shape: Shape,
+    /// The cut that created it, or that ended its restore. It is no part of any earlier state.
+    pub since: CutNumber,
 }
 
 /// All that it takes to find a table's records.

@@ -168,7 +168,11 @@ impl Node {
         Ok(Some(match request {
             Request::CommandHolding(command, held) => {
                 shared.held_versions.insert(rpc, held);
-                return Ok(replica.command(rpc, command));
+                return Ok(replica.command(shared, rpc, command, None));
+            }
+            Request::Order(command, held, fence) => {
+                shared.held_versions.insert(rpc, held);
+                return Ok(replica.command(shared, rpc, command, Some(fence)));
             }
             Request::Report => {
                 shared.effects.push_back(Effect::Report(rpc));
@@ -178,7 +182,7 @@ impl Node {
                 shared.effects.push_back(Effect::Job(rpc, id, job));
                 return Ok(None);
             }
-            Request::Command(command) => return Ok(replica.command(rpc, command)),
+            Request::Command(command) => return Ok(replica.command(shared, rpc, command, None)),
             Request::Store(cut) => return Ok(replica.take_cut(shared, cut, None)),
             Request::Apply(cut) => return Ok(replica.take_cut(shared, cut, Some(rpc))),
             Request::Preview(cut) => replica.preview(cut),

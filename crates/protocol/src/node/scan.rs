@@ -263,7 +263,7 @@ mod tests {
         (0..SHAPE.record_count).for_each(|id| overwrite(&region, None, id, id % 6, id));
         let schema = Schema::new().plain("all", Type::Bytes(96));
         let spec = TableSpec { name: "t".into(), schema, record_count: SHAPE.record_count, nonce: 0 };
-        let tables = vec![(Arc::new(TableEntry { spec, shape: SHAPE }), region)];
+        let tables = vec![(Arc::new(TableEntry { spec, shape: SHAPE, since: Default::default() }), region)];
         Scan::new(STATE, tables, (0..4).map(ShardId).collect(), words_max)
     }
 

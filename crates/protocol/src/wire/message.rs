@@ -2,7 +2,7 @@
 
 use crate::map::{Floors, Inventory, Map, Member, Opened};
 use crate::model::activity::Activity;
-use crate::model::ids::{Epoch, Incarnation, JobId, NodeId, ShardId, TableId, WriterId};
+use crate::model::ids::{CutNumber, Epoch, Incarnation, JobId, NodeId, OrderId, ShardId, TableId, WriterId};
 use crate::model::job::{Job, Progress, ScanCommand, StateId};
 use crate::model::metadata::{Cut, Metadata, Pin};
 use crate::model::session_outcome::SessionOutcome;
@@ -80,6 +80,30 @@ pub enum Request {
     Preview(CutMessage),
     /// From a follower: some of the log.
     Log(LogRequest),
+    /// The sequencer: as `CommandHolding`, for a command that must not happen late or twice.
+    Order(Command, MetadataVersion, Fence),
+}
+
+/// What keeps one copy of an order from happening late, or after another copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fence {
+    /// The same in every copy.
+    pub order: OrderId,
+    /// Without a good one, the answer is a new ticket, and nothing else happens.
+    pub ticket: Option<Ticket>,
+    /// If an earlier copy had a ticket: [`Ticket::closed`] of the first.
+    pub sent_after: Option<CutNumber>,
+}
+
+/// Lets one copy of one order in, for a short while, unless that order has been given another ticket since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket {
+    /// The epoch of the sequencer that issued it.
+    pub epoch: Epoch,
+    /// How many that sequencer had issued before.
+    pub number: u64,
+    /// The last cut that had closed by then.
+    pub closed: CutNumber,
 }
 
 impl Request {
@@ -89,7 +113,7 @@ impl Request {
     }
 }
 
-/// What the sequencer can be asked. Asking twice does no harm.
+/// What the sequencer can be asked.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
     /// Nothing, but the answer is no older than the question.
@@ -113,6 +137,14 @@ pub enum Command {
         /// The one before that, whose departure it has learnt.
         forget: Option<Incarnation>,
     },
+}
+
+impl Command {
+    /// Whether it is sent as a [`Request::Order`]. A stray copy of any other changes nothing that a client can see:
+    /// it pins a state that nobody reads, or begins a session that nobody uses.
+    pub(crate) fn needs_fence(&self) -> bool {
+        !matches!(self, Command::Describe | Command::Pin(_) | Command::Join { .. })
+    }
 }
 
 /// What a node answers.
@@ -172,6 +204,10 @@ pub enum Response {
     },
     /// Too many orders are waiting, so this one was not taken and nothing has happened. Ask again.
     Busy(String),
+    /// Nothing has happened. Send the order again at once, with this.
+    Ticket(Ticket),
+    /// So many orders have come since this one was first sent that nobody knows whether it was carried out.
+    Forgotten,
 }
 
 impl Response {

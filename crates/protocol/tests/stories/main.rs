@@ -57,5 +57,5 @@ fn map(epoch: u32, members: &[u16], serving: usize) -> Arc<Map> {
 fn table() -> Arc<TableEntry> {
     let schema = Schema::new().plain("label", Type::U64);
     let spec = TableSpec { name: "graph".into(), schema, record_count: 1, nonce: 0 };
-    Arc::new(TableEntry { spec, shape: SHAPE })
+    Arc::new(TableEntry { spec, shape: SHAPE, since: CutNumber(1) })
 }

@@ -74,6 +74,8 @@ pub struct Plan {
     /// The records of a sample of the runs, and the runs of earlier cuts.
     sampled: Vec<u32>,
     earlier_runs: u32,
+    /// A writer that has posted changes to a place that does not exist.
+    stray_writer: Option<Incarnation>,
 }
 
 impl Plan {
@@ -140,14 +142,20 @@ impl Plan {
             mine.drain(..).for_each(|entry| self.add(entry, writer, work.stores));
         }
         (self.words, self.mine) = (words, mine);
+        // Only a broken client does this, and it must not bring a node down. Nor can the batch be left out, since
+        // the nodes that have its other parts know nothing of this one.
+        if let Some(writer) = self.stray_writer.take() {
+            tracing::error!(%writer, cut = %work.cut, "passing over changes to records that do not exist");
+        }
     }
 
     #[inline]
     fn add(&mut self, entry: Entry, writer: Incarnation, stores: &[Store]) {
-        // Only a broken client posts to a place that does not exist, and it must not bring a node down.
         let Some(store) = find_store(stores, entry.table)
             .filter(|&store| stores[store].shape.contains(entry.shard, entry.offset))
         else {
+            // The combiner may still be freeing the locks of a table that has been dropped.
+            self.stray_writer = self.stray_writer.or((!entry.edits.is_empty()).then_some(writer));
             return;
         };
         let (offset, store, shard) = (entry.offset, store as u16, entry.shard);

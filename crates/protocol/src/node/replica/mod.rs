@@ -19,7 +19,7 @@ use crate::node::sequencer::Sequencer;
 use crate::wire::inbox;
 use crate::wire::layout::control;
 use crate::wire::log::{self, LogRequest, LogResponse};
-use crate::wire::message::{ClientMetadata, Command, CutMessage, Response, Version};
+use crate::wire::message::{ClientMetadata, Command, CutMessage, Fence, Response, Version};
 use crate::wire::tags::Label;
 use farline_verbs::{Memory, Outbox};
 use std::io;
@@ -187,9 +187,15 @@ impl Replica {
         }
     }
 
-    pub fn command(&mut self, rpc: RpcId, command: Command) -> Option<Response> {
+    pub fn command(
+        &mut self,
+        shared: &Shared,
+        rpc: RpcId,
+        command: Command,
+        fence: Option<Fence>,
+    ) -> Option<Response> {
         let Some(sequencer) = self.sequencer() else { return Some(not_now("the node is not the sequencer")) };
-        sequencer.command(rpc, command)
+        sequencer.command(shared.now, rpc, command, fence)
     }
 
     /// Stores a cut, and applies it if `rpc` is to be told of that. `None` means that the response comes then.

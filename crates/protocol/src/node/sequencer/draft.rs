@@ -10,7 +10,7 @@ use crate::node::context::{Role, Shared};
 use crate::timing::{IDLE_CUT_INTERVAL, PATIENCE};
 use crate::wire::inbox::{Posted, Session};
 use crate::wire::layout::control;
-use crate::wire::message::{BOOTSTRAPPED_ANEW, Command, Response, TOO_FEW_MACHINES};
+use crate::wire::message::{BOOTSTRAPPED_ANEW, Command, Fence, Response, TOO_FEW_MACHINES};
 use farline_verbs::rules::Rule;
 use std::sync::Arc;
 
@@ -53,15 +53,16 @@ impl Sequencer {
         }
         let mut owed = Vec::new();
         for _ in 0..self.commands.len() {
-            let created = matches!(cut.events.last(), Some(Event::Create(_)));
-            let Some((rpc, command)) =
+            let last_change = cut.events.iter().rfind(|event| !matches!(event, Event::Ordered(_)));
+            let created = matches!(last_change, Some(Event::Create(_)));
+            let Some((rpc, command, fence)) =
                 self.commands.pop_front_if(|_| owed.len() < COMMANDS_PER_CUT && !created)
             else {
                 break;
             };
-            match self.carry_out(shared, role, &mut cut, &command) {
+            match self.carry_out_once(shared, role, &mut cut, &command, fence) {
                 Ok(Some(debt)) => owed.push((rpc, debt)),
-                Ok(None) => self.commands.push_back((rpc, command)),
+                Ok(None) => self.commands.push_back((rpc, command, fence)),
                 Err(response) => shared.respond(rpc, &response),
             }
         }
@@ -128,6 +129,25 @@ impl Sequencer {
                 self.standing.remove(&incarnation);
             }
         }
+    }
+
+    /// As [`carry_out`](Self::carry_out), unless an earlier copy of the order has been.
+    fn carry_out_once(
+        &mut self,
+        shared: &mut Shared,
+        role: &Role,
+        cut: &mut Cut,
+        command: &Command,
+        fence: Option<Fence>,
+    ) -> Result<Option<Owed>, Box<Response>> {
+        let Some(Fence { order, sent_after, .. }) = fence else {
+            return self.carry_out(shared, role, cut, command);
+        };
+        if self.metadata.orders.has(order, sent_after).ok_or(Response::Forgotten)? {
+            return Ok(Some(Owed::ClientMetadata));
+        }
+        let owed = self.carry_out(shared, role, cut, command)?;
+        Ok(owed.inspect(|_| self.record(cut, Event::Ordered(order))))
     }
 
     /// `Ok(None)` means that the order must wait for a later cut.
@@ -203,7 +223,7 @@ impl Sequencer {
         }
         // Its account is not final while the combiner has decisions on their way to a cut. And a
         // writer that joins before a table goes would only be evicted again.
-        let dropping = self.commands.iter().any(|(_, command)| matches!(command, Command::Drop(_)));
+        let dropping = self.commands.iter().any(|(_, command, _)| matches!(command, Command::Drop(_)));
         if self.combiner.owes(|writer| Some(writer) == previous) || dropping {
             return Ok(None);
         }

@@ -7,19 +7,20 @@
 mod draft;
 mod evictions;
 mod tables;
+mod tickets;
 
 use super::applier::Applier;
 use super::combiner::Combiner;
 use crate::Time;
 use crate::model::activity::Statistics;
-use crate::model::ids::{CutNumber, Incarnation, MemberIndex, WriterId};
+use crate::model::ids::{CutNumber, Epoch, Incarnation, MemberIndex, WriterId};
 use crate::model::limits::COMBINER_ID;
 use crate::model::metadata::{Cut, Event, Metadata, Pin};
 use crate::node::context::{Role, RpcId, Shared, purpose};
 use crate::timing::{CUT_TIME_MAX, RETRY_INTERVAL};
 use crate::wire::inbox::Session;
 use crate::wire::layout::{self, OUTCOMES, OUTCOMES_BYTES, control};
-use crate::wire::message::{self, ClientMetadata, Command, CutMessage, Request, Response};
+use crate::wire::message::{self, ClientMetadata, Command, CutMessage, Fence, Request, Response};
 use crate::wire::snapshot::Snapshot;
 use crate::wire::tags::{self, Label};
 use evictions::Evictions;
@@ -28,6 +29,7 @@ use farline_verbs::{Memory, Outbox, Region};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
+use tickets::Tickets;
 
 /// The most orders that wait for a cut. After a change of map every writer joins at once, and there is room for
 /// as many others.
@@ -85,7 +87,9 @@ pub struct Sequencer {
     outcomes: Arc<Region>,
     combiner: Combiner,
     open: Option<OpenCut>,
-    commands: VecDeque<(RpcId, Command)>,
+    commands: VecDeque<(RpcId, Command, Option<Fence>)>,
+    tickets: Tickets,
+    epoch: Epoch,
     writers: BTreeMap<WriterId, Watched>,
     evictions: Evictions,
     /// R8: the writers whose locks stand. One leaves only when the cut that evicts it has closed.
@@ -118,6 +122,8 @@ impl Sequencer {
             combiner: Combiner::new(role.map.epoch),
             open: None,
             commands: VecDeque::new(),
+            tickets: Tickets::default(),
+            epoch: role.map.epoch,
             writers: BTreeMap::new(),
             evictions: Evictions::default(),
             standing: BTreeSet::new(),
@@ -130,16 +136,26 @@ impl Sequencer {
     }
 
     /// `None` means that the answer comes later.
-    pub fn command(&mut self, rpc: RpcId, command: Command) -> Option<Response> {
+    pub fn command(
+        &mut self,
+        now: Time,
+        rpc: RpcId,
+        command: Command,
+        fence: Option<Fence>,
+    ) -> Option<Response> {
+        if let Some(fence) = fence.filter(|&fence| !self.tickets.punch(now, fence)) {
+            let closed = CutNumber(self.control.load(control::CLOSED));
+            return Some(self.tickets.issue(now, fence.order, self.epoch, closed));
+        }
         if self.commands.len() >= COMMANDS_MAX {
             return Some(Response::Busy(format!("the sequencer has {COMMANDS_MAX} orders waiting already")));
         }
-        self.commands.push_back((rpc, command));
+        self.commands.push_back((rpc, command, fence));
         None
     }
 
     pub fn drop_abandoned(&mut self, shared: &mut Shared, is_abandoned: impl Fn(RpcId) -> bool) {
-        self.commands.retain(|&(rpc, _)| {
+        self.commands.retain(|&(rpc, ..)| {
             let is_dropped = is_abandoned(rpc);
             if is_dropped {
                 shared.respond(rpc, &Response::NotNow("the caller has gone".into()));
@@ -169,7 +185,7 @@ impl Sequencer {
     pub fn resign(mut self, shared: &mut Shared) {
         self.evictions.log();
         let waiting = self.open.into_iter().flat_map(|open| open.owed).map(|(rpc, _)| rpc);
-        for rpc in waiting.chain(self.commands.into_iter().map(|(rpc, _)| rpc)) {
+        for rpc in waiting.chain(self.commands.into_iter().map(|(rpc, ..)| rpc)) {
             shared.respond(rpc, &Response::NotNow("the map is changing".into()));
         }
     }

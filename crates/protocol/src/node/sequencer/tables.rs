@@ -59,7 +59,7 @@ pub fn admit(map: &Map, metadata: &Metadata, spec: TableSpec) -> Result<Option<T
             )));
         }
     }
-    Ok(Some(TableEntry { spec, shape }))
+    Ok(Some(TableEntry { spec, shape, since: metadata.cut.next() }))
 }
 
 /// Whether these tables may take these names.

@@ -190,6 +190,11 @@ impl Rig {
         self.host(number).is_frozen = false;
     }
 
+    /// Sends an RPC as from a client that has gone.
+    pub fn send_stray(&mut self, to: u16, request: Request) {
+        self.send(Message { from: u16::MAX, to, body: Body::Rpc(request.into()), tag: Tag(0), due_ms: 0 });
+    }
+
     /// From now on these messages wait, and no others.
     pub fn hold(&mut self, is_held: impl Fn(&Message) -> bool + 'static) {
         self.is_held = Box::new(is_held);

@@ -4,7 +4,7 @@
 use super::scans::{SCAN, visits};
 use super::*;
 use farline_protocol::map::Floors;
-use farline_protocol::wire::message::Probe;
+use farline_protocol::wire::message::{Command, Probe};
 
 /// Freezes a node until it trails and `work` is done, and waits until it is back.
 fn while_trailing<T>(rig: &mut Rig, node: u16, work: impl FnOnce(&mut Rig) -> T) -> T {
@@ -91,4 +91,23 @@ fn a_pinned_snapshot_is_not_read_from_a_replica_that_was_copied_since() {
     rig.crash(2);
     rig.assert_reads(table, 4);
     assert_eq!(rig.read_at(table, 0..256, snapshot), Err(Failure::SnapshotTooOld));
+}
+
+#[test]
+fn a_snapshot_from_before_a_table_was_created_or_restored_is_too_old_for_it() {
+    let mut rig = Rig::new(3);
+    let old = rig.create(1);
+    let before = Some(rig.pin());
+    let new = rig.create(1);
+    let half_restored = Some(rig.pin());
+    rig.add(new);
+    assert_eq!(rig.read_at(old, [0], before), Ok(vec![0]));
+    assert_eq!(rig.read_at(new, [0], before), Err(Failure::SnapshotTooOld));
+    assert_eq!(rig.read_at(new, [0], half_restored), Ok(vec![0]));
+
+    let state = "1-0000000000000007-1-1".parse().expect("it names a state");
+    rig.command(Command::Restored(state, vec![(new.table, "restored".into())]));
+    assert_eq!(rig.read_at(new, [0], half_restored), Err(Failure::SnapshotTooOld));
+    let after = Some(rig.pin());
+    assert_eq!(rig.read_at(new, [0], after), Ok(vec![1]));
 }

@@ -210,3 +210,15 @@ fn a_writer_that_still_has_its_session_after_a_long_pause_posts_nothing_from_bef
     assert!(matches!(client.engine.next_done(), Some(Done::Update(_, Err(Failure::Paused)))));
     assert_eq!(client.engine.steps_begun().count(), 0);
 }
+
+#[test]
+fn a_writer_that_has_its_session_sends_nothing_to_a_table_that_it_knows_to_be_dropped() {
+    let mut client = Client::connect(map(1, &[1, 2, 3], 3));
+    client.dropped = true;
+    client.update(0);
+    client.run(10);
+    assert!(matches!(client.engine.next_done(), Some(Done::Update(_, Ok(Outcome::Committed)))));
+    client.update(1);
+    client.run(10);
+    assert!(matches!(client.engine.next_done(), Some(Done::Update(_, Err(Failure::NoSuchTable(_))))));
+}
