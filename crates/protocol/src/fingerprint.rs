@@ -44,6 +44,7 @@ const FINGERPRINTS: &[&str] = &[
     "ac1d4d3e8883507c",
     "1f990e42630cb36b",
     "a92d02a987abdd6f",
+    "dd7f9ed108b23445",
 ];
 
 #[test]

@@ -87,7 +87,12 @@ pub struct Follower {
     pub member: MemberIndex,
     /// Whether it was known to have every record when the map was drawn.
     pub is_complete: bool,
+    /// Whether it was also known that enough machines had the log that it had yet to replay. Only then is it a copy.
+    pub counts: bool,
 }
+
+/// The holders that logged a shard in some epoch, less those that have been lost since.
+pub type Keepers = SmallVec<[MemberIndex; COPIES]>;
 
 /// Where one shard is.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,6 +107,8 @@ pub struct Placement {
     pub followers: Vec<Follower>,
     /// A serving replica that goes once a follower can take its place.
     pub leaving: Option<MemberIndex>,
+    /// Who has each stretch of its log from before this epoch, for as long as some replica may need that.
+    pub keepers: Vec<Keepers>,
 }
 
 impl Placement {
@@ -109,6 +116,11 @@ impl Placement {
     #[inline]
     pub fn serving(&self) -> &[MemberIndex] {
         &self.holders[..self.since.len()]
+    }
+
+    /// Whether its holders keep a log.
+    pub fn is_logged(&self) -> bool {
+        !self.followers.is_empty()
     }
 
     /// What [`since`](Self::since) says of a member, if it is a serving replica.
@@ -201,20 +213,17 @@ impl Map {
     pub fn staying(&self, shard: ShardId) -> impl Iterator<Item = MemberIndex> {
         let placement = self.placement(shard);
         // A member that trails does not copy, so a copy that it has not finished is begun elsewhere.
-        let followers = placement.followers.iter().filter(|follower| match self.cause(follower.member) {
-            None => true,
-            Some(cause) => cause == Cause::Late && follower.is_complete,
-        });
+        let followers =
+            placement.followers.iter().filter(|follower| follower.counts || self.is_active(follower.member));
         let replicas = placement.serving().iter().copied().chain(followers.map(|follower| follower.member));
         replicas.filter(|&member| placement.leaving != Some(member))
     }
 
-    /// The replicas that have every record of a shard, and have not been given up for lost.
+    /// The replicas that have every record of a shard, and enough keepers of the log that they need.
     pub fn complete_replicas(&self, shard: ShardId) -> impl Iterator<Item = MemberIndex> {
         let placement = self.placement(shard);
-        let followers = placement.followers.iter().filter(|follower| follower.is_complete);
-        let replicas = placement.serving().iter().copied().chain(followers.map(|follower| follower.member));
-        replicas.filter(|&member| self.cause(member) != Some(Cause::Lost))
+        let followers = placement.followers.iter().filter(|follower| follower.counts);
+        placement.serving().iter().copied().chain(followers.map(|follower| follower.member))
     }
 
     /// Whether any replica is being copied, or is catching up on an active member.

@@ -1,17 +1,20 @@
 //! The map: who the members are, which of them trail, and which hold each shard.
 //!
 //! `arrangement` has the map itself, and `configuration` what the configuration store keeps beside it. The next map
-//! is drawn by `placement`, from a `survey` of what the members have. A `loss` is what an operator has given up
-//! in a `salvage`.
+//! is drawn by `placement`, from a `survey` of what the members have, and with regard to the `keepers` of the log.
+//! A `loss` is what an operator has given up in a `salvage`.
 
 mod arrangement;
 mod configuration;
+mod keepers;
 mod loss;
 mod placement;
 mod salvage;
 mod survey;
 
-pub use arrangement::{COPIES, Cause, Follower, Map, Member, Placement, Standing, Trailing, machines};
+pub use arrangement::{
+    COPIES, Cause, Follower, Keepers, Map, Member, Placement, Standing, Trailing, machines,
+};
 pub use configuration::{Configuration, Ending, Opened, StandIn};
 pub use loss::{Loss, Position};
 pub use placement::Succession;

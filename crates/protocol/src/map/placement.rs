@@ -77,9 +77,13 @@ impl Succession<'_> {
         let survivors = old.replicas().filter_map(|member| Some((member, positions[member.index()]?)));
         let usable = |(member, new)| Some((member, new, self.survey.usable(member, shard)?));
         let mut usable: Vec<_> = survivors.clone().filter_map(usable).collect();
-        // All cuts wait for a replica that has to catch up, so one that is far behind serves only if it must.
+        let (keepers, counted) = self.survey.account_for_log(map, positions, shard, self.floor);
+        // All cuts wait for a replica that has to catch up, so one that is far behind serves only if it must. So does
+        // one whose log has lost a keeper, since a serving replica counts as complete.
         let most_recent = usable.iter().map(|(.., copy)| copy.applied).max();
-        usable.retain(|(.., copy)| copy.is_caught_up || Some(copy.applied) == most_recent);
+        usable.retain(|(_, new, copy)| {
+            (copy.is_caught_up && counted.contains(new)) || Some(copy.applied) == most_recent
+        });
         let is_going =
             |member, new: MemberIndex| old.leaving == Some(member) || map.members[new.index()].draining;
         let mut preferred = usable.clone();
@@ -90,7 +94,7 @@ impl Succession<'_> {
                 chosen.push(new);
             }
         }
-        let mut placement = Placement::default();
+        let mut placement = Placement { keepers, ..Placement::default() };
         for &(member, new, copy) in usable.iter().filter(|(_, new, _)| chosen.contains(new)) {
             placement.holders.push(new);
             // C7: only a follower itself knows whether it has been copied again since it last served.
@@ -100,13 +104,14 @@ impl Succession<'_> {
         let leaving =
             old.leaving.and_then(|member| positions[member.index()]).filter(|new| chosen.contains(new));
         for (member, new) in survivors.filter(|(_, new)| !chosen.contains(new)) {
-            let was_complete = !old.followers.contains(&Follower { member, is_complete: false });
+            let was_complete = old.followers.iter().all(|it| it.member != member || it.is_complete);
             let is_complete =
                 self.survey.copy(member, shard).map_or(was_complete, |it| it.base == Base::Complete);
+            let counts = counted.contains(&new);
             let can_succeed = map.is_active(new) || (is_complete && map.cause(new) == Some(Cause::Late));
             let is_successor = leaving.is_some() && can_succeed && !usable.iter().any(|it| it.1 == new);
             if is_successor || (chosen.len() < COPIES && map.is_apart(new, chosen.iter().copied())) {
-                placement.followers.push(Follower { member: new, is_complete });
+                placement.followers.push(Follower { member: new, is_complete, counts });
                 placement.leaving = placement.leaving.or(leaving.filter(|_| is_successor));
             }
         }
@@ -215,10 +220,11 @@ impl Map {
     fn remove(&mut self, gone: MemberIndex) {
         self.members.remove(gone.index());
         self.standings.remove(gone.index());
-        for Placement { holders, followers, leaving, .. } in &mut self.shards {
+        for Placement { holders, followers, leaving, keepers, .. } in &mut self.shards {
+            keepers.iter_mut().for_each(|keepers| keepers.retain(|member| *member != gone));
             let followers = followers.iter_mut().map(|follower| &mut follower.member);
-            let later = holders.iter_mut().chain(followers).chain(leaving).filter(|member| **member > gone);
-            later.for_each(|member| member.0 -= 1);
+            let all = holders.iter_mut().chain(followers).chain(leaving).chain(keepers.iter_mut().flatten());
+            all.filter(|member| **member > gone).for_each(|member| member.0 -= 1);
         }
     }
 }
@@ -299,12 +305,18 @@ impl Loads {
         others: &[MemberIndex],
         suits: impl Fn(&Member, Load) -> bool,
     ) -> Option<MemberIndex> {
+        let Placement { keepers, followers, .. } = map.placement(shard);
+        let is_log_needed = followers.iter().any(|it| it.counts && !map.is_active(it.member));
         self.lightest(map, others, |index, load| {
+            // A stretch of log that has lost a keeper gains a machine only from a replica elsewhere.
+            let is_keeper =
+                is_log_needed && keepers.iter().any(|it| it.len() < COPIES && it.contains(&index));
             let member = &map.members[index.index()];
             let is_new = || map.placement(shard).replicas().all(|other| other != index);
             // A member that copies much at once is the last to finish, however little it holds so far.
             (load.room > 0 && suits(member, load) && is_new()).then_some((
                 member.draining,
+                is_keeper,
                 load.incoming,
                 load.replicas,
             ))
@@ -312,7 +324,7 @@ impl Loads {
     }
 
     fn add_follower(&mut self, map: &mut Map, shard: ShardId, member: MemberIndex) {
-        map.shards[shard.index()].followers.push(Follower { member, is_complete: false });
+        map.shards[shard.index()].followers.push(Follower { member, is_complete: false, counts: false });
         let load = &mut self.members[member.index()];
         load.replicas += 1;
         load.incoming += 1;

@@ -82,10 +82,10 @@ impl Survey<'_> {
                         (everything, self.roomiest(&map, shard, metadata.shard_bytes()), StandIn::Empty)
                     }
                 };
-            let mut followers = self.map.placement(shard).followers.clone();
+            let Placement { mut followers, keepers, .. } = self.map.placement(shard).clone();
             followers.retain(|follower| follower.member != member);
             let (holders, since) = ([member][..].into(), [self.last][..].into());
-            map.shards[shard.index()] = Placement { holders, since, followers, leaving: None };
+            map.shards[shard.index()] = Placement { holders, since, followers, leaving: None, keepers };
             map.losses.push(loss);
             stand_ins.push((shard, stand_in));
         }

@@ -182,7 +182,7 @@ impl Role {
         let duty = |placement: &Placement| Duty {
             serves: placement.serving().contains(&me),
             leads: placement.holders[0] == me,
-            logs: placement.holders.contains(&me) && !placement.followers.is_empty(),
+            logs: placement.holders.contains(&me) && placement.is_logged(),
         };
         let duties: Vec<_> = map.shards.iter().map(duty).collect();
         Role {

@@ -69,17 +69,19 @@ impl Opened {
 impl Map {
     fn is_sound(&self) -> bool {
         let is_member = |member: MemberIndex| member.index() < self.members.len();
-        let is_sound_placement = |placement @ Placement { holders, since, leaving, .. }: &Placement| {
-            let are_distinct =
-                |members: &[MemberIndex]| (0..members.len()).all(|at| !members[..at].contains(&members[at]));
-            (1..=holders.len()).contains(&since.len())
-                && holders.len() <= COPIES
-                && holders.iter().all(|&member| is_member(member) && self.is_active(member))
-                && placement.replicas().all(is_member)
-                && are_distinct(holders)
-                && are_distinct(&placement.replicas().collect::<Vec<_>>())
-                && leaving.is_none_or(|member| placement.serving().contains(&member))
-        };
+        let is_sound_placement =
+            |placement @ Placement { holders, since, leaving, keepers, .. }: &Placement| {
+                let are_distinct = |members: &[MemberIndex]| {
+                    (0..members.len()).all(|at| !members[..at].contains(&members[at]))
+                };
+                (1..=holders.len()).contains(&since.len())
+                    && holders.len() <= COPIES
+                    && holders.iter().all(|&member| is_member(member) && self.is_active(member))
+                    && placement.replicas().chain(keepers.iter().flatten().copied()).all(is_member)
+                    && are_distinct(holders)
+                    && are_distinct(&placement.replicas().collect::<Vec<_>>())
+                    && leaving.is_none_or(|member| placement.serving().contains(&member))
+            };
         self.epoch <= EPOCH_MAX
             && self.began < CutNumber(COUNT_MAX)
             && self.members.len() <= MEMBERS_MAX

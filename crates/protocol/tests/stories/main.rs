@@ -35,12 +35,13 @@ fn member(number: u16) -> Member {
 /// others of the three are copying it.
 fn map(epoch: u32, members: &[u16], serving: usize) -> Arc<Map> {
     let holders = (0..members.len().min(COPIES) as u16).map(MemberIndex);
-    let followers = holders.clone().skip(serving).map(|member| Follower { member, is_complete: false });
+    let followers =
+        holders.clone().skip(serving).map(|member| Follower { member, is_complete: false, counts: false });
     let shard = Placement {
         holders: holders.collect(),
         since: vec![CutNumber(0); serving].into(),
         followers: followers.collect(),
-        leaving: None,
+        ..Placement::default()
     };
     Arc::new(Map {
         cluster: CLUSTER,
