@@ -1,6 +1,8 @@
 //! Shows that the checker is sharp: doctors a real recording in one way after another, and requires each
 //! to be reported as the violation that it is.
 
+use std::cell::LazyCell;
+
 use anyhow::{Context, Result};
 
 use crate::check::{Violation, check};
@@ -189,24 +191,36 @@ const DRILL_PLANTS: [(&str, Violation, Doctor); 16] = [
     }),
 ];
 
-/// Says whether all were caught. One book of the recording is enough.
+/// Says whether all were caught. One book of the recording is enough for each: the first that has what its doctor needs.
 pub fn run(mut recording: Recording, skew_ns: i64) -> Result<bool> {
     let salvage = recording.salvage().filter(|salvage| !salvage.loss.is_empty());
-    let chosen = salvage.and_then(|salvage| salvage.loss.books_left(&recording.shape).next()).unwrap_or(0);
+    let mut books =
+        Vec::from_iter(salvage.iter().flat_map(|salvage| salvage.loss.books_left(&recording.shape)));
+    if books.is_empty() {
+        books.extend(0..recording.shape.books);
+    }
     let plants = PLANTS.into_iter().chain(salvage.map(|_| SALVAGE_PLANTS).into_iter().flatten());
     let plants = plants.chain(stop(&mut recording, true).map(|_| DRILL_PLANTS).into_iter().flatten());
-    recording
-        .logs
-        .iter_mut()
-        .for_each(|log| log.events.retain(|event| event.book().is_none_or(|book| book == chosen)));
+    let only = |chosen: u16| {
+        let mut part = recording.clone();
+        part.logs
+            .iter_mut()
+            .for_each(|log| log.events.retain(|event| event.book().is_none_or(|book| book == chosen)));
+        part
+    };
+    let parts = Vec::from_iter(books.into_iter().map(|book| LazyCell::new(move || only(book))));
     let count = |recording: &Recording, violation| {
         check(recording, skew_ns).violations.get(&violation).map_or(0, |found| found.count)
     };
     let mut all_caught = true;
     for (name, violation, doctor) in plants {
-        let mut doctored = recording.clone();
-        doctor(&mut doctored).with_context(|| format!("the recording is too poor to plant this: {name}"))?;
-        let caught = count(&doctored, violation) > count(&recording, violation);
+        let planted = parts.iter().find_map(|part| {
+            let mut doctored = Recording::clone(part);
+            doctor(&mut doctored).map(|()| (part, doctored))
+        });
+        let (part, doctored) =
+            planted.with_context(|| format!("the recording is too poor to plant this: {name}"))?;
+        let caught = count(&doctored, violation) > count(part, violation);
         println!("{}: {name} ({violation:?})", if caught { "caught" } else { "MISSED" });
         all_caught &= caught;
     }

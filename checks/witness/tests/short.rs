@@ -264,3 +264,12 @@ fn a_recording_of_no_work_does_not_pass() {
     assert_eq!(output.status.code(), Some(2));
     assert!(String::from_utf8_lossy(&output.stderr).contains("nothing to judge"));
 }
+
+/// This run was made on a busy machine, and no worker happened to read the whole of its first book.
+#[test]
+fn faults_are_planted_in_whichever_book_has_what_they_need() {
+    let (_cores, scratch) = (CORES.lock(), tempfile::tempdir().unwrap());
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/too-poor-recording.tar.xz");
+    assert!(Command::new("tar").args(["-xf", archive, "-C"]).arg(scratch.path()).status().unwrap().success());
+    assert!(witness("plant", &scratch.path().join("too-poor")).status.success());
+}

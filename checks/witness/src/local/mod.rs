@@ -13,6 +13,7 @@ mod three;
 mod trail;
 
 use std::fs;
+use std::net::UdpSocket;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -127,6 +128,13 @@ fn checkpoint(cluster: &mut Cluster, clock: Clock) -> Result<Span> {
     }
 }
 
+/// The first of so many UDP ports in a row that are free. They lie below those that the system hands out.
+fn free_ports(count: u16) -> Result<u16> {
+    let is_free =
+        |first: &u16| (*first..first + count).all(|port| UdpSocket::bind(("0.0.0.0", port)).is_ok());
+    (0..100).map(|_| fastrand::u16(13_000..30_000)).find(is_free).context("no UDP ports are free")
+}
+
 impl Local {
     pub fn run(&self) -> Result<()> {
         let needs_no_spare = |scene: &Scene| matches!(scene, Scene::Calm | Scene::TrailBack);
@@ -180,7 +188,7 @@ impl Local {
     /// Runs the workers through all scenes, and then through a checkpoint, whose time it gives, and any salvage.
     fn work(&self, cluster: &mut Cluster, clock: Clock) -> Result<Span> {
         let (program, is_over) = (&std::env::current_exe()?, &AtomicBool::new(false));
-        let port = fastrand::u16(13_000..30_000);
+        let port = free_ports(self.shape.workers())?;
         std::thread::scope(|scope| {
             let (mut crews, mut senders) = (Vec::new(), Vec::new());
             for machine in 0..self.shape.machines {
