@@ -6,6 +6,7 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::Stdio;
+use std::sync::{Arc, Mutex};
 use std::thread;
 
 use common::{Sandbox, fail, succeed, wait_until};
@@ -141,17 +142,22 @@ fn the_refusal_of_a_version_is_the_same_in_every_version() {
 
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let (_sandbox, name) = cluster_that_points_to(listener.local_addr().unwrap());
-    let older_agent = thread::spawn(move || {
-        let (mut stream, _) = listener.accept().unwrap();
-        let mut start = [0; 16];
-        stream.read_exact(&mut start).unwrap();
-        assert_eq!(start[..], [*b"farline\n", FABRIC.to_le_bytes()].concat());
-        stream.write_all(&refusal("wrong version: says an older agent")).unwrap();
-        (listener, stream)
+    let starts = Arc::new(Mutex::new(Vec::new()));
+    let seen = Arc::clone(&starts);
+    // An older agent, which says the same to every call.
+    thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let mut hello = [0; 56];
+            if stream.read_exact(&mut hello).is_ok() {
+                seen.lock().unwrap().push(hello[..16].to_vec());
+                let _ = stream.write_all(&refusal("wrong version: says an older agent"));
+            }
+        }
     });
     let error = Client::connect(&name).err().unwrap().to_string();
     assert!(error.contains("wrong version: says an older agent"), "{error}");
-    older_agent.join().unwrap();
+    let expected = [*b"farline\n", FABRIC.to_le_bytes()].concat();
+    assert!(starts.lock().unwrap().iter().all(|start| *start == expected));
 }
 
 #[test]

@@ -31,6 +31,15 @@ impl ClusterName {
         })
     }
 
+    /// What its links prove beside the secret. A directory has a secret of its own and may have many paths, as an etcd
+    /// has many addresses, so neither is part of this.
+    pub fn name_on_links(&self) -> &str {
+        match self {
+            Self::Directory(_) => "",
+            Self::Etcd { name, .. } => name,
+        }
+    }
+
     fn parse(text: &str) -> Result<Self, String> {
         match text.split_once("://") {
             // Absolute, so that the name means the same to a child process and after a change of directory.

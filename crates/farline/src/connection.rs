@@ -84,16 +84,23 @@ impl Connection {
         let name: ClusterName = cluster.parse().map_err(|error| fail(&error))?;
         let secret = Secret::from_bytes(name.secret().map_err(|error| fail(&error))?)
             .with_protocol(PROTOCOL)
+            .with_cluster(name.name_on_links())
             .with_tls(name.uses_tls().map_err(|error| fail(&error))?);
         let (clock, lookup) = (Clock::start(), Lookup::start(&name).map_err(|error| fail(&error))?);
         let (remembered, mut interrupt) =
             (name.remembered_addresses(), options.is_interrupted.take().map(Interrupt::new));
         let (mut reason, mut asked) = ("the configuration store has not answered".to_owned(), clock.now());
+        let mut engine = ClientEngine::new(random::draw())
+            .on_machine(host_name())
+            .resending_after_pause(options.resend_after_pause);
         let (addresses, config_store_failure, lookup) = loop {
             let found = lookup.on_response(INTERRUPT_INTERVAL);
             let is_answered = found.is_some();
             match found {
-                Some(Found::Members(addresses)) => break (addresses, None, None),
+                Some(Found::Members { cluster, addresses }) => {
+                    engine.expect_cluster(cluster);
+                    break (addresses, None, None);
+                }
                 Some(Found::Founders(0)) => reason = "none of its nodes has started".into(),
                 Some(Found::Founders(count)) => reason = format!("only {count} of its nodes have started"),
                 Some(Found::Garbage(error)) => return Err(fail(&error)),
@@ -111,9 +118,6 @@ impl Connection {
                 asked = clock.now();
             }
         };
-        let mut engine = ClientEngine::new(random::draw())
-            .on_machine(host_name())
-            .resending_after_pause(options.resend_after_pause);
         engine.introduce(addresses.clone());
         let (endpoint, outbox) = (Endpoint::new(secret), Outbox::default());
         Ok(Connection {
@@ -196,7 +200,8 @@ impl Connection {
         };
         self.lookup = None;
         self.config_store_failure = match found {
-            Found::Members(addresses) => {
+            Found::Members { cluster, addresses } => {
+                self.engine.expect_cluster(cluster);
                 self.engine.introduce(addresses);
                 None
             }

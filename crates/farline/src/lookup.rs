@@ -8,8 +8,8 @@ use std::time::Duration;
 
 /// What the configuration store said.
 pub(crate) enum Found {
-    /// A map has opened, and these are its members.
-    Members(Vec<SocketAddr>),
+    /// A map has opened, and these are its cluster's number and its members.
+    Members { cluster: u64, addresses: Vec<SocketAddr> },
     /// None has, and so many nodes wait for the first.
     Founders(usize),
     /// It holds something else than a map of this version, as this explains.
@@ -48,11 +48,13 @@ impl Lookup {
 
 fn find(name: &ClusterName, config_store: &mut ConfigStore) -> Found {
     match config_store.read().map(|held| held.map(|(_, bytes)| Configuration::from_stored(&bytes))) {
-        Ok(Some(Ok(configuration))) if configuration.opened.is_some() => {
-            name.remember_addresses(&configuration.addresses());
-            Found::Members(configuration.addresses())
-        }
-        Ok(Some(Ok(configuration))) => Found::Founders(configuration.founders.len()),
+        Ok(Some(Ok(configuration))) => match configuration.map() {
+            Some(map) => {
+                name.remember_addresses(&configuration.addresses());
+                Found::Members { cluster: map.cluster, addresses: configuration.addresses() }
+            }
+            None => Found::Founders(configuration.founders.len()),
+        },
         Ok(None) => Found::Founders(0),
         Ok(Some(Err(error))) => Found::Garbage(error.to_string()),
         Err(error) => Found::Unreadable(error.to_string()),

@@ -89,6 +89,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     }
     let secret = Secret::from_bytes(options.cluster.secret()?)
         .with_protocol(PROTOCOL)
+        .with_cluster(options.cluster.name_on_links())
         .with_tls(options.cluster.uses_tls()?);
     let checkpoint_store = CheckpointStore::new(options.cluster.clone(), options.data.as_deref())?;
     let listener = predecessor::listen(options.listen)

@@ -3,7 +3,7 @@
 //! The buffers hold words and are seen as bytes only by the kernel, so frames are parsed and responses
 //! are built where they lie. A buffer is zeroed only when it grows.
 
-use crate::checksum::{self, HEADING_WORDS};
+use crate::checksum::{self, HEADING_WORDS, Place};
 use crate::tls::Tls;
 use crate::{frame, packing};
 use farline_verbs::outbox::{HEADER_WORDS, Header};
@@ -19,6 +19,9 @@ use zerocopy::IntoBytes;
 const INBOUND_FIRST_WORDS: usize = 2 << 10;
 /// A buffer that reads keep filling doubles up to this. Only a longer frame takes it further.
 const INBOUND_AMPLE_WORDS: usize = 64 << 10;
+
+/// The reply to a hello comes from whoever listens there, who has proved nothing.
+const BARE_WORDS_MAX: usize = 32;
 
 /// Packing less than this saves less than its own frame costs.
 const PACKED_WORDS_MIN: usize = 16;
@@ -43,6 +46,11 @@ impl Connection {
     pub fn new(stream: TcpStream) -> Connection {
         let (inbound, outbound) = Default::default();
         Connection { stream, inbound, outbound, blocked: false, tls: None, wire_bytes: 0, arriving: None }
+    }
+
+    /// Says where the count of frames starts each way, before any is sent or taken.
+    pub fn count_from(&mut self, outbound: Place, inbound: Place) {
+        (self.outbound.place, self.inbound.place) = (outbound, inbound);
     }
 
     /// Reads once, and says whether the socket may hold more. Whole frames must have been taken.
@@ -163,6 +171,8 @@ pub struct Inbound {
     start_words: usize,
     end_bytes: usize,
     frames_taken: u64,
+    /// That of the next frame.
+    place: Place,
     /// The frames that came in the last packed one, and which of its words are still to be taken.
     unpacked: Vec<u64>,
     untaken: Range<usize>,
@@ -192,6 +202,9 @@ impl Inbound {
     /// Takes the agent's reply to a hello, which has no checksum, if all of it has arrived.
     pub fn next_bare_frame(&mut self) -> Result<Option<(Header, &[u64])>, Fault> {
         let arrived = &self.words[self.start_words..self.end_bytes / 8];
+        if Header::parse(arrived).is_some_and(|header| header.body_words as usize > BARE_WORDS_MAX) {
+            return Err(self.invalid("is too long for a handshake"));
+        }
         let Some((header, body)) = self.first_frame(arrived, HEADER_WORDS)? else { return Ok(None) };
         self.start_words += body.end;
         Ok(Some((header, &arrived[body])))
@@ -202,16 +215,19 @@ impl Inbound {
         while self.untaken.is_empty() {
             let (arrived, number) =
                 (&self.words[self.start_words..self.end_bytes / 8], self.frames_taken + 1);
-            if checksum::header_is_damaged(arrived) {
-                return Err(self.damaged(format!("the header of frame {number} arrived damaged")));
+            if checksum::header_is_damaged(arrived, self.place) {
+                return Err(
+                    self.damaged(format!("the header of frame {number} arrived damaged, or out of turn"))
+                );
             }
             let Some((header, body)) = self.first_frame(arrived, HEADING_WORDS)? else { return Ok(None) };
-            if checksum::body_is_damaged(&arrived[..body.end]) {
+            if checksum::body_is_damaged(&arrived[..body.end], self.place) {
                 return Err(self.damaged(format!("the body of frame {number} arrived damaged")));
             }
             let body = self.start_words + body.start..self.start_words + body.end;
             self.start_words = body.end;
             self.frames_taken = number;
+            self.place.advance();
             match header.kind {
                 frame::PACKED => {}
                 frame::DAMAGED => return Err(self.damaged("a frame reached the other side damaged".into())),
@@ -277,6 +293,8 @@ pub struct Outbound {
     pub packs: bool,
     /// The frames from here on have not been offered to the socket. They have no checksums yet, and may still be packed.
     fresh_words: usize,
+    /// That of the first of them.
+    place: Place,
     packed: Vec<u64>,
 }
 
@@ -353,7 +371,7 @@ impl Outbound {
             }
             self.packed = packed;
         }
-        checksum::stamp(&mut self.words[self.fresh_words..self.end_words]);
+        checksum::stamp(&mut self.words[self.fresh_words..self.end_words], &mut self.place);
         self.fresh_words = self.end_words;
     }
 

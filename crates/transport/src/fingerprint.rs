@@ -16,6 +16,7 @@ use zerocopy::IntoBytes;
 const FINGERPRINTS: &[(u64, &str)] = &[
     (6, "f5794a30b5ddf4df"),
     (7, "542cca58e833b869"),
+    (8, "02177d9613179233"),
 ];
 
 #[test]
@@ -37,6 +38,7 @@ fn samples() -> Vec<u8> {
     let secret = Secret::from_bytes([7; 32]).with_tls(true).with_protocol(3);
     let purposes = [Purpose::Serve, Purpose::Relay].map(|purpose| Hello::new(purpose, &secret).0[2]);
     let mut bytes = [purposes, [HELLO_WORDS as u64, PROOF_WORDS as u64]].as_bytes().to_vec();
+    bytes.extend(secret.sample_proof().as_bytes());
 
     let (mut outbox, region) = (Outbox::default(), RegionId(4));
     outbox

@@ -30,6 +30,9 @@ pub const DAMAGED: u16 = 12;
 /// Either way: whole frames, packed. The tag is their number of words. Its checksum stands for theirs.
 pub const PACKED: u16 = 16;
 
+/// More than any reason that farline gives.
+const TEXT_WORDS_MAX: usize = 64;
+
 const KEY_REJECTED: u64 = 1;
 const INVALID: u64 = 2;
 const DENIED: u64 = 3;
@@ -90,8 +93,17 @@ pub fn encode_text(text: &str) -> Vec<u64> {
     words
 }
 
+/// A peer's text ends up in logs and on terminals, so it is cut short, and all but printable ASCII is escaped.
 pub fn decode_text(words: &[u64]) -> String {
-    String::from_utf8_lossy(words.as_bytes()).trim_end_matches('\0').to_owned()
+    let mut text = String::new();
+    let bytes = words[..words.len().min(TEXT_WORDS_MAX)].as_bytes();
+    for letter in String::from_utf8_lossy(bytes).trim_end_matches('\0').chars() {
+        match letter {
+            ' '..='~' => text.push(letter),
+            _ => text.extend(letter.escape_default()),
+        }
+    }
+    text
 }
 
 /// The fault for a frame that has no business on the link where it came.

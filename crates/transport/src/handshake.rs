@@ -2,21 +2,26 @@
 //!
 //! ```text
 //! endpoint   magic, version, purpose and protocol, nonce
-//! agent      a CHALLENGE frame: nonce, proof       or a CLOSING frame that says what is wrong
+//! agent      a CHALLENGE frame: nonce, age, hints, proof       or a CLOSING frame that says what is wrong
 //! endpoint   proof, and its first frames right behind it
 //! ```
 //!
-//! A proof is a keyed hash of who gives it and all that went before. The secret never travels, but
-//! what follows the handshake is neither encrypted nor signed, unless both ends use TLS. That starts
-//! behind the endpoint's proof, so an unauthenticated connection never costs an agent a signature.
+//! A proof is a keyed hash of who gives it, all that went before, the cluster's name and the agent's address. So
+//! whoever listens where a node used to cannot pass a call on to another node. Nor can it keep the call until a
+//! node has started at that very address, since an endpoint proves nothing to an agent that is younger than its call.
+//!
+//! The secret never travels, but what follows the handshake is neither encrypted nor signed, unless both ends use
+//! TLS. That starts behind the endpoint's proof, so an unauthenticated connection never costs an agent a signature.
 //!
 //! The first two words, and the CLOSING frame that answers them, must stay as they are in every version. They
 //! are how any two builds learn that they differ. So the reply to a hello is *bare*: it has no checksum.
 //! Damage to a hello or a challenge spoils the proofs.
 
+use crate::checksum::Place;
 use farline_verbs::Fault;
 use farline_verbs::VERSION;
 use std::fmt;
+use std::net::SocketAddr;
 use std::time::Duration;
 use zerocopy::IntoBytes;
 
@@ -26,13 +31,16 @@ const TLS_FLAG: u64 = 1 << 8;
 /// The upper half of the purpose's word is the version of the protocol.
 const PROTOCOL_SHIFT: u32 = 32;
 
+const WRONG_SECRET: &str = "wrong secret: the endpoint's and the agent's differ";
+
 pub const HELLO_WORDS: usize = 7;
 pub const PROOF_WORDS: usize = 4;
 /// An agent drops a connection that has not proved itself in this time.
 pub const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 
 pub type Proof = [u64; PROOF_WORDS];
-type Nonce = [u64; 4];
+/// What an agent says before its proof: two random words, its age in microseconds, and its hints.
+type Statement = [u64; 4];
 
 /// What every member and client of one cluster knows, and nobody else.
 #[derive(Clone)]
@@ -40,6 +48,7 @@ pub struct Secret {
     bytes: [u8; 32],
     pub(crate) uses_tls: bool,
     protocol: u32,
+    cluster: String,
 }
 
 impl Secret {
@@ -50,7 +59,7 @@ impl Secret {
 
     /// The secret that [`to_bytes`](Self::to_bytes) gave.
     pub fn from_bytes(bytes: [u8; 32]) -> Secret {
-        Secret { bytes, uses_tls: false, protocol: 0 }
+        Secret { bytes, uses_tls: false, protocol: 0, cluster: String::new() }
     }
 
     /// Says whether the links made with this secret use TLS. Both ends of a link must agree.
@@ -66,15 +75,38 @@ impl Secret {
         Secret { protocol, ..self }
     }
 
+    /// Names the cluster, since two may have been given one secret. Both ends of a link must agree.
+    #[must_use]
+    pub fn with_cluster(self, name: &str) -> Secret {
+        Secret { cluster: name.into(), ..self }
+    }
+
     /// The secret, for storing where only its owner can read it.
     pub fn to_bytes(&self) -> [u8; 32] {
         self.bytes
     }
 
-    fn prove(&self, prover: &str, hello: &Hello, nonce: &Nonce) -> Proof {
+    fn prove(&self, prover: &str, hello: &Hello, statement: &Statement, agent: SocketAddr) -> Proof {
         let mut hasher = blake3::Hasher::new_keyed(&self.bytes);
-        hasher.update(hello.0.as_bytes()).update(nonce.as_bytes()).update(prover.as_bytes());
+        hasher.update(hello.0.as_bytes()).update(statement.as_bytes());
+        hasher.update(format!("{prover} {} {} {}", agent.ip(), agent.port(), self.cluster).as_bytes());
         zerocopy::transmute!(*hasher.finalize().as_bytes())
+    }
+
+    /// For the fingerprint, so that a change to what a proof covers takes a new version.
+    #[cfg(test)]
+    pub(crate) fn sample_proof(&self) -> Proof {
+        self.prove("agent", &Hello::default(), &[1, 2, 3, 4], SocketAddr::from(([127, 0, 0, 1], 5)))
+    }
+
+    /// 16 bits each that depend on the secret, on the cluster's name and on the agent's address. They decide nothing,
+    /// but let an endpoint say why a proof is wrong.
+    fn hints(&self, agent: SocketAddr) -> [u16; 4] {
+        let hint = |of: &str| {
+            let hash = blake3::keyed_hash(&self.bytes, format!("hint {of}").as_bytes());
+            u16::from_le_bytes([hash.as_bytes()[0], hash.as_bytes()[1]])
+        };
+        [hint(""), hint(&self.cluster), hint(&format!("{} {}", agent.ip(), agent.port())), 0]
     }
 }
 
@@ -148,30 +180,79 @@ impl Hello {
         if self.0[2] as u8 == Purpose::Relay as u8 { Purpose::Relay } else { Purpose::Serve }
     }
 
-    /// The agent's challenge, and the proof that it must get back.
-    pub fn challenge(&self, secret: &Secret) -> ([u64; 8], Proof) {
-        let nonce = random_words();
-        let challenge = zerocopy::transmute!([nonce, secret.prove("agent", self, &nonce)]);
-        (challenge, secret.prove("endpoint", self, &nonce))
+    /// Where the count of the link's frames starts: those from the endpoint, and those from the agent.
+    pub fn first_places(&self) -> [Place; 2] {
+        let random = self.0[HELLO_WORDS - 1];
+        [Place(random as u32), Place((random >> 32) as u32)]
     }
 
-    /// The endpoint's proof, if the agent's is right.
-    pub fn respond(&self, secret: &Secret, challenge: &[u64]) -> Result<Proof, Fault> {
-        let ([nonce, proof], []) = challenge.as_chunks() else {
+    /// The challenge of the agent that has been listening at `agent` for `age`, and what it may get back.
+    pub fn challenge(&self, secret: &Secret, agent: SocketAddr, age: Duration) -> ([u64; 8], Replies) {
+        let [first, second] = random_words();
+        let statement = [first, second, age.as_micros() as u64, zerocopy::transmute!(secret.hints(agent))];
+        let [own, proof, withdrawal] =
+            ["agent", "endpoint", "withdrawal"].map(|prover| secret.prove(prover, self, &statement, agent));
+        (zerocopy::transmute!([statement, own]), Replies { proof, withdrawal })
+    }
+
+    /// The reply of an endpoint that began to call `agent` so long ago, if the agent's proof is right.
+    pub fn respond(
+        &self,
+        secret: &Secret,
+        (agent, call_age): (SocketAddr, Duration),
+        challenge: &[u64],
+    ) -> Result<(Reply, Proof), Fault> {
+        let ([statement @ [_, _, age, hints], proof], []) = challenge.as_chunks() else {
             return Err(Fault::Denied("the agent's challenge is malformed".into()));
         };
-        check_proof(proof, &secret.prove("agent", self, nonce))?;
-        Ok(secret.prove("endpoint", self, nonce))
+        let prove = |prover| secret.prove(prover, self, statement, agent);
+        if !are_equal(proof, &prove("agent")) {
+            let (theirs, ours): ([u16; 4], _) = (zerocopy::transmute!(*hints), secret.hints(agent));
+            let why = match (0..3).find(|&index| theirs[index] != ours[index]) {
+                Some(0) => WRONG_SECRET,
+                Some(1) => "wrong cluster: the agent has the same secret, but its cluster has another name",
+                Some(_) => "wrong address: the agent that answers here advertises another",
+                None => "the handshake was damaged on its way",
+            };
+            return Err(Fault::Denied(why.into()));
+        }
+        Ok(if Duration::from_micros(*age) < call_age {
+            (Reply::Withdrawal, prove("withdrawal"))
+        } else {
+            (Reply::Proof, prove("endpoint"))
+        })
     }
 }
 
-pub fn check_proof(given: &Proof, expected: &Proof) -> Result<(), Fault> {
-    // Hashes compare in constant time.
-    let [given, expected] =
-        [*given, *expected].map(|proof| blake3::Hash::from_bytes(zerocopy::transmute!(proof)));
-    if given == expected {
-        Ok(())
-    } else {
-        Err(Fault::Denied("wrong secret: the endpoint's and the agent's differ".into()))
+/// What an endpoint that knows the secret says to a challenge.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reply {
+    /// The link is open.
+    Proof,
+    /// Somebody else may have had the agent's address when the call began, so the endpoint calls again.
+    Withdrawal,
+}
+
+/// The words by which an agent knows each [`Reply`].
+pub struct Replies {
+    proof: Proof,
+    withdrawal: Proof,
+}
+
+impl Replies {
+    pub fn recognise(&self, given: &Proof) -> Result<Reply, Fault> {
+        if are_equal(given, &self.proof) {
+            Ok(Reply::Proof)
+        } else if are_equal(given, &self.withdrawal) {
+            Ok(Reply::Withdrawal)
+        } else {
+            Err(Fault::Denied(WRONG_SECRET.into()))
+        }
     }
+}
+
+/// Hashes compare in constant time.
+fn are_equal(given: &Proof, expected: &Proof) -> bool {
+    let hash = |proof: &Proof| blake3::Hash::from_bytes(zerocopy::transmute!(*proof));
+    hash(given) == hash(expected)
 }

@@ -1,7 +1,7 @@
 //! The calling end of a link: it connects, shakes hands and notices silence and stalls, and never blocks.
 
 use crate::connection::{Connection, Outbound, unless_blocked};
-use crate::handshake::{HANDSHAKE_LIMIT, Hello, PROOF_WORDS, Purpose};
+use crate::handshake::{HANDSHAKE_LIMIT, Hello, PROOF_WORDS, Purpose, Reply};
 use crate::stall_detector::{StallDetector, Step};
 use crate::tls::Tls;
 use crate::waker::{Readiness, wait_for};
@@ -51,17 +51,23 @@ pub struct Link {
 struct Handshake {
     hello: Hello,
     hello_sent: bool,
+    /// No later than the connection began.
     started: Instant,
+}
+
+impl Handshake {
+    fn new(purpose: Purpose, secret: &Secret) -> Handshake {
+        Handshake { hello: Hello::new(purpose, secret), hello_sent: false, started: Instant::now() }
+    }
 }
 
 impl Link {
     /// Starts to connect. Frames can be queued at once.
     pub fn open(address: SocketAddr, secret: &Secret, purpose: Purpose) -> Result<Link, Fault> {
+        let handshake = Handshake::new(purpose, secret);
         let mut connection = Connection::new(connect(address)?);
         // The proof goes here, to leave in the same write as the first frames.
         connection.outbound.push_preamble(&[0; PROOF_WORDS]);
-        let handshake =
-            Handshake { hello: Hello::new(purpose, secret), hello_sent: false, started: Instant::now() };
         Ok(Link {
             address,
             secret: secret.clone(),
@@ -131,17 +137,9 @@ impl Link {
         readiness: Readiness,
         mut on_frame: impl FnMut(Header, &[u64]) -> Result<(), Fault>,
     ) -> Result<(), Fault> {
-        if let Some(handshake) = &mut self.handshake
-            && handshake.started.elapsed() > HANDSHAKE_LIMIT - SILENCE_LIMIT
-        {
-            // This process was away, and the agent may have given up on it. No frame has left yet.
-            handshake.started = Instant::now();
-            handshake.hello_sent = false;
-            self.connection.stream = connect(self.address)?;
-            self.connection.blocked = false;
-            (self.connection.inbound, self.silent_since, self.send_error) = Default::default();
-            self.end_stall_detection();
-            return Ok(());
+        if self.handshake.as_ref().is_some_and(|it| it.started.elapsed() > HANDSHAKE_LIMIT - SILENCE_LIMIT) {
+            // This process was away, and the agent may have given up on it.
+            return self.call_again();
         }
         if readiness.writable && self.write() {
             // The other side made room, and may be waiting for the rest of a frame.
@@ -155,6 +153,17 @@ impl Link {
                 }
             }
         }
+        Ok(())
+    }
+
+    /// Starts the handshake again on a new connection. No frame has left yet, so none is lost.
+    fn call_again(&mut self) -> Result<(), Fault> {
+        self.handshake = Some(Handshake::new(self.purpose, &self.secret));
+        self.connection.stream = connect(self.address)?;
+        self.connection.blocked = false;
+        self.connection.take_wire_bytes();
+        (self.connection.inbound, self.silent_since, self.send_error) = Default::default();
+        self.end_stall_detection();
         Ok(())
     }
 
@@ -195,11 +204,12 @@ impl Link {
             other => broken(address, other),
         })?;
         self.has_been_ponged |= has_pong;
-        if has_come {
+        // Whoever has yet to prove itself gains no time by dribbling.
+        if has_come && self.handshake.is_none() {
             self.silent_since.take_if(|_| breaks_silence != Some(false));
             self.end_stall_detection();
         }
-        Ok(more)
+        Ok(more && self.handshake.is_none())
     }
 
     fn take_frames(
@@ -207,16 +217,25 @@ impl Link {
         on_frame: &mut impl FnMut(Header, &[u64]) -> Result<(), Fault>,
     ) -> Result<(), Fault> {
         if let Some(handshake) = &self.handshake {
-            let proof = match self.connection.inbound.next_bare_frame() {
+            let (reply, proof) = match self.connection.inbound.next_bare_frame() {
                 Ok(None) => return Ok(()),
-                Ok(Some((header, body))) if header.kind == frame::CHALLENGE => {
-                    handshake.hello.respond(&self.secret, body)?
-                }
+                Ok(Some((header, body))) if header.kind == frame::CHALLENGE => handshake.hello.respond(
+                    &self.secret,
+                    (self.address, handshake.started.elapsed()),
+                    body,
+                )?,
                 Ok(Some((header, body))) if header.kind == frame::CLOSING => {
                     return Err(frame::decode_fault(header, body));
                 }
                 _ => return Err(Fault::Denied("what listens there is not a farline agent".into())),
             };
+            if reply == Reply::Withdrawal {
+                // It only keeps the agent from counting a denial.
+                let _ = self.connection.stream.write(proof.as_bytes());
+                return self.call_again();
+            }
+            let [outbound, inbound] = handshake.hello.first_places();
+            self.connection.count_from(outbound, inbound);
             if !self.secret.uses_tls {
                 self.connection.outbound.replace_preamble(&proof);
             } else if self.connection.inbound.waiting_bytes() > 0 {

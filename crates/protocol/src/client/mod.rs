@@ -6,6 +6,7 @@
 mod commit;
 mod context;
 mod fetched;
+mod first_contact;
 mod operation;
 mod read;
 mod rpcs;
@@ -87,6 +88,11 @@ impl ClientEngine {
     /// Tells the engine where nodes may be found.
     pub fn introduce(&mut self, addresses: Vec<SocketAddr>) {
         self.rpcs.introduce(addresses);
+    }
+
+    /// Tells the engine which cluster the configuration store names. It takes its first view from no other.
+    pub fn expect_cluster(&mut self, cluster: u64) {
+        self.rpcs.first_contact.expect(cluster);
     }
 
     /// Whether no node that it knows of has described the cluster for a while, though it asked.
@@ -241,6 +247,8 @@ impl ClientEngine {
         if old.is_some_and(|old| old.version >= metadata.version) {
             return;
         }
+        self.rpcs.first_contact.expect(metadata.map.cluster);
+        self.rpcs.first_contact.is_over = true;
         if old.is_some_and(|old| old.map.epoch < metadata.map.epoch) {
             self.rpcs.restart();
             self.reader.restart();

@@ -1,12 +1,13 @@
 //! A client's RPCs: keeping its view of the cluster fresh, and sending requests to nodes.
 
 use super::context::{Shared, View, purpose};
+use super::first_contact::FirstContact;
 use super::operation::{Done, Failure, Token};
 use crate::Time;
 use crate::map::Map;
 use crate::model::ids::OrderId;
 use crate::timing::{CLIENT_RETRY_INTERVAL, SILENCE_LIMIT, VIEW_STALE_AFTER};
-use crate::wire::message::{self, ClientMetadata, Fence, Request, Response};
+use crate::wire::message::{self, BOOTSTRAPPED_ANEW, ClientMetadata, Fence, Request, Response};
 use crate::wire::tags::{self, Label};
 use farline_verbs::{Fault, Outbox};
 use std::collections::BTreeSet;
@@ -71,6 +72,7 @@ pub struct Rpcs {
     vain_describes: u32,
     /// The RPCs for a first view that are under way, each to a different node.
     first_describes: Vec<(u32, SocketAddr)>,
+    pub first_contact: FirstContact,
     learnt: Option<ClientMetadata>,
     pending: Vec<PendingRpc>,
     /// While commands fail, they take turns to try, and this is when the next may.
@@ -160,17 +162,16 @@ impl Rpcs {
     }
 
     pub fn on_response(&mut self, shared: &mut Shared, label: Label, result: Result<&[u64], Fault>) {
-        if let Err(Fault::Denied(reason)) = &result {
-            let denied =
-                |pending: PendingRpc| Done::Asked(pending.token, Err(Failure::Denied(reason.clone())));
-            // One that has been sent may yet be carried out, whoever it was that would not talk.
-            shared.done.extend(self.pending.extract_if(.., |pending| !pending.is_sent()).map(denied));
-        }
         let was_view_stale = shared.is_view_stale;
         let index = if label.purpose == purpose::ASK {
             self.pending.iter().position(|pending| pending.serial == Some(label.serial))
         } else {
-            self.first_describes.retain(|&(serial, _)| serial != label.serial);
+            if let Some(position) =
+                self.first_describes.iter().position(|&(serial, _)| serial == label.serial)
+            {
+                let (_, address) = self.first_describes.remove(position);
+                self.note_first_contact(shared, address, result.as_ref().err());
+            }
             if let Some(since) = self.silent_since.get_mut(label.part) {
                 *since = since.filter(|_| result.is_err());
                 self.broken.extend(matches!(result, Err(Fault::Broken(_))).then_some(label.part));
@@ -178,7 +179,16 @@ impl Rpcs {
             None
         };
         let held = index.and_then(|index| self.pending[index].held.take());
-        let response = decode(result);
+        let mut response = decode(result);
+        if matches!(&response, Ok(Response::Described(it)) if self.first_contact.is_foreign(it.map.cluster)) {
+            response = if self.first_contact.is_over {
+                Ok(Response::Blocked(BOOTSTRAPPED_ANEW.into()))
+            } else {
+                // Or the cluster has just been founded anew, which only the configuration store can say.
+                self.vain_describes = VAIN_DESCRIBES_MAX;
+                Err("a node of another cluster answers at a member's address".into())
+            };
+        }
         let is_turned_away = matches!(response, Ok(Response::Busy(_) | Response::Ticket(_)));
         let response = heed(shared, response).map(|response| match held {
             Some(held) => response.in_full(held),
@@ -215,6 +225,18 @@ impl Rpcs {
         }
     }
 
+    fn note_first_contact(&mut self, shared: &mut Shared, address: SocketAddr, fault: Option<&Fault>) {
+        if self.first_contact.note(address, fault) {
+            self.next_describe = shared.now;
+        }
+        if let Some(reason) = self.first_contact.verdict(&self.addresses) {
+            let denied =
+                |pending: PendingRpc| Done::Asked(pending.token, Err(Failure::Denied(reason.clone())));
+            // One that has been sent may yet be carried out, whoever it was that would not talk.
+            shared.done.extend(self.pending.extract_if(.., |pending| !pending.is_sent()).map(denied));
+        }
+    }
+
     /// Sends the commands again, to the new map's sequencer.
     pub fn restart(&mut self) {
         self.next_command = None;
@@ -230,7 +252,10 @@ impl Rpcs {
         shared.is_view_stale |= self.pending.iter().any(|pending| pending.is_sent() && stalled(pending));
         for pending in self.pending.extract_if(.., |pending| pending.deadline <= shared.passed) {
             let failure = if pending.is_sent() { Failure::Unknown } else { Failure::TimedOut };
-            shared.done.push_back(Done::Asked(pending.token, Err(failure(shared.trouble.clone()))));
+            shared.done.push_back(Done::Asked(
+                pending.token,
+                Err(failure(self.first_contact.explain(&shared.trouble))),
+            ));
         }
     }
 

@@ -205,7 +205,14 @@ impl FailureDetector {
         let observed = &mut self.nodes[index];
         observed.probe = None;
         observed.is_refusing = response.as_ref().is_err_and(Fault::is_refusal);
+        let is_applicant = index >= self.map.members.len();
         match response {
+            // It has applied at this address, but to another cluster.
+            Ok(Some(Response::Status(Status { map: Some((cluster, _)), .. })))
+                if is_applicant && cluster != self.map.cluster =>
+            {
+                observed.verdict = Verdict::Ended
+            }
             Ok(Some(Response::Status(status)))
                 if status.member.id == observed.member.id || !Rule::R12.holds() =>
             {

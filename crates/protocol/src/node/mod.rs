@@ -26,7 +26,7 @@ use crate::map::{Configuration, Member};
 use crate::model::activity::{Activity, Totals};
 use crate::model::ids::{CutNumber, Epoch};
 use crate::model::table::Place;
-use crate::wire::message::{self, Rejection, Request, Response};
+use crate::wire::message::{self, BOOTSTRAPPED_ANEW, Command, Rejection, Request, Response};
 use crate::wire::tags;
 use busiest::Busiest;
 use context::{Shared, purpose};
@@ -166,6 +166,13 @@ impl Node {
     fn respond(&mut self, rpc: RpcId, request: Request, outbox: &mut Outbox) -> io::Result<Option<Response>> {
         let (shared, replica) = (&mut self.shared, &mut self.replica);
         Ok(Some(match request {
+            // Its tables' ids mean nothing here.
+            Request::CommandHolding(command, (cluster, _)) | Request::Order(command, (cluster, _), _)
+                if command != Command::Describe
+                    && replica.map().is_some_and(|map| map.cluster != cluster) =>
+            {
+                Response::NotNow(BOOTSTRAPPED_ANEW.into())
+            }
             Request::CommandHolding(command, held) => {
                 shared.held_versions.insert(rpc, held);
                 return Ok(replica.command(shared, rpc, command, None));
@@ -212,7 +219,7 @@ impl Node {
             }
             Request::Settle { epoch, last, metadata } => replica.settle(epoch, last, metadata),
             Request::Open(opened) => {
-                self.reconfig.opened(shared, replica, outbox, opened)?;
+                self.reconfig.announced(shared, replica, outbox, opened)?;
                 Response::Done
             }
             Request::Salvage { epoch, given_up, .. } => {

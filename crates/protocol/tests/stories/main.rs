@@ -3,6 +3,7 @@
 mod bootstrap;
 mod cluster;
 mod engine;
+mod first_contact;
 mod locks;
 mod node;
 mod session_outcomes;

@@ -71,6 +71,16 @@ impl Newcomer {
     }
 
     fn open(&mut self, map: &Arc<Map>) {
+        // A first map that does not name it can come only from its own configuration store.
+        if self.node.epoch().is_none() && map.index_of(member(ME).id).is_none() {
+            let opened = Some(Arc::new(Opened { map: Arc::clone(map), endings: Vec::new() }));
+            self.node.config_store_holds(Some(Configuration {
+                proposed: map.epoch,
+                opened,
+                ..Default::default()
+            }));
+            self.drive();
+        }
         self.epoch = map.epoch;
         self.rpc(&opening(map));
     }
@@ -302,4 +312,33 @@ fn a_node_serves_past_the_epoch_at_which_its_bits_in_a_key_wrap_and_admits_no_ke
     let lap_ago = map(1, &[1, 2, ME], 2);
     assert_eq!(newcomer.serves(&lap_ago), None);
     assert!(!newcomer.memory.registry().admits(lap_ago.member_key()));
+}
+
+/// What a node that is left over from a cluster with the same addresses might announce.
+fn foreign_map() -> Arc<Map> {
+    Arc::new(Map { cluster: CLUSTER + 1, ..Map::clone(&map(50, &[1, 2, 3], 3)) })
+}
+
+#[test]
+fn a_map_of_another_cluster_takes_nothing_from_a_node_and_does_not_keep_it_from_its_first() {
+    let mut newcomer = Newcomer::start();
+    let (old, new) = (map(1, &[1, 2, 3], 3), map(2, &[1, 2, ME], 2));
+    newcomer.rpc(&opening(&foreign_map()));
+    newcomer.change_map(&old, &new);
+    assert_eq!(newcomer.serves(&new), Some(BEGAN));
+    newcomer.rpc(&opening(&foreign_map()));
+    assert_eq!(newcomer.serves(&new), Some(BEGAN));
+}
+
+#[test]
+fn a_client_of_another_cluster_drops_no_table() {
+    let mut sequencer = Newcomer::start();
+    sequencer.open(&Arc::new(Map { began: CutNumber(0), ..Map::clone(&map(2, &[ME, 1, 2], 3)) }));
+    for (command, cluster) in
+        [(Command::Create(table().spec.clone()), CLUSTER), (Command::Drop(SHAPE.table), CLUSTER + 1)]
+    {
+        sequencer.rpc(&message::encode(&Request::CommandHolding(command, (cluster, (Epoch(2), 0)))));
+        (0..10).for_each(|_| sequencer.accept_cuts());
+        assert!(sequencer.memory.registry().region(layout::table_region(SHAPE.table)).is_some());
+    }
 }

@@ -1,8 +1,8 @@
-//! Accepts connections, and passes on only those that prove that they know the secret.
+//! Accepts connections, and passes on only those that prove that they know the secret, and finish TLS if that is on.
 
 use super::Shared;
 use crate::connection::{Connection, read_some, unless_blocked};
-use crate::handshake::{HANDSHAKE_LIMIT, Hello, Proof, Purpose, check_proof};
+use crate::handshake::{HANDSHAKE_LIMIT, Hello, Proof, Purpose, Replies, Reply};
 use crate::tls::Tls;
 use crate::waker::{lock, wait_for};
 use crate::{Denials, Secret, frame};
@@ -35,19 +35,21 @@ pub struct Acceptor {
     listener: TcpListener,
     shared: Arc<Shared>,
     advertised: SocketAddr,
+    /// No earlier than the listener took its address.
+    started: Instant,
     unauthenticated: VecDeque<Unauthenticated>,
     unauthenticated_max: usize,
     denials: Denials,
 }
 
-/// A connection that has proved nothing yet.
+/// A connection that has not finished its handshakes.
 struct Unauthenticated {
     connection: Connection,
     machine: IpAddr,
     accepted: Instant,
     hello: Hello,
     /// Known once the hello is whole.
-    expected_proof: Option<Proof>,
+    replies: Option<Replies>,
     proof: Proof,
     /// How much of the hello, or after it of the proof, is here.
     arrived_bytes: usize,
@@ -62,7 +64,8 @@ impl Acceptor {
         let unauthenticated_max =
             UNAUTHENTICATED_MAX.min(descriptors / DESCRIPTORS_PER_UNAUTHENTICATED) as usize;
         let (unauthenticated, denials) = Default::default();
-        Ok(Acceptor { listener, shared, advertised, unauthenticated, unauthenticated_max, denials })
+        let started = Instant::now();
+        Ok(Acceptor { listener, shared, advertised, started, unauthenticated, unauthenticated_max, denials })
     }
 
     pub fn run(mut self) {
@@ -101,23 +104,25 @@ impl Acceptor {
     }
 
     fn turn(&mut self, mut unauthenticated: Unauthenticated, readable: bool) {
-        let proved = if readable { unauthenticated.advance(&self.shared.options.secret) } else { Ok(false) };
-        match proved {
-            Ok(true) => self.admit(unauthenticated),
-            Ok(false) if unauthenticated.accepted.elapsed() < HANDSHAKE_LIMIT => {
+        let secret = &self.shared.options.secret;
+        let reply =
+            if readable { unauthenticated.advance(secret, self.advertised, self.started) } else { Ok(None) };
+        match reply {
+            Ok(Some(Reply::Proof)) => self.admit(unauthenticated),
+            Ok(Some(Reply::Withdrawal)) => {}
+            Ok(None) if unauthenticated.accepted.elapsed() < HANDSHAKE_LIMIT => {
                 self.unauthenticated.push_back(unauthenticated)
             }
-            Ok(false) => self.deny(unauthenticated, &Fault::Broken("the handshake took too long".into())),
+            Ok(None) => self.deny(unauthenticated, &Fault::Broken("the handshake took too long".into())),
             Err(fault) => self.deny(unauthenticated, &fault),
         }
     }
 
-    fn admit(&self, unauthenticated: Unauthenticated) {
+    fn admit(&self, Unauthenticated { mut connection, hello, .. }: Unauthenticated) {
+        // The handshake does not count as served.
+        connection.take_wire_bytes();
         lock(&self.shared.counters).links_accepted += 1;
-        let (mut connection, secret) =
-            (Connection::new(unauthenticated.connection.stream), &self.shared.options.secret);
-        connection.tls = secret.uses_tls.then(|| Box::new(Tls::for_agent(secret, self.advertised)));
-        match unauthenticated.hello.purpose() {
+        match hello.purpose() {
             Purpose::Relay => self.shared.relay_mailbox.send(connection),
             Purpose::Serve => {
                 let idlest = self.shared.servers.iter().min_by_key(|server| server.load());
@@ -129,7 +134,7 @@ impl Acceptor {
     fn deny(&mut self, mut unauthenticated: Unauthenticated, fault: &Fault) {
         lock(&self.shared.counters).links_denied += 1;
         self.denials.log(format_args!("a link from {}", unauthenticated.machine), fault);
-        if unauthenticated.expected_proof.is_some() {
+        if unauthenticated.replies.is_some() {
             return unauthenticated.connection.send_closing(fault);
         }
         let (status, text) = frame::encode_fault(fault);
@@ -152,35 +157,51 @@ impl Unauthenticated {
             machine,
             accepted: Instant::now(),
             hello: Hello::default(),
-            expected_proof: None,
+            replies: None,
             proof: Proof::default(),
             arrived_bytes: 0,
         })
     }
 
-    /// Takes the next step, and says whether the proof is in. It never reads past the proof, so the
-    /// frames behind that stay in the socket for the thread that serves them.
-    fn advance(&mut self, secret: &Secret) -> Result<bool, Fault> {
+    /// Takes the next step, and returns the endpoint's reply once there is nothing more to wait for. Without TLS it
+    /// never reads past the proof, so the frames behind that stay in the socket for the thread that serves them.
+    fn advance(
+        &mut self,
+        secret: &Secret,
+        agent: SocketAddr,
+        started: Instant,
+    ) -> Result<Option<Reply>, Fault> {
         let broken = |error: io::Error| Fault::Broken(error.to_string());
-        let awaited = match self.expected_proof {
+        if self.connection.is_shaking_hands() {
+            self.connection.receive().map_err(broken)?;
+            return Ok((!self.connection.is_shaking_hands()).then_some(Reply::Proof));
+        }
+        let awaited = match self.replies {
             None => self.hello.0.as_mut_bytes(),
             Some(_) => self.proof.as_mut_bytes(),
         };
         self.arrived_bytes +=
             read_some(&self.connection.stream, &mut awaited[self.arrived_bytes..]).map_err(broken)?;
         let is_whole = self.arrived_bytes == awaited.len();
-        if let Some(expected) = &self.expected_proof {
-            return if is_whole { check_proof(&self.proof, expected).map(|()| true) } else { Ok(false) };
+        if let Some(replies) = &self.replies {
+            let reply = is_whole.then(|| replies.recognise(&self.proof)).transpose()?;
+            if reply == Some(Reply::Proof) && secret.uses_tls {
+                self.connection.tls = Some(Box::new(Tls::for_agent(secret, agent)));
+                return Ok(None);
+            }
+            return Ok(reply);
         }
         self.hello.check_start(self.arrived_bytes, secret)?;
         if is_whole {
             self.hello.check_tls(secret)?;
-            let (challenge, expected) = self.hello.challenge(secret);
-            self.expected_proof = Some(expected);
+            let (challenge, replies) = self.hello.challenge(secret, agent, started.elapsed());
+            self.replies = Some(replies);
             self.arrived_bytes = 0;
+            let [inbound, outbound] = self.hello.first_places();
+            self.connection.count_from(outbound, inbound);
             self.connection.outbound.push_bare(frame::header(frame::CHALLENGE, 0, 0), &challenge);
             self.connection.send().map_err(broken)?;
         }
-        Ok(false)
+        Ok(None)
     }
 }

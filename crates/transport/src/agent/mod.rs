@@ -36,7 +36,7 @@ use std::thread::JoinHandle;
 pub struct AgentOptions {
     /// What a link must prove that it knows.
     pub secret: Secret,
-    /// Where others reach the agent, if not where it listens. Under TLS no other address will do.
+    /// Where others reach the agent, if not where it listens. No other address will do.
     pub advertised: Option<SocketAddr>,
     /// How many threads serve links. There is always at least one.
     pub threads: usize,

@@ -105,11 +105,16 @@ impl Relay {
                 turned.inspect_err(|fault| client.connection.send_closing(fault)).is_ok()
             });
             self.break_failed_queues();
-            if next().readable {
+            let has_mail = next().readable;
+            if has_mail {
                 let Some(connections) = mailbox.take() else { return };
                 connections.into_iter().for_each(|connection| self.adopt(connection));
             }
             timeout = self.send_requests().min(self.send_responses());
+            if has_mail {
+                // A client's first frames may have been read together with the end of TLS's handshake.
+                timeout = Duration::ZERO;
+            }
             *lock(totals) += std::mem::take(&mut self.counters);
         }
     }

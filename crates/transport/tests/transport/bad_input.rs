@@ -15,9 +15,8 @@ use zerocopy::IntoBytes;
 /// The kind of frame that answers a request, which the fabric keeps to itself.
 const RESPONSE: u16 = 3;
 
-fn frame(kind: u16, body: &[u64]) -> Vec<u8> {
-    let header = Header { body_words: body.len() as u32, kind, peer: 0, tag: 0, key: KEY.0 };
-    checked(header, body)
+fn frame(kind: u16, body: &[u64]) -> (Header, Vec<u64>) {
+    (Header { body_words: body.len() as u32, kind, peer: 0, tag: 0, key: KEY.0 }, body.to_vec())
 }
 
 /// Sends `bytes` without a handshake, and returns what the agent says before it closes.
@@ -93,7 +92,8 @@ fn a_wrong_secret_is_denied() {
 fn unauthenticated_connections_are_told_why_and_touch_nothing() {
     let node = Node::start(Disorder::Mild);
     let hello = |version: u64| [b"farline\n", [version, 1, 0, 0, 0, 0].as_bytes()].concat();
-    let write = frame(Header::REQUEST, &[2 | u64::from(REGION.0) << 32, 1 | 1 << 32, 0, 99]);
+    let (header, body) = frame(Header::REQUEST, &[2 | u64::from(REGION.0) << 32, 1 | 1 << 32, 0, 99]);
+    let write = checked(header, &body, 0);
     assert!(reply_to(&node, b"GET / HTTP/1.1\r\n\r\n").contains("not those of farline's handshake"));
     assert!(reply_to(&node, &hello(77)).contains("wrong version: the endpoint speaks 77"));
     assert!(reply_to(&node, &[hello(VERSION), vec![0; 32], write].concat()).contains("wrong secret"));
@@ -130,11 +130,11 @@ fn garbage_frames_are_refused_with_the_reason() {
         (frame(Header::REQUEST, &[200, 0]), "invalid request: verb 1 is not READ, WRITE or CAS"),
         (frame(Header::REQUEST, &[1, 5 << 32, 0]), "invalid request: verb 1 runs past the end of the frame"),
         (frame(999, &[]), "a frame of kind 999 with tag 0 is not expected"),
-        (checked(Header::parse(&[u64::MAX; 3]).unwrap(), &[]), "frame 3 of the link has 4294967295 words"),
+        ((Header::parse(&[u64::MAX; 3]).unwrap(), vec![]), "frame 3 of the link has 4294967295 words"),
     ];
-    for (bytes, complaint) in garbage {
+    for ((header, body), complaint) in garbage {
         let (mut client, proxy) = intercepted(&node);
-        proxy.send_to_agent(&bytes);
+        proxy.forge_for_agent(header, &body);
         assert_fault(&client.outcome(), complaint);
     }
     assert_eq!(node.agent.counters().invalid, 4);
@@ -145,10 +145,7 @@ fn garbage_frames_are_refused_with_the_reason() {
 fn an_answer_of_the_wrong_length_breaks_the_link() {
     let node = Node::start(Disorder::Mild);
     let (mut client, proxy) = intercepted(&node);
-    proxy.send_to_endpoint(&checked(
-        Header { body_words: 2, kind: RESPONSE, peer: 0, tag: 0, key: 0 },
-        &[5, 5],
-    ));
+    proxy.forge_for_endpoint(Header { body_words: 2, kind: RESPONSE, peer: 0, tag: 0, key: 0 }, &[5, 5]);
     assert_fault(&client.outcome(), "a response has 2 words instead of 1");
 }
 
@@ -179,7 +176,7 @@ fn the_agent_responses_any_body() {
     let (_client, proxy) = intercepted(&node);
     proptest!(|(body in plausible_words())| {
         let before = node.agent.counters().requests;
-        proxy.send_to_agent(&frame(Header::REQUEST, &body));
+        proxy.forge_for_agent(frame(Header::REQUEST, &body).0, &body);
         eventually("the request is answered", || node.agent.counters().requests > before);
     });
 }

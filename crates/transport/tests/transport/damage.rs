@@ -1,10 +1,12 @@
 //! A bit that flips in the network breaks its link, is counted, and reaches neither memory nor a caller.
+//! So does a whole frame that comes twice, out of turn or on another link.
 
-use crate::rig::{Client, Node, Outcome, REGION, REGION_BYTES, assert_fault, listener};
-use farline_transport::Disorder;
+use crate::proxy::Proxy;
+use crate::rig::{Client, Node, Outcome, REGION, REGION_BYTES, assert_fault, eventually, listener, secret};
+use farline_transport::{AgentOptions, Disorder};
 use farline_verbs::Fault;
 use std::io::{Read, Write};
-use std::net::{Shutdown, SocketAddr, TcpStream};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -25,9 +27,7 @@ enum Stretch {
 type Flip = Mutex<Option<(Way, usize, usize)>>;
 
 /// Starts a proxy that makes the flip and then clears it.
-fn flipping_proxy(agent: SocketAddr, flip: Arc<Flip>) -> SocketAddr {
-    let listener = listener();
-    let address = listener.local_addr().unwrap();
+fn flipping_proxy(listener: TcpListener, agent: SocketAddr, flip: Arc<Flip>) {
     std::thread::spawn(move || {
         for near in listener.incoming() {
             let [near, far] = [near.unwrap(), TcpStream::connect(agent).unwrap()].map(Arc::new);
@@ -37,7 +37,6 @@ fn flipping_proxy(agent: SocketAddr, flip: Arc<Flip>) -> SocketAddr {
             }
         }
     });
-    address
 }
 
 fn carry(way: Way, mut from: &TcpStream, mut to: &TcpStream, flip: &Flip) {
@@ -93,9 +92,17 @@ fn rpc(node: &Node, client: &mut Client, case: &str) -> Outcome {
 
 /// Flips a bit in each byte of `exchange` in turn, from the last to the first, and returns how many bytes went each way.
 fn flip_every_byte(stretch: Stretch, exchange: fn(&Node, &mut Client, &str) -> Outcome) -> [usize; 2] {
-    let (node, relay, flip) = (Node::start(Disorder::Mild), Node::start(Disorder::Mild), Arc::default());
+    let (front, flip) = (listener(), Arc::default());
+    let proxy = front.local_addr().unwrap();
+    let [node, relay] = [stretch != Stretch::ToRelay, stretch == Stretch::ToRelay].map(|is_called| {
+        let advertised = is_called.then_some(proxy);
+        Node::start_with(
+            listener(),
+            AgentOptions { secret: secret(), advertised, threads: 2, disorder: Disorder::Mild },
+        )
+    });
     let called = if stretch == Stretch::ToRelay { &relay } else { &node };
-    let proxy = flipping_proxy(called.address(), Arc::clone(&flip));
+    flipping_proxy(front, called.address(), Arc::clone(&flip));
     let damages = |way, position: usize| {
         let mut client = Client::new(if stretch == Stretch::ToRelay { node.address() } else { proxy });
         client.endpoint.set_relay(match stretch {
@@ -144,4 +151,57 @@ fn no_flipped_bit_passes_on_the_way_to_a_relay() {
 fn no_flipped_bit_passes_in_the_packed_frames_of_an_uplink() {
     let bytes = flip_every_byte(Stretch::Uplink, verbs);
     assert!(bytes.iter().all(|bytes| (64..size_of_val(&WORDS)).contains(bytes)), "not packed: {bytes:?}");
+}
+
+/// A client on a link of its own, and the bytes of each of its WRITEs of `values`, which the network has swallowed.
+fn swallowed_writes<const COUNT: usize>(
+    node: &Node,
+    values: [u64; COUNT],
+) -> (Client, Proxy, [Vec<u8>; COUNT]) {
+    let proxy = Proxy::start(node.address());
+    let mut client = Client::new(proxy.address);
+    client.flush().unwrap();
+    let frames = values.map(|value| {
+        proxy.start_capturing();
+        client.post(0).write(REGION, 0, &[value]).flush(REGION);
+        client.poll_until("the request is swallowed", |_| proxy.has_captured());
+        proxy.stop_capturing()
+    });
+    (client, proxy, frames)
+}
+
+#[track_caller]
+fn assert_is_damage(node: &Node, memory: u64) {
+    let requests = node.agent.counters().requests;
+    eventually("the frame has been seen", || {
+        node.agent.counters().frames_damaged == 1 || node.region.load(0) != memory
+    });
+    assert_eq!((node.region.load(0), node.agent.counters().requests), (memory, requests));
+}
+
+#[test]
+fn a_frame_that_comes_again_is_not_carried_out() {
+    let node = Node::start(Disorder::Mild);
+    let (mut client, proxy, [older, newer]) = swallowed_writes(&node, [1, 2]);
+    proxy.send_to_agent(&[&older[..], &newer].concat());
+    assert!(client.collect(2).iter().all(|(_, outcome)| outcome.is_ok()));
+    proxy.send_to_agent(&older);
+    assert_is_damage(&node, 2);
+}
+
+#[test]
+fn a_frame_behind_one_that_was_lost_is_not_carried_out() {
+    let node = Node::start(Disorder::Mild);
+    let (_client, proxy, [_, newer]) = swallowed_writes(&node, [1, 2]);
+    proxy.send_to_agent(&newer);
+    assert_is_damage(&node, 0);
+}
+
+#[test]
+fn a_frame_of_another_link_is_not_carried_out() {
+    let node = Node::start(Disorder::Mild);
+    let [(_client, _proxy, [frame]), (_other, proxy, _)] =
+        [1, 2].map(|value| swallowed_writes(&node, [value]));
+    proxy.send_to_agent(&frame);
+    assert_is_damage(&node, 0);
 }

@@ -1,7 +1,7 @@
 //! Connections that prove nothing, or that stall, take only a bounded part of an agent.
 
 use crate::proxy::Proxy;
-use crate::rig::{Client, Node, REGION, VERSION, checked, eventually};
+use crate::rig::{Client, Node, REGION, VERSION, eventually};
 use farline_transport::Disorder;
 use farline_verbs::BODY_WORDS_MAX;
 use farline_verbs::outbox::Header;
@@ -40,7 +40,8 @@ fn links_that_stall_inside_the_longest_frame_hold_up_nobody() {
         let mut client = Client::new(if is_relayed { node.address() } else { proxy.address });
         client.endpoint.set_relay(is_relayed.then_some(proxy.address));
         client.flush().unwrap();
-        proxy.send_to_agent(&[checked(header, &[]), vec![0; 100]].concat());
+        proxy.forge_for_agent(header, &[]);
+        proxy.send_to_agent(&[0; 100]);
         (client, proxy)
     };
     let _stalled = [false, false, false, false, true, true].map(stall);

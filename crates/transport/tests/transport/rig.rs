@@ -28,9 +28,13 @@ pub fn listener() -> TcpListener {
     TcpListener::bind("127.0.0.1:0").unwrap()
 }
 
-/// A frame as it goes on a link, with the right checksum for `header` and `body` whatever they say.
-pub fn checked(header: Header, body: &[u64]) -> Vec<u8> {
-    let checksum = [header.as_bytes(), body.as_bytes()].map(crc32fast::hash);
+/// A frame as it goes on a link at `place`, with the right checksum for `header` and `body` whatever they say.
+pub fn checked(header: Header, body: &[u64], place: u32) -> Vec<u8> {
+    let checksum = [header.as_bytes(), body.as_bytes()].map(|bytes| {
+        let mut hasher = crc32fast::Hasher::new_with_initial(place);
+        hasher.update(bytes);
+        hasher.finalize()
+    });
     [header.as_bytes(), checksum.as_bytes(), body.as_bytes()].concat()
 }
 

@@ -91,8 +91,7 @@ fn a_call_that_takes_long_keeps_its_link_but_not_for_ever() {
 fn a_long_frame_that_is_slow_to_arrive_keeps_its_link() {
     const PIECES: usize = 36;
     for (is_to_relay, uses_tls) in [(false, false), (true, false), (false, true)] {
-        let (node, proxy, mut client) = behind_a_proxy(uses_tls);
-        client.target = if is_to_relay { node.address() } else { proxy.address };
+        let (_node, proxy, mut client) = behind_a_proxy(uses_tls);
         client.endpoint.set_relay(is_to_relay.then_some(proxy.address));
         client.flush().unwrap();
         proxy.stall();

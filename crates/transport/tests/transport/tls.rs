@@ -1,5 +1,6 @@
 //! Links under TLS carry what plain ones do, and the network can neither read, forge nor redirect them.
 
+use crate::handshake;
 use crate::proxy::Proxy;
 use crate::rig::{Client, Node, REGION, REGION_BYTES, assert_fault, checked, eventually, listener, secret};
 use farline_transport::{AgentOptions, Disorder, Endpoint};
@@ -86,6 +87,7 @@ fn a_changed_or_repeated_request_is_not_carried_out() {
 #[test]
 fn one_agent_cannot_be_passed_off_as_another() {
     let node = node(listener(), None, true);
+    // Even by one who can make the handshake's proofs.
     let elsewhere = Proxy::start(node.address());
     assert_fault(&client(elsewhere.address, true).flush(), "TLS: the other side has the wrong key");
     assert_eq!(node.agent.counters().requests, 0);
@@ -103,8 +105,13 @@ fn assert_forgery_is_refused(complaint: &str, wrap: fn(Vec<u8>) -> Vec<u8>) {
     near.read_exact(&mut hello).unwrap();
     far.write_all(&hello).unwrap();
     far.read_exact(&mut challenge).unwrap();
+    handshake::readdress(&hello, &mut challenge, middle.local_addr().unwrap());
     // A frame that answers the flush with one word.
-    let response = checked(Header { body_words: 1, kind: 3, peer: 0, tag: 0, key: 0 }, &[MARK]);
+    let response = checked(
+        Header { body_words: 1, kind: 3, peer: 0, tag: 0, key: 0 },
+        &[MARK],
+        handshake::first_places(&hello)[1],
+    );
     near.write_all(&wrap([&challenge[..], &response].concat())).unwrap();
     assert_fault(&client.outcome(), complaint);
 }

@@ -168,8 +168,25 @@ impl Reconfiguration {
         (0..detector.map.members.len()).map(observation).collect()
     }
 
+    /// Acts on a map that another node has sent. Only its own store can move a node to another cluster: the sender may
+    /// be left over from one that had the same name and addresses. A first map shows whose it is by naming this node.
+    pub fn announced(
+        &mut self,
+        shared: &mut Shared,
+        replica: &mut Replica,
+        outbox: &mut Outbox,
+        opened: Arc<Opened>,
+    ) -> io::Result<()> {
+        let names_this_node = opened.map.index_of(shared.me.id).is_some();
+        if replica.map().map_or(names_this_node, |own| own.cluster == opened.map.cluster) {
+            return self.opened(shared, replica, outbox, opened);
+        }
+        self.store.poll(shared, POLL_INTERVAL);
+        Ok(())
+    }
+
     /// Acts on a map that the store has recorded.
-    pub fn opened(
+    fn opened(
         &mut self,
         shared: &mut Shared,
         replica: &mut Replica,
@@ -264,7 +281,9 @@ impl Reconfiguration {
         if self.proposal.as_ref().is_some_and(|proposal| proposal.epoch < proposed) {
             self.end_proposal();
         }
-        let is_current = replica.map().is_some_and(|map| map.epoch == opened.map.epoch);
+        let is_current = replica
+            .map()
+            .is_some_and(|map| (map.cluster, map.epoch) == (opened.map.cluster, opened.map.epoch));
         if let Some((epoch, given_up)) = intent
             && (proposed, coordinator) == (epoch, shared.me.id)
             && is_current
@@ -386,7 +405,8 @@ impl Reconfiguration {
         if self.proposal.is_some() || !self.store.can_swap(shared.now) {
             return;
         }
-        if self.store.known.map().map(|map| map.epoch) != replica.map().map(|map| map.epoch) {
+        let name = |map: &Arc<Map>| (map.cluster, map.epoch);
+        if self.store.known.map().map(name) != replica.map().map(name) {
             self.store.next_poll = Time::ZERO;
             return self.store.poll(shared, POLL_INTERVAL);
         }
