@@ -48,6 +48,8 @@ test that cut one file in half and flipped a bit in another showed that the shor
 
 ## Restore
 
+This is the first design. Bugs [3](bug-03-restore-wipes-survivors.md) to [9](bug-09-unmarked-folder-removed.md) changed steps 1, 2 and 4, and [design.md](../docs/design.md#checkpoints-and-verify) has the present one.
+
 1. If the cluster serves and has no tables, it is used as it is. If every whole replica of some shard is
    known to have ended (another process answers at its address, or nothing listens there), the map in the
    register is cleared, and the nodes found the cluster anew. Anything else needs `--force`. Silence
@@ -125,12 +127,9 @@ without the removal, and the other without the comparison.
 
 - A folder that was marked late stays until the next full checkpoint if its node restarts, or is away until the others have replaced that checkpoint.
   So do the older folders of a node that was counted but missed the request to remove them, if their marks claim more copies than later checkpoints have. Both cost only room.
-- A folder that was never marked goes at the next checkpoint with no such comparison, although a restore would use it too.
 - It has not been run on 64 machines. There a node changes about 850,000 records a second, so at first up
   to 90 MB/s of old versions must go to disk, and the pile holds 0.8 s of them. A disk that is slower than
   that, or stalls for longer, fails the checkpoint.
 - A checkpoint or verification fails if every replica that was scanning some shard dies. It is not tried again by itself.
-- A cluster that is not serving is founded anew *before* the files are checked, since restarted nodes cannot
-  be found until then. Its surviving nodes give up their shards even if the restore is then refused.
 - The tests cut the power by killing processes, which loses no unsynced write. They fill a disk by a limit
   on the size of files.

@@ -1,14 +1,13 @@
 //! Checkpoints and verification. Both begin with a [scan](crate::scan) of one committed state.
 
 use crate::jobs::{self, Progress, Results};
-use crate::restore::is_unfinished;
 use crate::scan::{Scanned, scan};
 use crate::uncounted;
 use farline::rpc::Rpc;
 use farline::{Client, Error, Result};
 use farline_protocol::map::Cause;
 use farline_protocol::model::ids::NodeId;
-use farline_protocol::model::job::Job;
+use farline_protocol::model::job::{Job, NO_TABLES};
 use farline_protocol::timing::{LOST_AFTER, PROBE_INTERVAL, SILENCE_LIMIT};
 use farline_protocol::wire::message::Request;
 use serde::Serialize;
@@ -70,9 +69,13 @@ impl fmt::Display for Difference {
 
 pub(crate) fn checkpoint(client: &mut Client, mut observe: impl FnMut(Progress)) -> Result<Checkpoint> {
     await_late_members(client)?;
-    refuse_unfit_tables(client)?;
-    uncounted::discard(client, &mut observe)?;
-    let mut saved = scan(client, true, &mut observe)?;
+    // This only saves work. Whether the state is fit to be saved is tested in the cut that fixes it.
+    if client.tables()?.is_empty() {
+        return Err(Error::Invalid(NO_TABLES.into()));
+    }
+    let listing = uncounted::list(client)?;
+    uncounted::discard(client, &listing, &mut observe)?;
+    let mut saved = scan(client, true, listing.latest(), &mut observe)?;
     let state = saved.state;
     let uncounted = confirm(client, &mut saved, &mut observe).map_err(|error| {
         Error::Partial(format!("{error}; a restore may find checkpoint {state} or the one before"))
@@ -94,7 +97,7 @@ pub(crate) fn checkpoint(client: &mut Client, mut observe: impl FnMut(Progress))
 pub(crate) fn verify(client: &mut Client, mut observe: impl FnMut(Progress)) -> Result<Verification> {
     // For a fresh map, which says whom to ask.
     client.tables()?;
-    Ok(scan(client, false, &mut observe)?.verification())
+    Ok(scan(client, false, None, &mut observe)?.verification())
 }
 
 /// Most members that step aside are back within a second, whereas a checkpoint that begins without one is short
@@ -115,8 +118,8 @@ fn await_late_members(client: &mut Client) -> Result<()> {
     Ok(())
 }
 
-/// Has the nodes mark their folders. Returns those that did not answer. Their folders go at the next checkpoint, so
-/// they count as no copy.
+/// Has the nodes mark their folders. Returns those that did not answer. Their folders may go at the next checkpoint,
+/// so they count as no copy.
 fn confirm(
     client: &mut Client,
     saved: &mut Scanned,
@@ -131,16 +134,4 @@ fn confirm(
         return Err(results.shortage("some shards were confirmed by no node"));
     }
     Ok(saved.retain(|node| has_marked(&results, node)))
-}
-
-/// A checkpoint of these would pass for the newest at the next restore.
-fn refuse_unfit_tables(client: &mut Client) -> Result<()> {
-    let tables = client.tables()?;
-    if tables.is_empty() {
-        Err(Error::Invalid("the cluster has no tables to save".into()))
-    } else if tables.iter().any(|table| is_unfinished(table.name())) {
-        Err(Error::Invalid("the cluster has an unfinished restore; run that again first".into()))
-    } else {
-        Ok(())
-    }
 }

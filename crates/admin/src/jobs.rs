@@ -8,6 +8,7 @@ use farline_protocol::model::job::{self, ALREADY_SCANNING, Job, JobResult, UNKNO
 use farline_protocol::timing::SILENCE_LIMIT;
 use farline_protocol::wire::message::{Request, Response};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 /// How long a node that is needed, or that the map calls active, may leave all requests unanswered.
@@ -131,16 +132,18 @@ pub(crate) fn follow_jobs(
             let answering = busy.iter().filter(|node| node.silence.is_none()).map(|node| node.address);
             refresh_map(client, answering.chain(results.finished.iter().map(|&(address, _)| address)));
         }
-        let map = &client.description().map;
+        // A restore also gives jobs to nodes that no map has in service.
+        let map = client.description_or_addresses().ok().map(|description| Arc::clone(&description.map));
+        let is_active = |address| map.as_ref().is_some_and(|map| is_active(map, address));
         for (address, reason) in failures {
             // A member that has just come back may have missed the start, or still be at a scan that went on without it.
-            if is_active(map, address) && ![UNKNOWN_JOB, ALREADY_SCANNING].contains(&reason.as_str()) {
+            if is_active(address) && ![UNKNOWN_JOB, ALREADY_SCANNING].contains(&reason.as_str()) {
                 return Err(Error::Failed(describe(address, &reason)));
             }
             results.absent.push((address, describe(address, &reason)));
         }
         let can_end =
-            are_all_silent && !busy.iter().any(|node| is_active(map, node.address)) && is_enough(&results);
+            are_all_silent && !busy.iter().any(|node| is_active(node.address)) && is_enough(&results);
         let patience = PATIENCE.min(client.timeout());
         busy.retain(|node| match &node.silence {
             Some(reason) if can_end || node.heard.elapsed() >= patience => {
@@ -154,7 +157,7 @@ pub(crate) fn follow_jobs(
 
 /// A client takes note of any newer map that it is sent.
 fn refresh_map(client: &mut Client, nodes: impl Iterator<Item = SocketAddr>) {
-    let known = client.description().version;
+    let Ok(known) = client.description_or_addresses().map(|description| description.version) else { return };
     client.ask_each_within(PAUSE_MAX, nodes.map(|address| (address, Request::Describe(Some(known)))));
 }
 

@@ -33,11 +33,18 @@ pub(crate) struct Scanned {
     description: ClientMetadata,
 }
 
-/// Fails unless every shard has been scanned, or if replicas that were saved differ.
-pub(crate) fn scan(client: &mut Client, save: bool, observe: &mut dyn FnMut(Progress)) -> Result<Scanned> {
+/// Fails unless every shard has been scanned, or if replicas that were saved differ. The state ranks `after` that
+/// checkpoint, whatever this machine's clock says.
+pub(crate) fn scan(
+    client: &mut Client,
+    save: bool,
+    after: Option<StateId>,
+    observe: &mut dyn FnMut(Progress),
+) -> Result<Scanned> {
     let since_1970 = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-    let command =
-        ScanCommand { job: JobId(draw_random()), save, unix_milliseconds: since_1970.as_millis() as u64 };
+    let earliest = after.map_or(0, |state| state.unix_milliseconds.saturating_add(1));
+    let unix_milliseconds = earliest.max(since_1970.as_millis() as u64);
+    let command = ScanCommand { job: JobId(draw_random()), save, unix_milliseconds };
     let before = client.description().map.clone();
     let description =
         match client.ask(None, &Request::Command(Command::Scan(command))).map_err(Error::harmless)? {

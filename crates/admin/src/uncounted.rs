@@ -1,23 +1,76 @@
-//! Removes the folders that were marked as confirmed too late to count.
+//! Removes the folders that no checkpoint counts on, to make room for the next.
 //!
-//! A checkpoint goes on without a node that does not answer the request to mark its folder. The node may carry that
-//! request out all the same, and never hears that it was left out. Its mark then claims more copies than the checkpoint
-//! has, so a later one with just as many would not replace it. The others' marks name the node, and the next
-//! checkpoint acts on that before it needs the room.
+//! A checkpoint goes on without a node that does not answer the request to mark its folder. That folder stays unmarked,
+//! or the node carries the request out all the same, and never hears that it was left out. Its mark then claims more
+//! copies than the checkpoint has, so a later one with just as many would not replace it. The others' marks name the node.
+//! A restore would use the folder either way, so it goes only if the counted copies are good.
+//!
+//! A checkpoint whose command was ended may also have been saved everywhere, and marked nowhere.
 
 use crate::jobs::{self, Progress};
 use farline::rpc::Rpc;
 use farline::{Client, Result};
-use farline_protocol::map::{Member, machines};
-use farline_protocol::model::job::{Folder, Job, JobResult, Part};
+use farline_protocol::map::{COPIES, Member, machines};
+use farline_protocol::model::job::{Folder, Job, JobResult, Part, StateId};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A folder, with the member that has it.
 type Held = (Member, Folder);
 
-pub(crate) fn discard(client: &mut Client, observe: &mut dyn FnMut(Progress)) -> Result<()> {
-    let folders = confirmed_folders(client)?;
-    let (uncounted, counted): (Vec<_>, Vec<_>) = folders.iter().partition(|(member, folder)| {
-        folders.iter().any(|(_, other)| other.state == folder.state && other.uncounted.contains(&member.id))
+/// What the active members have on their disks.
+pub(crate) struct Listing {
+    folders: Vec<Held>,
+    /// Whether every member has said.
+    is_complete: bool,
+}
+
+/// It reads no records, so it has no progress to report.
+pub(crate) fn list(client: &mut Client) -> Result<Listing> {
+    let map = client.description().map.clone();
+    let members: Vec<_> = map.active().map(|member| &map.members[member.index()]).collect();
+    let lists = members.iter().map(|member| (member.address, Job::List(Vec::new())));
+    let listed = jobs::run_jobs(client, "listing", lists, &|_| true, &mut |_| {})?.finished;
+    let mut listing = Listing { folders: Vec::new(), is_complete: listed.len() == map.members.len() };
+    for (address, result) in listed {
+        let JobResult::Listed { folders, .. } = result else { return Err(jobs::unexpected(result)) };
+        let member = *members.iter().find(|member| member.address == address).expect("only they were asked");
+        listing.folders.extend(folders.into_iter().map(|folder| (member.clone(), folder)));
+    }
+    Ok(listing)
+}
+
+impl Listing {
+    pub fn latest(&self) -> Option<StateId> {
+        self.folders.iter().map(|(_, folder)| folder.state).max_by_key(|state| state.unix_milliseconds)
+    }
+
+    fn of(&self, state: StateId) -> impl Iterator<Item = &Held> {
+        self.folders.iter().filter(move |(_, folder)| folder.state == state)
+    }
+
+    /// The checkpoints that are known not to be confirmed. One that is has a mark on a copy of each shard, so
+    /// members that have not been heard make no difference once all copies of any one shard are found without.
+    fn unconfirmed(&self) -> BTreeSet<StateId> {
+        let is_unconfirmed = |&state: &StateId| {
+            let mut copies = BTreeMap::<_, usize>::new();
+            let shards = self.of(state).flat_map(|(_, folder)| &folder.contents).flat_map(|it| &it.shards);
+            shards.for_each(|shard| *copies.entry(shard).or_default() += 1);
+            self.of(state).all(|(_, folder)| !folder.confirmed)
+                && (self.is_complete || copies.values().any(|&copies| copies >= COPIES))
+        };
+        let states: BTreeSet<_> = self.folders.iter().map(|(_, folder)| folder.state).collect();
+        states.into_iter().filter(is_unconfirmed).collect()
+    }
+}
+
+pub(crate) fn discard(
+    client: &mut Client,
+    listing: &Listing,
+    observe: &mut dyn FnMut(Progress),
+) -> Result<()> {
+    discard_unconfirmed(client, listing, observe)?;
+    let (counted, uncounted): (Vec<_>, Vec<_>) = listing.folders.iter().partition(|(member, folder)| {
+        folder.confirmed && listing.of(folder.state).all(|(_, other)| !other.uncounted.contains(&member.id))
     });
     for (member, folder) in uncounted {
         let others: Vec<_> = counted.iter().copied().filter(|(_, it)| it.state == folder.state).collect();
@@ -29,18 +82,25 @@ pub(crate) fn discard(client: &mut Client, observe: &mut dyn FnMut(Progress)) ->
     Ok(())
 }
 
-/// Those of the active members. It reads no records, so it has no progress to report.
-fn confirmed_folders(client: &mut Client) -> Result<Vec<Held>> {
-    let map = client.description().map.clone();
-    let members: Vec<_> = map.active().map(|member| &map.members[member.index()]).collect();
-    let lists = members.iter().map(|member| (member.address, Job::List(Vec::new())));
-    let mut found = Vec::new();
-    for (address, result) in jobs::run_jobs(client, "listing", lists, &|_| true, &mut |_| {})?.finished {
-        let JobResult::Listed { folders, .. } = result else { return Err(jobs::unexpected(result)) };
-        let member = *members.iter().find(|member| member.address == address).expect("only they were asked");
-        found.extend(folders.into_iter().filter(|it| it.confirmed).map(|folder| (member.clone(), folder)));
+/// Their commands may be about to mark them, and one mark makes a restore choose a checkpoint. So the nodes are
+/// first told to refuse that, and then asked again.
+fn discard_unconfirmed(
+    client: &mut Client,
+    listing: &Listing,
+    observe: &mut dyn FnMut(Progress),
+) -> Result<()> {
+    for state in listing.unconfirmed() {
+        let holders = listing.of(state).map(|(member, _)| member.address);
+        let withhold = holders.map(|address| (address, Job::Withhold(state)));
+        let withheld = jobs::run_jobs(client, "making room", withhold, &|_| true, observe)?;
+        let listing = list(client)?;
+        let has_withheld = |(member, _): &Held| withheld.finished.iter().any(|(it, _)| *it == member.address);
+        if listing.of(state).all(has_withheld) && listing.unconfirmed().contains(&state) {
+            let discard = listing.of(state).map(|(member, _)| (member.address, Job::Discard(state)));
+            jobs::run_jobs(client, "making room", discard, &|_| true, observe)?;
+        }
     }
-    Ok(found)
+    Ok(())
 }
 
 /// Whether `others` still have every shard of `folder`, undamaged, on as many machines as the checkpoint counts on.

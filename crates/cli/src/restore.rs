@@ -43,12 +43,17 @@ pub fn run(arguments: Arguments) -> Result<()> {
     restored.damage.iter().for_each(|damage| eprintln!("farline: another copy was used: {damage}"));
     reporting.print(&restored, |restored| {
         let taken = SystemTime::UNIX_EPOCH + Duration::from_millis(restored.unix_milliseconds);
+        let age = taken
+            .elapsed()
+            .map_or("dated in the future".into(), |age| format!("taken {} ago", HumanDuration(age)));
         println!(
-            "restored checkpoint {}, taken {} ago, in {:.1} s: {}",
+            "restored checkpoint {}, {age}, in {:.1} s: {}",
             restored.checkpoint,
-            HumanDuration(taken.elapsed().unwrap_or_default()),
             started.elapsed().as_secs_f64(),
             restored.tables.join(", ")
         );
+        if !restored.others.is_empty() {
+            println!("the disks also have the checkpoints {}", restored.others.join(", "));
+        }
     })
 }

@@ -7,7 +7,7 @@ use farline_protocol::model::ids::TableId;
 use farline_protocol::model::schema::check_name;
 use farline_protocol::model::table::TableSpec;
 use farline_protocol::wire::message::{Command, Request, Response};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 impl Client {
     /// Creates a table of `record_count` records, all zeros.
@@ -23,12 +23,7 @@ impl Client {
         let mut tables = self.command(Command::Create(spec))?;
         tables.retain(|table| table.0.spec.nonce == nonce);
         let table = find(tables, name)?;
-        let mut pause = Duration::from_millis(1);
-        while started.elapsed() < self.connection.options.timeout && self.is_touching_memory() {
-            self.poll(Duration::ZERO);
-            std::thread::sleep(pause);
-            pause = (2 * pause).min(Duration::from_millis(100));
-        }
+        self.await_touched_memory(started);
         Ok(table)
     }
 
@@ -48,7 +43,7 @@ impl Client {
     }
 
     /// Whether any node has yet to back all of a new table with real memory.
-    fn is_touching_memory(&mut self) -> bool {
+    pub(crate) fn is_touching_memory(&mut self) -> bool {
         let map = self.description().map.clone();
         self.ask_each(map.active().map(|member| (map.members[member.index()].address, Request::Report)))
             .iter()

@@ -8,7 +8,7 @@ use crate::{Client, Error, Options, Result, Table};
 use farline_config::ConfigStore;
 use farline_protocol::wire::message::{ClientMetadata, Command, Request, Response};
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// How long a node has to answer, when many are asked and some may be down.
 const RPC_TIMEOUT: Duration = Duration::from_secs(2);
@@ -40,6 +40,9 @@ pub trait Rpc {
 
     /// Has the sequencer carry out a command, and returns the tables that there are afterwards.
     fn command(&mut self, command: Command) -> Result<Vec<Table>>;
+
+    /// Waits until the nodes have touched the memory of all tables, or the client's timeout has passed since `started`.
+    fn await_touched_memory(&mut self, started: Instant);
 
     /// The map and the tables, as last heard of.
     fn description(&self) -> &ClientMetadata;
@@ -87,6 +90,15 @@ impl Rpc for Client {
                 Ok(tables)
             }
             other => Err(Error::unexpected(other)),
+        }
+    }
+
+    fn await_touched_memory(&mut self, started: Instant) {
+        let mut pause = Duration::from_millis(1);
+        while started.elapsed() < self.connection.options.timeout && self.is_touching_memory() {
+            self.poll(Duration::ZERO);
+            std::thread::sleep(pause);
+            pause = (2 * pause).min(Duration::from_millis(100));
         }
     }
 

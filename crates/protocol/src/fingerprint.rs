@@ -45,6 +45,7 @@ const FINGERPRINTS: &[&str] = &[
     "1f990e42630cb36b",
     "a92d02a987abdd6f",
     "dd7f9ed108b23445",
+    "76b52c05159b9a58",
 ];
 
 #[test]

@@ -89,3 +89,4 @@ class Restored(TypedDict):
     unix_milliseconds: int
     tables: list[str]
     damage: list[str]
+    others: list[str]

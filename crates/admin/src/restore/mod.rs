@@ -1,24 +1,32 @@
 //! Restoring a checkpoint.
 //!
-//! `bootstrap` makes sure that there is a cluster to restore into, and `sources` finds a good copy of every
-//! shard. Only then is any table touched. The nodes load their files into tables with passing names, which
-//! take their real names in one cut.
+//! `census` finds out whether the cluster serves, and who may still hold records if it does not. `sources` finds a
+//! good copy of every shard. Only then is anything given up: by `bootstrap` if the cluster has to begin anew, or else
+//! in one cut that replaces all tables with empty ones. The nodes load their files into those, which have passing
+//! names, and take their real ones in another cut.
 
 mod bootstrap;
+mod census;
 mod sources;
 
 pub(crate) use bootstrap::read_configuration;
 
 use crate::jobs::{self, Progress};
+use census::Finding;
 use farline::rpc::{Rpc, draw_random};
-use farline::{Error, Result};
-use farline_protocol::model::job::Job;
+use farline::{Client, Error, Result};
+use farline_config::ClusterName;
+use farline_protocol::map::COPIES;
+use farline_protocol::model::ids::JobId;
+use farline_protocol::model::job::{Job, RestoreCommand, StateId};
+use farline_protocol::model::table::TableSpec;
 use farline_protocol::wire::message::Command;
 use serde::Serialize;
+use sources::Sources;
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::path::PathBuf;
-
-/// How the name of a table begins while it is being restored.
-const UNFINISHED: &str = "unfinished-restore-";
+use std::time::Instant;
 
 /// What to restore, and how.
 #[derive(Clone, Debug, Default)]
@@ -44,14 +52,13 @@ pub struct Restored {
     pub tables: Vec<String>,
     /// The damage and the silent nodes that were met, for which other copies made up.
     pub damage: Vec<String>,
+    /// The other confirmed checkpoints that were found.
+    pub others: Vec<String>,
 }
 
-pub(crate) fn is_unfinished(table_name: &str) -> bool {
-    table_name.starts_with(UNFINISHED)
-}
-
-/// Restores a checkpoint into a cluster of any size, which must have no tables, or have lost a shard
-/// for good, unless [`Restore::force`] is set. Clients must connect or open their tables again.
+/// Restores a checkpoint into a cluster of any size. Unless [`Restore::force`] is set, that must have no tables, or
+/// all its members must have ended. No record is given up before a good copy of the whole checkpoint has been found.
+/// Clients must connect or open their tables again.
 ///
 /// The tables appear together, once they are whole. A restore that stops after it has bootstrapped the
 /// cluster anew, or begun to replace its tables, ends with [`Error::Partial`] and can be run again.
@@ -68,35 +75,43 @@ fn carry_out(
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Restored> {
     let wanted = restore.checkpoint.as_deref().map(str::parse).transpose().map_err(Error::Invalid)?;
-    let mut client = bootstrap::serving_cluster(cluster, restore, has_changed, observe)?;
-    let old_tables = client.tables()?;
-    if let Some(table) = old_tables.iter().find(|table| !restore.force && !is_unfinished(table.name())) {
-        return Err(Error::Invalid(format!(
-            "the cluster is serving, and has table {:?}; only a forced restore drops its tables",
-            table.name()
-        )));
+    let Target { mut client, mut checked, others } =
+        serving_cluster(cluster, restore, wanted, has_changed, observe)?;
+    // This only saves the work of checking. The cut that would drop the tables decides.
+    let is_live = |name: &&str| !restore.force && !name.starts_with(RestoreCommand::PREFIX);
+    if let Some(name) = client.tables()?.iter().map(|table| table.name()).find(is_live) {
+        return Err(Error::Invalid(RestoreCommand::refusal(name)));
     }
-    let sources = sources::find(&mut client, wanted, &restore.from, observe)?;
+    let (cluster, (_, table_changes)) = client.description().metadata_version();
+    // Checking takes long, and a checkpoint that is confirmed meanwhile removes the one before.
+    let sources = loop {
+        let state = checked.as_ref().map(|sources| sources.state);
+        let members = client.description().map.members.iter().map(|member| member.address);
+        let nodes = Vec::from_iter(BTreeSet::from_iter(members.chain(others.iter().copied())));
+        match sources::find(&mut client, &nodes, wanted, &restore.from, checked, observe)? {
+            sources if Some(sources.state) == state => break sources,
+            sources => checked = Some(sources),
+        }
+    };
 
-    *has_changed = true;
+    observe(Progress { stage: "creating", done_bytes: 0, total_bytes: 0 });
+    let (attempt, tables) = (JobId(draw_random()), sources.tables.clone());
+    let command = RestoreCommand { attempt, cluster, table_changes, force: restore.force, tables };
+    let passing: Vec<_> = (0..sources.tables.len()).map(|index| command.passing_name(index)).collect();
     // This also stops the loaders of an earlier attempt.
-    old_tables.iter().try_for_each(|table| client.drop_table(table))?;
-    let (attempt, mut tables, mut names) = (draw_random(), Vec::new(), Vec::new());
-    for (index, spec) in sources.tables.iter().enumerate() {
-        observe(Progress { stage: "creating", done_bytes: 0, total_bytes: 0 });
-        tables.push(format!("{UNFINISHED}{attempt:016x}-{index}"));
-        let table = client.create_table(&tables[index], &spec.schema, spec.record_count).map_err(
-            |error| match error {
-                // It names the table by its passing name.
-                Error::TooLarge(reason) => {
-                    Error::TooLarge(format!("cannot restore table {:?}: {reason}", spec.name))
-                }
-                other => other,
-            },
-        )?;
-        names.push((table.shape().table, spec.name.clone()));
-    }
-    let load = |(address, parts)| (address, Job::Load { parts, tables: tables.clone() });
+    let begun = client.command(Command::Restore(command));
+    *has_changed |= begun.as_ref().map_or_else(Error::may_have_happened, |_| true);
+    let tables = begun?;
+    let name = |(passing, spec): (&String, &TableSpec)| {
+        let table = tables.iter().find(|table| table.name() == passing)?;
+        Some((table.shape().table, spec.name.clone()))
+    };
+    let names = passing.iter().zip(&sources.tables).map(name).collect::<Option<_>>();
+    let names =
+        names.ok_or_else(|| Error::Failed("a table was dropped while it was being restored".into()))?;
+    client.await_touched_memory(Instant::now());
+
+    let load = |(address, parts)| (address, Job::Load { parts, tables: passing.clone() });
     let loaded =
         jobs::run_jobs(&mut client, "loading", sources.parts.into_iter().map(load), &|_| false, observe)?;
     if !loaded.absent.is_empty() {
@@ -108,5 +123,65 @@ fn carry_out(
         unix_milliseconds: sources.state.unix_milliseconds,
         tables: sources.tables.into_iter().map(|spec| spec.name).collect(),
         damage: sources.damage.into_iter().collect(),
+        others: sources.others.iter().map(StateId::to_string).collect(),
     })
+}
+
+/// A cluster to restore into.
+struct Target {
+    client: Client,
+    /// The checkpoint that was checked before members of the old cluster were given up.
+    checked: Option<Sources>,
+    /// Nodes that are running, and may not be members.
+    others: Vec<SocketAddr>,
+}
+
+/// The cluster as it is, if that serves, or else a new one.
+fn serving_cluster(
+    cluster: &str,
+    restore: &Restore,
+    wanted: Option<StateId>,
+    has_changed: &mut bool,
+    observe: &mut dyn FnMut(Progress),
+) -> Result<Target> {
+    let least_nodes = restore.nodes.unwrap_or(COPIES);
+    if least_nodes < COPIES {
+        return Err(Error::Invalid(format!(
+            "a cluster needs {COPIES} nodes to hold an update, not {least_nodes}"
+        )));
+    }
+    let name = cluster.parse::<ClusterName>().map_err(|error| Error::Invalid(error.to_string()))?;
+    let (mut config_store, mut checked, mut others) = (name.config_store(), None, Vec::new());
+    let connect = |is_new, checked, mut others: Vec<_>| {
+        let mut client = Client::connect(cluster)?;
+        others.extend(census::await_newcomers(&mut client, is_new)?);
+        Ok(Target { client, checked, others })
+    };
+    if let Some(map) = read_configuration(&mut config_store)?.1.map() {
+        let mut client = census::open(cluster)?;
+        match census::take(&mut client, map, restore.force)? {
+            Finding::Serving => return connect(false, None, others),
+            Finding::Stalled { holders, answering, .. } if holders.is_empty() => others = answering,
+            Finding::Stalled { holders, reason, .. } if !restore.force => {
+                return Err(Error::Invalid(format!(
+                    "the cluster is not serving, but could still recover, by itself or through `farline salvage`, \
+                     since the nodes {holders:?} may still hold records; only a forced restore gives those up ({reason})"
+                )));
+            }
+            Finding::Stalled { answering, .. } if answering.len() < least_nodes => {
+                let count = answering.len();
+                return Err(Error::Failed(format!(
+                    "only {count} nodes answer, and the new cluster needs {least_nodes}, so nothing was given up"
+                )));
+            }
+            Finding::Stalled { answering, .. } => {
+                checked = Some(sources::find(&mut client, &answering, wanted, &restore.from, None, observe)?);
+                others = answering;
+            }
+        }
+        bootstrap::clear(&mut config_store, map, has_changed)?;
+    }
+    observe(Progress { stage: "bootstrapping", done_bytes: 0, total_bytes: 0 });
+    bootstrap::await_founders(&mut config_store, restore.nodes, has_changed)?;
+    connect(true, checked, others)
 }

@@ -22,20 +22,34 @@ pub struct Sources {
     /// What each node is to load.
     pub parts: BTreeMap<SocketAddr, Vec<Part>>,
     pub damage: BTreeSet<String>,
+    /// The other confirmed checkpoints.
+    pub others: Vec<StateId>,
 }
 
+/// The confirmed checkpoints, each with the one that its cluster had been restored from.
+type Confirmed = BTreeMap<StateId, Option<StateId>>;
+
+/// Looks on the disks of `nodes`. What has been `checked` before will do, if it is still the one to choose and is there.
 pub fn find(
     client: &mut Client,
+    nodes: &[SocketAddr],
     wanted: Option<StateId>,
     from: &[PathBuf],
+    checked: Option<Sources>,
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Sources> {
     let mut damage = BTreeSet::new();
-    let folders = list(client, from, &mut damage, observe)?;
-    // One mark is enough, since none is made before every shard is synced.
-    let confirmed: BTreeSet<_> =
-        folders.iter().filter(|(_, folder)| folder.confirmed).map(|(_, folder)| folder.state).collect();
+    let folders = list(client, nodes, from, &mut damage, observe)?;
+    let confirmed = confirmed(&folders);
     let state = choose(&confirmed, wanted)?;
+    let is_there = |(address, parts): (&SocketAddr, &Vec<Part>)| {
+        parts
+            .iter()
+            .all(|part| folders.iter().any(|(it, folder)| it == address && folder.path == part.folder))
+    };
+    if let Some(checked) = checked.filter(|it| it.state == state && it.parts.iter().all(is_there)) {
+        return Ok(checked);
+    }
     // An older checkpoint is never taken in its place unasked.
     let refuse = |lack: String, damage: &BTreeSet<String>| {
         let shown: String = damage.iter().take(DAMAGE_SHOWN_MAX).map(|line| format!("\n  {line}")).collect();
@@ -96,21 +110,29 @@ pub fn find(
             }
         }
     }
-    Ok(Sources { state, tables: contents.tables.clone(), parts: by_node(chosen.into_iter()), damage })
+    let others = confirmed.into_keys().filter(|&other| other != state).collect();
+    Ok(Sources { state, tables: contents.tables.clone(), parts: by_node(chosen.into_iter()), damage, others })
 }
 
-fn choose(confirmed: &BTreeSet<StateId>, wanted: Option<StateId>) -> Result<StateId> {
+/// One mark is enough, since none is made before every shard is synced.
+fn confirmed(folders: &[(SocketAddr, Folder)]) -> Confirmed {
+    let origin = |state| folders.iter().find_map(|(_, it)| it.restored_from.filter(|_| it.state == state));
+    let marked: BTreeSet<_> = folders.iter().filter(|(_, it)| it.confirmed).map(|(_, it)| it.state).collect();
+    marked.into_iter().map(|state| (state, origin(state))).collect()
+}
+
+fn choose(confirmed: &Confirmed, wanted: Option<StateId>) -> Result<StateId> {
     match wanted {
         None => newest(confirmed).ok_or_else(|| Error::Failed("no node has a confirmed checkpoint".into())),
-        Some(state) if confirmed.contains(&state) => Ok(state),
+        Some(state) if confirmed.contains_key(&state) => Ok(state),
         Some(state) => {
             Err(Error::Failed(format!("no node has checkpoint {state}, only {}", names(confirmed))))
         }
     }
 }
 
-fn names(states: &BTreeSet<StateId>) -> String {
-    format!("{:?}", states.iter().map(StateId::to_string).collect::<Vec<_>>())
+fn names(states: &Confirmed) -> String {
+    format!("{:?}", states.keys().map(StateId::to_string).collect::<Vec<_>>())
 }
 
 /// Takes the copy whose node has the fewest shards to read so far.
@@ -123,9 +145,10 @@ fn take_least_busy<'a>(
     Some(copies.swap_remove(index))
 }
 
-/// The folders that the members find. One that trails and is silent is noted in `damage`.
+/// The folders that `nodes` find. One that is silent, and no active member, is noted in `damage`.
 fn list(
     client: &mut Client,
+    nodes: &[SocketAddr],
     from: &[PathBuf],
     damage: &mut BTreeSet<String>,
     observe: &mut dyn FnMut(Progress),
@@ -134,12 +157,12 @@ fn list(
     if let Some(path) = from.iter().find(|path| path.to_str().is_none()) {
         return Err(Error::Invalid(format!("{} is not UTF-8", path.display())));
     }
-    let nodes: Vec<_> = client.description().map.members.iter().map(|member| member.address).collect();
     let jobs = nodes.iter().map(|&address| (address, Job::List(from.clone())));
     let (mut found, mut unseen) = (Vec::new(), from.clone());
     let results = jobs::run_jobs(client, "listing", jobs, &|_| true, observe)?;
-    let map = &client.description().map;
-    if results.absent.iter().any(|&(address, _)| jobs::is_active(map, address)) {
+    let is_active =
+        |address| client.description_or_addresses().is_ok_and(|it| jobs::is_active(&it.map, address));
+    if results.absent.iter().any(|&(address, _)| is_active(address)) {
         return Err(results.shortage("an active member has not said which checkpoints it has"));
     }
     damage.extend(results.absent.into_iter().map(|(_, reason)| reason));
@@ -156,10 +179,11 @@ fn list(
     }
 }
 
-/// Clocks only choose between clusters. Within one, the cuts say which is later.
-fn newest(states: &BTreeSet<StateId>) -> Option<StateId> {
-    let cluster = states.iter().max_by_key(|state| state.unix_milliseconds)?.cluster;
-    states.iter().filter(|state| state.cluster == cluster).max_by_key(|state| state.cut).copied()
+/// Never one that another has come of. Among the rest the names tell, since each ranks after all that were on its
+/// nodes' disks. Earlier builds named a checkpoint by the clock alone.
+fn newest(states: &Confirmed) -> Option<StateId> {
+    let is_last = |state: StateId| !states.iter().any(|(&later, &origin)| state.precedes(later, origin));
+    states.keys().copied().max_by_key(|&state| (is_last(state), state))
 }
 
 fn by_node<'a>(copies: impl Iterator<Item = (ShardId, Copy<'a>)>) -> BTreeMap<SocketAddr, Vec<Part>> {
@@ -172,4 +196,16 @@ fn by_node<'a>(copies: impl Iterator<Item = (ShardId, Copy<'a>)>) -> BTreeMap<So
         }
     }
     nodes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_checkpoint_that_an_earlier_build_named_by_a_fast_clock_yields_to_its_descendant() {
+        let [first, second]: [StateId; 2] =
+            ["9000-000000000000000a-1-70", "5000-000000000000000b-1-3"].map(|name| name.parse().unwrap());
+        assert_eq!(newest(&[(first, None), (second, Some(first))].into()), Some(second));
+    }
 }

@@ -2,13 +2,16 @@
 
 use std::fmt::Debug;
 use std::fs;
+use std::panic::{self, AssertUnwindSafe};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::thread;
 use std::time::Duration;
 
 use farline::{Client, Completion, Outcome, Schema, Table, Type, Update};
-use farline_protocol::map::Map;
+use farline_admin::Progress;
+use farline_config::ClusterName;
+use farline_protocol::map::{Configuration, Map};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -59,6 +62,19 @@ pub fn is_full(report: &Value) -> bool {
     report["short_shards"] == 0 && report["absent"].as_array().unwrap().is_empty()
 }
 
+/// Runs `work`, and ends it as a signal would once it has reached `stage`.
+#[track_caller]
+pub fn interrupt<T: Debug>(stage: &str, work: impl FnOnce(&mut dyn FnMut(Progress)) -> T) {
+    let ended = panic::catch_unwind(AssertUnwindSafe(|| {
+        work(&mut |progress| {
+            if progress.stage == stage {
+                panic::resume_unwind(Box::new("interrupted"));
+            }
+        })
+    }));
+    assert!(ended.is_err(), "it never got as far as {stage}: {ended:?}");
+}
+
 fn tables(client: &mut Client) -> [Table; 2] {
     ["narrow", "wide"].map(|name| client.open_table(name).unwrap())
 }
@@ -85,6 +101,11 @@ impl Lab {
 
     pub fn map(&self) -> Map {
         common::map(&self.name())
+    }
+
+    pub fn has_map(&self) -> bool {
+        let (_, bytes) = self.name().parse::<ClusterName>().unwrap().config_store().read().unwrap().unwrap();
+        Configuration::from_stored(&bytes).unwrap().map().is_some()
     }
 
     /// Runs a checkpoint or a verification until its report `is_full`. One that is not fails the test, unless it

@@ -2,7 +2,11 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod giving_up;
 mod lab;
+mod melee;
+mod overlapping;
+mod ranking;
 mod replicas;
 mod restoring;
 mod saving;

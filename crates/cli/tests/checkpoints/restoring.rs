@@ -6,7 +6,7 @@ use std::process::{Child, Stdio};
 use std::time::Duration;
 
 use farline::{Client, Error, Options};
-use farline_admin::{Admin, Restore};
+use farline_admin::{Admin, Progress, Restore};
 use farline_protocol::model::ids::ShardId;
 use rustix::process::Signal;
 
@@ -88,7 +88,7 @@ fn a_cluster_that_serves_or_could_recover_is_not_given_up_unforced() {
 }
 
 /// As on real machines, where nothing clears the configuration store.
-fn restart(lab: &Lab, node: usize, arguments: &str) -> Child {
+pub fn restart(lab: &Lab, node: usize, arguments: &str) -> Child {
     let mut command = lab.farline(&format!("node --agent-threads 1 --machine again-{node} {arguments}"));
     command
         .arg("--data")
@@ -130,6 +130,30 @@ fn after_a_power_cut_the_nodes_wait_until_a_restore_bootstraps_the_cluster_anew(
 
     lab.cut_power();
     nodes.into_iter().for_each(|mut node| _ = node.wait());
+}
+
+#[test]
+fn a_restore_finds_the_checkpoint_on_nodes_that_the_first_map_did_not_wait_for() {
+    let lab = Lab::new(3);
+    let (name, old_map) = (lab.full_checkpoint(), lab.map());
+    lab.cut_power();
+    fs::rename(lab.disk(0), lab.sandbox.path("disk-3")).unwrap();
+    let listen = |node: usize| format!("--nodes 3 --listen {}", old_map.members[node].address);
+    let mut nodes = Vec::from([0, 1, 2].map(|node| restart(&lab, node, &listen(node))));
+    let start_late = |progress: Progress| {
+        if progress.stage == "bootstrapping" {
+            wait_until("the first map is drawn", || lab.has_map());
+            let mut node = lab.farline("node --agent-threads 1 --machine late --nodes 3 --data disk-3");
+            nodes.push(node.stderr(fs::File::create(lab.sandbox.path("log")).unwrap()).spawn().unwrap());
+            wait_until("it knows whom to apply to", || {
+                fs::read_to_string(lab.sandbox.path("log")).unwrap().contains("a map has opened")
+            });
+        }
+    };
+    let restored = farline_admin::restore(&lab.name(), &Restore::default(), start_late);
+    lab.cut_power();
+    nodes.into_iter().for_each(|mut node| _ = node.wait());
+    assert_eq!(restored.unwrap().checkpoint, name);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! A node that marks its folder after the checkpoint has gone on without it.
+//! A node that marks its folder after the checkpoint has gone on without it, or never.
 
 use std::fs;
 
@@ -8,8 +8,8 @@ use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::{Job, JobResult, Progress};
 use farline_protocol::wire::message::{Request, Response};
 
-use crate::common::wait_until;
-use crate::lab::Lab;
+use crate::common::{succeed, wait_until};
+use crate::lab::{Lab, interrupt};
 use crate::trailing::{checkpoint_without, member};
 
 /// Takes a checkpoint that node 2 marks too late. Whether a node that wakes still sees the request is a race, so
@@ -51,4 +51,27 @@ fn a_folder_that_was_marked_late_stays_if_a_counted_copy_is_damaged() {
     fs::write(&records, bytes).unwrap();
     let second = checkpoint_marked_late(&lab);
     assert_eq!(folders(&lab, 2), [first, second]);
+}
+
+#[test]
+fn a_folder_that_was_never_marked_stays_while_it_is_the_last_good_copy() {
+    let lab = Lab::new(3);
+    let (first, before) = (lab.full_checkpoint(), lab.contents());
+    fs::remove_file(lab.file(2, &first, "confirmed")).unwrap();
+    [0, 1].into_iter().for_each(|node| fs::write(lab.file(node, &first, "records"), []).unwrap());
+    interrupt("confirming", |observe| lab.client().checkpoint(observe));
+    lab.cut_power();
+    lab.up(3);
+    succeed(&mut lab.farline("restore"));
+    assert!(lab.contents() == before);
+}
+
+#[test]
+fn checkpoints_that_were_saved_and_never_confirmed_do_not_pile_up() {
+    let lab = Lab::new(3);
+    lab.full_checkpoint();
+    for _ in 0..3 {
+        interrupt("confirming", |observe| lab.client().checkpoint(observe));
+        (0..3).for_each(|node| assert_eq!(lab.folders(node).len(), 2));
+    }
 }

@@ -282,3 +282,11 @@ pub fn complete(client: &mut Client, count: usize) -> Vec<Completion> {
     }
     completions
 }
+
+/// The library that makes a process see another time of day.
+pub fn libfaketime() -> PathBuf {
+    let folders = fs::read_dir("/usr/lib").unwrap().flatten().map(|entry| entry.path());
+    let mut candidates =
+        folders.chain(["/usr/lib64".into()]).map(|folder| folder.join("faketime/libfaketimeMT.so.1"));
+    candidates.find(|path| path.exists()).expect("libfaketime is installed (scripts/check does that)")
+}

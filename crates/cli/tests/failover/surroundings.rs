@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -15,21 +15,14 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::common::bench::{Run, number};
 use crate::common::{
-    FARLINE, Sandbox, SetOnDrop, calm_map, cluster, connect, has_stepped_aside_since, map, succeed,
-    wait_until,
+    FARLINE, Sandbox, SetOnDrop, calm_map, cluster, connect, has_stepped_aside_since, libfaketime, map,
+    succeed, wait_until,
 };
 use crate::rig::{
     active_pids, assert_replicas_agree, farline, finish_load, kill, pids, restart, share_processors,
     start_load, take_processors, wait_until_trails, wait_until_whole,
 };
 use crate::throttle::Throttle;
-
-fn libfaketime() -> PathBuf {
-    let folders = fs::read_dir("/usr/lib").unwrap().flatten().map(|entry| entry.path());
-    let mut candidates =
-        folders.chain(["/usr/lib64".into()]).map(|folder| folder.join("faketime/libfaketimeMT.so.1"));
-    candidates.find(|path| path.exists()).expect("libfaketime is installed (scripts/check does that)")
-}
 
 #[test]
 fn jumps_of_the_wall_clock_change_nothing_even_during_a_failover() {

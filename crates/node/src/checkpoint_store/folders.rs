@@ -3,11 +3,11 @@
 //! A folder is marked as confirmed only when every shard is synced, and the mark says on how many machines. A
 //! confirmed one is removed only when a later one is marked on as many. So a crash at any point leaves one that is
 //! good, and there is at most one for each number of copies. The exception is a folder that was marked too late to count,
-//! which the next checkpoint's client has removed.
+//! or not at all. Only the other nodes' folders show whether it is needed, so the next checkpoint's client decides.
 //!
 //! The mark's first line is the number of copies. Each further line is the id of a node that was not counted.
 
-use super::format::{CONFIRMED, Manifest};
+use super::format::{CONFIRMED, MANIFEST, Manifest, RECORDS, WITHHELD};
 use crate::predecessor;
 use anyhow::{Context, Result, ensure};
 use farline_protocol::map::COPIES;
@@ -61,9 +61,9 @@ impl DataDirectory {
         self.path.join(format!("{PREFIX}{state}"))
     }
 
-    /// Makes the folder of a new checkpoint, in the room of any that were never confirmed.
+    /// Makes the folder of a new checkpoint, in the room of any that were never finished.
     pub fn begin(&self, state: StateId) -> Result<PathBuf> {
-        self.remove(|_, folder| !is_confirmed(folder))?;
+        self.remove(|_, folder| !is_confirmed(folder) && !has(folder, MANIFEST))?;
         let folder = self.folder(state);
         DirBuilder::new()
             .mode(0o700)
@@ -83,10 +83,23 @@ impl DataDirectory {
         self.remove(|other, _| other == state)
     }
 
+    /// From now on the folder is marked only if it is already.
+    pub fn withhold(&self, state: StateId) -> Result<()> {
+        let (_lock, folder) = (self.lock(), self.folder(state));
+        if !folder.is_dir() || is_confirmed(&folder) {
+            return Ok(());
+        }
+        // A further name for the records needs no room, and the disk may be full.
+        fs::hard_link(folder.join(RECORDS), folder.join(WITHHELD))
+            .or_else(|_| private().create(true).open(folder.join(WITHHELD)).map(drop))
+            .with_context(|| format!("cannot write in {}", folder.display()))
+    }
+
     pub fn confirm(&self, state: StateId, copies: usize, uncounted: &[NodeId]) -> Result<()> {
         let ids: String = uncounted.iter().map(|node| format!("{}\n", node.0)).collect();
         let (_lock, folder) = (self.lock(), self.folder(state));
         Manifest::read(&folder)?;
+        ensure!(!has(&folder, WITHHELD), "another checkpoint has begun, and needs the room of this one");
         private()
             .create(true)
             .open(folder.join(CONFIRMED))
@@ -108,9 +121,9 @@ impl DataDirectory {
         }
         let restored_from = Manifest::read(&folder)?.restored_from;
         self.remove(|other, folder| {
-            let leads_to = |later: StateId| other.cluster == later.cluster && other.cut <= later.cut;
-            let is_earlier = other != state && (leads_to(state) || restored_from.is_some_and(leads_to));
-            is_earlier && marked_copies(folder) <= copies
+            // A checkpoint that went on without this folder's mark is short of a copy.
+            let its_copies = if is_confirmed(folder) { marked_copies(folder) } else { COPIES - 1 };
+            other.precedes(state, restored_from) && its_copies <= copies
         })
     }
 
@@ -128,9 +141,13 @@ impl DataDirectory {
     }
 }
 
-/// In doubt it is, since only what is not confirmed is removed lightly.
+/// In doubt it has, since only what lacks a file is removed lightly.
+fn has(folder: &Path, file: &str) -> bool {
+    folder.join(file).try_exists().unwrap_or(true)
+}
+
 fn is_confirmed(folder: &Path) -> bool {
-    folder.join(CONFIRMED).try_exists().unwrap_or(true)
+    has(folder, CONFIRMED)
 }
 
 /// In doubt a checkpoint has all its copies, so that only another such takes its place.
@@ -175,13 +192,22 @@ pub fn list(own: Option<&DataDirectory>, mut others: Vec<PathBuf>) -> Result<Job
     let mut found = Vec::new();
     for directory in directories {
         for (state, path) in folders(&directory)? {
-            let contents = Manifest::read(&path).and_then(|manifest| {
+            let manifest = Manifest::read(&path).and_then(|manifest| {
                 ensure!(manifest.state == state, "{} holds checkpoint {}", path.display(), manifest.state);
-                Ok(manifest.contents)
+                Ok(manifest)
             });
-            let contents = contents.map_err(|error| format!("{error:#}"));
+            let restored_from = manifest.as_ref().ok().and_then(|manifest| manifest.restored_from);
+            let contents = manifest.map(|manifest| manifest.contents).map_err(|error| format!("{error:#}"));
             let (copies, uncounted) = (marked_copies(&path), marked_uncounted(&path));
-            found.push(Folder { confirmed: is_confirmed(&path), copies, uncounted, path, state, contents });
+            found.push(Folder {
+                confirmed: is_confirmed(&path),
+                copies,
+                uncounted,
+                path,
+                state,
+                restored_from,
+                contents,
+            });
         }
     }
     Ok(JobResult::Listed { folders: found, directories: others })

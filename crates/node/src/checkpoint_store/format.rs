@@ -4,7 +4,8 @@
 //! records     blocks, end to end. A block holds records of one table and shard, in any order, each as
 //!             its id (8 bytes, little-endian) and its bytes. Records that are all zeros are left out.
 //! manifest    "farline checkpoint 1\n", a `Manifest` in postcard, and the BLAKE3 hash of both
-//! confirmed   empty: every node had synced its folder
+//! confirmed   the mark: every shard had been synced. `folders` says what is in it
+//! withheld    if it is there, a later checkpoint found no mark, and none may be made any more
 //! ```
 //!
 //! The manifest has each block's size and hash, so damage to a block costs that shard and no other.
@@ -20,6 +21,7 @@ use std::path::Path;
 pub const RECORDS: &str = "records";
 pub const MANIFEST: &str = "manifest";
 pub const CONFIRMED: &str = "confirmed";
+pub const WITHHELD: &str = "withheld";
 
 pub const ID_BYTES: usize = 8;
 pub const BLOCK_BYTES_MAX: usize = 1 << 20;

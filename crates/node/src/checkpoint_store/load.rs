@@ -57,7 +57,15 @@ fn wanted(parts: &[Part], tracker: &Tracker) -> Result<Vec<Wanted>> {
 /// The shards that are damaged, and how.
 pub fn check(parts: &[Part], tracker: &Tracker) -> Result<Vec<(ShardId, String)>> {
     let mut damaged = BTreeMap::new();
-    for wanted in wanted(parts, tracker)? {
+    let mut blocks = Vec::new();
+    for part in parts {
+        match wanted(std::slice::from_ref(part), tracker) {
+            Ok(found) => blocks.extend(found),
+            // It may have been removed since it was listed, and another copy will do.
+            Err(error) => damaged.extend(part.shards.iter().map(|&shard| (shard, format!("{error:#}")))),
+        }
+    }
+    for wanted in blocks {
         if let Err(error) = wanted.read() {
             damaged.entry(wanted.block.shard).or_insert_with(|| format!("{error:#}"));
         }

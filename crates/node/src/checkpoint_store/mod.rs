@@ -90,6 +90,7 @@ impl CheckpointStore {
                         required(data)?.supersede(state, copies, &uncounted)?
                     }
                     Job::Discard(state) => required(data)?.discard_even_if_confirmed(state)?,
+                    Job::Withhold(state) => required(data)?.withhold(state)?,
                     Job::List(others) => return folders::list(data.as_deref(), others),
                     Job::Check(parts) => return load::check(&parts, tracker).map(JobResult::Checked),
                     Job::Load { parts, tables } => load::load(&cluster, &parts, &tables, tracker)?,

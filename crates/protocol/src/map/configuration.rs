@@ -84,8 +84,11 @@ impl Opened {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Configuration {
-    /// The nodes that wait for the first map.
+    /// The nodes that wait for the first map, or that have answered a roll call.
     pub founders: Vec<Member>,
+    /// While the map has this epoch, nodes that are not in it add themselves to the founders. A restore asks for that,
+    /// in order to find the checkpoints on their disks before it gives the map up.
+    pub roll_call: Option<Epoch>,
     /// The last epoch that was proposed. It rises even if the cluster is bootstrapped anew.
     pub proposed: Epoch,
     /// Who proposed it.
@@ -98,6 +101,14 @@ impl Configuration {
     /// The last map that was opened.
     pub fn map(&self) -> Option<&Arc<Map>> {
         self.opened.as_ref().map(|opened| &opened.map)
+    }
+
+    /// The same with one more founder, who takes the place of any earlier process at its address.
+    pub(crate) fn with_founder(&self, founder: &Member) -> Configuration {
+        let mut configuration = self.clone();
+        configuration.founders.retain(|other| other.address != founder.address);
+        configuration.founders.push(founder.clone());
+        configuration
     }
 
     /// Makes the founders the members of a new cluster, whose number is drawn by the caller.

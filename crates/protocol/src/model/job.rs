@@ -16,10 +16,16 @@ pub const UNKNOWN_JOB: &str = "it missed the start, has restarted, or has too mu
 /// Why a node cannot begin a second scan.
 pub const ALREADY_SCANNING: &str = "another checkpoint or verification is under way";
 
+/// Why a node neither saves a checkpoint nor removes one.
+pub const RESTORING: &str = "the cluster has an unfinished restore; wait for that, or run it again";
+/// Why there is nothing to save. A checkpoint of nothing would pass for the newest at the next restore.
+pub const NO_TABLES: &str = "the cluster has no tables to save";
+
 /// Names one committed state, and the checkpoint that holds it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StateId {
-    /// When it was asked for, by the asker's clock. This only ranks the states of different clusters.
+    /// When it was asked for, by the asker's clock. But whatever that says, it is later than every checkpoint on the
+    /// members' disks, and than the one that the cluster was restored from. So it ranks the states of different clusters.
     pub unix_milliseconds: u64,
     /// The cluster, which has a new number whenever it is bootstrapped.
     pub cluster: u64,
@@ -27,6 +33,16 @@ pub struct StateId {
     pub epoch: Epoch,
     /// The last cut in it.
     pub cut: CutNumber,
+}
+
+impl StateId {
+    /// Whether `later` came of this state, given what its cluster had been `restored_from`. No state precedes itself,
+    /// and no two each other, though an epoch that makes no cuts may have several with one cut.
+    pub fn precedes(self, later: StateId, restored_from: Option<StateId>) -> bool {
+        let rank = |state: StateId| (state.cut, state.epoch, state.unix_milliseconds);
+        let leads_to = |other: StateId| self.cluster == other.cluster && rank(self) <= rank(other);
+        self != later && (leads_to(later) || restored_from.is_some_and(leads_to))
+    }
 }
 
 impl fmt::Display for StateId {
@@ -64,6 +80,38 @@ pub struct ScanCommand {
     pub unix_milliseconds: u64,
 }
 
+/// Replaces all tables with empty ones, in one cut, for a checkpoint to be loaded into.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RestoreCommand {
+    /// Drawn for each run of the command.
+    pub attempt: JobId,
+    /// The cluster that it is meant for.
+    pub cluster: u64,
+    /// How many changes of tables its client knew of when it set out. It yields to any restore that has begun since.
+    pub table_changes: u64,
+    /// Whether any table may go. Otherwise only those may that an earlier restore has left unfinished.
+    pub force: bool,
+    /// The checkpoint's tables.
+    pub tables: Vec<TableSpec>,
+}
+
+impl RestoreCommand {
+    /// How the name of a table begins while it is being restored.
+    pub const PREFIX: &str = "unfinished-restore-";
+
+    /// The name that a table has until it is whole.
+    pub fn passing_name(&self, index: usize) -> String {
+        format!("{}{:016x}-{index}", Self::PREFIX, self.attempt.0)
+    }
+
+    /// Why it is refused without [`force`](Self::force).
+    pub fn refusal(table_name: &str) -> String {
+        format!(
+            "the cluster is serving, and has table {table_name:?}; only a forced restore drops its tables"
+        )
+    }
+}
+
 /// What a client can start on one node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Job {
@@ -87,6 +135,8 @@ pub enum Job {
     },
     /// Remove this node's folder of a checkpoint, marked or not. It is not among the checkpoint's copies.
     Discard(StateId),
+    /// Never mark this checkpoint, unless that has been done. If no node has, its folders can then go.
+    Withhold(StateId),
     /// Find the checkpoints in the node's data directory and in these.
     List(Vec<PathBuf>),
     /// Compare shards with their checksums.
@@ -98,6 +148,13 @@ pub enum Job {
         /// The table to load into, for each table of the checkpoint.
         tables: Vec<String>,
     },
+}
+
+impl Job {
+    /// Whether it may remove files that a restore is reading, or needs when it is run again.
+    pub(crate) fn removes_checkpoints(&self) -> bool {
+        matches!(self, Job::Supersede { .. } | Job::Discard(_))
+    }
 }
 
 /// Some shards in one node's folder of a checkpoint.
@@ -178,6 +235,8 @@ pub struct Folder {
     pub copies: usize,
     /// The nodes that were asked to mark the checkpoint and did not answer, so that it does not count on them.
     pub uncounted: Vec<NodeId>,
+    /// The checkpoint that its cluster had been restored from, if there was one and the manifest can be read.
+    pub restored_from: Option<StateId>,
     /// What it holds, or why that is not known.
     #[serde(with = "ContentsOrReason")]
     pub contents: Result<Contents, String>,

@@ -52,6 +52,8 @@ pub enum Event {
     Pin(Pin),
     /// Every node scans the state after this cut.
     Scan(ScanCommand),
+    /// A restore has begun, and is to fill these tables. The same cut drops the old ones, and creates these.
+    Restoring(JobId, Vec<TableId>),
     /// These tables hold the whole of this checkpoint, and take these names.
     Restored(StateId, Vec<(TableId, String)>),
     /// This cut carries out this order, so no later one may.
@@ -80,6 +82,19 @@ pub struct Cut {
     pub events: Vec<Event>,
 }
 
+/// A restore that has taken the place of the tables.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restoration {
+    /// Which run of the command it is.
+    pub attempt: JobId,
+    /// What [`Metadata::table_changes`] was once it had begun.
+    pub began: u64,
+    /// The tables that it fills.
+    pub tables: Vec<TableId>,
+    /// Whether they are whole, and have their real names.
+    pub is_finished: bool,
+}
+
 /// What the cuts so far add up to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
@@ -100,6 +115,8 @@ pub struct Metadata {
     pub departed: Departed,
     /// The checkpoint that the cluster was last restored from.
     pub restored_from: Option<StateId>,
+    /// The last restore that has begun.
+    pub last_restore: Option<Box<Restoration>>,
     /// For each table, the last cut after which its state was pinned.
     pub pinned: BTreeMap<TableId, CutNumber>,
     /// The last scan that was asked for. Its client may ask again after a change of map.
@@ -121,6 +138,7 @@ impl Metadata {
             next_incarnation: Incarnation(1),
             departed: Departed::default(),
             restored_from: None,
+            last_restore: None,
             pinned: BTreeMap::new(),
             last_scan: None,
             orders: RecentOrders::default(),
@@ -159,7 +177,18 @@ impl Metadata {
 
     /// The memory that one replica of one shard takes, over all tables.
     pub fn shard_bytes(&self) -> u64 {
-        self.tables.values().map(|entry| entry.shape.shard_bytes()).sum()
+        self.tables.values().map(|entry| entry.shape.shard_bytes()).fold(0, u64::saturating_add)
+    }
+
+    /// Whether a table is one that a restore has yet to finish.
+    pub fn is_unfinished(&self, table: TableId) -> bool {
+        self.last_restore.as_ref().is_some_and(|it| !it.is_finished && it.tables.contains(&table))
+    }
+
+    /// Whether a restore is under way, or was cut short. An operator who drops all its tables has given it up.
+    pub fn is_restoring(&self) -> bool {
+        let unfinished = self.last_restore.iter().filter(|it| !it.is_finished);
+        unfinished.flat_map(|it| &it.tables).any(|table| self.tables.contains_key(table))
     }
 
     /// The writer id of an incarnation that still has one.
@@ -224,7 +253,14 @@ impl Metadata {
                 self.pinned.remove(table);
                 self.table_changes += u64::from(self.tables.remove(table).is_some());
             }
+            &Event::Restoring(attempt, ref tables) => {
+                self.table_changes += 1;
+                let (began, tables) = (self.table_changes, tables.clone());
+                self.last_restore =
+                    Some(Box::new(Restoration { attempt, began, tables, is_finished: false }));
+            }
             Event::Restored(state, names) => {
+                self.last_restore.iter_mut().for_each(|restore| restore.is_finished = true);
                 for (table, name) in names {
                     let entry = self.tables.get_mut(table).expect("only a table that exists is renamed");
                     let entry = Arc::make_mut(entry);

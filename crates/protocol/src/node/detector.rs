@@ -19,6 +19,7 @@ use crate::wire::message::{self, Probe, Request, Response, Status};
 use crate::wire::tags::{self, Label};
 use farline_verbs::rules::Rule;
 use farline_verbs::{Fault, Outbox};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -260,6 +261,16 @@ impl FailureDetector {
         };
         let members = self.nodes[..self.map.members.len()].iter().zip(&self.probes.gauges);
         members.filter(is_unreachable).map(|(observed, _)| observed.member.id)
+    }
+
+    /// The members at whose addresses nothing listens, as far as this node can tell.
+    pub fn refusing(&self) -> impl Iterator<Item = NodeId> {
+        let members = self.nodes[..self.map.members.len()].iter();
+        members.filter(|observed| observed.is_refusing).map(|observed| observed.member.id)
+    }
+
+    pub fn applicants(&self) -> impl Iterator<Item = SocketAddr> {
+        self.nodes[self.map.members.len()..].iter().map(|observed| observed.member.address)
     }
 
     /// A complaint of a member outlasts its pause, and then says nothing about the link.

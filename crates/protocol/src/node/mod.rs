@@ -25,6 +25,8 @@ use crate::Time;
 use crate::map::{Configuration, Member};
 use crate::model::activity::{Activity, Totals};
 use crate::model::ids::{CutNumber, Epoch};
+use crate::model::job::{Progress, RESTORING};
+use crate::model::metadata::Metadata;
 use crate::model::table::Place;
 use crate::wire::message::{self, BOOTSTRAPPED_ANEW, Command, Rejection, Request, Response};
 use crate::wire::tags;
@@ -184,6 +186,11 @@ impl Node {
             Request::Report => {
                 shared.effects.push_back(Effect::Report(rpc));
                 return Ok(None);
+            }
+            Request::Job(_, Some(job))
+                if job.removes_checkpoints() && replica.metadata().is_some_and(Metadata::is_restoring) =>
+            {
+                Response::Job(Progress::Over(Err(RESTORING.into())))
             }
             Request::Job(id, job) => {
                 shared.effects.push_back(Effect::Job(rpc, id, job));

@@ -1,7 +1,7 @@
 //! The tables' memory on one node, and the snapshot scan that may be going over it.
 
 use crate::model::ids::{CutNumber, ShardId, TableId};
-use crate::model::job::{ALREADY_SCANNING, ScanCommand, StateId};
+use crate::model::job::{ALREADY_SCANNING, NO_TABLES, RESTORING, ScanCommand, StateId};
 use crate::model::metadata::Metadata;
 use crate::model::table::Shape;
 use crate::node::context::{Effect, Role, Shared};
@@ -171,11 +171,16 @@ impl Tables {
         let damaged = metadata.tables.values().zip(&lost).find(|(_, tails)| !tails.is_empty());
         let scan = if self.handover().is_some_and(|handover| !handover.has_ended()) {
             Err(ALREADY_SCANNING.into())
+        } else if command.save && metadata.is_restoring() {
+            Err(RESTORING.into())
+        } else if command.save && metadata.tables.is_empty() {
+            Err(NO_TABLES.into())
         } else if let Some((entry, _)) = damaged.filter(|_| command.save) {
             // A restore would bring them back as zeros, and the checkpoint before may be all that has them.
             Err(format!("table {:?} has lost records, and must be dropped first", entry.spec.name))
         } else {
-            let (map, unix_milliseconds) = (&role.map, command.unix_milliseconds);
+            let earliest = metadata.restored_from.map_or(0, |it| it.unix_milliseconds.saturating_add(1));
+            let (map, unix_milliseconds) = (&role.map, command.unix_milliseconds.max(earliest));
             let state =
                 StateId { unix_milliseconds, cluster: map.cluster, epoch: map.epoch, cut: metadata.cut };
             let shards = map.shard_ids().filter(|&shard| role.duty(shard).serves);

@@ -186,9 +186,12 @@ impl Metadata {
             Event::Restored(_, ref names) => names.iter().all(|(table, _)| {
                 exists.get(table).copied().unwrap_or_else(|| self.tables.contains_key(table))
             }),
-            Event::Decided(..) | Event::Forget(_) | Event::Pin(_) | Event::Scan(_) | Event::Ordered(_) => {
-                true
-            }
+            Event::Restoring(..)
+            | Event::Decided(..)
+            | Event::Forget(_)
+            | Event::Pin(_)
+            | Event::Scan(_)
+            | Event::Ordered(_) => true,
         };
         cut.number == self.cut.next() && advances_are_sound && cut.events.iter().all(can_happen)
     }

@@ -3,7 +3,7 @@
 use crate::map::{Floors, Inventory, Map, Member, Opened};
 use crate::model::activity::Activity;
 use crate::model::ids::{CutNumber, Epoch, Incarnation, JobId, NodeId, OrderId, ShardId, TableId, WriterId};
-use crate::model::job::{Job, Progress, ScanCommand, StateId};
+use crate::model::job::{Job, Progress, RestoreCommand, ScanCommand, StateId};
 use crate::model::metadata::{Cut, Metadata, Pin};
 use crate::model::session_outcome::SessionOutcome;
 use crate::model::table::{TableEntry, TableSpec};
@@ -126,6 +126,8 @@ pub enum Command {
     Drop(TableId),
     /// Have every node scan over the present state.
     Scan(ScanCommand),
+    /// Begin a restore.
+    Restore(RestoreCommand),
     /// Give the tables that a checkpoint has been loaded into their names, all at once.
     Restored(StateId, Vec<(TableId, String)>),
     /// Give this writer a writer id.
@@ -293,6 +295,10 @@ pub struct Status {
     pub log_percent: u64,
     /// The members that it, or a client on its machine, cannot reach.
     pub unreachable: Vec<NodeId>,
+    /// The members whose addresses refuse its probes.
+    pub refusing: Vec<NodeId>,
+    /// The nodes that have asked it to become members.
+    pub applicants: Vec<SocketAddr>,
     /// Whether it is touching fresh memory.
     pub is_prefaulting: bool,
     /// Whether it is a monitor that wants a new map.

@@ -4,6 +4,7 @@
 //! seldom, and are told of the first map by the node that draws it.
 
 use super::store::ConfigStore;
+use crate::Time;
 use crate::node::context::Shared;
 use crate::timing::{BOOTSTRAP_SPACING, PROBE_INTERVAL};
 use std::time::Duration;
@@ -22,11 +23,12 @@ pub struct Bootstrap {
     founders: usize,
     /// Whether the store's next response is to this node's attempt to become a founder.
     is_enrolling: bool,
+    next_answer: Time,
 }
 
 impl Bootstrap {
     pub fn new(founders: usize) -> Bootstrap {
-        Bootstrap { founders, is_enrolling: false }
+        Bootstrap { founders, is_enrolling: false, next_answer: Time::ZERO }
     }
 
     /// How many founders there are beyond those that need no pacing.
@@ -50,15 +52,26 @@ impl Bootstrap {
             store.next_poll = shared.now + stagger(shared, rivals);
             return;
         }
-        let mut configuration = store.known.clone();
-        // An earlier process at this address is gone.
-        configuration.founders.retain(|founder| founder.address != shared.me.address);
-        configuration.founders.push(shared.me.clone());
+        let mut configuration = store.known.with_founder(&shared.me);
         if configuration.founders.len() >= self.founders {
             configuration.open_first_map(shared.random.u64(..));
         }
         self.is_enrolling = true;
         store.swap(shared, configuration);
+    }
+
+    /// Makes this node known to a restore that has asked, unless the map leads to its address.
+    pub fn answer_roll_call(&mut self, shared: &mut Shared, store: &mut ConfigStore) {
+        let known = &store.known;
+        let is_asked = known.map().is_some_and(|map| {
+            known.roll_call == Some(map.epoch) && map.members.iter().all(|it| it.address != shared.me.address)
+        });
+        let has_answered = || known.founders.iter().any(|founder| founder.id == shared.me.id);
+        if is_asked && !has_answered() && shared.now >= self.next_answer && store.can_swap(shared.now) {
+            self.next_answer = shared.now + PROBE_INTERVAL + stagger(shared, self.crowd());
+            let configuration = known.with_founder(&shared.me);
+            store.swap(shared, configuration);
+        }
     }
 
     /// The store holds a map. Returns whether this node may be the one that drew it.

@@ -114,6 +114,8 @@ impl Reconfiguration {
                 .iter()
                 .flat_map(|detector| detector.unreachable(shared.clock.now, shared.me.id))
                 .collect(),
+            refusing: self.detector.iter().flat_map(FailureDetector::refusing).collect(),
+            applicants: self.detector.iter().flat_map(FailureDetector::applicants).collect(),
             is_prefaulting: shared.prefaulting,
             wants_change: self.wanting_since.is_some() || self.obstacle.is_some(),
             is_proposing: self.is_proposing,
@@ -302,6 +304,7 @@ impl Reconfiguration {
         let is_witness = me.is_some_and(|me| map.witnesses().contains(&me));
         // An applicant proposes nothing. But after a power cut there is nobody else to say what the cluster waits for.
         self.is_monitor = is_witness || self.proposal.is_some() || now >= self.probed_at + SILENCE_LIMIT;
+        self.bootstrap.answer_roll_call(shared, &mut self.store);
         if me.is_none() || (!self.is_monitor && self.obstacle.is_some()) {
             self.store.poll(shared, POLL_INTERVAL);
         }

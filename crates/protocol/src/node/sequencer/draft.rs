@@ -1,8 +1,8 @@
 //! What goes in the next cut: ready batches, the combiner's outcomes, evictions, and clients' orders.
 
-use super::{OpenCut, Owed, Sequencer, Watched, tables};
+use super::{OpenCut, Owed, Sequencer, Watched, restore, tables};
 use crate::model::activity::{Eviction, Statistics, Totals};
-use crate::model::ids::{BatchNumber, Incarnation, WriterId};
+use crate::model::ids::{BatchNumber, Incarnation, TableId, WriterId};
 use crate::model::limits::{BATCHES_IN_FLIGHT, COMBINER_ID, WRITERS_MAX};
 use crate::model::metadata::{Advance, Cut, Event, Pin};
 use crate::model::update::Outcome;
@@ -161,7 +161,7 @@ impl Sequencer {
         match *command {
             Command::Describe => {}
             // Joining tells a writer the outcome of its last updates, which acknowledges them.
-            Command::Create(_) | Command::Join { .. } if !role.takes_updates => {
+            Command::Create(_) | Command::Restore(_) | Command::Join { .. } if !role.takes_updates => {
                 return Err(Response::NotNow(TOO_FEW_MACHINES.into()).into());
             }
             Command::Drop(_) | Command::Restored(..) if !role.map.makes_cuts() => {
@@ -186,28 +186,48 @@ impl Sequencer {
                 }
             }
             Command::Drop(table) if self.metadata.tables.contains_key(&table) => {
-                // An update that only adds to counters would never notice that its table is gone.
-                while let Some((&writer_id, _)) = self.writers.first_key_value() {
-                    self.evict(shared, cut, writer_id, Eviction::TableDropped);
-                }
-                if self.combiner.owes(|_| true) {
+                if !self.drop_tables(shared, cut, vec![table]) {
                     return Ok(None);
                 }
-                self.combiner.forget_table(table);
-                self.record(cut, Event::Drop(table));
             }
             Command::Drop(_) => {}
             Command::Scan(scan) if self.metadata.last_scan == Some(scan.job) => {}
             // Until a cut has closed, some replica may still be catching up.
             Command::Scan(_) if self.closed.is_none() && role.map.makes_cuts() => return Ok(None),
             Command::Scan(scan) => self.record(cut, Event::Scan(scan)),
+            Command::Restore(ref command) => {
+                let begun = restore::begin(&role.map, &self.metadata, command).map_err(Response::Rejected)?;
+                if let Some(events) = begun {
+                    if !self.drop_tables(shared, cut, self.metadata.tables.keys().copied().collect()) {
+                        return Ok(None);
+                    }
+                    events.into_iter().for_each(|event| self.record(cut, event));
+                }
+            }
             Command::Restored(state, ref names) => {
-                tables::admit_names(&self.metadata, names).map_err(Response::Rejected)?;
-                self.record(cut, Event::Restored(state, names.clone()));
+                if restore::end(&self.metadata, names).map_err(Response::Rejected)? {
+                    self.record(cut, Event::Restored(state, names.clone()));
+                }
             }
             Command::Join { previous, forget, .. } => return self.join(shared, cut, previous, forget),
         }
         Ok(Some(Owed::ClientMetadata))
+    }
+
+    /// Drops all of `tables`, or else none yet, and returns which.
+    fn drop_tables(&mut self, shared: &mut Shared, cut: &mut Cut, tables: Vec<TableId>) -> bool {
+        // An update that only adds to counters would never notice that its table is gone.
+        while let Some((&writer_id, _)) = self.writers.first_key_value() {
+            self.evict(shared, cut, writer_id, Eviction::TableDropped);
+        }
+        if self.combiner.owes(|_| true) {
+            return false;
+        }
+        for table in tables {
+            self.combiner.forget_table(table);
+            self.record(cut, Event::Drop(table));
+        }
+        true
     }
 
     /// Evicts the writer's `previous` incarnation, and gives it a writer id as a new one.
@@ -223,7 +243,10 @@ impl Sequencer {
         }
         // Its account is not final while the combiner has decisions on their way to a cut. And a
         // writer that joins before a table goes would only be evicted again.
-        let dropping = self.commands.iter().any(|(_, command, _)| matches!(command, Command::Drop(_)));
+        let dropping = self
+            .commands
+            .iter()
+            .any(|(_, command, _)| matches!(command, Command::Drop(_) | Command::Restore(_)));
         if self.combiner.owes(|writer| Some(writer) == previous) || dropping {
             return Ok(None);
         }

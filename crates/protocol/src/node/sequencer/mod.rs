@@ -6,6 +6,7 @@
 
 mod draft;
 mod evictions;
+mod restore;
 mod tables;
 mod tickets;
 

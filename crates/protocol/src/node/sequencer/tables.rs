@@ -17,9 +17,8 @@ const _: () =
 
 /// The table to create, or `None` if this very order has created it already.
 pub fn admit(map: &Map, metadata: &Metadata, spec: TableSpec) -> Result<Option<TableEntry>, Rejection> {
+    check(&spec)?;
     let name = &spec.name;
-    schema::check_name("table", name).map_err(Rejection::Invalid)?;
-    spec.schema.check().map_err(|reason| Rejection::Invalid(format!("table {name:?}: {reason}")))?;
     if let Some(entry) = metadata.tables.values().find(|entry| entry.spec.name == *name) {
         return if entry.spec == spec { Ok(None) } else { Err(Rejection::TableExists(spec.name)) };
     }
@@ -28,27 +27,17 @@ pub fn admit(map: &Map, metadata: &Metadata, spec: TableSpec) -> Result<Option<T
             "table {name:?}: the cluster has {TABLES_MAX} tables already"
         )));
     }
-    if metadata.next_table == TableId(u32::MAX) {
-        return Err(Rejection::TooLarge(format!(
-            "table {name:?}: the cluster has used up its table ids, so restore a checkpoint into a new one"
-        )));
-    }
     if message::encode(&(&metadata.tables, &spec)).len() > SPECS_WORDS_MAX {
         return Err(Rejection::TooLarge(format!(
             "table {name:?}: the schemas of all tables together may take {} MiB",
             SPECS_WORDS_MAX >> 17
         )));
     }
-    let shape = Shape {
-        table: metadata.next_table,
-        record_bytes: spec.schema.record_bytes() as u16,
-        shard_bits: map.shard_bits(),
-        record_count: spec.record_count,
-    };
+    let entry @ TableEntry { shape, .. } = next_entry(map, metadata, spec.clone())?;
     let shard_bytes_in_use = metadata.shard_bytes();
     for (index, member) in map.indexes().zip(&map.members) {
         let shards = map.shards_of(index).count() as u64;
-        let free_bytes = member.memory_bytes.saturating_sub(shards * shard_bytes_in_use);
+        let free_bytes = member.memory_bytes.saturating_sub(shard_bytes_in_use.saturating_mul(shards));
         let needed_bytes = shape.shard_bytes().saturating_mul(shards);
         if needed_bytes > free_bytes {
             return Err(Rejection::TooLarge(format!(
@@ -59,7 +48,30 @@ pub fn admit(map: &Map, metadata: &Metadata, spec: TableSpec) -> Result<Option<T
             )));
         }
     }
-    Ok(Some(TableEntry { spec, shape, since: metadata.cut.next() }))
+    Ok(Some(entry))
+}
+
+/// Whether a table makes sense in any cluster.
+pub fn check(TableSpec { name, schema, .. }: &TableSpec) -> Result<(), Rejection> {
+    schema::check_name("table", name).map_err(Rejection::Invalid)?;
+    schema.check().map_err(|reason| Rejection::Invalid(format!("table {name:?}: {reason}")))
+}
+
+/// What a table that has been [checked](check) would be, if it were created next.
+pub fn next_entry(map: &Map, metadata: &Metadata, spec: TableSpec) -> Result<TableEntry, Rejection> {
+    if metadata.next_table == TableId(u32::MAX) {
+        return Err(Rejection::TooLarge(format!(
+            "table {:?}: the cluster has used up its table ids, so restore a checkpoint into a new one",
+            spec.name
+        )));
+    }
+    let shape = Shape {
+        table: metadata.next_table,
+        record_bytes: spec.schema.record_bytes() as u16,
+        shard_bits: map.shard_bits(),
+        record_count: spec.record_count,
+    };
+    Ok(TableEntry { spec, shape, since: metadata.cut.next() })
 }
 
 /// Whether these tables may take these names.

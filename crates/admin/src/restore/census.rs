@@ -1,0 +1,166 @@
+//! Finds out whether a cluster serves, and if it does not, which of its members may still hold records.
+//!
+//! A member has ended if another process answers at its address. Silence proves nothing, since it may be paused or cut
+//! off. Nor does a refusal that only this machine meets, which may be a firewall's: the nodes must be refused too,
+//! and be enough for a new cluster.
+
+use super::bootstrap::{self, BOOTSTRAP_TIMEOUT};
+use farline::rpc::{self, Rpc};
+use farline::{Client, Error, Options, Result, Route};
+use farline_protocol::map::{COPIES, Map, Member};
+use farline_protocol::model::ids::MemberIndex;
+use farline_protocol::timing::{POLL_INTERVAL, PROBE_INTERVAL, PROMISED_FAILOVER, SILENCE_LIMIT};
+use farline_protocol::wire::message::{Probe, Request, Response, Status};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
+use std::net::{SocketAddr, TcpStream};
+use std::time::{Duration, Instant};
+
+const RECOVERY_TIMEOUT: Duration = PROMISED_FAILOVER.saturating_mul(2);
+const KNOCK_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long the cluster has to answer, between two counts.
+const SERVICE_TIMEOUT: Duration = Duration::from_millis(500);
+/// When no further node has answered for so long, all are taken to have come.
+const QUIET: Duration = Duration::from_secs(3);
+
+pub enum Finding {
+    Serving,
+    Stalled {
+        /// The members that are not known to have ended. Without any, no record is left in any memory.
+        holders: Vec<SocketAddr>,
+        /// The nodes that a new cluster could be made of.
+        answering: Vec<SocketAddr>,
+        reason: String,
+    },
+}
+
+/// What was found at the members' addresses, and at those of other nodes.
+struct Count {
+    statuses: BTreeMap<SocketAddr, Status>,
+    refused: BTreeSet<SocketAddr>,
+}
+
+/// Through a relay, one node that does not answer would silence the probes of all.
+pub fn open(cluster: &str) -> Result<Client> {
+    rpc::open(cluster, Options { timeout: RECOVERY_TIMEOUT, route: Route::Direct, ..Options::default() })
+}
+
+/// `needs_all` says whether the nodes outside `map` must be found even if some member is alive.
+pub fn take(client: &mut Client, map: &Map, needs_all: bool) -> Result<Finding> {
+    let (started, mut config_store) = (Instant::now(), client.config_store());
+    let (mut outsiders, mut answering, mut changed) = (Vec::new(), Vec::new(), started);
+    // A cluster that serves is not kept waiting for the members that trail.
+    let mut stall = why_not_serving(client, POLL_INTERVAL)?;
+    while let Some(reason) = stall {
+        let count = Count::take(client, map, &outsiders)?;
+        let holders = map.members.iter().filter(|member| !count.has_ended(member));
+        let holders: Vec<_> = holders.map(|member| member.address).collect();
+        if !count.statuses.keys().eq(&answering) {
+            (answering, changed) = (count.statuses.keys().copied().collect(), Instant::now());
+        }
+        let has_survivor = map.members.iter().any(|member| count.answers_as(member) == Some(true));
+        let is_settled =
+            has_survivor && count.has_lost_a_shard(map) && (!needs_all || changed.elapsed() > QUIET);
+        // After a power cut, the nodes may still be starting.
+        let patience = if map.members.iter().all(|member| count.seems_gone(member)) {
+            BOOTSTRAP_TIMEOUT
+        } else {
+            RECOVERY_TIMEOUT
+        };
+        if holders.is_empty() || is_settled || (started.elapsed() > patience && changed.elapsed() > QUIET) {
+            return Ok(Finding::Stalled { holders, answering, reason });
+        }
+        stall = why_not_serving(client, SERVICE_TIMEOUT)?;
+        if stall.is_some() && (needs_all || !has_survivor) {
+            outsiders = bootstrap::call_the_roll(&mut config_store, map)?;
+        }
+    }
+    Ok(Finding::Serving)
+}
+
+/// Waits for the nodes that are about to join a cluster that serves, since it may need their disks and their memory.
+/// The first map has only as many as were waited for. Returns the nodes that have applied and are still not members.
+pub fn await_newcomers(client: &mut Client, is_new: bool) -> Result<Vec<SocketAddr>> {
+    let started = Instant::now();
+    loop {
+        client.tables()?;
+        let map = client.description().map.clone();
+        let sequencer = map.members[map.sequencer().index()].address;
+        let applicants = match client.ask_each([(sequencer, probe(&map))]).pop() {
+            Some(Ok(Response::Status(status))) if status.map == Some((map.cluster, map.epoch)) => {
+                Some(status.applicants)
+            }
+            _ => None,
+        };
+        let is_settled = !is_new || (started.elapsed() > SILENCE_LIMIT && !map.is_rebuilding());
+        if (is_settled && applicants.as_ref().is_some_and(Vec::is_empty))
+            || started.elapsed() > RECOVERY_TIMEOUT
+        {
+            return Ok(applicants.unwrap_or_default());
+        }
+        std::thread::sleep(PROBE_INTERVAL);
+    }
+}
+
+fn probe(map: &Map) -> Request {
+    Request::Probe(Probe { map: (map.cluster, map.epoch), is_witness: false, floors: None, obstacle: None })
+}
+
+fn why_not_serving(client: &mut Client, wait: Duration) -> Result<Option<String>> {
+    client.set_timeout(wait);
+    let tables = client.tables();
+    client.set_timeout(RECOVERY_TIMEOUT);
+    match tables {
+        Ok(_) => Ok(None),
+        Err(Error::TimedOut(reason)) => Ok(Some(reason)),
+        Err(other) => Err(other),
+    }
+}
+
+impl Count {
+    fn take(client: &mut Client, map: &Map, outsiders: &[SocketAddr]) -> Result<Count> {
+        let members = || map.members.iter().map(|member| member.address);
+        let refused = std::thread::scope(|scope| {
+            let knock = |address| scope.spawn(move || is_refused(address).then_some(address));
+            let knocks: Vec<_> = members().map(knock).collect();
+            knocks.into_iter().filter_map(|knock| knock.join().expect("it only connects")).collect()
+        });
+        let addresses: Vec<_> = members().chain(outsiders.iter().copied()).collect();
+        let responses = client.ask_each(addresses.iter().map(|&it| (it, probe(map))));
+        let mut statuses = BTreeMap::new();
+        for (address, response) in addresses.into_iter().zip(responses) {
+            match response {
+                Ok(Response::Status(status)) => _ = statuses.insert(address, status),
+                Err(denied @ Error::Connect { .. }) => return Err(denied),
+                _ => {}
+            }
+        }
+        Ok(Count { statuses, refused })
+    }
+
+    /// Whether it is the member that answers at its address, if anybody does.
+    fn answers_as(&self, member: &Member) -> Option<bool> {
+        self.statuses.get(&member.address).map(|status| status.member.id == member.id)
+    }
+
+    fn seems_gone(&self, member: &Member) -> bool {
+        self.answers_as(member).map_or(self.refused.contains(&member.address), |is_itself| !is_itself)
+    }
+
+    fn has_ended(&self, member: &Member) -> bool {
+        let all_are_refused = self.statuses.len() >= COPIES
+            && self.statuses.values().all(|it| it.refusing.contains(&member.id));
+        self.seems_gone(member) && (self.answers_as(member).is_some() || all_are_refused)
+    }
+
+    /// Whether it is of no use to wait for the cluster to recover by itself.
+    fn has_lost_a_shard(&self, map: &Map) -> bool {
+        let is_gone = |member: MemberIndex| self.seems_gone(&map.members[member.index()]);
+        map.shards.iter().any(|placement| placement.replicas().all(is_gone))
+    }
+}
+
+fn is_refused(address: SocketAddr) -> bool {
+    TcpStream::connect_timeout(&address, KNOCK_TIMEOUT)
+        .is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
+}

@@ -1,0 +1,95 @@
+//! A restore gives no record up unforced, and none before it has found what is to take its place.
+
+use std::fs;
+use std::process::{Child, Stdio};
+use std::thread;
+use std::time::Duration;
+
+use farline::rpc::Rpc;
+use farline::{Options, Schema, Type};
+use farline_config::ClusterName;
+use farline_protocol::model::ids::ShardId;
+use farline_protocol::wire::message::{Request, Response};
+use rustix::process::Signal;
+
+use crate::common::{calm_map, fail, signal, succeed, wait_until};
+use crate::lab::Lab;
+use crate::restoring::restart;
+
+/// Kills the nodes that have shard 0, and starts new ones with their disks, at other addresses.
+fn lose_a_shard(lab: &Lab) -> Vec<Child> {
+    let map = calm_map(&lab.name());
+    let holders = || map.placement(ShardId(0)).serving().iter().map(|member| &map.members[member.index()]);
+    holders().for_each(|member| signal(member.pid, Signal::STOP));
+    holders().for_each(|member| signal(member.pid, Signal::KILL));
+    let replace = |machine: &str| {
+        let node = machine.strip_prefix("local-").unwrap().parse().unwrap();
+        fs::rename(lab.disk(node), lab.sandbox.path(&format!("disk-{node}"))).unwrap();
+        restart(lab, node, "--nodes 5")
+    };
+    holders().map(|member| replace(&member.machine)).collect()
+}
+
+fn end(lab: &Lab, nodes: Vec<Child>) {
+    lab.cut_power();
+    nodes.into_iter().for_each(|mut node| _ = node.wait());
+}
+
+#[test]
+fn the_survivors_of_a_lost_shard_keep_their_records_through_a_restore_that_finds_no_checkpoint() {
+    let lab = Lab::new(5);
+    let (nodes, map) = (lose_a_shard(&lab), lab.map());
+    fail(&mut lab.farline("restore"), "farline salvage");
+    fail(&mut lab.farline("restore --force"), "no node has a confirmed checkpoint");
+    assert_eq!(lab.map().cluster, map.cluster);
+    let mut client = farline::rpc::open(&lab.name(), Options::default()).unwrap();
+    let reports = client.ask_each(map.members.iter().map(|member| (member.address, Request::Report)));
+    let has_records = |it: &&_| matches!(it, Ok(Response::Reported(it)) if it.activity.table_bytes > 0);
+    assert_eq!(reports.iter().filter(has_records).count(), 2);
+    end(&lab, nodes);
+}
+
+#[test]
+fn it_takes_force_to_give_survivors_up_for_a_checkpoint_that_nodes_outside_the_map_have() {
+    let lab = Lab::new(5);
+    lab.full_checkpoint();
+    let (before, nodes) = (lab.contents(), lose_a_shard(&lab));
+    fail(&mut lab.farline("restore"), "may still hold records");
+    succeed(&mut lab.farline("restore --force"));
+    assert!(lab.contents() == before);
+    end(&lab, nodes);
+}
+
+/// In place of a firewall, the configuration store names addresses at which nothing listens.
+#[test]
+fn a_cluster_is_not_taken_for_ended_because_it_refuses_the_machine_of_the_command() {
+    let lab = Lab::new(3);
+    lab.full_checkpoint();
+    let mut store = lab.name().parse::<ClusterName>().unwrap().config_store();
+    let mut written = None;
+    wait_until("the addresses are changed", || {
+        let (version, bytes) = store.read().unwrap().unwrap();
+        let changed = String::from_utf8(bytes).unwrap().replace("127.0.0.1:", "127.0.0.9:");
+        written = store.swap(Some(version), changed.as_bytes()).unwrap();
+        written.is_some()
+    });
+    let mut restore = lab.farline("restore").stderr(Stdio::null()).spawn().unwrap();
+    wait_until("it has acted on what it found", || {
+        store.read().unwrap().map(|(version, _)| version) != written || restore.try_wait().unwrap().is_some()
+    });
+    thread::sleep(Duration::from_secs(2));
+    restore.kill().and_then(|()| restore.wait()).unwrap();
+    assert!(lab.has_map(), "the map has been cleared");
+}
+
+#[test]
+fn a_checkpoint_that_does_not_fit_costs_no_table() {
+    let lab = Lab::new(3);
+    lab.full_checkpoint();
+    lab.cut_power();
+    succeed(&mut lab.farline("up --nodes 3 --memory 8MiB"));
+    let mut client = lab.client();
+    client.create_table("kept", &Schema::new().plain("value", Type::U64), 9).unwrap();
+    fail(&mut lab.farline("restore --force"), "cannot restore table \"wide\"");
+    client.open_table("kept").unwrap();
+}

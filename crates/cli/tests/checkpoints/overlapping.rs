@@ -1,0 +1,145 @@
+//! Restores and checkpoints that meet, each at the worst moment.
+
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::thread;
+
+use farline::rpc::Rpc;
+use farline::{Error, Schema, Type};
+use farline_admin::{Admin, Progress, Restore, restore};
+use farline_protocol::model::ids::JobId;
+use farline_protocol::model::job::{self, ScanCommand};
+use farline_protocol::wire::message::{Command, Request, Response};
+
+use crate::common::{SetOnDrop, fail, json, succeed, wait_until};
+use crate::lab::{Lab, create_tables, interrupt};
+
+fn forced() -> Restore {
+    Restore { force: true, ..Restore::default() }
+}
+
+/// An observer that runs `step` once, when a restore has checked its files.
+fn once_checked(step: impl FnOnce()) -> impl FnMut(Progress) {
+    let (mut step, mut has_begun) = (Some(step), false);
+    move |Progress { stage, done_bytes, total_bytes }| {
+        // The first report of a stage comes before its work.
+        if stage == "checking" && done_bytes == total_bytes && std::mem::replace(&mut has_begun, true) {
+            step.take().into_iter().for_each(|step| step());
+        }
+    }
+}
+
+#[test]
+fn the_cut_itself_refuses_to_save_half_a_restore() {
+    let lab = Lab::new(3);
+    let first = lab.full_checkpoint();
+    interrupt("loading", |observe| restore(&lab.name(), &forced(), observe));
+
+    // The order of a checkpoint that found the tables fit a moment ago.
+    let (mut client, job, mut outcome) = (lab.client(), JobId(7), None);
+    client.command(Command::Scan(ScanCommand { job, save: true, unix_milliseconds: 1 })).unwrap();
+    let map = client.description().map.clone();
+    wait_until("the scan is over", || {
+        let response =
+            client.ask(Some(map.members[map.sequencer().index()].address), &Request::Job(job, None));
+        if let Ok(Response::Job(job::Progress::Over(result))) = response {
+            outcome = Some(result.map(drop));
+        }
+        outcome.is_some()
+    });
+    assert!(outcome.unwrap().is_err_and(|reason| reason.contains("unfinished restore")));
+    (0..3).for_each(|node| assert_eq!(lab.folders(node), [first.as_str()]));
+}
+
+#[test]
+fn a_checkpoint_that_began_before_a_restore_leaves_it_its_files() {
+    let lab = Lab::new(3);
+    let (first, before) = (lab.full_checkpoint(), lab.contents());
+    lab.change_tables();
+    let mut order = Some(Restore { checkpoint: Some(first.clone()), ..forced() });
+    let begin_restore = |progress: Progress| {
+        if let Some(order) = order.take_if(|_| progress.stage == "tidying") {
+            interrupt("loading", |observe| restore(&lab.name(), &order, observe));
+        }
+    };
+    lab.client().checkpoint(begin_restore).unwrap();
+    succeed(&mut lab.farline(&format!("restore --checkpoint {first}")));
+    assert!(lab.contents() == before);
+}
+
+#[test]
+fn a_restore_takes_the_checkpoint_that_has_replaced_the_one_it_checked() {
+    let lab = Lab::new(3);
+    lab.full_checkpoint();
+    lab.change_tables();
+    let (after, mut second) = (lab.contents(), String::new());
+    let restored = restore(&lab.name(), &forced(), once_checked(|| second = lab.full_checkpoint()));
+    assert_eq!(restored.unwrap().checkpoint, second);
+    assert!(lab.contents() == after);
+}
+
+#[test]
+fn a_forced_restore_replaces_all_tables_in_one_cut() {
+    let lab = Lab::new(3);
+    let (mut client, schema) = (lab.client(), Schema::new().plain("value", Type::U64));
+    (0..30).for_each(|index| _ = client.create_table(&format!("small-{index}"), &schema, 9).unwrap());
+    lab.full_checkpoint();
+    let is_over = AtomicBool::new(false);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            let _end = SetOnDrop(&is_over);
+            succeed(&mut lab.farline("restore --force"))
+        });
+        while !is_over.load(SeqCst) {
+            let tables = client.tables().unwrap();
+            let unfinished = tables.iter().filter(|table| table.name().starts_with("unfinished")).count();
+            assert!(tables.len() == 32 && [0, 32].contains(&unfinished), "{} tables", tables.len());
+        }
+    });
+}
+
+#[test]
+fn a_restore_that_another_has_overtaken_drops_nothing() {
+    let lab = Lab::new(3);
+    lab.full_checkpoint();
+    for order in [Restore::default(), forced()] {
+        interrupt("loading", |observe| restore(&lab.name(), &forced(), observe));
+        let mut live = None;
+        let overtake = || {
+            succeed(&mut lab.farline("restore"));
+            lab.change_tables();
+            live = Some(lab.contents());
+        };
+        let result = restore(&lab.name(), &order, once_checked(overtake));
+        assert!(matches!(result, Err(Error::Invalid(_))), "{result:?}");
+        assert!(Some(lab.contents()) == live);
+    }
+}
+
+#[test]
+fn an_unfinished_restore_ends_with_its_tables_and_no_name_passes_for_one() {
+    let lab = Lab::new(3);
+    lab.full_checkpoint();
+    interrupt("loading", |observe| restore(&lab.name(), &forced(), observe));
+    let mut client = lab.client();
+    client.tables().unwrap().iter().for_each(|table| client.drop_table(table).unwrap());
+    client.create_table("unfinished-restore-of-mine", &Schema::new().plain("value", Type::U64), 9).unwrap();
+    fail(&mut lab.farline("restore"), "only a forced restore");
+    create_tables(&mut client);
+    succeed(&mut lab.farline("checkpoint"));
+}
+
+#[test]
+fn a_checkpoint_whose_folders_another_has_removed_is_marked_nowhere() {
+    let lab = Lab::new(3);
+    let (first, before, mut has_struck) = (lab.full_checkpoint(), lab.contents(), false);
+    lab.change_tables();
+    let overtaken = lab.client().checkpoint(|progress| {
+        if progress.stage == "confirming" && !std::mem::replace(&mut has_struck, true) {
+            interrupt("saving", |observe| lab.client().checkpoint(observe));
+        }
+    });
+    // If a member trailed, the second could not tell that the first was unconfirmed, and has left it.
+    let restored = json(&mut lab.farline("restore --force"));
+    assert_eq!(restored["checkpoint"], overtaken.as_ref().map_or(first.as_str(), |it| &it.name));
+    assert!(overtaken.is_ok() || lab.contents() == before);
+}

@@ -1,0 +1,75 @@
+//! Whether a restore may begin, and whether it may end.
+//!
+//! Its client checks files for minutes between its look at the cluster and its order. So all that the order depends on
+//! is tested here, against the metadata of the very cut that would carry it out.
+
+use super::tables;
+use crate::map::Map;
+use crate::model::ids::TableId;
+use crate::model::job::RestoreCommand;
+use crate::model::metadata::{Event, Metadata};
+use crate::model::table::{TableEntry, TableSpec};
+use crate::wire::message::{BOOTSTRAPPED_ANEW, Rejection};
+use std::sync::Arc;
+
+/// What follows the drop of every table in the cut that begins a restore, or `None` if it has begun already.
+pub fn begin(
+    map: &Map,
+    metadata: &Metadata,
+    command: &RestoreCommand,
+) -> Result<Option<Vec<Event>>, Rejection> {
+    let last = metadata.last_restore.as_ref();
+    if last.is_some_and(|last| last.attempt == command.attempt) {
+        return Ok(None);
+    }
+    let live = metadata.tables.values().find(|entry| !metadata.is_unfinished(entry.shape.table));
+    let refusal = if command.cluster != map.cluster {
+        BOOTSTRAPPED_ANEW.into()
+    } else if let Some(entry) = live.filter(|_| !command.force) {
+        RestoreCommand::refusal(&entry.spec.name)
+    } else if last.is_some_and(|last| last.began > command.table_changes) {
+        "another restore has begun since this one did".into()
+    } else {
+        let entries = admit(map, metadata, command)?;
+        let restoring = Event::Restoring(command.attempt, entries.iter().map(|it| it.shape.table).collect());
+        return Ok(Some([restoring].into_iter().chain(entries.into_iter().map(Event::Create)).collect()));
+    };
+    Err(Rejection::Invalid(refusal))
+}
+
+/// The new tables, if there is room for them once the old ones have gone.
+fn admit(
+    map: &Map,
+    metadata: &Metadata,
+    command: &RestoreCommand,
+) -> Result<Vec<Arc<TableEntry>>, Rejection> {
+    let (mut emptied, mut entries) = (Metadata::new(map.cluster), Vec::new());
+    (emptied.cut, emptied.next_table) = (metadata.cut, metadata.next_table);
+    for (index, spec) in command.tables.iter().enumerate() {
+        tables::check(spec)?;
+        let passing = TableSpec { name: command.passing_name(index), ..spec.clone() };
+        let entry = Arc::new(tables::next_entry(map, &emptied, passing)?);
+        emptied.record(&Event::Create(Arc::clone(&entry)));
+        entries.push(entry);
+    }
+    // The limits are on all tables together, and to test them a thousand times would hold up the cuts.
+    if let Some(index) = (0..entries.len()).max_by_key(|&index| entries[index].shape.shard_bytes()) {
+        emptied.tables.remove(&entries[index].shape.table);
+        tables::admit(map, &emptied, command.tables[index].clone()).map_err(|rejection| match rejection {
+            Rejection::TooLarge(reason) => Rejection::TooLarge(format!("cannot restore {reason}")),
+            other => other,
+        })?;
+    }
+    Ok(entries)
+}
+
+/// Whether these tables are yet to take these names. They are not if this very order has been carried out.
+pub fn end(metadata: &Metadata, names: &[(TableId, String)]) -> Result<bool, Rejection> {
+    match &metadata.last_restore {
+        Some(last) if !last.tables.iter().eq(names.iter().map(|(table, _)| table)) => {
+            Err(Rejection::Invalid("another restore has taken the place of this one".into()))
+        }
+        Some(last) if last.is_finished => Ok(false),
+        _ => tables::admit_names(metadata, names).map(|()| true),
+    }
+}
