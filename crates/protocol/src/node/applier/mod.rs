@@ -42,6 +42,8 @@ enum Preparation {
 pub struct Applier {
     pub metadata: Metadata,
     pub tables: Tables,
+    /// The last cut in which those have followed a change.
+    pub tables_changed_in: CutNumber,
     pub control: Arc<Region>,
     pub inboxes: Arc<Region>,
     memory: Memory,
@@ -78,6 +80,7 @@ impl Applier {
             thread_pool: settings.thread_pool.clone(),
             step_records: settings.apply_step_records,
             metadata: Metadata::new(cluster),
+            tables_changed_in: CutNumber(0),
             tables: Tables::new(memory.clone()),
             control,
             inboxes,
@@ -94,12 +97,6 @@ impl Applier {
     /// The last cut of this epoch that it holds, applied or not.
     pub fn latest_cut(&self) -> Option<&Cut> {
         self.next_cut.as_ref().or(self.last_cut.as_ref())
-    }
-
-    /// Whether the last cut that it has applied is later than `cut`, and created or dropped a table.
-    pub fn has_changed_tables_after(&self, cut: CutNumber) -> bool {
-        let mut events = self.last_cut.iter().filter(|last| last.number > cut).flat_map(|last| &last.events);
-        events.any(|event| matches!(event, Event::Create(_) | Event::Drop(_)))
     }
 
     /// Keeps a cut of this epoch without applying it, and returns whether it has that cut now. Garbage is
@@ -185,6 +182,9 @@ impl Applier {
         }
         self.metadata.cut = cut.number;
         if cut.events.iter().any(|event| matches!(event, Event::Create(_) | Event::Drop(_) | Event::Pin(_))) {
+            if self.metadata.table_changes > self.tables.changes {
+                self.tables_changed_in = cut.number;
+            }
             self.tables.follow_metadata(shared, role, &self.metadata)?;
         }
         self.start_scans(shared, role, &cut);

@@ -245,7 +245,7 @@ impl Replica {
         let Membership { role, applier, log, .. } = membership;
         let (tables, mut room_bytes) = (&applier.tables, LOG_RESPONSE_BYTES);
         let is_news = request.table_changes.is_some_and(|known| known < tables.changes);
-        if is_news && applier.has_changed_tables_after(safe) {
+        if is_news && applier.tables_changed_in > safe {
             return not_now("the tables have changed in a cut that has yet to close");
         }
         let piece = |cursor: log::Cursor, room_bytes: &mut u64| {
