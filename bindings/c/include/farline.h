@@ -320,7 +320,7 @@ FarlineError farline_load(const struct FarlineClient *client,
                           const void *records,
                           size_t records_bytes);
 
-// As farline_load, for `count` records with any ids.
+// As farline_load, for `count` records with any ids. Of several with one id, the last is kept.
 FarlineError farline_load_scattered(const struct FarlineClient *client,
                                     const struct FarlineTable *table,
                                     const uint64_t *ids,

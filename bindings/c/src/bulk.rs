@@ -23,7 +23,7 @@ pub unsafe extern "C" fn farline_load(
     })
 }
 
-/// As farline_load, for `count` records with any ids.
+/// As farline_load, for `count` records with any ids. Of several with one id, the last is kept.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn farline_load_scattered(
     client: Option<&FarlineClient>,

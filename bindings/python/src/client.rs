@@ -1,14 +1,18 @@
 //! The client's calls. Each gives up the GIL, and ends soon after a signal handler raises something.
 
-use crate::error::{InvalidError, UpdateId, exception};
+use crate::callback::call_back;
+use crate::error::{InvalidError, Knowledge, UpdateId, exception};
 use crate::flights::{Flights, Read, UpdateArray, code};
 use crate::guarded::{Guarded, Interruption};
+use crate::receipt::Receipt;
+use crate::signals::listening;
 use crate::steps::{ArrayStep, Given};
 use crate::table::{Declaration, Table, schema};
 use crate::transaction;
-use farline::{Options, Result, Update};
+use farline::{Error, Options, Result, Update};
 use farline_admin::{Admin, Progress};
 use numpy::{PyArray1, PyReadonlyArray1};
+use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use std::time::Duration;
 
@@ -27,7 +31,9 @@ impl Client {
         python: Python<'_>,
         work: impl FnOnce(&mut Flights) -> Result<R> + Send,
     ) -> PyResult<R> {
-        self.flights.with(python, |flights| self.interruption.end(work(flights).map_err(exception)))
+        listening(python, || {
+            self.flights.with(python, |flights| self.interruption.end(work(flights).map_err(exception)))
+        })
     }
 
     fn call<R: Send>(
@@ -36,6 +42,23 @@ impl Client {
         work: impl FnOnce(&mut farline::Client) -> Result<R> + Send,
     ) -> PyResult<R> {
         self.fly(python, |flights| work(&mut flights.client))
+    }
+
+    /// For a call that changes something. How it ended goes in `receipt`, and only the caller's own exceptions are raised.
+    fn change<'py, R: Send + IntoPyObject<'py>>(
+        &self,
+        python: Python<'py>,
+        receipt: &Receipt,
+        work: impl FnOnce(&mut farline::Client) -> Result<R> + Send,
+    ) -> PyResult<()> {
+        let run = |flights: &mut Flights| Ok((work(&mut flights.client), self.interruption.take()));
+        let (result, raised) = listening(python, || self.flights.with(python, run))?;
+        let _once = receipt.0.set(match result {
+            Ok(value) => Ok(value.into_py_any(python)?),
+            Err(Error::Io(own)) => return Err(own.into()),
+            Err(error) => Err(error),
+        });
+        raised.map_or(Ok(()), Err)
     }
 
     fn observer(&self, observe: Py<PyAny>) -> impl FnMut(Progress) {
@@ -82,7 +105,14 @@ impl Client {
     }
 
     fn close(&self, python: Python<'_>) -> PyResult<()> {
-        self.flights.close(python)
+        self.flights.close(python, |mut flights| flights.abandon())
+    }
+
+    fn abandon(&self, python: Python<'_>) -> PyResult<()> {
+        self.flights.with(python, |flights| {
+            flights.abandon();
+            Ok(())
+        })
     }
 
     fn set_timeout(&self, python: Python<'_>, seconds: f64) -> PyResult<()> {
@@ -96,12 +126,13 @@ impl Client {
     fn create_table(
         &self,
         python: Python<'_>,
+        receipt: &Receipt,
         name: &str,
         declarations: Vec<Declaration>,
         record_count: u64,
-    ) -> PyResult<Table> {
+    ) -> PyResult<()> {
         let schema = schema(declarations)?;
-        self.call(python, |client| client.create_table(name, &schema, record_count).map(Table))
+        self.change(python, receipt, |client| client.create_table(name, &schema, record_count).map(Table))
     }
 
     fn open_table(&self, python: Python<'_>, name: &str) -> PyResult<Table> {
@@ -112,8 +143,8 @@ impl Client {
         self.call(python, |client| Ok(client.tables()?.into_iter().map(Table).collect()))
     }
 
-    fn drop_table(&self, python: Python<'_>, table: &Table) -> PyResult<()> {
-        self.call(python, |client| client.drop_table(&table.0))
+    fn drop_table(&self, python: Python<'_>, receipt: &Receipt, table: &Table) -> PyResult<()> {
+        self.change(python, receipt, |client| client.drop_table(&table.0))
     }
 
     fn snapshot(&self, python: Python<'_>, table: Option<&Table>) -> PyResult<Snapshot> {
@@ -167,21 +198,24 @@ impl Client {
         })
     }
 
-    fn update(&self, python: Python<'_>, given: Vec<Given<'_>>) -> PyResult<i32> {
+    fn update(&self, python: Python<'_>, receipt: &Receipt, given: Vec<Given<'_>>) -> PyResult<()> {
         let steps = steps(&given)?;
-        self.call(python, |client| {
+        self.change(python, receipt, |client| {
             let mut update = Update::new();
             steps.iter().for_each(|step| step.add_all_to(&mut update));
             client.update(update).map(Some).map(code)
         })
     }
 
-    fn outcome(&self, python: Python<'_>, update: &UpdateId) -> PyResult<i32> {
-        self.call(python, |client| client.outcome(update.0).map(code))
+    fn outcome(&self, python: Python<'_>, receipt: &Receipt, update: &UpdateId) -> PyResult<()> {
+        self.change(python, receipt, |client| match update.0 {
+            Knowledge::Lacking(update) => client.outcome(update).map(code),
+            Knowledge::Ended(code) => Ok(code),
+        })
     }
 
-    fn transact(&self, python: Python<'_>, body: Py<PyAny>) -> PyResult<Py<PyAny>> {
-        self.call(python, |client| {
+    fn transact(&self, python: Python<'_>, receipt: &Receipt, body: Py<PyAny>) -> PyResult<()> {
+        self.change(python, receipt, |client| {
             client.transact(|lent| transaction::attempt(lent, &body, &self.interruption))
         })
     }
@@ -189,31 +223,31 @@ impl Client {
     fn load(
         &self,
         python: Python<'_>,
+        receipt: &Receipt,
         table: &Table,
         first_id: u64,
         bytes: PyReadonlyArray1<'_, u8>,
     ) -> PyResult<()> {
         let bytes = bytes.as_slice()?;
-        self.call(python, |client| client.load(&table.0, first_id, bytes))
+        self.change(python, receipt, |client| client.load(&table.0, first_id, bytes))
     }
 
     fn load_scattered(
         &self,
         python: Python<'_>,
+        receipt: &Receipt,
         table: &Table,
         ids: PyReadonlyArray1<'_, u64>,
         bytes: PyReadonlyArray1<'_, u8>,
     ) -> PyResult<()> {
         let records = ids.as_slice()?.iter().copied().zip(bytes.as_slice()?.chunks(table.0.record_bytes()));
-        self.call(python, |client| client.load_scattered(&table.0, records))
+        self.change(python, receipt, |client| client.load_scattered(&table.0, records))
     }
 
     fn export(&self, python: Python<'_>, table: &Table, sink: Py<PyAny>) -> PyResult<()> {
         let hand_over = |first_id: u64, bytes: &[u8]| {
-            Python::attach(|python| {
-                sink.call1(python, (first_id, PyArray1::from_slice(python, bytes))).map(drop)
-            })
-            .map_err(std::io::Error::other)
+            call_back(|python| sink.call1(python, (first_id, PyArray1::from_slice(python, bytes))).map(drop))
+                .map_err(std::io::Error::other)
         };
         self.call(python, |client| client.export(&table.0, hand_over))
     }
@@ -226,18 +260,18 @@ impl Client {
         self.call(python, |client| Ok(json(client.counters())))
     }
 
-    fn checkpoint(&self, python: Python<'_>, observe: Py<PyAny>) -> PyResult<String> {
-        self.call(python, |client| client.checkpoint(self.observer(observe)).map(json))
+    fn checkpoint(&self, python: Python<'_>, receipt: &Receipt, observe: Py<PyAny>) -> PyResult<()> {
+        self.change(python, receipt, |client| client.checkpoint(self.observer(observe)).map(json))
     }
 
     fn verify(&self, python: Python<'_>, observe: Py<PyAny>) -> PyResult<String> {
         self.call(python, |client| client.verify(self.observer(observe)).map(json))
     }
 
-    fn drain(&self, python: Python<'_>, address: &str) -> PyResult<()> {
+    fn drain(&self, python: Python<'_>, receipt: &Receipt, address: &str) -> PyResult<()> {
         let unfit =
             |_| InvalidError::new_err(format!("{address:?} is not an address such as status() gives"));
         let address = address.parse().map_err(unfit)?;
-        self.call(python, |client| client.drain(address))
+        self.change(python, receipt, |client| client.drain(address))
     }
 }

@@ -21,7 +21,29 @@ import_exception!(farline.errors, UnknownError);
 
 /// Names an update whose outcome was unknown, to the client that sent it.
 #[pyclass(frozen, module = "farline._native")]
-pub struct UpdateId(pub farline::UpdateId);
+pub struct UpdateId(pub Knowledge);
+
+pub enum Knowledge {
+    /// The client has to be asked.
+    Lacking(farline::UpdateId),
+    /// The update had ended when its call was interrupted. This is its outcome's code.
+    Ended(i32),
+}
+
+#[pymethods]
+impl UpdateId {
+    #[staticmethod]
+    #[pyo3(name = "_ended")]
+    fn ended(code: i32) -> UpdateId {
+        UpdateId(Knowledge::Ended(code))
+    }
+}
+
+impl From<farline::UpdateId> for UpdateId {
+    fn from(update: farline::UpdateId) -> UpdateId {
+        UpdateId(Knowledge::Lacking(update))
+    }
+}
 
 pub fn exception(error: Error) -> PyErr {
     match error {
@@ -41,7 +63,7 @@ pub fn exception_like(error: &Error) -> PyErr {
         Error::Busy => BusyError::new_err(message),
         Error::Connect { .. } => ConnectError::new_err(message),
         Error::TimedOut(_) => TimedOutError::new_err(message),
-        Error::Unknown { update, .. } => UnknownError::new_err((message, update.map(UpdateId))),
+        Error::Unknown { update, .. } => UnknownError::new_err((message, update.map(UpdateId::from))),
         Error::Paused => PausedError::new_err(message),
         Error::Partial(_) => PartialError::new_err(message),
         Error::SnapshotTooOld => SnapshotTooOldError::new_err(message),

@@ -14,6 +14,8 @@ use std::time::Duration;
 
 /// The most operations in flight. A longer array of updates is fed in as room appears.
 const WINDOW: usize = 1 << 14;
+/// To build a whole window of wide rows would take so long that the client would seem paused.
+const WORDS_BETWEEN_POLLS: usize = 1 << 18;
 
 /// What became of an update. A code from 0 up is the condition that refused it.
 const COMMITTED: i32 = -1;
@@ -75,6 +77,7 @@ pub struct UpdateArray(Arc<Mutex<Outcomes>>);
 #[derive(Default)]
 struct Outcomes {
     codes: Vec<i32>,
+    has_begun: bool,
     in_flight: usize,
     unknown: Vec<(usize, farline::UpdateId)>,
     /// The first, after which no more are submitted.
@@ -110,13 +113,17 @@ impl UpdateArray {
         self.0.lock().in_flight == 0
     }
 
+    fn has_begun(&self) -> bool {
+        self.0.lock().has_begun
+    }
+
     fn codes<'py>(&self, python: Python<'py>) -> Bound<'py, PyArray1<i32>> {
         let codes = self.0.lock().codes.clone();
         PyArray1::from_vec(python, codes)
     }
 
     fn unknown(&self) -> Vec<(usize, UpdateId)> {
-        self.0.lock().unknown.iter().map(|&(row, update)| (row, UpdateId(update))).collect()
+        self.0.lock().unknown.iter().map(|&(row, update)| (row, update.into())).collect()
     }
 
     fn failure(&self) -> Option<PyErr> {
@@ -158,12 +165,17 @@ impl Flights {
         let count = array.0.lock().codes.len();
         let (first_tag, mut row) = (self.take_tags(count), 0);
         let handover = self.client.hand_over();
+        let rows_at_once =
+            WORDS_BETWEEN_POLLS.div_ceil(steps.iter().map(ArrayStep::words).sum::<usize>().max(1));
         while row < count {
+            if row > 0 && rows_at_once < WINDOW {
+                self.poll(Duration::ZERO);
+            }
             self.wait_until(|flights| flights.client.in_flight() < WINDOW);
             if array.0.lock().failure.is_some() {
                 break;
             }
-            let (start, end) = (row, count.min(row + WINDOW - self.client.in_flight()));
+            let (start, end) = (row, count.min(row + rows_at_once.min(WINDOW - self.client.in_flight())));
             // No lock is held here, since the client may take the GIL to look for signals.
             let submitted = (start..end).try_for_each(|_| {
                 let mut update = Update::new();
@@ -176,6 +188,7 @@ impl Flights {
             self.arrays.insert(first_tag, array.0.clone());
             let mut outcomes = array.0.lock();
             outcomes.codes[start..row].fill(UNKNOWN);
+            outcomes.has_begun = true;
             outcomes.in_flight += row - start;
             outcomes.failure = submitted.err();
         }
@@ -191,6 +204,16 @@ impl Flights {
 
     pub fn poll(&mut self, wait: Duration) {
         self.client.poll(wait);
+        self.take_completions();
+    }
+
+    /// Ends all that is in flight, as its deadline would.
+    pub fn abandon(&mut self) {
+        self.client.interrupt();
+        self.take_completions();
+    }
+
+    fn take_completions(&mut self) {
         while let Some(completion) = self.client.next_completion() {
             match completion {
                 Completion::Read { tag, result } => {

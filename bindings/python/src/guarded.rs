@@ -1,6 +1,8 @@
 //! Keeps a client or a cluster safe from what Python programs do: threads, forks, signals and callbacks.
 
+use crate::callback::{attach, call_back};
 use crate::error::{ForkedError, InvalidError};
+use crate::signals;
 use parking_lot::{Mutex, ReentrantMutex};
 use pyo3::prelude::*;
 use std::cell::RefCell;
@@ -34,12 +36,14 @@ impl<T: Send> Guarded<T> {
     }
 
     /// In a forked child this does nothing, so that leaving a `with` block there harms nobody.
-    pub fn close(&self, python: Python<'_>) -> PyResult<()> {
+    pub fn close(&self, python: Python<'_>, wind_up: impl FnOnce(T) + Send) -> PyResult<()> {
         if self.is_inherited() {
             return Ok(());
         }
         self.take_turn(python, |value| {
-            *value = None;
+            if let Some(value) = value.take() {
+                wind_up(value);
+            }
             Ok(())
         })
     }
@@ -60,7 +64,7 @@ impl<T: Send> Guarded<T> {
             loop {
                 match value.try_lock_for(SIGNAL_INTERVAL) {
                     Some(turn) => return work(&mut *turn.try_borrow_mut().map_err(nested)?),
-                    None => Python::attach(|python| python.check_signals())?,
+                    None => call_back(|python| python.check_signals())?,
                 }
             }
         })
@@ -89,22 +93,28 @@ pub struct Interruption(Arc<Mutex<Option<PyErr>>>);
 impl Interruption {
     /// Runs Python's signal handlers, unless one has already raised something.
     pub fn has_come(&self) -> bool {
-        self.attempt(|python| python.check_signals());
+        if signals::may_have_come() {
+            self.attempt(|python| python.check_signals());
+        }
         self.0.lock().is_some()
     }
 
     pub fn attempt(&self, callback: impl FnOnce(Python<'_>) -> PyResult<()>) {
         if self.0.lock().is_none()
-            && let Some(Err(raised)) = Python::try_attach(callback)
+            && let Err(raised) = call_back(callback)
         {
             *self.0.lock() = Some(raised);
         }
     }
 
+    pub fn take(&self) -> Option<PyErr> {
+        self.0.lock().take()
+    }
+
     /// Ends a call. If it was interrupted, its own error becomes the cause, and says what happened.
     pub fn end<R>(&self, result: PyResult<R>) -> PyResult<R> {
-        let Some(raised) = self.0.lock().take() else { return result };
-        Python::attach(|python| raised.set_cause(python, result.err()));
+        let Some(raised) = self.take() else { return result };
+        attach(|python| raised.set_cause(python, result.err()));
         Err(raised)
     }
 }

@@ -2,11 +2,14 @@
 //!
 //! The package in `python/farline` checks dtypes and lengths, and is all that users see.
 
+mod callback;
 mod client;
 mod error;
 mod flights;
 mod guarded;
 mod local;
+mod receipt;
+mod signals;
 mod steps;
 mod table;
 mod transaction;
@@ -21,6 +24,7 @@ mod _native {
         error::UpdateId,
         flights::{Read, UpdateArray},
         local::LocalCluster,
+        receipt::Receipt,
         table::{Field, Table},
         transaction::Transaction,
     };

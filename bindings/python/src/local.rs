@@ -37,7 +37,7 @@ impl LocalCluster {
     }
 
     fn close(&self, python: Python<'_>) -> PyResult<()> {
-        self.cluster.close(python)
+        self.cluster.close(python, drop)
     }
 }
 

@@ -51,6 +51,11 @@ impl<'a> ArrayStep<'a> {
         (self.ids[if self.ids.len() == 1 { 0 } else { row }], &self.values[start..start + bytes])
     }
 
+    /// About how many words of a record each row tests or changes.
+    pub fn words(&self) -> usize {
+        self.field.range().len().div_ceil(8)
+    }
+
     fn rows(&self) -> usize {
         if self.ids.len() == 1 { self.values.len() / self.field.range().len() } else { self.ids.len() }
     }

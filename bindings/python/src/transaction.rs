@@ -1,6 +1,7 @@
 //! The transaction closure. Python may keep the object that it is handed, so that object holds only a
 //! number, and the Rust transaction is lent to the thread for as long as the closure runs.
 
+use crate::callback::{attach, call_back, refuse_child_of};
 use crate::error::{InvalidError, exception, from_callback};
 use crate::guarded::Interruption;
 use crate::steps::{ArrayStep, Given};
@@ -21,6 +22,7 @@ static NEXT_NUMBER: AtomicU64 = AtomicU64::new(0);
 #[pyclass(frozen, module = "farline._native")]
 pub struct Transaction {
     number: u64,
+    pid: u32,
     interruption: Interruption,
 }
 
@@ -31,14 +33,15 @@ pub fn attempt(
     interruption: &Interruption,
 ) -> farline::Result<Py<PyAny>> {
     let number = NEXT_NUMBER.fetch_add(1, Ordering::Relaxed);
-    let handle = Transaction { number, interruption: interruption.clone() };
+    let handle = Transaction { number, pid: std::process::id(), interruption: interruption.clone() };
     let mut lender = |asked: u64, work: Work<'_>| {
         if asked == number {
             work(transaction);
         }
     };
     LENDER.set(&mut lender, || {
-        Python::attach(|python| body.call1(python, (handle,)).map_err(|raised| from_callback(python, raised)))
+        call_back(|python| body.call1(python, (handle,)))
+            .map_err(|raised| attach(|python| from_callback(python, raised)))
     })
 }
 
@@ -48,6 +51,7 @@ impl Transaction {
         python: Python<'_>,
         mut work: impl FnMut(&mut farline::Transaction<'_>) -> farline::Result<R> + Send,
     ) -> PyResult<R> {
+        refuse_child_of(self.pid)?;
         let mut result = None;
         python.detach(|| {
             if LENDER.is_set() {

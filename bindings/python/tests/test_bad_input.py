@@ -92,3 +92,33 @@ def test_no_cluster(tmp_path, monkeypatch, client):
     client.close()
     with pytest.raises(farline.InvalidError, match="closed"):
         client.tables()
+
+
+@pytest.mark.parametrize(
+    ("kind", "wrong"),
+    [("f4", 2**24 + 1), ("f4", 1e300), ("f4", 1e-60), ("f8", -(2**53) - 1), ("f8", 2**64 - 1)],
+)
+def test_a_number_that_a_float_cannot_hold(client, name, kind, wrong):
+    field = client.create_table(name, [("x", kind)], 2).field("x")
+    for values in [np.array([1, wrong], type(wrong) if wrong != 2**64 - 1 else "u8"), [0.5, wrong]]:
+        for step in [farline.Update().set, farline.Update().add]:
+            with pytest.raises(farline.InvalidError, match=r"field 'x' .* item 1"):
+                step([0, 1], field, values)
+    with pytest.raises(farline.InvalidError, match="would become"):
+        farline.Update().require(0, field, ">=", wrong)
+    farline.Update().set(0, field, [0.1, 0, -np.inf, np.nan, 2**24, 2**60, 1e30]).set(0, field, [-(2**63)])
+
+
+def test_a_transaction_reads_all_of_a_fields_bytes(client, name):
+    key = client.create_table(name, [("key", "V4")], 1).field("key")
+    client.update(farline.Update().set(0, key, np.void(b"\1\2\0\0")))
+    assert client.transact(lambda transaction: transaction.get(0, key)) == b"\1\2\0\0"
+
+
+def test_masked_items(client, graph):
+    records = np.ma.array(np.ones(2, VERTEX), mask=[(0, 0, 0), (0, 1, 0)])
+    with pytest.raises(farline.InvalidError, match="field 'weight' of item 1 is masked"):
+        client.load(graph, 0, records)
+    with pytest.raises(farline.InvalidError, match="item 1 is masked"):
+        farline.Update().set(records["weight"], graph.field("label"), 1)
+    farline.Update().set(records["label"], graph.field("label"), 1)

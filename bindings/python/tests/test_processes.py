@@ -82,3 +82,24 @@ def test_the_readmes(readme):
     blocks = re.findall(r"```python\n(.*?)```", (PACKAGE / readme).read_text(), re.DOTALL)
     assert blocks
     subprocess.run([sys.executable, "-c", "\n".join(blocks)], check=True)
+
+
+def test_a_local_cluster_goes_with_its_owner_though_that_has_children_and_a_checkpoint(tmp_path):
+    script = """
+import os, sys, farline
+cluster = farline.LocalCluster(3)
+client = farline.Client(cluster)
+client.create_table("t", [("x", "u8")], 1)
+client.checkpoint()
+if os.fork() == 0:
+    sys.stdin.read()
+    os._exit(0)
+print(*cluster.pids(), flush=True)
+os.kill(os.getpid(), 9)
+"""
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-c", script], env={"TMPDIR": str(tmp_path)}, **pipes) as owner:
+        pids = owner.stdout.readline().split()
+        assert len(pids) == 3
+        wait_until(lambda: all(thread_states(int(pid)) <= {"Z"} for pid in pids))
+        wait_until(lambda: not any(tmp_path.iterdir()))

@@ -7,8 +7,11 @@ use anyhow::Result;
 #[derive(clap::Args)]
 pub struct Arguments {
     directory: PathBuf,
+    /// Its checkpoints go with it
+    #[arg(long)]
+    temporary: bool,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    farline_admin::local::serve_as_reaper(&arguments.directory)
+    farline_admin::local::serve_as_reaper(&arguments.directory, arguments.temporary)
 }

@@ -1,7 +1,9 @@
 //! Loading and exporting whole tables.
 
+use crate::process::Process;
 use crate::rpc::Rpc;
 use crate::{Client, Error, Result, Snapshot, Table, Update};
+use farline_protocol::client::Token;
 use std::collections::VecDeque;
 use std::io;
 
@@ -37,6 +39,7 @@ impl Client {
     }
 
     /// As [`load`](Self::load), for records with any ids. It goes through them twice, first to check them.
+    /// Of several records with one id, the last is kept.
     pub fn load_scattered<'a>(
         &mut self,
         table: &Table,
@@ -65,20 +68,31 @@ impl Client {
         self.check_not_lost(table, records.clone().map(|(id, _)| id))?;
         let step_records = LOAD_STEP_BYTES / table.record_bytes().max(64);
         let (handover, mut records) = (self.hand_over(), records.peekable());
-        let (mut in_flight, mut loaded, mut failure) = (VecDeque::new(), false, None);
+        let (mut in_flight, mut loaded, mut failure) = (VecDeque::<(Token, Vec<u64>)>::new(), false, None);
+        let may_repeat = !records.clone().is_sorted_by(|one, next| one.0 < next.0);
         loop {
             while failure.is_none() && in_flight.len() < LOADS_IN_FLIGHT && records.peek().is_some() {
+                // Updates in flight together take effect in any order, so none may have an id of another.
+                let mut ids = Vec::new();
+                if may_repeat {
+                    ids.extend(records.clone().take(step_records).map(|(id, _)| id));
+                    ids.sort_unstable();
+                }
+                if in_flight.iter().any(|(_, earlier)| ids.iter().any(|id| earlier.binary_search(id).is_ok()))
+                {
+                    break;
+                }
                 let (token, mut update) = (self.awaited_token(), Update::new());
                 records
                     .by_ref()
                     .take(step_records)
                     .for_each(|(id, record)| _ = update.set_record(table, id, record));
                 match self.start_update(token, Some(handover), &update) {
-                    Ok(()) => in_flight.push_back(token),
+                    Ok(()) => in_flight.push_back((token, ids)),
                     Err(error) => failure = Some(error),
                 }
             }
-            let Some(token) = in_flight.pop_front() else { break };
+            let Some((token, _)) = in_flight.pop_front() else { break };
             let result = self.await_update(token);
             loaded |= result.as_ref().err().is_none_or(Error::may_have_happened);
             failure = failure.or(result.err());
@@ -123,6 +137,7 @@ impl Client {
     ) -> Result<()> {
         let (mut ids, step_records) = (ids.peekable(), EXPORT_STEP_BYTES / table.record_bytes().max(64));
         let (mut in_flight, mut piece, mut result) = (VecDeque::new(), Vec::new(), Ok(()));
+        let process = Process::this();
         loop {
             while result.is_ok() && in_flight.len() < EXPORTS_IN_FLIGHT && ids.peek().is_some() {
                 let (token, step) = (self.awaited_token(), Vec::from_iter(ids.by_ref().take(step_records)));
@@ -136,6 +151,9 @@ impl Client {
                 (0..records.len()).for_each(|index| piece.extend_from_slice(records.bytes(index)));
                 Ok(sink(&step, &piece)?)
             });
+            if let Err(forked) = process.refuse_child() {
+                return result.and(Err(forked));
+            }
         }
     }
 }

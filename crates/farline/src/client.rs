@@ -195,12 +195,19 @@ impl Client {
         self.connection.poll(if self.set_aside.is_empty() { wait } else { Duration::ZERO });
     }
 
+    /// Ends every submitted operation at once, as though its deadline had passed. Their completions are then waiting.
+    pub fn interrupt(&mut self) {
+        self.connection.engine.interrupt();
+    }
+
     /// The next operation that is over, without waiting.
     #[inline]
     pub fn next_completion(&mut self) -> Option<Completion> {
         loop {
             let completion =
                 match self.set_aside.pop_front().or_else(|| self.connection.engine.next_done())? {
+                    // Nobody submitted a blocking call's operation. It is here if the caller's code panicked in that call.
+                    Done::Read(token, _) | Done::Update(token, _) if token.serial & AWAITED != 0 => continue,
                     Done::Read(token, result) => {
                         Completion::Read { tag: token.tag, result: self.explain(result, None).map(Records) }
                     }

@@ -37,6 +37,7 @@ mod handover;
 mod interrupt;
 mod lookup;
 mod lost;
+mod process;
 mod random;
 mod records;
 mod route;

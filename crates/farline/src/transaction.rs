@@ -1,9 +1,11 @@
 //! A closure that reads, decides, and is run again until what it read still holds.
 
+use crate::process::Process;
 use crate::{
     Client, Comparison, Error, Field, FieldType, Handover, Number, Outcome, RecordId, Records, Result,
     Snapshot, Untyped, Update, random,
 };
+use farline_protocol::model::update::Step;
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 use zerocopy::IntoBytes;
@@ -19,8 +21,19 @@ pub struct Transaction<'a> {
     fetched: HashMap<RecordId, (Records, usize)>,
     update: Update,
     changes: bool,
-    /// The record last read, with the transaction's changes.
-    scratch: Vec<u64>,
+    /// How many of the update's steps have been sorted into `changed`.
+    sorted_steps: usize,
+    changed: HashMap<RecordId, Changed>,
+    process: Process,
+}
+
+/// A record as the transaction's own changes leave it.
+#[derive(Debug, Default)]
+struct Changed {
+    /// Empty until the record is read.
+    words: Vec<u64>,
+    /// The changes that `words` lacks.
+    steps: Vec<Step>,
 }
 
 impl Client {
@@ -32,6 +45,7 @@ impl Client {
     pub fn transact<T>(&mut self, mut body: impl FnMut(&mut Transaction) -> Result<T>) -> Result<T> {
         let (started, mut outlived_snapshot) = (Instant::now(), false);
         let handover = self.hand_over();
+        let process = Process::this();
         for losses in 0.. {
             let snapshot = if outlived_snapshot { Some(self.snapshot()?) } else { None };
             let mut transaction = Transaction {
@@ -40,10 +54,15 @@ impl Client {
                 fetched: HashMap::new(),
                 update: Update::new(),
                 changes: false,
-                scratch: Vec::new(),
+                sorted_steps: 0,
+                changed: HashMap::new(),
+                process,
             };
             let result = body(&mut transaction);
             let Transaction { update, changes, .. } = transaction;
+            if let Err(forked) = process.refuse_child() {
+                return result.and(Err(forked));
+            }
             self.excuse_absence();
             if matches!(result, Err(Error::SnapshotTooOld)) {
                 outlived_snapshot = true;
@@ -92,17 +111,27 @@ impl Transaction<'_> {
         let record = RecordId(field.shape.place(id));
         self.fetch([record])?;
         let (records, index) = &self.fetched[&record];
-        self.scratch.clear();
-        self.scratch.extend_from_slice(records.words(*index));
-        let own = self.update.steps.iter().filter(|step| step.place == record.0);
-        own.for_each(|step| step.apply_to_record(&mut self.scratch));
-        Ok(T::decode(&self.scratch.as_bytes()[field.range()]))
+        let new_steps =
+            &self.update.steps[std::mem::replace(&mut self.sorted_steps, self.update.steps.len())..];
+        for step in new_steps.iter().filter(|step| step.change().is_some()) {
+            self.changed.entry(RecordId(step.place)).or_default().steps.push(*step);
+        }
+        let mut words = records.words(*index);
+        if let Some(changed) = self.changed.get_mut(&record) {
+            if changed.words.is_empty() {
+                changed.words.extend_from_slice(words);
+            }
+            changed.steps.drain(..).for_each(|step| step.apply_to_record(&mut changed.words));
+            words = &changed.words;
+        }
+        Ok(T::decode(&words.as_bytes()[field.range()]))
     }
 
     /// Fetches records in one round trip, so that reading their fields afterwards takes none.
     pub fn fetch(&mut self, records: impl IntoIterator<Item = RecordId>) -> Result<()> {
         let ids: Vec<_> = records.into_iter().filter(|record| !self.fetched.contains_key(record)).collect();
         if !ids.is_empty() {
+            self.process.refuse_child()?;
             self.client.excuse_absence();
             let token = self.client.awaited_token();
             self.client.start_read(token, self.snapshot, ids.iter().copied())?;

@@ -19,6 +19,7 @@ from .errors import (
     ConnectError,
     Error,
     FailedError,
+    FinishedError,
     ForkedError,
     IncompleteError,
     InvalidError,
@@ -35,9 +36,9 @@ from .errors import (
 
 __all__ = [
     "OUTCOME", "BusyError", "Checkpoint", "Client", "Comparison", "ConnectError", "Counters", "Difference",
-    "Error", "FailedError", "Field", "ForkedError", "IncompleteError", "InvalidError", "LocalCluster",
-    "LostError", "NoSuchTableError", "NodeStatus", "Outcome", "PartialError", "PausedError", "PendingRead",
-    "PendingUpdates", "Restored", "Snapshot", "SnapshotTooOldError", "Status", "Table", "TableExistsError",
-    "TimedOutError", "TooLargeError", "Transaction", "UnknownError", "Update", "UpdateId", "Verification",
-    "restore",
+    "Error", "FailedError", "Field", "FinishedError", "ForkedError", "IncompleteError", "InvalidError",
+    "LocalCluster", "LostError", "NoSuchTableError", "NodeStatus", "Outcome", "PartialError", "PausedError",
+    "PendingRead", "PendingUpdates", "Restored", "Snapshot", "SnapshotTooOldError", "Status", "Table",
+    "TableExistsError", "TimedOutError", "TooLargeError", "Transaction", "UnknownError", "Update", "UpdateId",
+    "Verification", "restore",
 ]  # fmt: skip

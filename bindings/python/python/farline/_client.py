@@ -12,8 +12,9 @@ from numpy.typing import ArrayLike, DTypeLike
 
 from . import _arrays, _native
 from ._arrays import Array
+from ._changes import carry_out
 from ._command import cluster_name
-from ._outcomes import DID_NOT_HAPPEN, Outcome, PendingUpdates, outcome_of
+from ._outcomes import COMMITTED, DID_NOT_HAPPEN, Outcome, PendingUpdates, outcome_of
 from ._reads import Reader, Snapshot
 from ._reports import Checkpoint, Counters, Status, Verification
 from ._table import Table
@@ -26,12 +27,17 @@ Observer: TypeAlias = Callable[[str, int, int], object]
 """Is told the stage, the bytes that are done, and the bytes in all."""
 
 
+def _nothing(_: object) -> None:
+    return None
+
+
 class Client(Reader):
     """Connects to a directory or `etcd://host:port,.../name`; by default, to what FARLINE_CLUSTER names.
 
     Every call gives up the GIL while it waits. Threads that share a client take turns, so give each its
     own. A forked process must make its own. Ctrl-C ends all that is in flight as its deadline would, and
-    the KeyboardInterrupt's `__cause__` says whether a change may have happened.
+    the KeyboardInterrupt's `__cause__` says whether a change may have happened: it is the call's own error,
+    or FinishedError. With no cause, the signal came just before the call began or just after it ended.
 
     An update that has not happened after a pause of over 1.1 s ends with PausedError. With
     `resend_after_pause` it is sent again instead, however late, and still happens at most once.
@@ -47,7 +53,7 @@ class Client(Reader):
         self._client = _native.Client(cluster_name(cluster), timeout_seconds, resend_after_pause)
 
     def close(self) -> None:
-        """Closes the connections. Each update that is still in flight happens whole or not at all."""
+        """Closes the connections. What is in flight ends as at its deadline, and its `result` says how."""
         self._client.close()
 
     def __enter__(self) -> Client:
@@ -76,7 +82,9 @@ class Client(Reader):
             raise InvalidError(f"the counters {sorted(unknown)} are not fields of the dtype")
         _arrays.check_integers(np.asarray(record_count), 0, 2**64 - 1, "counts of records")
         declarations = [(field, kind, field in counters) for field, kind in fields]
-        return Table(self._client.create_table(name, declarations, record_count))
+        return carry_out(
+            lambda receipt: self._client.create_table(receipt, name, declarations, record_count), Table
+        )
 
     def open_table(self, name: str) -> Table:
         """Opens the table called `name`."""
@@ -88,7 +96,7 @@ class Client(Reader):
 
     def drop_table(self, table: Table) -> None:
         """Drops a table and frees its memory. A table that is gone already is no error."""
-        self._client.drop_table(table._native)
+        carry_out(lambda receipt: self._client.drop_table(receipt, table._native), _nothing)
 
     def snapshot(self) -> Snapshot:
         """The latest committed state, pinned. It costs about as much as one update."""
@@ -100,7 +108,9 @@ class Client(Reader):
 
     def update(self, update: Update) -> Outcome:
         """Carries out the whole of `update` as one step, however long its arrays are."""
-        return outcome_of(self._client.update(update._steps))
+        return carry_out(
+            lambda receipt: self._client.update(receipt, update._steps), outcome_of, _native.UpdateId._ended
+        )
 
     def update_each(self, update: Update) -> Array:
         """Carries out each row of `update` as a step of its own, in any order.
@@ -108,9 +118,7 @@ class Client(Reader):
         It returns an array of OUTCOME, in which each row is committed or refused. Otherwise it raises
         IncompleteError, which has that array.
         """
-        pending = PendingUpdates(self._client, update._rows())
-        pending._run(update._steps, wait=True)
-        return pending._finish()
+        return PendingUpdates(self._client, update._rows())._complete(update._steps)
 
     def submit_update_each(self, update: Update) -> PendingUpdates:
         """As `update_each`, but returns as soon as the last row is queued.
@@ -119,9 +127,7 @@ class Client(Reader):
         0.8 s with updates in flight is evicted, so that it holds nobody up. After over 1.1 s the rows
         that have not happened never will, and the cause of the IncompleteError is a PausedError.
         """
-        pending = PendingUpdates(self._client, update._rows())
-        pending._run(update._steps, wait=False)
-        return pending
+        return PendingUpdates(self._client, update._rows())._submit(update._steps)
 
     def poll(self, seconds: float = 0) -> None:
         """Sends all that is queued, and receives, until some operation is over or the time has passed."""
@@ -129,15 +135,22 @@ class Client(Reader):
 
     def outcome(self, update: _native.UpdateId) -> Outcome | None:
         """What became of an update that ended as unknown; None if it did not happen. It is told once."""
-        code = self._client.outcome(update)
-        return None if code == DID_NOT_HAPPEN else outcome_of(code)
+        return carry_out(
+            lambda receipt: self._client.outcome(receipt, update),
+            lambda code: None if code == DID_NOT_HAPPEN else outcome_of(code),
+            _native.UpdateId._ended,
+        )
 
     def transact(self, body: Callable[[Transaction], T]) -> T:
         """Runs `body`, and commits its changes on condition that every field it read is still the same.
 
         Otherwise it runs `body` again, until the deadline. An exception from `body` changes nothing.
         """
-        return self._client.transact(lambda native: body(Transaction(native)))
+        return carry_out(
+            lambda receipt: self._client.transact(receipt, lambda native: body(Transaction(native))),
+            lambda value: cast(T, value),
+            lambda _: _native.UpdateId._ended(COMMITTED),
+        )
 
     def load(self, table: Table, first_id: int, records: Array) -> None:
         """Overwrites consecutive records. Each changes as one step, but the load as a whole does not.
@@ -145,14 +158,16 @@ class Client(Reader):
         After a PartialError a part may have happened, and loading again does no harm.
         """
         _arrays.check_integers(np.asarray(first_id), 0, table.record_count, "first ids")
-        self._client.load(table._native, first_id, _arrays.raw(table._records(records)))
+        raw = _arrays.raw(table._records(records))
+        carry_out(lambda receipt: self._client.load(receipt, table._native, first_id, raw), _nothing)
 
     def load_scattered(self, table: Table, ids: ArrayLike, records: Array) -> None:
-        """As `load`, for records with any ids."""
+        """As `load`, for records with any ids. Of several with one id, the last is kept."""
         ids, records = table._ids(ids), table._records(records)
         if ids.size != records.size:
             raise InvalidError(f"there are {ids.size} ids but {records.size} records")
-        self._client.load_scattered(table._native, ids.reshape(-1), _arrays.raw(records))
+        flat, raw = ids.reshape(-1), _arrays.raw(records)
+        carry_out(lambda receipt: self._client.load_scattered(receipt, table._native, flat, raw), _nothing)
 
     def export(self, table: Table) -> Array:
         """The whole table from one committed state. Updates go on meanwhile."""
@@ -178,7 +193,10 @@ class Client(Reader):
 
     def checkpoint(self, observe: Observer = lambda *_: None) -> Checkpoint:
         """Writes one committed state of all tables to the nodes' disks, while updates go on."""
-        return cast(Checkpoint, json.loads(self._client.checkpoint(observe)))
+        return carry_out(
+            lambda receipt: self._client.checkpoint(receipt, observe),
+            lambda text: cast(Checkpoint, json.loads(text)),
+        )
 
     def verify(self, observe: Observer = lambda *_: None) -> Verification:
         """Compares the serving replicas at one committed state, while updates go on."""
@@ -186,4 +204,4 @@ class Client(Reader):
 
     def drain(self, address: str) -> None:
         """Has the member at `address` hand its shards over to the others, and then leave."""
-        self._client.drain(address)
+        carry_out(lambda receipt: self._client.drain(receipt, address), _nothing)

@@ -38,7 +38,10 @@ def restore(
     command = [str(PROGRAM), "restore", "--json", f"--cluster={cluster_name(cluster)}"]
     options = [("checkpoint", checkpoint), ("nodes", nodes), *(("from", path) for path in directories or ())]
     command += [f"--{name}={value}" for name, value in options if value is not None]
-    ended = subprocess.run(command + ["--force"] * force, capture_output=True, text=True)
+    try:
+        ended = subprocess.run(command + ["--force"] * force, capture_output=True, text=True)
+    except KeyboardInterrupt as interruption:
+        raise interruption from PartialError("the restore may have begun, and can be run again")
     if ended.returncode != 0:
         raise (FailedError if ended.returncode in NOTHING_CHANGED else PartialError)(ended.stderr.strip())
     return cast(Restored, json.loads(ended.stdout))

@@ -3,12 +3,13 @@
 from __future__ import annotations
 
 from dataclasses import dataclass
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NoReturn
 
 import numpy as np
 
 from . import _native
 from ._arrays import Array
+from ._changes import explain
 from .errors import Error, IncompleteError
 
 if TYPE_CHECKING:
@@ -50,21 +51,36 @@ class PendingUpdates:
 
     def result(self) -> Array:
         """Waits, and returns what `Client.update_each` would."""
-        self._run(None, wait=True)
-        return self._finish()
+        return self._complete(None)
 
-    def _run(self, steps: list[_Step] | None, wait: bool) -> None:
+    def _submit(self, steps: list[_Step]) -> PendingUpdates:
         try:
-            self._client.run_array(self._array, steps, wait)
-        except Error:
-            raise
-        except BaseException as interruption:
-            raise interruption from self._incomplete("interrupted")
+            self._client.run_array(self._array, steps, False)
+            return self
+        except BaseException as raised:
+            self._account_for(raised)
 
-    def _finish(self) -> Array:
-        if failure := self._array.failure():
-            raise self._incomplete(f"the first failure was: {failure}") from failure
-        return self._outcomes()
+    def _complete(self, steps: list[_Step] | None) -> Array:
+        try:
+            # An array that is over needs no client, which may be closed by now.
+            if steps is not None or not self.is_over():
+                self._client.run_array(self._array, steps, True)
+            failure = self._array.failure()
+            if failure is None:
+                return self._outcomes()
+            error = self._incomplete(f"the first failure was: {failure}")
+        except BaseException as raised:
+            self._account_for(raised)
+        raise error from failure
+
+    def _account_for(self, raised: BaseException) -> NoReturn:
+        if isinstance(raised, Error) and not self._array.has_begun():
+            raise raised
+        # A signal that came as the compiled call returned has ended nothing, and rows in flight have no ids.
+        # This fails only in a forked child or inside another call, where the rows are not this call's to end.
+        if not self.is_over():
+            self._client.abandon()
+        explain(raised, self._incomplete("interrupted"))
 
     def _outcomes(self) -> Array:
         codes = self._array.codes()

@@ -34,11 +34,16 @@ class PendingRead:
 
         It costs nothing, and under full load lasts a few tenths of a second.
         """
-        self._client.await_read(self._read)
+        self._wait()
         return Snapshot(self._client, self._read.snapshot())
 
+    def _wait(self) -> None:
+        # A read that is over needs no client, which may be closed by now.
+        if not self.is_over():
+            self._client.await_read(self._read)
+
     def _results(self) -> list[Array]:
-        self._client.await_read(self._read)
+        self._wait()
         arrays, start = [], 0
         for dtype, shape, count in self._parts:
             records = self._read.bytes(start, start + count).view(dtype)

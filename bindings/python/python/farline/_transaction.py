@@ -12,7 +12,7 @@ from ._update import step
 class Transaction:
     """Reads show one committed state, with the transaction's own changes on top.
 
-    Ids and values are single ones or arrays. A single id gives a Python number, or bytes.
+    Ids and values are single ones or arrays. A single id gives a Python number, or all the field's bytes.
     """
 
     def __init__(self, native: _native.Transaction) -> None:
@@ -42,4 +42,7 @@ class Transaction:
         id_array = field.table._ids(ids)
         self.fetch(field.table, id_array)
         values = self._native.get(field._native, id_array.reshape(-1), checked).view(field.dtype)
-        return values if id_array.ndim else values.item()
+        if id_array.ndim:
+            return values
+        # NumPy would drop the zeros at the end.
+        return values.tobytes() if field.dtype.kind == "S" else values.item()

@@ -80,6 +80,18 @@ class UnknownError(Error):
         return type(self), (str(self),)
 
 
+class FinishedError(UnknownError):
+    """The cause of a KeyboardInterrupt that came when the call had done its work.
+
+    `result` is what the call would have returned. It is an UnknownError, so that code which asks
+    `Client.outcome` after those, and makes no change twice, is right here too.
+    """
+
+    def __init__(self, message: str, update: UpdateId | None = None, result: Any = None) -> None:
+        super().__init__(message, update)
+        self.result = result
+
+
 class PartialError(Error):
     """A load, a checkpoint or a restore stopped after it had changed something, or may have.
 

@@ -90,34 +90,34 @@ impl LocalCluster {
     /// Starts a cluster in a new temporary directory, whose checkpoints go with it. `program` is the
     /// `farline` command.
     pub fn temporary(program: &Path, plan: Plan) -> Result<Self> {
-        let mut cluster = Self::start(program, &temporary_directory()?, plan)?;
-        cluster.is_temporary = true;
-        Ok(cluster)
+        Self::without_nodes(program, plan)?.found(plan.nodes)
     }
 
     /// A cluster in a new temporary directory, whose founders the caller is to add.
     pub fn without_nodes(program: &Path, plan: Plan) -> Result<Self> {
-        let mut cluster = Self::create(program, &temporary_directory()?, plan)?;
-        cluster.is_temporary = true;
-        Ok(cluster)
+        Self::create(program, &temporary_directory()?, plan, true)
     }
 
-    fn create(program: &Path, directory: &Path, plan: Plan) -> Result<Self> {
+    fn create(program: &Path, directory: &Path, plan: Plan, is_temporary: bool) -> Result<Self> {
         ensure!(plan.nodes >= 3, "a cluster needs 3 nodes to hold an update, not {}", plan.nodes);
         let mut cluster = Self::attach(program, directory, plan)?;
-        cluster.reaper = Some(Reaper::start(program, Path::new(&cluster.name))?);
+        cluster.is_temporary = is_temporary;
+        cluster.reaper = Some(Reaper::start(program, Path::new(&cluster.name), is_temporary)?);
         Ok(cluster)
     }
 
     /// Starts a cluster in a directory that is missing, empty, or left by one that has ended, and
     /// returns once it serves. It has no tables, whatever checkpoints are there.
     pub fn start(program: &Path, directory: &Path, plan: Plan) -> Result<Self> {
-        let mut cluster = Self::create(program, directory, plan)?;
-        for _ in 0..plan.nodes {
-            cluster.add_node()?;
+        Self::create(program, directory, plan, false)?.found(plan.nodes)
+    }
+
+    fn found(mut self, nodes: usize) -> Result<Self> {
+        for _ in 0..nodes {
+            self.add_node()?;
         }
-        cluster.wait_until_serving()?;
-        Ok(cluster)
+        self.wait_until_serving()?;
+        Ok(self)
     }
 
     /// A handle for adding nodes to a cluster that someone else started, and will remove.

@@ -132,6 +132,9 @@ impl Writer {
         // Hashing every value for a dictionary would hold the snapshot for longer.
         let properties =
             WriterProperties::builder().set_compression(Compression::SNAPPY).set_dictionary_enabled(false);
+        // The least and greatest of a column of bytes are cut to 64 by default, which other readers refuse.
+        let properties =
+            properties.set_statistics_truncate_length(None).set_column_index_truncate_length(None);
         let writer = SerializedFileWriter::new(file, root.into(), properties.build().into())?;
         Ok(Writer { writer, columns, record_bytes: schema.record_bytes(), group: Vec::new() })
     }

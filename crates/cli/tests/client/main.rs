@@ -1,6 +1,7 @@
 //! The client library against real clusters.
 
 mod bad_input;
+mod callbacks;
 #[path = "../common/mod.rs"]
 mod common;
 mod concurrency;

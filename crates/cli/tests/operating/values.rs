@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use parquet::file::reader::{FileReader, SerializedFileReader};
+
 use crate::common::fail;
 use crate::lab::Lab;
 
@@ -88,4 +90,14 @@ fn thousands_of_fields_and_odd_names_fit_in_an_npy_header() {
         assert!(lab.run("get t 0").ends_with("=7\n"));
         lab.run("table drop t");
     }
+}
+
+#[test]
+fn the_statistics_of_a_parquet_column_of_bytes_are_whole_values() {
+    let lab = Lab::new();
+    lab.run("table create t --records 2 key:bytes65");
+    lab.run("export t t.parquet");
+    let reader = SerializedFileReader::new(fs::File::open(lab.sandbox.path("t.parquet")).unwrap()).unwrap();
+    let statistics = reader.metadata().row_group(0).column(0).statistics().unwrap();
+    assert_eq!([statistics.min_bytes_opt(), statistics.max_bytes_opt()], [Some(&[0; 65][..]); 2]);
 }

@@ -1,0 +1,84 @@
+"""What other threads, forks and the interpreter's end do to a call that is under way."""
+
+import ctypes
+import os
+import shlex
+import subprocess
+import sys
+import threading
+
+import numpy as np
+import pytest
+from conftest import VERTICES, wait_until
+
+import farline
+
+
+@pytest.mark.parametrize("call", ["transact", "export_to"])
+def test_a_child_that_is_forked_in_a_callback_does_not_go_on_with_the_call(client, graph, call):
+    parent, label = os.getpid(), graph.field("label")
+
+    def fork(*_):
+        if os.fork() != 0:
+            assert os.wait()[1] == 0
+
+    try:
+        if call == "transact":
+            client.transact(lambda transaction: (transaction.add(0, label, 1), fork()))
+        else:
+            client.export_to(graph, fork)
+    finally:
+        if os.getpid() != parent:
+            os._exit(0 if sys.exc_info()[0] is farline.ForkedError else 1)
+    assert client.read(graph, 0)["label"] == (call == "transact")
+
+
+def test_a_program_may_end_while_a_daemon_thread_is_in_a_callback(cluster, graph):
+    script = f"""
+import farline, threading, time
+def spin(*_):
+    inside.release()
+    while True:
+        time.sleep(0.001)
+class Slow:
+    def __del__(self, sleep=time.sleep):
+        sleep(0.2)
+first, second = farline.Client({cluster.name!r}), farline.Client({cluster.name!r})
+inside, graph = threading.Semaphore(0), first.open_table({graph.name!r})
+for call, arguments in [(first.transact, [spin]), (second.export_to, [graph, spin])]:
+    threading.Thread(target=call, args=arguments, daemon=True).start()
+    inside.acquire()
+# It makes the interpreter's end last until both threads have asked for the GIL.
+time.slow = Slow()
+"""
+    ended = subprocess.run([sys.executable, "-c", script], capture_output=True, timeout=60)
+    assert (ended.returncode, ended.stderr) == (0, b"")
+
+
+@pytest.mark.parametrize("waiter", ["another thread", "the main thread"])
+def test_a_thread_that_holds_the_gil_does_not_stop_a_call_that_waits(cluster, client, graph, waiter):
+    total, rows = graph.field("total"), 1_000_000
+    update = farline.Update().add(np.arange(rows) % VERTICES, total, 1)
+    # The holder starts a program that ends when every row has happened, and keeps the GIL until then.
+    watch = (
+        f"import farline, time; client = farline.Client({cluster.name!r}); end = time.monotonic() + 60\n"
+        f"graph = client.open_table({graph.name!r})\n"
+        f"while client.export(graph)['total'].sum() < {client.export(graph)['total'].sum() + rows}:\n"
+        "    assert time.monotonic() < end; time.sleep(0.05)"
+    )
+    before, statuses = client.read(graph, 0)["total"], []
+
+    def hold():
+        wait_until(lambda: client.read(graph, 0)["total"] > before)
+        statuses.append(ctypes.PyDLL(None).system(shlex.join([sys.executable, "-c", watch]).encode()))
+
+    def wait():
+        with farline.Client(cluster, resend_after_pause=True, timeout_seconds=120) as own:
+            own.update_each(update)
+
+    here, there = (wait, hold) if waiter == "the main thread" else (hold, wait)
+    thread = threading.Thread(target=there)
+    thread.start()
+    here()
+    thread.join()
+    assert statuses == [0]

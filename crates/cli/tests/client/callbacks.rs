@@ -1,0 +1,69 @@
+//! Loads, exports and transactions, when what the caller gives them is awkward.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use farline::{Client, Completion, Schema, Type, Update};
+use farline_transport::Disorder;
+
+use crate::common::{cluster, complete, connect, pausing_with_locks};
+
+#[test]
+fn the_last_of_a_repeated_id_wins_though_an_earlier_one_waits_for_a_lock() {
+    // As many as one update of a load carries.
+    const STEP: u64 = 2048;
+    let cluster = cluster(Disorder::Mild);
+    let mut client = connect(&cluster);
+    let table = client.create_table("t", &Schema::new().plain("x", Type::U64), 4 * STEP).unwrap();
+    let x = table.field::<u64>("x").unwrap();
+    let (options, has_locked, wake) = pausing_with_locks();
+    let mut holder = Client::connect_with(cluster.name(), options).unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            let mut update = Update::new();
+            update.set(1, x, 9);
+            holder.update(update).unwrap()
+        });
+        has_locked.recv().unwrap();
+        let (earlier, later) = (1u64.to_le_bytes(), 2u64.to_le_bytes());
+        let records = (0..3 * STEP).map(|id| (id, &earlier[..])).chain([(0, &later[..])]);
+        let loaded = client.load_scattered(&table, records);
+        drop(wake);
+        loaded.unwrap();
+    });
+    assert_eq!(client.read(&table, &[0]).unwrap().get(0, x), 2);
+}
+
+#[test]
+fn a_sink_that_panics_leaves_no_completion_behind() {
+    let cluster = cluster(Disorder::Mild);
+    let mut client = connect(&cluster);
+    let table = client.create_table("t", &Schema::new().plain("x", Type::Bytes(4096)), 2048).unwrap();
+    // By the second piece, a read has been started that nothing has waited for.
+    let sink = |first_id, _: &[u8]| if first_id == 0 { Ok(()) } else { panic!("on purpose") };
+    assert!(catch_unwind(AssertUnwindSafe(|| client.export(&table, sink))).is_err());
+    client.submit_read(7, [table.record(0)]).unwrap();
+    assert!(matches!(complete(&mut client, 1)[..], [Completion::Read { tag: 7, .. }]));
+    assert_eq!(client.in_flight(), 0);
+}
+
+#[test]
+fn a_transaction_reads_in_time_that_grows_only_with_what_it_reads() {
+    const RECORDS: u64 = 500_000;
+    let cluster = cluster(Disorder::Mild);
+    let mut client = connect(&cluster);
+    let table = client.create_table("t", &Schema::new().plain("x", Type::U64), RECORDS).unwrap();
+    let x = table.field::<u64>("x").unwrap();
+    let ended = client.transact(|transaction| {
+        transaction.fetch((0..RECORDS).map(|id| table.record(id)))?;
+        let started = Instant::now();
+        for id in 1..RECORDS {
+            transaction.add(0, x, 1);
+            assert_eq!((transaction.get(id, x)?, transaction.get(0, x)?), (0, id));
+            assert!(started.elapsed() < Duration::from_secs(30), "only {id} records have been read");
+        }
+        Err::<(), _>(farline::Error::Failed("that is enough".into()))
+    });
+    assert!(matches!(ended, Err(farline::Error::Failed(_))), "{ended:?}");
+}

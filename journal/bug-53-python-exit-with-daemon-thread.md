@@ -1,0 +1,7 @@
+# Bug 53: Python aborted at exit if a daemon thread was in `transact` or `export`
+
+It was found by the review of 25be620. At exit, Python unwinds a daemon thread that asks for the GIL. Under a callback lie Rust
+frames, one of which then gave up a GIL that it did not hold. A guard around each callback now parks such a thread until the
+process ends, as Python 3.14 does by itself. That costs nothing.
+
+The test is `test_a_program_may_end_while_a_daemon_thread_is_in_a_callback`. It was run on Python 3.11 only.
