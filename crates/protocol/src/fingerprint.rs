@@ -46,6 +46,7 @@ const FINGERPRINTS: &[&str] = &[
     "a92d02a987abdd6f",
     "dd7f9ed108b23445",
     "76b52c05159b9a58",
+    "96cd0b61a14c131c",
 ];
 
 #[test]

@@ -53,17 +53,36 @@ impl Region {
         Region::reserve(bytes, pages)
     }
 
-    /// As [`new`](Self::new), for a region of which only small, scattered parts will be used.
+    /// As [`new`](Self::new), for a region of which only scattered parts will be used.
     pub fn sparse(bytes: u64) -> io::Result<Region> {
         Region::reserve(bytes, Advice::NoHugePage)
     }
 
     fn reserve(bytes: u64, pages: Advice) -> io::Result<Region> {
         let bytes = bytes.max(1).checked_next_multiple_of(LINE_BYTES).ok_or(io::ErrorKind::OutOfMemory)?;
-        let map = MmapRaw::from(MmapOptions::new().len(bytes as usize).no_reserve_swap().map_anon()?);
+        let map = MmapRaw::from(
+            MmapOptions::new().len(bytes as usize).no_reserve_swap().map_anon().map_err(|error| {
+                let why = format!(
+                    "cannot reserve {} MiB of address space, which `ulimit -v` may limit: {error}",
+                    bytes >> 20
+                );
+                io::Error::new(error.kind(), why)
+            })?,
+        );
         // Only a hint: where huge pages are off, the region works the same.
         let _ = map.advise(pages);
         Ok(Region { map, bytes })
+    }
+
+    /// For a [`sparse`](Self::sparse) region: allows the huge pages that lie wholly in `range`, all of which will be used.
+    pub fn allow_huge_pages(&self, range: Range<u64>) {
+        let page_bytes = page_bytes();
+        let (start, end) =
+            (range.start.next_multiple_of(page_bytes), range.end.min(self.bytes) / page_bytes * page_bytes);
+        if page_bytes <= HUGE_PAGES_UP_TO_PAGE_BYTES && start < end {
+            let _only_a_hint =
+                self.map.advise_range(Advice::HugePage, start as usize, (end - start) as usize);
+        }
     }
 
     /// The region's size.

@@ -26,6 +26,7 @@ pub mod purpose {
     pub const PROPOSAL: u8 = 7;
     pub const STORE: u8 = 8;
     pub const ANNOUNCE: u8 = 9;
+    pub const ADDRESS_SPACE: u8 = 10;
 }
 
 /// The host's name for a call that waits for its answer.

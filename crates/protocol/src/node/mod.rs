@@ -200,6 +200,7 @@ impl Node {
             Request::Store(cut) => return Ok(replica.take_cut(shared, cut, None)),
             Request::Apply(cut) => return Ok(replica.take_cut(shared, cut, Some(rpc))),
             Request::Preview(cut) => replica.preview(cut),
+            Request::AddressSpace(bytes) => replica.try_address_space(shared, bytes),
             Request::Log(request) => replica.serve_log(request),
             Request::Describe(known) => {
                 self.reconfig.obstacle().map_or_else(|| replica.describe(known), Response::Blocked)

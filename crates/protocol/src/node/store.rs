@@ -13,6 +13,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 const DISCARD_STEP_BYTES: u64 = 8 << 20;
+/// A smaller shard has no room for a huge page.
+const HUGE_SHARD_BYTES_MIN: u64 = 2 << 20;
+/// Each shard with huge pages may split a region in two more mappings, of which a process has 65,530 by default.
+const HUGE_SHARDS_MAX: usize = 16 << 10;
 
 /// One table's memory.
 #[derive(Debug)]
@@ -21,10 +25,15 @@ pub struct Store {
     pub region: Arc<Region>,
     /// The latest pinned snapshot.
     pub pinned: Option<CutNumber>,
+    has_huge_pages: bool,
 }
 
 impl Store {
     fn prefault(&self, shared: &mut Shared, shard: ShardId) {
+        // A huge page that reached beyond the shard would spend memory on those of other nodes.
+        if self.has_huge_pages {
+            self.region.allow_huge_pages(self.shape.shard_range(shard));
+        }
         shared.effects.push_back(Effect::Prefault(Arc::clone(&self.region), self.shape.shard_range(shard)));
     }
 
@@ -96,7 +105,11 @@ impl Tables {
             let Err(index) = self.stores.binary_search_by_key(&shape.table, |store| store.shape.table) else {
                 continue;
             };
-            let store = Store { shape, region: Arc::new(Region::new(shape.region_bytes())?), pinned: None };
+            let huge_tables = self.stores.iter().filter(|store| store.has_huge_pages).count();
+            let has_huge_pages = shape.shard_bytes() >= HUGE_SHARD_BYTES_MIN
+                && (huge_tables + 1) << shape.shard_bits <= HUGE_SHARDS_MAX;
+            let region = Arc::new(Region::sparse(shape.region_bytes())?);
+            let store = Store { shape, region, pinned: None, has_huge_pages };
             self.memory.register(layout::table_region(shape.table), Arc::clone(&store.region));
             role.map.shards_of(role.me).for_each(|shard| store.prefault(shared, shard));
             self.stores.insert(index, store);

@@ -82,6 +82,8 @@ pub enum Request {
     Log(LogRequest),
     /// The sequencer: as `CommandHolding`, for a command that must not happen late or twice.
     Order(Command, MetadataVersion, Fence),
+    /// From the sequencer: whether the node could reserve addresses for so many more bytes of tables.
+    AddressSpace(u64),
 }
 
 /// What keeps one copy of an order from happening late, or after another copy.

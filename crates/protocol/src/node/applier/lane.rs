@@ -59,7 +59,7 @@ impl Lane {
     #[inline]
     fn apply(&mut self, work: &CutWork, index: usize) {
         let (record, map) = (&self.plan.records()[index], &work.role.map);
-        let (Store { shape, region, pinned }, duty) =
+        let (Store { shape, region, pinned, .. }, duty) =
             (&work.stores[usize::from(record.store)], work.role.duty(record.shard));
         if duty.logs && record.has_edits() {
             self.logged.resize_with(map.shards.len(), Vec::new);

@@ -19,11 +19,14 @@ use crate::node::sequencer::Sequencer;
 use crate::wire::inbox;
 use crate::wire::layout::control;
 use crate::wire::log::{self, LogRequest, LogResponse};
-use crate::wire::message::{ClientMetadata, Command, CutMessage, Fence, Response, Version};
+use crate::wire::message::{ClientMetadata, Command, CutMessage, Fence, Rejection, Response, Version};
 use crate::wire::tags::Label;
-use farline_verbs::{Memory, Outbox};
+use farline_verbs::{Memory, Outbox, Region};
 use std::io;
 use std::sync::Arc;
+
+/// What a node may yet need for its buffers and threads, beside its log.
+const SPARE_ADDRESS_BYTES: u64 = 1 << 30;
 
 /// About the most that one response has of the log. Replaying that takes a few milliseconds.
 const LOG_RESPONSE_BYTES: u64 = 1 << 20;
@@ -185,6 +188,21 @@ impl Replica {
         } else {
             Response::NoNews
         }
+    }
+
+    /// Whether it could take on tables of so many bytes, and still have addresses for all else that it may need.
+    pub fn try_address_space(&self, shared: &Shared, bytes: u64) -> Response {
+        let spare_bytes = self.settings.log_bytes.saturating_add(SPARE_ADDRESS_BYTES);
+        if Region::sparse(bytes.saturating_add(spare_bytes)).is_ok() {
+            return Response::Done;
+        }
+        Response::Rejected(Rejection::TooLarge(format!(
+            "node {} is short of address space: it needs {} MiB more for whole tables, though it holds only its share, \
+             and {} MiB to spare; raise its `ulimit -v`, or let its kernel overcommit memory",
+            shared.me.address,
+            bytes.div_ceil(1 << 20),
+            spare_bytes >> 20
+        )))
     }
 
     pub fn command(

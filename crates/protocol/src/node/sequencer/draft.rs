@@ -182,6 +182,9 @@ impl Sequencer {
                 if let Some(entry) =
                     tables::admit(&role.map, &self.metadata, spec.clone()).map_err(Response::Rejected)?
                 {
+                    if !self.has_addresses_for(shared, role, entry.shape.region_bytes())? {
+                        return Ok(None);
+                    }
                     self.record(cut, Event::Create(Arc::new(entry)));
                 }
             }
@@ -198,7 +201,14 @@ impl Sequencer {
             Command::Restore(ref command) => {
                 let begun = restore::begin(&role.map, &self.metadata, command).map_err(Response::Rejected)?;
                 if let Some(events) = begun {
-                    if !self.drop_tables(shared, cut, self.metadata.tables.keys().copied().collect()) {
+                    // The old tables' addresses do not count as free, since nodes give them back only later.
+                    let created = events.iter().map(|event| match event {
+                        Event::Create(entry) => entry.shape.region_bytes(),
+                        _ => 0,
+                    });
+                    if !self.has_addresses_for(shared, role, created.sum())?
+                        || !self.drop_tables(shared, cut, self.metadata.tables.keys().copied().collect())
+                    {
                         return Ok(None);
                     }
                     events.into_iter().for_each(|event| self.record(cut, event));
@@ -228,6 +238,15 @@ impl Sequencer {
             self.record(cut, Event::Drop(table));
         }
         true
+    }
+
+    fn has_addresses_for(
+        &mut self,
+        shared: &mut Shared,
+        role: &Role,
+        bytes: u64,
+    ) -> Result<bool, Box<Response>> {
+        Ok(self.address_space.has_room(shared, role, &self.metadata, bytes).map_err(Response::Rejected)?)
     }
 
     /// Evicts the writer's `previous` incarnation, and gives it a writer id as a new one.

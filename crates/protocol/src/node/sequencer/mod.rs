@@ -4,6 +4,7 @@
 //! twice: first to store and plan it, and then, once the witnesses have stored it (C2), to apply it and respond.
 //! A cut that is too large for the configuration store is shown to them all before that.
 
+mod address_space;
 mod draft;
 mod evictions;
 mod restore;
@@ -24,6 +25,7 @@ use crate::wire::layout::{self, OUTCOMES, OUTCOMES_BYTES, control};
 use crate::wire::message::{self, ClientMetadata, Command, CutMessage, Fence, Request, Response};
 use crate::wire::snapshot::Snapshot;
 use crate::wire::tags::{self, Label};
+use address_space::AddressSpace;
 use evictions::Evictions;
 use farline_verbs::rules::Rule;
 use farline_verbs::{Memory, Outbox, Region};
@@ -90,6 +92,7 @@ pub struct Sequencer {
     open: Option<OpenCut>,
     commands: VecDeque<(RpcId, Command, Option<Fence>)>,
     tickets: Tickets,
+    address_space: AddressSpace,
     epoch: Epoch,
     writers: BTreeMap<WriterId, Watched>,
     evictions: Evictions,
@@ -124,6 +127,7 @@ impl Sequencer {
             open: None,
             commands: VecDeque::new(),
             tickets: Tickets::default(),
+            address_space: AddressSpace::default(),
             epoch: role.map.epoch,
             writers: BTreeMap::new(),
             evictions: Evictions::default(),
@@ -195,6 +199,9 @@ impl Sequencer {
         if let purpose::POST | purpose::LOCK = label.purpose {
             return self.combiner.on_response(shared, label, words);
         }
+        if label.purpose == purpose::ADDRESS_SPACE {
+            return self.address_space.on_response(shared, label, words);
+        }
         let is_asked = |open: &&mut OpenCut| (open.purpose(), open.serial) == (label.purpose, label.serial);
         let Some(open) = self.open.as_mut().filter(is_asked) else { return };
         if let Some(Ok(Response::Done)) = words.map(message::decode) {
@@ -249,6 +256,7 @@ impl Sequencer {
                 }
             }
         }
+        self.address_space.drive(shared, role, outbox);
         self.evictions.log_if_due(shared.now);
         self.combiner.drive(shared, role, outbox, &self.metadata, &self.standing, self.running);
         if self.open.is_none() && self.combiner.has_ready_batch() {
