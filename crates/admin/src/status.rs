@@ -4,7 +4,7 @@ use crate::{Activity, jobs, salvage};
 use farline::rpc::{self, Rpc};
 use farline::{Client, Error, Options, Result};
 use farline_protocol::map::{COPIES, Cause, Map, Member};
-use farline_protocol::model::ids::MemberIndex;
+use farline_protocol::model::ids::{MemberIndex, ShardId};
 use farline_protocol::wire::message::{ClientMetadata, Report, Request, Response};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,7 +24,8 @@ const ACTIVE_WAIT: Duration = Duration::from_millis(1700);
 pub struct Status {
     /// The number of the map in force.
     pub epoch: u64,
-    /// How many shards have fewer than three complete replicas.
+    /// How many shards have fewer than three complete replicas on members that answer. It does not wait for the map
+    /// to change, so it tells at once whether another node may be taken down.
     pub short_shards: usize,
     /// Whether any replica is being sent its shard.
     pub rebuilding: bool,
@@ -50,7 +51,7 @@ pub struct NodeStatus {
     pub cuts_behind: u64,
     /// How long it takes to respond to the sequencer.
     pub response_ms: f64,
-    /// Whether it answered.
+    /// Whether it answered. A new process at its address does not count.
     pub answering: bool,
     /// Whether it is handing its shards over, in order to leave.
     pub draining: bool,
@@ -167,12 +168,13 @@ pub(crate) fn survey(client: &mut Client) -> Result<Status> {
     let describe = |index: MemberIndex| {
         let member = &map.members[index.index()];
         let report = match survey.reports.remove(&member.address) {
-            Some(Ok(Response::Reported(report))) => Some(report),
+            Some(Ok(Response::Reported(report))) if report.node == member.id => Some(report),
             _ => None,
         };
         node_status(member, map.cause(index), map.shards_of(index).count(), report)
     };
     let mut nodes: Vec<_> = map.indexes().map(describe).collect();
+    let short_shards = short_shards(&map, |member| nodes[member.index()].answering);
     nodes[..=map.sequencer().index()].rotate_right(1);
     for observation in nodes[0].activity.observations.clone() {
         if let Some(node) = nodes.iter_mut().find(|node| node.address == observation.address) {
@@ -182,11 +184,20 @@ pub(crate) fn survey(client: &mut Client) -> Result<Status> {
     }
     Ok(Status {
         epoch: map.epoch.0.into(),
-        short_shards: map.short_shards(),
+        short_shards,
         rebuilding: map.is_rebuilding(),
         nodes,
         lost_records: survey.description.as_ref().map(salvage::lost_records).unwrap_or_default(),
     })
+}
+
+/// A replica that trails needs the log which the shard's holders keep, so it counts only if they all answer too.
+fn short_shards(map: &Map, answers: impl Fn(MemberIndex) -> bool) -> usize {
+    let is_short = |&shard: &ShardId| {
+        map.complete_replicas(shard).filter(|&member| answers(member)).count() < COPIES
+            || !map.placement(shard).holders.iter().all(|&holder| answers(holder))
+    };
+    map.shard_ids().filter(is_short).count()
 }
 
 pub(crate) fn drain(client: &mut Client, address: SocketAddr) -> Result<()> {
@@ -196,7 +207,8 @@ pub(crate) fn drain(client: &mut Client, address: SocketAddr) -> Result<()> {
     if nodes.iter().all(|node| node.address != address) {
         return Err(Error::Invalid(format!("no member listens at {address}")));
     }
-    let staying = nodes.iter().filter(|node| node.address != address && !node.draining);
+    let staying =
+        nodes.iter().filter(|node| node.address != address && !node.draining && node.cause != Some("lost"));
     let machines = staying.map(|node| &node.machine).collect::<BTreeSet<_>>().len();
     if machines < COPIES {
         return Err(Error::Invalid(format!(

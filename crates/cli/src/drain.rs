@@ -5,6 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use farline::rpc::Rpc;
 use farline_admin::Admin;
 use farline_workers::println;
 
@@ -36,7 +37,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let Some(node) = status.nodes.iter().find(|node| node.address == address) else {
             bar.finish_and_clear();
             println!("{address} has left the cluster, which has {} nodes", status.nodes.len());
-            let short = status.short_shards;
+            let short = client.description().map.short_shards();
             ensure!(
                 short == 0,
                 "a node was lost meanwhile: {short} shards have fewer than three complete replicas"

@@ -105,9 +105,9 @@ fn serve(arguments: Arguments, log: LogQueue) -> Result<()> {
 /// Lets `farline down` find this process. If the directory is simply deleted, nothing could find the
 /// process any more, so it ends by itself.
 fn end_with_directory(path: &Path, log: LogQueue) -> Result<()> {
-    let entry = ClusterDirectory::new(path).enrol(rustix::process::getpid())?;
+    let entry = ClusterDirectory::new(path).enrol_self()?;
     thread::Builder::new().name("directory".to_owned()).spawn(move || {
-        while entry.try_exists().unwrap_or(true) {
+        while !entry.is_removed() {
             thread::sleep(WATCH_INTERVAL);
         }
         log.push(b"farline: the cluster's directory has been removed\n");

@@ -1,10 +1,11 @@
 //! `farline status`: the cluster's epoch, its members, which of them trail, and how many shards lack replicas.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytesize::ByteSize;
 use farline::Options;
+use farline::rpc::Rpc;
 use farline_admin::{NodeStatus, Status};
 use farline_workers::println;
 
@@ -16,10 +17,22 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 
 pub fn run(arguments: Reporting) -> Result<()> {
     let options = || Options { timeout: TIMEOUT, ..Options::default() };
-    let status = farline_admin::status(&arguments.cluster.required()?.to_string(), options())?;
-    arguments.print(&status, print_table)?;
+    let (cluster, started) = (arguments.cluster.required()?.to_string(), Instant::now());
+    let survey = || farline_admin::status(&cluster, options());
     // Scripts learn from the exit status whether the cluster serves, and an operator from the error why it does not.
-    arguments.cluster.connect_with(options()).map(drop)
+    // The wait for that may outlast the map, so what is printed is of the map that was found to serve.
+    loop {
+        let status = survey()?;
+        let epoch = match arguments.cluster.connect_with(options()) {
+            Ok(client) => u64::from(client.description().map.epoch.0),
+            Err(error) => return arguments.print(&survey().unwrap_or(status), print_table).and(Err(error)),
+        };
+        if epoch == status.epoch {
+            return arguments.print(&status, print_table);
+        } else if started.elapsed() > TIMEOUT {
+            return arguments.print(&survey()?, print_table);
+        }
+    }
 }
 
 fn print_table(status: &Status) {

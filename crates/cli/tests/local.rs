@@ -89,6 +89,69 @@ fn other_peoples_files_are_left_alone() {
 }
 
 #[test]
+fn files_that_others_have_put_among_the_clusters_are_left_alone() {
+    let sandbox = Sandbox::new();
+    succeed(&mut sandbox.farline("up --cluster lab --nodes 3"));
+    let theirs = ["data/result.csv", "data/node-0/notes", "logs/job.log", "processes/list", "secret.backup"];
+    let theirs = theirs.map(|name| sandbox.path("lab").join(name));
+    theirs.iter().for_each(|path| fs::write(path, "mine").unwrap());
+    succeed(&mut sandbox.farline("down --cluster lab --discard-checkpoints"));
+    theirs.iter().for_each(|path| assert!(path.exists(), "{path:?} is gone"));
+    let left = ["lab", "lab/data", "lab/logs", "lab/processes"].map(|name| count_files(&sandbox.path(name)));
+    assert_eq!(left, [4, 2, 1, 1]);
+}
+
+/// As from another container, each entry is given the name of a process that is not running here.
+#[test]
+fn up_and_down_leave_a_cluster_whose_processes_they_cannot_see() {
+    let sandbox = Sandbox::new();
+    succeed(&mut sandbox.farline("up --cluster lab --nodes 3"));
+    // A node would end on missing its entry.
+    sandbox.processes().into_iter().for_each(stop);
+    let list = sandbox.path("lab/processes");
+    for entry in Vec::from_iter(fs::read_dir(&list).unwrap().flatten()) {
+        let name = entry.file_name().into_string().unwrap().replacen('.', ".1", 1);
+        fs::rename(entry.path(), list.join(name)).unwrap();
+    }
+    for command in ["up --cluster lab --nodes 3", "down --cluster lab"] {
+        fail(&mut sandbox.farline(command), "cannot be seen from here");
+    }
+
+    // The locks of another machine may not show.
+    sandbox.processes().into_iter().for_each(|pid| signal(pid, Signal::KILL));
+    fs::write(list.join("77.1.another-boot"), "another-host\n").unwrap();
+    wait_until("only that machine stands in the way", || {
+        let output = sandbox.farline("up --cluster lab --nodes 3").output().unwrap();
+        assert!(!output.status.success());
+        String::from_utf8_lossy(&output.stderr).contains("nodes on another-host")
+    });
+}
+
+#[test]
+fn a_copy_of_a_directory_is_not_the_running_cluster() {
+    let sandbox = Sandbox::new();
+    succeed(&mut sandbox.farline("up --cluster lab --nodes 3"));
+    wait_until("it is copied between two changes of map", || {
+        let mut copy = Command::new("cp");
+        copy.arg("-aT").args(["lab", "copy"].map(|name| sandbox.path(name))).status().unwrap().success()
+    });
+    fail(&mut sandbox.farline("table list --cluster copy"), "there is no cluster at");
+    assert!(succeed(&mut sandbox.farline("down --cluster copy")).contains("stopped 0 nodes"));
+    assert_serves(sandbox.path("lab").to_str().unwrap());
+}
+
+#[test]
+fn the_owner_of_a_cluster_that_is_gone_leaves_its_successor_alone() {
+    let sandbox = Sandbox::new();
+    let plan = Plan { nodes: 3, ..Plan::default() };
+    let first = LocalCluster::start(Path::new(FARLINE), &sandbox.path("lab"), plan).unwrap();
+    succeed(&mut sandbox.farline("down --cluster lab"));
+    succeed(&mut sandbox.farline("up --cluster lab --nodes 3"));
+    drop(first);
+    assert_serves(sandbox.path("lab").to_str().unwrap());
+}
+
+#[test]
 fn down_ends_stopped_nodes_but_not_a_stranger_with_a_reused_id() {
     let sandbox = Sandbox::new();
     succeed(&mut sandbox.farline("up --cluster lab --nodes 3"));

@@ -12,7 +12,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use crate::{Error, Version};
+use crate::{DRAFT_PREFIX, Error, Version, is_copy};
 
 const HEAD: &str = "head";
 const VALUE: &str = "value";
@@ -69,6 +69,9 @@ impl Directory {
 
     /// The head and its value. A name that a listing returns was there at some instant of the listing.
     fn current(&self) -> io::Result<Option<(Entry, Vec<u8>)>> {
+        if is_copy(&self.cluster) {
+            return Err(ErrorKind::NotFound.into());
+        }
         for _ in 0..LOOKS_MAX {
             let Some(heads) = unless_missing(self.list(HEAD))? else {
                 return fs::metadata(&self.cluster).map(|_| None);
@@ -89,7 +92,7 @@ impl Directory {
     fn create(&self, value: &[u8]) -> io::Result<Option<Version>> {
         let first = Entry::new(Version(1))?;
         let mut draft = tempfile::Builder::new()
-            .prefix("register.")
+            .prefix(DRAFT_PREFIX)
             .permissions(fs::Permissions::from_mode(0o700))
             .tempdir_in(&self.cluster)?;
         fs::write(first.path(draft.path(), VALUE), value)?;

@@ -9,13 +9,18 @@ mod error;
 mod etcd;
 mod members;
 mod name;
+mod place;
 mod secret;
 mod tls;
 
 pub use error::Error;
 pub use name::ClusterName;
+pub use place::{PLACE_FILE, is_copy, record_place};
 pub use secret::SECRET_FILE_VARIABLE;
 pub use tls::TLS_VARIABLE;
+
+/// How the name of a secret or a store begins until it is whole. Nobody else would choose it, so leftovers can be removed.
+pub const DRAFT_PREFIX: &str = ".farline-draft-";
 
 /// Names one value that the configuration store has held. Versions rise, not always by one, and never repeat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -7,7 +7,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use crate::{ClusterName, Error};
+use crate::{ClusterName, DRAFT_PREFIX, Error};
 
 /// The environment variable that names the secret's file for an etcd cluster.
 pub const SECRET_FILE_VARIABLE: &str = "FARLINE_SECRET_FILE";
@@ -67,7 +67,7 @@ fn write_new_secret(parent: &Path, path: &Path) -> io::Result<[u8; 32]> {
     let mut secret = [0; 32];
     getrandom::fill(&mut secret).map_err(|error| io::Error::other(error.to_string()))?;
     // A temporary file is born with mode 0600, and gets its name only when it is whole.
-    let mut file = tempfile::Builder::new().prefix("secret.").tempfile_in(parent)?;
+    let mut file = tempfile::Builder::new().prefix(DRAFT_PREFIX).tempfile_in(parent)?;
     writeln!(file, "{}", hex::encode(secret))?;
     file.persist_noclobber(path)?;
     Ok(secret)

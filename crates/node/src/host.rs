@@ -125,6 +125,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     settings.thread_pool = Some(Arc::new(Threads::start(settings.applier_lanes)?));
     let host = Host {
         agent: Agent::start(listener, agent_options, memory.clone(), waker.clone())?,
+        id: me.id,
         memory_bytes: me.memory_bytes,
         metrics,
         node: Node::new(me, settings, memory),
@@ -139,6 +140,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
 }
 
 struct Host {
+    id: NodeId,
     node: Node,
     agent: Agent,
     endpoint: Endpoint,
@@ -227,6 +229,7 @@ impl Host {
     fn report(&mut self) -> Report {
         let agent = self.agent.counters();
         Report {
+            node: self.id,
             cpu_seconds: machine::cpu_seconds_used(),
             wire_bytes: agent.wire_bytes,
             untouched_bytes: self.prefaulter.untouched_bytes(),

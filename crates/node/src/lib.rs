@@ -13,6 +13,6 @@ mod prefaulter;
 mod thread_pool;
 mod trailing_log;
 
-pub use checkpoint_store::confirmed_checkpoints;
+pub use checkpoint_store::{confirmed_checkpoints, remove_checkpoints};
 pub use host::{Options, run};
 pub use log_queue::LogQueue;

@@ -47,6 +47,7 @@ const FINGERPRINTS: &[&str] = &[
     "dd7f9ed108b23445",
     "76b52c05159b9a58",
     "96cd0b61a14c131c",
+    "a65570d12314c5b5",
 ];
 
 #[test]

@@ -2,8 +2,9 @@
 //!
 //! ```text
 //! farline-cluster   marks the directory as ours, and says whether we made the directory itself
-//! secret, register/ see farline-config
-//! processes/        an empty file for each node process ever started, named after it
+//! farline-place,    see farline-config
+//! secret, register/
+//! processes/        an `entry` for each node process ever started
 //! logs/             a file for each node that `LocalCluster` started
 //! data/             the data directory of each such node, which outlives it
 //! ```
@@ -17,18 +18,19 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use farline_config::ClusterName;
+use farline_config::{ClusterName, DRAFT_PREFIX, PLACE_FILE, is_copy, record_place};
 use farline_protocol::model::job::StateId;
 use rustix::process::Pid;
 
+use super::entry::{self, Enrolment, Life};
 use super::process::Process;
 
 const MARK: &str = "farline-cluster";
 const PROCESSES: &str = "processes";
 const LOGS: &str = "logs";
 const DATA: &str = "data";
-/// The configuration store's files. It drafts each as `NAME.` and six random letters.
-const CONFIG_FILES: [&str; 2] = ["secret", "register"];
+const SECRET: &str = "secret";
+const REGISTER: &str = "register";
 
 const MADE_DIRECTORY: &str = "`farline down` removes this directory.\n";
 const FOUND_DIRECTORY: &str = "`farline down` empties this directory.\n";
@@ -66,7 +68,7 @@ impl ClusterDirectory {
         if let Some(foreign) = list(&self.path)?.iter().find(|name| !(marked && is_ours(name))) {
             bail!("it holds {foreign:?}, which is not farline's; name a new or empty directory");
         }
-        let running = self.processes()?.iter().filter(|process| process.is_running()).count();
+        let running = self.running(&list(&self.path.join(PROCESSES))?)?.len();
         ensure!(running == 0, "it is in use by {running} nodes; `farline down` stops them");
 
         if marked {
@@ -74,25 +76,48 @@ impl ClusterDirectory {
         } else {
             fs::write(self.path.join(MARK), if made { MADE_DIRECTORY } else { FOUND_DIRECTORY })?;
         }
+        record_place(&self.path)?;
         ClusterName::Directory(self.path.clone()).create_secret()?;
         // A directory that was there before may be open to others.
-        DirBuilder::new().mode(0o700).create(self.path.join(LOGS))?;
-        DirBuilder::new().mode(0o700).create(self.path.join(PROCESSES))?;
+        for folder in [LOGS, PROCESSES] {
+            DirBuilder::new().recursive(true).mode(0o700).create(self.path.join(folder))?;
+        }
         Ok(lock)
     }
 
-    /// Puts a node's process on the list of those that [`Self::tear_down`] stops, and returns its entry,
-    /// which lasts as long as the cluster. This fails once the cluster is being removed.
-    pub fn enrol(&self, pid: Pid) -> Result<PathBuf> {
-        let process = Process::running(pid).context("the node has ended")?;
-        let entry = self.path.join(PROCESSES).join(process.to_string());
-        match File::create(&entry) {
-            Ok(_) => Ok(entry),
+    /// Puts a node's process on the list of those that [`Self::tear_down`] stops. This fails once the cluster is
+    /// being removed.
+    pub fn enrol(&self, pid: Pid) -> Result<()> {
+        self.enrol_with(pid, entry::write).map(drop)
+    }
+
+    /// The same for this process, which must keep the result for as long as it runs.
+    pub fn enrol_self(&self) -> Result<Enrolment> {
+        self.enrol_with(rustix::process::getpid(), entry::hold)
+    }
+
+    fn enrol_with<T>(&self, pid: Pid, enter: fn(&Path, &Process) -> io::Result<T>) -> Result<T> {
+        let (list, process) =
+            (self.path.join(PROCESSES), Process::running(pid).context("the node has ended")?);
+        match enter(&list, &process) {
             Err(cause) if cause.kind() == ErrorKind::NotFound => {
                 Err(farline_config::Error::NoCluster(self.path.clone()).into())
             }
-            Err(cause) => Err(cause).with_context(|| format!("cannot write {}", entry.display())),
+            other => other.with_context(|| format!("cannot write in {}", list.display())),
         }
+    }
+
+    /// What tells the cluster that is here from any other that has been, or will be.
+    pub(super) fn identity(&self) -> Option<Vec<u8>> {
+        fs::read(self.path.join(SECRET)).ok()
+    }
+
+    /// As [`Self::tear_down`], unless another cluster has taken the place of the one with this `identity`.
+    pub(super) fn tear_down_own(&self, identity: Option<&[u8]>, discard_checkpoints: bool) -> Result<()> {
+        if self.identity().is_some_and(|found| Some(&found[..]) != identity) {
+            return Ok(());
+        }
+        self.tear_down(discard_checkpoints).map(drop)
     }
 
     /// Whether the process with this id is running, and is a node of this cluster.
@@ -165,7 +190,12 @@ impl ClusterDirectory {
         if !discard_checkpoints && !self.checkpoints()?.is_empty() {
             return Ok(Some(stopped));
         }
-        remove(&self.path.join(DATA))?;
+        for name in list(&self.path.join(DATA))?.iter().filter(|name| is_numbered(name, "")) {
+            let directory = self.path.join(DATA).join(name);
+            farline_node::remove_checkpoints(&directory)?;
+            remove_if_empty(&directory)?;
+        }
+        remove_if_empty(&self.path.join(DATA))?;
         // The mark goes last, so that a removal that is cut short can be done again.
         remove(&self.path.join(MARK))?;
         if mark == MADE_DIRECTORY && list(&self.path)?.is_empty() {
@@ -181,8 +211,7 @@ impl ClusterDirectory {
         let mut stopped = 0;
         loop {
             let entries = list(&folder)?;
-            let processes = entries.iter().filter_map(|entry| Process::parse(entry));
-            let running: Vec<Process> = processes.filter(Process::is_running).collect();
+            let running = self.running(&entries)?;
             for process in &running {
                 process.kill().with_context(|| format!("cannot kill process {process}"))?;
             }
@@ -191,31 +220,68 @@ impl ClusterDirectory {
                 thread::sleep(Duration::from_millis(2));
             }
             stopped += running.len();
-            entries.iter().try_for_each(|entry| remove(&folder.join(entry)))?;
-            match unless_missing(fs::remove_dir(&folder)) {
-                Err(cause) if cause.kind() == ErrorKind::DirectoryNotEmpty => {}
-                other => return Ok(other.map(|()| stopped)?),
+            let is_entry = |name: &&String| Process::parse(name).is_some();
+            entries.iter().filter(is_entry).try_for_each(|entry| remove(&folder.join(entry)))?;
+            remove_if_empty(&folder)?;
+            if !list(&folder)?.iter().any(|name| is_entry(&name)) {
+                return Ok(stopped);
             }
         }
     }
 
-    fn processes(&self) -> io::Result<Vec<Process>> {
-        Ok(list(&self.path.join(PROCESSES))?.iter().filter_map(|entry| Process::parse(entry)).collect())
+    /// The processes of these entries that are running. Fails if that cannot be told, or they cannot be reached.
+    fn running(&self, entries: &[String]) -> Result<Vec<Process>> {
+        let (folder, mut running) = (self.path.join(PROCESSES), Vec::new());
+        if is_copy(&self.path) {
+            return Ok(running);
+        }
+        for process in entries.iter().filter_map(|entry| Process::parse(entry)) {
+            match entry::judge(&folder, process)? {
+                Life::Gone => {}
+                Life::Running(process) => running.push(process),
+                Life::Elsewhere(host) => bail!(
+                    "it is in use by nodes on {host} that cannot be seen from here; run `farline down` where they \
+                     were started, or remove {} if they are sure to have ended",
+                    folder.display()
+                ),
+            }
+        }
+        Ok(running)
     }
 
     /// Removes all our files but the mark and the data directories.
     fn remove_contents(&self) -> io::Result<()> {
-        let names =
-            list(&self.path)?.into_iter().filter(|name| is_ours(name) && name != MARK && name != DATA);
-        names.map(|name| self.path.join(name)).try_for_each(|path| remove(&path))
+        let remove_from = |folder: &Path, goes: fn(&str) -> bool| {
+            list(folder)?.iter().filter(|name| goes(name)).try_for_each(|name| remove(&folder.join(name)))
+        };
+        remove_from(&self.path, |name| [SECRET, REGISTER].contains(&name) || name.starts_with(DRAFT_PREFIX))?;
+        remove_from(&self.path.join(LOGS), |name| is_numbered(name, ".log"))?;
+        remove_from(&self.path.join(PROCESSES), |name| Process::parse(name).is_some())?;
+        // Last, or a copy would pass for the original meanwhile.
+        remove(&self.path.join(PLACE_FILE))?;
+        [LOGS, PROCESSES].iter().try_for_each(|folder| remove_if_empty(&self.path.join(folder)))
     }
 }
 
 fn is_ours(name: &str) -> bool {
-    let is_draft = |(stem, letters): (&str, &str)| CONFIG_FILES.contains(&stem) && letters.len() == 6;
-    [MARK, PROCESSES, LOGS, DATA].contains(&name)
-        || CONFIG_FILES.contains(&name)
-        || name.split_once('.').is_some_and(is_draft)
+    [MARK, PROCESSES, LOGS, DATA, SECRET, REGISTER, PLACE_FILE].contains(&name)
+        || name.starts_with(DRAFT_PREFIX)
+}
+
+/// Whether this is the name of a node's log or data directory, which end in `suffix`.
+fn is_numbered(name: &str, suffix: &str) -> bool {
+    let number = name.strip_prefix("node-").and_then(|rest| rest.strip_suffix(suffix));
+    number.is_some_and(|number| number.parse::<usize>().is_ok())
+}
+
+/// A link to a folder is the user's, and stays.
+fn remove_if_empty(folder: &Path) -> io::Result<()> {
+    match fs::remove_dir(folder) {
+        Err(cause) if matches!(cause.kind(), ErrorKind::DirectoryNotEmpty | ErrorKind::NotADirectory) => {
+            Ok(())
+        }
+        other => unless_missing(other),
+    }
 }
 
 /// The names in a folder; none if it is missing.

@@ -1,6 +1,7 @@
 //! A cluster of separate processes on this machine, which leaves nothing behind but confirmed checkpoints.
 
 mod directory;
+mod entry;
 mod process;
 mod reaper;
 
@@ -17,6 +18,7 @@ use farline_transport::Disorder;
 use rustix::process::Pid;
 
 pub use self::directory::ClusterDirectory;
+pub use self::entry::Enrolment;
 use self::reaper::Reaper;
 pub use self::reaper::serve_as_reaper;
 
@@ -82,6 +84,8 @@ pub struct LocalCluster {
     nodes: Vec<(usize, Child)>,
     /// Present while the cluster is ours to remove.
     reaper: Option<Reaper>,
+    /// See [`ClusterDirectory::identity`].
+    identity: Option<Vec<u8>>,
     /// Whether its checkpoints go with it.
     is_temporary: bool,
 }
@@ -103,6 +107,7 @@ impl LocalCluster {
         let mut cluster = Self::attach(program, directory, plan)?;
         cluster.is_temporary = is_temporary;
         cluster.reaper = Some(Reaper::start(program, Path::new(&cluster.name), is_temporary)?);
+        cluster.identity = cluster.directory.identity();
         Ok(cluster)
     }
 
@@ -132,6 +137,7 @@ impl LocalCluster {
             directory,
             nodes: Vec::new(),
             reaper: None,
+            identity: None,
             is_temporary: false,
         })
     }
@@ -239,7 +245,7 @@ impl Drop for LocalCluster {
         for (_, child) in &mut self.nodes {
             let _ = child.kill();
         }
-        if let Err(error) = self.directory.tear_down(self.is_temporary) {
+        if let Err(error) = self.directory.tear_down_own(self.identity.as_deref(), self.is_temporary) {
             let _ =
                 std::io::Write::write_all(&mut std::io::stderr(), format!("farline: {error:#}\n").as_bytes());
         }

@@ -20,8 +20,7 @@ impl Process {
         if matches!(stat.state, 'Z' | 'X') && stat.num_threads <= 1 {
             return None;
         }
-        let boot = procfs::sys::kernel::random::boot_id().unwrap_or_default();
-        Some(Self { pid, start_ticks: stat.starttime, boot })
+        Some(Self { pid, start_ticks: stat.starttime, boot: this_boot() })
     }
 
     /// The reverse of `Display`.
@@ -37,6 +36,11 @@ impl Process {
         Self::running(self.pid).as_ref() == Some(self)
     }
 
+    /// Whether it has run on this machine's kernel, in whichever container, since that was started.
+    pub(super) fn is_of_this_boot(&self) -> bool {
+        self.boot == this_boot()
+    }
+
     /// Sends SIGKILL, which also ends a stopped process. A node has nothing to save.
     pub(super) fn kill(&self) -> io::Result<()> {
         match self.is_running().then(|| kill_process(self.pid, Signal::KILL)) {
@@ -44,6 +48,10 @@ impl Process {
             _ => Ok(()),
         }
     }
+}
+
+fn this_boot() -> String {
+    procfs::sys::kernel::random::boot_id().unwrap_or_default()
 }
 
 impl fmt::Display for Process {

@@ -60,6 +60,7 @@ pub fn serve_as_reaper(directory: &Path, is_temporary: bool) -> Result<()> {
         Ok(lock) => lock,
         Err(error) => return Ok(writeln!(io::stdout(), "{error:#}")?),
     };
+    let identity = directory.identity();
     // An error in either step means what the end of the pipe does: the owner is gone.
     if writeln!(io::stdout()).is_ok() {
         let stdin = io::stdin();
@@ -71,5 +72,5 @@ pub fn serve_as_reaper(directory: &Path, is_temporary: bool) -> Result<()> {
         };
         while is_open() && parent_id() == owner {}
     }
-    directory.tear_down(is_temporary).map(drop)
+    directory.tear_down_own(identity.as_deref(), is_temporary)
 }

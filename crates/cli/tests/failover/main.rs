@@ -9,6 +9,7 @@ mod etcd;
 mod etcd_server;
 mod kills;
 mod rig;
+mod rolling;
 mod salvage;
 mod shortage;
 mod surroundings;

@@ -183,6 +183,14 @@ pub fn confirmed_checkpoints(directory: &Path) -> Result<impl Iterator<Item = St
     Ok(folders(directory)?.into_iter().filter(|(_, folder)| is_confirmed(folder)).map(|(state, _)| state))
 }
 
+/// Removes every checkpoint from a data directory that no node is using, and nothing else.
+pub fn remove_checkpoints(directory: &Path) -> Result<()> {
+    folders(directory)?.into_iter().try_for_each(|(_, folder)| match fs::remove_dir_all(&folder) {
+        Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(()),
+        other => other.with_context(|| format!("cannot remove {}", folder.display())),
+    })
+}
+
 /// What there is in the node's own directory, and in those of `others` that are on this machine.
 pub fn list(own: Option<&DataDirectory>, mut others: Vec<PathBuf>) -> Result<JobResult> {
     others.retain(|directory| directory.is_dir());

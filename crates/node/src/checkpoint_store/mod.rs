@@ -8,7 +8,7 @@ mod format;
 mod load;
 mod save;
 
-pub use folders::confirmed_checkpoints;
+pub use folders::{confirmed_checkpoints, remove_checkpoints};
 
 use anyhow::{Context, Result, ensure};
 use farline_config::ClusterName;

@@ -374,6 +374,8 @@ impl ClientMetadata {
 /// What the process around a node says of itself.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
+    /// Who it is, since a new process may answer at a member's address.
+    pub node: NodeId,
     /// The processor time that all its threads have used.
     pub cpu_seconds: f64,
     /// The bytes that its agent has received and sent.

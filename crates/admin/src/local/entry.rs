@@ -1,0 +1,69 @@
+//! A node's entry in its cluster's list of processes, and what that proves.
+//!
+//! A process that cannot be seen from here may be running in another container, or on another machine that shares the
+//! directory. So an entry is named after its process, says on which host that is, and is locked while the node runs.
+
+use std::fs::{File, TryLockError};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use farline_config::host_name;
+
+use super::process::Process;
+
+/// What has become of the node of an entry.
+pub(super) enum Life {
+    Gone,
+    Running(Process),
+    /// It cannot be seen or stopped from here, and may be running on this host.
+    Elsewhere(String),
+}
+
+/// A running node's hold on its entry.
+#[derive(Debug)]
+pub struct Enrolment {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl Enrolment {
+    /// Whether the entry is known to be gone. It lasts as long as the cluster.
+    pub fn is_removed(&self) -> bool {
+        !self.path.try_exists().unwrap_or(true)
+    }
+}
+
+/// Both a node and its parent write the entry, with the same words.
+pub(super) fn write(list: &Path, process: &Process) -> io::Result<File> {
+    let text = format!("{}\n", host_name());
+    let mut file =
+        File::options().write(true).create(true).truncate(false).open(list.join(process.to_string()))?;
+    file.write_all(text.as_bytes())?;
+    Ok(file)
+}
+
+pub(super) fn hold(list: &Path, process: &Process) -> io::Result<Enrolment> {
+    let file = write(list, process)?;
+    file.lock()?;
+    Ok(Enrolment { path: list.join(process.to_string()), _lock: file })
+}
+
+pub(super) fn judge(list: &Path, process: Process) -> io::Result<Life> {
+    let file = match File::open(list.join(process.to_string())) {
+        Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(Life::Gone),
+        other => other?,
+    };
+    let text = io::read_to_string(&file).unwrap_or_default();
+    // An entry is empty at first, and may be so again after a power cut.
+    let host = text.lines().next().map_or_else(host_name, str::to_owned);
+    if process.is_running() {
+        return Ok(Life::Running(process));
+    }
+    match file.try_lock_shared() {
+        Err(TryLockError::WouldBlock) => Ok(Life::Elsewhere(host)),
+        Err(TryLockError::Error(cause)) => Err(cause),
+        // Not every shared file system shows one machine the locks of another.
+        Ok(()) if !process.is_of_this_boot() && host != host_name() => Ok(Life::Elsewhere(host)),
+        Ok(()) => Ok(Life::Gone),
+    }
+}

@@ -1,0 +1,13 @@
+# Bug 14: `farline down` removed some of the user's own files
+
+Found by the review of 25be620.
+
+**How it showed.** Files under the cluster's `data/` and `logs/` were removed, and so was `secret.backup`.
+
+**Cause.** Those folders were removed whole, and a draft of the secret was known only by having six letters after the dot.
+
+**Fix.** Only the nodes' logs, entries and checkpoints are removed, and then the folders if they are empty. Drafts begin with `.farline-draft-`.
+
+**Test.** `files_that_others_have_put_among_the_clusters_are_left_alone` in `crates/cli/tests/local.rs`.
+
+**Cost.** None.
