@@ -15,6 +15,8 @@ A Matrix Market file that was cut within its last line still had all its entries
 list without one only draws a warning: it has no count, so a cut between lines can never be seen anyway, and many whole lists end
 so.
 
+A tester added that only some of KONECT's headers for a bipartite graph were recognised. Now all are refused.
+
 The tests are in `crates/cli/tests/louvain/misreadings.rs`. One sample in `a_matrix_market_file_is_read_as_its_matrix` had no last
 ending, and was given one. Some files that used to be read are now refused. Each name is looked at once more, whose cost was not
 measured.

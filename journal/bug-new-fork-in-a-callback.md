@@ -6,5 +6,5 @@ the same flaw.
 The client now checks its process id after each run of a closure or sink, and before a transaction's reads. The child gets
 `Invalid`, or `ForkedError` in Python, and touches no socket. That costs a system call each time.
 
-The test is `test_a_child_that_is_forked_in_a_callback_does_not_go_on_with_the_call`. It goes through Python, which has a check of
-its own, so the one that Rust and C rely on has no test.
+The tests are `test_a_child_that_is_forked_in_a_callback_does_not_go_on_with_the_call`, and `fork_midway` in
+`bindings/c/tests/bad_input.c`.

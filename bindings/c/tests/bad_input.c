@@ -2,6 +2,9 @@
 
 #include "rig.h"
 
+#include <sys/wait.h>
+#include <unistd.h>
+
 #define NULL_ARGUMENT(call, name) INVALID(call, "`" name "` is a null pointer")
 
 static int32_t stop_export(void *context, uint64_t first_id, const void *records, size_t bytes) {
@@ -117,6 +120,15 @@ static int32_t give_up(void *context, FarlineTransaction *transaction) {
     return -1;
 }
 
+// The child would commit, on its parent's sockets. The parent gives up.
+static int32_t fork_midway(void *context, FarlineTransaction *transaction) {
+    OK(farline_transaction_set(transaction, 0, ((Bank *)context)->balance, I64(0)));
+    if (fork() == 0) return 0;
+    int status;
+    EXPECT(wait(&status) > 0 && status == 0);
+    return -1;
+}
+
 void test_bad_input(Bank *bank) {
     Account before[ACCOUNTS], after[ACCOUNTS];
     export_accounts(bank, before);
@@ -127,6 +139,10 @@ void test_bad_input(Bank *bank) {
     NULL_ARGUMENT(farline_transaction_fetch(NULL, NULL, 0), "transaction");
     INVALID(farline_transact(bank->client, ignore_an_error, bank, NULL), "must have 8 bytes, not 5");
     FAILS(farline_transact(bank->client, give_up, bank, NULL), FARLINE_STOPPED, "`body` returned -1");
+    const pid_t parent = getpid();
+    const FarlineError forked = farline_transact(bank->client, fork_midway, bank, NULL);
+    if (getpid() != parent) _exit(forked != FARLINE_INVALID);
+    EXPECT(forked == FARLINE_STOPPED);
     size_t in_flight;
     OK(farline_in_flight(bank->client, &in_flight));
     export_accounts(bank, after);

@@ -7,11 +7,19 @@ import subprocess
 import sys
 import threading
 
+import greenlet
 import numpy as np
 import pytest
 from conftest import VERTICES, wait_until
 
 import farline
+
+
+@pytest.fixture
+def client(cluster):
+    """On a busy machine, a closure that waits for a child may take long enough to count as a pause."""
+    with farline.Client(cluster, resend_after_pause=True) as client:
+        yield client
 
 
 @pytest.mark.parametrize("call", ["transact", "export_to"])
@@ -82,3 +90,25 @@ def test_a_thread_that_holds_the_gil_does_not_stop_a_call_that_waits(cluster, cl
     here()
     thread.join()
     assert statuses == [0]
+
+
+def test_greenlets_do_not_reach_into_each_others_transactions(cluster, client, graph):
+    label, main = graph.field("label"), greenlet.getcurrent()
+
+    def body(transaction):
+        main.switch(transaction)
+        transaction.set(0, label, 7)
+        # Within one greenlet, transactions may still nest.
+        other.transact(lambda inner: inner.set(1, label, 8))
+
+    with farline.Client(cluster) as other:
+        waiting = greenlet.greenlet(lambda: client.transact(body))
+        transaction = waiting.switch()
+        try:
+            for call in [lambda: other.transact(lambda _: None), lambda: transaction.get(0, label)]:
+                with pytest.raises(farline.InvalidError, match="another greenlet"):
+                    call()
+        finally:
+            waiting.switch()
+        other.transact(lambda transaction: transaction.add(1, label, 1))
+    assert list(client.read(graph, [0, 1])["label"]) == [7, 9]

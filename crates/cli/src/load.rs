@@ -3,6 +3,9 @@
 //! The file is read twice, first only to check it. So a fault in its last line changes nothing.
 
 use std::sync::atomic::Ordering;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use farline::Error;
@@ -10,6 +13,8 @@ use farline_workers::{interruption, println};
 
 use crate::arguments::TableFile;
 use crate::progress;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(clap::Args)]
 #[command(after_help = "Row N is record N. The whole file is checked before any record changes.")]
@@ -58,13 +63,26 @@ pub fn run(Arguments { source, first_id }: Arguments) -> Result<()> {
 
     bar.finish_and_clear();
     let bar = progress::records("loading", rows);
-    let loaded = format.read(&file, table.schema(), &mut |records| {
-        ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
-        let count = (records.len() / record_bytes) as u64;
-        ensure!(bar.position() + count <= rows, "the file has grown");
-        client.load(&table, first_id + bar.position(), records)?;
-        bar.inc(count);
-        Ok(())
+    // Another thread reads, so that this one can tell a pause from a slow disk.
+    let (handover, (sender, pieces)) = (client.hand_over(), mpsc::sync_channel(0));
+    let loaded = thread::scope(|scope| {
+        let (file, schema) = (&file, table.schema());
+        let read = move || format.read(file, schema, &mut |records| Ok(sender.send(records.to_vec())?));
+        let (reader, pieces) = (thread::Builder::new().spawn_scoped(scope, read)?, pieces);
+        loop {
+            let piece = pieces.recv_timeout(POLL_INTERVAL);
+            ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
+            match piece {
+                Ok(records) => {
+                    let count = (records.len() / record_bytes) as u64;
+                    ensure!(bar.position() + count <= rows, "the file has grown");
+                    client.load_part(handover, &table, first_id + bar.position(), &records)?;
+                    bar.inc(count);
+                }
+                Err(RecvTimeoutError::Timeout) => client.poll(Duration::ZERO),
+                Err(RecvTimeoutError::Disconnected) => return reader.join().ok().context("it is damaged")?,
+            }
+        }
     });
     let done = bar.position();
     loaded.and_then(|()| (done == rows).then_some(()).context("the file has shrunk")).map_err(|error| {

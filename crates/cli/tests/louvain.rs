@@ -301,6 +301,7 @@ fn a_file_that_could_be_misread_is_refused() {
         ("graph [\nnode [\nid 1\n]\n]\n".into(), "line 1", "GML"),
         ("c small\np edge 2 1\ne 1 2\n".into(), "line 2", "DIMACS"),
         ("% bip unweighted\n1 1\n1 2\n".into(), "line 1", "bipartite"),
+        ("% bip multiweighted\n1 1 1\n1 2 1\n".into(), "line 1", "bipartite"),
         ("1 2\n3\0\u{1} 4\n".into(), "line 2", "not text"),
         ("1 2\r3\r".into(), "line 1", "carriage return"),
         (matrix("coordinate pattern general", "6 6 8", BOWTIE), "line 3", "8 entries"),

@@ -2,7 +2,7 @@
 
 use crate::process::Process;
 use crate::rpc::Rpc;
-use crate::{Client, Error, Result, Snapshot, Table, Update};
+use crate::{Client, Error, Handover, Result, Snapshot, Table, Update};
 use farline_protocol::client::Token;
 use std::collections::VecDeque;
 use std::io;
@@ -21,6 +21,27 @@ impl Client {
     /// it may have happened, the error is [`Error::Partial`], and loading again does no harm. A long pause
     /// stops it, as it does one update: see [`Error::Paused`].
     pub fn load(&mut self, table: &Table, first_id: u64, bytes: &[u8]) -> Result<()> {
+        self.load_consecutive(None, table, first_id, bytes)
+    }
+
+    /// As [`load`](Self::load), for a part of a longer load. A long pause at any time since `handover` stops it.
+    pub fn load_part(
+        &mut self,
+        handover: Handover,
+        table: &Table,
+        first_id: u64,
+        bytes: &[u8],
+    ) -> Result<()> {
+        self.load_consecutive(Some(handover), table, first_id, bytes)
+    }
+
+    fn load_consecutive(
+        &mut self,
+        handover: Option<Handover>,
+        table: &Table,
+        first_id: u64,
+        bytes: &[u8],
+    ) -> Result<()> {
         let (name, record_bytes) = (table.name(), table.record_bytes());
         let count = (bytes.len() / record_bytes) as u64;
         if !bytes.len().is_multiple_of(record_bytes) {
@@ -35,7 +56,7 @@ impl Client {
                 "{count} records from id {first_id} are out of range: table {name:?} has {limit}"
             )));
         }
-        self.load_checked(table, (first_id..table.record_count()).zip(bytes.chunks(record_bytes)))
+        self.load_checked(handover, table, (first_id..table.record_count()).zip(bytes.chunks(record_bytes)))
     }
 
     /// As [`load`](Self::load), for records with any ids. It goes through them twice, first to check them.
@@ -57,19 +78,20 @@ impl Client {
                 )));
             }
         }
-        self.load_checked(table, records)
+        self.load_checked(None, table, records)
     }
 
     fn load_checked<'a>(
         &mut self,
+        handover: Option<Handover>,
         table: &Table,
         records: impl Iterator<Item = (u64, &'a [u8])> + Clone,
     ) -> Result<()> {
         self.check_not_lost(table, records.clone().map(|(id, _)| id))?;
         let step_records = LOAD_STEP_BYTES / table.record_bytes().max(64);
-        let (handover, mut records) = (self.hand_over(), records.peekable());
-        let (mut in_flight, mut loaded, mut failure) = (VecDeque::<(Token, Vec<u64>)>::new(), false, None);
         let may_repeat = !records.clone().is_sorted_by(|one, next| one.0 < next.0);
+        let (handover, mut records) = (handover.unwrap_or_else(|| self.hand_over()), records.peekable());
+        let (mut in_flight, mut loaded, mut failure) = (VecDeque::<(Token, Vec<u64>)>::new(), false, None);
         loop {
             while failure.is_none() && in_flight.len() < LOADS_IN_FLIGHT && records.peek().is_some() {
                 // Updates in flight together take effect in any order, so none may have an id of another.

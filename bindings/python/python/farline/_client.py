@@ -18,7 +18,7 @@ from ._outcomes import COMMITTED, DID_NOT_HAPPEN, Outcome, PendingUpdates, outco
 from ._reads import Reader, Snapshot
 from ._reports import Checkpoint, Counters, Status, Verification
 from ._table import Table
-from ._transaction import Transaction
+from ._transaction import LENDING, Transaction
 from ._update import Update
 from .errors import ForkedError, InvalidError
 
@@ -147,7 +147,7 @@ class Client(Reader):
         Otherwise it runs `body` again, until the deadline. An exception from `body` changes nothing.
         """
         return carry_out(
-            lambda receipt: self._client.transact(receipt, lambda native: body(Transaction(native))),
+            lambda receipt: self._client.transact(receipt, lambda native: LENDING.run(body, native)),
             lambda value: cast(T, value),
             lambda _: _native.UpdateId._ended(COMMITTED),
         )

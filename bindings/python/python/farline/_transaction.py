@@ -1,5 +1,8 @@
 """What the closure of `Client.transact` works with."""
 
+import sys
+import threading
+from collections.abc import Callable
 from typing import Any
 
 from numpy.typing import ArrayLike
@@ -7,6 +10,37 @@ from numpy.typing import ArrayLike
 from . import _native
 from ._table import Field, Table
 from ._update import step
+from .errors import InvalidError
+
+
+class Lending(threading.local):
+    """The compiled transaction lies on its caller's stack, which greenlets take turns to use.
+
+    So while one of them is in a closure, the others of its thread must keep away from transactions.
+    """
+
+    borrower: object = None
+
+    def check(self) -> object:
+        """Returns the greenlet that is running, if the program has any."""
+        greenlets = sys.modules.get("greenlet")
+        running = greenlets.getcurrent() if greenlets else None
+        if self.borrower is not None and self.borrower is not running:
+            raise InvalidError(
+                "another greenlet of this thread is in a transaction's closure; use threads instead"
+            )
+        return running
+
+    def run(self, body: Callable[["Transaction"], object], native: _native.Transaction) -> object:
+        outer = self.borrower
+        try:
+            self.borrower = self.check()
+            return body(Transaction(native))
+        finally:
+            self.borrower = outer
+
+
+LENDING = Lending()
 
 
 class Transaction:
@@ -28,20 +62,24 @@ class Transaction:
 
     def fetch(self, table: Table, ids: ArrayLike) -> None:
         """Fetches records in one round trip, so that reading their fields afterwards takes none."""
-        self._native.fetch(table._native, table._ids(ids).reshape(-1))
+        self._lent().fetch(table._native, table._ids(ids).reshape(-1))
 
     def set(self, ids: ArrayLike, field: Field, values: ArrayLike) -> None:
         """Overwrites the field when the transaction commits."""
-        self._native.change(step("set", ids, field, values)[0])
+        self._lent().change(step("set", ids, field, values)[0])
 
     def add(self, ids: ArrayLike, field: Field, amounts: ArrayLike) -> None:
         """Adds to the field when the transaction commits."""
-        self._native.change(step("add", ids, field, amounts)[0])
+        self._lent().change(step("add", ids, field, amounts)[0])
+
+    def _lent(self) -> _native.Transaction:
+        LENDING.check()
+        return self._native
 
     def _get(self, ids: ArrayLike, field: Field, checked: bool) -> Any:
         id_array = field.table._ids(ids)
         self.fetch(field.table, id_array)
-        values = self._native.get(field._native, id_array.reshape(-1), checked).view(field.dtype)
+        values = self._lent().get(field._native, id_array.reshape(-1), checked).view(field.dtype)
         if id_array.ndim:
             return values
         # NumPy would drop the zeros at the end.

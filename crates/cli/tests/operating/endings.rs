@@ -2,6 +2,8 @@
 
 use std::fs::{self, File};
 use std::process::{Child, Stdio};
+use std::thread;
+use std::time::Duration;
 
 use rustix::process::Signal;
 
@@ -84,4 +86,26 @@ fn a_load_that_a_signal_cuts_short_says_so() {
     wait_until("the load has begun", || client.read(&table, &[0]).unwrap().bytes(0) == [1]);
     let (status, said) = interrupt(load);
     assert!(status == Some(4) && said.contains("stopped part of the way"), "{status:?}, {said}");
+}
+
+#[test]
+fn a_load_that_is_paused_while_it_reads_its_file_stops_there() {
+    // As many as are read at a time.
+    const PIECE: u64 = 8192;
+    let lab = Lab::new();
+    lab.run(&format!("table create t --records {} a:bytes1024", 4 * PIECE));
+    let line = format!("{}\n", "01".repeat(1024));
+    fs::write(lab.sandbox.path("t.csv"), format!("a\n{}", line.repeat(4 * PIECE as usize))).unwrap();
+    let mut client = connect(&lab.cluster);
+    let table = client.open_table("t").unwrap();
+    let mut is_loaded = |id| client.read(&table, &[id]).unwrap().bytes(0)[0] == 1;
+    let mut load = lab.command("load t t.csv").stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    wait_until("a piece is loaded", || is_loaded(PIECE - 1));
+    thread::sleep(Duration::from_millis(10));
+    signal(load.id(), Signal::STOP);
+    thread::sleep(Duration::from_millis(2500));
+    let was_over = is_loaded(4 * PIECE - 1);
+    signal(load.id(), Signal::CONT);
+    let status = load.wait().unwrap().code();
+    assert!(was_over || (status == Some(4) && !is_loaded(4 * PIECE - 1)), "{status:?}");
 }

@@ -28,7 +28,8 @@ pub fn refuse_text(line: &[u8]) -> Result<()> {
         ["graph" | "digraph" | "strict", .., "{"] => "DOT",
         ["<?xml" | "<graphml" | "<gexf", ..] => "XML",
         ["p", "edge" | "col" | "sp" | "tw" | "max" | "min", _, _] => "DIMACS",
-        ["%", "bip", "unweighted" | "positive" | "posweighted" | "signed" | "weighted", ..] => bail!(
+        ["%", "bip", _]
+        | ["%", "bip", "unweighted" | "positive" | "posweighted" | "signed" | "weighted", ..] => bail!(
             "this is a bipartite graph from KONECT, whose two sides use the same numbers; \
              give them different names, and remove this line"
         ),
