@@ -86,8 +86,8 @@ pub fn run(settings: &Settings, launcher: &Launcher) -> Result<Report> {
     if report.violations == 0 || settings.directory.is_some() {
         client.drop_table(&table).unwrap_or_else(|error| eprintln!("the table is left behind: {error}"));
     } else {
-        let folder = std::env::temp_dir().join(format!("farline-chaos-{}", settings.seed));
-        machines.cluster.directory().copy_logs(&folder).context("cannot keep the nodes' logs")?;
+        let name = format!("farline-chaos-{}-", settings.seed);
+        let folder = machines.cluster.directory().keep_logs(&name).context("cannot keep the nodes' logs")?;
         eprintln!("the nodes' logs are in {}", folder.display());
     }
     outcome.map(|()| report)

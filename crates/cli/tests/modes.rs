@@ -56,3 +56,16 @@ fn an_export_is_private_unless_it_replaces_a_file_that_was_not() {
     fs::set_permissions(sandbox.path("out.csv"), Permissions::from_mode(0o640)).unwrap();
     assert_eq!(export(), "640");
 }
+
+#[test]
+fn logs_that_are_kept_after_a_violation_get_a_new_folder_that_only_their_owner_can_enter() {
+    let cluster = common::cluster_with(farline_admin::local::Plan { nodes: 3, ..Default::default() });
+    let [first, second] = [(); 2].map(|()| cluster.directory().keep_logs("farline-chaos-1-").unwrap());
+    assert_ne!(first, second);
+    for folder in [first, second] {
+        let (mode, logs) =
+            (fs::metadata(&folder).unwrap().permissions().mode(), fs::read_dir(&folder).unwrap().count());
+        fs::remove_dir_all(folder).unwrap();
+        assert_eq!((mode & 0o077, logs), (0, 3));
+    }
+}

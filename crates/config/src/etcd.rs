@@ -1,5 +1,8 @@
 //! The configuration store as one key in etcd, reached through its JSON gateway. A version is the key's
 //! `mod_revision`.
+//!
+//! TCP lets some damage through. So a second key has the value's CRC-32, a swap reads both back and writes them again
+//! if they disagree, and until then a reader takes the store for one that cannot be reached.
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
@@ -7,35 +10,74 @@ use serde_json::{Value, json};
 use crate::members::{Answer, Members};
 use crate::{Error, Version};
 
+/// How often a value is written, while it arrives damaged.
+const WRITES_MAX: usize = 4;
+
 #[derive(Debug)]
 pub(crate) struct Etcd {
     members: Members,
     /// In base64, as the gateway wants all bytes.
     key: String,
+    checksum_key: String,
+    /// Asks for both keys.
+    range: Value,
+}
+
+/// What the key holds.
+struct Held {
+    version: Version,
+    /// `None` if it is damaged.
+    value: Option<Vec<u8>>,
 }
 
 impl Etcd {
     pub(crate) fn new(endpoints: &[String], name: &str) -> Self {
-        let key = BASE64_STANDARD.encode(format!("/farline/{name}/map"));
-        Self { members: Members::new(endpoints), key }
+        let [key, checksum_key, end] =
+            ["", ".crc", "/"].map(|suffix| BASE64_STANDARD.encode(format!("/farline/{name}/map{suffix}")));
+        let range = json!({ "key": key, "range_end": end });
+        Self { members: Members::new(endpoints), key, checksum_key, range }
     }
 
     pub(crate) fn read(&mut self) -> Result<Option<(Version, Vec<u8>)>, Error> {
         // A range is linearizable unless it asks not to be.
-        let body = self.members.ask("range", json!({ "key": self.key }))?.body;
-        let Some(found) = body["kvs"].get(0) else { return Ok(None) };
-        // The gateway leaves out whatever is empty, false or zero.
-        let value = BASE64_STANDARD.decode(found["value"].as_str().unwrap_or_default());
-        let value = value.map_err(|error| Error::Etcd(format!("the value is not base64: {error}")))?;
-        Ok(Some((revision(&found["mod_revision"])?, value)))
+        let body = self.members.ask("range", self.range.clone())?.body;
+        let Some(Held { version, value }) = self.held(&body)? else { return Ok(None) };
+        Ok(Some((version, value.ok_or_else(damaged)?)))
     }
 
-    pub(crate) fn swap(&mut self, expected: Option<Version>, value: &[u8]) -> Result<Option<Version>, Error> {
+    pub(crate) fn swap(
+        &mut self,
+        mut expected: Option<Version>,
+        value: &[u8],
+    ) -> Result<Option<Version>, Error> {
+        for write in 0..WRITES_MAX {
+            let body = match self.write(expected, value)? {
+                Some(body) => body,
+                None if write == 0 => return Ok(None),
+                // It may have been only the response that was damaged, and another swap has built on this one.
+                None => break,
+            };
+            match self.held(&body["responses"][2]["response_range"])? {
+                Some(Held { version, value: Some(held) }) if held == value => return Ok(Some(version)),
+                // Nobody can read a damaged value, and so nobody else will replace it.
+                Some(Held { version, value: None }) => expected = Some(version),
+                _ => break,
+            }
+        }
+        Err(damaged())
+    }
+
+    /// Returns the response, with what the keys hold afterwards, unless another swap came first.
+    fn write(&mut self, expected: Option<Version>, value: &[u8]) -> Result<Option<Value>, Error> {
         // A key that does not exist compares as revision 0.
         let expected = expected.map_or(0, |version| version.0).to_string();
         let request = json!({
             "compare": [{ "key": self.key, "target": "MOD", "result": "EQUAL", "mod_revision": expected }],
-            "success": [{ "request_put": { "key": self.key, "value": BASE64_STANDARD.encode(value) } }],
+            "success": [
+                { "request_put": { "key": self.key, "value": BASE64_STANDARD.encode(value) } },
+                { "request_put": { "key": self.checksum_key, "value": checksum(value) } },
+                { "request_range": self.range },
+            ],
         });
         // At most one copy succeeds, and it need not be the first to be answered.
         let Answer { mut body, mut other_copies } = self.members.ask("txn", request)?;
@@ -50,8 +92,28 @@ impl Etcd {
                 }
             }
         }
-        revision(&body["header"]["revision"]).map(Some)
+        Ok(Some(body))
     }
+
+    fn held(&self, range: &Value) -> Result<Option<Held>, Error> {
+        let find = |key: &str| range["kvs"].as_array()?.iter().find(|found| found["key"] == key);
+        let Some(found) = find(&self.key) else { return Ok(None) };
+        // An older build writes no checksum, and its value must be read for its versions to be named.
+        let expected = find(&self.checksum_key).filter(|it| it["mod_revision"] == found["mod_revision"]);
+        // The gateway leaves out whatever is empty, false or zero.
+        let value = BASE64_STANDARD.decode(found["value"].as_str().unwrap_or_default()).ok();
+        let value =
+            value.filter(|value| expected.is_none_or(|expected| expected["value"] == checksum(value)));
+        Ok(Some(Held { version: revision(&found["mod_revision"])?, value }))
+    }
+}
+
+fn checksum(value: &[u8]) -> String {
+    BASE64_STANDARD.encode(format!("{:08x}", crc32fast::hash(value)))
+}
+
+fn damaged() -> Error {
+    Error::Etcd("the cluster's map was damaged on its way to or from etcd".into())
 }
 
 /// The gateway writes 64-bit numbers as strings.

@@ -5,6 +5,7 @@ mod etcd_server;
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::process::{Child, Command, Stdio};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
@@ -298,4 +299,57 @@ fn an_etcd_that_takes_longer_than_the_first_limit_is_given_more_time() {
     });
     let mut config_store = name.config_store();
     assert!((0..3).any(|_| config_store.read().is_ok()));
+}
+
+/// Starts a proxy for `etcd` that has `damage` see each request, and then each response.
+fn damaging_proxy(etcd: &EtcdServer, damage: impl FnMut(&mut [u8]) + Send + 'static) -> ConfigStore {
+    let (proxy, upstream) = (TcpListener::bind("127.0.0.1:0").unwrap(), etcd.endpoint.clone());
+    let name: ClusterName = format!("etcd://{}/test", proxy.local_addr().unwrap()).parse().unwrap();
+    let damage = Arc::new(Mutex::new(damage));
+    thread::spawn(move || {
+        for near in proxy.incoming() {
+            let [near, far] = [near, TcpStream::connect(&upstream)].map(|end| Arc::new(end.unwrap()));
+            for (from, to, damage) in
+                [(near.clone(), far.clone(), damage.clone()), (far, near, damage.clone())]
+            {
+                thread::spawn(move || {
+                    let mut buffer = [0; 4096];
+                    while let Ok(length @ 1..) = (&*from).read(&mut buffer) {
+                        damage.lock().unwrap()(&mut buffer[..length]);
+                        let _ = (&*to).write_all(&buffer[..length]);
+                    }
+                });
+            }
+        }
+    });
+    name.config_store()
+}
+
+/// `MAP` in base64.
+const SENT: &[u8] = b"dGhlIG1hcCEh";
+const MAP: &[u8] = b"the map!!";
+
+/// Flips a bit of `MAP` in the first so many messages that have it.
+fn flipping(mut times: usize) -> impl FnMut(&mut [u8]) {
+    move |bytes| {
+        if let Some(start) = bytes.windows(SENT.len()).position(|it| it == SENT).filter(|_| times > 0) {
+            bytes[start] ^= 0x20;
+            times -= 1;
+        }
+    }
+}
+
+#[test]
+fn a_value_that_is_damaged_on_its_way_to_etcd_is_written_again() {
+    let etcd = EtcdServer::start();
+    let version = damaging_proxy(&etcd, flipping(1)).swap(None, MAP).unwrap().unwrap();
+    assert_eq!(etcd.cluster("test").config_store().read().unwrap(), Some((version, MAP.to_vec())));
+}
+
+#[test]
+fn a_value_that_is_damaged_on_its_way_from_etcd_is_not_believed() {
+    let etcd = EtcdServer::start();
+    etcd.cluster("test").config_store().swap(None, MAP).unwrap().unwrap();
+    let error = damaging_proxy(&etcd, flipping(usize::MAX)).read().unwrap_err();
+    assert!(error.to_string().contains("damaged"), "{error}");
 }

@@ -88,6 +88,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         settings.log_bytes = bytes;
     }
     let secret = Secret::from_bytes(options.cluster.secret()?)
+        .for_node()
         .with_protocol(PROTOCOL)
         .with_cluster(options.cluster.name_on_links())
         .with_tls(options.cluster.uses_tls()?);

@@ -18,9 +18,9 @@ pub struct Denials {
 }
 
 impl Denials {
-    /// Logs `fault` if it is a denial, and news. `link` says which link it befell.
+    /// Logs `fault` if it is a denial or a lack of room, and news. `link` says which link it befell.
     pub fn log(&mut self, link: impl Display, fault: &Fault) {
-        let Fault::Denied(why) = fault else { return };
+        let (Fault::Denied(why) | Fault::Busy(why)) = fault else { return };
         if self.full_since.take_if(|since| since.elapsed() > FORGET_AFTER).is_some() {
             self.lines.clear();
         }

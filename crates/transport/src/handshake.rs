@@ -28,6 +28,8 @@ use zerocopy::IntoBytes;
 const MAGIC: u64 = u64::from_le_bytes(*b"farline\n");
 /// Set beside the purpose by an endpoint that uses TLS.
 const TLS_FLAG: u64 = 1 << 8;
+/// Set there by an endpoint that is a node's.
+const NODE_FLAG: u64 = 1 << 9;
 /// The upper half of the purpose's word is the version of the protocol.
 const PROTOCOL_SHIFT: u32 = 32;
 
@@ -47,6 +49,7 @@ type Statement = [u64; 4];
 pub struct Secret {
     bytes: [u8; 32],
     pub(crate) uses_tls: bool,
+    is_for_node: bool,
     protocol: u32,
     cluster: String,
 }
@@ -59,13 +62,19 @@ impl Secret {
 
     /// The secret that [`to_bytes`](Self::to_bytes) gave.
     pub fn from_bytes(bytes: [u8; 32]) -> Secret {
-        Secret { bytes, uses_tls: false, protocol: 0, cluster: String::new() }
+        Secret { bytes, uses_tls: false, is_for_node: false, protocol: 0, cluster: String::new() }
     }
 
     /// Says whether the links made with this secret use TLS. Both ends of a link must agree.
     #[must_use]
     pub fn with_tls(self, uses_tls: bool) -> Secret {
         Secret { uses_tls, ..self }
+    }
+
+    /// Says that the links opened with this secret are a node's. An agent admits those when it has no room for clients.
+    #[must_use]
+    pub fn for_node(self) -> Secret {
+        Secret { is_for_node: true, ..self }
     }
 
     /// Gives the version of the protocol that is spoken over the links made with this secret. The fabric only
@@ -138,7 +147,8 @@ pub struct Hello(pub [u64; HELLO_WORDS]);
 impl Hello {
     pub fn new(purpose: Purpose, secret: &Secret) -> Hello {
         let mut words = random_words();
-        let flags = if secret.uses_tls { TLS_FLAG } else { 0 };
+        let flags =
+            if secret.uses_tls { TLS_FLAG } else { 0 } | if secret.is_for_node { NODE_FLAG } else { 0 };
         let protocol = u64::from(secret.protocol) << PROTOCOL_SHIFT;
         words[..3].copy_from_slice(&[MAGIC, VERSION, purpose as u64 | flags | protocol]);
         Hello(words)
@@ -174,6 +184,10 @@ impl Hello {
         Err(Fault::Denied(format!(
             "the {with} uses TLS and the {without} does not: FARLINE_TLS must be the same for both"
         )))
+    }
+
+    pub fn is_from_node(&self) -> bool {
+        self.0[2] & NODE_FLAG != 0
     }
 
     pub fn purpose(&self) -> Purpose {

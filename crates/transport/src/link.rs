@@ -199,7 +199,7 @@ impl Link {
         let has_come = self.connection.wire_bytes() > wire_bytes;
         self.take_frames(&mut on_frame).map_err(|fault| match fault {
             Fault::Denied(why) => Fault::Denied(format!("{address}: {why}")),
-            Fault::Broken(why) => broken(address, why),
+            Fault::Broken(why) | Fault::Busy(why) => broken(address, why),
             // Other requests on the link may have been carried out, which only `Broken` allows for.
             other => broken(address, other),
         })?;

@@ -126,11 +126,14 @@ impl ClusterDirectory {
             .is_some_and(|process| self.path.join(PROCESSES).join(process.to_string()).exists())
     }
 
-    /// Copies the nodes' logs into `folder`, which is made if it is missing.
-    pub fn copy_logs(&self, folder: &Path) -> io::Result<()> {
-        fs::create_dir_all(folder)?;
-        let logs = self.path.join(LOGS);
-        list(&logs)?.iter().try_for_each(|name| fs::copy(logs.join(name), folder.join(name)).map(drop))
+    /// Copies the nodes' logs to a new temporary folder whose name begins with `prefix`, and returns that. Other users
+    /// can neither foresee its name nor enter it.
+    pub fn keep_logs(&self, prefix: &str) -> Result<PathBuf> {
+        let tag = getrandom::u64().map_err(anyhow::Error::msg)?;
+        let (folder, logs) = (std::env::temp_dir().join(format!("{prefix}{tag:016x}")), self.path.join(LOGS));
+        DirBuilder::new().mode(0o700).create(&folder)?;
+        list(&logs)?.iter().try_for_each(|name| fs::copy(logs.join(name), folder.join(name)).map(drop))?;
+        Ok(folder)
     }
 
     /// Makes the log of a new node, and returns the node's number, which no other has had.

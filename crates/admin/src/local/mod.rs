@@ -7,6 +7,7 @@ mod reaper;
 
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -15,7 +16,7 @@ use anyhow::{Context, Result, bail, ensure};
 use farline_node::machine;
 use farline_protocol::node::Settings;
 use farline_transport::Disorder;
-use rustix::process::Pid;
+use rustix::process::{Pid, Signal};
 
 pub use self::directory::ClusterDirectory;
 pub use self::entry::Enrolment;
@@ -212,7 +213,10 @@ impl LocalCluster {
             let options = farline::Options { timeout, ..Default::default() };
             let Err(error) = farline::Client::connect_with(&self.name, options) else { return Ok(()) };
             if let Some(number) = self.ended_node() {
-                bail!(self.failure_of(number));
+                let failure = self.failure_of(number);
+                // The error tells of it, so it is not reported again.
+                self.nodes.retain(|(other, _)| *other != number);
+                bail!(failure);
             }
             let left = deadline.saturating_duration_since(Instant::now());
             ensure!(!left.is_zero(), "the cluster did not serve within {START_TIMEOUT:?}: {error}");
@@ -225,21 +229,43 @@ impl LocalCluster {
         self.nodes.iter_mut().find_map(|(number, child)| child.try_wait().ok()?.map(|_| *number))
     }
 
-    /// Quotes the log, since it is about to be removed.
     fn failure_of(&self, number: usize) -> String {
+        format!("node {number} did not start; {}", self.end_of_log(number))
+    }
+
+    /// Says how the nodes ended that have failed by themselves. SIGKILL is how faults are made, so that counts only
+    /// while a panic is under way, as when a test has failed.
+    fn report_endings(&mut self) {
+        let ended = self
+            .nodes
+            .iter_mut()
+            .filter_map(|(number, child)| Some((*number, child.id(), child.try_wait().ok()??)));
+        for (number, pid, status) in ended.collect::<Vec<_>>() {
+            if !status.success()
+                && (status.signal() != Some(Signal::KILL.as_raw()) || std::thread::panicking())
+            {
+                let report = format!(
+                    "farline: node {number}, process {pid}, had ended with {status}; {}\n",
+                    self.end_of_log(number)
+                );
+                let _ = std::io::Write::write_all(&mut std::io::stderr(), report.as_bytes());
+            }
+        }
+    }
+
+    /// Quotes the log, since it is about to be removed.
+    fn end_of_log(&self, number: usize) -> String {
         let log = fs::read_to_string(self.directory.log_path(number)).unwrap_or_default();
         let lines: Vec<&str> = log.lines().collect();
         let tail = lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n");
-        format!("node {number} did not start; its log ends:\n{tail}")
+        format!("its log ends:\n{tail}")
     }
 }
 
 impl Drop for LocalCluster {
     fn drop(&mut self) {
+        self.report_endings();
         if self.reaper.is_none() {
-            for (_, child) in &mut self.nodes {
-                let _ = child.try_wait();
-            }
             return;
         }
         for (_, child) in &mut self.nodes {

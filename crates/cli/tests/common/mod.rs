@@ -7,8 +7,9 @@ pub mod bench;
 pub mod wire;
 
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Output, Stdio};
+use std::process::{Child, Command, ExitStatus, Output, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
@@ -252,8 +253,26 @@ impl Sandbox {
     }
 }
 
+/// Says how the `farline` processes ended that this program has started and not waited for. They may be another test's.
+fn report_ended_children() {
+    for entry in fs::read_dir("/proc").unwrap().flatten() {
+        let stat = fs::read_to_string(entry.path().join("stat")).unwrap_or_default();
+        let Some((pid, rest)) = stat.split_once(" (farline) Z ") else { continue };
+        let numbers = Vec::from_iter(rest.split_whitespace());
+        // The first is the parent, and the 49th the status as `wait` gives it.
+        if numbers[0] == std::process::id().to_string()
+            && let Some(Ok(status)) = numbers.get(48).map(|status| status.parse())
+        {
+            eprintln!("process {pid} had ended with {}", ExitStatus::from_raw(status));
+        }
+    }
+}
+
 impl Drop for Sandbox {
     fn drop(&mut self) {
+        if thread::panicking() {
+            report_ended_children();
+        }
         for pid in self.processes() {
             let _ = kill_process(to_pid(pid), Signal::KILL);
         }

@@ -92,7 +92,11 @@ pub fn load(cluster: &str, parts: &[Part], names: &[String], tracker: &Tracker) 
     };
     let loader = || work().inspect_err(|_| next.store(wanted.len(), Relaxed));
     std::thread::scope(|scope| {
-        let loaders: Vec<_> = (0..LOADERS.min(wanted.len())).map(|_| scope.spawn(loader)).collect();
+        let mut starts =
+            (0..LOADERS.min(wanted.len())).map(|_| std::thread::Builder::new().spawn_scoped(scope, loader));
+        // Any one of them can do all the work.
+        let first = starts.next().transpose().context("cannot start a thread")?;
+        let loaders: Vec<_> = first.into_iter().chain(starts.flatten()).collect();
         loaders.into_iter().try_for_each(|loader| loader.join().expect("a loader does not panic"))
     })
 }

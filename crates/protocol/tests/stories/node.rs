@@ -342,3 +342,12 @@ fn a_client_of_another_cluster_drops_no_table() {
         assert!(sequencer.memory.registry().region(layout::table_region(SHAPE.table)).is_some());
     }
 }
+
+#[test]
+fn a_node_that_is_left_out_gives_back_the_addresses_that_it_will_need_to_join_again() {
+    let (mut newcomer, old, new) = (Newcomer::start(), map(1, &[1, 2, 3], 3), map(2, &[1, 2, ME], 2));
+    newcomer.change_map(&old, &new);
+    let inboxes = Arc::downgrade(newcomer.memory.registry().region(INBOXES).unwrap());
+    newcomer.open(&map(3, &[1, 2, 3], 3));
+    assert!(inboxes.upgrade().is_none());
+}

@@ -14,6 +14,7 @@ use rustix::process::{Resource, getrlimit};
 use std::collections::VecDeque;
 use std::io;
 use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use zerocopy::IntoBytes;
@@ -22,6 +23,10 @@ use zerocopy::IntoBytes;
 const UNAUTHENTICATED_MAX: u64 = 512;
 /// Nor may they hold more than one in so many of the descriptors that the process is allowed.
 const DESCRIPTORS_PER_UNAUTHENTICATED: u64 = 4;
+/// Clients must leave room for those, and half as many again for the node's own needs: the configuration store,
+/// checkpoints, and new links between nodes.
+const KEPT_PER_TWO_UNAUTHENTICATED: u64 = 3;
+const NO_ROOM: &str = "the node has no descriptors left for more clients; raise its `ulimit -n`";
 /// Few enough that a crowd of real endpoints finishes its handshakes before it is pushed out.
 const ACCEPTS_PER_TURN_MAX: usize = 16;
 /// All the workers of a large cluster may connect at once.
@@ -39,6 +44,8 @@ pub struct Acceptor {
     started: Instant,
     unauthenticated: VecDeque<Unauthenticated>,
     unauthenticated_max: usize,
+    /// Descriptors from this number on are kept from clients.
+    first_kept_descriptor: u64,
     denials: Denials,
 }
 
@@ -47,6 +54,8 @@ struct Unauthenticated {
     connection: Connection,
     machine: IpAddr,
     accepted: Instant,
+    /// Whether it has one of the descriptors that are kept from clients.
+    is_for_nodes_only: bool,
     hello: Hello,
     /// Known once the hello is whole.
     replies: Option<Replies>,
@@ -63,9 +72,20 @@ impl Acceptor {
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let unauthenticated_max =
             UNAUTHENTICATED_MAX.min(descriptors / DESCRIPTORS_PER_UNAUTHENTICATED) as usize;
+        let first_kept_descriptor =
+            descriptors - unauthenticated_max as u64 * KEPT_PER_TWO_UNAUTHENTICATED / 2;
         let (unauthenticated, denials) = Default::default();
         let started = Instant::now();
-        Ok(Acceptor { listener, shared, advertised, started, unauthenticated, unauthenticated_max, denials })
+        Ok(Acceptor {
+            listener,
+            shared,
+            advertised,
+            started,
+            unauthenticated,
+            unauthenticated_max,
+            first_kept_descriptor,
+            denials,
+        })
     }
 
     pub fn run(mut self) {
@@ -92,7 +112,9 @@ impl Acceptor {
     fn accept(&mut self) -> io::Result<()> {
         for _ in 0..ACCEPTS_PER_TURN_MAX {
             let Some((stream, address)) = unless_blocked(|| self.listener.accept())? else { break };
-            let newcomer = Unauthenticated::new(stream, address.ip())?;
+            // The kernel gives out the lowest free number, so all below this one are in use.
+            let is_for_nodes_only = stream.as_raw_fd() as u64 >= self.first_kept_descriptor;
+            let newcomer = Unauthenticated::new(stream, address.ip(), is_for_nodes_only)?;
             if self.unauthenticated.len() == self.unauthenticated_max
                 && let Some(oldest) = self.unauthenticated.pop_front()
             {
@@ -147,7 +169,7 @@ impl Acceptor {
 }
 
 impl Unauthenticated {
-    fn new(stream: TcpStream, machine: IpAddr) -> io::Result<Unauthenticated> {
+    fn new(stream: TcpStream, machine: IpAddr, is_for_nodes_only: bool) -> io::Result<Unauthenticated> {
         stream.set_nonblocking(true)?;
         stream.set_nodelay(true)?;
         sockopt::set_socket_keepalive(&stream, true)?;
@@ -156,6 +178,7 @@ impl Unauthenticated {
             connection: Connection::new(stream),
             machine,
             accepted: Instant::now(),
+            is_for_nodes_only,
             hello: Hello::default(),
             replies: None,
             proof: Proof::default(),
@@ -194,6 +217,9 @@ impl Unauthenticated {
         self.hello.check_start(self.arrived_bytes, secret)?;
         if is_whole {
             self.hello.check_tls(secret)?;
+            if self.is_for_nodes_only && !self.hello.is_from_node() {
+                return Err(Fault::Busy(NO_ROOM.into()));
+            }
             let (challenge, replies) = self.hello.challenge(secret, agent, started.elapsed());
             self.replies = Some(replies);
             self.arrived_bytes = 0;

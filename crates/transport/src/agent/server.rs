@@ -21,6 +21,10 @@ use std::time::{Duration, Instant};
 
 const MAILBOX: Token = Token(0);
 const EVENTS_PER_WAIT: usize = 256;
+/// A link is not read while its responses pile up, but the RPCs that it has sent by then may be thousands. So once
+/// those have added this much to the pile, their further responses are given up, unless they are short.
+const PILED_BYTES_MAX: usize = 8 << 20;
+const SHORT_RESPONSE_BYTES: usize = 1 << 10;
 
 /// What other threads send to a serving thread.
 #[derive(Debug)]
@@ -62,12 +66,36 @@ struct ServedLink {
     queues: Queues,
     /// Each of its unanswered RPCs has a weak reference to this.
     caller: Arc<()>,
+    /// At most so many of its unsent bytes are responses to RPCs.
+    piled_bytes: usize,
     /// Events come only on a change, so it is up to us to remember that there is more to read.
     readable: bool,
     /// The other side has closed, so even after a short read there is the end still to be read.
     ending: bool,
     /// Whole frames may be waiting in the buffer.
     backlog: bool,
+}
+
+impl ServedLink {
+    fn respond(&mut self, header: Header, outcome: Result<Vec<u64>, Fault>) {
+        let outbound = &mut self.connection.outbound;
+        self.piled_bytes = self.piled_bytes.min(outbound.unsent_bytes());
+        match outcome {
+            Ok(response)
+                if self.piled_bytes >= PILED_BYTES_MAX && 8 * response.len() > SHORT_RESPONSE_BYTES =>
+            {
+                outbound.push_fault(
+                    header,
+                    &Fault::Broken("too many earlier responses have not been taken".into()),
+                );
+            }
+            Ok(response) => {
+                self.piled_bytes += 8 * response.len();
+                outbound.push(header, &response);
+            }
+            Err(fault) => outbound.push_fault(header, &fault),
+        }
+    }
 }
 
 pub struct Server {
@@ -148,10 +176,7 @@ impl Server {
             Mail::Link(connection) => self.adopt(connection),
             Mail::RpcResponse { link: token, header, outcome } => {
                 let Some(link) = self.links.get_mut(&token) else { return };
-                match outcome {
-                    Ok(response) => link.connection.outbound.push(header, &response),
-                    Err(fault) => link.connection.outbound.push_fault(header, &fault),
-                }
+                link.respond(header, outcome);
                 self.ready.push(token);
             }
         }
@@ -170,7 +195,15 @@ impl Server {
         let (queues, caller) = Default::default();
         self.links.insert(
             token,
-            ServedLink { connection, queues, caller, readable: false, ending: false, backlog: false },
+            ServedLink {
+                connection,
+                queues,
+                caller,
+                piled_bytes: 0,
+                readable: false,
+                ending: false,
+                backlog: false,
+            },
         );
         if registered.is_err() {
             self.close(token);

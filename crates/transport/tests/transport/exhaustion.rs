@@ -49,3 +49,31 @@ fn links_that_stall_inside_the_longest_frame_hold_up_nobody() {
         assert_eq!(client.ask(|request| request.write(REGION, 0, &[5]).read(REGION, 1, [0])), Ok(vec![5]));
     }
 }
+
+#[test]
+fn the_long_responses_to_calls_are_not_kept_for_a_link_that_takes_none() {
+    const CALLS: usize = 200;
+    let node = Node::start(Disorder::Mild);
+    let (mut client, mut rpcs) = (node.client(), Vec::new());
+    (0..CALLS).for_each(|tag| client.rpc(tag as u64, &[]));
+    client.poll_until("the node has them all", |_| {
+        rpcs.extend(std::iter::from_fn(|| node.agent.next_rpc()));
+        rpcs.len() == CALLS
+    });
+    let mebibyte = vec![0; 1 << 17];
+    let last = rpcs.pop().unwrap();
+    rpcs.into_iter().for_each(|rpc| rpc.respond(&mebibyte));
+    last.respond(&[7]);
+    // By the time that its thread has served another link, it has seen to those responses.
+    (0..2)
+        .map(|_| node.client())
+        .collect::<Vec<_>>()
+        .iter_mut()
+        .for_each(|other| drop(other.flush().unwrap()));
+
+    let outcomes = client.collect(CALLS);
+    let kept = outcomes.iter().filter(|(_, outcome)| outcome.as_ref() == Ok(&mebibyte)).count();
+    // The sockets hold some too.
+    assert!((8..CALLS / 2).contains(&kept), "{kept} MiB were kept");
+    assert_eq!(outcomes[CALLS - 1].1, Ok(vec![7]), "a short response still comes");
+}

@@ -11,6 +11,7 @@ use crate::node::applier::Applier;
 use crate::node::context::{Role, Shared};
 use crate::node::recovery::log::Log;
 use crate::node::recovery::{Past, Recovery};
+use crate::wire::layout::{CONTROL, HISTORY, INBOXES, OUTCOMES};
 use crate::wire::message::{Response, Sealed, Status};
 use farline_verbs::Outbox;
 use farline_verbs::rules::Rule;
@@ -218,6 +219,8 @@ impl Replica {
         if let Some(membership) = self.membership.take() {
             membership.applier.tables.release(shared);
         }
+        // Or it would need their addresses twice over when it joins again, as all nodes do after a restore.
+        [CONTROL, INBOXES, HISTORY, OUTCOMES].into_iter().for_each(|region| self.memory.unregister(region));
         self.settled = None;
         self.floor = CutNumber(0);
     }
