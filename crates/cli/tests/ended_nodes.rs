@@ -1,4 +1,5 @@
 //! A node that ends unasked in a test leaves its exit status or signal in that test's output.
+//! Moving a local cluster's directory is no cause to end.
 
 mod common;
 
@@ -19,7 +20,7 @@ fn end(pid: u32, how: Signal) {
 }
 
 #[test]
-fn whether_the_test_started_it_as_part_of_a_cluster_or_by_hand() {
+fn an_ending_is_reported_for_a_node_of_a_cluster_and_for_one_started_by_hand() {
     if env::var_os(IN_CHILD).is_some() {
         let (cluster, sandbox) = (cluster_with(Plan { nodes: 3, ..Plan::default() }), Sandbox::new());
         end(cluster.pids()[1], Signal::TERM);
@@ -34,4 +35,16 @@ fn whether_the_test_started_it_as_part_of_a_cluster_or_by_hand() {
     {
         assert!(printed.contains(words), "no {words:?} in {printed}");
     }
+}
+
+#[test]
+fn moving_a_local_clusters_directory_ends_no_node() {
+    let sandbox = Sandbox::new();
+    succeed(&mut sandbox.farline("up --nodes 3 --cluster lab"));
+    fs::rename(sandbox.path("lab"), sandbox.path("moved")).unwrap();
+    // Each node looks for its directory twice a second.
+    std::thread::sleep(std::time::Duration::from_millis(1500));
+    fs::rename(sandbox.path("moved"), sandbox.path("lab")).unwrap();
+    assert!(sandbox.processes().len() >= 3, "nodes have ended");
+    common::assert_serves(sandbox.path("lab").to_str().unwrap());
 }

@@ -5,9 +5,11 @@
 
 use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use farline_config::host_name;
+use rustix::fs::{AtFlags, statat};
+use rustix::io::Errno;
 
 use super::process::Process;
 
@@ -22,14 +24,16 @@ pub(super) enum Life {
 /// A running node's hold on its entry.
 #[derive(Debug)]
 pub struct Enrolment {
-    path: PathBuf,
+    /// Held open, so that it is found wherever it is moved.
+    list: File,
+    name: String,
     _lock: File,
 }
 
 impl Enrolment {
     /// Whether the entry is known to be gone. It lasts as long as the cluster.
     pub fn is_removed(&self) -> bool {
-        !self.path.try_exists().unwrap_or(true)
+        statat(&self.list, &self.name, AtFlags::empty()).is_err_and(|error| error == Errno::NOENT)
     }
 }
 
@@ -45,7 +49,7 @@ pub(super) fn write(list: &Path, process: &Process) -> io::Result<File> {
 pub(super) fn hold(list: &Path, process: &Process) -> io::Result<Enrolment> {
     let file = write(list, process)?;
     file.lock()?;
-    Ok(Enrolment { path: list.join(process.to_string()), _lock: file })
+    Ok(Enrolment { list: File::open(list)?, name: process.to_string(), _lock: file })
 }
 
 pub(super) fn judge(list: &Path, process: Process) -> io::Result<Life> {
