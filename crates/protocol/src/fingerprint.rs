@@ -15,6 +15,7 @@ use crate::model::session_outcome::RequestOutcome;
 use crate::model::slot::{self, Lock, Ring};
 use crate::model::table::Shape;
 use crate::model::update::{Action, Change, Collation, Comparison, Outcome, Span, Step};
+use crate::wire::heartbeat::Heartbeat;
 use crate::wire::inbox::{Changes, Posts};
 use crate::wire::layout::{self, control};
 use crate::wire::message::{self, Command, Rejection, Request, Response};
@@ -48,6 +49,7 @@ const FINGERPRINTS: &[&str] = &[
     "76b52c05159b9a58",
     "96cd0b61a14c131c",
     "a65570d12314c5b5",
+    "b39ceb0000d9cecd",
 ];
 
 #[test]
@@ -141,6 +143,8 @@ fn layouts() -> Vec<String> {
         layout::outcome_offset(writer_id, 100_000),
         control::APPLIED,
         control::CLOSED,
+        control::CLOCK,
+        control::WRITERS,
         control::horizon(Ring::Recent),
         control::horizon(Ring::Pinned),
         control::ready(writer_id),
@@ -187,6 +191,7 @@ fn layouts() -> Vec<String> {
 
     let outcomes = [Outcome::Committed, Outcome::Refused { condition: 4 }];
     let statistics = Statistics { committed: 5, refused: 6, lock_conflicts: 7, commit_microseconds: 8 };
+    let heartbeat = Heartbeat { reading: crate::Time::from_secs(9), ready_bytes: 1 << 20, count: 4 };
     vec![
         words(&Vec::from_iter(regions.chain(offsets))),
         words(&[map.member_key(), map.reader_key(), map.writer_key(writer)].map(|key| key.0)),
@@ -194,7 +199,7 @@ fn layouts() -> Vec<String> {
         slots.concat(),
         words(outbox.frames().next().unwrap().1),
         words(&outcomes.map(|outcome| RequestOutcome { request_id: RequestId(8), outcome }.to_word())),
-        words(&statistics.ready_line(writer, batch, 3, 4)),
+        words(&statistics.ready_line(writer, batch, 3, heartbeat.to_word())),
         words(&control::acknowledgement_words(batch, 3)),
         format!("{entry:?}"),
         words(&[Digest::term(&[1, 2, 3])]),

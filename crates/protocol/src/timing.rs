@@ -10,6 +10,9 @@
 //! then sends on waking bears the key of a writer id that it had before the pause, and the sequencer takes that writer id away
 //! after [`PATIENCE`]. To get another, the writer must read an answer, and it looks at its clock again after that.
 //!
+//! That patience runs only while cuts close, and starts again with each heartbeat that arrives. So a ready line also
+//! proves its age, and one that slow cuts or a slow link have kept for over [`READY_AGE_MAX`] is not taken.
+//!
 //! So the slowest update that still happens is carried on after the longest pause, then waits for one eviction,
 //! such as that of a lock's holder, and then commits.
 
@@ -34,6 +37,10 @@ pub const PAUSE_MAX: Duration = PROMISED_SETTLING.saturating_sub(PATIENCE).satur
 
 /// How often a writer with work under way shows that it is alive.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// A heartbeat that is unanswered for this long is waiting behind data, so the next ones take a queue of their own.
+pub const DETOUR_AFTER: Duration = Duration::from_millis(200);
+/// No batch is taken from a ready line that may be older than this. The rest of the 2 s is for its cut.
+pub const READY_AGE_MAX: Duration = Duration::from_millis(1500);
 /// The most that one cut, however long it took, counts against a writer. Otherwise one paused node
 /// would have everybody evicted.
 pub const CUT_TIME_MAX: Duration = Duration::from_millis(150);
@@ -117,6 +124,13 @@ const _: () = assert!(total_ms(&[PAUSE_MAX, PATIENCE, COMMIT_ALLOWANCE]) <= PROM
 // The brief's pause of 300 ms gets nobody evicted.
 const _: () =
     assert!(total_ms(&[Duration::from_millis(300), HEARTBEAT_INTERVAL, CUT_TIME_MAX]) < PATIENCE.as_millis());
+// Nor does data that holds a heartbeat up, with as long again for opening a link.
+const _: () = assert!(
+    total_ms(&[HEARTBEAT_INTERVAL, DETOUR_AFTER, HEARTBEAT_INTERVAL, DETOUR_AFTER, CUT_TIME_MAX])
+        < PATIENCE.as_millis()
+);
+const _: () =
+    assert!(total_ms(&[READY_AGE_MAX, DELAY_LIMIT, COMMIT_ALLOWANCE]) <= PROMISED_SETTLING.as_millis());
 const _: () = assert!(SNAPSHOT_WAIT_MAX.as_millis() < PROMISED_FAILOVER.as_millis());
 
 /// Not a timeout: what the budgets allow for two swaps in the configuration store, the three steps of a proposal, and

@@ -47,6 +47,7 @@ impl ClientEngine {
         ClientEngine {
             shared: Shared {
                 now: Time::ZERO,
+                attended: Time::ZERO,
                 wake: Time::MAX,
                 passed: Time::ZERO,
                 random: fastrand::Rng::with_seed(seed),
@@ -197,6 +198,7 @@ impl ClientEngine {
     pub fn drive(&mut self, now: Time, outbox: &mut Outbox) -> Time {
         assert!(now >= self.shared.now, "the clock has gone back");
         let was_away = now.saturating_sub(self.shared.now) > PAUSE_MAX;
+        self.shared.attended += (now - self.shared.now).min(EXPIRY_INTERVAL);
         self.shared.now = now;
         self.shared.wake = Time::MAX;
         if let Some(metadata) = self.rpcs.take_learnt() {
@@ -206,6 +208,8 @@ impl ClientEngine {
             self.next_expiry = now + EXPIRY_INTERVAL;
             if let Some(obstacle) = &self.shared.obstacle {
                 self.shared.trouble.clone_from(obstacle);
+            } else if let Some(obstacle) = self.writer.obstacle() {
+                self.shared.trouble = obstacle;
             }
             self.expire(now);
         }

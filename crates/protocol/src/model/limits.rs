@@ -16,3 +16,17 @@ pub const FORWARDED_MAX: usize = 8192;
 pub const FORWARDED_STEPS_MAX: usize = 1 << 14;
 /// Table ids start above the fixed regions.
 pub const FIRST_TABLE: TableId = TableId(16);
+
+/// The most load that all writers together have under way, for each active member. It bounds a node's inboxes and
+/// the plan of a cut. [`load_bytes`](crate::model::update::load_bytes) says what counts.
+const LOAD_PER_MEMBER_BYTES: usize = 96 << 20;
+
+/// The load that a cluster with so many active members takes at a time.
+pub fn cluster_load_bytes(members: usize) -> usize {
+    members * LOAD_PER_MEMBER_BYTES
+}
+
+/// The part of that which one of so many writers may have under way.
+pub fn share_bytes(members: usize, writers: usize) -> usize {
+    cluster_load_bytes(members) / writers.clamp(1, WRITERS_MAX)
+}

@@ -25,6 +25,9 @@ const HEADING_BYTES: usize = 8 * HEADING_WORDS;
 const ENTRY_BYTES: usize = 14;
 const EDIT_BYTES: usize = 3;
 const NO_EDIT: u32 = u32::MAX;
+/// An edit is summed with an earlier one only if that is among the record's last so many. That only saves room, and
+/// with no limit one update could take time in the square of its steps.
+const EDITS_SEARCHED_MAX: usize = 32;
 
 // A step becomes an entry with one edit at worst, or is forwarded and frees a lock.
 const _: () = assert!(
@@ -44,6 +47,8 @@ struct Edit {
     operand: u64,
     span: Span,
     change: Change,
+    /// Its neighbours among the edits of the record.
+    previous: u32,
     next: u32,
 }
 
@@ -115,12 +120,14 @@ impl Changes {
     fn edit(&mut self, record: u32, span: Span, change: Change, operand: u64) {
         let touched = &mut self.records[record as usize];
         if span.word() < touched.untouched_from.into() {
-            let (mut next, mut overlapping) = (touched.first_edit, NO_EDIT);
-            while let Some(edit) = self.edits.get(next as usize) {
-                overlapping = if edit.span.overlaps(span) { next } else { overlapping };
-                next = edit.next;
-            }
-            if let Some(edit) = self.edits.get_mut(overlapping as usize).filter(|edit| edit.span == span) {
+            let previous =
+                |&index: &u32| Some(self.edits[index as usize].previous).filter(|&it| it != NO_EDIT);
+            let mut latest =
+                std::iter::successors(Some(touched.last_edit), previous).take(EDITS_SEARCHED_MAX);
+            let overlapping = latest.find(|&index| self.edits[index as usize].span.overlaps(span));
+            if let Some(edit) =
+                overlapping.map(|index| &mut self.edits[index as usize]).filter(|it| it.span == span)
+            {
                 edit.operand = change.result(span, edit.operand, operand);
                 edit.change = if change == Change::Set { change } else { edit.change };
                 return;
@@ -131,9 +138,9 @@ impl Changes {
             Some(last) => last.next = new,
             None => touched.first_edit = new,
         }
-        touched.last_edit = new;
+        let previous = std::mem::replace(&mut touched.last_edit, new);
         touched.untouched_from = touched.untouched_from.max(span.word() as u16 + 1);
-        self.edits.push(Edit { operand, span, change, next: NO_EDIT });
+        self.edits.push(Edit { operand, span, change, previous, next: NO_EDIT });
     }
 }
 
@@ -252,6 +259,14 @@ impl Posted {
         let start = words.len();
         words.extend(inboxes.settled(self.entries_offset, self.entry_bytes.div_ceil(8)));
         8 * start..8 * start + self.entry_bytes
+    }
+
+    /// Gives back the pages of its place beyond `kept_bytes`, if it reaches that far.
+    pub fn discard_beyond(self, inboxes: &Region, kept_bytes: u64) {
+        if (self.entry_bytes + 8 * self.forwarding_words) as u64 > kept_bytes {
+            let start = self.entries_offset - HEADING_BYTES as u64;
+            inboxes.discard(start + kept_bytes.next_multiple_of(LINE_BYTES)..start + BATCH_BYTES);
+        }
     }
 
     pub fn forwarding(self, inboxes: &Region) -> Vec<u64> {

@@ -55,6 +55,10 @@ pub mod control {
     /// On the sequencer: the last cut that every node has applied.
     pub const CLOSED: u64 = 8;
     const HORIZONS: u64 = 16;
+    /// On the sequencer: its clock, in milliseconds.
+    pub const CLOCK: u64 = 32;
+    /// On the sequencer, in the next word: how many writers have a session.
+    pub const WRITERS: u64 = CLOCK + 8;
     const READY: u64 = LINE_BYTES;
     const ACKNOWLEDGEMENTS: u64 = READY + WRITERS_MAX as u64 * LINE_BYTES;
     /// The size of the control region.

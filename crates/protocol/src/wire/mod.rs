@@ -9,5 +9,6 @@ pub mod version;
 
 pub(crate) mod checks;
 pub(crate) mod fanout;
+pub(crate) mod heartbeat;
 pub(crate) mod inbox;
 pub(crate) mod tags;

@@ -8,6 +8,7 @@ use super::policy::{
     LOCAL_FIRSTS_TO_RELY_ON, LOCAL_POLLS_PER_WAIT, PAUSE_MAX, PAUSE_MIN, POLLS_PER_WAIT, USUAL_WAITS_RELYING,
     WAITS_PER_CONTEST,
 };
+use super::pulse::{Pulse, Way};
 use super::queues::Queues;
 use super::step::CommitStep;
 use crate::Time;
@@ -16,17 +17,18 @@ use crate::model::activity::Statistics;
 use crate::model::ids::{BatchNumber, WriterId};
 use crate::model::limits::FORWARDED_MAX;
 use crate::model::session_outcome::RequestOutcome;
-use crate::timing::{HEARTBEAT_INTERVAL, VIEW_STALE_AFTER};
+use crate::timing::VIEW_STALE_AFTER;
 use crate::wire::inbox::Session;
 use crate::wire::layout::{self, CONTROL, OUTCOMES, control};
 use crate::wire::tags;
 use farline_verbs::{Key, Outbox, Peer};
 use std::time::Duration;
 
-/// The part of a tag, for the three kinds of request.
+/// The part of a tag, for the four kinds of request.
 const TELL: usize = 0;
 const POLL: usize = 1;
 const POLL_LOCAL: usize = 2;
+const TELL_BY_DETOUR: usize = 3;
 
 #[derive(Debug, Default)]
 pub struct Acknowledgements {
@@ -34,6 +36,8 @@ pub struct Acknowledgements {
     pub serial: u32,
     /// The last batch that is in memory everywhere.
     pub ready: BatchNumber,
+    /// The load of the batches up to that one which have yet to close.
+    pub ready_bytes: usize,
     /// The last batch whose cut has closed.
     pub closed: BatchNumber,
     pub statistics: Statistics,
@@ -42,8 +46,7 @@ pub struct Acknowledgements {
     /// What the ready line last said.
     told_ready: BatchNumber,
     told_outcomes_taken: u64,
-    next_heartbeat: Time,
-    heartbeat: u64,
+    pub pulse: Pulse,
     polling: bool,
     next_poll: Time,
     polling_locally: bool,
@@ -59,10 +62,11 @@ pub struct Acknowledgements {
 }
 
 impl Acknowledgements {
-    pub fn new(shared: &mut Shared) -> Acknowledgements {
+    /// Those of the next session.
+    pub fn renewed(&self, shared: &mut Shared) -> Acknowledgements {
         Acknowledgements {
             serial: shared.serials.take(purpose::ACKNOWLEDGEMENT),
-            next_heartbeat: shared.now + HEARTBEAT_INTERVAL,
+            pulse: self.pulse.after(shared.now),
             ..Acknowledgements::default()
         }
     }
@@ -70,6 +74,15 @@ impl Acknowledgements {
     /// Silence is not the only sign: a sequencer that does not know that it was dropped still answers.
     pub fn is_stalled(&self, now: Time) -> bool {
         now > self.waiting_since + VIEW_STALE_AFTER
+    }
+
+    /// To be called first for every request that ends, in whatever way.
+    pub fn on_end(&mut self, now: Time, part: usize) {
+        match part {
+            TELL => self.pulse.end(now, Way::Usual),
+            TELL_BY_DETOUR => self.pulse.end(now, Way::Detour),
+            _ => {}
+        }
     }
 
     pub fn on_response(&mut self, shared: &mut Shared, part: usize, words: &[u64], queues: &mut Queues) {
@@ -89,6 +102,7 @@ impl Acknowledgements {
                 self.learn(shared.now, BatchNumber(closed), self.outcomes_issued);
                 self.polling_locally = false;
             }
+            (TELL | TELL_BY_DETOUR, &[clock_ms, writers]) => self.pulse.learn(shared.now, clock_ms, writers),
             _ => {}
         }
     }
@@ -110,7 +124,7 @@ impl Acknowledgements {
         match part {
             POLL => (self.polling, self.next_poll) = (false, later),
             POLL_LOCAL => (self.polling_locally, self.polled_locally) = (false, later),
-            _ => self.next_heartbeat = self.next_heartbeat.min(later),
+            _ => self.pulse.next = self.pulse.next.min(later),
         }
     }
 
@@ -145,7 +159,7 @@ impl Acknowledgements {
         }
         // Saying at the end that all outcomes were taken lets the metadata forget them.
         let is_due = if busy {
-            shared.is_due(self.next_heartbeat)
+            shared.is_due(self.pulse.next)
         } else {
             self.outcomes_taken > self.told_outcomes_taken
         };
@@ -172,18 +186,26 @@ impl Acknowledgements {
 
     /// Writes the ready line. With a new batch in it, a cut is waiting for it, and the relay should not.
     fn tell(&mut self, now: Time, sequencer: Peer, outbox: &mut Outbox, key: Key, session: Session) {
-        let tag = tags::tag(purpose::ACKNOWLEDGEMENT, self.serial, TELL);
+        let (heartbeat, way) = self.pulse.beat(now, self.ready_bytes);
+        let (sequencer, part) = match way {
+            Way::Usual => (sequencer, TELL),
+            Way::Detour => (outbox.direct_peer(outbox.address(sequencer)), TELL_BY_DETOUR),
+        };
+        let tag = tags::tag(purpose::ACKNOWLEDGEMENT, self.serial, part);
         let tag = if self.ready > self.told_ready { tags::pressing(tag) } else { tag };
         self.told_ready = self.ready;
         self.told_outcomes_taken = self.outcomes_taken;
-        self.next_heartbeat = now + HEARTBEAT_INTERVAL;
-        self.heartbeat += 1;
-        let line =
-            self.statistics.ready_line(session.incarnation, self.ready, self.outcomes_taken, self.heartbeat);
-        outbox
-            .request(sequencer, key, tag)
-            .write(CONTROL, control::ready(session.writer_id), &line)
-            .flush(CONTROL);
+        let line = self.statistics.ready_line(
+            session.incarnation,
+            self.ready,
+            self.outcomes_taken,
+            heartbeat.to_word(),
+        );
+        outbox.request(sequencer, key, tag).write(CONTROL, control::ready(session.writer_id), &line).read(
+            CONTROL,
+            2,
+            [control::CLOCK],
+        );
     }
 
     fn relies_on_local_node(&self, shared: &mut Shared) -> bool {

@@ -4,6 +4,7 @@
 //! batch. A batch never waits for a lock. An update that misses one is refused if its condition is
 //! already false, and otherwise tries again, and after a few losses goes to the combiner.
 
+use super::lines::{Lines, SLOT_WORDS_MAX};
 use super::policy::{
     LOSSES_BEFORE_FORWARDING, RACE_LOSSES_BEFORE_FORWARDING, REPEATS_MAX, SLOW_TRIP, SMALL_BATCH_MAX,
 };
@@ -13,15 +14,14 @@ use crate::Time;
 use crate::client::context::{PREFETCH_AHEAD, Shared, View, purpose};
 use crate::client::operation::Failure;
 use crate::model::activity::Statistics;
-use crate::model::ids::{BatchNumber, Incarnation, MemberIndex, TableId};
+use crate::model::ids::{BatchNumber, Incarnation, MemberIndex};
 use crate::model::slot::{self, LOCK_OFFSET, Lock};
 use crate::model::table::Place;
-use crate::model::update::{Action, Change, Outcome, failed_condition, is_a_race};
+use crate::model::update::{Action, Change, Outcome, Span, failed_condition, is_a_race};
 use crate::wire::fanout::Fanout;
 use crate::wire::inbox::{Changes, Posts, Session};
 use crate::wire::layout;
 use farline_verbs::{LINE_WORDS, Outbox, prefetch_all};
-use smallvec::SmallVec;
 
 const NOT_LOCKED: u32 = u32::MAX;
 
@@ -40,14 +40,25 @@ struct Wanted {
     place: Place,
     /// Its number in `Batch::changes`.
     record: u32,
-    /// Where the copy of its slot is in `Batch::slots`.
+    /// The lines that its plain steps touch, and where their copies are in `Batch::slots`.
+    lines: Lines,
     start: u32,
+    /// Whether some step needs what they hold, and does not only overwrite it.
+    is_read: bool,
     /// What the CAS found.
     found: Lock,
     /// Whether the copy is of one committed version. Under the lock, the plain fields are anyway.
     is_untorn: bool,
     /// Whether an update that commits depends on the lock.
     needed: bool,
+}
+
+impl Wanted {
+    /// Where in `Batch::slots` to take the slot to begin, for a step on `span`. Only that line is in its place.
+    #[inline]
+    fn slot_start(&self, span: Span) -> usize {
+        self.start as usize - self.lines.words_left_out_before(span)
+    }
 }
 
 #[derive(Debug)]
@@ -64,6 +75,9 @@ pub struct Batch {
     pub number: BatchNumber,
     pub serial: u32,
     pub started: Time,
+    /// The same, by the clock that stands still while the caller is away.
+    pub started_attended: Time,
+    pub load_bytes: usize,
     pub stage: Stage,
     /// What it puts in a lock word.
     lock: Lock,
@@ -80,9 +94,8 @@ pub struct Batch {
     /// For each record in `changes`, its index in `wanted`.
     locks: Vec<u32>,
     wanted: Vec<Wanted>,
+    /// The copies of lines, after a margin of one slot.
     slots: Vec<u64>,
-    /// For each table, how much of the start of a slot the conditions and additions need.
-    fetch_words: SmallVec<[(TableId, usize); 4]>,
     fanout: Fanout,
     /// The updates that it takes to the combiner.
     pub forwarding: Vec<u64>,
@@ -95,6 +108,7 @@ impl Batch {
         self.number = number;
         self.serial = shared.serials.take(purpose::BATCH);
         self.started = shared.now;
+        self.started_attended = shared.attended;
         self.stage = Stage::Locking;
         self.repeats = 0;
         self.to_repeat.clear();
@@ -103,7 +117,6 @@ impl Batch {
         self.locks.clear();
         self.wanted.clear();
         self.slots.clear();
-        self.fetch_words.clear();
         self.forwarding.clear();
     }
 
@@ -140,38 +153,36 @@ impl Batch {
             }
             if step.needs_lock() && self.locks[record as usize] == NOT_LOCKED {
                 self.locks[record as usize] = self.wanted.len() as u32;
-                let start = self.slots.len();
                 self.wanted.push(Wanted {
                     place: step.place,
                     record,
-                    start: start as u32,
+                    lines: Lines::default(),
+                    start: 0,
+                    is_read: false,
                     found: Lock::FREE,
                     is_untorn: false,
                     needed: false,
                 });
-                self.slots.resize(start + step.place.slot_words(), 0);
             }
-            if step.needs_lock() && step.action != Action::Plain(Change::Set) {
-                let words = (slot::position(step.span.word()) + 1).next_multiple_of(LINE_WORDS);
-                match self.fetch_words.iter_mut().find(|(table, _)| *table == step.place.table) {
-                    Some((_, most)) => *most = words.max(*most),
-                    None => self.fetch_words.push((step.place.table, words)),
-                }
+            if step.needs_lock() {
+                let wanted = &mut self.wanted[self.locks[record as usize] as usize];
+                wanted.lines.add(step.span);
+                wanted.is_read |= step.action != Action::Plain(Change::Set);
             }
         }
         self.admitted.push(Admitted { pending, first_use, outcome: None });
     }
 
-    fn fetch_words(&self, table: TableId) -> usize {
-        self.fetch_words.iter().find(|(known, _)| *known == table).map_or(0, |&(_, words)| words)
-    }
-
-    /// CASes each lock word, and READs the lines behind it.
+    /// CASes each lock word, and READs the lines that it needs of the record.
     pub fn lock(&mut self, view: &View, outbox: &mut Outbox, session: Session) {
         self.fanout.clear();
-        for (index, Wanted { place, .. }) in (0..).zip(&self.wanted) {
+        let mut words = SLOT_WORDS_MAX;
+        for (index, Wanted { place, lines, start, .. }) in (0..).zip(&mut self.wanted) {
             self.fanout.push(view.map().primary(place.shard), *place, place.offset, index);
+            *start = words as u32;
+            words += lines.words();
         }
+        self.slots.resize(words, 0);
         self.lock = Lock::held_by(session.incarnation, self.number);
         self.unanswered = self.fanout.parts().len();
         (0..self.unanswered).for_each(|index| self.request_locks(view, outbox, session, index));
@@ -180,13 +191,19 @@ impl Batch {
     #[inline]
     fn request_locks(&self, view: &View, outbox: &mut Outbox, session: Session, index: usize) {
         let (part, key) = (&self.fanout.parts()[index], view.map().writer_key(session.incarnation));
-        let (region, words) = (layout::table_region(part.place.table), self.fetch_words(part.place.table));
+        let region = layout::table_region(part.place.table);
         let mut request =
             outbox.request(view.peer(part.member), key, BatchPart::Lock(index).tag(self.serial));
         let offsets = part.offsets.iter().map(|offset| offset + LOCK_OFFSET);
         request.compare_and_swap(region, Lock::FREE.0, self.lock.0, offsets);
-        if words > 0 {
-            request.read(region, words, part.offsets.iter().copied());
+        let read = || part.items.iter().map(|&item| &self.wanted[item as usize]).filter(|it| it.is_read);
+        let Some(lines) = read().next().map(|wanted| wanted.lines) else { return };
+        // The response is the same either way, but usually one offset for each record will do.
+        if let Some(first) = lines.unbroken_from().filter(|_| read().all(|wanted| wanted.lines == lines)) {
+            request.read(region, lines.words(), read().map(|wanted| wanted.place.offset + first));
+        } else {
+            let offsets = read().flat_map(|it| it.lines.offsets().map(|offset| it.place.offset + offset));
+            request.read(region, LINE_WORDS, offsets);
         }
     }
 
@@ -232,14 +249,15 @@ impl Batch {
         let BatchPart::Lock(index) = request else { return };
         assert_eq!(self.stage, Stage::Locking, "a lock's response came after the batch was decided");
         let part = &self.fanout.parts()[index];
-        let (found, slots) = words.split_at(part.items.len());
-        let stride = self.fetch_words(part.place.table);
-        for (position, (&index, &found)) in part.items.iter().zip(found).enumerate() {
-            let (wanted, lines) = (&mut self.wanted[index as usize], &slots[position * stride..][..stride]);
+        let (found, mut rest) = words.split_at(part.items.len());
+        for (&index, &found) in part.items.iter().zip(found) {
+            let wanted = &mut self.wanted[index as usize];
+            let lines;
+            (lines, rest) = rest.split_at(if wanted.is_read { wanted.lines.words() } else { 0 });
             // A CAS that is repeated may find that the first one had landed.
             wanted.found = if Lock(found).wanted() == self.lock.wanted() { Lock::FREE } else { Lock(found) };
-            wanted.is_untorn = stride > 0 && slot::stamp(lines).is_some();
-            self.slots[wanted.start as usize..][..stride].copy_from_slice(lines);
+            wanted.is_untorn = wanted.is_read && slot::stamp(lines).is_some();
+            self.slots[wanted.start as usize..][..lines.len()].copy_from_slice(lines);
         }
     }
 
@@ -355,10 +373,10 @@ impl Batch {
         let uses = &self.uses[update.first_use as usize..][..steps.len()];
         let wanted = |step: usize| &self.wanted[self.locks[uses[step] as usize] as usize];
         // One false condition on one committed version is reason enough, whoever holds its lock.
-        let known = |wanted: &Wanted| {
-            (wanted.found == Lock::FREE || wanted.is_untorn).then(|| &self.slots[wanted.start as usize..])
+        let known = |wanted: &Wanted, span| {
+            (wanted.found == Lock::FREE || wanted.is_untorn).then(|| &self.slots[wanted.slot_start(span)..])
         };
-        if let Some(condition) = failed_condition(steps, |step| known(wanted(step))) {
+        if let Some(condition) = failed_condition(steps, |step| known(wanted(step), steps[step].span)) {
             update.outcome = Some(Outcome::Refused { condition });
             return false;
         }
@@ -376,11 +394,12 @@ impl Batch {
             return update.pending.losses >= patience;
         }
         for (step, &record) in steps.iter().zip(uses) {
-            let start = self.wanted.get_mut(self.locks[record as usize] as usize).map_or(0, |wanted| {
-                wanted.needed |= step.needs_lock();
-                wanted.start
+            let wanted = self.wanted.get_mut(self.locks[record as usize] as usize);
+            let start = wanted.filter(|_| step.needs_lock()).map_or(0, |wanted| {
+                wanted.needed = true;
+                wanted.slot_start(step.span)
             });
-            self.changes.take(record, step, &mut self.slots[start as usize..]);
+            self.changes.take(record, step, &mut self.slots[start..]);
         }
         update.outcome = Some(Outcome::Committed);
         false

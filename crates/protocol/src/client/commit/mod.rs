@@ -1,16 +1,20 @@
 //! A writer: it locks, posts, says that it is ready, and waits for its cut to close.
 //!
-//! This file forms batches and outlives evictions. `batch` takes the locks and decides, `request` tells its
-//! responses apart, `hot` says which locks are not worth trying, and `acknowledgement` is the exchange with the sequencer.
+//! This file forms batches and outlives evictions. `batch` takes the locks and decides on its copies of `lines`,
+//! `request` tells its responses apart, `hot` says which locks are not worth trying, and `window` how much may be
+//! under way. `acknowledgement` is the exchange with the sequencer, and `pulse` the heartbeats in it.
 
 mod acknowledgement;
 mod batch;
 mod hot;
+mod lines;
 mod policy;
+mod pulse;
 mod queues;
 mod request;
 mod spare;
 mod step;
+mod window;
 
 pub use step::CommitStep;
 
@@ -19,10 +23,10 @@ use crate::client::context::{PREFETCH_AHEAD, Shared, View, purpose};
 use crate::client::operation::{Done, Failure, Token};
 use crate::client::rpcs;
 use crate::model::ids::{BatchNumber, Epoch, Incarnation};
-use crate::model::limits::BATCHES_IN_FLIGHT;
+use crate::model::limits::{BATCHES_IN_FLIGHT, share_bytes};
 use crate::model::session_outcome::SessionOutcome;
-use crate::model::update::{BatchRoom, Step, is_a_race};
-use crate::timing::{CLIENT_RETRY_INTERVAL, VIEW_STALE_AFTER};
+use crate::model::update::{BatchRoom, Step, is_a_race, load_bytes};
+use crate::timing::{CLIENT_RETRY_INTERVAL, HEARTBEAT_INTERVAL, PATIENCE, VIEW_STALE_AFTER};
 use crate::wire::inbox::Session;
 use crate::wire::message::{self, ClientMetadata, Command, Request, Response, TOO_FEW_MACHINES};
 use crate::wire::tags::{self, Label};
@@ -35,6 +39,7 @@ use queues::{Pending, Queues};
 use request::BatchPart;
 use std::collections::VecDeque;
 use std::ops::Range;
+use window::Window;
 
 #[derive(Debug, Default)]
 pub struct Writer {
@@ -55,6 +60,7 @@ pub struct Writer {
     batches: VecDeque<Batch>,
     spare_batches: Vec<Batch>,
     acknowledgements: Acknowledgements,
+    window: Window,
     steps_begun: Vec<CommitStep>,
 }
 
@@ -66,6 +72,7 @@ impl Writer {
             handed_over: time.start,
             deadline: time.end,
             steps: self.queues.spare_steps.copy(steps),
+            load_bytes: load_bytes(steps) as u32,
             losses: 0,
             overdue: false,
             lapsed: false,
@@ -83,6 +90,18 @@ impl Writer {
 
     pub fn steps_begun(&mut self) -> impl Iterator<Item = CommitStep> {
         self.steps_begun.drain(..)
+    }
+
+    /// Why its updates cannot commit, if its heartbeats take so long that it keeps being evicted.
+    pub fn obstacle(&self) -> Option<String> {
+        let trip = self.acknowledgements.pulse.detour_trip?;
+        (trip + HEARTBEAT_INTERVAL >= PATIENCE && !self.is_idle()).then(|| {
+            format!("the link to the sequencer is too slow for updates: a heartbeat took {trip:.1?}")
+        })
+    }
+
+    fn under_way_bytes(&self) -> usize {
+        self.batches.iter().map(|batch| batch.load_bytes).sum()
     }
 
     pub fn expire(&mut self, shared: &mut Shared) {
@@ -138,6 +157,9 @@ impl Writer {
         let is_for = |purpose, serial| (label.purpose, label.serial) == (purpose, serial);
         let batch = self.batches.iter_mut().find(|batch| is_for(purpose::BATCH, batch.serial));
         let is_for_acknowledgements = is_for(purpose::ACKNOWLEDGEMENT, self.acknowledgements.serial);
+        if is_for_acknowledgements {
+            self.acknowledgements.on_end(shared.now, label.part);
+        }
         match (result, batch) {
             (Ok(words), Some(batch)) => batch.on_response(BatchPart::of(label.part), words),
             (Ok(words), None) if is_for_acknowledgements => {
@@ -181,7 +203,7 @@ impl Writer {
         self.last_batch = BatchNumber(0);
         self.just_joined = true;
         self.next_join = Time::ZERO;
-        self.acknowledgements = Acknowledgements::new(shared);
+        self.acknowledgements = self.acknowledgements.renewed(shared);
         self.epoch = metadata.map.epoch;
         Some(metadata)
     }
@@ -191,6 +213,7 @@ impl Writer {
     fn settle(&mut self, shared: &mut Shared, session_outcome: Option<SessionOutcome>) {
         let was_under_way = !self.batches.is_empty() || !self.queues.forwarded.is_empty();
         shared.counters.evictions += u64::from(was_under_way);
+        self.window.note_loss(shared.attended, self.under_way_bytes());
         if session_outcome.is_none() && was_under_way {
             shared.trouble = "this client was away for so long that the cluster has forgotten it".into();
         }
@@ -238,10 +261,21 @@ impl Writer {
         {
             self.acknowledgements.statistics.commit_microseconds =
                 (shared.now - batch.started).as_micros() as u64;
+            let under_way_bytes = batch.load_bytes + self.under_way_bytes();
+            self.window.note_commit(
+                batch.started_attended,
+                shared.attended,
+                batch.load_bytes,
+                under_way_bytes,
+            );
             batch.report(shared, &mut self.queues);
             self.spare_batches.push(batch);
         }
         if self.may_start_batch() {
+            // Until it has heard how many writers there are, it knows that all lower ids were taken.
+            let writers = Some(self.acknowledgements.pulse.writers).filter(|&writers| writers > 0);
+            let writers = writers.unwrap_or(session.writer_id.index());
+            self.window.set_share(share_bytes(view.map().active().count(), writers));
             self.start_batch(shared, view, outbox, session);
         }
         let mut all_posted = true;
@@ -266,6 +300,8 @@ impl Writer {
                 batch.release_losers(shared, &mut self.queues);
             }
         }
+        let ready = self.batches.iter().filter(|batch| batch.stage == Stage::Ready);
+        self.acknowledgements.ready_bytes = ready.map(|batch| batch.load_bytes).sum();
         let busy = !self.is_idle();
         self.steps_begun.extend(self.acknowledgements.drive(
             shared,
@@ -282,6 +318,7 @@ impl Writer {
         (!self.queues.waiting.is_empty() || (!self.queues.overflow.is_empty() && self.queues.may_forward()))
             && self.is_worth_a_batch()
             && self.batches.len() < BATCHES_IN_FLIGHT
+            && self.under_way_bytes() < self.window.bytes()
             && self.batches.back().is_none_or(|batch| batch.stage != Stage::Locking)
     }
 
@@ -304,15 +341,22 @@ impl Writer {
         self.last_batch = self.last_batch.next();
         let mut batch = self.spare_batches.pop().unwrap_or_default();
         batch.begin(shared, self.last_batch);
-        let (queues, mut room) = (&mut self.queues, BatchRoom::default());
+        let (queues, mut room, mut bytes) = (&mut self.queues, BatchRoom::default(), 0);
+        let bytes_max = self.window.batch_bytes();
+        let mut take = |next: &mut Pending| {
+            let with_next = bytes + next.load_bytes as usize;
+            let fits = (bytes == 0 || with_next <= bytes_max) && room.take(next.steps.len());
+            bytes = if fits { with_next } else { bytes };
+            fits
+        };
         while queues.may_forward()
-            && let Some(pending) = queues.overflow.pop_front_if(|next| room.take(next.steps.len()))
+            && let Some(pending) = queues.overflow.pop_front_if(&mut take)
         {
             queues.pack(shared, &mut batch.forwarding, pending);
         }
         queues.hot.expire(shared.now);
         let all_are_hot = queues.hot.are_all(shared.now, queues.updates());
-        while let Some(pending) = queues.waiting.pop_front_if(|next| room.take(next.steps.len())) {
+        while let Some(pending) = queues.waiting.pop_front_if(&mut take) {
             if let Some(later) = queues.waiting.get(PREFETCH_AHEAD) {
                 prefetch_all(&later.steps);
             }
@@ -327,6 +371,7 @@ impl Writer {
                 batch.admit(pending)
             }
         }
+        batch.load_bytes = bytes;
         batch.lock(view, outbox, session);
         self.steps_begun.push(CommitStep::Lock);
         self.batches.push_back(batch);

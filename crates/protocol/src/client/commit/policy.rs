@@ -5,6 +5,18 @@ use std::time::Duration;
 /// No batch starts while the updates under way outnumber the waiting ones by more than this.
 pub const UNDER_WAY_PER_WAITING_MAX: usize = 4;
 
+/// The load that a writer may have under way at first, and at most.
+pub const FIRST_WINDOW_BYTES: usize = 4 << 20;
+pub const WINDOW_BYTES_MAX: usize = 64 << 20;
+/// A commit that takes longer has waited in some queue. Under full load, 64 machines stay below it.
+pub const SLOW_COMMIT: Duration = Duration::from_millis(400);
+/// Slow commits shrink a window no further than this, since a slow node makes them slow at any size.
+pub const MODEST_WINDOW_BYTES: usize = 256 << 10;
+/// Lost work shrinks it to this.
+pub const LEAST_WINDOW_BYTES: usize = 32 << 10;
+/// So many batches fill a window, which lets one take its locks while the others are posted and cut.
+pub const BATCHES_PER_WINDOW: usize = 4;
+
 /// By its second try the holder that it met has finished, so a further loss means a hot record.
 pub const LOSSES_BEFORE_FORWARDING: u8 = 2;
 /// The loser of a race is nearly always refused on its next try, which costs the combiner nothing.

@@ -19,6 +19,7 @@ pub struct Pending {
     pub handed_over: Time,
     pub deadline: Time,
     pub steps: Vec<Step>,
+    pub load_bytes: u32,
     /// How often it has found a lock taken.
     pub losses: u8,
     /// The caller has been told that the outcome is unknown, so it must never be tried again.

@@ -14,6 +14,9 @@ const CHUNK_BYTES: usize = 256 << 10;
 /// virtual machine, and only misses that are close together in the code overlap.
 const PREFETCH_BURST: usize = 32;
 
+/// A step ends early when its slots have come to this much for each record that it may take.
+const STEP_BYTES_PER_RECORD: u64 = 256;
+
 /// Aligned so that two lanes never share a cache line.
 #[derive(Debug)]
 #[repr(align(128))]
@@ -44,16 +47,20 @@ impl Lane {
             0
         });
         let end = self.plan.records().len().min(done + work.step_records);
-        for first in (done..end).step_by(PREFETCH_BURST) {
+        let (mut first, mut bytes) = (done, 0);
+        while first < end && bytes / STEP_BYTES_PER_RECORD < work.step_records as u64 {
             let burst = first..end.min(first + PREFETCH_BURST);
+            first = burst.end;
             for record in
                 self.plan.records()[burst.clone()].iter().filter(|it| work.role.duty(it.shard).serves)
             {
-                work.stores[usize::from(record.store)].prefetch_to_change(record.offset);
+                let store = &work.stores[usize::from(record.store)];
+                store.prefetch_to_change(record.offset);
+                bytes += store.shape.slot_bytes();
             }
             burst.for_each(|index| self.apply(work, index));
         }
-        self.done = Some(end);
+        self.done = Some(first);
     }
 
     #[inline]

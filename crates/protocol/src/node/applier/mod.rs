@@ -11,6 +11,7 @@ mod plan;
 mod replay;
 
 use crate::model::ids::{BatchNumber, CutNumber, Incarnation, ShardId};
+use crate::model::limits::BATCHES_IN_FLIGHT;
 use crate::model::metadata::{Advance, Cut, Event, Metadata};
 use crate::node::context::{Role, Settings, Shared, ThreadPool};
 use crate::node::store::Tables;
@@ -29,6 +30,9 @@ const SHARED_FROM_BYTES: usize = 16 << 10;
 
 /// The same for the log, whose entries need no planning.
 const SHARED_REPLAY_FROM_BYTES: usize = 64 << 10;
+
+/// Between batches, the inboxes keep about this much in all. Touching a page afresh costs more than keeping it.
+const INBOXES_KEPT_BYTES: usize = 128 << 20;
 
 /// How far the planning of the next cut has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -175,6 +179,9 @@ impl Applier {
             shared.totals.slots_applied += plan.records().len() as u64;
             shared.hottest.note(shared.now, plan.sample(role));
         }
+        // No writer uses one of these places again before this cut has closed.
+        let kept_bytes = INBOXES_KEPT_BYTES / (BATCHES_IN_FLIGHT * self.metadata.sessions.len().max(1));
+        self.batches.iter().for_each(|(_, posted)| posted.discard_beyond(&self.inboxes, kept_bytes as u64));
         cut.advances.iter().for_each(|&advance| self.metadata.advance(advance));
         for event in &cut.events {
             self.change_keys(role, event);

@@ -12,6 +12,8 @@ use std::ops::Range;
 use zerocopy::IntoBytes;
 
 const END: u32 = u32::MAX;
+/// A plan with room for more entries than this gives it back, once cuts have become much smaller.
+const KEPT_WORDS: usize = 1 << 20;
 
 /// Which of so many lanes a slot belongs to.
 #[inline]
@@ -126,6 +128,9 @@ impl Plan {
 
     pub fn make(&mut self, work: &CutWork) {
         self.clear();
+        if self.words.capacity() > KEPT_WORDS.max(8 * self.words.len()) {
+            *self = Plan { lane: self.lane, earlier_runs: self.earlier_runs, ..Plan::default() };
+        }
         self.tables.extend(work.stores.iter().map(|store| store.shape.table));
         let (mut words, mut mine) = (std::mem::take(&mut self.words), std::mem::take(&mut self.mine));
         words.clear();

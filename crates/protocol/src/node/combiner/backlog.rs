@@ -83,6 +83,11 @@ impl Backlog {
         }
     }
 
+    pub fn has_any_of(&self, writer: Incarnation) -> bool {
+        self.forwardings.iter().any(|forwarding| forwarding.writer.incarnation == writer)
+            || self.blocked.iter().any(|update| update.writer.incarnation == writer)
+    }
+
     /// Whether [`decide`](Self::decide) has anything to look at.
     pub fn has_news(&self) -> bool {
         self.lock_won || !self.forwardings.is_empty()

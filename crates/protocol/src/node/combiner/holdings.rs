@@ -23,6 +23,9 @@ const LINGER: Duration = Duration::from_millis(50);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The most locks that one batch frees, beside its updates.
 const FREED_PER_BATCH: usize = 1 << 14;
+/// The most of their slots that one round of CASes fetches. Probes and cuts wait behind that, on the links and
+/// on the node's thread.
+const ROUND_WORDS_MAX: usize = 1 << 18;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct HoldingIndex(u32);
@@ -235,6 +238,7 @@ impl Holdings {
     fn vacate(&mut self, index: HoldingIndex) {
         let holding = &mut self.all[index.0 as usize];
         holding.state = State::Vacant;
+        holding.slot = Vec::new();
         self.index.remove(&holding.place);
         self.vacant.push(index);
     }
@@ -279,7 +283,11 @@ impl Holdings {
         let look_again = shared.is_due(self.next_poll);
         self.fanout.clear();
         self.swaps.clear();
-        for &HoldingIndex(index) in &self.sought {
+        let (mut words, mut looked_at) = (0, 0);
+        while words < ROUND_WORDS_MAX
+            && let Some(&HoldingIndex(index)) = self.sought.get(looked_at)
+        {
+            looked_at += 1;
             let Holding { place, state: State::Sought { found, since }, .. } = &mut self.all[index as usize]
             else {
                 continue;
@@ -296,8 +304,11 @@ impl Holdings {
             // second response would replace the copy of its slot with an older one.
             if is_due && self.swaps.insert(index, swap).is_none() {
                 self.fanout.push(role.map.primary(place.shard), *place, place.offset, index);
+                words += place.slot_words();
             }
         }
+        // The next round begins with those that this one had no room for.
+        self.sought.rotate_left(looked_at);
         if look_again {
             self.failed = false;
             self.next_poll = shared.now + POLL_INTERVAL;

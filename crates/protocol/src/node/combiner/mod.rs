@@ -78,6 +78,10 @@ impl Combiner {
         self.backlog.abandon(writer, &mut self.holdings);
     }
 
+    pub fn has_undecided(&self, writer: Incarnation) -> bool {
+        self.backlog.has_any_of(writer)
+    }
+
     /// Whether outcomes for any such writer are still on their way to a cut.
     pub fn owes(&self, chosen: impl Fn(Incarnation) -> bool) -> bool {
         self.posting.iter().flat_map(|batch| batch.decided.keys()).any(|writer| chosen(writer.incarnation))

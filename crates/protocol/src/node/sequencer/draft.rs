@@ -1,13 +1,15 @@
 //! What goes in the next cut: ready batches, the combiner's outcomes, evictions, and clients' orders.
 
 use super::{OpenCut, Owed, Sequencer, Watched, restore, tables};
+use crate::Time;
 use crate::model::activity::{Eviction, Statistics, Totals};
 use crate::model::ids::{BatchNumber, Incarnation, TableId, WriterId};
 use crate::model::limits::{BATCHES_IN_FLIGHT, COMBINER_ID, WRITERS_MAX};
 use crate::model::metadata::{Advance, Cut, Event, Pin};
 use crate::model::update::Outcome;
 use crate::node::context::{Role, Shared};
-use crate::timing::{IDLE_CUT_INTERVAL, PATIENCE};
+use crate::timing::{IDLE_CUT_INTERVAL, PATIENCE, READY_AGE_MAX};
+use crate::wire::heartbeat::Heartbeat;
 use crate::wire::inbox::{Posted, Session};
 use crate::wire::layout::control;
 use crate::wire::message::{BOOTSTRAPPED_ANEW, Command, Fence, Response, TOO_FEW_MACHINES};
@@ -35,7 +37,7 @@ impl Sequencer {
                 self.record(&mut cut, Event::Decided(writer_id, incarnation, outcomes));
             }
         }
-        for writer_id in self.take_ready_lines(&mut shared.totals, &mut cut) {
+        for writer_id in self.take_ready_lines(shared.now, &mut shared.totals, &mut cut) {
             let awaited = self.combiner.holders_waited_for_since(Some(self.running));
             let has_lock = awaited.contains(&self.writers[&writer_id].incarnation);
             self.evict(
@@ -84,23 +86,41 @@ impl Sequencer {
     }
 
     /// Includes every batch that is ready, and returns the writers that have been silent for too long.
-    fn take_ready_lines(&mut self, totals: &mut Totals, cut: &mut Cut) -> Vec<WriterId> {
+    fn take_ready_lines(&mut self, now: Time, totals: &mut Totals, cut: &mut Cut) -> Vec<WriterId> {
         let (mut silent, mut advances, mut learnt) = (Vec::new(), Vec::new(), Vec::new());
+        self.room.begin_cut(self.writers.len());
         for (&writer_id, watched) in &mut self.writers {
             let line @ [incarnation, ready, outcomes_taken, heartbeat, ..] =
                 self.control.read_line(control::ready(writer_id));
-            if incarnation != watched.incarnation.0 || heartbeat == watched.heartbeat {
-                silent.extend((self.running >= watched.heard + PATIENCE).then_some(writer_id));
+            let Heartbeat { reading, ready_bytes, .. } = Heartbeat::from_word(heartbeat);
+            let is_own = incarnation == watched.incarnation.0;
+            if is_own {
+                watched.alive_at = watched.alive_at.max(reading.min(now));
+            }
+            // Its writer may have stopped long ago. If not, the next line will say the same, with a newer reading.
+            let is_old = now > watched.alive_at + READY_AGE_MAX;
+            let is_news = is_own && !is_old && heartbeat != watched.heartbeat;
+            if is_news {
+                (watched.heartbeat, watched.heard) = (heartbeat, self.running);
+            }
+            if self.running >= watched.heard + PATIENCE
+                || (is_old && self.combiner.has_undecided(watched.incarnation))
+            {
+                silent.push(writer_id);
                 continue;
             }
-            (watched.heartbeat, watched.heard) = (heartbeat, self.running);
+            if !(is_news || (watched.is_put_off && !is_old)) {
+                continue;
+            }
             // It knows its new incarnation only from the answer that brought the account of the last.
             learnt.extend(watched.previous.take());
             let (writer, session_outcome) = (
                 Session { writer_id, incarnation: watched.incarnation },
                 &self.metadata.sessions[&writer_id].1,
             );
-            let most = if self.is_throttled { 0 } else { BATCHES_IN_FLIGHT as u64 };
+            watched.is_put_off =
+                ready > session_outcome.last_batch.0 && !self.room.take(writer_id, ready_bytes);
+            let most = if self.is_throttled || watched.is_put_off { 0 } else { BATCHES_IN_FLIGHT as u64 };
             let batch =
                 BatchNumber(ready.clamp(session_outcome.last_batch.0, session_outcome.last_batch.0 + most));
             if batch > session_outcome.last_batch {
@@ -289,6 +309,8 @@ impl Sequencer {
                 previous,
                 heartbeat: 0,
                 heard: self.running,
+                alive_at: shared.now,
+                is_put_off: false,
                 outcomes_issued: 0,
                 statistics: Statistics::default(),
             },

@@ -8,6 +8,7 @@ mod address_space;
 mod draft;
 mod evictions;
 mod restore;
+mod room;
 mod tables;
 mod tickets;
 
@@ -29,6 +30,7 @@ use address_space::AddressSpace;
 use evictions::Evictions;
 use farline_verbs::rules::Rule;
 use farline_verbs::{Memory, Outbox, Region};
+use room::Room;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -77,6 +79,10 @@ struct Watched {
     heartbeat: u64,
     /// When the heartbeat last changed, by `Sequencer::running`.
     heard: Duration,
+    /// Its lines were written after this moment, by the real clock.
+    alive_at: Time,
+    /// Whether its last line has batches for which there was no room.
+    is_put_off: bool,
     outcomes_issued: u64,
     statistics: Statistics,
 }
@@ -95,6 +101,7 @@ pub struct Sequencer {
     address_space: AddressSpace,
     epoch: Epoch,
     writers: BTreeMap<WriterId, Watched>,
+    room: Room,
     evictions: Evictions,
     /// R8: the writers whose locks stand. One leaves only when the cut that evicts it has closed.
     standing: BTreeSet<Incarnation>,
@@ -130,6 +137,7 @@ impl Sequencer {
             address_space: AddressSpace::default(),
             epoch: role.map.epoch,
             writers: BTreeMap::new(),
+            room: Room::new(role.map.active().count()),
             evictions: Evictions::default(),
             standing: BTreeSet::new(),
             running: Duration::ZERO,
@@ -213,6 +221,8 @@ impl Sequencer {
     }
 
     pub fn drive(&mut self, shared: &mut Shared, role: &Role, applier: &mut Applier, outbox: &mut Outbox) {
+        self.publish(control::CLOCK, shared.now.as_millis() as u64);
+        self.publish(control::WRITERS, self.writer_count());
         if !applier.is_applying() {
             shared.cut_delays.gauges[role.me.index()].respond(shared.clock.now);
         }
@@ -264,6 +274,13 @@ impl Sequencer {
         }
     }
 
+    /// Every reader fetches that line, so it is left alone if nothing is new.
+    fn publish(&self, offset: u64, word: u64) {
+        if self.control.load(offset) != word {
+            self.control.store(offset, word);
+        }
+    }
+
     fn close(&mut self, shared: &mut Shared, role: &Role, OpenCut { cut, owed, made, .. }: OpenCut) {
         shared.totals.cuts.note(shared.now - made);
         self.running += (shared.now - self.last_closed_at).min(CUT_TIME_MAX);
@@ -282,6 +299,10 @@ impl Sequencer {
             self.standing = self.writers.values().map(|watched| watched.incarnation).collect();
         }
         for (rpc, owed) in owed {
+            if let Owed::WriterId { session, .. } = &owed {
+                // Its first lines have no reading, but it can write none before it has this answer.
+                self.writers.entry(session.writer_id).and_modify(|watched| watched.alive_at = shared.now);
+            }
             let description = || ClientMetadata::new(&role.map, &self.metadata);
             let response = match owed {
                 Owed::ClientMetadata => Response::Described(description()),

@@ -1,5 +1,6 @@
 //! A client, with the test in the place of the nodes.
 
+mod load;
 mod reads;
 mod rpcs;
 mod updates;
@@ -10,6 +11,7 @@ use farline_protocol::client::{ClientEngine, CommitStep, Done, Failure, Token};
 use farline_protocol::map::Map;
 use farline_protocol::model::ids::{CutNumber, Epoch, Incarnation, WriterId};
 use farline_protocol::model::limits::{FORWARDED_MAX, FORWARDED_STEPS_MAX};
+use farline_protocol::model::session_outcome::SessionOutcome;
 use farline_protocol::model::slot::{self, Lock, Ring};
 use farline_protocol::model::table::Shape;
 use farline_protocol::model::update::{self, Change, Comparison, Outcome, Span, Step};
@@ -39,6 +41,8 @@ pub struct Client {
     dropped: bool,
     /// How many answers have carried a description.
     descriptions_sent: usize,
+    /// What it is told of its last session when it joins.
+    session_outcome: Option<SessionOutcome>,
 }
 
 impl Client {
@@ -57,6 +61,7 @@ impl Client {
             requested: Vec::new(),
             dropped: false,
             descriptions_sent: 0,
+            session_outcome: None,
         };
         client.engine.introduce(vec![member(1).address]);
         client.engine.ask(TOKEN, Time::MAX, None, &Request::Command(Command::Describe));
@@ -150,7 +155,7 @@ impl Client {
                 writer_id: WRITER_ID,
                 incarnation: Incarnation(5),
                 first_of_epoch: FIRST_OF_EPOCH,
-                session_outcome: None,
+                session_outcome: self.session_outcome.clone(),
             },
             _ => Response::Described(description),
         }

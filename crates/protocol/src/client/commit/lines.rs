@@ -1,0 +1,50 @@
+//! The lines of a slot that a batch has a copy of. A record may have 86, and an update seldom needs more than one.
+
+use crate::model::schema::RECORD_BYTES_MAX;
+use crate::model::slot;
+use crate::model::update::Span;
+use farline_verbs::{LINE_BYTES, LINE_WORDS};
+
+/// The size of the largest slot.
+pub const SLOT_WORDS_MAX: usize = slot::words(RECORD_BYTES_MAX / 8);
+const _: () = assert!(SLOT_WORDS_MAX / LINE_WORDS < u128::BITS as usize);
+
+/// A set of lines. Their copies lie side by side, in order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Lines(u128);
+
+#[inline]
+fn line_of(span: Span) -> usize {
+    slot::position(span.word()) / LINE_WORDS
+}
+
+impl Lines {
+    #[inline]
+    pub fn add(&mut self, span: Span) {
+        self.0 |= 1 << line_of(span);
+    }
+
+    /// The size of their copies.
+    #[inline]
+    pub fn words(self) -> usize {
+        self.0.count_ones() as usize * LINE_WORDS
+    }
+
+    /// How far each is from the start of the slot.
+    pub fn offsets(self) -> impl Iterator<Item = u64> {
+        let rests = std::iter::successors(Some(self.0), |&rest| Some(rest & rest.wrapping_sub(1)));
+        rests.take_while(|&rest| rest != 0).map(|rest| u64::from(rest.trailing_zeros()) * LINE_BYTES)
+    }
+
+    /// How far the first is from the start of the slot, if there is no gap between them.
+    pub fn unbroken_from(self) -> Option<u64> {
+        self.offsets().next().filter(|_| ((self.0 >> self.0.trailing_zeros()) + 1).is_power_of_two())
+    }
+
+    /// How many words before the line of `span` have no copy. So a whole slot with that line in its place would begin
+    /// this much before the copies do.
+    #[inline]
+    pub fn words_left_out_before(self, span: Span) -> usize {
+        Lines(!self.0 & ((1 << line_of(span)) - 1)).words()
+    }
+}

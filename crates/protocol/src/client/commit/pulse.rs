@@ -1,0 +1,67 @@
+//! When a writer shows that it is alive, on which queue, and what it learns from the responses.
+//!
+//! A ready line usually goes with the writer's other requests, where the relay can gather it with its neighbours'.
+//! But there it waits behind all their data. So while one is overdue, the next ones make a *detour*, on a link that
+//! carries nothing else. R4 does not mind, since a batch is called ready only once its flushes have been answered.
+
+use crate::Time;
+use crate::timing::{DETOUR_AFTER, HEARTBEAT_INTERVAL, PATIENCE};
+use crate::wire::heartbeat::Heartbeat;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Way {
+    Usual,
+    Detour,
+}
+
+#[derive(Debug, Default)]
+pub struct Pulse {
+    /// When the next heartbeat is due.
+    pub next: Time,
+    /// How many writers there are, or zero before the first response.
+    pub writers: usize,
+    /// How long the last response took, if that came by the detour.
+    pub detour_trip: Option<Duration>,
+    last: Heartbeat,
+    reading: Time,
+    /// For each way, when its unanswered heartbeats were sent.
+    unanswered: [VecDeque<Time>; 2],
+}
+
+impl Pulse {
+    /// The pulse of a new session.
+    pub fn after(&self, now: Time) -> Pulse {
+        Pulse { next: now + HEARTBEAT_INTERVAL, detour_trip: self.detour_trip, ..Pulse::default() }
+    }
+
+    /// The heartbeat to send now, and its way.
+    pub fn beat(&mut self, now: Time, ready_bytes: usize) -> (Heartbeat, Way) {
+        let is_held_up =
+            self.unanswered[Way::Usual as usize].front().is_some_and(|&sent| now >= sent + DETOUR_AFTER);
+        let way = if is_held_up { Way::Detour } else { Way::Usual };
+        self.unanswered[way as usize].push_back(now);
+        self.next = now + HEARTBEAT_INTERVAL;
+        self.last = Heartbeat { reading: self.reading, ready_bytes, count: self.last.count.wrapping_add(1) };
+        (self.last, way)
+    }
+
+    /// Notes that the oldest heartbeat on `way` has had its response, or has failed.
+    pub fn end(&mut self, now: Time, way: Way) {
+        let trip = self.unanswered[way as usize].pop_front().map(|sent| now.saturating_sub(sent));
+        if way == Way::Detour || trip < Some(DETOUR_AFTER) {
+            self.detour_trip = trip.filter(|_| way == Way::Detour);
+        }
+    }
+
+    /// Takes the sequencer's clock and its count of writers.
+    pub fn learn(&mut self, now: Time, clock_ms: u64, writers: u64) {
+        self.reading = self.reading.max(Time::from_millis(clock_ms));
+        self.writers = writers as usize;
+        // One of the two has stood still, so the last line may have been too old.
+        if !self.last.reading.is_zero() && self.reading > self.last.reading + PATIENCE {
+            self.next = now;
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! Bounds the load of one cut, all of which every lane of a node plans at once.
+//!
+//! Writers keep to their shares, so nearly all that is ready fits. But one update may be far larger than a share,
+//! and a writer may not have heard yet how many others there are. Such large loads take turns.
+
+use crate::model::ids::WriterId;
+use crate::model::limits::{cluster_load_bytes, share_bytes};
+
+#[derive(Debug)]
+pub struct Room {
+    members: usize,
+    /// A load is large beyond this.
+    small_bytes: usize,
+    /// What is left for large loads in this cut.
+    left_bytes: usize,
+    /// The writers before this one have had their turn.
+    turn: WriterId,
+    /// The first that found no room in this cut.
+    next_turn: Option<WriterId>,
+}
+
+impl Room {
+    /// For a map with so many active members.
+    pub fn new(members: usize) -> Room {
+        Room { members, small_bytes: 0, left_bytes: 0, turn: WriterId(0), next_turn: None }
+    }
+
+    pub fn begin_cut(&mut self, writers: usize) {
+        // A writer's last batch may take it a quarter beyond its share.
+        self.small_bytes = share_bytes(self.members, writers) / 4 * 5;
+        self.left_bytes = cluster_load_bytes(self.members);
+        self.turn = self.next_turn.take().unwrap_or_default();
+    }
+
+    /// Takes room for a writer's ready batches, if they may go in this cut. Writers must come in rising order.
+    pub fn take(&mut self, writer_id: WriterId, bytes: usize) -> bool {
+        if bytes <= self.small_bytes {
+            return true;
+        }
+        let fits = writer_id >= self.turn && self.left_bytes > 0;
+        if fits {
+            self.left_bytes = self.left_bytes.saturating_sub(bytes);
+        } else if writer_id >= self.turn {
+            self.next_turn.get_or_insert(writer_id);
+        }
+        fits
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_loads_take_turns_and_hold_up_no_small_one() {
+        let (mut room, large) = (Room::new(3), cluster_load_bytes(3) / 2);
+        let mut cut = || {
+            room.begin_cut(6);
+            Vec::from_iter((1..=6).filter(|&id| room.take(WriterId(id), if id == 2 { 100 } else { large })))
+        };
+        assert_eq!([cut(), cut(), cut(), cut()], [&[1, 2, 3][..], &[2, 4, 5], &[2, 6], &[1, 2, 3]]);
+    }
+}

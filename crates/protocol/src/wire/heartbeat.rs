@@ -1,0 +1,37 @@
+//! The word of a ready line that shows that its writer is alive, and how long ago that was.
+//!
+//! ```text
+//! high to low   reading of the sequencer's clock, in ms (40) | load of the ready batches, in 16 KiB (16) | count (8)
+//! ```
+//!
+//! A line that bears a reading was written after that moment, by the clock of the very node that judges it. So the
+//! sequencer knows how old a line can be, however long the network has held it, and no two clocks need agree.
+
+use crate::Time;
+
+const LOAD_UNIT_BYTES: usize = 16 << 10;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Heartbeat {
+    /// The latest that the writer has seen of the sequencer's clock, or zero if it has only joined.
+    pub reading: Time,
+    /// The load of its batches that are ready, and that it does not know to be in a cut.
+    pub ready_bytes: usize,
+    /// Makes each line differ from the one before.
+    pub count: u8,
+}
+
+impl Heartbeat {
+    pub fn to_word(self) -> u64 {
+        let load = (self.ready_bytes / LOAD_UNIT_BYTES).min(u16::MAX.into()) as u64;
+        (self.reading.as_millis() as u64) << 24 | load << 8 | u64::from(self.count)
+    }
+
+    pub fn from_word(word: u64) -> Heartbeat {
+        Heartbeat {
+            reading: Time::from_millis(word >> 24),
+            ready_bytes: usize::from((word >> 8) as u16) * LOAD_UNIT_BYTES,
+            count: word as u8,
+        }
+    }
+}

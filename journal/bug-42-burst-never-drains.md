@@ -1,0 +1,22 @@
+# Bug 42: a burst of updates never drained
+
+**How it showed.** Eight workers on one machine each submitted 100,000 updates, over links of 43 MB/s. After two seconds nothing
+committed, and most failed at their deadline. The review of 25be620 found it.
+
+**Cause.** A writer's heartbeat waited in the same queue as the posts of every writer on its machine. Once that was 0.8 s long, all of them were
+evicted as silent. Each joined again and posted the same eight full batches, so the queue never got shorter.
+
+**Fix.** It has two parts, and bugs 16, 43 and 62 build on them.
+
+- While a heartbeat has been unanswered for 200 ms, the next ones go on a link of their own (`client/commit/pulse.rs`).
+- A writer has only a *window* of load under way (`client/commit/window.rs`). That is halved when a session ends with work under way,
+  or a commit takes over 400 ms, and grows again while commits are quick.
+
+**Tests.** The stories `heartbeats_get_past_data_that_fills_the_way_to_the_sequencer` and `work_that_was_lost_is_not_sent_again_at_the_same_size`.
+
+**Cost.** A writer whose heartbeat has been held up keeps one more connection to the sequencer. After a change of map, a busy writer needs a few
+commits to get its window back. While every commit takes over 400 ms, as beside a slow node that cannot be spared, a writer has only 256 KiB of load under way, which is about 500 moves.
+Throughput was not measured.
+
+**What was not taken.** Every ready line could go on its own link. Then the relay could no longer gather them, and the sequencer
+would get a message from each worker for each batch.
