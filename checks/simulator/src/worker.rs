@@ -19,6 +19,7 @@ use farline_protocol::wire::message::{Command, Rejection, Request, Response};
 use farline_verbs::Outbox;
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,7 +29,7 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 const TRICKLE_INTERVAL: Duration = millis(400);
 /// It does so even while earlier ones are stuck, up to this many.
 const OPEN_MAX: usize = 40;
-/// A pause of this length must cost the caller nothing but time.
+/// Pauses that add up to this length must cost the caller nothing but time.
 const HARMLESS_PAUSE: Duration = Duration::from_secs(1);
 /// For a question whose answer nobody waits for. The serials of operations start at 1.
 const UNRECORDED: Token = Token { serial: 0, tag: 0 };
@@ -76,8 +77,8 @@ pub struct Worker {
     habits: Habits,
     last_serial: u64,
     last_turn: Time,
-    /// When it last woke from a pause that was not harmless.
-    woke_late: Time,
+    /// From its last turn before each pause to its first after that.
+    pauses: Vec<Range<Time>>,
 }
 
 impl Worker {
@@ -105,7 +106,7 @@ impl Worker {
             habits,
             last_serial: 0,
             last_turn: stage.now,
-            woke_late: Time::ZERO,
+            pauses: Vec::new(),
         }
     }
 
@@ -132,8 +133,8 @@ impl Worker {
         maps: &[(Time, Arc<Map>)],
     ) -> Result<(), Violation> {
         let last_turn = std::mem::replace(&mut self.last_turn, stage.now);
-        if stage[self.id].woke > last_turn && stage.now > last_turn + HARMLESS_PAUSE {
-            self.woke_late = stage.now;
+        if stage[self.id].woke > last_turn {
+            self.pauses.push(last_turn..stage.now);
         }
         while let Some(input) = stage[self.id].inputs.pop_front() {
             match input {
@@ -285,7 +286,7 @@ impl Worker {
             (_, Done::Update(_, Err(Failure::TimedOut(_)))) if is_overdue => {
                 ("update: timed out", Reply::Nothing)
             }
-            (_, Done::Update(_, Err(Failure::Paused))) if open.sent < self.woke_late => {
+            (_, Done::Update(_, Err(Failure::Paused))) if self.paused_since(open.sent) > HARMLESS_PAUSE => {
                 ("update: lapsed in a pause", Reply::Nothing)
             }
             (_, Done::Update(_, Err(Failure::Unknown(_)))) if is_overdue => {
@@ -318,6 +319,10 @@ impl Worker {
             history.end(id, stage.now, reply);
         }
         Ok(())
+    }
+
+    fn paused_since(&self, moment: Time) -> Duration {
+        self.pauses.iter().map(|pause| pause.end.saturating_sub(pause.start.max(moment))).sum()
     }
 
     /// Adds what its session has counted to the diary. To be called once, at its end.

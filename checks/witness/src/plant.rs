@@ -51,7 +51,7 @@ const PLANTS: [(&str, Violation, Doctor); 29] = [
         end_as_paused(recording, &[])
     }),
     ("an update ended as `Paused` after two short pauses", Violation::WronglyPaused, |recording| {
-        end_as_paused(recording, &[(0, 900), (1000, 1900)])
+        end_as_paused(recording, &[(0, 500), (100, 500), (1000, 1500)])
     }),
     ("an update ended as `Paused` for a pause that came before it", Violation::WronglyPaused, |recording| {
         end_as_paused(recording, &[(-3000, 100)])

@@ -6,6 +6,7 @@ use crate::{Client, Error, Handover, Result, Snapshot, Table, Update};
 use farline_protocol::client::Token;
 use std::collections::VecDeque;
 use std::io;
+use std::time::Duration;
 
 /// About how much one update of a load carries.
 const LOAD_STEP_BYTES: usize = 128 << 10;
@@ -116,6 +117,11 @@ impl Client {
             }
             let Some((token, _)) = in_flight.pop_front() else { break };
             let result = self.await_update(token);
+            if matches!(result, Err(Error::Unknown { .. })) {
+                // The caller has no way to ask about this step, so it must not land over what comes next.
+                self.connection.engine.settle_unknown_updates();
+                self.connection.poll(Duration::ZERO);
+            }
             loaded |= result.as_ref().err().is_none_or(Error::may_have_happened);
             failure = failure.or(result.err());
         }

@@ -23,7 +23,7 @@ const AWAITED: u64 = 1 << 63;
 ///
 /// It has no thread of its own: operations move only while one of its methods runs. A client that
 /// stays away for 800 ms with updates in flight is evicted, so that it holds nobody up. When it is next
-/// polled, it learns which of them happened. It sends the others again if it was away for at most 1.1 s,
+/// polled, it learns which of them happened. It sends the others again if it was away for at most 1.1 s in all,
 /// and otherwise they end with [`Error::Paused`].
 pub struct Client {
     pub(crate) connection: Connection,
@@ -310,7 +310,11 @@ impl Client {
         {
             return Err(Error::Paused);
         }
-        self.connection.engine.update(token, lifetime, &update.steps);
+        self.connection.engine.update(
+            token,
+            handover.began.unwrap_or(lifetime.start)..lifetime.end,
+            &update.steps,
+        );
         Ok(())
     }
 

@@ -60,7 +60,7 @@ pub enum Error {
         /// For an update: what to ask [`Client::outcome`](crate::Client::outcome) about later.
         update: Option<UpdateId>,
     },
-    /// This client was stopped, or not polled, for over 1.1 s while it had the update, which did not happen.
+    /// This client was stopped, or not polled, for over 1.1 s in all while it had the update, which did not happen.
     /// To send it now would let it take effect long after the pause began, so that is left to the caller.
     /// See [`Options::resend_after_pause`](crate::Options::resend_after_pause).
     #[error("the update did not happen, because this client was paused or not polled for over 1.1 s")]

@@ -9,6 +9,9 @@ use farline_protocol::timing::PAUSE_MAX;
 #[derive(Clone, Copy, Debug)]
 pub struct Handover {
     long_pauses: u64,
+    /// For work that comes to one update: when it began. Short pauses add up from then. For work of many updates, which
+    /// may take hours, they add up only for each.
+    pub(crate) began: Option<Time>,
 }
 
 /// When a client last ran, and how often it has been away for too long.
@@ -24,7 +27,7 @@ impl Attendance {
     pub fn note(&mut self, now: Time) -> Handover {
         self.long_pauses += u64::from(now.saturating_sub(self.last_seen) > PAUSE_MAX);
         self.last_seen = now;
-        Handover { long_pauses: self.long_pauses }
+        Handover { long_pauses: self.long_pauses, began: None }
     }
 
     #[inline]
@@ -40,8 +43,8 @@ impl Client {
         self.connection.attendance.note(self.connection.now())
     }
 
-    /// The time since the client last ran was spent in a transaction's closure, and is no pause.
-    pub(crate) fn excuse_absence(&mut self) {
-        self.connection.attendance.last_seen = self.connection.now();
+    /// For an update that is yet to be worked out, and counts as handed over now.
+    pub(crate) fn hand_over_one(&mut self) -> Handover {
+        Handover { began: Some(self.connection.now()), ..self.hand_over() }
     }
 }

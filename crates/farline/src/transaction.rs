@@ -40,11 +40,11 @@ impl Client {
     /// Runs `body`, and commits its changes on condition that every field it read is still the same.
     /// Otherwise it runs `body` again, until the deadline. An error from `body` changes nothing.
     ///
-    /// After a long pause in a read, in a commit or between two runs, it commits nothing more, and ends with
-    /// [`Error::Paused`]. The time that `body` spends in its own code is no pause, however long it is.
+    /// Once its pauses add up to over 1.1 s, it commits nothing, and ends with [`Error::Paused`]. Long work in
+    /// `body` counts, since it cannot be told from a pause. See [`Options::resend_after_pause`](crate::Options::resend_after_pause).
     pub fn transact<T>(&mut self, mut body: impl FnMut(&mut Transaction) -> Result<T>) -> Result<T> {
         let (started, mut outlived_snapshot) = (Instant::now(), false);
-        let handover = self.hand_over();
+        let handover = self.hand_over_one();
         let process = Process::this();
         for losses in 0.. {
             let snapshot = if outlived_snapshot { Some(self.snapshot()?) } else { None };
@@ -63,7 +63,6 @@ impl Client {
             if let Err(forked) = process.refuse_child() {
                 return result.and(Err(forked));
             }
-            self.excuse_absence();
             if matches!(result, Err(Error::SnapshotTooOld)) {
                 outlived_snapshot = true;
             } else if result.is_err() || !changes || self.commit(handover, &update)? == Outcome::Committed {
@@ -132,7 +131,6 @@ impl Transaction<'_> {
         let ids: Vec<_> = records.into_iter().filter(|record| !self.fetched.contains_key(record)).collect();
         if !ids.is_empty() {
             self.process.refuse_child()?;
-            self.client.excuse_absence();
             let token = self.client.awaited_token();
             self.client.start_read(token, self.snapshot, ids.iter().copied())?;
             let records = self.client.await_read(token)?;

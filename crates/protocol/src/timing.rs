@@ -6,7 +6,7 @@
 //! # The 2 s of a paused writer
 //!
 //! Two checks share the work. The writer looks at its clock before it sends anything, and gives up the updates
-//! that it has left alone for longer than [`PAUSE_MAX`]. But a pause can begin just after that look. What the writer
+//! that it has left alone for longer than [`PAUSE_MAX`] in all. But a pause can begin just after that look. What the writer
 //! then sends on waking bears the key of a writer id that it had before the pause, and the sequencer takes that writer id away
 //! after [`PATIENCE`]. To get another, the writer must read an answer, and it looks at its clock again after that.
 //!
@@ -30,7 +30,10 @@ pub const PATIENCE: Duration = Duration::from_millis(800);
 /// For joining again and committing. In a healthy cluster each takes a few milliseconds.
 const COMMIT_ALLOWANCE: Duration = Duration::from_millis(100);
 
-/// The longest pause after which a writer carries on with its updates: 1.1 s. Each pause counts by itself.
+/// A shorter wait for its turn is no pause of a writer. A commit takes so few turns that these cannot add up to 2 s.
+pub const PAUSE_MIN: Duration = Duration::from_millis(250);
+
+/// The most that the pauses since an update was handed over may add up to, if it is to be carried on with: 1.1 s.
 pub const PAUSE_MAX: Duration = PROMISED_SETTLING.saturating_sub(PATIENCE).saturating_sub(COMMIT_ALLOWANCE);
 
 // Writers.

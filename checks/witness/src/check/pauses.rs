@@ -1,4 +1,4 @@
-//! An update may end as `Paused` only if its client had it in hand, and did not run or did not poll, for over a second on end.
+//! An update may end as `Paused` only if its client had it in hand, and did not run or did not poll, for over a second in all.
 
 use super::{Report, Violation};
 use crate::recording::{Event, Harm, Recording, Role, SECOND_NS, Span};
@@ -21,21 +21,19 @@ pub fn check(recording: &Recording, report: &mut Report) {
         }
         absences.sort_by_key(|absence| absence.from);
         report.count("updates_ended_as_paused", updates.len());
-        for update in updates.into_iter().filter(|&update| longest_ns(update, &absences) <= PAUSE_MIN_NS) {
+        for update in updates.into_iter().filter(|&update| covered_ns(update, &absences) <= PAUSE_MIN_NS) {
             report.violate(Violation::WronglyPaused, format!("{role:?} was not paused in {update:?}"));
         }
     }
 }
 
-/// The longest stretch of `span` that the `absences`, which are sorted by their starts, cover without a gap.
-fn longest_ns(span: Span, absences: &[Span]) -> i64 {
-    let (mut longest, mut stretch) = (0, Span { from: span.from, to: span.from });
+/// How much of `span` the `absences` cover, which are sorted by their starts and may overlap.
+fn covered_ns(span: Span, absences: &[Span]) -> i64 {
+    let (mut covered, mut reached) = (0, span.from);
     for absence in absences {
-        if absence.from > stretch.to {
-            stretch = *absence;
-        }
-        stretch.to = stretch.to.max(absence.to);
-        longest = longest.max(stretch.to.min(span.to) - stretch.from);
+        let end = absence.to.min(span.to);
+        covered += (end - absence.from.max(reached)).max(0);
+        reached = reached.max(end);
     }
-    longest
+    covered
 }

@@ -67,3 +67,24 @@ fn a_transaction_sees_its_own_changes_and_nobody_else_does_before_it_commits() {
     changes.unwrap();
     assert_eq!(visible(), [[42, 0], [7, -5]]);
 }
+
+#[test]
+fn a_pause_in_a_transactions_closure_counts() {
+    let cluster = cluster(Disorder::Mild);
+    let mut client = connect(&cluster);
+    let table = client.create_table("values", &Schema::new().plain("value", Type::U64), 3).unwrap();
+    let value = table.field::<u64>("value").unwrap();
+    // One long pause at its end, or short ones between its reads.
+    for (pauses, milliseconds) in [(1, 1200), (3, 400)] {
+        let result = client.transact(|transaction| {
+            for id in 0..pauses {
+                transaction.get(id, value)?;
+                transaction.set(0, value, 1);
+                std::thread::sleep(std::time::Duration::from_millis(milliseconds));
+            }
+            Ok(())
+        });
+        assert!(matches!(result, Err(Error::Paused)), "{result:?}");
+        assert_eq!(client.read(&table, &[0]).unwrap().get(0, value), 0);
+    }
+}

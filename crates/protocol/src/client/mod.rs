@@ -8,6 +8,7 @@ mod context;
 mod fetched;
 mod first_contact;
 mod operation;
+mod pauses;
 mod read;
 mod rpcs;
 
@@ -18,7 +19,7 @@ pub use operation::{Counters, Done, Failure, Token};
 use crate::Time;
 use crate::model::table::Place;
 use crate::model::update::Step;
-use crate::timing::{EXPIRY_INTERVAL, PAUSE_MAX};
+use crate::timing::EXPIRY_INTERVAL;
 use crate::wire::message::{BOOTSTRAPPED_ANEW, ClientMetadata, Request};
 use crate::wire::snapshot::Snapshot;
 use crate::wire::tags;
@@ -38,6 +39,7 @@ pub struct ClientEngine {
     reader: read::Reader,
     writer: commit::Writer,
     next_expiry: Time,
+    pauses: pauses::Pauses,
     resends_after_pause: bool,
 }
 
@@ -64,6 +66,7 @@ impl ClientEngine {
             reader: read::Reader::default(),
             writer: commit::Writer::default(),
             next_expiry: Time::ZERO,
+            pauses: pauses::Pauses::default(),
             resends_after_pause: false,
         }
     }
@@ -121,7 +124,8 @@ impl ClientEngine {
     /// Carries out an update as one step. Its places must be in range.
     /// `time` runs from when the caller handed it over to its deadline.
     pub fn update(&mut self, token: Token, time: Range<Time>, steps: &[Step]) {
-        match self.refusal(steps.iter().map(|step| step.place)) {
+        let has_lapsed = time.start < self.pauses.lapsed_before && !self.resends_after_pause;
+        match self.refusal(steps.iter().map(|step| step.place)).or(has_lapsed.then_some(Failure::Paused)) {
             Some(failure) => self.shared.done.push_back(Done::Update(token, Err(failure))),
             None => self.writer.submit(token, time, steps),
         }
@@ -197,7 +201,7 @@ impl ClientEngine {
     /// The clock must have been read after the last [`on_response`](Self::on_response): see [`crate::timing`].
     pub fn drive(&mut self, now: Time, outbox: &mut Outbox) -> Time {
         assert!(now >= self.shared.now, "the clock has gone back");
-        let was_away = now.saturating_sub(self.shared.now) > PAUSE_MAX;
+        let was_away = self.pauses.note(self.shared.now..now);
         self.shared.attended += (now - self.shared.now).min(EXPIRY_INTERVAL);
         self.shared.now = now;
         self.shared.wake = Time::MAX;
@@ -215,7 +219,7 @@ impl ClientEngine {
         }
         let shared = &mut self.shared;
         if was_away && !self.resends_after_pause {
-            self.writer.lapse(shared, now - PAUSE_MAX);
+            self.writer.lapse(shared, self.pauses.lapsed_before);
         }
         if let Some(view) = &self.view {
             self.reader.drive(shared, view, outbox, self.writer.updates());
@@ -233,6 +237,12 @@ impl ClientEngine {
         let trouble = std::mem::replace(&mut self.shared.trouble, "interrupted".into());
         self.expire(Time::MAX);
         self.shared.trouble = trouble;
+    }
+
+    /// Has the updates that ended as unknown settled before any that is submitted from now on. Otherwise one that
+    /// waits in the combiner may be overtaken.
+    pub fn settle_unknown_updates(&mut self) {
+        self.writer.end_session();
     }
 
     fn expire(&mut self, passed: Time) {

@@ -144,6 +144,11 @@ impl Writer {
         self.session = self.session.filter(|_| !is_under_way);
     }
 
+    /// Joining again evicts it, and tells it what has happened.
+    pub fn end_session(&mut self) {
+        self.session = None;
+    }
+
     /// A new epoch has evicted every writer that did not join in it.
     pub fn restart(&mut self, epoch: Epoch) {
         if self.epoch < epoch {

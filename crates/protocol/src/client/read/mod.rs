@@ -70,6 +70,9 @@ impl Reader {
             places: SmallVec::from_slice(places),
             at,
             chosen: at.is_some(),
+            is_pinned: at
+                .and_then(|at| at.pinned)
+                .is_some_and(|pin| places.iter().all(|it| pin.covers(it.table))),
             asked: None,
         };
         self.has_undated |= read.chosen;
@@ -220,8 +223,9 @@ impl Reader {
 
     /// Moves the waiting reads of the first one's state up behind it. Otherwise a backlog in which
     /// states alternate would cost a round for every read. It looks no further than one round could take.
-    fn bring_forward(&mut self, at: Option<Snapshot>, reads_max: usize) {
-        let is_other = |read: &Read| read.at != at;
+    fn bring_forward(&mut self, reads_max: usize) {
+        let kind = self.waiting[0].kind();
+        let is_other = |read: &Read| read.kind() != kind;
         let near = self.waiting.len().min(reads_max).min(ROUND_RECORDS);
         if self.waiting.range(..near).any(is_other) {
             self.waiting.make_contiguous()[..near].sort_by_key(is_other);
@@ -234,11 +238,11 @@ impl Reader {
         let free = self.spare_buffers.iter().position(|buffer| Arc::strong_count(buffer) == 1);
         let buffer =
             free.and_then(|index| Arc::into_inner(self.spare_buffers.remove(index)?)).unwrap_or_default();
-        let at = self.waiting[0].at;
-        self.bring_forward(at, reads_max);
+        let kind @ (at, _) = self.waiting[0].kind();
+        self.bring_forward(reads_max);
         round.begin(shared, at, self.closed, buffer);
         self.added.forget();
-        let fits = |read: &&Read| read.at == at && round.add(read, view.map(), &mut self.added);
+        let fits = |read: &&Read| read.kind() == kind && round.add(read, view.map(), &mut self.added);
         let count = self.waiting.iter().take(reads_max).take_while(fits).count();
         round.take_reads(self.waiting.drain(..count));
         round.prepare(view.map());

@@ -16,11 +16,19 @@ pub struct Read {
     pub at: Option<Snapshot>,
     /// Whether the caller chose the state. If not, a newer one will do when it grows too old.
     pub chosen: bool,
+    /// Whether that state is pinned for all of its tables. If so, it shares no round with a read for which it is not,
+    /// since a round fails as a whole.
+    pub is_pinned: bool,
     /// When the engine was first driven after the caller chose a state.
     pub asked: Option<Time>,
 }
 
 impl Read {
+    /// Reads may share a round if they agree in this.
+    pub fn kind(&self) -> (Option<Snapshot>, bool) {
+        (self.at, self.is_pinned)
+    }
+
     pub fn pin(&self) -> Pin {
         match self.places.split_first() {
             Some((first, rest)) if rest.iter().all(|place| place.table == first.table) => {

@@ -111,3 +111,31 @@ fn a_snapshot_from_before_a_table_was_created_or_restored_is_too_old_for_it() {
     let after = Some(rig.pin());
     assert_eq!(rig.read_at(new, [0], after), Ok(vec![1]));
 }
+
+#[test]
+fn a_read_of_a_pinned_table_does_not_fail_with_a_read_of_another_at_the_same_snapshot() {
+    use farline_protocol::client::{Done, Token};
+    let mut rig = Rig::new(3);
+    let [pinned, other] = [1, 1].map(|records| rig.create(records));
+    let pin = farline_protocol::model::metadata::Pin::Table(pinned.table);
+    let Response::Pinned(snapshot) = rig.command(Command::Pin(pin)) else { panic!("it pins") };
+    [pinned, other].into_iter().for_each(|table| rig.add(table));
+    // The next primary has only the versions that are pinned.
+    rig.crash(1);
+    rig.assert_reads(other, 1);
+    for (tag, table) in [(0, pinned), (1, other)] {
+        rig.client.read(
+            Token { serial: 0, tag },
+            farline_protocol::Time::MAX,
+            &[table.place(0)],
+            Some(snapshot),
+        );
+    }
+    rig.run(100);
+    let ends = std::iter::from_fn(|| rig.client.next_done()).map(|done| match done {
+        Done::Read(token, result) => (token.tag, result.map(|read| read.words(0)[0])),
+        other => panic!("{other:?} has ended"),
+    });
+    let ends = std::collections::BTreeMap::from_iter(ends);
+    assert_eq!(ends, [(0, Ok(0)), (1, Err(Failure::SnapshotTooOld))].into());
+}

@@ -194,8 +194,10 @@ fn ending_with_pauses(pause_ms: u64) -> Result<Outcome, Failure> {
 }
 
 #[test]
-fn short_pauses_do_not_add_up_to_a_long_one() {
-    assert_eq!(ending_with_pauses(1000), Ok(Outcome::Committed));
+fn short_pauses_add_up_to_a_long_one() {
+    assert_eq!(ending_with_pauses(240), Ok(Outcome::Committed));
+    assert_eq!(ending_with_pauses(400), Err(Failure::Paused));
+    assert_eq!(ending_with_pauses(1000), Err(Failure::Paused));
     assert_eq!(ending_with_pauses(1200), Err(Failure::Paused));
 }
 
@@ -221,4 +223,21 @@ fn a_writer_that_has_its_session_sends_nothing_to_a_table_that_it_knows_to_be_dr
     client.update(1);
     client.run(10);
     assert!(matches!(client.engine.next_done(), Some(Done::Update(_, Err(Failure::NoSuchTable(_))))));
+}
+
+#[test]
+fn only_the_pauses_since_an_update_was_handed_over_count_against_it() {
+    let mut client = Client::connect(map(1, &[1, 2, 3], 3));
+    let began = client.now;
+    for _ in 0..4 {
+        client.now += Time::from_millis(300);
+        client.run(1);
+    }
+    // As a transaction does, whose reads have been paused.
+    client.engine.update(TOKEN, began..Time::MAX, &[]);
+    assert!(matches!(client.engine.next_done(), Some(Done::Update(_, Err(Failure::Paused)))));
+    client.update(0);
+    client.now += Time::from_millis(1000);
+    client.run(20);
+    assert!(matches!(client.engine.next_done(), Some(Done::Update(_, Ok(Outcome::Committed)))));
 }

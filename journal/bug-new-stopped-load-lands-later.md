@@ -1,0 +1,12 @@
+# New bug: a load that had given up landed over a later update
+
+**How it showed.** A load ended as `Partial` at its deadline. The same client then set one of its records, and read that back. A little later the record held the load's value.
+A tester found it.
+
+**Cause.** One of the load's steps was waiting in the combiner for a lock, where later updates may overtake it. An update that ends as `Unknown` can be asked about, but a load throws that id away.
+
+**Fix.** A load that gives up on a step ends its session. Joining again settles the step before any later update of that client begins.
+
+**Test.** `a_load_that_has_given_up_does_not_land_over_the_next_update` in `crates/cli/tests/client/tables.rs`.
+
+**Cost.** One join, after a load that has failed.
