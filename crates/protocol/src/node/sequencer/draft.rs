@@ -1,9 +1,9 @@
 //! What goes in the next cut: ready batches, the combiner's outcomes, evictions, and clients' orders.
 
-use super::{OpenCut, Owed, Sequencer, Watched, restore, tables};
+use super::{Dropping, OpenCut, Owed, Sequencer, Watched, restore, tables};
 use crate::Time;
 use crate::model::activity::{Eviction, Statistics, Totals};
-use crate::model::ids::{BatchNumber, Incarnation, TableId, WriterId};
+use crate::model::ids::{BatchNumber, Incarnation, WriterId};
 use crate::model::limits::{BATCHES_IN_FLIGHT, COMBINER_ID, WRITERS_MAX};
 use crate::model::metadata::{Advance, Cut, Event, Pin};
 use crate::model::update::Outcome;
@@ -53,6 +53,7 @@ impl Sequencer {
                 .into_iter()
                 .for_each(|writer_id| self.evict(shared, &mut cut, writer_id, Eviction::SlowWithLock));
         }
+        self.forget_abandoned_drops();
         let mut owed = Vec::new();
         for _ in 0..self.commands.len() {
             let last_change = cut.events.iter().rfind(|event| !matches!(event, Event::Ordered(_)));
@@ -80,7 +81,7 @@ impl Sequencer {
         cut.advances.push(advance);
     }
 
-    fn record(&mut self, cut: &mut Cut, event: Event) {
+    pub(super) fn record(&mut self, cut: &mut Cut, event: Event) {
         self.metadata.record(&event);
         cut.events.push(event);
     }
@@ -140,7 +141,13 @@ impl Sequencer {
         silent
     }
 
-    fn evict(&mut self, shared: &mut Shared, cut: &mut Cut, writer_id: WriterId, reason: Eviction) {
+    pub(super) fn evict(
+        &mut self,
+        shared: &mut Shared,
+        cut: &mut Cut,
+        writer_id: WriterId,
+        reason: Eviction,
+    ) {
         if let Some(Watched { incarnation, .. }) = self.writers.remove(&writer_id) {
             self.evictions.note(shared, incarnation, cut.number, reason);
             self.combiner.abandon(incarnation);
@@ -244,22 +251,6 @@ impl Sequencer {
         Ok(Some(Owed::ClientMetadata))
     }
 
-    /// Drops all of `tables`, or else none yet, and returns which.
-    fn drop_tables(&mut self, shared: &mut Shared, cut: &mut Cut, tables: Vec<TableId>) -> bool {
-        // An update that only adds to counters would never notice that its table is gone.
-        while let Some((&writer_id, _)) = self.writers.first_key_value() {
-            self.evict(shared, cut, writer_id, Eviction::TableDropped);
-        }
-        if self.combiner.owes(|_| true) {
-            return false;
-        }
-        for table in tables {
-            self.combiner.forget_table(table);
-            self.record(cut, Event::Drop(table));
-        }
-        true
-    }
-
     fn has_addresses_for(
         &mut self,
         shared: &mut Shared,
@@ -282,11 +273,7 @@ impl Sequencer {
         }
         // Its account is not final while the combiner has decisions on their way to a cut. And a
         // writer that joins before a table goes would only be evicted again.
-        let dropping = self
-            .commands
-            .iter()
-            .any(|(_, command, _)| matches!(command, Command::Drop(_) | Command::Restore(_)));
-        if self.combiner.owes(|writer| Some(writer) == previous) || dropping {
+        if self.combiner.owes(|writer| Some(writer) == previous) || self.dropping == Dropping::Clearing {
             return Ok(None);
         }
         let free = (0..WRITERS_MAX as u16)
@@ -307,6 +294,7 @@ impl Sequencer {
             Watched {
                 incarnation,
                 previous,
+                has_rejoined: previous.is_some(),
                 heartbeat: 0,
                 heard: self.running,
                 alive_at: shared.now,

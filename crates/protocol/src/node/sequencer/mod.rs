@@ -6,6 +6,7 @@
 
 mod address_space;
 mod draft;
+mod drops;
 mod evictions;
 mod restore;
 mod room;
@@ -70,12 +71,24 @@ struct OpenCut {
     undone: usize,
 }
 
+/// How far the waiting drops have come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Dropping {
+    #[default]
+    Nothing,
+    /// The writers that had joined again `before` this one may each have an update decided first, `until` then.
+    Yielding { before: Incarnation, until: Time },
+    /// The writers are evicted, and the combiner's last decisions are on their way to a cut. Nobody may join.
+    Clearing,
+}
+
 /// What the sequencer has seen of one writer.
 #[derive(Debug)]
 struct Watched {
     incarnation: Incarnation,
     /// The incarnation before, until the writer shows that it has been told what became of that.
     previous: Option<Incarnation>,
+    has_rejoined: bool,
     heartbeat: u64,
     /// When the heartbeat last changed, by `Sequencer::running`.
     heard: Duration,
@@ -102,6 +115,7 @@ pub struct Sequencer {
     epoch: Epoch,
     writers: BTreeMap<WriterId, Watched>,
     room: Room,
+    dropping: Dropping,
     evictions: Evictions,
     /// R8: the writers whose locks stand. One leaves only when the cut that evicts it has closed.
     standing: BTreeSet<Incarnation>,
@@ -138,6 +152,7 @@ impl Sequencer {
             epoch: role.map.epoch,
             writers: BTreeMap::new(),
             room: Room::new(role.map.active().count()),
+            dropping: Dropping::Nothing,
             evictions: Evictions::default(),
             standing: BTreeSet::new(),
             running: Duration::ZERO,

@@ -146,3 +146,29 @@ fn the_inboxes_do_not_keep_the_pages_of_a_large_batch_when_there_are_many_writer
     let is_used = |offset: u64| inboxes.read_line(start + offset) != [0; 8];
     assert_eq!([is_used(0), is_used(256 << 10)], [true, false]);
 }
+
+#[test]
+fn an_update_that_takes_longer_than_the_gap_between_two_drops_commits() {
+    let mut rig = Rig::new(3);
+    let table = rig.create(1);
+    let mut scratch = Vec::from_iter((0..100).map(|_| rig.create(1).table));
+    rig.begin_adding(table, [0]);
+    let is_post = |message: &Message| verbs(message).any(|verb| verb.region == INBOXES);
+    rig.hold(is_post);
+    while !rig.client.has_done() {
+        let dropped = scratch.pop().expect("it commits before the drops end");
+        rig.send_stray(1, Request::Command(Command::Drop(dropped)));
+        rig.run(20);
+        // Posts get through only now and then, and just after a drop.
+        if scratch.len() % 10 == 0 {
+            rig.send_stray(1, Request::Command(Command::Drop(scratch.pop().expect("it commits in time"))));
+            rig.run(4);
+            rig.release();
+            rig.run(1);
+            rig.hold(is_post);
+        }
+    }
+    rig.await_commit();
+    let Response::Described(description) = rig.command(Command::Describe) else { panic!("it describes") };
+    assert_eq!(description.tables.len(), 1 + scratch.len(), "the drops that waited have happened");
+}
