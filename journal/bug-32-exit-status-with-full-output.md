@@ -8,7 +8,8 @@ The cause was that printing could fail the command. So could printing an error, 
 The command now prints through `crates/workers/src/printing.rs`, which never panics and keeps the first failure. A command that
 makes a change keeps the status of that change, and says on standard error that its output was lost. One that only reports exits
 1. A signal used to kill `update`, `table create` and `table drop` without a word. It now ends their call, and they exit 0, 1 or 4
-as they would at a deadline.
+as they would at a deadline. A tester showed that Ctrl-C then no longer stopped a script, so after that signal they print the
+outcome and die of it. `load` keeps its status, as `export` does.
 
 The tests are in `crates/cli/tests/operating/endings.rs`. The fix costs nothing in speed. `status --json` into a closed pipe now
 exits 0, as `status` did.

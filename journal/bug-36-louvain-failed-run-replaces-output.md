@@ -8,6 +8,10 @@ too, and a meeting can end well for one part and badly for another. Now all sync
 older file, and meet again. The first to finish that writes a verdict with a conditional update, and all obey it: they keep the
 new file and exit 0, or put the older one back. A failure to drop the tables no longer fails a run that has published.
 
+A tester found two flaws in the first version. A part that had stalled put its older file back over a later run's, so it now first
+looks whether the file is still its own. And the run that clears up after a killed one dropped its verdict, which is now kept if
+it says that the output stands.
+
 One case cannot be closed. A part that is killed between its rename and the verdict cannot put its file back, and one that loses
 the cluster there cannot know whether to. Both leave the older file beside the new one, and the second says so and exits 4.
 

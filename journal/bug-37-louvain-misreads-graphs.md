@@ -2,8 +2,8 @@
 
 It was found by the review of 25be620. There were four causes.
 
-With `--separator`, a blank is part of a name, so a comment was too. Now a `#` or `%` between blanks starts a comment there, and a
-name such as `flat #5`, which could be either, is refused unless it has quotes.
+With `--separator`, a blank is part of a name, so a comment was too. Such a name is now refused unless it has quotes. The first
+fix took a mark between blanks for a comment, and a tester showed that this cut names such as `50 % cotton`.
 
 `#rust` was a vertex after a comma and a comment at the start of a line, so its edges vanished. Such a name now needs quotes. If
 it only ever comes first, it is a comment by the format's own rule, and there is a warning.

@@ -8,6 +8,8 @@ use farline_admin::local::{LocalCluster, Plan};
 use farline_config::ClusterName;
 use farline_workers::{eprintln, interruption};
 
+use crate::exit;
+
 #[derive(clap::Args, Clone, Debug)]
 pub struct ClusterArguments {
     /// The cluster: a directory, or etcd://host:port,.../name
@@ -34,6 +36,7 @@ impl ClusterArguments {
     /// As [`connect`](Self::connect), but a signal ends the client's call instead of the process, which can
     /// then say whether its change has happened.
     pub fn connect_for_change(&self) -> Result<Client> {
+        exit::pass_on_ctrl_c()?;
         self.connect_with(interruption::ending_calls(&interruption::by_any_signal()?))
     }
 

@@ -2,8 +2,11 @@
 
 use std::io::{self, ErrorKind};
 use std::process::ExitCode;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock};
 
 use farline_workers::{eprintln, printing};
+use signal_hook::consts::SIGINT;
 
 /// A condition of an update did not hold.
 pub const REFUSED: u8 = 3;
@@ -16,6 +19,20 @@ Exit status:
   2  A wrong command line
   3  An update was refused by one of its conditions
   4  A change failed, but all or part of it may have happened";
+
+static HAS_HAD_CTRL_C: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
+
+/// For a short command that catches Ctrl-C. A shell stops its script only if the command dies of that.
+pub fn pass_on_ctrl_c() -> io::Result<()> {
+    signal_hook::flag::register(SIGINT, Arc::clone(&HAS_HAD_CTRL_C)).map(drop)
+}
+
+/// Call this once all has been said.
+pub fn die_of_any_ctrl_c() {
+    if HAS_HAD_CTRL_C.load(Ordering::Relaxed) {
+        let _ = signal_hook::low_level::emulate_default_handler(SIGINT);
+    }
+}
 
 /// The status of a command that has done its work. If that was a change, the status must say how the change went
 /// even though the output was lost, or a script would make it again.

@@ -93,7 +93,10 @@ enum Command {
 fn main() -> ExitCode {
     let command = Command::parse();
     let makes_a_change = command.makes_a_change();
-    run(command).map_or_else(exit::report, |status| exit::after_printing(status, makes_a_change))
+    let status =
+        run(command).map_or_else(exit::report, |status| exit::after_printing(status, makes_a_change));
+    exit::die_of_any_ctrl_c();
+    status
 }
 
 impl Command {

@@ -54,12 +54,14 @@ pub fn parse(kind: Type, text: &str, value: &mut [u8]) -> Result<()> {
 fn refuse_changed(kind: Type, text: &str, float: impl Display, magnitude: f64) -> Result<()> {
     let unsigned = text.trim_start_matches(['+', '-']);
     let significand = || unsigned.bytes().take_while(|byte| !b"eE".contains(byte));
+    let whole = unsigned.split_once('.').filter(|(_, fraction)| fraction.bytes().all(|byte| byte == b'0'));
+    let whole = whole.map_or(unsigned, |(whole, _)| whole);
     let is_kept = match magnitude {
         f64::INFINITY => !significand().any(|byte| byte.is_ascii_digit()),
         0.0 => significand().all(|byte| b"0.".contains(&byte)),
         // Every float holds the integers of seven digits.
-        1e7.. if unsigned.bytes().all(|byte| byte.is_ascii_digit()) => {
-            let digits = unsigned.trim_start_matches('0');
+        1e7.. if whole.bytes().all(|byte| byte.is_ascii_digit()) => {
+            let digits = whole.trim_start_matches('0');
             digits == float.to_string().trim_start_matches('-') || digits == format!("{magnitude:.0}")
         }
         _ => true,

@@ -47,37 +47,31 @@ pub struct Heartbeat {
 }
 
 impl Heartbeat {
-    pub fn create(client: &mut Client, prefix: &str, parts: usize) -> farline::Result<()> {
+    pub fn create(client: &mut Client, prefix: &str, parts: usize) -> farline::Result<Table> {
         let schema =
             Schema::new().counter("beats", Type::U64).plain("place", Type::U64).plain("verdict", Type::U64);
-        client.create_table(&table_name(prefix), &schema, parts as u64)?;
-        Ok(())
+        client.create_table(&table_name(prefix), &schema, parts as u64)
     }
 
-    /// Whether a part has dropped the run's tables, of which this is the first to go.
-    pub fn is_gone(all: &[Table], prefix: &str) -> bool {
-        all.iter().all(|table| table.name() != table_name(prefix))
+    pub fn open(client: &mut Client, prefix: &str) -> farline::Result<Table> {
+        client.open_table(&table_name(prefix))
     }
 
-    /// Whether the run's new output stands. The first part to ask decides that, by `all_have_published`.
-    pub fn settle_verdict(client: &mut Client, prefix: &str, all_have_published: bool) -> Result<bool> {
-        let settled = client.open_table(&table_name(prefix)).and_then(|table| {
-            let (verdict, mut update) = (table.field::<u64>("verdict")?, Update::new());
-            update.require(0, verdict, Comparison::Equal, OPEN);
-            update.set(0, verdict, if all_have_published { PUBLISHED } else { ABANDONED });
-            let _first_or_not = client.update(update)?;
-            Ok(client.read(&table, &[0])?.get(0, verdict) == PUBLISHED)
-        });
-        match settled {
+    /// Whether the run's new output stands. The first to ask decides that, by `all_have_published`.
+    pub fn settle_verdict(client: &mut Client, table: &Table, all_have_published: bool) -> Result<bool> {
+        let (verdict, mut update) = (table.field::<u64>("verdict")?, Update::new());
+        update.require(0, verdict, Comparison::Equal, OPEN);
+        update.set(0, verdict, if all_have_published { PUBLISHED } else { ABANDONED });
+        match client.update(update).and_then(|_first_or_not| client.read(table, &[0])) {
             // Only a run that has failed loses this table before every part has read the verdict.
             Err(farline::Error::NoSuchTable(_)) => Ok(false),
-            other => Ok(other?),
+            other => Ok(other?.get(0, verdict) == PUBLISHED),
         }
     }
 
     /// Tells the run that another process has come for this part's place.
     pub fn challenge(client: &mut Client, prefix: &str, part: usize) -> Result<()> {
-        let table = client.open_table(&table_name(prefix))?;
+        let table = Self::open(client, prefix)?;
         let mut update = Update::new();
         update.set(part as u64, table.field::<u64>("place")?, CHALLENGED);
         let _unconditional = client.update(update)?;
@@ -85,8 +79,7 @@ impl Heartbeat {
     }
 
     /// Fails with [`Latecomer`] if this part has been started before.
-    pub fn start(mut client: Client, prefix: &str, part: usize) -> Result<Self> {
-        let table = client.open_table(&table_name(prefix))?;
+    pub fn start(mut client: Client, table: Table, part: usize) -> Result<Self> {
         let (place, mut update) = (table.field::<u64>("place")?, Update::new());
         update.require(part as u64, place, Comparison::Equal, FREE).set(part as u64, place, TAKEN);
         ensure!(client.update(update)? == Outcome::Committed, Latecomer);

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use farline::Client;
+use farline::{Client, Table};
 use farline_workers::output::{Destination, Draft};
 use farline_workers::{Event, Launcher, Workers, eprintln};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
@@ -73,7 +73,7 @@ pub fn run(options: &Options, launcher: &Launcher, interrupted: &Arc<AtomicBool>
     result.map_err(|error| {
         let Ok(all) = &all else { return error };
         tables.name_other_runs(all);
-        match *parts > 1 && Heartbeat::is_gone(all, &prefix) {
+        match *parts > 1 && tables.are_gone(all) {
             true => error.context("another part has failed or was lost, which ends the run"),
             false => error,
         }
@@ -113,14 +113,14 @@ impl Part<'_> {
         let started = Instant::now();
         let options = self.options;
         let name = format!("{}parts", self.prefix);
-        self.open(&mut client, &name, uninterrupted)?;
+        let beats = self.open(&mut client, &name, tables, uninterrupted)?;
         let heartbeat = OnceCell::<Heartbeat>::new();
         let check = &|| uninterrupted().and_then(|()| heartbeat.get().map_or(Ok(()), Heartbeat::check));
         let mut parts = Group::join(client, &name, options.part, check)?;
         ensure!(parts.size == options.parts, "part 0 was told that there are {} parts", parts.size);
         if options.parts > 1 {
             let client = farline_workers::connect_until(&options.cluster, self.interrupted, SIGNAL_GRACE)?;
-            let _ = heartbeat.set(Heartbeat::start(client, self.prefix, options.part)?);
+            let _ = heartbeat.set(Heartbeat::start(client, beats, options.part)?);
             self.has_place.set(true);
         }
         let destination = options.out.as_deref().map(Destination::check).transpose()?;
@@ -132,18 +132,21 @@ impl Part<'_> {
 
         refuse_shared_output(&mut parts, destination.as_ref())?;
 
+        // Workers find their tables by name, and one that wakes late must not find those of a later run.
+        let prefix = &format!("{}{:08x}-", self.prefix, parts.meet(fastrand::u32(..).into())?[0]);
+
         let Input { vertices, edge_count, edges, output } = self.input(&mut parts, check)?;
         if options.part == 0 {
             let size = options.parts * options.workers;
             let window =
                 (edge_count / size as u64).clamp(*WORKER_WINDOW_BYTES.start(), *WORKER_WINDOW_BYTES.end());
-            Group::create(&mut parts.client, &worker::group_name(self.prefix), size, window as usize)?;
+            Group::create(&mut parts.client, &worker::group_name(prefix), size, window as usize)?;
         }
         parts.barrier()?;
 
         let mut workers = Workers::spawn(launcher, options.workers)?;
         for (worker, edges) in edges.into_iter().enumerate() {
-            let (cluster, prefix) = (options.cluster.clone(), self.prefix.to_owned());
+            let (cluster, prefix) = (options.cluster.clone(), prefix.clone());
             let rank = options.part * options.workers + worker;
             let sent = workers.send(worker, &Order { cluster, prefix, rank, vertices, edges });
             check()?;
@@ -151,19 +154,19 @@ impl Part<'_> {
         }
         let summary = supervise(workers, started, check)?;
 
-        let write = |destination| self.write(&mut parts.client, output, destination);
+        let write = |destination| Self::write(&mut parts.client, prefix, output, destination);
         let draft = destination.map(write).transpose().context(CANNOT_WRITE)?;
         publishing::publish(draft, &mut parts, tables, check).map(|()| summary)
     }
 
-    /// Part 0 creates the tables in which the parts meet, and the others wait for them.
-    fn open(&self, client: &mut Client, name: &str, check: Check) -> Result<()> {
+    /// Part 0 creates the tables in which the parts meet, and the others wait for them. It returns the heartbeat's.
+    fn open(&self, client: &mut Client, name: &str, tables: &mut Tables, check: Check) -> Result<Table> {
         let Options { part, parts, .. } = self.options;
         if *part == 0 {
             let created = Heartbeat::create(client, self.prefix, *parts);
             self.has_place.set(!matches!(created, Err(farline::Error::TableExists(_))));
             ensure!(self.has_place.get(), Latecomer);
-            created?;
+            tables.heartbeat = Some(created?);
             Tables::claim(client, self.prefix)?;
             Group::create(client, name, *parts, if *parts > 1 { PARTS_WINDOW_BYTES } else { 0 })?;
         }
@@ -173,7 +176,8 @@ impl Part<'_> {
             ensure!(started.elapsed() < PATIENCE, "part 0 did not start within {PATIENCE:?}");
             std::thread::sleep(TICK);
         }
-        Ok(())
+        let heartbeat = tables.heartbeat.clone().map_or_else(|| Heartbeat::open(client, self.prefix), Ok)?;
+        Ok(tables.heartbeat.insert(heartbeat).clone())
     }
 
     fn input(&self, parts: &mut Group, check: Check) -> Result<Input> {
@@ -212,8 +216,8 @@ impl Part<'_> {
         }
     }
 
-    fn write(&self, client: &mut Client, output: Output, destination: Destination) -> Result<Draft> {
-        let entries = Level::open(client, self.prefix, 0)?.read(client, output.vertices.clone())?;
+    fn write(client: &mut Client, prefix: &str, output: Output, destination: Destination) -> Result<Draft> {
+        let entries = Level::open(client, prefix, 0)?.read(client, output.vertices.clone())?;
         let draft = destination.draft()?;
         let mut file = BufWriter::new(draft.file());
         for (row, (vertex, entry)) in output.vertices.zip(entries).enumerate() {

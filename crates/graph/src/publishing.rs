@@ -38,7 +38,8 @@ pub fn publish(draft: Option<Draft>, parts: &mut Group, tables: &mut Tables, che
 
     tables.client.set_timeout(ENDING_TIMEOUT);
     let in_doubt = |text: String| anyhow!(InDoubt(text));
-    match Heartbeat::settle_verdict(&mut tables.client, &tables.prefix, meeting.is_ok()) {
+    let heartbeat = tables.heartbeat.as_ref().expect("the part has met the others");
+    match Heartbeat::settle_verdict(&mut tables.client, heartbeat, meeting.is_ok()) {
         Ok(true) => {
             drop(replaced);
             // Part 0 drops the tables once all are here, so only it is sure to see that they were.

@@ -10,7 +10,7 @@ use anyhow::Result;
 use farline::{Client, Schema, Table, Type};
 use farline_workers::{eprintln, owner};
 
-use crate::heartbeat;
+use crate::heartbeat::{self, Heartbeat};
 
 /// For each call that ends a run: time enough for a failover, without keeping a user waiting on a cluster that has gone.
 pub const ENDING_TIMEOUT: Duration = Duration::from_secs(10);
@@ -19,13 +19,15 @@ pub struct Tables {
     /// It outlasts a signal by [`ENDING_TIMEOUT`].
     pub client: Client,
     pub prefix: String,
+    /// The run's first table, once this process has seen it. Unlike the name, it is this run's alone.
+    pub heartbeat: Option<Table>,
     /// Whether the table with the run's verdict must stay, for a part that may not have read it.
     pub keeps_verdict: bool,
 }
 
 impl Tables {
     pub fn new(client: Client, run: &str) -> Self {
-        Self { client, prefix: format!("louvain-{run}-"), keeps_verdict: false }
+        Self { client, prefix: format!("louvain-{run}-"), heartbeat: None, keeps_verdict: false }
     }
 
     /// Drops what killed runs have left, and returns whether this run's name is still in use. Other parts may
@@ -39,7 +41,14 @@ impl Tables {
                 && (is_only_part || !table.name().starts_with(&self.prefix))
             {
                 let prefix = format!("louvain-{run}-");
-                drop_each(&mut self.client, all.iter().filter(|table| table.name().starts_with(&prefix)))?;
+                let mut left = Vec::from_iter(all.iter().filter(|table| table.name().starts_with(&prefix)));
+                // A part that stands still has yet to read that its new output is to stay.
+                if let Some(at) = left.iter().position(|table| table.name() == heartbeat::table_name(&prefix))
+                    && Heartbeat::settle_verdict(&mut self.client, left[at], false)?
+                {
+                    left.remove(at);
+                }
+                drop_each(&mut self.client, left.into_iter())?;
                 eprintln!("dropped the tables {prefix}*, left by a run that was killed");
             }
         }
@@ -53,9 +62,19 @@ impl Tables {
         Ok(())
     }
 
+    /// Whether a part has dropped the run's tables, of which the heartbeat's is the first to go.
+    pub fn are_gone(&self, all: &[Table]) -> bool {
+        self.heartbeat.as_ref().is_some_and(|own| all.iter().all(|table| table.record(0) != own.record(0)))
+    }
+
     /// Drops the run's tables, or says which are left. `all` is what the cluster holds.
     pub fn drop_own(&mut self, all: &farline::Result<Vec<Table>>) {
         let (prefix, verdict) = (&self.prefix, heartbeat::table_name(&self.prefix));
+        // While this process stood still, its run may have failed, and another begun under the same name.
+        if all.as_ref().is_ok_and(|all| self.are_gone(all) && all.iter().any(|table| table.name() == verdict))
+        {
+            return;
+        }
         let is_due = |name: &str| name.starts_with(prefix) && !(self.keeps_verdict && name == verdict);
         let failure = match all {
             Ok(all) => drop_each(&mut self.client, all.iter().filter(|table| is_due(table.name())))

@@ -33,6 +33,8 @@ pub struct Draft {
 pub struct Replaced {
     path: Option<PathBuf>,
     older: Option<TempPath>,
+    /// Held open, so that no other file can get its number.
+    new: File,
 }
 
 impl Destination {
@@ -101,7 +103,8 @@ impl Draft {
     pub fn publish_on_trial(self) -> Result<Replaced> {
         let path = self.renaming.as_ref().map(|(_, path)| path.clone());
         let older = path.as_deref().filter(|path| path.exists()).map(keep_beside).transpose()?;
-        self.publish().map(|()| Replaced { path, older })
+        let new = self.file.try_clone()?;
+        self.publish().map(|()| Replaced { path, older, new })
     }
 
     /// Puts what was written in the place of the old contents.
@@ -115,9 +118,13 @@ impl Draft {
 }
 
 impl Replaced {
-    /// Puts back what was there before. The error says where that is instead.
+    /// Puts back what was there before, unless something newer has come since. The error says where that is instead.
     pub fn undo(mut self) -> Result<()> {
         let Some(path) = &self.path else { return Ok(()) };
+        let new = self.new.metadata()?;
+        if path.metadata().is_ok_and(|found| !is_same_file(&found, &new)) {
+            return Ok(());
+        }
         let undone = match &self.older {
             Some(older) => fs::rename(older, path),
             None => fs::remove_file(path),
@@ -186,8 +193,12 @@ fn find(path: &Path) -> Result<Place> {
 /// Standard output or error, if that is this file. Opened anew, it would be overwritten by what is printed later.
 fn standard_stream(wanted: &Metadata) -> Option<File> {
     let streams = [io::stdout().as_fd().try_clone_to_owned(), io::stderr().as_fd().try_clone_to_owned()];
-    let is_wanted = |found: Metadata| (found.dev(), found.ino()) == (wanted.dev(), wanted.ino());
+    let is_wanted = |found: Metadata| is_same_file(&found, wanted);
     streams.into_iter().flatten().map(File::from).find(|stream| stream.metadata().is_ok_and(is_wanted))
+}
+
+fn is_same_file(one: &Metadata, other: &Metadata) -> bool {
+    (one.dev(), one.ino()) == (other.dev(), other.ino())
 }
 
 fn draft_beside(path: &Path, mode: u32) -> Result<NamedTempFile> {

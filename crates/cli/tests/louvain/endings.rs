@@ -64,3 +64,33 @@ fn the_next_run_drops_the_tables_of_one_that_was_killed_but_not_of_one_that_stan
     succeed(still);
     assert_eq!(scene.tables(), [""; 0]);
 }
+
+#[test]
+fn a_part_of_a_failed_run_that_wakes_late_leaves_a_new_run_of_that_name_alone() {
+    let scene = Scene::new();
+    let arguments = |part| format!("--run test --parts 2 --part {part}");
+    let first = scene.start(&format!("louvain --workers 2 {}", arguments(0)));
+    let (stale, stale_worker) = scene.start_stuck(&arguments(1));
+    common::children(&stale).into_iter().chain([stale.id()]).for_each(common::stop);
+    common::signal(first.id(), Signal::TERM);
+    fail(first, "interrupted");
+
+    let first = scene.start(&format!("louvain --workers 2 {}", arguments(0)));
+    let (second, worker) = scene.start_stuck(&arguments(1));
+    [stale_worker, stale.id()].into_iter().for_each(|pid| common::signal(pid, Signal::CONT));
+    fail(stale, "");
+    common::signal(worker, Signal::CONT);
+    [first, second].into_iter().for_each(|part| drop(succeed(part)));
+}
+
+#[test]
+fn a_killed_runs_verdict_that_its_output_stands_is_kept_for_its_other_parts() {
+    let scene = Scene::new();
+    let (mut killed, _) = scene.start_stuck("--run killed");
+    killed.kill().unwrap();
+    killed.wait().unwrap();
+    let mut publish = scene.sandbox.farline("update louvain-killed-heartbeat 0.verdict=1");
+    common::succeed(publish.env("FARLINE_CLUSTER", scene.cluster.name()));
+    succeed(scene.start("louvain --vertices 3000 --workers 1"));
+    assert_eq!(scene.tables(), ["louvain-killed-heartbeat"]);
+}

@@ -3,13 +3,16 @@
 use super::{BOWTIE, NAMED, Scene, assert_modularity, assert_read_as, fail, matrix};
 
 #[test]
-fn a_comment_is_no_part_of_a_name() {
+fn where_names_may_hold_blanks_a_comment_cannot_be_told_from_the_rest_of_one() {
     let scene = Scene::new();
     for (name, separator) in [("comma", ","), ("tab", "\t"), ("semicolon", ";")] {
-        let file = NAMED.replace(' ', separator).replacen("cat\n", "cat # met in 2019, or so\n", 1);
-        let file = file.replacen("dan\n", "dan %\n", 1);
-        assert_read_as(&scene, &format!("--separator {name}"), &file, NAMED, 0, "separated by");
+        for line in ["bob,cat # met in 2019", "bob,50 % cotton,5"] {
+            scene.write("graph", &format!("ann,bob\n{line}\n").replace(',', separator));
+            fail(scene.start(&format!("louvain graph --separator {name}")), "graph, line 2: the name");
+        }
     }
+    let file = NAMED.replace(' ', ",").replacen("cat\n", "\"cat\" # met in 2019, or so\n", 1);
+    assert_read_as(&scene, "--separator comma", &file, NAMED, 0, "commas");
 }
 
 #[test]
@@ -21,7 +24,7 @@ fn a_name_that_could_be_a_comment_needs_quotes() {
     }
     let (file, graph) = ("ann,c#\nc#,\"#rust\"\n\"#rust\",ann\n", "ann c#\nc# #rust\n#rust ann\n");
     assert_read_as(&scene, "", file, graph, 0, "commas");
-    assert_read_as(&scene, "", &format!("{NAMED}#rust ann\n"), NAMED, 0, "warning: line 8");
+    assert_read_as(&scene, "", &format!("{NAMED}#_rust ann\n"), NAMED, 0, "warning: line 8");
 }
 
 #[test]

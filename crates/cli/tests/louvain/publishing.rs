@@ -1,11 +1,13 @@
 //! The parts of a run replace their older output all together, or not at all.
 
 use std::fs;
+use std::io::Write;
 use std::process::{Command, Stdio};
 
+use farline_workers::output::Destination;
 use rustix::process::Signal;
 
-use super::{Scene, common, fail};
+use super::{Sandbox, Scene, common, fail};
 
 fn arguments(part: usize) -> String {
     format!("--run test --parts 3 --part {part} --out out{part}")
@@ -41,4 +43,18 @@ fn a_part_that_cannot_rename_its_file_has_the_others_put_theirs_back() {
     others.into_iter().for_each(|part| fail(part, "another part has failed"));
     assert_eq!((scene.read("out0"), scene.sandbox.files().len()), ("old".into(), 2));
     assert_eq!(scene.tables(), [""; 0]);
+}
+
+#[test]
+fn an_older_file_is_not_put_back_over_that_of_a_later_run() {
+    let sandbox = Sandbox::new();
+    let path = sandbox.path("out");
+    fs::write(&path, "oldest").unwrap();
+    let draft = || Destination::check(&path).unwrap().draft().unwrap();
+    let failed = draft().publish_on_trial().unwrap();
+    let later = draft();
+    later.file().write_all(b"later").unwrap();
+    later.publish().unwrap();
+    failed.undo().unwrap();
+    assert_eq!((fs::read_to_string(&path).unwrap(), sandbox.files().len()), ("later".into(), 1));
 }

@@ -1,6 +1,7 @@
 //! However a command ends, its exit status says whether its change happened.
 
 use std::fs::{self, File};
+use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, Stdio};
 use std::thread;
 use std::time::Duration;
@@ -108,4 +109,19 @@ fn a_load_that_is_paused_while_it_reads_its_file_stops_there() {
     signal(load.id(), Signal::CONT);
     let status = load.wait().unwrap().code();
     assert!(was_over || (status == Some(4) && !is_loaded(4 * PIECE - 1)), "{status:?}");
+}
+
+#[test]
+fn ctrl_c_in_an_update_says_how_that_went_and_still_stops_a_script() {
+    let lab = Lab::new();
+    lab.cluster.pids().into_iter().for_each(stop);
+    let update = lab.command("update t 0.x+=1").stderr(Stdio::piped()).spawn().unwrap();
+    // That handler is set up after the one for Ctrl-C.
+    wait_until("it has begun", || catches(&update, Signal::TERM));
+    signal(update.id(), Signal::INT);
+    let ended = update.wait_with_output().unwrap();
+    lab.cluster.pids().into_iter().for_each(|pid| signal(pid, Signal::CONT));
+    // A shell stops its script only if the command died of the signal.
+    assert_eq!(ended.status.signal(), Some(Signal::INT.as_raw()));
+    assert!(String::from_utf8_lossy(&ended.stderr).contains("interrupted"));
 }

@@ -26,7 +26,9 @@ fn json_has_every_digit_of_a_float() {
 fn a_number_that_a_float_cannot_hold_is_refused() {
     let lab = Lab::new();
     lab.run("table create t --records 2 x:f32 y:f64");
-    for row in ["1e39,0", "-1e39,0", "1e-46,0", "16777217,0", "0,1e309", "0,-9007199254740993"] {
+    for row in
+        ["1e39,0", "-1e39,0", "1e-46,0", "16777217,0", "16777217.0,0", "0,1e309", "0,-9007199254740993"]
+    {
         fs::write(lab.sandbox.path("t.csv"), format!("x,y\n1,1\n{row}\n")).unwrap();
         let column = if row.starts_with("0,") { "y" } else { "x" };
         fail(&mut lab.command("load t t.csv"), &format!("line 3, column \"{column}\""));
@@ -35,7 +37,7 @@ fn a_number_that_a_float_cannot_hold_is_refused() {
     fail(&mut lab.command("update t --if 0.x<16777217 0.x=1"), "would become 16777216");
     assert_eq!(lab.run("get t 0"), "0: x=0.0 y=0.0\n");
     // Other programs write 123456792 as 123456790, which is the shortest that is read back as that.
-    for text in ["inf", "-Infinity", "NaN", "-0", "0.0e-99", "0.1", "1e-45", "+0123456792", "123456790"] {
+    for text in ["inf", "-Infinity", "NaN", "-0", "0.0e-99", "0.1", "1e-45", "+0123456792", "123456790.0"] {
         lab.run(&format!("update t 0.x={text}"));
     }
 }

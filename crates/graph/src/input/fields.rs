@@ -32,7 +32,6 @@ enum Class {
 
 pub struct Splitter {
     classes: [Class; 256],
-    has_padding: bool,
     /// The first that was met.
     separator: Option<Separator>,
     fields: Vec<Range<usize>>,
@@ -65,7 +64,7 @@ impl<'a> Fields<'a> {
             |at: usize| is_comment_mark(name[at]) && (at == 0 || name[at - 1].is_ascii_whitespace());
         ensure!(
             !(0..name.len()).any(starts_comment) || self.text[..start].ends_with(b"\""),
-            "the name {} looks like a comment; put it in double quotes wherever it occurs",
+            "the name {} looks like a comment; put it in double quotes wherever it occurs, or a comment on a line of its own",
             quote(name)
         );
         Ok(())
@@ -88,7 +87,7 @@ impl Splitter {
             0..0x20 => Class::Control,
             _ => Class::Letter,
         });
-        Self { has_padding: !mark(Separator::Space), classes, separator: None, fields: Vec::new() }
+        Self { classes, separator: None, fields: Vec::new() }
     }
 
     /// What has separated the fields so far.
@@ -98,7 +97,7 @@ impl Splitter {
 
     #[inline(always)]
     pub fn split<'a>(&'a mut self, text: &'a [u8]) -> Result<Fields<'a>> {
-        let Self { classes, has_padding, separator, fields } = self;
+        let Self { classes, separator, fields } = self;
         let class = |at: usize| text.get(at).map(|&byte| classes[usize::from(byte)]);
         let skip_blanks = |mut at| {
             while matches!(class(at), Some(Class::Blank | Class::Padding)) {
@@ -117,10 +116,6 @@ impl Splitter {
                 let is_inside =
                     |&&byte: &&u8| matches!(classes[usize::from(byte)], Class::Letter | Class::Padding);
                 end += text[start..].iter().take_while(is_inside).count();
-                // Where names may hold blanks, a mark that stands alone starts a comment.
-                if *has_padding {
-                    end = (start + 1..end).find(|&at| is_lone_mark(text, at)).unwrap_or(end);
-                }
                 fields.push(start..start + text[start..end].trim_ascii_end().len());
             }
             start = skip_blanks(end);
@@ -157,14 +152,8 @@ impl Splitter {
     }
 }
 
-fn is_comment_mark(byte: u8) -> bool {
+pub fn is_comment_mark(byte: u8) -> bool {
     matches!(byte, b'#' | b'%')
-}
-
-fn is_lone_mark(text: &[u8], at: usize) -> bool {
-    is_comment_mark(text[at])
-        && text[at - 1].is_ascii_whitespace()
-        && text.get(at + 1).is_none_or(u8::is_ascii_whitespace)
 }
 
 /// As in CSV, two quotes in a row do not close a field. Both stay in the name.

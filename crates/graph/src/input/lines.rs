@@ -6,6 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use flate2::bufread::MultiGzDecoder;
 
+use super::fields::is_comment_mark;
 use super::foreign;
 use crate::group::Check;
 
@@ -100,8 +101,9 @@ impl<'a> Lines<'a> {
 
     /// Call this for each comment that is skipped.
     pub fn note_comment(&mut self) {
-        if matches!(self.text().trim_ascii_start(), [_, next, ..] if next.is_ascii_alphanumeric() || !next.is_ascii())
-        {
+        let mut first_word =
+            self.text().trim_ascii_start().iter().take_while(|byte| !byte.is_ascii_whitespace());
+        if first_word.any(|&byte| !is_comment_mark(byte)) {
             self.doubtful_comment.get_or_insert(self.number);
         }
     }
