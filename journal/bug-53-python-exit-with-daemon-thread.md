@@ -4,4 +4,7 @@ It was found by the review of 25be620. At exit, Python unwinds a daemon thread t
 frames, one of which then gave up a GIL that it did not hold. A guard around each callback now parks such a thread until the
 process ends, as Python 3.14 does by itself. That costs nothing.
 
+A tester found that the first fix parked the main thread too, if a destructor used a client at exit. It no longer does, as
+`test_a_destructor_may_connect_and_transact_as_the_interpreter_ends` shows.
+
 The test is `test_a_program_may_end_while_a_daemon_thread_is_in_a_callback`. It was run on Python 3.11 only.

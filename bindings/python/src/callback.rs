@@ -1,6 +1,7 @@
 //! Runs the caller's Python code from inside one of the client's calls.
 
 use crate::error::ForkedError;
+use crate::signals::is_main_thread;
 use pyo3::prelude::*;
 
 /// A child that `callback` forks does not get to go on with the call, which is its parent's.
@@ -11,13 +12,18 @@ pub fn call_back<R>(callback: impl FnOnce(Python<'_>) -> PyResult<R>) -> PyResul
 
 /// As [`Python::attach`], but a daemon thread may be here when the interpreter ends.
 pub fn attach<R>(work: impl FnOnce(Python<'_>) -> R) -> R {
-    let result = Python::try_attach(|python| {
+    let guarded = |python: Python<'_>| {
         let guard = WaitForExit;
         let result = work(python);
         std::mem::forget(guard);
         result
-    });
-    result.unwrap_or_else(|| wait_for_exit())
+    };
+    // The main thread is the one that ends the interpreter, and runs destructors meanwhile.
+    if is_main_thread() {
+        Python::attach(guarded)
+    } else {
+        Python::try_attach(guarded).unwrap_or_else(|| wait_for_exit())
+    }
 }
 
 pub fn refuse_child_of(pid: u32) -> PyResult<()> {

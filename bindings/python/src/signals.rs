@@ -102,6 +102,6 @@ fn set_wakeup(python: Python<'_>, socket: RawFd) -> PyResult<RawFd> {
     SET_WAKEUP.import(python, "signal", "set_wakeup_fd")?.call1((socket,))?.extract()
 }
 
-fn is_main_thread() -> bool {
+pub fn is_main_thread() -> bool {
     rustix::thread::gettid() == rustix::process::getpid()
 }

@@ -112,3 +112,22 @@ def test_greenlets_do_not_reach_into_each_others_transactions(cluster, client, g
             waiting.switch()
         other.transact(lambda transaction: transaction.add(1, label, 1))
     assert list(client.read(graph, [0, 1])["label"]) == [7, 9]
+
+
+def test_a_destructor_may_connect_and_transact_as_the_interpreter_ends(cluster, client, graph):
+    script = f"""
+import farline
+class Worker:
+    def __init__(self):
+        self.connect, self.client = farline.Client, farline.Client({cluster.name!r}, resend_after_pause=True)
+        self.label = self.client.open_table({graph.name!r}).field("label")
+        self.add()
+    def add(self):
+        self.client.transact(lambda transaction: transaction.add(0, self.label, 1))
+    def __del__(self):
+        self.connect({cluster.name!r})
+        self.add()
+worker = Worker()
+"""
+    subprocess.run([sys.executable, "-c", script], check=True, timeout=30)
+    assert client.read(graph, 0)["label"] == 2
