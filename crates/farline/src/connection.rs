@@ -223,7 +223,10 @@ impl Connection {
             // A node that trails or is left out usually lives on, and comes back. Its machine is in trouble already,
             // and would only get worse if each client there opened links of its own.
             if has_local_node || !self.had_local_node || !self.endpoint.keep_relay_on_trial() {
-                self.endpoint.set_relay(self.options.route.relay(&active, &machine));
+                match self.options.route.relay(&active, &machine) {
+                    Some(relay) if !has_local_node => self.endpoint.borrow_relay(relay),
+                    relay => self.endpoint.set_relay(relay),
+                }
                 self.had_local_node = has_local_node;
             }
         }

@@ -11,6 +11,7 @@ mod operation;
 mod pauses;
 mod read;
 mod rpcs;
+mod silences;
 
 pub use commit::CommitStep;
 pub use fetched::{Fetched, READ_WORDS_MAX};
@@ -171,7 +172,7 @@ impl ClientEngine {
     pub fn on_response(&mut self, tag: Tag, result: Result<&[u64], Fault>) {
         let label = tags::label(tag);
         if label.purpose == purpose::COMPLAINT {
-            return;
+            return self.rpcs.on_complaint_response(label, result);
         }
         // Nothing waits for a member that trails, so its failing to describe the cluster explains no timeout.
         let is_aside = label.purpose == purpose::DESCRIBE
@@ -270,7 +271,7 @@ impl ClientEngine {
         }
         let dropped =
             old.is_some_and(|old| old.tables.iter().any(|entry| metadata.table(entry.shape.table).is_none()));
-        self.rpcs.introduce(metadata.map.members.iter().map(|member| member.address).collect());
+        self.rpcs.follow(old.map(|old| &*old.map), &metadata.map);
         let peers = metadata.map.members.iter().map(|member| outbox.peer(member.address)).collect();
         let ClientMetadata { map, tables, .. } = &metadata;
         let has_losses = tables.iter().any(|entry| !map.lost_tails(entry.shape).is_empty());
@@ -279,11 +280,18 @@ impl ClientEngine {
             .map(|member| &map.members[member.index()])
             .find(|member| Some(&member.machine) == self.machine.as_ref());
         let local_node = local.map(|member| outbox.direct_peer(member.address));
-        let is_apart = self.view.as_ref().is_none_or(|old| old.is_apart)
-            && map.members.iter().all(|member| Some(&member.machine) != self.machine.as_ref());
+        let seen = map.members.iter().rfind(|member| Some(&member.machine) == self.machine.as_ref());
+        let last_local_node =
+            seen.map(|member| member.address).or_else(|| self.view.as_ref()?.last_local_node);
         let takes_updates = map.takes_updates();
-        let view =
-            self.view.insert(View { metadata, peers, local_node, is_apart, takes_updates, has_losses });
+        let view = self.view.insert(View {
+            metadata,
+            peers,
+            local_node,
+            last_local_node,
+            takes_updates,
+            has_losses,
+        });
         if dropped || has_losses {
             self.reader.fail_unusable(&mut self.shared, view);
         }

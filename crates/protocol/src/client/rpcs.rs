@@ -3,10 +3,11 @@
 use super::context::{Shared, View, purpose};
 use super::first_contact::FirstContact;
 use super::operation::{Done, Failure, Token};
+use super::silences::Silences;
 use crate::Time;
 use crate::map::Map;
-use crate::model::ids::OrderId;
-use crate::timing::{CLIENT_RETRY_INTERVAL, SILENCE_LIMIT, VIEW_STALE_AFTER};
+use crate::model::ids::{MemberIndex, OrderId};
+use crate::timing::{CLIENT_RETRY_INTERVAL, VIEW_STALE_AFTER};
 use crate::wire::message::{self, BOOTSTRAPPED_ANEW, ClientMetadata, Fence, Request, Response};
 use crate::wire::tags::{self, Label};
 use farline_verbs::{Fault, Outbox};
@@ -17,6 +18,8 @@ use std::net::SocketAddr;
 const VAIN_DESCRIBES_MAX: u32 = 60;
 /// Every node that is asked by a client with no view sends it the whole map, so it waits for so many at most.
 const FIRST_DESCRIBES_MAX: usize = 8;
+/// In a tag, this marks a complaint of nobody, which only finds out whether a node is there.
+const IS_IT_THERE: usize = 1;
 
 #[derive(Debug)]
 struct PendingRpc {
@@ -61,9 +64,10 @@ impl PendingRpc {
 #[derive(Debug, Default)]
 pub struct Rpcs {
     addresses: Vec<SocketAddr>,
-    /// For each of them, since when it has owed this client the view, while that has been in doubt.
-    silent_since: Vec<Option<Time>>,
-    /// Those whose links broke while they owed it.
+    silences: Silences,
+    /// Whether the node that its machine once had refused the last call, and so has ended.
+    has_local_node_ended: bool,
+    /// Those whose links broke while they owed this client the view.
     broken: BTreeSet<usize>,
     /// Which of them was last asked.
     last_asked: Option<usize>,
@@ -115,10 +119,27 @@ fn may_complain_of(view: &View, address: SocketAddr) -> bool {
 
 impl Rpcs {
     pub fn introduce(&mut self, addresses: Vec<SocketAddr>) {
+        self.set_addresses(addresses, |_| false);
+    }
+
+    /// Takes the addresses of a new view. A member that stays active in its place stays as silent as it was, or a client
+    /// would never complain while tables or other members keep changing.
+    pub fn follow(&mut self, old: Option<&Map>, map: &Map) {
+        self.has_local_node_ended = false;
+        let active = |map: &Map, index: usize| {
+            map.members.get(index).filter(|_| map.is_active(MemberIndex(index as u16))).map(|it| it.id)
+        };
+        let stays =
+            |index| active(map, index).is_some_and(|id| old.and_then(|old| active(old, index)) == Some(id));
+        self.set_addresses(map.members.iter().map(|member| member.address).collect(), stays);
+    }
+
+    fn set_addresses(&mut self, addresses: Vec<SocketAddr>, stays: impl Fn(usize) -> bool) {
         self.vain_describes = 0;
         if !addresses.is_empty() {
-            self.silent_since = vec![None; addresses.len()];
-            self.broken.clear();
+            let is_kept = |index: usize| self.addresses.get(index) == addresses.get(index) && stays(index);
+            self.silences.renumber(addresses.len(), is_kept);
+            self.broken.retain(|&index| is_kept(index));
             self.addresses = addresses;
         }
     }
@@ -172,8 +193,8 @@ impl Rpcs {
                 let (_, address) = self.first_describes.remove(position);
                 self.note_first_contact(shared, address, result.as_ref().err());
             }
-            if let Some(since) = self.silent_since.get_mut(label.part) {
-                *since = since.filter(|_| result.is_err());
+            if label.part < self.addresses.len() {
+                self.silences.on_response(label.part, result.is_ok());
                 self.broken.extend(matches!(result, Err(Fault::Broken(_))).then_some(label.part));
             }
             None
@@ -294,7 +315,7 @@ impl Rpcs {
     /// Asks one node whether there is newer metadata. It begins at random, and goes round them all.
     fn ask_for_view(&mut self, shared: &mut Shared, view: Option<&View>, outbox: &mut Outbox) {
         if shared.now > self.next_describe + VIEW_STALE_AFTER {
-            self.silent_since.fill(None);
+            self.silences.forget_failures();
         }
         shared.is_view_stale = false;
         self.vain_describes += 1;
@@ -311,7 +332,7 @@ impl Rpcs {
             if view.is_some() || self.has_room_for_first_describe(address) {
                 let (peer, serial) = (outbox.peer(address), shared.serials.take(purpose::DESCRIBE));
                 self.first_describes.extend(view.is_none().then_some((serial, address)));
-                self.silent_since[index].get_or_insert(shared.now);
+                self.silences.on_asking(shared.now, index);
                 outbox.rpc(
                     peer,
                     tags::tag(purpose::DESCRIBE, serial, index),
@@ -324,21 +345,36 @@ impl Rpcs {
         }
     }
 
+    pub fn on_complaint_response(&mut self, label: Label, result: Result<&[u64], Fault>) {
+        if label.part == IS_IT_THERE {
+            self.has_local_node_ended = result.is_err_and(|fault| fault.is_refusal());
+        }
+    }
+
     /// The witnesses cannot see that a link between two other machines is down, so the local node is told.
     /// A client on a machine with no member tells a witness, and only of one machine. If it misses more, the fault is
     /// its own. One beside a node that is not active tells nobody, since that may stand aside for the same link.
+    /// It only calls that node, to learn whether it has ended.
     fn complain(&self, shared: &Shared, view: &View, outbox: &mut Outbox) {
-        let is_silent =
-            |(_, since): &(_, &Option<Time>)| since.is_some_and(|since| shared.now >= since + SILENCE_LIMIT);
-        let silent: Vec<_> =
-            self.addresses.iter().zip(&self.silent_since).filter(is_silent).map(|(it, _)| *it).collect();
         let map = view.map();
-        let accused: Vec<_> =
-            map.active().filter(|it| silent.contains(&map.members[it.index()].address)).collect();
+        let active_that = |test: fn(&Silences, Time, usize) -> bool| -> Vec<MemberIndex> {
+            let found = (0..self.addresses.len()).filter(|&index| test(&self.silences, shared.now, index));
+            let addresses: Vec<_> = found.map(|index| self.addresses[index]).collect();
+            map.active().filter(|it| addresses.contains(&map.members[it.index()].address)).collect()
+        };
+        let accused = active_that(Silences::is_missed);
         let witness = || {
             let witness = map.witnesses().iter().find(|witness| !accused.contains(witness))?;
-            (view.is_apart && map.machines_of(accused.iter().copied()) == 1).then(|| view.peer(*witness))
+            let misses_one = map.machines_of(active_that(Silences::is_in_doubt)) == 1;
+            let is_apart = view.last_local_node.is_none() || self.has_local_node_ended;
+            (is_apart && misses_one).then(|| view.peer(*witness))
         };
+        if let Some(address) =
+            view.last_local_node.filter(|_| view.local_node.is_none() && !accused.is_empty())
+        {
+            let (peer, nothing) = (outbox.peer(address), message::encode(&Request::Unreachable(Vec::new())));
+            outbox.rpc(peer, tags::tag(purpose::COMPLAINT, 0, IS_IT_THERE), &nothing);
+        }
         if let Some(told) = view.local_node.or_else(witness).filter(|_| !accused.is_empty()) {
             let members = accused.iter().map(|member| map.members[member.index()].id).collect();
             outbox.rpc(

@@ -41,6 +41,8 @@ pub struct Endpoint {
     /// The relay to use. The link may still be to an earlier one, until all that went that way is answered.
     relay_address: Option<SocketAddr>,
     relay_link: Option<Link>,
+    /// Whether it is on another machine.
+    is_relay_borrowed: bool,
     /// When it last failed, and when it last sent anything.
     relay_failed: Option<Instant>,
     relay_heard: Option<Instant>,
@@ -62,6 +64,8 @@ struct Trial {
 struct Remote {
     queue: Queue,
     shuns_relay: bool,
+    /// Whether a borrowed relay has failed to reach it since this endpoint last did.
+    is_beyond_relay: bool,
     link: Option<Link>,
     /// Outstanding RPCs by their number on the wire, since tags need not be unique.
     rpcs: HashMap<u64, Tag>,
@@ -76,6 +80,7 @@ impl Endpoint {
             remotes: Vec::new(),
             relay_address: None,
             relay_link: None,
+            is_relay_borrowed: false,
             relay_failed: None,
             relay_heard: None,
             relay_trial: None,
@@ -94,10 +99,18 @@ impl Endpoint {
     /// do requests for a few seconds after the relay fails, and while it keeps standing still for long.
     pub fn set_relay(&mut self, relay: Option<SocketAddr>) {
         self.relay_trial = None;
+        self.is_relay_borrowed = false;
         if self.relay_address != relay {
             self.relay_address = relay;
             self.relay_failed = None;
         }
+    }
+
+    /// The same with an agent on another machine, whose links may be down while this machine's are well. So a peer
+    /// that it fails to reach is reached directly, until that fails too.
+    pub fn borrow_relay(&mut self, relay: SocketAddr) {
+        self.set_relay(Some(relay));
+        self.is_relay_borrowed = true;
     }
 
     /// Goes on with the relay only if it has just been heard from, and only until it fails, keeps being late,
@@ -152,8 +165,13 @@ impl Endpoint {
     fn meet_peers(&mut self, outbox: &mut Outbox, deliver: &mut impl Deliver) {
         for (peer, (address, shuns_relay)) in outbox.take_newly_numbered() {
             let [id] = random_words();
-            let remote =
-                Remote { queue: Queue::new(address, id), shuns_relay, link: None, rpcs: HashMap::default() };
+            let remote = Remote {
+                queue: Queue::new(address, id),
+                shuns_relay,
+                is_beyond_relay: false,
+                link: None,
+                rpcs: HashMap::default(),
+            };
             let Some(former) = self.remotes.get_mut(usize::from(peer.0)) else {
                 self.remotes.push(remote);
                 continue;
@@ -205,8 +223,10 @@ impl Endpoint {
     }
 
     fn post_request(&mut self, header: Header, body: &[u64], wanted: Route) {
-        let Remote { queue, link, shuns_relay, .. } = &mut self.remotes[usize::from(header.peer)];
-        let wanted = if *shuns_relay { Route::Direct } else { wanted };
+        let Remote { queue, link, shuns_relay, is_beyond_relay, .. } =
+            &mut self.remotes[usize::from(header.peer)];
+        let wanted =
+            if *shuns_relay || (*is_beyond_relay && self.is_relay_borrowed) { Route::Direct } else { wanted };
         let route = queue.route.filter(|_| !queue.is_drained()).unwrap_or(wanted);
         let (mut owed, mut sent_body) = Owed::for_request(Tag(header.tag), body);
         if route != wanted || !queue.parked.is_empty() {
@@ -292,11 +312,12 @@ impl Endpoint {
         let turned = link.turn(readiness, |header, body| {
             self.relay_heard = Some(looked);
             has_answered |= header.kind == frame::RESPONSE;
-            let queue = self.remotes.get_mut(usize::from(header.peer)).map(|remote| &mut remote.queue);
-            match (header.kind, queue.filter(is_relayed)) {
-                (frame::RESPONSE, Some(queue)) => queue.take_response(header, body, deliver)?,
-                (frame::QUEUE_BROKEN, Some(queue)) if queue.name.generation == header.tag => {
-                    queue.fail(&frame::decode_fault(header, body), deliver);
+            let remote = self.remotes.get_mut(usize::from(header.peer));
+            match (header.kind, remote.filter(|remote| remote.queue.route == Some(Route::Relayed))) {
+                (frame::RESPONSE, Some(remote)) => remote.queue.take_response(header, body, deliver)?,
+                (frame::QUEUE_BROKEN, Some(remote)) if remote.queue.name.generation == header.tag => {
+                    remote.queue.fail(&frame::decode_fault(header, body), deliver);
+                    remote.is_beyond_relay = self.is_relay_borrowed;
                 }
                 (frame::QUEUE_BROKEN | frame::ALIVE, _) => {}
                 _ => return Err(frame::unexpected(header)),
@@ -358,6 +379,7 @@ impl Remote {
         if let Err(fault) = turned.and_then(|()| link.watch(SILENCE_LIMIT, owes_response, looked)) {
             if is_direct {
                 queue.fail(&fault, deliver);
+                self.is_beyond_relay = false;
             }
             rpcs.drain().for_each(|(_, tag)| deliver(tag, Err(fault.clone())));
             self.link = self.link.take().and_then(Link::into_successor);

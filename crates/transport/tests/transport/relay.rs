@@ -213,3 +213,20 @@ fn a_relay_on_trial_is_left_if_it_lives_but_brings_no_answers() {
     assert_fault(&client.flush(), "silent");
     assert!(!client.endpoint.keep_relay_on_trial());
 }
+
+#[test]
+fn a_peer_that_a_borrowed_relay_cannot_reach_is_reached_directly_and_the_other_way_round() {
+    let (relay, node) = (Node::start(Disorder::Mild), Node::start(Disorder::Mild));
+    let proxy = Proxy::start(node.address());
+    let mut client = Client::new(proxy.address);
+    client.endpoint.borrow_relay(relay.address());
+    let relayed = || relay.agent.counters().relayed_requests;
+    proxy.refuse_next();
+    client.flush().unwrap_err();
+    eventually("the relay has counted", || relayed() == 1);
+    (0..3).for_each(|_| _ = client.flush().unwrap());
+    assert_eq!(relayed(), 1);
+
+    proxy.cut();
+    eventually("the relay is tried again", || client.flush().is_ok() && relayed() > 1);
+}

@@ -65,11 +65,17 @@ impl Rig {
         }
     }
 
-    #[track_caller]
-    pub fn create(&mut self, record_count: u64) -> Shape {
+    pub fn begin_creating(&mut self, record_count: u64) {
         let schema = Schema::new().counter("first", Type::I64).plain("rest", Type::Bytes(80));
         let (schema, name) = (schema.counter("last", Type::I64), format!("table_{}", self.now_ms));
-        match self.command(Command::Create(TableSpec { name, schema, record_count, nonce: 0 })) {
+        let spec = TableSpec { name, schema, record_count, nonce: 0 };
+        self.begin_asking(None, &Request::Command(Command::Create(spec)));
+    }
+
+    #[track_caller]
+    pub fn create(&mut self, record_count: u64) -> Shape {
+        self.begin_creating(record_count);
+        match self.await_response() {
             Response::Described(description) => description.tables.last().expect("it exists").shape,
             other => panic!("the response is {other:?}"),
         }

@@ -72,6 +72,10 @@ pub struct Rig {
     pub now_ms: u64,
     pub hosts: BTreeMap<u16, Host>,
     pub client: ClientEngine,
+    /// The client is driven, and given its responses, only once in this time.
+    pub client_turn_ms: u64,
+    /// How much longer everything takes that the client sends.
+    pub client_lag_ms: u64,
     /// What is on its way, or is being held.
     pub wire: Vec<Message>,
     pub configuration: Configuration,
@@ -111,6 +115,8 @@ impl Rig {
             now_ms: 0,
             hosts: BTreeMap::new(),
             client: ClientEngine::new(0),
+            client_turn_ms: 1,
+            client_lag_ms: 0,
             wire: Vec::new(),
             configuration: Configuration { proposed: map.epoch, opened, ..Configuration::default() },
             cut_off_from_store: Vec::new(),
@@ -272,14 +278,18 @@ impl Rig {
 
     fn step(&mut self) {
         self.now_ms += 1;
+        let is_clients_turn = self.now_ms.is_multiple_of(self.client_turn_ms);
         let is_due = |message: &mut Message| {
-            let is_frozen = self.hosts.get(&message.to).is_some_and(|host| host.is_frozen);
+            let is_frozen = self.hosts.get(&message.to).is_some_and(|host| host.is_frozen)
+                || (message.to == CLIENT && !is_clients_turn);
             message.due_ms <= self.now_ms && !is_frozen && !(self.is_held)(message)
         };
         for message in Vec::from_iter(self.wire.extract_if(.., is_due)) {
             self.deliver(message);
         }
-        self.client.drive(Time::from_millis(self.now_ms), &mut self.client_outbox);
+        if is_clients_turn {
+            self.client.drive(Time::from_millis(self.now_ms), &mut self.client_outbox);
+        }
         self.client.steps_begun().for_each(drop);
         let mut sent = take_messages(CLIENT, &mut self.client_outbox);
         for number in Vec::from_iter(self.hosts.keys().copied()) {
@@ -294,7 +304,9 @@ impl Rig {
 
     fn send(&mut self, message: Message) {
         let sender = self.hosts.get(&message.from).filter(|_| message.from != message.to);
-        let due_ms = self.now_ms + sender.map_or(0, |host| host.lag_ms);
+        let lag_ms =
+            if message.from == CLIENT { self.client_lag_ms } else { sender.map_or(0, |host| host.lag_ms) };
+        let due_ms = self.now_ms + lag_ms;
         self.wire.push(Message { due_ms, ..message });
     }
 

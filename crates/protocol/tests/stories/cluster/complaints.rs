@@ -1,0 +1,76 @@
+//! A client on a machine with no member cannot reach some of the members.
+
+use super::rig::CLIENT;
+use super::*;
+use farline_protocol::Time;
+use farline_protocol::client::{ClientEngine, Token};
+
+fn cut_client_from(rig: &mut Rig, nodes: &'static [u16]) {
+    rig.hold(move |message| message.from == CLIENT && nodes.contains(&message.to));
+}
+
+fn begin_reading(rig: &mut Rig, table: Shape) {
+    rig.client.read(Token { serial: 1, tag: 1 }, Time::MAX, &[table.place(0)], None);
+}
+
+#[test]
+fn a_client_complains_of_the_member_that_it_misses_though_the_tables_keep_changing() {
+    let mut rig = Rig::new(5);
+    let table = rig.create(4);
+    cut_client_from(&mut rig, &[3]);
+    rig.begin_adding(table, 0..4);
+    let began_ms = rig.now_ms;
+    while rig.is_active(3) {
+        assert!(rig.now_ms < began_ms + FAILOVER_MS / 2, "it has not complained");
+        rig.begin_creating(4);
+        rig.run(300);
+    }
+}
+
+#[test]
+fn a_client_that_is_polled_seldom_complains_too() {
+    let mut rig = Rig::new(5);
+    let table = rig.create(4);
+    cut_client_from(&mut rig, &[3]);
+    begin_reading(&mut rig, table);
+    rig.client_turn_ms = 300;
+    rig.run_until(FAILOVER_MS, |rig| !rig.is_active(3));
+}
+
+#[test]
+fn a_client_whose_machine_once_had_a_member_complains_too() {
+    let mut rig = Rig::new(6);
+    rig.client = ClientEngine::new(1).on_machine(member(6).machine);
+    rig.client.introduce(rig.configuration.addresses());
+    let table = rig.create(4);
+    rig.ask(Some(6), &Request::Drain);
+    rig.run_until(FAILOVER_MS, |rig| rig.host(6).has_exited);
+    rig.crash(6);
+    rig.add(table);
+    cut_client_from(&mut rig, &[3]);
+    rig.add(table);
+}
+
+#[test]
+fn a_client_that_misses_two_members_has_none_set_aside() {
+    for missed in [&[2, 3], &[1, 4], &[3, 5], &[4, 3]] {
+        let mut rig = Rig::new(5);
+        let table = rig.create(4);
+        cut_client_from(&mut rig, missed);
+        begin_reading(&mut rig, table);
+        rig.run(3000);
+        assert!(rig.delivered.iter().all(|(_, request)| !matches!(request, Request::Unreachable(_))));
+    }
+}
+
+#[test]
+fn a_client_whose_links_are_all_slow_has_no_member_set_aside() {
+    let mut rig = Rig::new(5);
+    let table = rig.create(4);
+    rig.client_lag_ms = 1500;
+    for _ in 0..4 {
+        begin_reading(&mut rig, table);
+        rig.run(5000);
+    }
+    assert!(rig.delivered.iter().all(|(_, request)| !matches!(request, Request::Unreachable(_))));
+}
