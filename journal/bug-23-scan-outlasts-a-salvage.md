@@ -1,6 +1,6 @@
 # Bug 23: a scan that outlasted a salvage took zeros for records
 
-Found by the review of 25be620, in a story. It has not been shown on real processes.
+Found by the review of 25be620, in a story. A tester then showed it on real processes with slow disks, in 3 of 3 runs: a confirmed checkpoint restored zeros. With the fix, that checkpoint failed and said so.
 
 **How it showed.** A member began a scan, as for a checkpoint, and then trailed. The shard's holders crashed and were given up. The member copied the shard
 again from an empty stand-in, and its scan visited those zeros as if they were the records of its state.

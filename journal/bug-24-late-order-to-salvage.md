@@ -1,7 +1,6 @@
 # Bug 24: a late order to salvage put an old map back in the store
 
-Found by the review of 25be620, in a story. It has not been shown on real processes, where it needs an order and the store's response
-to reach a node in the same turn of its loop.
+Found by the review of 25be620, in a story. A tester then showed it on real processes with etcd, in 3 of 3 runs, and in none of 3 with the fix.
 
 **How it showed.** The store went from epoch 3 back to epoch 1, and after the next crash no update committed.
 

@@ -75,10 +75,15 @@ def test_records_that_an_operator_has_given_up_raise_lost_error(cluster, client,
     for node in gone:
         os.kill(node["pid"], signal.SIGKILL)
     os.kill(survivor["pid"], signal.SIGCONT)
+    previews = []
+    wait_until(lambda: previews.append(command("salvage")) or previews[-1].returncode == 0)
+    only_trailing_are_left = json.loads(previews[-1].stdout)["only_trailing_are_left"]
     order = ["salvage", "--confirm-ended", "--give-up", *(node["address"] for node in gone)]
     wait_until(lambda: command(*order).returncode == 0)
     lost = json.loads(command("table", "lost", graph.name).stdout)
     kept = np.setdiff1d(EVERY_ID, lost)
+    assert (len(kept) == 0) == only_trailing_are_left
+    assert only_trailing_are_left or not is_survivor_paused
     assert np.array_equal(client.read(graph, kept), before[kept])
     for call in [
         lambda: client.read(graph, EVERY_ID),

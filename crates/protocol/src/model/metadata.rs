@@ -5,11 +5,16 @@ use crate::model::ids::{BatchNumber, CutNumber, Epoch, Incarnation, JobId, Order
 use crate::model::job::{ScanCommand, StateId};
 use crate::model::limits::{COMBINER_ID, FIRST_TABLE};
 use crate::model::orders::RecentOrders;
+use crate::model::schema::{Schema, Type};
 use crate::model::session_outcome::{RequestOutcome, SessionOutcome};
-use crate::model::table::TableEntry;
+use crate::model::table::{Shape, TableEntry, TableSpec};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
+
+/// After a salvage from members that trail, a table of this name stands for those that they never heard of. Its one
+/// record is lost, so it shows among the losses, and no checkpoint replaces an earlier one until it has been dropped.
+pub const UNKNOWN_TABLES: &str = "unknown-tables-lost-in-salvage";
 
 /// Which tables a snapshot's older versions are kept for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -161,8 +166,8 @@ impl Metadata {
 
     /// What can be said after any number of unknown cuts that followed `known`, unless the counts are used up. Each leaps
     /// further than months of work could take it, so that no snapshot, table or writer is taken for one of that time.
-    pub(crate) fn after_unknown_cuts(&self, known: CutNumber) -> Option<Metadata> {
-        let metadata = Metadata {
+    pub(crate) fn after_unknown_cuts(&self, known: CutNumber, shard_bits: u8) -> Option<Metadata> {
+        let mut metadata = Metadata {
             cut: CutNumber(known.0 + (1 << 44)),
             table_changes: self.table_changes + (1 << 44),
             next_table: TableId(self.next_table.0.checked_add(1 << 26)?),
@@ -172,6 +177,17 @@ impl Metadata {
             pinned: BTreeMap::new(),
             ..self.clone()
         };
+        if self.tables.values().all(|entry| entry.spec.name != UNKNOWN_TABLES) {
+            let schema = Schema::new().plain("unknown", Type::U8);
+            let spec = TableSpec { name: UNKNOWN_TABLES.into(), schema, record_count: 1, nonce: 0 };
+            let shape = Shape {
+                table: TableId(metadata.next_table.0 - 1),
+                record_bytes: 1,
+                shard_bits,
+                record_count: 1,
+            };
+            metadata.tables.insert(shape.table, Arc::new(TableEntry { spec, shape, since: metadata.cut }));
+        }
         (!metadata.next_incarnation.is_combiner()).then_some(metadata)
     }
 

@@ -138,7 +138,9 @@ impl Proposal {
         if are_all_sealed {
             if self.ending.is_none() && !view.knows_last_cut(&chosen) {
                 // Only a salvage gets here. No replica can reach such a cut, so every record is given up.
-                let metadata = replica.metadata().and_then(|old| old.after_unknown_cuts(self.base.map.began));
+                let metadata = replica
+                    .metadata()
+                    .and_then(|old| old.after_unknown_cuts(self.base.map.began, self.base.map.shard_bits()));
                 self.ending = metadata.map(|metadata| (None, metadata));
             } else if self.ending.is_none() {
                 // C2: a cut that anybody has applied is stored on every witness, and one of them is among these.

@@ -2,6 +2,7 @@
 
 use super::*;
 use farline_protocol::client::Done;
+use farline_protocol::model::job::ScanCommand;
 use farline_protocol::model::schema::{NAME_BYTES_MAX, Schema, Type};
 use farline_protocol::model::table::TableSpec;
 use farline_protocol::wire::message::{self, Command};
@@ -97,4 +98,22 @@ fn a_salvage_goes_on_from_members_that_trail_and_serves_nothing_that_may_be_stal
         rig.run_until_calm();
         rig.assert_reads(new, 1);
     }
+}
+
+#[test]
+fn no_checkpoint_is_taken_after_a_salvage_that_may_have_lost_tables_of_which_nobody_knows() {
+    let mut rig = Rig::new(4);
+    rig.freeze(3);
+    rig.run_until(2000, |rig| !rig.is_active(3));
+    rig.create(4);
+    [1, 2, 4].into_iter().for_each(|node| rig.crash(node));
+    rig.thaw(3);
+    rig.run(4000);
+    rig.give_up_the_missing(3);
+    rig.run(1000);
+    let Command::Scan(scan) = super::scans::SCAN else { unreachable!("it scans") };
+    rig.command(Command::Scan(ScanCommand { save: true, ..scan }));
+    assert!(rig.host(3).scans.is_empty());
+    rig.command(Command::Scan(ScanCommand { save: false, job: scan.job.next(), ..scan }));
+    assert_eq!(rig.host(3).scans.len(), 1);
 }
