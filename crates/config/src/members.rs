@@ -4,6 +4,7 @@
 //! for a silent member: the next is asked as well, a moment later. The members are asked round after round,
 //! since one that passed a request to a dead leader never answers it, but answers a copy sent after the election.
 
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
@@ -30,8 +31,8 @@ pub(crate) struct Members {
     endpoints: Vec<String>,
     /// The member to ask next. After a response, it is the one that gave it.
     next: usize,
-    /// The limit for the next request.
-    timeout: Duration,
+    /// The limit for the next request of each kind. A slow disk makes swaps slow, and leaves reads fast.
+    timeouts: BTreeMap<&'static str, Duration>,
 }
 
 /// The first response to a request.
@@ -68,27 +69,27 @@ impl Members {
             .tls_config(tls.ok().flatten().unwrap_or_default())
             .build()
             .into();
-        Self { http, uses_tls, endpoints: endpoints.to_vec(), next: 0, timeout: TIMEOUT }
+        Self { http, uses_tls, endpoints: endpoints.to_vec(), next: 0, timeouts: BTreeMap::new() }
     }
 
     /// Gives up when every member has failed, or time is up.
-    pub(crate) fn ask(&mut self, call: &str, request: Value) -> Result<Answer, Error> {
+    pub(crate) fn ask(&mut self, call: &'static str, request: Value) -> Result<Answer, Error> {
         let uses_tls = self.uses_tls.clone().map_err(Error::Tls)?;
         let scheme = if uses_tls { "https" } else { "http" };
         let (request, (reply_to, replies)) = (Arc::new(request), channel());
         let stagger = ROUND / self.endpoints.len().max(1) as u32;
         let (mut failures, mut in_doubt) = (vec![None; self.endpoints.len()], 0);
-        let (began, timeout) = (Instant::now(), self.timeout);
+        let (began, timeout) = (Instant::now(), self.timeouts.get(call).copied().unwrap_or(TIMEOUT));
         while failures.contains(&None) && began.elapsed() < timeout {
             let url = format!("{scheme}://{}/v3/kv/{call}", self.endpoints[self.next]);
-            self.send_copy(url, Arc::clone(&request), reply_to.clone())?;
+            self.send_copy(url, Arc::clone(&request), timeout, reply_to.clone())?;
             self.next = (self.next + 1) % self.endpoints.len();
             in_doubt += 1;
             let Ok(Reply { member, result }) = replies.recv_timeout(stagger) else { continue };
             match result {
                 Ok(body) => {
                     self.next = member;
-                    self.timeout = (2 * began.elapsed()).clamp(TIMEOUT, TIMEOUT_MAX);
+                    self.timeouts.insert(call, (2 * began.elapsed()).clamp(TIMEOUT, TIMEOUT_MAX));
                     let other_copies = OtherCopies { replies, in_doubt: in_doubt - 1, patience: stagger };
                     return Ok(Answer { body, other_copies });
                 }
@@ -98,7 +99,7 @@ impl Members {
                 }
             }
         }
-        self.timeout = (2 * began.elapsed()).clamp(timeout, TIMEOUT_MAX);
+        self.timeouts.insert(call, (2 * began.elapsed()).clamp(timeout, TIMEOUT_MAX));
         let describe = |(endpoint, failure): (&String, Option<String>)| {
             format!("{endpoint}: {}", failure.unwrap_or_else(|| format!("silent for {timeout:?}")))
         };
@@ -106,8 +107,14 @@ impl Members {
         Err(Error::Etcd(format!("{} ({})", failures.join("; "), tls::hint(uses_tls))))
     }
 
-    fn send_copy(&self, url: String, request: Arc<Value>, reply_to: Sender<Reply>) -> Result<(), Error> {
-        let (http, member, timeout) = (self.http.clone(), self.next, self.timeout);
+    fn send_copy(
+        &self,
+        url: String,
+        request: Arc<Value>,
+        timeout: Duration,
+        reply_to: Sender<Reply>,
+    ) -> Result<(), Error> {
+        let (http, member) = (self.http.clone(), self.next);
         let send = move || {
             let response = http.post(url).config().timeout_global(Some(timeout)).build().send_json(&*request);
             let result = match response.and_then(|mut response| response.body_mut().read_json::<Value>()) {

@@ -282,9 +282,9 @@ fn members_are_asked_only_as_needed_and_a_bounded_number_of_times() {
     assert!((1..10).contains(&times_asked(&silent[0])));
 }
 
-#[test]
-fn an_etcd_that_takes_longer_than_the_first_limit_is_given_more_time() {
-    let (etcd, proxy) = (EtcdServer::start(), TcpListener::bind("127.0.0.1:0").unwrap());
+/// A cluster in `etcd`, whose requests wait for 2.2 s if they have this word in them.
+fn slow_to(word: &'static str, etcd: &EtcdServer) -> ClusterName {
+    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
     let name: ClusterName = format!("etcd://{}/test", proxy.local_addr().unwrap()).parse().unwrap();
     let endpoint = etcd.endpoint.clone();
     thread::spawn(move || {
@@ -292,13 +292,29 @@ fn an_etcd_that_takes_longer_than_the_first_limit_is_given_more_time() {
             let (mut client, request) = take_request(&proxy);
             let Ok(mut upstream) = TcpStream::connect(&endpoint) else { return };
             thread::spawn(move || {
-                thread::sleep(Duration::from_millis(2200));
+                if String::from_utf8_lossy(&request).contains(word) {
+                    thread::sleep(Duration::from_millis(2200));
+                }
                 upstream.write_all(&request).and_then(|()| io::copy(&mut upstream, &mut client))
             });
         }
     });
-    let mut config_store = name.config_store();
+    name
+}
+
+#[test]
+fn an_etcd_that_takes_longer_than_the_first_limit_is_given_more_time() {
+    let etcd = EtcdServer::start();
+    let mut config_store = slow_to("/range", &etcd).config_store();
     assert!((0..3).any(|_| config_store.read().is_ok()));
+
+    // Reads that are fast say nothing about swaps.
+    let mut config_store = slow_to("/txn", &etcd).config_store();
+    let mut swap = || {
+        let version = config_store.read().ok()?.map(|(version, _)| version);
+        config_store.swap(version, b"map").ok()?
+    };
+    assert!((0..6).any(|_| swap().is_some()));
 }
 
 /// Starts a proxy for `etcd` that has `damage` see each request, and then each response.
