@@ -5,8 +5,8 @@ Found by the review of 25be620, whose fresh clone failed `scripts/check`.
 | Test | Cause | What was done |
 |---|---|---|
 | `writers_stop_holding_locks` | The test plants faults in its recording, and used only the first book. On a busy machine that may lack a read of the whole book. | Each fault is planted in the first book that has what it needs. The workload is unchanged, and every fault must still be caught. `faults_are_planted_in_whichever_book_has_what_they_need` keeps a recording that failed. |
-| `full_load_on_two_crowded_cores_gets_no_node_dropped` | It required that the map never changes. The promise is that load removes no member, and a host that takes the cores away does make one late. | The load is unchanged. Every member must be active again afterwards, with the shards that it had, and none may have copied a byte. |
-| `jumps_of_the_wall_clock_change_nothing_even_during_a_failover` | It too required an unchanged map under load. | It still does, across two jumps. If a member merely stepped aside, the load must pass its checks and the jumps are made again, three times at most. A node that used the wall clock would fail all three. |
+| `full_load_on_two_crowded_cores_gets_no_node_dropped` | It required that the map never changes. The promise is that load removes no member, and a host that takes the cores away does make one late. | The load is unchanged, and the map must still stand, unless a real-time thread on the same cores has measured that one was away for 50 ms in all. Even then, every member must be active again afterwards, with the shards that it had, and none may have copied a byte. |
+| `jumps_of_the_wall_clock_change_nothing_even_during_a_failover` | It too required an unchanged map under load. | It still does, with the same measured exception, and it no longer shares the cores with other tests. |
 | Every run of the witness | Its UDP ports were drawn without a look at whether they were free. | They are tried first. |
 
 **What was left alone.**
@@ -14,4 +14,6 @@ Found by the review of 25be620, whose fresh clone failed `scripts/check`.
 - The simulator's tests draw new seeds in every run, and the witness and the property tests new cases. A failure there is a bug in the system.
 - Real waits are held to 2 s and 5 s. A machine that stalls for that long fails those tests, and their limits have not been raised. The review saw that twice in 14 runs, with a third of each core stolen.
 
-**Cost.** The test of two crowded cores no longer notices a healthy member that steps aside and comes back. The stories of the failure detector and the simulator's fixed seeds still count that, on a simulated clock.
+**What was tried first.** The first version let any member step aside on the crowded cores, and made the jumps up to three times. A tester who had not written it found both less strict than the old tests, and proposed the measurement.
+
+**Cost.** On a host that takes the cores away, those two tests do not notice a healthy member that steps aside and comes back.

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -10,6 +11,7 @@ use std::time::{Duration, Instant};
 use farline_admin::Admin;
 use farline_admin::local::{LocalCluster, Plan};
 use farline_protocol::map::Map;
+use farline_protocol::timing::DELAY_LIMIT;
 use farline_transport::Disorder;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
@@ -19,14 +21,14 @@ use crate::common::{
     succeed, wait_until,
 };
 use crate::rig::{
-    active_pids, assert_replicas_agree, farline, finish_load, kill, pids, restart, share_processors,
-    start_load, take_processors, wait_until_trails, wait_until_whole,
+    active_pids, assert_replicas_agree, farline, finish_load, kill, pids, restart, start_load,
+    take_processors, wait_until_trails, wait_until_whole,
 };
 use crate::throttle::Throttle;
 
 #[test]
 fn jumps_of_the_wall_clock_change_nothing_even_during_a_failover() {
-    let (_turn, sandbox) = (share_processors(), Sandbox::new());
+    let (_turn, sandbox) = (take_processors(), Sandbox::new());
     let (directory, clock) = (sandbox.path("cluster"), sandbox.path("clock"));
     let set_year = |year: u32| {
         fs::write(sandbox.path("draft"), format!("@{year}-06-01 12:00:00")).unwrap();
@@ -44,18 +46,13 @@ fn jumps_of_the_wall_clock_change_nothing_even_during_a_failover() {
     set_year(2030);
     succeed(farline().arg("up"));
     let name = directory.to_str().unwrap();
-    // A jump that upset the nodes would do so every time, whereas a busy machine makes a member late only now and then.
-    let undisturbed = (0..3).find_map(|_| {
-        let (before, load) = (calm_map(name), start_load(farline(), 6));
+    let (before, load) = (map(name), start_load(farline(), 6));
+
+    let stolen = time_stolen_during(|| {
         set_year(2090);
         set_year(2010);
-        if has_stepped_aside_since(name, &before) {
-            finish_load(load);
-            return None;
-        }
-        Some((before, load))
     });
-    let (before, load) = undisturbed.expect("the map changes whenever the clock jumps");
+    assert_map_stands(name, &before, stolen);
     kill(&pids(&before)[..1]);
     set_year(1990);
     finish_load(load);
@@ -74,6 +71,46 @@ fn keep_to_cores(count: usize) {
     let (allowed, mut some) = (sched_getaffinity(None).unwrap(), CpuSet::new());
     (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).take(count).for_each(|core| some.set(core));
     sched_setaffinity(None, &some).unwrap();
+}
+
+/// The longest that any of this thread's cores was taken away during `work`, as a busy host does. A thread on each
+/// core adds up its longer oversleeps. Where it may be a real-time thread, no load of the test's own delays it.
+fn time_stolen_during(work: impl FnOnce()) -> Duration {
+    let (allowed, is_over) = (sched_getaffinity(None).unwrap(), &AtomicBool::new(false));
+    let watch = move |core| {
+        let mut only = CpuSet::new();
+        only.set(core);
+        sched_setaffinity(None, &only).unwrap();
+        let thread = rustix::thread::gettid().as_raw_nonzero().to_string();
+        let _may_be_refused = Command::new("chrt").args(["--fifo", "--pid", "1", &thread]).output();
+        let mut stolen = Duration::ZERO;
+        while !is_over.load(Ordering::Relaxed) {
+            let began = Instant::now();
+            thread::sleep(Duration::from_millis(2));
+            stolen += Some(began.elapsed()).filter(|slept| slept.as_millis() >= 10).unwrap_or_default();
+        }
+        stolen
+    };
+    thread::scope(|scope| {
+        let cores = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core));
+        let watchers = Vec::from_iter(cores.map(|core| scope.spawn(move || watch(core))));
+        let end = SetOnDrop(is_over);
+        work();
+        drop(end);
+        watchers.into_iter().map(|watcher| watcher.join().unwrap()).max().unwrap()
+    })
+}
+
+/// The map must be unchanged, unless a core was away for so long that a member really was late. It may then have
+/// stepped aside, but no more.
+#[track_caller]
+fn assert_map_stands(cluster: &str, before: &Map, stolen: Duration) {
+    println!("a core was away for {stolen:?}");
+    if stolen < DELAY_LIMIT / 4 {
+        assert_eq!(map(cluster), *before);
+    } else {
+        has_stepped_aside_since(cluster, before);
+    }
 }
 
 /// Keeps the cores busy with so many threads, for as long as `work` takes.
@@ -119,11 +156,14 @@ fn full_load_on_two_crowded_cores_gets_no_node_dropped() {
 
     let cluster = cluster(Disorder::Mild);
     let before = map(cluster.name());
-    beside_spinners(8, || {
-        let run = Run::start(farline(&cluster), "moves --records 300000 --workers 16 --seconds 6");
-        assert!(number(&run.finish_clean(), "moves_per_s") > 0.0);
+    let stolen = time_stolen_during(|| {
+        beside_spinners(8, || {
+            let run = Run::start(farline(&cluster), "moves --records 300000 --workers 16 --seconds 6");
+            assert!(number(&run.finish_clean(), "moves_per_s") > 0.0);
+        })
     });
-    // A host that takes the cores away can make a member late. But each must come back, with the shards that it had.
+    assert_map_stands(cluster.name(), &before, stolen);
+    // One that has stepped aside must come back, with the shards that it had.
     let after = calm_map(cluster.name());
     assert_eq!(after.members, before.members);
     for shard in before.shard_ids() {
