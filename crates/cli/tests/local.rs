@@ -144,9 +144,10 @@ fn a_copy_of_a_directory_is_not_the_running_cluster() {
 fn the_owner_of_a_cluster_that_is_gone_leaves_its_successor_alone() {
     let sandbox = Sandbox::new();
     let plan = Plan { nodes: 3, ..Plan::default() };
-    let first = LocalCluster::start(Path::new(FARLINE), &sandbox.path("lab"), plan).unwrap();
+    let mut first = LocalCluster::start(Path::new(FARLINE), &sandbox.path("lab"), plan).unwrap();
     succeed(&mut sandbox.farline("down --cluster lab"));
     succeed(&mut sandbox.farline("up --cluster lab --nodes 3"));
+    assert!(first.add_node().is_err());
     drop(first);
     assert_serves(sandbox.path("lab").to_str().unwrap());
 }

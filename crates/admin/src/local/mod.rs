@@ -165,6 +165,8 @@ impl LocalCluster {
         let Plan { nodes, disorder, memory_bytes, history_bytes, log_bytes } = self.plan;
         let memory_bytes = memory_bytes
             .unwrap_or_else(|| machine::memory_for_tables_bytes(&Settings::default(), nodes as u64));
+        let is_own = self.reaper.is_none() || self.directory.identity() == self.identity;
+        ensure!(is_own, "the cluster at {} has been taken down", self.name);
         let (number, log) = self.directory.create_log()?;
         let child = Command::new(&self.program)
             .args(["node", "--detach", "--cluster", &self.name])

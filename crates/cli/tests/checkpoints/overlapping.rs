@@ -10,7 +10,7 @@ use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::{self, ScanCommand};
 use farline_protocol::wire::message::{Command, Request, Response};
 
-use crate::common::{SetOnDrop, fail, json, succeed, wait_until};
+use crate::common::{SetOnDrop, fail, json, stop, succeed, wait_until};
 use crate::lab::{Lab, create_tables, interrupt};
 
 fn forced() -> Restore {
@@ -28,13 +28,8 @@ fn once_checked(step: impl FnOnce()) -> impl FnMut(Progress) {
     }
 }
 
-#[test]
-fn the_cut_itself_refuses_to_save_half_a_restore() {
-    let lab = Lab::new(3);
-    let first = lab.full_checkpoint();
-    interrupt("loading", |observe| restore(&lab.name(), &forced(), observe));
-
-    // The order of a checkpoint that found the tables fit a moment ago.
+/// Gives the order of a checkpoint that found all well a moment ago, and returns how that ends on the sequencer.
+fn save_without_looking(lab: &Lab) -> Result<(), String> {
     let (mut client, job, mut outcome) = (lab.client(), JobId(7), None);
     client.command(Command::Scan(ScanCommand { job, save: true, unix_milliseconds: 1 })).unwrap();
     let map = client.description().map.clone();
@@ -46,7 +41,16 @@ fn the_cut_itself_refuses_to_save_half_a_restore() {
         }
         outcome.is_some()
     });
-    assert!(outcome.unwrap().is_err_and(|reason| reason.contains("unfinished restore")));
+    outcome.unwrap()
+}
+
+#[test]
+fn the_cut_itself_refuses_to_save_half_a_restore() {
+    let lab = Lab::new(3);
+    let first = lab.full_checkpoint();
+    interrupt("loading", |observe| restore(&lab.name(), &forced(), observe));
+
+    assert!(save_without_looking(&lab).is_err_and(|reason| reason.contains("unfinished restore")));
     (0..3).for_each(|node| assert_eq!(lab.folders(node), [first.as_str()]));
 }
 
@@ -142,4 +146,29 @@ fn a_checkpoint_whose_folders_another_has_removed_is_marked_nowhere() {
     let restored = json(&mut lab.farline("restore --force"));
     assert_eq!(restored["checkpoint"], overtaken.as_ref().map_or(first.as_str(), |it| &it.name));
     assert!(overtaken.is_ok() || lab.contents() == before);
+}
+
+#[test]
+fn a_node_that_begins_to_save_leaves_the_folder_that_another_checkpoint_is_about_to_mark() {
+    let (lab, mut has_struck) = (Lab::new(3), false);
+    let overtake = |progress: Progress| {
+        if progress.stage == "confirming" && !std::mem::replace(&mut has_struck, true) {
+            save_without_looking(&lab).unwrap();
+        }
+    };
+    lab.client().checkpoint(overtake).unwrap();
+}
+
+#[test]
+fn of_two_checkpoints_with_the_same_cut_only_the_later_removes_the_other() {
+    let (lab, mut has_struck) = (Lab::new(3), false);
+    stop(crate::trailing::member(&lab, 2).pid);
+    wait_until("no cuts are made", || !lab.map().makes_cuts());
+    let overtake = |progress: Progress| {
+        if progress.stage == "tidying" && !std::mem::replace(&mut has_struck, true) {
+            interrupt("tidying", |observe| lab.client().checkpoint(observe));
+        }
+    };
+    let first = lab.client().checkpoint(overtake).unwrap().name;
+    assert!(lab.folders(0).iter().any(|name| *name != first), "the later one is gone");
 }
