@@ -103,7 +103,13 @@ pub fn await_newcomers(client: &mut Client, is_new: bool) -> Result<Vec<SocketAd
 }
 
 fn probe(map: &Map) -> Request {
-    Request::Probe(Probe { map: (map.cluster, map.epoch), is_witness: false, floors: None, obstacle: None })
+    Request::Probe(Probe {
+        map: (map.cluster, map.epoch),
+        is_witness: false,
+        floors: None,
+        obstacle: None,
+        stall: None,
+    })
 }
 
 fn why_not_serving(client: &mut Client, wait: Duration) -> Result<Option<String>> {

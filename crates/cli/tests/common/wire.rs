@@ -32,7 +32,13 @@ impl Wire {
 
     /// How far `node` is with the replicas that it copies or follows.
     pub fn inventory(&mut self, node: SocketAddr, map: &Map) -> Inventory {
-        let probe = Probe { map: (map.cluster, map.epoch), is_witness: false, floors: None, obstacle: None };
+        let probe = Probe {
+            map: (map.cluster, map.epoch),
+            is_witness: false,
+            floors: None,
+            obstacle: None,
+            stall: None,
+        };
         let Response::Status(status) = self.ask(node, &Request::Probe(probe)) else { panic!() };
         status.inventory
     }

@@ -73,6 +73,8 @@ fn ailment(age: Duration, Report { activity, .. }: &Report) -> Option<String> {
         Some(obstacle.clone())
     } else if let Some(cause) = &activity.trailing {
         Some(format!("the node trails: {cause}"))
+    } else if let Some(stall) = &activity.stall {
+        Some(format!("updates wait, since {stall}"))
     } else if activity.epoch.is_none() {
         Some("the node is waiting for a map that includes it".into())
     } else if !activity.takes_updates {

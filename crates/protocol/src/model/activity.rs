@@ -16,6 +16,8 @@ pub struct Activity {
     pub trailing: Option<String>,
     /// Why no map can follow the last one, if none can.
     pub obstacle: Option<String>,
+    /// Why no update can commit under that map, if a member that watches the others knows that none can.
+    pub stall: Option<String>,
     /// Whether its map has machines enough for updates.
     pub takes_updates: bool,
     /// How many shards of its map have fewer than three complete replicas.

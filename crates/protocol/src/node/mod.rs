@@ -111,6 +111,7 @@ impl Node {
         Activity {
             uptime_seconds: now.as_secs_f64(),
             obstacle: self.reconfig.obstacle(),
+            stall: self.reconfig.stall(),
             observations: self.reconfig.observations(&self.replica),
             totals: totals.clone(),
             hottest: list(hottest),

@@ -278,6 +278,8 @@ pub struct Probe {
     pub floors: Option<Floors>,
     /// Why no map can follow, if none can.
     pub obstacle: Option<String>,
+    /// Why no update can commit, if the monitor knows that none can.
+    pub stall: Option<String>,
 }
 
 /// How a node is.

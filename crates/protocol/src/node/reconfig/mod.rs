@@ -8,6 +8,7 @@
 mod bootstrap;
 mod proposal;
 mod selection;
+mod stall;
 mod store;
 
 use crate::Time;
@@ -24,6 +25,7 @@ use bootstrap::Bootstrap;
 use farline_verbs::{Fault, Outbox};
 use proposal::{Proposal, Stage, announce};
 use selection::View;
+use stall::Stall;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -52,6 +54,7 @@ pub struct Reconfiguration {
     wanting_since: Option<Time>,
     /// Why no map can follow this one, as this node or a witness has found.
     obstacle: Option<String>,
+    stall: Stall,
     /// When a witness last probed this node, by the clock that skips its own pauses.
     probed_at: Time,
     /// The count of changes to tables when the map opened.
@@ -74,6 +77,7 @@ impl Reconfiguration {
             is_proposing: false,
             wanting_since: None,
             obstacle: None,
+            stall: Stall::default(),
             probed_at: Time::ZERO,
             table_changes: 0,
             next_tick: Time::ZERO,
@@ -84,6 +88,10 @@ impl Reconfiguration {
 
     pub fn obstacle(&self) -> Option<String> {
         self.obstacle.clone()
+    }
+
+    pub fn stall(&self) -> Option<String> {
+        self.stall.reason()
     }
 
     pub fn config_store_holds(&mut self, configuration: Option<Configuration>) {
@@ -127,6 +135,9 @@ impl Reconfiguration {
             self.probed_at = shared.clock.now;
             if !self.is_monitor {
                 self.obstacle = probe.obstacle;
+            }
+            if let Some(reason) = probe.stall {
+                self.stall.note(shared.clock.now, reason);
             }
             if let Some(floors) = &probe.floors {
                 replica.trim(floors);
@@ -210,6 +221,7 @@ impl Reconfiguration {
         self.end_proposal();
         self.wanting_since = None;
         self.obstacle = None;
+        self.stall.end();
         self.probed_at = shared.clock.now;
         self.next_application = Time::ZERO;
         Ok(())
@@ -231,6 +243,11 @@ impl Reconfiguration {
             if is_reached {
                 self.learn(shared, replica, outbox, intent)?;
             }
+            if !is_reached {
+                self.stall.note_store_trouble("the configuration store cannot be used");
+            } else if self.store.known.map().map(|map| map.epoch) < replica.map().map(|map| map.epoch) {
+                self.stall.note_store_trouble("the configuration store has lost the last map");
+            }
             self.next_tick = Time::ZERO;
         }
         if self.exit_at.is_some_and(|moment| shared.is_due(moment)) {
@@ -240,6 +257,7 @@ impl Reconfiguration {
             self.next_tick = shared.now + TICK;
             shared.is_due(self.next_tick);
             self.tick(shared, replica, outbox);
+            self.stall.tick(shared.clock.now);
             self.has_news = true;
         }
         if std::mem::take(&mut self.has_news) {
@@ -328,13 +346,21 @@ impl Reconfiguration {
                 let heard: Vec<_> = view.statuses.iter().map(Option::is_some).collect();
                 Some(view.survey(&heard).floors(sequencer.closed_in_epoch()?))
             });
+            let stall =
+                self.stall.find(&view, shared.me.id).or_else(|| replica.sequencer()?.stall(shared.now));
+            stall.iter().for_each(|reason| self.stall.note(now, reason.clone()));
             let uninformed = detector
                 .nodes
                 .iter_mut()
                 .filter_map(|it| std::mem::take(&mut it.needs_news).then_some(it.member.address));
             announce(outbox, &opened, uninformed);
-            let probe =
-                Probe { map: (map.cluster, map.epoch), is_witness, floors, obstacle: self.obstacle.clone() };
+            let probe = Probe {
+                map: (map.cluster, map.epoch),
+                is_witness,
+                floors,
+                obstacle: self.obstacle.clone(),
+                stall,
+            };
             detector.probe(shared, outbox, probe);
         }
         if self.is_monitor {

@@ -21,7 +21,7 @@ use crate::model::ids::{CutNumber, Epoch, Incarnation, MemberIndex, WriterId};
 use crate::model::limits::COMBINER_ID;
 use crate::model::metadata::{Cut, Event, Metadata, Pin};
 use crate::node::context::{Role, RpcId, Shared, purpose};
-use crate::timing::{CUT_TIME_MAX, RETRY_INTERVAL};
+use crate::timing::{CUT_TIME_MAX, RETRY_INTERVAL, SILENCE_LIMIT};
 use crate::wire::inbox::Session;
 use crate::wire::layout::{self, OUTCOMES, OUTCOMES_BYTES, control};
 use crate::wire::message::{self, ClientMetadata, Command, CutMessage, Fence, Request, Response};
@@ -199,6 +199,12 @@ impl Sequencer {
     /// The last cut that has closed, if that is of this epoch. Every serving replica has applied it.
     pub fn closed_in_epoch(&self) -> Option<CutNumber> {
         self.closed
+    }
+
+    /// Why updates wait, if a cut has been open for longer than any should.
+    pub fn stall(&self, now: Time) -> Option<String> {
+        let open = self.open.as_ref().filter(|open| now > open.made + SILENCE_LIMIT)?;
+        Some(format!("cut {} has not been applied by every active member", open.cut.number))
     }
 
     /// Says whether some member's log is full. Dropping any of it could lose updates, so they wait instead.

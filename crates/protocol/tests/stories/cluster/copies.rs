@@ -52,7 +52,13 @@ fn a_follower_whose_log_is_gone_copies_again_but_never_while_it_is_sealed() {
         rig.add(table);
         let (cluster, epoch) = (rig.map().cluster, rig.map().epoch);
         let probe = |floors| {
-            Request::Probe(Probe { map: (cluster, epoch), is_witness: true, floors, obstacle: None })
+            Request::Probe(Probe {
+                map: (cluster, epoch),
+                is_witness: true,
+                floors,
+                obstacle: None,
+                stall: None,
+            })
         };
         let closed = rig.host(1).node.latest_cut().expect("it is a member");
         for node in [1, 2, 4] {

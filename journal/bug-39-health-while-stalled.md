@@ -1,0 +1,15 @@
+# Bug 39: `/health` was 200 on every node while nothing committed
+
+Found by the review of 25be620.
+
+**How it showed.** etcd was down, out of quota or back from older data, and one node died. No failover could happen, yet every live node said that it served, and none logged why.
+
+**Cause.** Health went by the node's own place in the map, which had not changed. A member with no cuts to apply cannot tell a stall from a quiet time.
+
+**Fix.** The members that watch the others say when no cut can close: an active member is silent, a change of map is half done, a log is full, or a cut has been open for 1 s. They add what they have found wrong with the configuration store.
+Their probes carry that to every member, whose `/health` is then 503 with the reason, and whose log says it after 2 s. It is kept apart from an obstacle, which turns clients away and allows a salvage.
+To go by the wish for a new map was rejected, since a node that wants to join while etcd is down stops nothing.
+
+**Test.** `crates/cli/tests/operating/stalls.rs`.
+
+**Cost.** A probe and a report have a new field, so the protocol has a new version. `/health` turns to 503 about 1 s after a member has fallen silent, and not at once.
