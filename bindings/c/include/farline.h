@@ -365,7 +365,7 @@ FarlineError farline_counters(const struct FarlineClient *client, struct Farline
 void farline_json_free(char *json);
 
 // Asks the cluster how it is. The `state` of each node is "active" or "trailing". The `cause` of one that trails
-// is "late", "behind", "lost" or "drained", and that of the others is null.
+// is "late", "behind", "lost", "draining" or "drained", and that of the others is null.
 FarlineError farline_status(const struct FarlineClient *client,
                             char **json);
 

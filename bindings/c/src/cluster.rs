@@ -54,7 +54,7 @@ pub unsafe extern "C" fn farline_json_free(json: *mut c_char) {
 }
 
 /// Asks the cluster how it is. The `state` of each node is "active" or "trailing". The `cause` of one that trails
-/// is "late", "behind", "lost" or "drained", and that of the others is null.
+/// is "late", "behind", "lost", "draining" or "drained", and that of the others is null.
 #[unsafe(no_mangle)]
 pub extern "C" fn farline_status(
     client: Option<&FarlineClient>,

@@ -45,7 +45,7 @@ pub struct NodeStatus {
     pub machine: String,
     /// `"active"`, or `"trailing"` if nobody waits for it.
     pub state: &'static str,
-    /// Why it trails, if it does: it is `"late"`, `"behind"`, `"lost"` or `"drained"`.
+    /// Why it trails, if it does: it is `"late"`, `"behind"`, `"lost"`, `"draining"` or `"drained"`.
     pub cause: Option<&'static str>,
     /// If it trails: how many cuts it has yet to replay, as the sequencer sees it.
     pub cuts_behind: u64,

@@ -4,7 +4,8 @@ use std::net::SocketAddr;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
+use farline::Error;
 use farline::rpc::Rpc;
 use farline_admin::Admin;
 use farline_workers::println;
@@ -33,15 +34,16 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let bar = progress::bar("{pos}/{len} shards").with_message("draining");
     let (mut most_shards, mut last_busy) = (0, Instant::now());
     loop {
-        let status = client.status()?;
+        let status = client.status().map_err(Error::into_partial)?;
         let Some(node) = status.nodes.iter().find(|node| node.address == address) else {
             bar.finish_and_clear();
             println!("{address} has left the cluster, which has {} nodes", status.nodes.len());
             let short = client.description().map.short_shards();
-            ensure!(
-                short == 0,
-                "a node was lost meanwhile: {short} shards have fewer than three complete replicas"
-            );
+            if short > 0 {
+                bail!(Error::Partial(format!(
+                    "a node was lost meanwhile: {short} shards have fewer than three complete replicas"
+                )));
+            }
             return Ok(());
         };
         most_shards = most_shards.max(node.shards as u64);
@@ -50,12 +52,13 @@ pub fn run(arguments: Arguments) -> Result<()> {
         if status.rebuilding {
             last_busy = Instant::now();
         }
-        ensure!(
-            last_busy.elapsed() < IDLE_LIMIT,
-            "{address} still holds {} shards, and none is moving: the other nodes may trail, or have no room. \
-             It goes on draining once they can take its shards",
-            node.shards
-        );
+        if last_busy.elapsed() > IDLE_LIMIT {
+            bail!(Error::Partial(format!(
+                "{address} still holds {} shards, and none is moving: the other nodes may trail, or have no room. \
+                 It goes on draining once they can take its shards",
+                node.shards
+            )));
+        }
         thread::sleep(LOOK_INTERVAL);
     }
 }

@@ -50,6 +50,7 @@ const FINGERPRINTS: &[&str] = &[
     "96cd0b61a14c131c",
     "a65570d12314c5b5",
     "b39ceb0000d9cecd",
+    "bf3517e6ab451fc9",
 ];
 
 #[test]

@@ -13,7 +13,7 @@ class NodeStatus(TypedDict):
     address: str
     machine: str
     state: Literal["active", "trailing"]
-    cause: Literal["late", "behind", "lost", "drained"] | None
+    cause: Literal["late", "behind", "lost", "draining", "drained"] | None
     cuts_behind: int
     response_ms: float
     answering: bool

@@ -41,13 +41,15 @@ pub enum Cause {
     Behind,
     /// It refuses connections, or has been silent for long. Its shards are being copied elsewhere.
     Lost,
-    /// It has been asked to leave, and does so once nobody needs its shards or its log.
+    /// It has handed its shards over, and leaves once nobody needs its log.
     Drained,
+    /// It was set aside while it was handing its shards over, and still has some. They are being copied elsewhere.
+    Draining,
 }
 
 impl Cause {
     /// All of them.
-    pub const ALL: [Cause; 4] = [Cause::Late, Cause::Behind, Cause::Lost, Cause::Drained];
+    pub const ALL: [Cause; 5] = [Cause::Late, Cause::Behind, Cause::Lost, Cause::Drained, Cause::Draining];
 
     /// What logs, metrics and `farline status` call it.
     pub fn name(self) -> &'static str {
@@ -56,6 +58,7 @@ impl Cause {
             Cause::Behind => "behind",
             Cause::Lost => "lost",
             Cause::Drained => "drained",
+            Cause::Draining => "draining",
         }
     }
 }

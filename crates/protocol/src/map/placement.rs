@@ -130,8 +130,15 @@ impl Succession<'_> {
                 }
                 others.stranded().next().is_some()
             };
+            let is_drained = map.is_drained(member);
+            if let Some(trailing) = &mut map.standings[member.index()].trailing
+                && trailing.cause == Cause::Draining
+                && is_drained
+            {
+                trailing.cause = Cause::Drained;
+            }
             match map.standings[member.index()].trailing {
-                None if map.is_drained(member) && !is_needed() => {
+                None if is_drained && !is_needed() => {
                     map.standings[member.index()].trailing = Some(self.trailing(Cause::Drained));
                 }
                 Some(_) if map.can_let_go(member, self.floor) => map.remove(member),
@@ -183,6 +190,11 @@ impl Map {
             placement.holders.iter().copied().chain(placement.replicas()).any(|it| it == member)
         };
         self.members[member.index()].draining && !self.shards.iter().any(has_part)
+    }
+
+    /// Whether a member that is being replaced has a shard for which no other has been found.
+    pub(crate) fn is_irreplaceable(&self, member: MemberIndex) -> bool {
+        self.shards_of(member).any(|shard| self.machines_of(self.staying(shard)) < COPIES)
     }
 
     /// Whether a member is being replaced and has nothing left that anybody needs, given that no log is needed up to `floor`.

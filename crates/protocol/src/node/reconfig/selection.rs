@@ -93,9 +93,14 @@ impl<'a> View<'a> {
         let is_level = status.sealed > self.map().epoch
             || self.standing(node).and_then(|it| it.trailing).is_some_and(|it| it.cause == Cause::Lost)
             || status.inventory.copies.iter().all(|copy| copy.is_caught_up || copy.base != Base::Complete);
+        // One that is to leave comes back only while its shards have nowhere to go.
+        let is_of_use = || {
+            !member.draining
+                || (self.standing(node).is_some() && self.map().is_irreplaceable(MemberIndex(node as u16)))
+        };
         match verdict {
             Verdict::Prompt
-                if is_level && !member.draining && self.detector.has_served_probation(self.now, node) =>
+                if is_level && is_of_use() && self.detector.has_served_probation(self.now, node) =>
             {
                 Fitness::Wanted
             }
@@ -281,9 +286,13 @@ impl<'a> View<'a> {
 
     /// Why a member that is not chosen should trail.
     fn cause(&self, node: usize, hopeless: Option<usize>) -> Cause {
+        let is_draining = self.detector.nodes[node].member.draining;
         match self.map().cause(MemberIndex(node as u16)) {
             _ if self.detector.nodes[node].is_lost => Cause::Lost,
-            _ if self.detector.nodes[node].member.draining => Cause::Drained,
+            _ if is_draining && self.map().shards_of(MemberIndex(node as u16)).next().is_none() => {
+                Cause::Drained
+            }
+            _ if is_draining => Cause::Draining,
             Some(Cause::Late) if hopeless == Some(node) => Cause::Behind,
             cause => cause.unwrap_or(Cause::Late),
         }
@@ -338,6 +347,14 @@ impl<'a> View<'a> {
                 .is_some_and(|it| it.inventory.copies.iter().all(|copy| copy.is_caught_up))
         };
         let can_step_aside = |member: MemberIndex| map.is_drained(member) && self.floor >= map.began;
+        let waits_for_room = || {
+            let is_to_go = |member: MemberIndex| {
+                map.members[member.index()].draining
+                    || map.cause(member).is_some_and(|cause| cause != Cause::Late)
+            };
+            !map.is_rebuilding()
+                && map.indexes().any(|member| is_to_go(member) && map.shards_of(member).next().is_some())
+        };
         let described = |node: usize| &self.detector.nodes[node].member;
         let reasons: [(&dyn Fn() -> bool, _); 11] = [
             (&|| any_member(&|node| self.is_active(node) && !chosen[node]), "members are late or gone"),
@@ -369,7 +386,7 @@ impl<'a> View<'a> {
             ),
             (&|| map.active().any(can_step_aside), "a node has been drained"),
             (
-                &|| tables_have_changed && map.makes_cuts() && !map.takes_updates(),
+                &|| tables_have_changed && map.makes_cuts() && (!map.takes_updates() || waits_for_room()),
                 "there may be room for more replicas",
             ),
         ];

@@ -139,9 +139,16 @@ impl Rig {
 
     /// Starts a new process at this number's address.
     pub fn start(&mut self, number: u16) {
+        self.start_as(number, |_| {});
+    }
+
+    /// The same, for one that describes itself otherwise than the rest.
+    pub fn start_as(&mut self, number: u16, change: impl FnOnce(&mut Member)) {
         let (id, memory) = (NodeId(1000 * self.now_ms + u64::from(number)), Memory::default());
+        let mut me = Member { id, ..member(number) };
+        change(&mut me);
         let host = Host {
-            node: Node::new(Member { id, ..member(number) }, self.settings.clone(), memory.clone()),
+            node: Node::new(me, self.settings.clone(), memory.clone()),
             memory,
             id,
             is_frozen: false,
