@@ -13,6 +13,9 @@ use std::time::{Duration, Instant};
 
 /// How long a node that is needed, or that the map calls active, may leave all requests unanswered.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// How long a job may go without progress, at least and at most. Between those it is twice the client's timeout.
+const STANDSTILL_MIN: Duration = Duration::from_secs(10);
+const STANDSTILL_MAX: Duration = Duration::from_secs(60);
 const PAUSE_MAX: Duration = Duration::from_millis(200);
 
 /// How far a checkpoint, a verification or a restore has come.
@@ -48,6 +51,8 @@ struct Followed {
     /// Until the node is known to have started it.
     job: Option<Job>,
     heard: Instant,
+    /// When its job last made progress.
+    moved: Instant,
     /// Why the last request had no response, if it had none.
     silence: Option<String>,
     done_bytes: u64,
@@ -68,7 +73,7 @@ pub(crate) fn run_jobs(
 
 /// Waits for a job on each of these nodes, where `None` is one that should have been started already.
 ///
-/// It waits for every node that answers. It stops waiting for the silent ones once the cluster has, if the others'
+/// It waits for every node that answers and makes progress. It stops waiting for the silent ones once the cluster has, if the others'
 /// results are enough. It fails as soon as the job does on an active member, since nothing else would draw
 /// attention to that machine's disk.
 pub(crate) fn follow_jobs(
@@ -83,12 +88,14 @@ pub(crate) fn follow_jobs(
         address,
         job,
         heard: Instant::now(),
+        moved: Instant::now(),
         silence: None,
         done_bytes: 0,
         total_bytes: 0,
     };
     let (mut busy, mut pause): (Vec<_>, _) = (jobs.map(follow).collect(), Duration::from_millis(2));
     let (mut results, mut finished_bytes) = (Results::default(), 0);
+    let standstill = client.timeout().saturating_mul(2).clamp(STANDSTILL_MIN, STANDSTILL_MAX);
     let describe = |address, reason: &str| format!("{stage} failed on node {address}: {reason}");
     loop {
         let sum = |bytes: fn(&Followed) -> u64| finished_bytes + busy.iter().map(bytes).sum::<u64>();
@@ -112,7 +119,26 @@ pub(crate) fn follow_jobs(
             match response {
                 Ok(Response::Job(job::Progress::Running { done_bytes, total_bytes })) => {
                     let heard = Instant::now();
-                    busy.push(Followed { job: None, heard, silence: None, done_bytes, total_bytes, ..node });
+                    if (done_bytes, total_bytes) != (node.done_bytes, node.total_bytes)
+                        || node.silence.is_some()
+                    {
+                        node.moved = heard;
+                    }
+                    if heard - node.moved > standstill {
+                        let reason = format!(
+                            "it has made no progress for {standstill:?}, so its disk may have stopped"
+                        );
+                        failures.push((node.address, reason));
+                    } else {
+                        busy.push(Followed {
+                            job: None,
+                            heard,
+                            silence: None,
+                            done_bytes,
+                            total_bytes,
+                            ..node
+                        });
+                    }
                 }
                 Ok(Response::Job(job::Progress::Over(Ok(result)))) => {
                     results.finished.push((node.address, result));

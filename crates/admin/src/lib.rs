@@ -50,7 +50,8 @@ pub trait Admin {
     /// It returns when the serving replicas have synced it, and goes on without members that trail or fail. See
     /// [`Checkpoint::copies`]: it removes only those earlier checkpoints that have no more copies than it has.
     /// It fails if no replica of some shard has saved it, an active member's disk is full or too slow, or replicas
-    /// differ; the checkpoint before is then as good as it was. It has no deadline while the nodes answer.
+    /// differ; the checkpoint before is then as good as it was. It has no deadline while the nodes make progress. One
+    /// that has made none for twice the client's timeout, but from 10 to 60 s, counts as too slow.
     fn checkpoint(&mut self, observe: impl FnMut(Progress)) -> Result<Checkpoint>;
 
     /// Compares the records and stamps of the serving replicas at one committed state, while updates go

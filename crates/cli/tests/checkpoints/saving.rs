@@ -1,7 +1,10 @@
 //! What a checkpoint holds, and that one that fails leaves the one before.
 
 use std::fs;
+use std::process::Command;
 use std::sync::atomic::Ordering::SeqCst;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use farline::Error;
 use farline_admin::{Admin, Progress};
@@ -135,4 +138,21 @@ fn neither_down_nor_a_cluster_that_was_not_restored_removes_a_checkpoint_unasked
 
     succeed(&mut lab.farline("down --discard-checkpoints"));
     lab.sandbox.assert_empty();
+}
+
+#[test]
+fn a_disk_that_stops_answering_fails_the_checkpoint() {
+    let lab = Lab::new(3);
+    // To open a pipe that nobody writes to takes for ever.
+    let manifest = lab.file(1, &lab.full_checkpoint(), "manifest");
+    fs::remove_file(&manifest).unwrap();
+    succeed(Command::new("mkfifo").arg(manifest));
+    let mut client = lab.client();
+    client.set_timeout(Duration::from_secs(5));
+    let (started, address) = (Instant::now(), crate::trailing::member(&lab, 1).address.to_string());
+    let checkpoint = thread::spawn(move || client.checkpoint(|_| {}));
+    wait_until("it has ended", || checkpoint.is_finished());
+    let error = checkpoint.join().unwrap().unwrap_err().to_string();
+    assert!(error.contains("no progress") && error.contains(&address), "{error}");
+    assert!(started.elapsed() >= Duration::from_secs(10));
 }
