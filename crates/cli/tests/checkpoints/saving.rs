@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use farline::Error;
+use farline::{Error, Schema, Type};
 use farline_admin::{Admin, Progress};
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 
@@ -155,4 +155,13 @@ fn a_disk_that_stops_answering_fails_the_checkpoint() {
     let error = checkpoint.join().unwrap().unwrap_err().to_string();
     assert!(error.contains("no progress") && error.contains(&address), "{error}");
     assert!(started.elapsed() >= Duration::from_secs(10));
+}
+
+#[test]
+fn many_small_tables_do_not_break_a_large_one_into_small_blocks() {
+    let lab = Lab::new(3);
+    let (mut client, schema) = (lab.client(), Schema::new().plain("value", Type::U8));
+    (0..200).for_each(|index| _ = client.create_table(&format!("small-{index}"), &schema, 1).unwrap());
+    let manifest_bytes = fs::metadata(lab.file(0, &lab.full_checkpoint(), "manifest")).unwrap().len();
+    assert!(manifest_bytes < 20_000, "the manifest takes {manifest_bytes} bytes");
 }

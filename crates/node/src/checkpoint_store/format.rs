@@ -15,7 +15,7 @@ use farline_protocol::model::ids::ShardId;
 use farline_protocol::model::job::{Contents, StateId};
 use serde::{Deserialize, Serialize};
 use std::fs::File;
-use std::io::Read;
+use std::io::{self, Read, Seek};
 use std::path::Path;
 
 pub const RECORDS: &str = "records";
@@ -30,8 +30,8 @@ pub const BLOCK_BYTES_MAX: usize = 1 << 20;
 const FORMAT: u32 = 1;
 /// In every format, a manifest's first line is this and the format's number.
 const HEADING: &str = "farline checkpoint ";
-/// Enough for terabytes of records.
-const MANIFEST_BYTES_MAX: u64 = 256 << 20;
+/// Enough for terabytes of records as a rule. A longer file must match its checksum before it is given any memory.
+const UNCHECKED_BYTES_MAX: u64 = 256 << 20;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Block {
@@ -66,6 +66,19 @@ fn seal(body: &[u8]) -> Vec<u8> {
     bytes
 }
 
+/// How much of a manifest to read: all of it, unless it is longer than `limit` and damaged.
+fn trusted_bytes(mut file: &File, limit: u64) -> io::Result<u64> {
+    let length = file.metadata()?.len();
+    if length <= limit {
+        return Ok(limit);
+    }
+    let (mut hasher, mut hash) = (blake3::Hasher::new(), [0; blake3::OUT_LEN]);
+    hasher.update_reader(file.take(length - hash.len() as u64))?;
+    file.read_exact(&mut hash)?;
+    file.rewind()?;
+    Ok(if hasher.finalize() == hash { length } else { limit })
+}
+
 impl Manifest {
     pub fn encode(&self) -> Vec<u8> {
         seal(&postcard::to_stdvec(self).expect("a manifest is plain data"))
@@ -94,7 +107,7 @@ impl Manifest {
     pub fn read(folder: &Path) -> Result<Manifest> {
         let (path, mut bytes) = (folder.join(MANIFEST), Vec::new());
         File::open(&path)
-            .and_then(|file| file.take(MANIFEST_BYTES_MAX).read_to_end(&mut bytes))
+            .and_then(|file| (&file).take(trusted_bytes(&file, UNCHECKED_BYTES_MAX)?).read_to_end(&mut bytes))
             .with_context(|| format!("cannot read {}", path.display()))?;
         if let Some(format) = format_of(&bytes).filter(|&format| format != FORMAT) {
             bail!(
@@ -162,6 +175,16 @@ mod tests {
             let mut damaged = bytes.clone();
             damaged[bit / 8] ^= 1 << (bit % 8);
             assert!(Manifest::decode(&damaged).is_err() && Manifest::decode(&bytes[..bit / 8]).is_err());
+        }
+    }
+
+    #[test]
+    fn a_manifest_of_any_length_is_read_if_it_is_whole() {
+        let (mut file, bytes) = (tempfile::tempfile().unwrap(), manifest().encode());
+        for (added, trusted) in [(&bytes[..], bytes.len() as u64), (&[0][..], 40)] {
+            file.seek(io::SeekFrom::End(0)).and_then(|_| io::Write::write_all(&mut file, added)).unwrap();
+            file.rewind().unwrap();
+            assert_eq!(trusted_bytes(&file, 40).unwrap(), trusted);
         }
     }
 

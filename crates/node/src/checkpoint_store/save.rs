@@ -13,7 +13,8 @@ use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use zerocopy::IntoBytes;
 
-/// About the most that the blocks being filled take together. Records come for every shard at once.
+/// About the most that the blocks of other shards than the one being scanned take together. Old versions are handed
+/// over for every shard at once.
 const FILLING_BYTES_MAX: usize = 32 << 20;
 /// The most that is in the page cache. A node has no memory to spare, and a long sync would leave the
 /// old versions to pile up.
@@ -82,7 +83,7 @@ fn fill(scan: &mut Scan, folder: &Path, tracker: &Tracker) -> Result<u64> {
     let mut writer = Writer { file, manifest, written_bytes: 0, synced_bytes: 0 };
 
     let (shard_count, mut filling) = (scan.shards.len(), vec![Vec::new(); scan.digests.len()]);
-    let block_bytes = (FILLING_BYTES_MAX / filling.len().max(1)).min(BLOCK_BYTES_MAX);
+    let small_bytes = (FILLING_BYTES_MAX / filling.len().max(1)).min(BLOCK_BYTES_MAX);
     let mut more = true;
     while more {
         let (finished, mut written) = (scan.finished(), Ok(()));
@@ -91,9 +92,10 @@ fn fill(scan: &mut Scan, folder: &Path, tracker: &Tracker) -> Result<u64> {
                 return;
             }
             let (index, record) = (table * shard_count + shard, &record.as_bytes()[..record_bytes[table]]);
-            let block = &mut filling[index];
+            let (block, block_bytes) =
+                (&mut filling[index], if index == finished { BLOCK_BYTES_MAX } else { small_bytes });
             if block.is_empty() {
-                block.reserve_exact(block_bytes);
+                block.reserve_exact(small_bytes);
             }
             block.extend(id.to_le_bytes());
             block.extend_from_slice(record);
@@ -103,8 +105,11 @@ fn fill(scan: &mut Scan, folder: &Path, tracker: &Tracker) -> Result<u64> {
         })?;
         written?;
         // At once, so that a file that loses its end does not lose a piece of every shard.
-        if scan.finished() > finished && !filling[finished].is_empty() {
-            writer.write(finished, &mut std::mem::take(&mut filling[finished]))?;
+        if scan.finished() > finished {
+            let mut last = std::mem::take(&mut filling[finished]);
+            if !last.is_empty() {
+                writer.write(finished, &mut last)?;
+            }
         }
     }
     writer.sync()?;
