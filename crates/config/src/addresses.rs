@@ -1,32 +1,47 @@
-//! Where a cluster's nodes were last seen, kept beside its secret so that a new client can find them while
-//! etcd is down. They are only places to ask: the nodes themselves say which map is in force.
+//! Where a cluster's nodes were last seen, so that a new client can find them while etcd is down. They are only
+//! places to ask: the nodes themselves say which map is in force.
+//!
+//! They are kept beside the secret, or else in the user's cache, since the secret's folder may be read-only.
 
 use std::io::Write;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::{env, fs};
 
 use crate::ClusterName;
 
 impl ClusterName {
     /// What [`remember_addresses`](Self::remember_addresses) last kept on this machine, if anything.
     pub fn remembered_addresses(&self) -> Vec<SocketAddr> {
-        let text = self.addresses_path().and_then(|path| std::fs::read_to_string(path).ok());
-        let lines = text.as_ref().and_then(|text| text.strip_prefix(&format!("{self}\n")));
-        lines.into_iter().flat_map(str::lines).filter_map(|line| line.parse().ok()).collect()
+        let read = |path: PathBuf| {
+            let lines = fs::read_to_string(&path).ok()?.strip_prefix(&format!("{self}\n"))?.to_owned();
+            Some((path.metadata().ok()?.modified().ok()?, lines))
+        };
+        let (_, lines) = self.addresses_paths().into_iter().filter_map(read).max().unzip();
+        lines.iter().flat_map(|lines| lines.lines()).filter_map(|line| line.parse().ok()).collect()
     }
 
-    /// Keeps these for a cluster in etcd, unless the secret's folder cannot be written.
+    /// Keeps these for a cluster in etcd, unless neither folder can be written.
     pub fn remember_addresses(&self, addresses: &[SocketAddr]) {
-        if let Some(path) = self.addresses_path().filter(|_| self.remembered_addresses() != addresses)
-            && let Some(Ok(mut draft)) = path.parent().map(tempfile::NamedTempFile::new_in)
-        {
+        let write = |path: &Path| {
+            let folder = path.parent().filter(|folder| fs::create_dir_all(folder).is_ok())?;
+            let mut draft = tempfile::NamedTempFile::new_in(folder).ok()?;
             let lines: String = addresses.iter().map(|address| format!("{address}\n")).collect();
-            let _ = write!(draft, "{self}\n{lines}").map(|()| draft.persist(&path));
+            write!(draft, "{self}\n{lines}").ok()?;
+            draft.persist(path).ok()
+        };
+        if self.remembered_addresses() != addresses {
+            self.addresses_paths().iter().find_map(|path| write(path));
         }
     }
 
-    fn addresses_path(&self) -> Option<PathBuf> {
-        let secret = self.secret_path().ok().filter(|_| matches!(self, Self::Etcd { .. }))?;
-        Some(secret.with_added_extension("nodes"))
+    /// systemd names a unit's cache in `CACHE_DIRECTORY`.
+    fn addresses_paths(&self) -> Vec<PathBuf> {
+        let Self::Etcd { name, .. } = self else { return Vec::new() };
+        let variable = |name| env::var_os(name).map(PathBuf::from).filter(|path| path.is_absolute());
+        let users = variable("XDG_CACHE_HOME").or_else(|| Some(env::home_dir()?.join(".cache")));
+        let cache = variable("CACHE_DIRECTORY").or_else(|| Some(users?.join("farline")));
+        let beside_secret = self.secret_path().ok().map(|secret| secret.with_added_extension("nodes"));
+        beside_secret.into_iter().chain(cache.map(|cache| cache.join(format!("{name}.nodes")))).collect()
     }
 }

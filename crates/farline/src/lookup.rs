@@ -1,10 +1,12 @@
 //! Asks the configuration store where the nodes are, on a thread of its own, so that a slow store holds nothing up.
 
 use farline_config::{ClusterName, ConfigStore};
-use farline_protocol::map::Configuration;
-use std::net::SocketAddr;
+use farline_protocol::map::{COPIES, Configuration};
+use std::net::{SocketAddr, TcpStream};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
+
+const KNOCK_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// What the configuration store said.
 pub(crate) enum Found {
@@ -55,8 +57,17 @@ fn find(name: &ClusterName, config_store: &mut ConfigStore) -> Found {
             }
             None => Found::Founders(configuration.founders.len()),
         },
+        Ok(None) if is_any_listening(&name.remembered_addresses()) => {
+            Found::Unreadable("it has no map, and may have lost its data".into())
+        }
         Ok(None) => Found::Founders(0),
         Ok(Some(Err(error))) => Found::Garbage(error.to_string()),
         Err(error) => Found::Unreadable(error.to_string()),
     }
+}
+
+/// A node enters itself in an empty store as it starts. So one that listens without having done so is of a cluster
+/// that the store has forgotten. If that still serves, one of any few of its members is likely to be there.
+fn is_any_listening(addresses: &[SocketAddr]) -> bool {
+    addresses.iter().take(COPIES).any(|address| TcpStream::connect_timeout(address, KNOCK_TIMEOUT).is_ok())
 }

@@ -8,7 +8,7 @@ use farline::{Client, Options};
 use farline_config::{ClusterName, SECRET_FILE_VARIABLE};
 
 use crate::common::bench::number;
-use crate::common::{Sandbox, json, map, run_again, stop, succeed, this_test, wait_until};
+use crate::common::{Sandbox, fail, json, map, run_again, stop, succeed, this_test, wait_until};
 use crate::crowd::Crowd;
 use crate::etcd_server::{EtcdServer, cluster_in, put_leader_first};
 use crate::rig::{Numbers, finish_load, kill, pids, share_processors, start_load, wait_until_whole};
@@ -142,4 +142,26 @@ fn a_crowd_of_clients_does_not_keep_a_cluster_from_recovering_when_two_nodes_cra
     etcd[0].wake();
     wait_until_whole(&lab.name, 3);
     succeed(lab.farline().args(["table", "create", "second", "--records", "1", "a:u64"]));
+}
+
+#[test]
+fn a_checkpoint_finds_the_nodes_after_etcd_has_lost_its_data_though_nothing_can_be_kept_beside_the_secret() {
+    let (_turn, etcd) = (share_processors(), EtcdServer::start_group(1));
+    let lab = Lab::start(&etcd);
+    let farline = |arguments: &str| {
+        let mut command = lab.farline();
+        command.args(arguments.split(' ')).env("CACHE_DIRECTORY", lab.sandbox.path("cache"));
+        command
+    };
+    // Permissions would not stop root.
+    std::fs::create_dir(lab.sandbox.path(".config/farline/lab.secret.nodes")).unwrap();
+    succeed(&mut farline("table create first --records 1 a:u64"));
+
+    // The same cluster, in an etcd that has never heard of it.
+    let empty = EtcdServer::start_group(1);
+    let remembered = std::fs::read_to_string(lab.sandbox.path("cache/lab.nodes")).unwrap();
+    std::fs::write(lab.sandbox.path("cache/lab.nodes"), remembered.replace(&lab.name, &cluster_in(&empty)))
+        .unwrap();
+    // It gets as far as the nodes' disks, of which these have none.
+    fail(farline("checkpoint").env("FARLINE_CLUSTER", cluster_in(&empty)), "it has no data directory");
 }
