@@ -94,7 +94,10 @@ impl Client {
     /// As [`connect`](Self::connect), with other options than the defaults.
     pub fn connect_with(cluster: &str, options: Options) -> Result<Client> {
         let mut client = Client::new(cluster, options)?;
-        match client.tables() {
+        client.connection.is_connecting = true;
+        let tables = client.tables();
+        client.connection.is_connecting = false;
+        match tables {
             Err(Error::TimedOut(mut reason)) => {
                 if let Some(failure) = client.connection.config_store_failure {
                     reason = format!("{failure}; and from the nodes that it last named: {reason}");

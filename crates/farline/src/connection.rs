@@ -62,6 +62,8 @@ pub(crate) struct Connection {
     pub first_addresses: Vec<SocketAddr>,
     /// Why the nodes were looked for where they had last been seen, if they were.
     pub config_store_failure: Option<String>,
+    /// Whether the caller has yet to get its client, and so is bound to no cluster.
+    pub is_connecting: bool,
     /// A request to the configuration store that has yet to be answered.
     lookup: Option<Lookup>,
     interrupt: Option<Interrupt>,
@@ -128,6 +130,7 @@ impl Connection {
             attendance: Attendance::default(),
             first_addresses: addresses,
             config_store_failure,
+            is_connecting: false,
             lookup,
             interrupt,
             outbox,
@@ -201,6 +204,10 @@ impl Connection {
         self.lookup = None;
         self.config_store_failure = match found {
             Found::Members { cluster, addresses } => {
+                if self.is_connecting && self.engine.description().is_some_and(|it| it.map.cluster != cluster)
+                {
+                    self.engine.forget_cluster();
+                }
                 self.engine.expect_cluster(cluster);
                 self.engine.introduce(addresses);
                 None

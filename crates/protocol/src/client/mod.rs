@@ -100,6 +100,15 @@ impl ClientEngine {
         self.rpcs.first_contact.expect(cluster);
     }
 
+    /// Lets an engine that has neither read nor written take its view from another cluster than it has so far.
+    pub fn forget_cluster(&mut self) {
+        self.view = None;
+        self.shared.obstacle = None;
+        self.rpcs.first_contact = Default::default();
+        self.rpcs.take_learnt();
+        self.rpcs.restart();
+    }
+
     /// Whether no node that it knows of has described the cluster for a while, though it asked.
     pub fn needs_introduction(&self) -> bool {
         self.rpcs.is_lost()

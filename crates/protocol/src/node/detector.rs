@@ -85,6 +85,11 @@ impl Observed {
         }
     }
 
+    /// Whether another process is at its address, or none. Only the first is proof.
+    pub fn seems_to_have_ended(&self) -> bool {
+        self.verdict == Verdict::Ended || self.is_refusing
+    }
+
     pub fn has_lately_stalled(&self, now: Time) -> bool {
         self.stalled_at.is_some_and(|moment| now < moment + PROBATION)
     }

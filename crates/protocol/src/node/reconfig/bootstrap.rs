@@ -1,12 +1,18 @@
 //! Each node adds itself to the configuration store, and the last one draws the first map.
 //!
 //! Only one swap can succeed at a time. So in a large cluster the founders spread their tries out, poll
-//! seldom, and are told of the first map by the node that draws it.
+//! seldom, and are told of the first map by the node that draws it. A founder stays in the store when its process
+//! ends, so the first map may turn out to be of no use. The nodes then begin again.
 
 use super::store::ConfigStore;
 use crate::Time;
+use crate::map::Configuration;
+use crate::model::ids::{CutNumber, MemberIndex};
 use crate::node::context::Shared;
+use crate::node::detector::FailureDetector;
+use crate::node::replica::Replica;
 use crate::timing::{BOOTSTRAP_SPACING, PROBE_INTERVAL};
+use std::io;
 use std::time::Duration;
 
 /// So many nodes can all ask the store as often as they like. 256 kept etcd from responding to any of them.
@@ -15,6 +21,32 @@ const UNPACED_MAX: usize = 32;
 /// A wait that spreads the requests of so many nodes out.
 fn stagger(shared: &mut Shared, nodes: usize) -> Duration {
     if nodes == 0 { Duration::ZERO } else { BOOTSTRAP_SPACING * shared.random.u32(..nodes as u32) }
+}
+
+/// Clears a first map that can never serve, since all the holders of some shard have gone. Only a member that has
+/// applied no cut may, since that shows that none has closed, and so that the cluster has never held anything.
+pub fn give_up_stillborn_map(
+    shared: &mut Shared,
+    replica: &mut Replica,
+    detector: &FailureDetector,
+    store: &mut ConfigStore,
+) -> io::Result<()> {
+    let map = &detector.map;
+    let is_stored = store.known.opened.as_ref().is_some_and(|it| it.map == *map && it.endings.is_empty());
+    let has_gone = |member: &MemberIndex| detector.nodes[member.index()].seems_to_have_ended();
+    if replica.latest_cut() == Some(CutNumber(0))
+        && is_stored
+        && store.can_swap(shared.now)
+        && map.shards.iter().any(|placement| placement.holders.iter().all(has_gone))
+    {
+        tracing::warn!("the first map is of processes that have ended, so the nodes begin again");
+        // Whatever has become of the others, no cut can close from now on.
+        replica.seal(shared, map.cluster, map.epoch, map.epoch.next())?;
+        let cleared =
+            Configuration { founders: Vec::new(), roll_call: None, opened: None, ..store.known.clone() };
+        store.swap(shared, cleared);
+    }
+    Ok(())
 }
 
 #[derive(Debug)]

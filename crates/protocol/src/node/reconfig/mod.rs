@@ -256,6 +256,9 @@ impl Reconfiguration {
         if shared.is_due(self.next_tick) {
             self.next_tick = shared.now + TICK;
             shared.is_due(self.next_tick);
+            if let Some(detector) = self.detector.as_ref().filter(|_| self.obstacle.is_some()) {
+                bootstrap::give_up_stillborn_map(shared, replica, detector, &mut self.store)?;
+            }
             self.tick(shared, replica, outbox);
             self.stall.tick(shared.clock.now);
             self.has_news = true;

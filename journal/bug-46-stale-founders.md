@@ -1,0 +1,14 @@
+# Bug 46: a second try at the first start never served
+
+Found by the review of 25be620.
+
+**How it showed.** One machine did not come, so the operator stopped the nodes, mended it, and started them all. The new cluster waited for ever for the processes of the first try.
+
+**Cause.** A founder stays in the configuration store when its process ends. The mended node completed the count, and drew a first map of the dead.
+
+**Fix.** A member of a first map that has had no cut knows that none has closed, so the cluster has never held anything. If it finds that all holders of some shard have ended or refuse connections, it seals itself,
+so that this stays true, and clears the map. The nodes that are running then enrol again. The test showed that a client which was connecting meanwhile stayed bound to the first map, so such a client now follows the store until it has connected. To probe the founders before drawing the map was rejected, since it would delay every start, and a founder can still end just afterwards.
+
+**Test.** The last in `crates/cli/tests/restart.rs`.
+
+**Cost.** None in an ordinary start. The second try takes a second or two longer. If the machines of the first try stay silent, the cluster still waits for them.
