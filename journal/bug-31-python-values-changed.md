@@ -9,5 +9,5 @@ are a float that would become infinite or zero, and a masked item. The error nam
 becomes the nearest `f4`. `get` returns all of a field's bytes, so a short value in an `S` field now comes with its padding. A
 table does not record whether `V` or `S` was declared, so arrays still have `S`; they hold every byte.
 
-The tests are the last three of `bindings/python/tests/test_bad_input.py`. Values for a float field of another dtype cost one more
+The tests are at the end of `bindings/python/tests/test_bad_input.py`. Values for a float field of another dtype cost one more
 pass, which was not measured.

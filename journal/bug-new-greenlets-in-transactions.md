@@ -3,8 +3,9 @@
 The review of 25be620 suspected this, and a tester showed it. The transaction lies on its caller's stack and is found through a
 thread-local pointer. Greenlets share both, so one followed a pointer into a stack that had been swapped out.
 
-While one greenlet is in a closure, the others of its thread now get an `InvalidError` from `transact`, and from that closure's
-transaction. Nothing is changed by such a call. To let them overlap would need a transaction that does not borrow its client,
-which was not tried.
+Sinks that overlapped upset PyO3's count of attachments in the same way. While one greenlet is in any callback, the others of its
+thread now get an `InvalidError` from each call that takes one, and from that callback's transaction. Nothing is changed by such a
+call. To let them overlap would need a transaction that does not borrow its client, which was not tried.
 
-The test is `test_greenlets_do_not_reach_into_each_others_transactions`, for which the package's checks now install greenlet.
+The tests are `test_greenlets_do_not_reach_into_each_others_transactions` and `test_callbacks_of_greenlets_never_overlap`, for
+which the package's checks now install greenlet.

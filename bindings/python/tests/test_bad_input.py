@@ -115,10 +115,14 @@ def test_a_transaction_reads_all_of_a_fields_bytes(client, name):
     assert client.transact(lambda transaction: transaction.get(0, key)) == b"\1\2\0\0"
 
 
+@pytest.mark.filterwarnings("ignore:.*masked element")
 def test_masked_items(client, graph):
     records = np.ma.array(np.ones(2, VERTEX), mask=[(0, 0, 0), (0, 1, 0)])
     with pytest.raises(farline.InvalidError, match="field 'weight' of item 1 is masked"):
         client.load(graph, 0, records)
     with pytest.raises(farline.InvalidError, match="item 1 is masked"):
         farline.Update().set(records["weight"], graph.field("label"), 1)
+    real = client.create_table(graph.name + "2", [("x", "f8")], 1).field("x")
+    with pytest.raises(farline.InvalidError, match="item 1 is masked"):
+        farline.Update().set(0, real, list(records["weight"]))
     farline.Update().set(records["label"], graph.field("label"), 1)

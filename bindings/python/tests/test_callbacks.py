@@ -81,7 +81,7 @@ def test_a_thread_that_holds_the_gil_does_not_stop_a_call_that_waits(cluster, cl
         statuses.append(ctypes.PyDLL(None).system(shlex.join([sys.executable, "-c", watch]).encode()))
 
     def wait():
-        with farline.Client(cluster, resend_after_pause=True, timeout_seconds=120) as own:
+        with farline.Client(cluster, timeout_seconds=120) as own:
             own.update_each(update)
 
     here, there = (wait, hold) if waiter == "the main thread" else (hold, wait)
@@ -131,3 +131,18 @@ worker = Worker()
 """
     subprocess.run([sys.executable, "-c", script], check=True, timeout=30)
     assert client.read(graph, 0)["label"] == 2
+
+
+def test_callbacks_of_greenlets_never_overlap(cluster, client, graph):
+    main = greenlet.getcurrent()
+    waiting = greenlet.greenlet(lambda: client.export_to(graph, lambda *_: main.switch()))
+    with farline.Client(cluster) as other:
+        waiting.switch()
+        try:
+            for call in [lambda sink: other.export_to(graph, sink), other.transact, other.verify]:
+                with pytest.raises(farline.InvalidError, match="another greenlet"):
+                    call(lambda *_: None)
+            assert len(other.export(graph)) == VERTICES
+        finally:
+            waiting.switch()
+    assert waiting.dead

@@ -1,16 +1,20 @@
 """Forks, local clusters, and the examples as a user would run them."""
 
+import fcntl
 import multiprocessing
 import os
 import re
+import signal
 import subprocess
 import sys
+import threading
 from pathlib import Path
 
 import pytest
 from conftest import thread_states, wait_until
 
 import farline
+from farline._command import PROGRAM
 
 PACKAGE = Path(__file__).parent.parent
 
@@ -103,3 +107,23 @@ os.kill(os.getpid(), 9)
         assert len(pids) == 3
         wait_until(lambda: all(thread_states(int(pid)) <= {"Z"} for pid in pids))
         wait_until(lambda: not any(tmp_path.iterdir()))
+
+
+def test_a_signal_ends_a_load_whose_file_does_not_answer(cluster, graph, tmp_path):
+    path = tmp_path / "graph.csv"
+    path.write_text("label,weight,total\n")
+    # While this process has a lease on the file, another's `open` waits, and this one is sent a signal.
+    opened = threading.Event()
+    handler = signal.signal(signal.SIGIO, lambda *_: opened.set())
+    try:
+        with path.open() as file:
+            try:
+                fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+            except OSError:
+                pytest.skip("this file system has no leases")
+            load = subprocess.Popen([PROGRAM, "load", graph.name, path, "--cluster", cluster])
+            wait_until(opened.is_set)
+            load.terminate()
+            assert load.wait(20) == 1
+    finally:
+        signal.signal(signal.SIGIO, handler)

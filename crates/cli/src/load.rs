@@ -2,16 +2,18 @@
 //!
 //! The file is read twice, first only to check it. So a fault in its last line changes nothing.
 
-use std::sync::atomic::Ordering;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use farline::Error;
+use farline::{Error, Schema};
 use farline_workers::{interruption, println};
 
 use crate::arguments::TableFile;
+use crate::files::Format;
 use crate::progress;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -36,9 +38,8 @@ pub fn run(Arguments { source, first_id }: Arguments) -> Result<()> {
     let bar = progress::records("checking", limit);
 
     let check = || {
-        format.read(&file, table.schema(), &mut |records| {
-            ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
-            bar.inc((records.len() / record_bytes) as u64);
+        read_aside(format, &file, table.schema(), &interrupted, |piece| {
+            bar.inc((piece.map_or(0, <[u8]>::len) / record_bytes) as u64);
             Ok(())
         })?;
         let rows = bar.position();
@@ -63,26 +64,17 @@ pub fn run(Arguments { source, first_id }: Arguments) -> Result<()> {
 
     bar.finish_and_clear();
     let bar = progress::records("loading", rows);
-    // Another thread reads, so that this one can tell a pause from a slow disk.
-    let (handover, (sender, pieces)) = (client.hand_over(), mpsc::sync_channel(0));
-    let loaded = thread::scope(|scope| {
-        let (file, schema) = (&file, table.schema());
-        let read = move || format.read(file, schema, &mut |records| Ok(sender.send(records.to_vec())?));
-        let (reader, pieces) = (thread::Builder::new().spawn_scoped(scope, read)?, pieces);
-        loop {
-            let piece = pieces.recv_timeout(POLL_INTERVAL);
-            ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
-            match piece {
-                Ok(records) => {
-                    let count = (records.len() / record_bytes) as u64;
-                    ensure!(bar.position() + count <= rows, "the file has grown");
-                    client.load_part(handover, &table, first_id + bar.position(), &records)?;
-                    bar.inc(count);
-                }
-                Err(RecvTimeoutError::Timeout) => client.poll(Duration::ZERO),
-                Err(RecvTimeoutError::Disconnected) => return reader.join().ok().context("it is damaged")?,
-            }
-        }
+    let handover = client.hand_over();
+    let loaded = read_aside(format, &file, table.schema(), &interrupted, |piece| {
+        let Some(records) = piece else {
+            client.poll(Duration::ZERO);
+            return Ok(());
+        };
+        let count = (records.len() / record_bytes) as u64;
+        ensure!(bar.position() + count <= rows, "the file has grown");
+        client.load_part(handover, &table, first_id + bar.position(), records)?;
+        bar.inc(count);
+        Ok(())
     });
     let done = bar.position();
     loaded.and_then(|()| (done == rows).then_some(()).context("the file has shrunk")).map_err(|error| {
@@ -96,4 +88,26 @@ pub fn run(Arguments { source, first_id }: Arguments) -> Result<()> {
     bar.finish_and_clear();
     println!("loaded {rows} records into {name}");
     Ok(())
+}
+
+/// Reads on another thread, so that a disk that does not answer neither hides a signal nor passes for a pause.
+/// While no records come, `sink` is called with none.
+fn read_aside(
+    format: Format,
+    file: &Path,
+    schema: &Schema,
+    interrupted: &AtomicBool,
+    mut sink: impl FnMut(Option<&[u8]>) -> Result<()>,
+) -> Result<()> {
+    let (file, schema, (sender, pieces)) = (file.to_owned(), schema.clone(), mpsc::sync_channel(0));
+    let read = move || format.read(&file, &schema, &mut |records| Ok(sender.send(records.to_vec())?));
+    let reader = thread::Builder::new().name("reader".into()).spawn(read)?;
+    loop {
+        let piece = pieces.recv_timeout(POLL_INTERVAL);
+        if piece == Err(RecvTimeoutError::Disconnected) {
+            return reader.join().ok().context("it is damaged")?;
+        }
+        ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
+        sink(piece.ok().as_deref())?;
+    }
 }

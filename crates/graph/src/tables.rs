@@ -46,10 +46,13 @@ impl Tables {
                 if let Some(at) = left.iter().position(|table| table.name() == heartbeat::table_name(&prefix))
                     && Heartbeat::settle_verdict(&mut self.client, left[at], false)?
                 {
-                    left.remove(at);
+                    let kept = left.remove(at).name();
+                    eprintln!(
+                        "{kept} is kept for that run's other parts; once they have ended, `farline table drop` removes it"
+                    );
                 }
                 drop_each(&mut self.client, left.into_iter())?;
-                eprintln!("dropped the tables {prefix}*, left by a run that was killed");
+                eprintln!("cleared up after the run {run}, which was killed");
             }
         }
         Ok(self.client.tables()?.iter().any(|table| table.name().starts_with(&self.prefix)))

@@ -66,6 +66,10 @@ def floats(given: ArrayLike, array: Array, dtype: np.dtype[Any], what: str) -> A
         changed = np.False_
     wrong = np.flatnonzero(changed).tolist()
     if array.dtype.kind == "f" and isinstance(given, Sequence):
+        # NumPy has made NaN of any masked item.
+        for at in np.flatnonzero(np.isnan(stored)).tolist():
+            if given[at] is np.ma.masked:
+                raise InvalidError(f"{what} must have no gaps, but item {at} is masked")
         # Among floats, NumPy has rounded the integers already.
         large = np.flatnonzero(np.isfinite(stored) & (abs(stored) >= 2**24)).tolist()
         wrong += [at for at in large if is_other_integer(given[at], int(stored[at]))]

@@ -14,11 +14,12 @@ from . import _arrays, _native
 from ._arrays import Array
 from ._changes import carry_out
 from ._command import cluster_name
+from ._greenlets import in_turn
 from ._outcomes import COMMITTED, DID_NOT_HAPPEN, Outcome, PendingUpdates, outcome_of
 from ._reads import Reader, Snapshot
 from ._reports import Checkpoint, Counters, Status, Verification
 from ._table import Table
-from ._transaction import LENDING, Transaction
+from ._transaction import Transaction
 from ._update import Update
 from .errors import ForkedError, InvalidError
 
@@ -147,7 +148,7 @@ class Client(Reader):
         Otherwise it runs `body` again, until the deadline. An exception from `body` changes nothing.
         """
         return carry_out(
-            lambda receipt: self._client.transact(receipt, lambda native: LENDING.run(body, native)),
+            lambda receipt: self._client.transact(receipt, in_turn(lambda native: body(Transaction(native)))),
             lambda value: cast(T, value),
             lambda _: _native.UpdateId._ended(COMMITTED),
         )
@@ -176,11 +177,14 @@ class Client(Reader):
         def keep(first_id: int, piece: Array) -> None:
             _arrays.raw(records[first_id : first_id + len(piece)])[:] = _arrays.raw(piece)
 
-        self.export_to(table, keep)
+        self._export(table, keep)
         return records
 
     def export_to(self, table: Table, sink: Callable[[int, Array], object]) -> None:
         """As `export`, in order and in pieces: `sink` is given the first id of each, and its records."""
+        self._export(table, in_turn(sink))
+
+    def _export(self, table: Table, sink: Callable[[int, Array], object]) -> None:
         self._client.export(table._native, lambda first_id, piece: sink(first_id, piece.view(table.dtype)))
 
     def status(self) -> Status:
@@ -194,13 +198,13 @@ class Client(Reader):
     def checkpoint(self, observe: Observer = lambda *_: None) -> Checkpoint:
         """Writes one committed state of all tables to the nodes' disks, while updates go on."""
         return carry_out(
-            lambda receipt: self._client.checkpoint(receipt, observe),
+            lambda receipt: self._client.checkpoint(receipt, in_turn(observe)),
             lambda text: cast(Checkpoint, json.loads(text)),
         )
 
     def verify(self, observe: Observer = lambda *_: None) -> Verification:
         """Compares the serving replicas at one committed state, while updates go on."""
-        return cast(Verification, json.loads(self._client.verify(observe)))
+        return cast(Verification, json.loads(self._client.verify(in_turn(observe))))
 
     def drain(self, address: str) -> None:
         """Has the member at `address` hand its shards over to the others, and then leave."""

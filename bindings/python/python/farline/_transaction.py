@@ -1,46 +1,13 @@
 """What the closure of `Client.transact` works with."""
 
-import sys
-import threading
-from collections.abc import Callable
 from typing import Any
 
 from numpy.typing import ArrayLike
 
 from . import _native
+from ._greenlets import check_turn
 from ._table import Field, Table
 from ._update import step
-from .errors import InvalidError
-
-
-class Lending(threading.local):
-    """The compiled transaction lies on its caller's stack, which greenlets take turns to use.
-
-    So while one of them is in a closure, the others of its thread must keep away from transactions.
-    """
-
-    borrower: object = None
-
-    def check(self) -> object:
-        """Returns the greenlet that is running, if the program has any."""
-        greenlets = sys.modules.get("greenlet")
-        running = greenlets.getcurrent() if greenlets else None
-        if self.borrower is not None and self.borrower is not running:
-            raise InvalidError(
-                "another greenlet of this thread is in a transaction's closure; use threads instead"
-            )
-        return running
-
-    def run(self, body: Callable[["Transaction"], object], native: _native.Transaction) -> object:
-        outer = self.borrower
-        try:
-            self.borrower = self.check()
-            return body(Transaction(native))
-        finally:
-            self.borrower = outer
-
-
-LENDING = Lending()
 
 
 class Transaction:
@@ -73,7 +40,7 @@ class Transaction:
         self._lent().change(step("add", ids, field, amounts)[0])
 
     def _lent(self) -> _native.Transaction:
-        LENDING.check()
+        check_turn()
         return self._native
 
     def _get(self, ids: ArrayLike, field: Field, checked: bool) -> Any:

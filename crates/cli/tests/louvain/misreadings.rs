@@ -24,7 +24,9 @@ fn a_name_that_could_be_a_comment_needs_quotes() {
     }
     let (file, graph) = ("ann,c#\nc#,\"#rust\"\n\"#rust\",ann\n", "ann c#\nc# #rust\n#rust ann\n");
     assert_read_as(&scene, "", file, graph, 0, "commas");
-    assert_read_as(&scene, "", &format!("{NAMED}#_rust ann\n"), NAMED, 0, "warning: line 8");
+    for name in ["#rust", "#_rust"] {
+        assert_read_as(&scene, "", &format!("{NAMED}{name} ann\n"), NAMED, 0, "warning: line 8");
+    }
 }
 
 #[test]

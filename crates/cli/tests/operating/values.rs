@@ -37,7 +37,18 @@ fn a_number_that_a_float_cannot_hold_is_refused() {
     fail(&mut lab.command("update t --if 0.x<16777217 0.x=1"), "would become 16777216");
     assert_eq!(lab.run("get t 0"), "0: x=0.0 y=0.0\n");
     // Other programs write 123456792 as 123456790, which is the shortest that is read back as that.
-    for text in ["inf", "-Infinity", "NaN", "-0", "0.0e-99", "0.1", "1e-45", "+0123456792", "123456790.0"] {
+    for text in [
+        "inf",
+        "-Infinity",
+        "NaN",
+        "-0",
+        "0.0e-99",
+        "0.1",
+        "1e-45",
+        "+0123456792",
+        "123456790",
+        "123456790.0",
+    ] {
         lab.run(&format!("update t 0.x={text}"));
     }
 }
