@@ -5,8 +5,12 @@
 
 **Cause.** A node ends when its cluster's directory has been deleted, since nothing could find it any more. It looked for its entry by path, and so took a move for a deletion.
 
-**Fix.** It keeps the folder open, and looks for its entry there. While the directory is elsewhere, the cluster is as one whose configuration store is down.
+**Fix.** It keeps the folder open, and looks for its entry there. It follows its configuration store and its data directory too (`crates/node/src/whereabouts.rs`), so the cluster
+goes on under its new name.
 
-**Test.** `moving_a_local_clusters_directory_ends_no_node` in `crates/cli/tests/ended_nodes.rs`.
+A first try followed only the entry, and a tester broke that twice. If `farline up` made a second cluster at the old path, the first wrote its checkpoints there, and at its next
+failover took the second one's map and dropped its records.
 
-**Cost.** One descriptor. A move to another file system is still a deletion.
+**Tests.** `moving_a_local_clusters_directory_ends_no_node` and `a_cluster_that_is_moved_keeps_its_own_...` in `crates/cli/tests/ended_nodes.rs`.
+
+**Cost.** Three descriptors. A move to another file system is still a deletion. A checkpoint that is under way during the move may fail.

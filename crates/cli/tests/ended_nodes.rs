@@ -48,3 +48,24 @@ fn moving_a_local_clusters_directory_ends_no_node() {
     assert!(sandbox.processes().len() >= 3, "nodes have ended");
     common::assert_serves(sandbox.path("lab").to_str().unwrap());
 }
+
+#[test]
+fn a_cluster_that_is_moved_keeps_its_own_map_and_checkpoints_though_another_takes_its_place() {
+    let sandbox = Sandbox::new();
+    let moved = |arguments: &str| succeed(&mut sandbox.farline(&format!("{arguments} --cluster moved")));
+    succeed(&mut sandbox.farline("up --nodes 4 --cluster lab"));
+    fs::rename(sandbox.path("lab"), sandbox.path("moved")).unwrap();
+    succeed(&mut sandbox.farline("up --nodes 4 --cluster lab"));
+    moved("table create kept --records 10 label:u64");
+    moved("update kept 7.label=42");
+    moved("checkpoint");
+    let disks = fs::read_dir(sandbox.path("lab/data")).unwrap();
+    let files = disks.flat_map(|disk| fs::read_dir(disk.unwrap().path()).unwrap());
+    assert_eq!(files.count(), 0, "it has written in the other cluster's directory");
+
+    let name = sandbox.path("moved").to_str().unwrap().to_owned();
+    signal(common::map(&name).members[0].pid, Signal::KILL);
+    wait_until("its own store has the next map", || common::map(&name).members.len() == 3);
+    moved("restore --force");
+    assert!(moved("get kept 7").contains("label=42"));
+}

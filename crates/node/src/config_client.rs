@@ -1,5 +1,6 @@
 //! Talks to the configuration store on a thread of its own, so that a slow store never holds the node up.
 
+use crate::whereabouts::Whereabouts;
 use farline_config::{ConfigStore, Version};
 use farline_protocol::map::Configuration;
 use farline_protocol::wire::version::Unusable;
@@ -14,11 +15,15 @@ pub struct ConfigClient {
 }
 
 impl ConfigClient {
-    pub fn start(mut config_store: ConfigStore, waker: Waker) -> std::io::Result<ConfigClient> {
+    pub fn start(cluster: Whereabouts, waker: Waker) -> std::io::Result<ConfigClient> {
         let ((requests, asked), (response, responses)) = (channel::<Option<Box<Configuration>>>(), channel());
         std::thread::Builder::new().name("config-store".into()).spawn(move || {
             let (mut version, mut has_found_a_value, mut logged) = (None, false, None);
+            let mut config_store = cluster.name().config_store();
             for value in asked {
+                if let Whereabouts::Directory(_) = cluster {
+                    config_store = cluster.name().config_store();
+                }
                 let result = exchange(&mut config_store, &mut version, value.as_deref());
                 has_found_a_value |= version.is_some();
                 let _node_may_be_gone = response.send(match result {

@@ -6,6 +6,7 @@ use crate::metrics::Metrics;
 use crate::prefaulter::Prefaulter;
 use crate::thread_pool::Threads;
 use crate::trailing_log::TrailingLog;
+use crate::whereabouts::Whereabouts;
 use crate::{fail_stop, machine, predecessor};
 use anyhow::{Context, ensure};
 use farline_config::{ClusterName, host_name};
@@ -92,7 +93,8 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         .with_protocol(PROTOCOL)
         .with_cluster(options.cluster.name_on_links())
         .with_tls(options.cluster.uses_tls()?);
-    let checkpoint_store = CheckpointStore::new(options.cluster.clone(), options.data.as_deref())?;
+    let cluster = Whereabouts::of(&options.cluster)?;
+    let checkpoint_store = CheckpointStore::new(cluster.clone(), options.data.as_deref())?;
     let listener = predecessor::listen(options.listen)
         .with_context(|| format!("cannot listen on {}", options.listen))?;
     let address = options.advertise.unwrap_or(listener.local_addr()?);
@@ -130,7 +132,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         memory_bytes: me.memory_bytes,
         metrics,
         node: Node::new(me, settings, memory),
-        config_client: ConfigClient::start(options.cluster.config_store(), waker)?,
+        config_client: ConfigClient::start(cluster, waker)?,
         prefaulter: Prefaulter::start()?,
         checkpoint_store,
         endpoint,

@@ -12,6 +12,7 @@ mod predecessor;
 mod prefaulter;
 mod thread_pool;
 mod trailing_log;
+mod whereabouts;
 
 pub use checkpoint_store::{confirmed_checkpoints, remove_checkpoints};
 pub use host::{Options, run};

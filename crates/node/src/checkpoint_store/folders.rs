@@ -9,6 +9,7 @@
 
 use super::format::{CONFIRMED, MANIFEST, Manifest, RECORDS, WITHHELD};
 use crate::predecessor;
+use crate::whereabouts::Followed;
 use anyhow::{Context, Result, ensure};
 use farline_protocol::map::COPIES;
 use farline_protocol::model::ids::NodeId;
@@ -23,7 +24,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 const PREFIX: &str = "checkpoint-";
 
 pub struct DataDirectory {
-    path: PathBuf,
+    place: Followed,
     /// Locked against other nodes. The mutex keeps a folder from being removed while it is marked.
     handle: Mutex<File>,
 }
@@ -48,7 +49,7 @@ impl DataDirectory {
             let handle = File::open(path)?;
             predecessor::outwait(path.display(), || Ok(handle.try_lock()?))
                 .context("another node is using it")?;
-            anyhow::Ok(DataDirectory { path: path.canonicalize()?, handle: Mutex::new(handle) })
+            anyhow::Ok(DataDirectory { place: Followed::open(path)?, handle: Mutex::new(handle) })
         };
         open().with_context(|| format!("cannot use {} as the data directory", path.display()))
     }
@@ -58,7 +59,7 @@ impl DataDirectory {
     }
 
     fn folder(&self, state: StateId) -> PathBuf {
-        self.path.join(format!("{PREFIX}{state}"))
+        self.place.path().join(format!("{PREFIX}{state}"))
     }
 
     /// Makes the folder of a new checkpoint, in the room of any that were never finished.
@@ -68,10 +69,10 @@ impl DataDirectory {
         DirBuilder::new()
             .mode(0o700)
             .create(&folder)
-            .and_then(|()| sync(&self.path))
+            .and_then(|()| sync(&self.place.path()))
             .with_context(|| format!("cannot make {}", folder.display()))?;
         // The data directory may be new itself. What is above it need not be ours to open.
-        self.path.ancestors().skip(1).for_each(|above| _ = sync(above));
+        self.place.path().ancestors().skip(1).for_each(|above| _ = sync(above));
         Ok(folder)
     }
 
@@ -129,7 +130,9 @@ impl DataDirectory {
 
     fn remove(&self, goes: impl Fn(StateId, &Path) -> bool) -> Result<()> {
         let _lock = self.lock();
-        for (_, folder) in folders(&self.path)?.into_iter().filter(|(state, folder)| goes(*state, folder)) {
+        for (_, folder) in
+            folders(&self.place.path())?.into_iter().filter(|(state, folder)| goes(*state, folder))
+        {
             // The mark goes first, so that half a folder is not taken for a damaged checkpoint.
             let unmarked =
                 if is_confirmed(&folder) { fs::remove_file(folder.join(CONFIRMED)) } else { Ok(()) };
@@ -194,7 +197,7 @@ pub fn remove_checkpoints(directory: &Path) -> Result<()> {
 /// What there is in the node's own directory, and in those of `others` that are on this machine.
 pub fn list(own: Option<&DataDirectory>, mut others: Vec<PathBuf>) -> Result<JobResult> {
     others.retain(|directory| directory.is_dir());
-    let own = own.map(|own| Ok(own.path.clone()));
+    let own = own.map(|own| Ok(own.place.path()));
     let directories: BTreeSet<_> =
         others.iter().map(fs::canonicalize).chain(own).collect::<io::Result<_>>()?;
     let mut found = Vec::new();

@@ -10,8 +10,8 @@ mod save;
 
 pub use folders::{confirmed_checkpoints, remove_checkpoints};
 
+use crate::whereabouts::Whereabouts;
 use anyhow::{Context, Result, ensure};
-use farline_config::ClusterName;
 use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::{Job, JobResult, Progress, ScanCommand, UNKNOWN_JOB};
 use farline_protocol::node::Scan;
@@ -43,7 +43,7 @@ impl Tracker {
 }
 
 pub struct CheckpointStore {
-    cluster: ClusterName,
+    cluster: Whereabouts,
     data: Option<Arc<DataDirectory>>,
     /// The oldest first.
     jobs: VecDeque<(JobId, Arc<Tracker>)>,
@@ -54,7 +54,7 @@ fn required(data: Option<Arc<DataDirectory>>) -> Result<Arc<DataDirectory>> {
 }
 
 impl CheckpointStore {
-    pub fn new(cluster: ClusterName, data: Option<&Path>) -> Result<CheckpointStore> {
+    pub fn new(cluster: Whereabouts, data: Option<&Path>) -> Result<CheckpointStore> {
         let data = data.map(DataDirectory::open).transpose()?.map(Arc::new);
         Ok(CheckpointStore { cluster, data, jobs: VecDeque::new() })
     }
@@ -80,7 +80,7 @@ impl CheckpointStore {
     /// How a job is going, after starting `job` if the id is new.
     pub fn progress(&mut self, id: JobId, job: Option<Job>) -> Progress {
         if let Some(job) = job {
-            let (cluster, data) = (self.cluster.to_string(), self.data.clone());
+            let (cluster, data) = (self.cluster.name().to_string(), self.data.clone());
             let walker = if let Job::Abandon(scan) = job { self.find(scan).cloned() } else { None };
             self.start(id, move |tracker| {
                 match job {

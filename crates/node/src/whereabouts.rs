@@ -1,0 +1,54 @@
+//! Follows a node's directories when they are moved.
+//!
+//! The old path may lead to another cluster by then, whose map and checkpoints this node must not take for its own.
+
+use farline_config::ClusterName;
+use std::fs::{File, Metadata};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+/// A directory, wherever it goes.
+pub struct Followed {
+    first_path: PathBuf,
+    handle: File,
+}
+
+impl Followed {
+    pub fn open(path: &Path) -> io::Result<Followed> {
+        Ok(Followed { first_path: path.canonicalize()?, handle: File::open(path)? })
+    }
+
+    /// Where it is now. If it has been deleted or unmounted, whatever has taken its place will do.
+    pub fn path(&self) -> PathBuf {
+        let identity = |metadata: io::Result<Metadata>| metadata.ok().map(|it| (it.dev(), it.ino()));
+        let leads_to_it = |path: &PathBuf| identity(path.metadata()) == identity(self.handle.metadata());
+        let found = std::fs::read_link(format!("/proc/self/fd/{}", self.handle.as_raw_fd()));
+        found.ok().filter(leads_to_it).unwrap_or_else(|| self.first_path.clone())
+    }
+}
+
+/// A cluster's name, which changes if it is a directory and that is moved.
+#[derive(Clone)]
+pub enum Whereabouts {
+    Fixed(ClusterName),
+    Directory(Arc<Followed>),
+}
+
+impl Whereabouts {
+    pub fn of(cluster: &ClusterName) -> io::Result<Whereabouts> {
+        Ok(match cluster {
+            ClusterName::Directory(path) => Whereabouts::Directory(Arc::new(Followed::open(path)?)),
+            ClusterName::Etcd { .. } => Whereabouts::Fixed(cluster.clone()),
+        })
+    }
+
+    pub fn name(&self) -> ClusterName {
+        match self {
+            Whereabouts::Fixed(name) => name.clone(),
+            Whereabouts::Directory(directory) => ClusterName::Directory(directory.path()),
+        }
+    }
+}
