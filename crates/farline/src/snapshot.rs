@@ -15,8 +15,9 @@ pub struct Snapshot(pub(crate) farline_protocol::wire::snapshot::Snapshot);
 impl Client {
     /// The latest committed state, pinned. It costs about as much as one update.
     ///
-    /// It lasts until the records changed since then, each counted once, fill a node's room for pinned
-    /// versions. [`Records::snapshot`] is free, and shorter-lived.
+    /// It lasts until the records changed since then, fill a node's room for pinned versions. Each counts
+    /// once, and once more after each later pin of its table, by any client.
+    /// [`Records::snapshot`] is free, and shorter-lived.
     pub fn snapshot(&mut self) -> Result<Snapshot> {
         self.keep(Pin::ALL)
     }

@@ -9,8 +9,9 @@ pub const ALL_ROUNDS_IN_FLIGHT: usize = 64;
 pub const ROUND_RECORDS: usize = 1 << 14;
 /// A read of no more than this never asks for its state to be pinned: trying again is cheaper.
 pub const SHORT_READ_RECORDS: usize = 64;
-/// A read of more than this takes long enough that it should have its state pinned.
-pub const LONG_READ_WORDS: usize = 1 << 19;
+/// A read of more than this has its state pinned at once, since trying twice would take too long. Any other first
+/// tries without, because each pin uses up room that the earlier ones need.
+pub const LONG_READ_WORDS: usize = 1 << 24;
 /// Buffers up to this size are used again, once the caller has let go of their records.
 pub const SPARE_BUFFER_WORDS_MAX: usize = 1 << 21;
 pub const SPARE_BUFFERS_MAX: usize = 16;
