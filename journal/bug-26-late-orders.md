@@ -11,6 +11,9 @@ A ticket is good once, in one epoch, for 1.9 s, and the next ticket for the same
 answer, or 2 s after it has stopped. A client that is still waiting may ask again for an order that has been carried out, even of the next
 sequencer. So the metadata keeps the ids of the last 4,096 orders (`model/orders.rs`). If more than that came meanwhile, the call ends as `Unknown`.
 
+A tester found two gaps in the first form of this fix. An order could wait in the sequencer's queue for longer than its ticket, and now needs a new one if it has.
+A `create_table` whose first answer was lost, and whose table another client had dropped since, said that nothing had changed. It now ends as `Partial`, which has no test.
+
 Three commands have no ticket, since a stray copy changes no table and no record: `Describe`, `Pin` and `Join`. The second pins a state
 that nobody reads, and the third begins a session that is evicted 0.8 s later. Requests to one named node, such as a drain, are never sent twice.
 
@@ -20,7 +23,7 @@ until it was set aside.
 **Tests.** The stories in `cluster/tickets.rs`.
 
 **Cost.** Creating or dropping a table, starting a scan and ending a restore take one more round trip. They cannot be done over a link whose
-round trip takes more than 1.9 s, and end as an error at their deadline there. The metadata grows by up to 80 KiB. The protocol has a new version.
+round trip takes more than 1.9 s, or while every cut takes that long, and end as an error at their deadline there. The metadata grows by up to 80 KiB. The protocol has a new version.
 
 **What was not taken.** An order could be made conditional on no table having been dropped since its client's view. That starves a creator
 beside a client that keeps dropping tables, and does not stop a dead client's order.

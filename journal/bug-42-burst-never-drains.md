@@ -16,7 +16,10 @@ evicted as silent. Each joined again and posted the same eight full batches, so 
 
 **Cost.** A writer whose heartbeat has been held up keeps one more connection to the sequencer. After a change of map, a busy writer needs a few
 commits to get its window back. While every commit takes over 400 ms, as beside a slow node that cannot be spared, a writer has only 256 KiB of load under way, which is about 500 moves.
-Throughput was not measured.
+Three runs each of `farline bench` on one noisy machine, before and after this and the fixes that build on it, gave medians of 1.09 and 1.07 million `moves` a second,
+1.50 and 1.43 million with a window of 16,384, and 216,000 and 206,000 for `contended`. All three differences lie within the spread of the runs. It was not measured on many machines.
+
+**What it does not fix.** The simulator's overloaded seeds still leave waits of over 5 s: 10 of the first 800, where it was 6.
 
 **What was not taken.** Every ready line could go on its own link. Then the relay could no longer gather them, and the sequencer
 would get a message from each worker for each batch.

@@ -7,6 +7,6 @@ A tester found it.
 
 **Fix.** A load that gives up on a step ends its session. Joining again settles the step before any later update of that client begins.
 
-**Test.** `a_load_that_has_given_up_does_not_land_over_the_next_update` in `crates/cli/tests/client/tables.rs`.
+**Test.** `a_load_that_has_given_up_overwrites_no_later_update_of_its_client` in `crates/cli/tests/client/callbacks.rs`.
 
 **Cost.** One join, after a load that has failed.

@@ -20,9 +20,9 @@ impl Client {
         let nonce = random::draw();
         let spec = TableSpec { name: name.into(), schema: schema.clone(), record_count, nonce };
         // If the first answer was lost, another client may have dropped the table and taken its name since.
-        let mut tables = self.command(Command::Create(spec))?;
-        tables.retain(|table| table.0.spec.nonce == nonce);
-        let table = find(tables, name)?;
+        let tables = self.command(Command::Create(spec))?;
+        let dropped = || Error::Partial(format!("table {name:?} was created, and has been dropped since"));
+        let table = tables.into_iter().find(|table| table.0.spec.nonce == nonce).ok_or_else(dropped)?;
         self.await_touched_memory(started);
         Ok(table)
     }

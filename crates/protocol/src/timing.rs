@@ -48,7 +48,7 @@ pub const READY_AGE_MAX: Duration = Duration::from_millis(1500);
 /// would have everybody evicted.
 pub const CUT_TIME_MAX: Duration = Duration::from_millis(150);
 /// The longest that a drop waits for the writers that have just had to join again.
-pub const DROP_DELAY_MAX: Duration = Duration::from_secs(2);
+pub const DROP_DELAY_MAX: Duration = Duration::from_millis(1500);
 /// While there are writers to time, an idle cluster still makes a cut this often.
 pub const IDLE_CUT_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -59,7 +59,7 @@ pub const IDLE_CUT_INTERVAL: Duration = Duration::from_millis(100);
 pub const EXPIRY_INTERVAL: Duration = Duration::from_millis(20);
 /// When an operation takes longer than this, the map may have changed.
 pub const VIEW_STALE_AFTER: Duration = Duration::from_millis(250);
-/// An order must reach the sequencer within this time of its ticket, so that of a stopped client is in time too.
+/// An order must be put in a cut within this time of its ticket, so that of a stopped client is in time too.
 pub const TICKET_LIFETIME: Duration = PROMISED_SETTLING.saturating_sub(COMMIT_ALLOWANCE);
 /// The least time between two tries of a call.
 pub const CLIENT_RETRY_INTERVAL: Duration = Duration::from_millis(25);
@@ -136,6 +136,7 @@ const _: () = assert!(
 );
 const _: () =
     assert!(total_ms(&[READY_AGE_MAX, DELAY_LIMIT, COMMIT_ALLOWANCE]) <= PROMISED_SETTLING.as_millis());
+const _: () = assert!(total_ms(&[DROP_DELAY_MAX, CUT_TIME_MAX]) < TICKET_LIFETIME.as_millis());
 const _: () = assert!(SNAPSHOT_WAIT_MAX.as_millis() < PROMISED_FAILOVER.as_millis());
 
 /// Not a timeout: what the budgets allow for two swaps in the configuration store, the three steps of a proposal, and

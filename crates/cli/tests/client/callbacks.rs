@@ -4,10 +4,10 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use farline::{Client, Completion, Schema, Type, Update};
+use farline::{Client, Completion, Outcome, Schema, Type, Update};
 use farline_transport::Disorder;
 
-use crate::common::{cluster, complete, connect, pausing_with_locks};
+use crate::common::{PATIENCE, cluster, complete, connect, pausing_with_locks};
 
 #[test]
 fn the_last_of_a_repeated_id_wins_though_an_earlier_one_waits_for_a_lock() {
@@ -66,4 +66,28 @@ fn a_transaction_reads_in_time_that_grows_only_with_what_it_reads() {
         Err::<(), _>(farline::Error::Failed("that is enough".into()))
     });
     assert!(matches!(ended, Err(farline::Error::Failed(_))), "{ended:?}");
+}
+
+#[test]
+fn a_load_that_has_given_up_overwrites_no_later_update_of_its_client() {
+    let cluster = cluster(Disorder::Mild);
+    let mut client = connect(&cluster);
+    let table = client.create_table("t", &Schema::new().plain("x", Type::U64), 1000).unwrap();
+    let x = table.field::<u64>("x").unwrap();
+    let set = |id, value| Update::new().set(id, x, value).clone();
+    let (options, has_locked, wake) = pausing_with_locks();
+    let mut holder = Client::connect_with(cluster.name(), options).unwrap();
+    assert_eq!(client.update(set(500, 0)).unwrap(), Outcome::Committed);
+    thread::scope(|scope| {
+        scope.spawn(|| holder.update(set(0, 9)).unwrap());
+        has_locked.recv().unwrap();
+        client.set_timeout(Duration::from_millis(200));
+        let _perhaps_partial = client.load(&table, 0, &1u64.to_le_bytes().repeat(1000));
+        client.set_timeout(PATIENCE);
+        assert_eq!(client.update(set(500, 99)).unwrap(), Outcome::Committed);
+        drop(wake);
+    });
+    // This waits for the lock behind whatever is left of the load.
+    assert_eq!(client.update(set(0, 0)).unwrap(), Outcome::Committed);
+    assert_eq!(client.read(&table, &[500]).unwrap().get(0, x), 99);
 }

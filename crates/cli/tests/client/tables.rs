@@ -2,7 +2,6 @@
 
 use std::cell::RefCell;
 use std::thread;
-use std::time::Duration;
 
 use farline::{Client, Error, Outcome, Schema, Table, Type, Update};
 use farline_transport::Disorder;
@@ -147,28 +146,4 @@ fn an_update_or_a_read_that_names_a_dropped_table_and_then_a_new_one_fails_as_a_
     assert_eq!(export(&mut maker, &new), [0; 8]);
     let result = reader.read_set([old.record(0), new.record(0)]);
     assert!(matches!(result, Err(Error::NoSuchTable(_))), "{result:?}");
-}
-
-#[test]
-fn a_load_that_has_given_up_does_not_land_over_the_next_update() {
-    let cluster = cluster(Disorder::Mild);
-    let (mut client, mut holder) = (connect(&cluster), connect(&cluster));
-    let table = client.create_table("values", &Schema::new().plain("value", Type::U64), 2).unwrap();
-    let value = table.field::<u64>("value").unwrap();
-    let set = |id, number| {
-        let mut update = Update::new();
-        update.set(id, value, number);
-        update
-    };
-    // The holder is left alone with the lock of record 0, so the load waits for that in the combiner.
-    let _ = [&mut client, &mut holder].map(|client| client.update(set(0, 0)).unwrap());
-    holder.submit_update(0, set(0, 5)).unwrap();
-    holder.poll(Duration::ZERO);
-    thread::sleep(Duration::from_millis(50));
-    client.set_timeout(Duration::from_millis(200));
-    let _ = client.load(&table, 0, &[1; 16]);
-    client.set_timeout(Duration::from_secs(30));
-    assert_eq!(client.update(set(1, 99)).unwrap(), Outcome::Committed);
-    let _ = client.update(set(0, 6)).unwrap();
-    assert_eq!(client.read(&table, &[1]).unwrap().get(0, value), 99);
 }

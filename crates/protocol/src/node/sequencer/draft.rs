@@ -158,20 +158,24 @@ impl Sequencer {
         }
     }
 
-    /// As [`carry_out`](Self::carry_out), unless an earlier copy of the order has been.
+    /// As [`carry_out`](Self::carry_out), unless an earlier copy of the order has been, or its ticket has run out.
     fn carry_out_once(
         &mut self,
         shared: &mut Shared,
         role: &Role,
         cut: &mut Cut,
         command: &Command,
-        fence: Option<Fence>,
+        fence: Option<(Fence, Time)>,
     ) -> Result<Option<Owed>, Box<Response>> {
-        let Some(Fence { order, sent_after, .. }) = fence else {
+        let Some((fence @ Fence { order, sent_after, .. }, until)) = fence else {
             return self.carry_out(shared, role, cut, command);
         };
         if self.metadata.orders.has(order, sent_after).ok_or(Response::Forgotten)? {
             return Ok(Some(Owed::ClientMetadata));
+        }
+        // It has waited here for so long that its client must show that it still runs.
+        if shared.now >= until {
+            return Err(self.issue_ticket(shared.now, fence).into());
         }
         let owed = self.carry_out(shared, role, cut, command)?;
         Ok(owed.inspect(|_| self.record(cut, Event::Ordered(order))))

@@ -71,6 +71,9 @@ struct OpenCut {
     undone: usize,
 }
 
+/// A command that waits for a cut. An order also has its fence, and the moment at which its ticket runs out.
+type Waiting = (RpcId, Command, Option<(Fence, Time)>);
+
 /// How far the waiting drops have come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Dropping {
@@ -109,7 +112,7 @@ pub struct Sequencer {
     outcomes: Arc<Region>,
     combiner: Combiner,
     open: Option<OpenCut>,
-    commands: VecDeque<(RpcId, Command, Option<Fence>)>,
+    commands: VecDeque<Waiting>,
     tickets: Tickets,
     address_space: AddressSpace,
     epoch: Epoch,
@@ -171,15 +174,19 @@ impl Sequencer {
         command: Command,
         fence: Option<Fence>,
     ) -> Option<Response> {
-        if let Some(fence) = fence.filter(|&fence| !self.tickets.punch(now, fence)) {
-            let closed = CutNumber(self.control.load(control::CLOSED));
-            return Some(self.tickets.issue(now, fence.order, self.epoch, closed));
+        let until = fence.and_then(|fence| self.tickets.punch(now, fence));
+        if let (Some(fence), None) = (fence, until) {
+            return Some(self.issue_ticket(now, fence));
         }
         if self.commands.len() >= COMMANDS_MAX {
             return Some(Response::Busy(format!("the sequencer has {COMMANDS_MAX} orders waiting already")));
         }
-        self.commands.push_back((rpc, command, fence));
+        self.commands.push_back((rpc, command, fence.zip(until)));
         None
+    }
+
+    fn issue_ticket(&mut self, now: Time, fence: Fence) -> Response {
+        self.tickets.issue(now, fence.order, self.epoch, CutNumber(self.control.load(control::CLOSED)))
     }
 
     pub fn drop_abandoned(&mut self, shared: &mut Shared, is_abandoned: impl Fn(RpcId) -> bool) {

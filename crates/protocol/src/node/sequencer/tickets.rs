@@ -21,10 +21,10 @@ pub struct Tickets {
 }
 
 impl Tickets {
-    /// Uses up the order's ticket, and returns whether it was good.
-    pub fn punch(&mut self, now: Time, fence: Fence) -> bool {
-        let is_good = |&(ticket, end): &(Ticket, Time)| Some(ticket) == fence.ticket && now < end;
-        self.unused.remove(&fence.order).as_ref().is_some_and(is_good)
+    /// Uses up the order's ticket. If that was good, it returns until when the order may be carried out.
+    pub fn punch(&mut self, now: Time, fence: Fence) -> Option<Time> {
+        let (ticket, end) = self.unused.remove(&fence.order)?;
+        (Some(ticket) == fence.ticket && now < end).then_some(end)
     }
 
     pub fn issue(&mut self, now: Time, order: OrderId, epoch: Epoch, closed: CutNumber) -> Response {

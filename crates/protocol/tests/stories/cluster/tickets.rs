@@ -114,3 +114,20 @@ fn an_order_whose_answer_was_lost_is_not_carried_out_again_by_the_next_sequencer
     rig.await_response();
     assert_eq!(tables(&mut rig), []);
 }
+
+/// Node 3 keeps an earlier cut from closing, and is not set aside since it answers all else.
+#[test]
+fn an_order_that_has_waited_for_a_cut_happens_only_if_its_client_still_runs() {
+    for client_runs in [false, true] {
+        let mut rig = Rig::new(3);
+        tables(&mut rig);
+        rig.hold(|message| message.to == 3 && matches!(message.request(), Some(Request::Store(_))));
+        rig.send_stray(1, Request::Command(Command::Describe));
+        rig.run(5);
+        rig.begin_asking(None, &Request::Command(create(1, 1)));
+        rig.run(2000);
+        rig.hold(move |message| message.from == CLIENT && !client_runs);
+        rig.run(200);
+        assert_eq!((rig.maps.len(), rig.activity(1).table_bytes > 0), (1, client_runs));
+    }
+}
