@@ -31,9 +31,10 @@ pub struct Crowd {
 }
 
 impl Crowd {
-    pub fn new(secret: [u8; 32], map: &Map) -> Crowd {
+    pub fn new(cluster: &ClusterName, map: &Map) -> Crowd {
         let sequencer = map.members[map.sequencer().index()].address;
-        let endpoint = Endpoint::new(Secret::from_bytes(secret).with_protocol(PROTOCOL));
+        let secret = Secret::from_bytes(cluster.secret().unwrap()).with_cluster(cluster.name_on_links());
+        let endpoint = Endpoint::new(secret.with_protocol(PROTOCOL));
         Crowd { endpoint, outbox: Outbox::default(), sequencer, waiting: 0 }
     }
 
@@ -75,16 +76,16 @@ fn a_crowd_of_clients_does_not_keep_a_cluster_from_recovering_when_a_rack_comes_
     let (_turn, cluster) = (share_processors(), cluster(Disorder::Mild));
     let mut client = connect(&cluster);
     let numbers = Numbers::create(&mut client);
-    let (map, secret) = (wait_until_whole(cluster.name(), 5), cluster.name().parse::<ClusterName>());
-    let (nodes, secret) = (pids(&map), secret.unwrap().secret().unwrap());
+    let (map, name) = (wait_until_whole(cluster.name(), 5), cluster.name().parse::<ClusterName>());
+    let (nodes, name) = (pids(&map), name.unwrap());
     // The sequencer must miss all three at once. If it missed one first it would seal itself, and queue no commands.
     nodes[..4].iter().copied().for_each(stop);
     signal(nodes[0], Signal::CONT);
 
-    let mut first = Crowd::new(secret, &map);
+    let mut first = Crowd::new(&name, &map);
     first.press();
     drop(first);
-    let mut second = Crowd::new(secret, &map);
+    let mut second = Crowd::new(&name, &map);
     wait_until("the commands of those who have gone make room", || {
         second.command(COMMANDS_PER_BURST);
         second.waiting >= 2 * COMMANDS_PER_BURST

@@ -127,7 +127,7 @@ fn a_healthy_cluster_serves_while_etcd_is_wholly_down() {
 fn a_crowd_of_clients_does_not_keep_a_cluster_from_recovering_when_two_nodes_crash_while_etcd_is_away() {
     if let Ok(orders) = env::var(CLIENT_VARIABLE) {
         let (cluster, map): (String, _) = serde_json::from_str(&orders).unwrap();
-        return Crowd::new(cluster.parse::<ClusterName>().unwrap().secret().unwrap(), &map).press();
+        return Crowd::new(&cluster.parse::<ClusterName>().unwrap(), &map).press();
     }
     let (_turn, etcd) = (share_processors(), EtcdServer::start_group(1));
     let lab = Lab::start(&etcd);
