@@ -6,7 +6,7 @@ Found by a tester.
 
 **Cause.** An entry in `processes/` named a process, but not the directory that it belonged to. The copied map and secret likewise led clients to the original.
 
-**Fix.** A cluster's directory records its own inode and path. Moving or mounting it changes at most one of those, so one in which both differ is a copy. A copy has no processes and no map, until `farline up` starts a cluster there.
+**Fix.** A cluster's directory records its own inode and path. Moving or mounting it changes at most one of those, so one in which both differ is a copy. A copy has no map, and no processes but those that hold its locks, until `farline up` starts a cluster there.
 
 **Test.** `a_copy_of_a_directory_is_not_the_running_cluster` in `crates/cli/tests/local.rs`.
 

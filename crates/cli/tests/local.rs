@@ -141,6 +141,18 @@ fn a_copy_of_a_directory_is_not_the_running_cluster() {
 }
 
 #[test]
+fn a_directory_into_which_a_running_cluster_has_been_moved_is_no_copy() {
+    let sandbox = Sandbox::new();
+    succeed(&mut sandbox.farline("up --cluster lab --nodes 3"));
+    fs::create_dir(sandbox.path("new")).unwrap();
+    for entry in Vec::from_iter(fs::read_dir(sandbox.path("lab")).unwrap().flatten()) {
+        fs::rename(entry.path(), sandbox.path("new").join(entry.file_name())).unwrap();
+    }
+    fail(&mut sandbox.farline("up --cluster new --nodes 3"), "in use by 3 nodes");
+    assert!(succeed(&mut sandbox.farline("down --cluster new")).contains("stopped 3 nodes"));
+}
+
+#[test]
 fn the_owner_of_a_cluster_that_is_gone_leaves_its_successor_alone() {
     let sandbox = Sandbox::new();
     let plan = Plan { nodes: 3, ..Plan::default() };

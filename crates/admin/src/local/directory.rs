@@ -235,11 +235,8 @@ impl ClusterDirectory {
     /// The processes of these entries that are running. Fails if that cannot be told, or they cannot be reached.
     fn running(&self, entries: &[String]) -> Result<Vec<Process>> {
         let (folder, mut running) = (self.path.join(PROCESSES), Vec::new());
-        if is_copy(&self.path) {
-            return Ok(running);
-        }
         for process in entries.iter().filter_map(|entry| Process::parse(entry)) {
-            match entry::judge(&folder, process)? {
+            match entry::judge(&folder, process, is_copy(&self.path))? {
                 Life::Gone => {}
                 Life::Running(process) => running.push(process),
                 Life::Elsewhere(host) => bail!(

@@ -5,6 +5,7 @@
 
 use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use farline_config::host_name;
@@ -52,7 +53,8 @@ pub(super) fn hold(list: &Path, process: &Process) -> io::Result<Enrolment> {
     Ok(Enrolment { list: File::open(list)?, name: process.to_string(), _lock: file })
 }
 
-pub(super) fn judge(list: &Path, process: Process) -> io::Result<Life> {
+/// In what seems a copy of a directory, a running process is the original's, unless it holds this very entry.
+pub(super) fn judge(list: &Path, process: Process, seems_a_copy: bool) -> io::Result<Life> {
     let file = match File::open(list.join(process.to_string())) {
         Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(Life::Gone),
         other => other?,
@@ -60,10 +62,14 @@ pub(super) fn judge(list: &Path, process: Process) -> io::Result<Life> {
     let text = io::read_to_string(&file).unwrap_or_default();
     // An entry is empty at first, and may be so again after a power cut.
     let host = text.lines().next().map_or_else(host_name, str::to_owned);
-    if process.is_running() {
+    if process.is_running() && !seems_a_copy {
         return Ok(Life::Running(process));
     }
     match file.try_lock_shared() {
+        // A copy that is made of hard links shares the original's locks.
+        Err(TryLockError::WouldBlock) if process.is_running() && file.metadata()?.nlink() == 1 => {
+            Ok(Life::Running(process))
+        }
         Err(TryLockError::WouldBlock) => Ok(Life::Elsewhere(host)),
         Err(TryLockError::Error(cause)) => Err(cause),
         // Not every shared file system shows one machine the locks of another.
