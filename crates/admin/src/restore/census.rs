@@ -29,7 +29,7 @@ pub enum Finding {
         /// The members that are not known to have ended. Without any, no record is left in any memory.
         holders: Vec<SocketAddr>,
         /// The nodes that a new cluster could be made of.
-        answering: Vec<SocketAddr>,
+        answering: Vec<Member>,
         reason: String,
     },
 }
@@ -68,6 +68,7 @@ pub fn take(client: &mut Client, map: &Map, needs_all: bool) -> Result<Finding> 
             RECOVERY_TIMEOUT
         };
         if holders.is_empty() || is_settled || (started.elapsed() > patience && changed.elapsed() > QUIET) {
+            let answering = count.statuses.into_values().map(|status| status.member).collect();
             return Ok(Finding::Stalled { holders, answering, reason });
         }
         stall = why_not_serving(client, SERVICE_TIMEOUT)?;

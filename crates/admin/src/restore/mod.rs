@@ -16,11 +16,12 @@ use census::Finding;
 use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
 use farline_config::ClusterName;
-use farline_protocol::map::COPIES;
+use farline_protocol::map::{COPIES, Member};
 use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::{Job, RestoreCommand, StateId};
 use farline_protocol::model::table::TableSpec;
-use farline_protocol::wire::message::Command;
+use farline_protocol::node::would_take_restore;
+use farline_protocol::wire::message::{Command, Response};
 use serde::Serialize;
 use sources::Sources;
 use std::collections::BTreeSet;
@@ -157,11 +158,15 @@ fn serving_cluster(
         others.extend(census::await_newcomers(&mut client, is_new)?);
         Ok(Target { client, checked, others })
     };
+    let addresses = |nodes: &[Member]| nodes.iter().map(|node| node.address).collect::<Vec<_>>();
+    let mut enough = restore.nodes;
     if let Some(map) = read_configuration(&mut config_store)?.1.map() {
         let mut client = census::open(cluster)?;
         match census::take(&mut client, map, restore.force)? {
             Finding::Serving => return connect(false, None, others),
-            Finding::Stalled { holders, answering, .. } if holders.is_empty() => others = answering,
+            Finding::Stalled { holders, answering, .. } if holders.is_empty() => {
+                others = addresses(&answering)
+            }
             Finding::Stalled { holders, reason, .. } if !restore.force => {
                 return Err(Error::Invalid(format!(
                     "the cluster is not serving, but could still recover, by itself or through `farline salvage`, \
@@ -174,14 +179,20 @@ fn serving_cluster(
                     "only {count} nodes answer, and the new cluster needs {least_nodes}, so nothing was given up"
                 )));
             }
-            Finding::Stalled { answering, .. } => {
-                checked = Some(sources::find(&mut client, &answering, wanted, &restore.from, None, observe)?);
-                others = answering;
+            Finding::Stalled { mut answering, .. } => {
+                others = addresses(&answering);
+                let sources = sources::find(&mut client, &others, wanted, &restore.from, None, observe)?;
+                answering.retain(|node| !node.draining);
+                // The survivors must not be emptied for a cluster that never forms, or has no room.
+                enough = enough.or(Some(answering.len()));
+                would_take_restore(answering, sources.tables.clone())
+                    .map_err(|rejection| Error::unexpected(Response::Rejected(rejection)))?;
+                checked = Some(sources);
             }
         }
         bootstrap::clear(&mut config_store, map, has_changed)?;
     }
     observe(Progress { stage: "bootstrapping", done_bytes: 0, total_bytes: 0 });
-    bootstrap::await_founders(&mut config_store, restore.nodes, has_changed)?;
+    bootstrap::await_founders(&mut config_store, enough, has_changed)?;
     connect(true, checked, others)
 }

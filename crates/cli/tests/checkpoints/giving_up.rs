@@ -17,7 +17,7 @@ use crate::lab::Lab;
 use crate::restoring::restart;
 
 /// Kills the nodes that have shard 0, and starts new ones with their disks, at other addresses.
-fn lose_a_shard(lab: &Lab) -> Vec<Child> {
+fn lose_a_shard(lab: &Lab, options: &str) -> Vec<Child> {
     let map = calm_map(&lab.name());
     let holders = || map.placement(ShardId(0)).serving().iter().map(|member| &map.members[member.index()]);
     holders().for_each(|member| signal(member.pid, Signal::STOP));
@@ -25,7 +25,7 @@ fn lose_a_shard(lab: &Lab) -> Vec<Child> {
     let replace = |machine: &str| {
         let node = machine.strip_prefix("local-").unwrap().parse().unwrap();
         fs::rename(lab.disk(node), lab.sandbox.path(&format!("disk-{node}"))).unwrap();
-        restart(lab, node, "--nodes 5")
+        restart(lab, node, options)
     };
     holders().map(|member| replace(&member.machine)).collect()
 }
@@ -38,7 +38,7 @@ fn end(lab: &Lab, nodes: Vec<Child>) {
 #[test]
 fn the_survivors_of_a_lost_shard_keep_their_records_through_a_restore_that_finds_no_checkpoint() {
     let lab = Lab::new(5);
-    let (nodes, map) = (lose_a_shard(&lab), lab.map());
+    let (nodes, map) = (lose_a_shard(&lab, "--nodes 5"), lab.map());
     fail(&mut lab.farline("restore"), "farline salvage");
     fail(&mut lab.farline("restore --force"), "no node has a confirmed checkpoint");
     assert_eq!(lab.map().cluster, map.cluster);
@@ -53,10 +53,20 @@ fn the_survivors_of_a_lost_shard_keep_their_records_through_a_restore_that_finds
 fn it_takes_force_to_give_survivors_up_for_a_checkpoint_that_nodes_outside_the_map_have() {
     let lab = Lab::new(5);
     lab.full_checkpoint();
-    let (before, nodes) = (lab.contents(), lose_a_shard(&lab));
+    let (before, nodes) = (lab.contents(), lose_a_shard(&lab, "--nodes 5"));
     fail(&mut lab.farline("restore"), "may still hold records");
     succeed(&mut lab.farline("restore --force"));
     assert!(lab.contents() == before);
+    end(&lab, nodes);
+}
+
+#[test]
+fn survivors_are_not_given_up_for_a_checkpoint_that_the_new_cluster_has_no_room_for() {
+    let lab = Lab::new(5);
+    lab.full_checkpoint();
+    let (nodes, map) = (lose_a_shard(&lab, "--nodes 5 --memory 4MiB"), lab.map());
+    fail(&mut lab.farline("restore --force"), "cannot restore table \"wide\"");
+    assert_eq!(lab.map().cluster, map.cluster);
     end(&lab, nodes);
 }
 

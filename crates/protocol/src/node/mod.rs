@@ -20,6 +20,7 @@ mod store;
 
 pub use context::{Effect, RpcId, Settings, ThreadPool};
 pub use scan::{Scan, Visited};
+pub use sequencer::would_take_restore;
 
 use crate::Time;
 use crate::map::{Configuration, Member};

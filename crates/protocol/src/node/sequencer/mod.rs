@@ -13,6 +13,8 @@ mod room;
 mod tables;
 mod tickets;
 
+pub use restore::would_take_restore;
+
 use super::applier::Applier;
 use super::combiner::Combiner;
 use crate::Time;

@@ -4,12 +4,12 @@
 //! is tested here, against the metadata of the very cut that would carry it out.
 
 use super::tables;
-use crate::map::Map;
-use crate::model::ids::TableId;
+use crate::map::{COPIES, Map, Member, machines};
+use crate::model::ids::{Epoch, JobId, TableId};
 use crate::model::job::RestoreCommand;
 use crate::model::metadata::{Event, Metadata};
 use crate::model::table::{TableEntry, TableSpec};
-use crate::wire::message::{BOOTSTRAPPED_ANEW, Rejection};
+use crate::wire::message::{BOOTSTRAPPED_ANEW, Rejection, TOO_FEW_MACHINES};
 use std::sync::Arc;
 
 /// What follows the drop of every table in the cut that begins a restore, or `None` if it has begun already.
@@ -35,6 +35,17 @@ pub fn begin(
         return Ok(Some([restoring].into_iter().chain(entries.into_iter().map(Event::Create)).collect()));
     };
     Err(Rejection::Invalid(refusal))
+}
+
+/// Whether a new cluster of `founders` would take a checkpoint with these tables. It is asked before an old one is given up.
+pub fn would_take_restore(founders: Vec<Member>, tables: Vec<TableSpec>) -> Result<(), Rejection> {
+    if machines(&founders) < COPIES {
+        return Err(Rejection::Invalid(TOO_FEW_MACHINES.into()));
+    }
+    let map = Map::first(0, Epoch(1), founders);
+    let command =
+        RestoreCommand { attempt: JobId(0), cluster: map.cluster, table_changes: 0, force: false, tables };
+    admit(&map, &Metadata::new(map.cluster), &command).map(drop)
 }
 
 /// The new tables, if there is room for them once the old ones have gone.
