@@ -6,9 +6,9 @@ Found by the review of 25be620.
 
 **Cause.** A founder stays in the configuration store when its process ends. The mended node completed the count, and drew a first map of the dead.
 
-**Fix.** A member of a first map that has had no cut knows that none has closed, so the cluster has never held anything. If it finds that all holders of some shard have ended or refuse connections, it seals itself,
-so that this stays true, and clears the map. The nodes that are running then enrol again. The test showed that a client which was connecting meanwhile stayed bound to the first map, so such a client now follows the store until it has connected. To probe the founders before drawing the map was rejected, since it would delay every start, and a founder can still end just afterwards.
+**Fix.** No cut closes without every member. So a member of a first map that has no table, and has applied at most the first cut, knows that the cluster has never held anything. If it finds that all holders of some shard have ended or refuse connections, it seals itself,
+so that this stays true, and clears the map. The nodes that are running then enrol again. The test showed that a client which was connecting meanwhile stayed bound to the first map, so such a client now follows the store until it has connected. A first attempt required that the member had been sent no cut at all, and so failed whenever it was the sequencer, which makes one unasked. To probe the founders before drawing the map was rejected, since it would delay every start, and a founder can still end just afterwards.
 
-**Test.** The last in `crates/cli/tests/restart.rs`.
+**Test.** The last in `crates/cli/tests/restart.rs`, and `crates/protocol/tests/stories/cluster/stillborn.rs`, in which the live founders have each role in turn.
 
 **Cost.** None in an ordinary start. The second try takes a second or two longer. If the machines of the first try stay silent, the cluster still waits for them.

@@ -23,8 +23,8 @@ fn stagger(shared: &mut Shared, nodes: usize) -> Duration {
     if nodes == 0 { Duration::ZERO } else { BOOTSTRAP_SPACING * shared.random.u32(..nodes as u32) }
 }
 
-/// Clears a first map that can never serve, since all the holders of some shard have gone. Only a member that has
-/// applied no cut may, since that shows that none has closed, and so that the cluster has never held anything.
+/// Clears a first map that can never serve, since all the holders of some shard have gone. No cut closes without every
+/// member, so one that has applied at most the first, which a sequencer makes unasked, knows that nothing is lost.
 pub fn give_up_stillborn_map(
     shared: &mut Shared,
     replica: &mut Replica,
@@ -34,7 +34,7 @@ pub fn give_up_stillborn_map(
     let map = &detector.map;
     let is_stored = store.known.opened.as_ref().is_some_and(|it| it.map == *map && it.endings.is_empty());
     let has_gone = |member: &MemberIndex| detector.nodes[member.index()].seems_to_have_ended();
-    if replica.latest_cut() == Some(CutNumber(0))
+    if replica.metadata().is_some_and(|metadata| metadata.cut <= CutNumber(1) && metadata.tables.is_empty())
         && is_stored
         && store.can_swap(shared.now)
         && map.shards.iter().any(|placement| placement.holders.iter().all(has_gone))

@@ -108,7 +108,17 @@ impl Rig {
         Rig::begin(Map::first(CLUSTER, Epoch(1), (1..=count).map(member).collect()), Settings::default())
     }
 
+    /// The same, but the founders that are not `alive` have ended before the map was drawn.
+    pub fn with_only(count: u16, alive: &[u16]) -> Rig {
+        let first = Map::first(CLUSTER, Epoch(1), (1..=count).map(member).collect());
+        Rig::begin_with(first, Settings::default(), |number| alive.contains(&number))
+    }
+
     fn begin(first: Map, settings: Settings) -> Rig {
+        Rig::begin_with(first, settings, |_| true)
+    }
+
+    fn begin_with(first: Map, settings: Settings, is_alive: impl Fn(u16) -> bool) -> Rig {
         let map = Arc::new(first);
         let opened = Some(Arc::new(Opened { map: Arc::clone(&map), endings: Vec::new() }));
         let mut rig = Rig {
@@ -127,7 +137,8 @@ impl Rig {
             client_outbox: Outbox::default(),
             settings: settings.with_history(32 << 20),
         };
-        map.members.iter().for_each(|member| rig.start(member.address.port()));
+        let numbers = map.members.iter().map(|member| member.address.port());
+        numbers.filter(|&number| is_alive(number)).for_each(|number| rig.start(number));
         rig.client.introduce(rig.configuration.addresses());
         rig.run(200);
         rig
