@@ -126,7 +126,12 @@ impl Replayer {
             !self.fetches.contains_key(member) && self.resting.get(member).is_none_or(|&it| shared.now >= it)
         };
         let mut wanted = BTreeMap::<MemberIndex, (Vec<Cursor>, Vec<Cursor>)>::new();
-        for (&shard, follower) in followers.iter_mut().filter(|(_, it)| it.base == Base::Complete) {
+        // Every operation waits for a serving replica that is catching up, so such replicas have the link to themselves.
+        let is_any_awaited = followers.keys().any(|&shard| role.duty(shard).serves);
+        let has_turn = |shard| !is_any_awaited || role.duty(shard).serves;
+        for (&shard, follower) in
+            followers.iter_mut().filter(|(shard, it)| it.base == Base::Complete && has_turn(**shard))
+        {
             follower.search.on_asking(shared.now);
             // Its response is still welcome, and makes it the source again unless another comes first.
             follower.search.source.take_if(is_overdue);

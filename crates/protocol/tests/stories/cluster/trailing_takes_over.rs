@@ -117,3 +117,33 @@ fn no_checkpoint_is_taken_after_a_salvage_that_may_have_lost_tables_of_which_nob
     rig.command(Command::Scan(ScanCommand { save: false, job: scan.job.next(), ..scan }));
     assert_eq!(rig.host(3).scans.len(), 1);
 }
+
+/// Every operation waits for the shards that it has to serve alone, and for no others.
+#[test]
+fn a_member_that_has_to_take_over_replays_first_what_it_must_serve() {
+    let mut rig = Rig::with_many_shards(7);
+    let table = rig.create(1024);
+    let &[first, second, slow] = &rig.witnesses()[..] else { panic!("there are three") };
+    rig.hold(move |message| matches!(message.request(), Some(Request::Log(_))) && message.from == slow);
+    rig.freeze(slow);
+    (0..3).for_each(|_| rig.add(table));
+    rig.thaw(slow);
+    [first, second].into_iter().for_each(|node| rig.crash(node));
+    rig.run_until(FAILOVER_MS, |rig| rig.is_active(slow));
+    rig.run(50);
+
+    let (map, id) = (std::sync::Arc::clone(rig.map()), rig.host(slow).id);
+    let serves = |shard| map.placement(shard).serving().contains(&map.index_of(id).expect("it is a member"));
+    let mut asked = Vec::new();
+    for message in rig.wire.iter().filter(|message| message.from == slow) {
+        if let Some(Request::Log(request)) = message.request()
+            && request.epoch == map.epoch
+        {
+            asked.extend(request.cursors.iter().chain(&request.inquiries).map(|cursor| cursor.shard));
+        }
+    }
+    assert!(!asked.is_empty() && asked.iter().copied().all(serves), "it asks for {asked:?}");
+    rig.release();
+    rig.assert_reads(table, 3);
+    rig.run_until_calm();
+}
