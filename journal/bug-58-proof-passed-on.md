@@ -17,3 +17,6 @@ those tests reach one agent at two addresses.
 
 **Cost.** Version 8 of the fabric. A node answers only to its advertised address, also without TLS. A link to a node that has only just started may
 take a second handshake. One thread now does all of a node's TLS handshakes. Speed was not measured.
+
+**A flaw in the first fix.** A second handshake began only when the link's owner next sent something. `only_a_pressing_request_leaves_between_sweeps_and_only_after_a_gap` failed for that
+in 24 of 30 runs. The link now sends its new hello at once.

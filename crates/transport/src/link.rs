@@ -164,6 +164,8 @@ impl Link {
         self.connection.take_wire_bytes();
         (self.connection.inbound, self.silent_since, self.send_error) = Default::default();
         self.end_stall_detection();
+        // Its owner has sent all that it had, and may not send again.
+        self.write();
         Ok(())
     }
 
