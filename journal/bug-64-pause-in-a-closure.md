@@ -5,6 +5,8 @@
 **Cause.** The time in a closure was excused, since it cannot be told from work.
 
 **Fix.** A transaction counts as handed over when `transact` is called, and all its pauses [add up](bug-63-short-pauses.md) from then.
+A tester found that stops of 0.2 s still let a transaction of 1,000 reads land late. So until it begins to commit, a transaction counts every wait of over 100 ms.
+A process that is stopped again and again for less than that cannot be told from a slow one, and is still not caught.
 
 **Test.** `a_pause_in_a_transactions_closure_counts` in `crates/cli/tests/client`.
 

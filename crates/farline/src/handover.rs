@@ -4,6 +4,10 @@
 use crate::Client;
 use farline_protocol::Time;
 use farline_protocol::timing::PAUSE_MAX;
+use std::time::Duration;
+
+/// A transaction takes a turn for each of its reads, so pauses add up in it that are too short to delay a commit.
+const ABSENCE_MIN: Duration = Duration::from_millis(100);
 
 /// The moment at which some work was taken on. See [`Client::hand_over`].
 #[derive(Clone, Copy, Debug)]
@@ -12,12 +16,15 @@ pub struct Handover {
     /// For work that comes to one update: when it began. Short pauses add up from then. For work of many updates, which
     /// may take hours, they add up only for each.
     pub(crate) began: Option<Time>,
+    away: Duration,
 }
 
 /// When a client last ran, and how often it has been away for too long.
 #[derive(Debug, Default)]
 pub(crate) struct Attendance {
     last_seen: Time,
+    /// The sum of its absences of over [`ABSENCE_MIN`].
+    away: Duration,
     long_pauses: u64,
 }
 
@@ -25,14 +32,19 @@ impl Attendance {
     /// Notes that the client runs, and returns this moment.
     #[inline]
     pub fn note(&mut self, now: Time) -> Handover {
-        self.long_pauses += u64::from(now.saturating_sub(self.last_seen) > PAUSE_MAX);
+        let gap = now.saturating_sub(self.last_seen);
+        self.long_pauses += u64::from(gap > PAUSE_MAX);
+        if gap > ABSENCE_MIN {
+            self.away += gap;
+        }
         self.last_seen = now;
-        Handover { long_pauses: self.long_pauses, began: None }
+        Handover { long_pauses: self.long_pauses, began: None, away: self.away }
     }
 
     #[inline]
     pub fn has_paused_since(&self, handover: Handover) -> bool {
         self.long_pauses > handover.long_pauses
+            || (handover.began.is_some() && self.away - handover.away > PAUSE_MAX)
     }
 }
 

@@ -72,10 +72,10 @@ fn a_transaction_sees_its_own_changes_and_nobody_else_does_before_it_commits() {
 fn a_pause_in_a_transactions_closure_counts() {
     let cluster = cluster(Disorder::Mild);
     let mut client = connect(&cluster);
-    let table = client.create_table("values", &Schema::new().plain("value", Type::U64), 3).unwrap();
+    let table = client.create_table("values", &Schema::new().plain("value", Type::U64), 8).unwrap();
     let value = table.field::<u64>("value").unwrap();
     // One long pause at its end, or short ones between its reads.
-    for (pauses, milliseconds) in [(1, 1200), (3, 400)] {
+    for (pauses, milliseconds) in [(1, 1200), (3, 400), (8, 150)] {
         let result = client.transact(|transaction| {
             for id in 0..pauses {
                 transaction.get(id, value)?;

@@ -86,8 +86,6 @@ impl View {
 #[derive(Debug)]
 pub struct Shared {
     pub now: Time,
-    /// A clock that stands still while the caller is away.
-    pub attended: Time,
     pub wake: Time,
     /// While looking at deadlines: those up to this one have passed.
     pub passed: Time,

@@ -50,7 +50,6 @@ impl ClientEngine {
         ClientEngine {
             shared: Shared {
                 now: Time::ZERO,
-                attended: Time::ZERO,
                 wake: Time::MAX,
                 passed: Time::ZERO,
                 random: fastrand::Rng::with_seed(seed),
@@ -212,7 +211,6 @@ impl ClientEngine {
     pub fn drive(&mut self, now: Time, outbox: &mut Outbox) -> Time {
         assert!(now >= self.shared.now, "the clock has gone back");
         let was_away = self.pauses.note(self.shared.now..now);
-        self.shared.attended += (now - self.shared.now).min(EXPIRY_INTERVAL);
         self.shared.now = now;
         self.shared.wake = Time::MAX;
         if let Some(metadata) = self.rpcs.take_learnt() {

@@ -75,8 +75,6 @@ pub struct Batch {
     pub number: BatchNumber,
     pub serial: u32,
     pub started: Time,
-    /// The same, by the clock that stands still while the caller is away.
-    pub started_attended: Time,
     pub load_bytes: usize,
     pub stage: Stage,
     /// What it puts in a lock word.
@@ -108,7 +106,6 @@ impl Batch {
         self.number = number;
         self.serial = shared.serials.take(purpose::BATCH);
         self.started = shared.now;
-        self.started_attended = shared.attended;
         self.stage = Stage::Locking;
         self.repeats = 0;
         self.to_repeat.clear();

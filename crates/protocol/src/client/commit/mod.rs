@@ -218,7 +218,7 @@ impl Writer {
     fn settle(&mut self, shared: &mut Shared, session_outcome: Option<SessionOutcome>) {
         let was_under_way = !self.batches.is_empty() || !self.queues.forwarded.is_empty();
         shared.counters.evictions += u64::from(was_under_way);
-        self.window.note_loss(shared.attended, self.under_way_bytes());
+        self.window.note_loss(shared.now, self.under_way_bytes());
         if session_outcome.is_none() && was_under_way {
             shared.trouble = "this client was away for so long that the cluster has forgotten it".into();
         }
@@ -267,14 +267,12 @@ impl Writer {
             self.acknowledgements.statistics.commit_microseconds =
                 (shared.now - batch.started).as_micros() as u64;
             let under_way_bytes = batch.load_bytes + self.under_way_bytes();
-            self.window.note_commit(
-                batch.started_attended,
-                shared.attended,
-                batch.load_bytes,
-                under_way_bytes,
-            );
+            self.window.note_commit(batch.started, batch.load_bytes, under_way_bytes);
             batch.report(shared, &mut self.queues);
             self.spare_batches.push(batch);
+        }
+        if let Some(sent) = self.acknowledgements.pulse.queued_since() {
+            self.window.note_queue(shared.now, sent, self.under_way_bytes());
         }
         if self.may_start_batch() {
             // Until it has heard how many writers there are, it knows that all lower ids were taken.

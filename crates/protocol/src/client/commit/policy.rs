@@ -8,9 +8,9 @@ pub const UNDER_WAY_PER_WAITING_MAX: usize = 4;
 /// The load that a writer may have under way at first, and at most.
 pub const FIRST_WINDOW_BYTES: usize = 4 << 20;
 pub const WINDOW_BYTES_MAX: usize = 64 << 20;
-/// A commit that takes longer has waited in some queue. Under full load, 64 machines stay below it.
-pub const SLOW_COMMIT: Duration = Duration::from_millis(400);
-/// Slow commits shrink a window no further than this, since a slow node makes them slow at any size.
+/// A queue on the way is long if a heartbeat that is sent this much later gets round it first.
+pub const LONG_QUEUE: Duration = Duration::from_millis(400);
+/// A long queue shrinks a window no further than this, since others may be filling it.
 pub const MODEST_WINDOW_BYTES: usize = 256 << 10;
 /// Lost work shrinks it to this.
 pub const LEAST_WINDOW_BYTES: usize = 32 << 10;

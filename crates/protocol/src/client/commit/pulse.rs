@@ -4,6 +4,7 @@
 //! But there it waits behind all their data. So while one is overdue, the next ones make a *detour*, on a link that
 //! carries nothing else. R4 does not mind, since a batch is called ready only once its flushes have been answered.
 
+use super::policy::LONG_QUEUE;
 use crate::Time;
 use crate::timing::{DETOUR_AFTER, HEARTBEAT_INTERVAL, PATIENCE};
 use crate::wire::heartbeat::Heartbeat;
@@ -26,6 +27,8 @@ pub struct Pulse {
     pub detour_trip: Option<Duration>,
     last: Heartbeat,
     reading: Time,
+    /// When the last heartbeat that has come back by the detour was sent.
+    overtaking: Time,
     /// For each way, when its unanswered heartbeats were sent.
     unanswered: [VecDeque<Time>; 2],
 }
@@ -49,10 +52,21 @@ impl Pulse {
 
     /// Notes that the oldest heartbeat on `way` has had its response, or has failed.
     pub fn end(&mut self, now: Time, way: Way) {
-        let trip = self.unanswered[way as usize].pop_front().map(|sent| now.saturating_sub(sent));
+        let sent = self.unanswered[way as usize].pop_front();
+        let trip = sent.map(|sent| now.saturating_sub(sent));
+        self.overtaking = sent.filter(|_| way == Way::Detour).unwrap_or(self.overtaking);
         if way == Way::Detour || trip < Some(DETOUR_AFTER) {
             self.detour_trip = trip.filter(|_| way == Way::Detour);
         }
+    }
+
+    /// When a heartbeat was sent that is still in a long queue. One that is only far from the sequencer, or waits for
+    /// it to wake, is not overtaken.
+    pub fn queued_since(&self) -> Option<Time> {
+        self.unanswered[Way::Usual as usize]
+            .front()
+            .copied()
+            .filter(|&sent| self.overtaking >= sent + LONG_QUEUE)
     }
 
     /// Takes the sequencer's clock and its count of writers.

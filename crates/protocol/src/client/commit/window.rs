@@ -1,21 +1,21 @@
 //! How much load a writer has under way: its *window*.
 //!
 //! What is in a batch waits in queues that it shares with others, takes memory on the nodes, and is thrown away when the
-//! session ends. What waits in the client costs nobody anything. So the window grows while commits are quick, and
-//! shrinks when they are slow or work is lost. It is never more than the writer's share of what the cluster takes.
+//! session ends. What waits in the client costs nobody anything. So the window shrinks when work is lost, or when the
+//! writer's requests queue up on their way. It is never more than the writer's share of what the cluster takes.
+//!
+//! A commit that is merely slow says nothing. A far or slow node, or another's large update, makes it so at any size.
 
 use super::policy::{
-    BATCHES_PER_WINDOW, FIRST_WINDOW_BYTES, LEAST_WINDOW_BYTES, MODEST_WINDOW_BYTES, SLOW_COMMIT,
-    WINDOW_BYTES_MAX,
+    BATCHES_PER_WINDOW, FIRST_WINDOW_BYTES, LEAST_WINDOW_BYTES, MODEST_WINDOW_BYTES, WINDOW_BYTES_MAX,
 };
 use crate::Time;
-use std::time::Duration;
 
 #[derive(Debug)]
 pub struct Window {
     bytes: usize,
     share_bytes: usize,
-    /// The batches that began before this moment say nothing of the present size.
+    /// What was sent before this moment says nothing of the present size.
     shrunk: Time,
 }
 
@@ -40,18 +40,19 @@ impl Window {
         self.share_bytes = bytes.min(WINDOW_BYTES_MAX);
     }
 
-    /// A batch of `batch_bytes` has closed, out of `under_way_bytes`. Both times are by the clock that runs only
-    /// while the client is driven, since a caller that seldom polls makes no queue longer.
-    pub fn note_commit(&mut self, started: Time, now: Time, batch_bytes: usize, under_way_bytes: usize) {
-        let took: Duration = now - started;
-        if took > SLOW_COMMIT && self.bytes >= MODEST_WINDOW_BYTES {
-            if started >= self.shrunk {
-                self.halve(now, under_way_bytes, MODEST_WINDOW_BYTES);
-            }
-        } else if 2 * BATCHES_PER_WINDOW * under_way_bytes >= self.bytes() {
-            // It doubles with each round of batches, and grows more gently as commits come near to being slow.
-            let is_gentle = 2 * took > SLOW_COMMIT && self.bytes >= MODEST_WINDOW_BYTES;
-            self.bytes = self.bytes() + batch_bytes.min(self.bytes()) / if is_gentle { 8 } else { 1 };
+    /// A batch of `batch_bytes` has closed, out of `under_way_bytes`. A window that is in use doubles with each round
+    /// of batches, and one that has shrunk comes back faster.
+    pub fn note_commit(&mut self, started: Time, batch_bytes: usize, under_way_bytes: usize) {
+        if started >= self.shrunk && 2 * BATCHES_PER_WINDOW * under_way_bytes >= self.bytes() {
+            let pace = if self.bytes < FIRST_WINDOW_BYTES { 2 } else { 1 };
+            self.bytes = self.bytes() + pace * batch_bytes.min(self.bytes());
+        }
+    }
+
+    /// A request that was `sent` then is still in a long queue.
+    pub fn note_queue(&mut self, now: Time, sent: Time, under_way_bytes: usize) {
+        if sent >= self.shrunk && under_way_bytes > MODEST_WINDOW_BYTES {
+            self.halve(now, under_way_bytes, MODEST_WINDOW_BYTES.min(self.bytes));
         }
     }
 

@@ -95,3 +95,43 @@ fn a_writer_whose_heartbeats_take_too_long_says_so() {
     let (_, done) = behind_data(1500);
     assert!(format!("{done:?}").contains("the link to the sequencer is too slow"), "{done:?}");
 }
+
+/// How many updates commit in 10 s, if the usual way to the sequencer takes `queue_ms` longer than any other, and a
+/// cut takes `cut_ms`.
+fn committed(queue_ms: u64, cut_ms: u64) -> usize {
+    let mut client = Client::connect(map(1, &[1, 2, 3], 3));
+    submit(&mut client, 400_000);
+    client.run(1);
+    let (usual, mut responses, mut ready) = (client.outbox.peer(member(1).address), Vec::new(), vec![(0, 0)]);
+    for now_ms in (0..10_000).step_by(10) {
+        client.now += Time::from_millis(10);
+        client.engine.drive(client.now, &mut client.outbox);
+        for (header, body) in client.outbox.frames().filter(|(header, _)| header.kind == Header::REQUEST) {
+            let respond = |verb: Verb| match verb.action {
+                Action::Write { items: &[_, _, batch, ..], .. } if verb.region == CONTROL => {
+                    ready.push((now_ms + cut_ms, batch));
+                    Vec::new()
+                }
+                Action::Read { offsets, .. } if offsets == [control::acknowledgement(WRITER_ID)] => {
+                    vec![ready.iter().rfind(|(closes_ms, _)| *closes_ms <= now_ms).map_or(0, |it| it.1), 0]
+                }
+                action => vec![0; action.response_words()],
+            };
+            let words = Vec::from_iter(outbox::parse(body).flatten().flat_map(respond));
+            let delay_ms = if Peer(header.peer) == usual { queue_ms } else { 0 };
+            responses.push((now_ms + delay_ms, Tag(header.tag), words));
+        }
+        client.outbox.clear();
+        for (_, tag, words) in responses.extract_if(.., |(due_ms, ..)| *due_ms <= now_ms) {
+            client.engine.on_response(tag, Ok(&words));
+        }
+    }
+    std::iter::from_fn(|| client.engine.next_done()).count()
+}
+
+#[test]
+fn a_window_shrinks_for_a_long_queue_but_not_for_slow_cuts() {
+    assert_eq!(committed(0, 1000), 400_000);
+    let behind_a_queue = committed(500, 0);
+    assert!((1..100_000).contains(&behind_a_queue), "{behind_a_queue}");
+}
