@@ -6,7 +6,6 @@ use crate::{Client, Error, Handover, Result, Snapshot, Table, Update};
 use farline_protocol::client::Token;
 use std::collections::VecDeque;
 use std::io;
-use std::time::Duration;
 
 /// About how much one update of a load carries.
 const LOAD_STEP_BYTES: usize = 128 << 10;
@@ -91,6 +90,7 @@ impl Client {
         self.check_not_lost(table, records.clone().map(|(id, _)| id))?;
         let step_records = LOAD_STEP_BYTES / table.record_bytes().max(64);
         let may_repeat = !records.clone().is_sorted_by(|one, next| one.0 < next.0);
+        let mut is_in_doubt = false;
         let (handover, mut records) = (handover.unwrap_or_else(|| self.hand_over()), records.peekable());
         let (mut in_flight, mut loaded, mut failure) = (VecDeque::<(Token, Vec<u64>)>::new(), false, None);
         loop {
@@ -117,13 +117,13 @@ impl Client {
             }
             let Some((token, _)) = in_flight.pop_front() else { break };
             let result = self.await_update(token);
-            if matches!(result, Err(Error::Unknown { .. })) {
-                // The caller has no way to ask about this step, so it must not land over what comes next.
-                self.connection.engine.settle_unknown_updates();
-                self.connection.poll(Duration::ZERO);
-            }
+            is_in_doubt |= matches!(result, Err(Error::Unknown { .. }));
             loaded |= result.as_ref().err().is_none_or(Error::may_have_happened);
             failure = failure.or(result.err());
+        }
+        if is_in_doubt {
+            // The caller has no way to ask about a step, so none may land over what comes next.
+            self.connection.settle_unknown_updates();
         }
         failure.map_or(Ok(()), |error| Err(if loaded { error.into_partial() } else { error }))
     }

@@ -24,6 +24,9 @@ const CONFIG_STORE_PATIENCE: Duration = Duration::from_millis(300);
 /// How often a new client asks the configuration store, while that names no cluster.
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(20);
 
+/// How long past its deadline or an interruption a load waits for its last steps to be settled.
+const SETTLING_PATIENCE: Duration = Duration::from_millis(250);
+
 /// How to connect.
 pub struct Options {
     /// How long any call may take. The default is 30 seconds.
@@ -186,6 +189,22 @@ impl Connection {
         while !self.outbox.is_empty() {
             if self.exchange(Duration::ZERO) {
                 self.drive(self.now());
+            }
+        }
+    }
+
+    /// Ends the session, and waits a little for the next, even if the caller has interrupted. Nothing that ended as
+    /// unknown can happen after that.
+    pub fn settle_unknown_updates(&mut self) {
+        self.engine.settle_unknown_updates();
+        let until = self.now() + SETTLING_PATIENCE;
+        loop {
+            let now = self.now();
+            let wake = self.drive(now);
+            let is_over = !self.engine.is_settling() || now >= until;
+            self.exchange(if is_over { Duration::ZERO } else { wake.min(until).saturating_sub(now) });
+            if is_over {
+                break;
             }
         }
     }

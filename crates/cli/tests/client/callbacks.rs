@@ -4,7 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use farline::{Client, Completion, Outcome, Schema, Type, Update};
+use farline::{Client, Completion, Options, Outcome, Schema, Type, Update};
 use farline_transport::Disorder;
 
 use crate::common::{PATIENCE, cluster, complete, connect, pausing_with_locks};
@@ -69,7 +69,12 @@ fn a_transaction_reads_in_time_that_grows_only_with_what_it_reads() {
 }
 
 #[test]
-fn a_load_that_has_given_up_overwrites_no_later_update_of_its_client() {
+fn a_load_that_has_given_up_overwrites_no_later_update() {
+    // The load ends at its deadline, or is interrupted in a client that is never polled again.
+    [false, true].into_iter().for_each(update_after_a_load_has_given_up);
+}
+
+fn update_after_a_load_has_given_up(is_interrupted: bool) {
     let cluster = cluster(Disorder::Mild);
     let mut client = connect(&cluster);
     let table = client.create_table("t", &Schema::new().plain("x", Type::U64), 1000).unwrap();
@@ -81,8 +86,13 @@ fn a_load_that_has_given_up_overwrites_no_later_update_of_its_client() {
     thread::scope(|scope| {
         scope.spawn(|| holder.update(set(0, 9)).unwrap());
         has_locked.recv().unwrap();
+        let end = Instant::now() + Duration::from_millis(200);
+        let options =
+            Options { is_interrupted: Some(Box::new(move || Instant::now() > end)), ..Options::default() };
+        let mut other = Client::connect_with(cluster.name(), options).ok().filter(|_| is_interrupted);
         client.set_timeout(Duration::from_millis(200));
-        let _perhaps_partial = client.load(&table, 0, &1u64.to_le_bytes().repeat(1000));
+        let loader = other.as_mut().unwrap_or(&mut client);
+        let _perhaps_partial = loader.load(&table, 0, &1u64.to_le_bytes().repeat(1000));
         client.set_timeout(PATIENCE);
         assert_eq!(client.update(set(500, 99)).unwrap(), Outcome::Committed);
         drop(wake);

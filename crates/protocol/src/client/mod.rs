@@ -253,6 +253,11 @@ impl ClientEngine {
         self.writer.end_session();
     }
 
+    /// Whether it has updates that wait for a session.
+    pub fn is_settling(&self) -> bool {
+        self.writer.needs_session()
+    }
+
     fn expire(&mut self, passed: Time) {
         self.shared.passed = passed;
         self.rpcs.expire(&mut self.shared);

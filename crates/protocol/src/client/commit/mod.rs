@@ -149,6 +149,10 @@ impl Writer {
         self.session = None;
     }
 
+    pub fn needs_session(&self) -> bool {
+        self.session.is_none() && !self.is_idle()
+    }
+
     /// A new epoch has evicted every writer that did not join in it.
     pub fn restart(&mut self, epoch: Epoch) {
         if self.epoch < epoch {
