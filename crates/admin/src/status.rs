@@ -194,7 +194,7 @@ pub(crate) fn survey(client: &mut Client) -> Result<Status> {
 /// A replica that trails needs the log which the shard's holders keep, so it counts only if they all answer too.
 fn short_shards(map: &Map, answers: impl Fn(MemberIndex) -> bool) -> usize {
     let is_short = |&shard: &ShardId| {
-        map.complete_replicas(shard).filter(|&member| answers(member)).count() < COPIES
+        map.machines_of(map.complete_replicas(shard).filter(|&member| answers(member))) < COPIES
             || !map.placement(shard).holders.iter().all(|&holder| answers(holder))
     };
     map.shard_ids().filter(is_short).count()

@@ -267,8 +267,8 @@ impl Map {
         self.shard_ids().filter(move |&shard| self.placement(shard).replicas().any(|other| other == member))
     }
 
-    /// The number of under-replicated shards: those with fewer than three complete replicas.
+    /// The number of under-replicated shards: those with a complete replica on fewer than three machines.
     pub fn short_shards(&self) -> usize {
-        self.shard_ids().filter(|&shard| self.complete_replicas(shard).count() < COPIES).count()
+        self.shard_ids().filter(|&shard| self.machines_of(self.complete_replicas(shard)) < COPIES).count()
     }
 }

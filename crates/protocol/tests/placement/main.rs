@@ -162,3 +162,20 @@ fn two_newcomers_that_join_one_by_one_make_up_for_two_lost_nodes_when_memory_is_
     }
     assert_eq!(settle(map).short_shards(), 0);
 }
+
+/// A replica may move to another node of its machine, and for a while both have it.
+#[test]
+fn two_replicas_on_one_machine_are_one_copy() {
+    let mut first = first((0..3).map(|number| member(number, number)));
+    first.members[0].draining = true;
+    let mut moving = without(&first, 0, &[member(3, 0)]);
+    // The heir finishes what it has begun to copy, but trails before it can serve. Then another machine is lost.
+    let followers = moving.shards.iter_mut().flat_map(|placement| &mut placement.followers);
+    followers.for_each(|follower| (follower.is_complete, follower.counts) = (true, true));
+    let mut roll = roll(&moving);
+    roll[3].1 = Some(Cause::Late);
+    roll.remove(2);
+    let map = follow(&moving, roll, |_, _| false).expect("every shard has a replica left");
+    assert!(map.shard_ids().any(|shard| map.complete_replicas(shard).count() == COPIES));
+    assert_eq!(map.short_shards(), map.shards.len());
+}
