@@ -172,3 +172,19 @@ fn of_two_checkpoints_with_the_same_cut_only_the_later_removes_the_other() {
     let first = lab.client().checkpoint(overtake).unwrap().name;
     assert!(lab.folders(0).iter().any(|name| *name != first), "the later one is gone");
 }
+
+#[test]
+fn no_table_takes_a_name_that_a_restore_is_about_to_give() {
+    let lab = Lab::new(3);
+    lab.full_checkpoint();
+    let (before, schema, mut created) = (lab.contents(), Schema::new().plain("value", Type::U64), None);
+    let create = |progress: Progress| {
+        if progress.stage == "loading" {
+            created.get_or_insert_with(|| lab.client().create_table("wide", &schema, 9));
+        }
+    };
+    restore(&lab.name(), &forced(), create).unwrap();
+    assert!(matches!(&created, Some(Err(Error::Invalid(why))) if why.contains("restore")), "{created:?}");
+    assert!(lab.contents() == before);
+    lab.client().create_table("later", &schema, 9).unwrap();
+}

@@ -22,6 +22,12 @@ pub fn admit(map: &Map, metadata: &Metadata, spec: TableSpec) -> Result<Option<T
     if let Some(entry) = metadata.tables.values().find(|entry| entry.spec.name == *name) {
         return if entry.spec == spec { Ok(None) } else { Err(Rejection::TableExists(spec.name)) };
     }
+    // It could take a name that the restore gives only at its end, when the old tables have long gone.
+    if metadata.is_restoring() {
+        return Err(Rejection::Invalid(format!(
+            "table {name:?} cannot be created during a restore; if that was cut short, run it again or drop its tables"
+        )));
+    }
     if metadata.tables.len() >= TABLES_MAX {
         return Err(Rejection::TooLarge(format!(
             "table {name:?}: the cluster has {TABLES_MAX} tables already"
