@@ -10,6 +10,9 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 use zerocopy::IntoBytes;
 
+/// The least time that a commit is given, unless the timeout is shorter. One that is cut off has an unknown outcome.
+const COMMIT_TIME_MIN: Duration = Duration::from_secs(1);
+
 /// What the closure of [`Client::transact`] works with.
 ///
 /// Reads show one committed state, with the transaction's own changes on top.
@@ -25,6 +28,7 @@ pub struct Transaction<'a> {
     sorted_steps: usize,
     changed: HashMap<RecordId, Changed>,
     process: Process,
+    started: Instant,
 }
 
 /// A record as the transaction's own changes leave it.
@@ -39,6 +43,7 @@ struct Changed {
 impl Client {
     /// Runs `body`, and commits its changes on condition that every field it read is still the same.
     /// Otherwise it runs `body` again, until the deadline. An error from `body` changes nothing.
+    /// All its reads and tries share one timeout, though a commit that has begun is given up to a second more.
     ///
     /// Once its pauses add up to over 1.1 s, it commits nothing, and ends with [`Error::Paused`]. Long work in
     /// `body` counts, since it cannot be told from a pause. See [`Options::resend_after_pause`](crate::Options::resend_after_pause).
@@ -47,7 +52,11 @@ impl Client {
         let handover = self.hand_over_one();
         let process = Process::this();
         for losses in 0.. {
-            let snapshot = if outlived_snapshot { Some(self.snapshot()?) } else { None };
+            let snapshot = if outlived_snapshot {
+                Some(self.in_time_left(started, Duration::ZERO, Client::snapshot)?)
+            } else {
+                None
+            };
             let mut transaction = Transaction {
                 client: self,
                 snapshot,
@@ -57,6 +66,7 @@ impl Client {
                 sorted_steps: 0,
                 changed: HashMap::new(),
                 process,
+                started,
             };
             let result = body(&mut transaction);
             let Transaction { update, changes, .. } = transaction;
@@ -65,7 +75,10 @@ impl Client {
             }
             if matches!(result, Err(Error::SnapshotTooOld)) {
                 outlived_snapshot = true;
-            } else if result.is_err() || !changes || self.commit(handover, &update)? == Outcome::Committed {
+            } else if result.is_err()
+                || !changes
+                || self.commit(started, handover, &update)? == Outcome::Committed
+            {
                 return result;
             }
             if started.elapsed() >= self.connection.options.timeout {
@@ -77,10 +90,29 @@ impl Client {
         Err(Error::TimedOut("other updates kept changing what the transaction read".into()))
     }
 
-    fn commit(&mut self, handover: Handover, update: &Update) -> Result<Outcome> {
-        let token = self.awaited_token();
-        self.start_update(token, Some(handover), update)?;
-        self.await_update(token)
+    fn commit(&mut self, started: Instant, handover: Handover, update: &Update) -> Result<Outcome> {
+        self.in_time_left(started, COMMIT_TIME_MIN, |client| {
+            let token = client.awaited_token();
+            client.start_update(token, Some(handover), update)?;
+            client.await_update(token)
+        })
+    }
+
+    /// Gives one step of a transaction what is left of the timeout since `started`, or `least` if that is more.
+    fn in_time_left<T>(
+        &mut self,
+        started: Instant,
+        least: Duration,
+        step: impl FnOnce(&mut Client) -> Result<T>,
+    ) -> Result<T> {
+        let timeout = self.connection.options.timeout;
+        let Some(left) = timeout.checked_sub(started.elapsed()) else {
+            return Err(Error::TimedOut("the transaction was not ready to commit".into()));
+        };
+        self.set_timeout(left.max(least).min(timeout));
+        let result = step(self);
+        self.set_timeout(timeout);
+        result
     }
 }
 
@@ -131,9 +163,11 @@ impl Transaction<'_> {
         let ids: Vec<_> = records.into_iter().filter(|record| !self.fetched.contains_key(record)).collect();
         if !ids.is_empty() {
             self.process.refuse_child()?;
-            let token = self.client.awaited_token();
-            self.client.start_read(token, self.snapshot, ids.iter().copied())?;
-            let records = self.client.await_read(token)?;
+            let records = self.client.in_time_left(self.started, Duration::ZERO, |client| {
+                let token = client.awaited_token();
+                client.start_read(token, self.snapshot, ids.iter().copied())?;
+                client.await_read(token)
+            })?;
             self.snapshot = Some(records.snapshot());
             self.fetched
                 .extend(ids.into_iter().enumerate().map(|(index, id)| (id, (records.clone(), index))));

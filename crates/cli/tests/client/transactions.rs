@@ -88,3 +88,25 @@ fn a_pause_in_a_transactions_closure_counts() {
         assert_eq!(client.read(&table, &[0]).unwrap().get(0, value), 0);
     }
 }
+
+#[test]
+fn a_transaction_neither_reads_nor_commits_once_its_deadline_has_passed() {
+    let cluster = cluster(Disorder::Mild);
+    let (mut client, timeout) = (connect(&cluster), std::time::Duration::from_millis(100));
+    let (table, [limit, _]) = open(&cluster);
+    client.read(&table, &[0]).unwrap();
+    client.set_timeout(timeout);
+    for reads in [true, false] {
+        let ended = client.transact(|transaction| {
+            std::thread::sleep(timeout);
+            if reads {
+                transaction.get(0, limit)?;
+            } else {
+                transaction.set(0, limit, 5);
+            }
+            Ok(())
+        });
+        assert!(matches!(ended, Err(Error::TimedOut(_))), "{ended:?}");
+    }
+    assert_eq!(connect(&cluster).read(&table, &[0]).unwrap().get(0, limit), 0);
+}
