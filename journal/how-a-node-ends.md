@@ -10,6 +10,7 @@ and every sum that could overflow. For those there are the tests that feed nodes
 | --- | --- |
 | A log line cannot be written, or the log blocks. | Lines are lost and counted: bugs [1](bug-01-log-ends-the-node.md) and [2](bug-02-log-blocks-the-node.md). |
 | A file grows past `ulimit -f`. | The write fails. The signal is now caught before the first log line. |
+| Their terminal closes, or they pass a soft limit on processor time. | [They go on](bug-new-hangup-ends-all-nodes.md). |
 | A new table has no addresses. | It is refused before the cut: [bug 12](bug-12-address-space.md). |
 | A node that joins again has no addresses for a second set of inboxes. | [It has given the first back](bug-new-addresses-twice-over.md). |
 | The kernel kills nodes whose huge pages have outgrown `--memory`. | [Bug 15](bug-15-huge-pages.md). |
@@ -41,8 +42,8 @@ A burst of updates that takes too much memory is bug 16, which has its own entry
 - **Memory that cannot be had.** A failed allocation aborts the process, and the kernel may kill it. Workers that take the reserve on every machine can do that, and so can a
   `ulimit -v` that leaves no room for the log. A table is refused unless that room is there, but nothing checks it while all tables together are under 16 MiB.
   A link's buffers also keep the size of its longest frame until it closes.
-- **Signals from outside.** SIGTERM, SIGINT and SIGHUP end a node, as does the SIGXCPU of `ulimit -t`. So nodes that were started from one terminal end with it, unless they run
-  under `nohup`, or were started by `farline up`. A terminal with `stty tostop` stops a background node at its next log line.
+- **Signals from outside.** SIGTERM and SIGINT end a node, as does the SIGKILL of a hard `ulimit -t`.
+  A terminal with `stty tostop` stops a background node at its next log line.
 - **Deleting a local cluster's directory** ends its nodes, on purpose. So would a program that cleans old files out of it.
 
 ## Seeing how a node ended in a test

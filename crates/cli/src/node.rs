@@ -12,6 +12,7 @@ use anyhow::{Context, Result};
 use farline_admin::local::{ClusterDirectory, Plan};
 use farline_config::ClusterName;
 use farline_node::LogQueue;
+use signal_hook::consts::{SIGHUP, SIGXCPU, SIGXFSZ};
 use tracing_subscriber::EnvFilter;
 
 use crate::arguments::{Tuning, parse_bytes, resolve};
@@ -64,7 +65,10 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         rustix::process::setsid().context("cannot leave the terminal")?;
     }
     // A limit on the size of files should fail a checkpoint or a log line, as a full disk does, and not end the node.
-    signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default())?;
+    // Nor should a terminal that closes or a soft limit on processor time, which may reach all nodes at once.
+    for signal in [SIGXFSZ, SIGHUP, SIGXCPU] {
+        signal_hook::flag::register(signal, Arc::default())?;
+    }
     let log = LogQueue::start()?;
     tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info")))

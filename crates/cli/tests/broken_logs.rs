@@ -12,6 +12,7 @@ use std::process::{Child, Stdio};
 use common::{Sandbox, assert_serves, map, succeed, wait_until};
 use farline::Client;
 use farline_admin::Admin;
+use rustix::process::Signal;
 
 /// Starts four nodes with such logs, and has them go through a failover, which all of them log.
 fn outlive_a_crash(sandbox: &Sandbox, mut log: impl FnMut() -> Stdio) -> (String, Vec<Child>) {
@@ -67,4 +68,15 @@ fn a_reader_that_has_stalled_holds_up_no_node_and_gets_the_lines_later() {
         let _would_block = reader.read_to_end(&mut lines);
         String::from_utf8_lossy(&lines).contains("a map has opened")
     });
+}
+
+#[test]
+fn a_terminal_that_hangs_up_ends_no_node_and_nor_does_a_soft_limit_on_its_time() {
+    let sandbox = Sandbox::new();
+    let (cluster, mut nodes) = outlive_a_crash(&sandbox, Stdio::null);
+    for signal in [Signal::HUP, Signal::XCPU] {
+        nodes.iter().for_each(|node| common::signal(node.id(), signal));
+    }
+    assert_serves(&cluster);
+    assert!(nodes.iter_mut().all(|node| node.try_wait().unwrap().is_none()));
 }
