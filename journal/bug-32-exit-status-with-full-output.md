@@ -13,3 +13,6 @@ outcome and die of it. `load` keeps its status, as `export` does.
 
 The tests are in `crates/cli/tests/operating/endings.rs`. The fix costs nothing in speed. `status --json` into a closed pipe now
 exits 0, as `status` did.
+
+`checkpoint`, `restore`, `salvage --give-up` and `drain` also died of a signal without a word. They still end at once, but now say what may have happened, and exit 4,
+or die of Ctrl-C. They say so even if the signal came before any change. The test is `an_operators_command_that_a_signal_cuts_short_says_what_may_have_happened`.

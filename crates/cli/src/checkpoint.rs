@@ -8,9 +8,10 @@ use farline_admin::{Admin, Checkpoint};
 use farline_workers::println;
 
 use crate::arguments::Reporting;
-use crate::progress;
+use crate::{exit, progress};
 
 pub fn run(arguments: Reporting) -> Result<()> {
+    exit::explain_any_signal("a restore may find this checkpoint or the one before")?;
     let mut client = arguments.cluster.connect()?;
     let started = Instant::now();
     let checkpoint = client.checkpoint(progress::observer()).context("the checkpoint is not confirmed")?;

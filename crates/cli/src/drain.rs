@@ -12,7 +12,7 @@ use farline_workers::println;
 
 use crate::arguments::resolve;
 use crate::cluster::ClusterArguments;
-use crate::progress;
+use crate::{exit, progress};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// A move is planned within a second, if there is anywhere to move to.
@@ -28,6 +28,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
+    exit::explain_any_signal("if the drain has begun it goes on, which `farline status` shows")?;
     let mut client = arguments.cluster.connect()?;
     let address = arguments.node;
     client.drain(address)?;

@@ -3,14 +3,18 @@
 use std::io::{self, ErrorKind};
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, mpsc};
+use std::thread;
+use std::time::Duration;
 
-use farline_workers::{eprintln, printing};
+use farline_workers::{eprintln, interruption, printing};
 use signal_hook::consts::SIGINT;
 
 /// A condition of an update did not hold.
 pub const REFUSED: u8 = 3;
 const MAY_HAVE_CHANGED: u8 = 4;
+const SIGNAL_INTERVAL: Duration = Duration::from_millis(5);
+const SAYING_LIMIT: Duration = Duration::from_secs(5);
 
 /// For `--help`. The argument parser is what gives 2.
 pub const STATUSES: &str = "\
@@ -25,6 +29,28 @@ static HAS_HAD_CTRL_C: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
 /// For a short command that catches Ctrl-C. A shell stops its script only if the command dies of that.
 pub fn pass_on_ctrl_c() -> io::Result<()> {
     signal_hook::flag::register(SIGINT, Arc::clone(&HAS_HAD_CTRL_C)).map(drop)
+}
+
+/// For a command whose work the nodes carry on, or that is safe to cut short anywhere. A signal still ends it at once,
+/// but with `aftermath` said, and the status of a change that may have happened.
+pub fn explain_any_signal(aftermath: &'static str) -> io::Result<()> {
+    pass_on_ctrl_c()?;
+    let interrupted = interruption::by_any_signal()?;
+    let watch = move || {
+        while !interrupted.load(Ordering::Relaxed) {
+            thread::sleep(SIGNAL_INTERVAL);
+        }
+        // Standard error may block, and must not keep the command alive.
+        let (said, is_said) = mpsc::channel::<()>();
+        let _ = thread::Builder::new().spawn(move || {
+            eprintln!("farline: interrupted; {aftermath}");
+            drop(said);
+        });
+        let _ = is_said.recv_timeout(SAYING_LIMIT);
+        die_of_any_ctrl_c();
+        signal_hook::low_level::exit(MAY_HAVE_CHANGED.into())
+    };
+    thread::Builder::new().name("signals".to_owned()).spawn(watch).map(drop)
 }
 
 /// Call this once all has been said.

@@ -11,7 +11,7 @@ use farline_workers::{eprintln, println};
 use indicatif::HumanDuration;
 
 use crate::arguments::Reporting;
-use crate::progress;
+use crate::{exit, progress};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -38,6 +38,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
         // It may have had more nodes before.
         from.extend(ClusterDirectory::new(path).data_directories()?);
     }
+    exit::explain_any_signal(
+        "the tables may have been given up already, and if so the restore must be run again",
+    )?;
     let restore = Restore { checkpoint, from, nodes, force };
     let restored = farline_admin::restore(&cluster.to_string(), &restore, progress::observer())?;
     restored.damage.iter().for_each(|damage| eprintln!("farline: another copy was used: {damage}"));

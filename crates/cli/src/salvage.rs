@@ -10,6 +10,7 @@ use farline_workers::println;
 use serde::Serialize;
 
 use crate::arguments::{Reporting, resolve};
+use crate::exit;
 
 #[derive(clap::Args)]
 #[command(
@@ -46,6 +47,7 @@ pub fn run(Arguments { reporting, give_up, confirm_ended }: Arguments) -> Result
     if give_up.is_empty() {
         return reporting.print(&farline_admin::shortfall(&cluster)?, print_shortfall);
     }
+    exit::explain_any_signal("the nodes may have been given up, which `farline status` shows")?;
     farline_admin::salvage(&cluster, &give_up, if confirm_ended { Fate::Ended } else { Fate::Unknown })?;
     let salvaged = count_losses(&cluster)
         .map_err(farline::Error::into_partial)

@@ -125,3 +125,16 @@ fn ctrl_c_in_an_update_says_how_that_went_and_still_stops_a_script() {
     assert_eq!(ended.status.signal(), Some(Signal::INT.as_raw()));
     assert!(String::from_utf8_lossy(&ended.stderr).contains("interrupted"));
 }
+
+#[test]
+fn an_operators_command_that_a_signal_cuts_short_says_what_may_have_happened() {
+    let lab = Lab::new();
+    lab.cluster.pids().into_iter().for_each(stop);
+    for arguments in ["checkpoint", "restore --force", "salvage --give-up 127.0.0.1:1", "drain 127.0.0.1:1"] {
+        let command = lab.command(arguments).stderr(Stdio::piped()).spawn().unwrap();
+        wait_until("it has begun", || catches(&command, Signal::TERM));
+        let (status, said) = interrupt(command);
+        assert!(status == Some(4) && said.contains("interrupted"), "{arguments}: {status:?}, {said}");
+    }
+    lab.cluster.pids().into_iter().for_each(|pid| signal(pid, Signal::CONT));
+}
