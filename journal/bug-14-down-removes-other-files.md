@@ -11,3 +11,6 @@ Found by the review of 25be620.
 **Test.** `files_that_others_have_put_among_the_clusters_are_left_alone` in `crates/cli/tests/local.rs`.
 
 **Cost.** None.
+
+**A flaw of that fix.** `down` left such a folder but removed the directory's mark, so the next `up` refused it. The mark now stays if only farline's own folders are left.
+The test is `a_file_that_down_has_left_among_the_logs_does_not_keep_the_next_cluster_out`.

@@ -101,6 +101,19 @@ fn files_that_others_have_put_among_the_clusters_are_left_alone() {
     assert_eq!(left, [4, 2, 1, 1]);
 }
 
+#[test]
+fn a_file_that_down_has_left_among_the_logs_does_not_keep_the_next_cluster_out() {
+    let sandbox = Sandbox::new();
+    let theirs = sandbox.path("lab/logs/job.log");
+    succeed(&mut sandbox.farline("up --cluster lab --nodes 3"));
+    fs::write(&theirs, "mine").unwrap();
+    succeed(&mut sandbox.farline("down --cluster lab"));
+    succeed(&mut sandbox.farline("up --cluster lab --nodes 3"));
+    fs::remove_file(&theirs).unwrap();
+    succeed(&mut sandbox.farline("down --cluster lab"));
+    assert!(!sandbox.path("lab").exists());
+}
+
 /// As from another container, each entry is given the name of a process that is not running here.
 #[test]
 fn up_and_down_leave_a_cluster_whose_processes_they_cannot_see() {
