@@ -91,7 +91,14 @@ fn a_call_that_takes_long_keeps_its_link_but_not_for_ever() {
 fn a_long_frame_that_is_slow_to_arrive_keeps_its_link() {
     const PIECES: usize = 36;
     for (is_to_relay, uses_tls) in [(false, false), (true, false), (false, true)] {
-        let (_node, proxy, mut client) = behind_a_proxy(uses_tls);
+        let (node, proxy, mut client) = if is_to_relay {
+            // Only the link to the relay goes through the proxy.
+            let node = Node::start(Disorder::Mild);
+            let (proxy, client) = (Proxy::start(node.address()), node.client());
+            (node, proxy, client)
+        } else {
+            behind_a_proxy(uses_tls)
+        };
         client.endpoint.set_relay(is_to_relay.then_some(proxy.address));
         client.flush().unwrap();
         proxy.stall();
@@ -106,6 +113,8 @@ fn a_long_frame_that_is_slow_to_arrive_keeps_its_link() {
             proxy.send_to_agent(piece);
         }
         assert_eq!(client.outcome(), Ok(vec![7]));
+        let relayed = if is_to_relay { 2 } else { 0 };
+        eventually("the relay has counted", || node.agent.counters().relayed_requests == relayed);
     }
 }
 
