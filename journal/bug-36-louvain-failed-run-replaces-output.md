@@ -17,3 +17,6 @@ the cluster there cannot know whether to. Both leave the older file beside the n
 
 The tests are in `crates/cli/tests/louvain/publishing.rs`. No test forces the case of exit status 4. A run of several parts costs
 one more meeting, update and read.
+
+`checks/known/louvain-part-killed-after-rename.py` shows the killed part. Renaming only after the verdict would leave the same mixture the other way round. One rename
+would have to switch all parts' files, and they may be on different machines.

@@ -20,3 +20,7 @@ A tester added that only some of KONECT's headers for a bipartite graph were rec
 The tests are in `crates/cli/tests/louvain/misreadings.rs`. One sample in `a_matrix_market_file_is_read_as_its_matrix` had no last
 ending, and was given one. Some files that used to be read are now refused. Each name is looked at once more, whose cost was not
 measured.
+
+The two cases that only draw a warning are still open, and `checks/known/louvain-doubtful-edge-list.py` shows them. Each such file is, byte for byte, also a right file of
+another graph, so no reader can tell. They could be refused unless an option allows them. That would also refuse every whole list without a last ending, and every
+comment like `#source target`, and was not tried.

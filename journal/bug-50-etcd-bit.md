@@ -14,3 +14,6 @@ as when etcd's data is lost.
 **Tests.** The two tests `a_value_that_is_damaged_on_its_way_...` in `crates/config/tests/store.rs`.
 
 **Cost.** The response to a swap now carries the value. The checksum has a key of its own so that the value stays plain JSON, in which any build can find the versions.
+
+**Still open.** `checks/known/etcd-damage-outlives-author.py` shows the case that is left. A reader could mend the value if a stripe of parity were stored with the checksum. That changes
+what is stored, and was not tried.

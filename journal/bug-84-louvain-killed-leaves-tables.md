@@ -9,3 +9,5 @@ any run that had fallen silent was rejected, since it would end a job that was o
 
 The test is `the_next_run_drops_the_tables_of_one_that_was_killed_but_not_of_one_that_stands_still`. A run costs one more
 connection and one more table.
+
+That a run on another machine leaves the tables is still open, and `checks/known/louvain-killed-elsewhere.py` shows it. Nothing more was tried.
