@@ -34,6 +34,7 @@ copying  ok                 LEAVING RESTARTS=1
 copying  ok                 LEAVING COPIES=2
 copying  ok                 LEAVING NODES=5 COPIES=2 SLOTS=1 CUTS=1
 copying  ok                 LEAVING NODES=5 TWINS SLOTS=1
+spares   ok
 
 # One amendment taken out, which leaves the first draft, or one reading of it.
 copying  bad_lost_update    LEAVING WITHOUT_BASE_KEPT               # A1
@@ -83,6 +84,12 @@ copying  bad_wrong_replica  WITHOUT_C6_SOURCE
 copying  bad_wrong_replica  WITHOUT_C6_NEWEST
 copying  bad_wrong_replica  WITHOUT_STAMP
 copying  bad_wrong_replica  WITHOUT_STAMP_BELOW
+spares   bad_lost_update    WITHOUT_C8
+spares   bad_lost_update    WITHOUT_C8_STORE
+spares   bad_lost_update    WITHOUT_C8_FLOOR
+spares   bad_lost_update    WITHOUT_C8_NEEDED
+spares   bad_wrong_record   WITHOUT_C8_FRESH
+spares   bad_wrong_record   WITHOUT_C8_UNBROKEN
 
 # Rules from before trailing members that must stay.
 epochs   bad_lost_cut       WITHOUT_R10
@@ -113,6 +120,7 @@ copying  bad_witness  WITNESS=4              # a copier reads from a source that
 copying  bad_witness  WITNESS=5 LEAVING      # a trailing replica gives up its base
 copying  bad_witness  WITNESS=6 RESTARTS=1   # a shard is repaired after a restart
 copying  bad_witness  WITNESS=7 LEAVING NODES=5 COPIES=2 SLOTS=1 CUTS=1  # one relies on a successor that has itself left
+spares   bad_witness  WITNESS=1              # a record is rescued from a former spare
 TABLE
 }
 

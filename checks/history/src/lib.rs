@@ -127,6 +127,11 @@ impl History {
         &self.operations[id.0]
     }
 
+    /// All the operations, in the order in which they were sent.
+    pub fn operations(&self) -> &[Operation] {
+        &self.operations
+    }
+
     /// Finds a serial order that respects real time and explains every reply, or says why none does.
     pub fn check(&self) -> Result<(), String> {
         replay::find_order(&assertions::gather(self)?)

@@ -2,6 +2,7 @@
 //! equal ones, and no healthy node dropped.
 
 use super::Violation;
+use super::host::Host;
 use super::network::paths::machine_of;
 use super::stage::ProcessId;
 use super::world::World;
@@ -43,6 +44,13 @@ fn logged(node: &Node, place: Place) -> Vec<u64> {
     record
 }
 
+/// The whole record at a place, if a node has it as a spare.
+fn image(node: &Node, place: Place) -> Option<Vec<u64>> {
+    let mut record = vec![0; place.record_words()];
+    slot::unpack(node.image(place)?, &mut record);
+    Some(record)
+}
+
 /// The nodes with a serving replica of a shard.
 fn holders(map: &Map, shard: ShardId) -> BTreeSet<NodeId> {
     map.placement(shard).serving().iter().map(|member| map.members[member.index()].id).collect()
@@ -66,7 +74,8 @@ impl World {
         }
     }
 
-    /// An update that has just been acknowledged is in memory on three machines, or was until they failed.
+    /// An update that has just been acknowledged is in memory on three machines, or was until they failed. Each has
+    /// its records whole: edits in a log count only as a sign that a replica applied them before it moved away.
     pub fn audit_copies(&mut self, update: OperationId) -> Result<(), Violation> {
         self.remember_stores();
         let Operation { request: Request::Update { additions, .. }, started, .. } =
@@ -80,6 +89,13 @@ impl World {
             self.watch.reconsider();
         }
         let tables = &self.workload.tables;
+        let shards = additions.iter().map(|&(cell, _)| tables.place(tables.record_of(cell)).shard());
+        let spares =
+            |&shard: &ShardId| self.maps.last().map_or(0, |(_, map)| map.placement(shard).spares().len());
+        if let Some(shard) = shards.max_by_key(spares) {
+            self.watch.updates_on_spares += u64::from(spares(&shard) > 0);
+            self.watch.last_changed = Some(shard);
+        }
         for &(cell, bit) in additions {
             let place = tables.place(tables.record_of(cell));
             let has_it = |record: &[u64]| tables.field(cell).get(record) & bit != 0;
@@ -88,17 +104,23 @@ impl World {
                 .iter()
                 .filter(|it| it.table == place.table() && has_it(&held(&it.region, place).1));
             let hosts = self.hosts.values().chain(self.dead_hosts.iter().map(|(_, host)| host));
-            let in_log = hosts.filter(|host| has_it(&logged(&host.node, place)));
+            let has_served = |host: &Host| {
+                self.maps[served..]
+                    .iter()
+                    .any(|(_, map)| holders(map, place.shard()).contains(&host.member.id))
+            };
+            let elsewhere = hosts.filter(|host| {
+                image(&host.node, place).is_some_and(|record| has_it(&record))
+                    || (has_it(&logged(&host.node, place)) && has_served(host))
+            });
             let machine = |node: ProcessId| self.stage[node].machine;
             let machines: BTreeSet<_> =
-                in_table.map(|store| store.node).chain(in_log.map(|host| host.id)).map(machine).collect();
+                in_table.map(|store| store.node).chain(elsewhere.map(|host| host.id)).map(machine).collect();
             // One epoch took the update, so the holders of different epochs do not add up.
             let make_up_for_it = |unseen: Vec<ProcessId>| {
                 (&machines | &unseen.into_iter().map(machine).collect()).len() >= COPIES
             };
-            if machines.len() < COPIES
-                && !self.holders_out_of_sight(place.shard(), *started).any(make_up_for_it)
-            {
+            if machines.len() < COPIES && !self.holders_out_of_sight(place, *started).any(make_up_for_it) {
                 return Err(format!("{update:?} was acknowledged when {cell:?} had it only on {machines:?}"));
             }
         }
@@ -107,13 +129,19 @@ impl World {
 
     /// For each epoch that has ended since the moment `from`, the holders of a shard that were alive at that moment
     /// and have not learnt of the end. They have the epoch's last cut in their inboxes, which the audit cannot read.
-    fn holders_out_of_sight(&self, shard: ShardId, from: Time) -> impl Iterator<Item = Vec<ProcessId>> {
+    /// A spare counts only if it has a record to apply that to.
+    fn holders_out_of_sight(&self, place: Place, from: Time) -> impl Iterator<Item = Vec<ProcessId>> {
         let ended = self.maps.windows(2).filter(move |pair| pair[1].0 >= from).map(|pair| &pair[0].1);
         ended.map(move |map| {
             let died_since = self.dead_hosts.iter().filter(|(died, _)| *died >= from).map(|(_, host)| host);
-            let holds = |id| map.index_of(id).is_some_and(|it| map.placement(shard).holders.contains(&it));
+            let placement = map.placement(place.shard());
+            let holds = |host: &Host| {
+                let members =
+                    if host.node.image(place).is_some() { &placement.holders } else { placement.serving() };
+                map.index_of(host.member.id).is_some_and(|it| members.contains(&it))
+            };
             (self.hosts.values().chain(died_since))
-                .filter(|host| holds(host.member.id) && host.node.epoch() <= Some(map.epoch))
+                .filter(|host| holds(host) && host.node.epoch() <= Some(map.epoch))
                 .map(|host| host.id)
                 .collect()
         })
@@ -124,7 +152,9 @@ impl World {
         let Some(new) = self.config_store.holds.map().filter(|&new| before.map() != Some(new)) else {
             return Ok(());
         };
+        let new = &Arc::clone(new);
         self.maps.push((self.stage.now, Arc::clone(new)));
+        self.note_whether_whole(new);
         let Some(old) = before.map() else { return Ok(()) };
         for member in old.active().map(|member| &old.members[member.index()]) {
             if self.watch.links_failed || self.watch.hurt.contains(&machine_of(member.address)) {
@@ -165,7 +195,7 @@ impl World {
     /// In a settled cluster with no update under way, every record is the same on three machines.
     pub fn audit_replicas(&self) -> Result<(), Violation> {
         let map = self.config_store.holds.map().expect("the cluster is settled");
-        for record in self.workload.tables.records() {
+        for record in self.surviving_records() {
             let place = self.workload.tables.place(record);
             let replicas = map.placement(place.shard()).serving().iter();
             let nodes: Vec<_> =

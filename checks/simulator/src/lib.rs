@@ -9,7 +9,7 @@
 //!   connect them, at a cost in `capacity`;
 //! - the `faults` that strike those;
 //! - the checks: [`History`](farline_history::History) for what clients saw, `audit` for what they cannot
-//!   see, and `progress` for their waits, given the `outlook`;
+//!   see, `salvage` for what crashes have cost, and `progress` for their waits, given the `outlook`;
 //! - what is told of it: `diary` for one run, and `sweep` for many.
 
 mod audit;
@@ -23,6 +23,7 @@ mod network;
 mod outlook;
 mod plan;
 mod progress;
+mod salvage;
 mod script;
 mod stage;
 mod sweep;
@@ -34,8 +35,8 @@ mod world;
 pub use diary::{Counts, Detail};
 pub use faults::script::Script;
 pub use plan::{
-    DROPPING_SEEDS, LARGE_SEEDS, LIMPING_SEEDS, OVERLOADED_SEEDS, RACING_SEEDS, SLUGGISH_SEEDS,
-    STALLING_SEEDS, TRAILING_SEEDS,
+    CRASHING_SEEDS, DROPPING_SEEDS, LARGE_SEEDS, LIMPING_SEEDS, OVERLOADED_SEEDS, RACING_SEEDS,
+    SLUGGISH_SEEDS, STALLING_SEEDS, TRAILING_SEEDS,
 };
 pub use sweep::{Summary, sweep};
 

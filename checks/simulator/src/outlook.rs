@@ -183,7 +183,7 @@ impl World {
         }
     }
 
-    fn is_dead(&self, map: &Map, member: MemberIndex) -> bool {
+    pub fn is_dead(&self, map: &Map, member: MemberIndex) -> bool {
         self.process_of(&map.members[member.index()]).is_none_or(|id| self.stage[id].health == Health::Dead)
     }
 

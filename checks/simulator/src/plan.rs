@@ -27,6 +27,9 @@ pub const DROPPING_SEEDS: Range<u64> = 5_000_000_000..6_000_000_000;
 pub const OVERLOADED_SEEDS: Range<u64> = 6_000_000_000..7_000_000_000;
 /// The seeds in which most faults make a node trail and come back, with two crashes at some step of that.
 pub const TRAILING_SEEDS: Range<u64> = 7_000_000_000..8_000_000_000;
+/// The seeds in which crashes go on whenever no shard is under-replicated, or strike the holders of an update that a
+/// spare has. Many end in a salvage.
+pub const CRASHING_SEEDS: Range<u64> = 8_000_000_000..9_000_000_000;
 
 /// How the fabric and the machines behave when there is no fault.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -124,6 +127,9 @@ impl Plan {
         } else if TRAILING_SEEDS.contains(&seed) {
             plan.spree *= 3;
             plan.tuning.log_bytes = dice.pick(&[None, None, Some(4 << 10), Some(32 << 10)]);
+        } else if CRASHING_SEEDS.contains(&seed) {
+            // Somebody must be left after three or four crashes.
+            (plan.nodes, plan.spree) = ((0..dice.u8(5..=8)).map(Machine).collect(), plan.spree * 3);
         } else if OVERLOADED_SEEDS.contains(&seed) {
             // The ordinary load must be one that such machines can carry.
             (plan.costs, plan.spree) = (Costs::high(dice), 8);

@@ -11,7 +11,7 @@ use super::workload::Task;
 use super::world::World;
 use farline_history::{History, SETTLED_WITHIN};
 use farline_protocol::Time;
-use farline_protocol::model::ids::NodeId;
+use farline_protocol::model::ids::{NodeId, ShardId};
 use foldhash::HashMap;
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -38,7 +38,13 @@ pub struct Watch {
     pub hurt: BTreeSet<Machine>,
     /// Those of them on which a node has crashed.
     pub crashed: BTreeSet<Machine>,
-    /// Whether links have failed since then, which may get a healthy node dropped.
+    /// The machines that have crashed since the last map with no under-replicated shard, or without its knowing.
+    pub crashed_since_whole: BTreeSet<Machine>,
+    /// A shard that the last update to be acknowledged has changed, by preference one with few serving replicas.
+    pub last_changed: Option<ShardId>,
+    /// How many updates have been acknowledged that changed a shard with a spare.
+    pub updates_on_spares: u64,
+    /// Whether links have failed since it was last settled, which may get a healthy node dropped.
     pub links_failed: bool,
     /// The latest map, by its place among all, in or after which an update is known to have committed.
     pub last_map_served: usize,

@@ -8,7 +8,6 @@ use super::tables::draw_spec;
 use super::workload::Task;
 use super::world::World;
 use farline_history::SETTLED_WITHIN;
-use farline_protocol::map::COPIES;
 use farline_protocol::wire::message::{Command, Request};
 use std::time::Duration;
 
@@ -26,7 +25,7 @@ impl World {
     }
 
     /// Runs until `goal` is reached, which must be within [`PATIENCE`].
-    fn require(&mut self, what: &str, goal: impl FnMut(&mut World) -> bool) -> Result<(), Violation> {
+    pub fn require(&mut self, what: &str, goal: impl FnMut(&mut World) -> bool) -> Result<(), Violation> {
         self.run_until(PATIENCE, goal)?.then_some(()).ok_or_else(|| format!("{what} took over {PATIENCE:?}"))
     }
 
@@ -65,27 +64,26 @@ impl World {
         self.run_for(100 * self.stage.weather.latency)?;
         self.is_loaded = false;
         self.workers.values_mut().for_each(|worker| worker.wind_down());
-        self.require("settling", |world| world.outlook().is_settled || !world.outlook().can_update)?;
-        if !self.outlook().can_update {
+        if !self.mend()? {
             // The history then shows whether anything wrong was served.
-            self.stage.diary.count("end: a shard lost its last complete replica");
-            if self.watch.hurt.len() < COPIES {
-                return Err(format!("a shard is lost, though only {:?} failed", self.watch.hurt));
-            }
-            if self.watch.crashed.len() < COPIES {
-                return Err(format!("a shard is lost, though only {:?} crashed", self.watch.crashed));
-            }
+            self.stage.diary.count("end: every active member has crashed");
             return self.run_for(SETTLED_WITHIN);
         }
         self.stage.diary.count("end: healed and audited");
         let all_idle = |world: &mut World| world.workers.values().all(|worker| worker.is_idle());
         self.require("finishing every operation", all_idle)?;
+        let map = self.config_store.holds.map().expect("it has been founded");
+        self.stage.diary.add("end: records were lost", (!map.losses.is_empty()).into());
+        self.stage.diary.add("end: records were rescued from a spare", map.rescued.all().len() as u64);
+        let everything = self.surviving_records();
+        if everything.is_empty() {
+            return Ok(());
+        }
         // By the time that this commits, every dead writer with a lock has been dealt with.
-        let (last, task) = (self.add_worker(0), self.workload.lock_everything());
+        let (last, task) = (self.add_worker(0), self.workload.lock_all(&everything));
         self.direct(last, |worker| worker.queued.push_back(task));
         self.require("locking every record", all_idle)?;
         self.run_for(SETTLED_WITHIN)?;
-        let everything = self.workload.tables.records().collect();
         self.direct(last, |worker| worker.queued.push_back(Task::Read(everything, None)));
         self.require("reading every record", all_idle)?;
         self.require("settling", |world| world.outlook().is_settled)?;

@@ -261,6 +261,7 @@ impl Worker {
         }
         let open = self.open.remove(&token.serial).ok_or_else(|| format!("{done:?} had ended already"))?;
         let is_overdue = open.deadline.is_some_and(|deadline| deadline <= stage.now);
+        let is_lost = |place| self.engine.description().is_some_and(|known| known.map.is_lost(place));
         let (what, reply) = match (&open.task, done) {
             (Task::Read(records, at) | Task::Transact(records, at), Done::Read(_, Ok(fetched))) => {
                 let seen = workload.tables.values(records, &fetched);
@@ -279,6 +280,17 @@ impl Worker {
                 Task::Read(_, Some(_)) | Task::Transact(_, Some(_)),
                 Done::Read(_, Err(Failure::SnapshotTooOld)),
             ) => ("read: snapshot too old", Reply::Nothing),
+            (
+                _,
+                Done::Read(_, Err(Failure::Lost(table, id))) | Done::Update(_, Err(Failure::Lost(table, id))),
+            ) if workload
+                .tables
+                .shapes
+                .iter()
+                .any(|shape| shape.table == table && is_lost(shape.place(id))) =>
+            {
+                ("operation: a record is lost", Reply::Nothing)
+            }
             (_, Done::Read(_, Err(Failure::TimedOut(_)))) if is_overdue => {
                 ("read: timed out", Reply::Nothing)
             }

@@ -131,9 +131,9 @@ impl Workload {
         Task::Update(conditions, additions)
     }
 
-    /// An update that needs the lock of every record.
-    pub fn lock_everything(&self) -> Task {
-        let first_cells = self.tables.records().flat_map(|record| self.tables.cells(record).take(1));
+    /// An update that needs the lock of each of these records.
+    pub fn lock_all(&self, records: &[Record]) -> Task {
+        let first_cells = records.iter().flat_map(|&record| self.tables.cells(record).take(1));
         Task::Update(first_cells.map(|cell| Condition::AtLeast(cell, 0)).collect(), Vec::new())
     }
 

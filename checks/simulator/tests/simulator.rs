@@ -2,8 +2,8 @@
 //! feature, also that every rule is needed. The number of cores changes only how long they take.
 
 use farline_simulator::{
-    DROPPING_SEEDS, Detail, LARGE_SEEDS, LIMPING_SEEDS, OVERLOADED_SEEDS, RACING_SEEDS, Report,
-    SLUGGISH_SEEDS, STALLING_SEEDS, Script, Summary, TRAILING_SEEDS, run, sweep,
+    CRASHING_SEEDS, DROPPING_SEEDS, Detail, LARGE_SEEDS, LIMPING_SEEDS, OVERLOADED_SEEDS, RACING_SEEDS,
+    Report, SLUGGISH_SEEDS, STALLING_SEEDS, Script, Summary, TRAILING_SEEDS, run, sweep,
 };
 use std::ops::Range;
 use std::sync::{Mutex, PoisonError};
@@ -200,6 +200,12 @@ fn two_crashes_lose_nothing_at_any_step_of_stepping_aside_and_coming_back() {
     );
 }
 
+#[test]
+fn crashes_beyond_two_cost_no_update_that_one_of_its_holders_has_outlived() {
+    let summary = require_range_passes(CRASHING_SEEDS, 80);
+    require_all_happened(&summary, ["end: records were lost", "end: records were rescued from a spare"]);
+}
+
 /// A run ends at its first violation, so one that stalls is checked only up to there.
 #[test]
 fn overload_costs_only_time() {
@@ -291,5 +297,6 @@ mod without {
         c5_log_kept_until_three_have_applied_it: C5 in seeds(TRAILING_SEEDS),
         c6_replay_from_where_the_copy_began: C6 in seeds(TRAILING_SEEDS),
         c7_no_state_that_was_passed_over: C7 in seeds(TRAILING_SEEDS),
+        c8_spares_have_whole_records: C8 in seeds(TRAILING_SEEDS),
     }
 }

@@ -51,6 +51,7 @@ const FINGERPRINTS: &[&str] = &[
     "a65570d12314c5b5",
     "b39ceb0000d9cecd",
     "bf3517e6ab451fc9",
+    "f4e16a949f2cde8d",
 ];
 
 #[test]

@@ -7,7 +7,7 @@ use super::script::{
 };
 use crate::dice::{Dice, micros, millis};
 use crate::network::paths::{REGISTER, WORKERS};
-use crate::plan::Plan;
+use crate::plan::{CRASHING_SEEDS, Plan};
 use crate::stage::Machine;
 use farline_protocol::map::COPIES;
 use std::collections::BTreeSet;
@@ -31,7 +31,9 @@ impl Script {
             hurt: Vec::new(),
             crashes: 0,
         };
-        for _ in 0..author.dice.usize(1..=6) {
+        // An episode that ends in a salvage is long, and leaves fewer records to the next.
+        let episodes_max = if CRASHING_SEEDS.contains(&seed) { 2 } else { 6 };
+        for _ in 0..author.dice.usize(1..=episodes_max) {
             author.episode(&menu);
         }
         Script { seed, steps: author.steps, plan }
@@ -173,6 +175,8 @@ impl Author<'_> {
             }
             Kind::ReturnAndCrashTwo => return self.return_and_crash_two(),
             Kind::DropAndCrashTwo => return self.drop_and_crash_two(),
+            Kind::CrashWheneverWhole => return self.crash_whenever_whole(),
+            Kind::CrashHoldersOfUpdate => return self.crash_holders_of_update(),
         })
     }
 
@@ -347,6 +351,68 @@ impl Author<'_> {
         self.wait(micros(10), 20 * self.plan.weather.latency);
         let any = Victim::Node(self.some_node()?);
         self.crash_two(&[Victim::LastHolder, Victim::LastHolder, Victim::Sequencer, any])
+    }
+
+    /// A node stays away for long, so that its log is still needed when the others crash.
+    fn crash_whenever_whole(&mut self) -> Option<Fault> {
+        let (node, lasts) = (Victim::Node(self.some_node()?), self.span(millis(2000), millis(8000)));
+        let illness = if self.dice.bool() { Illness::Paused } else { self.slow(200, 1000) };
+        self.note_hurt(node, lasts);
+        self.steps.push(Step::Strike(Fault::Sicken { node, illness, lasts }));
+        self.await_update_on_a_spare();
+        self.crash_anyway(Victim::SpareOfUpdate);
+        for _ in 0..self.dice.usize(1..=3) {
+            self.steps.extend([Step::Load, Step::Await(Moment::NoShardIsShort, Span(millis(15_000)))]);
+            let any = Victim::Node(self.some_node()?);
+            for _ in 0..2 {
+                let victim = self.dice.pick(&[
+                    Victim::LastHolder,
+                    Victim::HolderOfUpdate,
+                    Victim::HolderOfUpdate,
+                    any,
+                ]);
+                self.crash_anyway(victim);
+            }
+        }
+        self.mend()
+    }
+
+    /// The spare may have been replaced by then, or may trail itself.
+    fn crash_holders_of_update(&mut self) -> Option<Fault> {
+        for _ in 0..self.dice.pick(&[1, 1, 2]) {
+            self.crash_anyway(Victim::HolderOfUpdate);
+        }
+        for _ in 0..self.dice.usize(1..=3) {
+            self.await_update_on_a_spare();
+            if self.dice.one_in(4) {
+                let (node, lasts) = (Victim::SpareOfUpdate, self.span(millis(300), millis(3000)));
+                self.steps.push(Step::Strike(Fault::Sicken { node, illness: Illness::Paused, lasts }));
+            }
+        }
+        if self.dice.one_in(3) {
+            self.work_a_little();
+        }
+        let second = self.dice.pick(&[Victim::HolderOfUpdate, Victim::HolderOfUpdate, Victim::SpareOfUpdate]);
+        [Victim::HolderOfUpdate, second].into_iter().for_each(|victim| self.crash_anyway(victim));
+        self.mend()
+    }
+
+    fn mend(&mut self) -> Option<Fault> {
+        self.steps.push(Step::Mend);
+        (self.hurt, self.crashes) = (Vec::new(), 0);
+        None
+    }
+
+    fn await_update_on_a_spare(&mut self) {
+        self.steps.extend([Step::Load, Step::Await(Moment::SpareHoldsUpdate, Span(millis(3500)))]);
+    }
+
+    /// However many have crashed already.
+    fn crash_anyway(&mut self, node: Victim) {
+        let (extent, lasts) = (self.dice.pick(&[Extent::Node, Extent::Machine]), self.duration());
+        self.note_hurt(node, lasts);
+        self.crashes += 1;
+        self.steps.push(Step::Strike(Fault::Crash { node, extent, lasts }));
     }
 
     fn crash_two(&mut self, victims: &[Victim]) -> Option<Fault> {

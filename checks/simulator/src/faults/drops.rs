@@ -11,6 +11,16 @@ impl World {
         self.process_of(&map.members[map.sequencer().index()])
     }
 
+    /// Those that are alive, with the spares last.
+    pub(super) fn holders_of_update(&self) -> Vec<ProcessId> {
+        let Some((map, shard)) = self.config_store.holds.map().zip(self.watch.last_changed) else {
+            return Vec::new();
+        };
+        let holders =
+            map.placement(shard).holders.iter().filter_map(|it| self.process_of(&map.members[it.index()]));
+        holders.filter(|id| self.hosts.contains_key(id)).collect()
+    }
+
     /// To crash it, while a live node trails, is to leave that node and the log as all that there is of a shard.
     pub(super) fn last_holder(&self) -> Option<ProcessId> {
         let map = self.config_store.holds.map()?;

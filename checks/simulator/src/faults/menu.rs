@@ -3,8 +3,8 @@
 
 use crate::dice::Dice;
 use crate::plan::{
-    DROPPING_SEEDS, LARGE_SEEDS, LIMPING_SEEDS, OVERLOADED_SEEDS, RACING_SEEDS, SLUGGISH_SEEDS,
-    STALLING_SEEDS, TRAILING_SEEDS,
+    CRASHING_SEEDS, DROPPING_SEEDS, LARGE_SEEDS, LIMPING_SEEDS, OVERLOADED_SEEDS, RACING_SEEDS,
+    SLUGGISH_SEEDS, STALLING_SEEDS, TRAILING_SEEDS,
 };
 
 /// A kind of fault.
@@ -52,6 +52,10 @@ pub enum Kind {
     /// A node trails and comes back, and two others crash at some step of that.
     ReturnAndCrashTwo,
     Overload,
+    /// A node trails and a spare crashes. Two more crash whenever no shard is under-replicated.
+    CrashWheneverWhole,
+    /// Some replica is missing, an update is acknowledged, and two of its holders crash.
+    CrashHoldersOfUpdate,
 }
 
 /// The menus that a plan draws from. A kind that is listed twice comes twice as often. Any change to a
@@ -113,6 +117,8 @@ pub fn draw(seed: u64, dice: &mut Dice) -> Vec<Kind> {
         menu.extend(vec![Kind::ReturnAndCrashTwo; 3 * count]);
     } else if OVERLOADED_SEEDS.contains(&seed) {
         menu.extend(vec![Kind::Overload; count]);
+    } else if CRASHING_SEEDS.contains(&seed) {
+        menu.extend([Kind::CrashWheneverWhole, Kind::CrashHoldersOfUpdate].repeat(2 * count));
     }
     menu
 }

@@ -38,6 +38,7 @@ impl World {
             Step::Wait(span) => Some(self.run_for(span.0)?),
             &Step::Await(moment, within) => self.await_moment(moment, within.0)?.then_some(()),
             Step::Strike(fault) => self.strike(index, fault)?,
+            Step::Mend => self.mend()?.then_some(()),
             Step::StrikeToo(fault) => {
                 let first = self.watch.struck;
                 let struck = self.strike(index, fault)?;
@@ -64,6 +65,13 @@ impl World {
                 let epoch = |world: &World| world.config_store.holds.map().map(|map| map.epoch);
                 let before = epoch(self);
                 self.run_until(within, |world| epoch(world) != before)
+            }
+            Moment::NoShardIsShort => {
+                self.run_until(within, |world| world.watch.crashed_since_whole.is_empty())
+            }
+            Moment::SpareHoldsUpdate => {
+                let before = self.watch.updates_on_spares;
+                self.run_until(within, |world| world.watch.updates_on_spares > before)
             }
             Moment::CutReaches(victim) => {
                 let node = self.find(victim);
@@ -133,6 +141,8 @@ impl World {
             }
             Victim::Sequencer => self.sequencer(),
             Victim::LastHolder => self.last_holder(),
+            Victim::HolderOfUpdate => self.holders_of_update().first().copied(),
+            Victim::SpareOfUpdate => self.holders_of_update().pop(),
         }
         .filter(|id| self.hosts.contains_key(id))
     }

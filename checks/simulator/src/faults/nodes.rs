@@ -18,6 +18,7 @@ impl World {
         self.hurt(what, machine);
         self.stage.diary.add("fault: a crash follows a drop", (victim == Victim::LastHolder).into());
         self.watch.crashed.insert(machine);
+        self.watch.crashed_since_whole.insert(machine);
         let processes = self.hosts.keys().chain(self.workers.keys()).copied();
         let doomed: Vec<_> = processes
             .filter(|&id| id == node || (extent == Extent::Machine && self.stage[id].machine == machine))

@@ -65,6 +65,8 @@ pub enum Step {
     Strike(Fault),
     /// The fault counts as one with the last, so the clients' waits are still timed from that.
     StrikeToo(Fault),
+    /// Waits until the cluster has settled, and salvages it if it cannot.
+    Mend,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -74,6 +76,10 @@ pub enum Moment {
     MapOpens,
     /// The node has made or been sent another cut.
     CutReaches(Victim),
+    /// A map with no under-replicated shard has opened since the last crash, and knows of it.
+    NoShardIsShort,
+    /// An update is acknowledged of which a spare is one of the three holders.
+    SpareHoldsUpdate,
 }
 
 /// A node, by its number or by its role at the time.
@@ -84,6 +90,10 @@ pub enum Victim {
     Sequencer,
     /// A node with a complete replica of the shard that has fewest left, if that is short of copies.
     LastHolder,
+    /// The first holder that is alive of a shard which the last acknowledged update changed.
+    HolderOfUpdate,
+    /// The last such holder, which is a spare if there is one.
+    SpareOfUpdate,
 }
 
 /// Who has opened a link. A worker has the number of its place in the plan, and so does its replacement.

@@ -157,8 +157,50 @@ impl Rebuilding {
         assert!(!lost.is_empty(), "the rebuild was not caught midway");
         assert!(lost.len() == reported && lost.is_subset(&self.stranded));
         assert!(self.stranded.difference(&lost).any(|&id| id < 4096), "no partial replica was used");
+        let updated: BTreeSet<_> = (0..4096).flat_map(|number| self.tally.pair(number)).collect();
+        assert!(
+            self.stranded.difference(&lost).any(|id| !updated.contains(id)),
+            "only what spares had was kept"
+        );
+        assert_eq!(lost.intersection(&updated).count(), 0, "updates that spares held are lost");
         lost
     }
+}
+
+/// So many of a shard's replicas crash, an update is acknowledged, and the others crash before it has been rebuilt.
+fn crash_the_replicas_around_an_update(before: usize) {
+    const UPDATES: u64 = 512;
+    let (_turn, throttle) = (share_processors(), Throttle::default());
+    let cluster = cluster_behind(&vec![throttle.clone(); 6], Plan { nodes: 6, ..Plan::default() });
+    let mut client = patient_client(&cluster);
+    let mut tally = Tally::create(&mut client, LARGE);
+    let whole = wait_until_whole(cluster.name(), 6);
+    // Shards are copied in rising order.
+    let replicas = whole.shards.last().unwrap().serving().iter().map(|it| whole.members[it.index()].id);
+    let replicas: Vec<_> = replicas.collect();
+    let dead: Vec<_> = whole.members.iter().filter(|member| replicas.contains(&member.id)).cloned().collect();
+    throttle.set(true);
+    kill(&dead[..before].iter().map(|member| member.pid).collect::<Vec<_>>());
+    (0..UPDATES).for_each(|number| tally.submit(&mut client, number));
+    assert_eq!(tally.settle(&mut client, UPDATES as usize), 0);
+
+    kill(&dead[before..].iter().map(|member| member.pid).collect::<Vec<_>>());
+    throttle.set(false);
+    give_up(&cluster, &dead, &["--confirm-ended"]);
+    let lost = tally.check(&mut client);
+    let updated: BTreeSet<_> = (0..UPDATES).flat_map(|number| tally.pair(number)).collect();
+    assert!(!lost.is_empty(), "the rebuild was not caught midway");
+    assert_eq!(lost.intersection(&updated).count(), 0, "updates that a spare held are lost");
+}
+
+#[test]
+fn an_update_that_two_replicas_and_a_spare_hold_survives_the_two() {
+    crash_the_replicas_around_an_update(1);
+}
+
+#[test]
+fn an_update_that_one_replica_and_two_spares_hold_survives_the_one() {
+    crash_the_replicas_around_an_update(2);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The members of one epoch, and where each shard is among them.
 
 use super::loss::Loss;
+use super::rescued::Rescued;
 use crate::model::ids::{CutNumber, Epoch, MemberIndex, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -121,9 +122,14 @@ impl Placement {
         &self.holders[..self.since.len()]
     }
 
-    /// Whether its holders keep a log.
+    /// The holders that have no serving replica.
+    pub fn spares(&self) -> &[MemberIndex] {
+        &self.holders[self.since.len()..]
+    }
+
+    /// Whether its holders keep a log. With no follower, that still shows that the spares' images are up to date.
     pub fn is_logged(&self) -> bool {
-        !self.followers.is_empty()
+        !self.followers.is_empty() || self.since.len() < COPIES
     }
 
     /// What [`since`](Self::since) says of a member, if it is a serving replica.
@@ -155,6 +161,8 @@ pub struct Map {
     pub shards: Vec<Placement>,
     /// The records that an operator has given up, in rising order.
     pub losses: Vec<Loss>,
+    /// Those of them that were saved all the same.
+    pub rescued: Rescued,
 }
 
 impl Map {

@@ -1,7 +1,8 @@
 //! The records that an operator has given up.
 //!
 //! A shard is copied in the order of table and offset. So what a partial replica lacks of a shard is a
-//! tail, which the map records in a few bytes. The slots of lost records hold anything, and nothing may
+//! tail, which the map records in a few bytes, beside the
+//! records in it that were rescued. The slots of lost records hold anything, and nothing may
 //! look at them.
 
 use crate::model::ids::{ShardId, TableId};
@@ -37,7 +38,7 @@ pub struct Loss {
 
 impl Loss {
     #[inline]
-    pub(super) fn covers(&self, slot: Position) -> bool {
+    pub(crate) fn covers(&self, slot: Position) -> bool {
         slot.shard == self.from.shard && slot >= self.from && slot.table < self.until
     }
 

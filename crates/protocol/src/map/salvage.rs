@@ -3,27 +3,51 @@
 use super::arrangement::{Map, Placement};
 use super::configuration::StandIn;
 use super::loss::{Loss, Position};
+use super::rescued::{Rescued, SlotId};
 use super::survey::{Base, Survey};
-use crate::model::ids::{MemberIndex, ShardId};
+use crate::model::ids::{CutNumber, MemberIndex, ShardId};
 use crate::model::metadata::Metadata;
 use crate::model::table::{Place, Shape};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+/// What is left of a stranded shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Remains {
+    /// Who stands in for a serving replica.
+    pub member: MemberIndex,
+    /// With what.
+    pub stand_in: StandIn,
+    /// What that lacks.
+    pub loss: Loss,
+    /// The log is unbroken from this cut on, so an image that is no older can be brought up to date.
+    pub logged_after: CutNumber,
+}
+
 impl Map {
     /// Whether a record has been given up.
     #[inline]
     pub fn is_lost(&self, Place { shard, table, offset, .. }: Place) -> bool {
-        let later = &self.losses[self.losses.partition_point(|loss| loss.from.shard < shard)..];
-        let mut of_shard = later.iter().take_while(|loss| loss.from.shard == shard);
-        of_shard.any(|loss| loss.covers(Position { shard, table, offset }))
+        self.losses_of(shard).any(|loss| loss.covers(Position { shard, table, offset }))
+            && !self.rescued.contains((table, offset))
     }
 
-    /// For each shard in which a table has lost records, the offset of the first.
+    /// The offset of the first record that a loss has cost a table.
+    fn first_lost(&self, loss: Loss, shape: Shape) -> Option<u64> {
+        let (first, shard) = (loss.first_in(shape)?, loss.from.shard);
+        let rescued = self.rescued.within(shape.table, first..shape.shard_range(shard).end);
+        let tail = (first..).step_by(shape.slot_bytes() as usize);
+        let run = rescued.iter().zip(tail).take_while(|&(&(_, rescued), offset)| rescued == offset).count();
+        let from = Position { shard, table: shape.table, offset: first + run as u64 * shape.slot_bytes() };
+        Loss { from, ..loss }.first_in(shape)
+    }
+
+    /// For each shard in which a table has lost records, the offset of the first. All later ones are lost too, unless
+    /// they were rescued.
     pub fn lost_tails(&self, shape: Shape) -> BTreeMap<ShardId, u64> {
         let mut tails = BTreeMap::new();
         for (shard, first) in
-            self.losses.iter().filter_map(|loss| Some((loss.from.shard, loss.first_in(shape)?)))
+            self.losses.iter().filter_map(|&loss| Some((loss.from.shard, self.first_lost(loss, shape)?)))
         {
             // Of several losses of one shard, the one that begins first comes first.
             tails.entry(shard).or_insert(first);
@@ -36,19 +60,21 @@ impl Map {
         let in_shard = |(shard, first): (ShardId, u64)| {
             let end = shape.shard_range(shard).end;
             let ends_empty = shape.occupant(end - shape.slot_bytes()).1 >= shape.record_count;
-            ((end - first) / shape.slot_bytes()).saturating_sub(ends_empty.into())
+            let rescued = self.rescued.within(shape.table, first..end).len() as u64;
+            ((end - first) / shape.slot_bytes()).saturating_sub(rescued + u64::from(ends_empty))
         };
         self.lost_tails(shape).into_iter().map(in_shard).sum()
     }
 
     /// The ids of a table's lost records, in rising order.
     pub fn lost_ids(&self, shape: Shape) -> impl Iterator<Item = u64> + use<> {
-        let tails = self.lost_tails(shape);
+        let (tails, rescued) = (self.lost_tails(shape), self.rescued.clone());
         let row_bytes = if tails.is_empty() { 0 } else { shape.shard_bytes() };
         (0..row_bytes).step_by(shape.slot_bytes() as usize).flat_map(move |distance| {
             let slots =
                 tails.iter().map(|(&shard, &first)| (shape.shard_range(shard).start + distance, first));
-            let lost = slots.filter(|(offset, first)| offset >= first);
+            let lost =
+                slots.filter(|&(offset, first)| offset >= first && !rescued.contains((shape.table, offset)));
             let mut ids: Vec<_> = lost.map(|(offset, _)| shape.occupant(offset).1).collect();
             ids.retain(|&id| id < shape.record_count);
             ids.sort_unstable();
@@ -58,15 +84,56 @@ impl Map {
 
     /// Forgets the losses that cost no table of `metadata` a record.
     pub(crate) fn forget_idle_losses(&mut self, metadata: &Metadata) {
-        self.losses.retain(|loss| metadata.tables.values().any(|entry| loss.first_in(entry.shape).is_some()));
+        let costs =
+            |&loss: &Loss| metadata.tables.values().any(|it| self.first_lost(loss, it.shape).is_some());
+        self.losses = self.losses.iter().copied().filter(costs).collect();
+        let is_needed = |slot: &SlotId| {
+            position_of(*slot, metadata)
+                .is_some_and(|at| self.losses_of(at.shard).any(|loss| loss.covers(at)))
+        };
+        self.rescued = self.rescued.all().iter().copied().filter(is_needed).collect();
     }
+
+    fn losses_of(&self, shard: ShardId) -> impl Iterator<Item = &Loss> {
+        let later = &self.losses[self.losses.partition_point(|loss| loss.from.shard < shard)..];
+        later.iter().take_while(move |loss| loss.from.shard == shard)
+    }
+
+    /// Notes that these records of the `remains` have been rescued, and no others, even if they once were.
+    pub(crate) fn note_rescued(&mut self, remains: &[Remains], slots: &[SlotId], metadata: &Metadata) {
+        let is_lost_now = |at: Position| remains.iter().any(|it| it.loss.covers(at));
+        let mut earlier = self.rescued.all().to_vec();
+        earlier.retain(|&slot| position_of(slot, metadata).is_some_and(|at| !is_lost_now(at)));
+        // Leaving some out can lengthen the distances that remain, so even the earlier ones may not fit.
+        let mut all = [&earlier[..], slots].concat();
+        loop {
+            self.rescued = all.iter().copied().collect();
+            if self.rescued.packed_bytes() <= Rescued::PACKED_BYTES_MAX {
+                break;
+            }
+            all.truncate(all.len() - all.len().div_ceil(16));
+        }
+        if let records @ 1.. = earlier.len() + slots.len() - all.len() {
+            tracing::error!(
+                records,
+                "giving up records that a spare has, since the map has no room to name them"
+            );
+        }
+    }
+}
+
+/// Where a slot is, if its table exists.
+fn position_of((table, offset): SlotId, metadata: &Metadata) -> Option<Position> {
+    let shape =
+        metadata.tables.get(&table).map(|entry| entry.shape).filter(|it| offset < it.region_bytes())?;
+    Some(Position { shard: shape.occupant(offset).0, table, offset })
 }
 
 impl Survey<'_> {
     /// The map as it would be if each stranded shard had a stand-in for a serving replica, with all that this may
     /// lack recorded as lost. `metadata` has the last cut in it.
-    pub(crate) fn salvage(&self, metadata: &Metadata) -> (Map, Vec<(ShardId, StandIn)>) {
-        let (mut map, mut stand_ins) = (self.map.clone(), Vec::new());
+    pub(crate) fn salvage(&self, metadata: &Metadata) -> (Map, Vec<Remains>) {
+        let (mut map, mut remains) = (self.map.clone(), Vec::new());
         for shard in self.stranded() {
             let lacks = |member| {
                 let copy = self.copy(member, shard).filter(|&copy| self.has_log_for(member, copy))?;
@@ -87,10 +154,10 @@ impl Survey<'_> {
             let (holders, since) = ([member][..].into(), [self.last][..].into());
             map.shards[shard.index()] = Placement { holders, since, followers, leaving: None, keepers };
             map.losses.push(loss);
-            stand_ins.push((shard, stand_in));
+            remains.push(Remains { member, stand_in, loss, logged_after: self.logged_after(shard) });
         }
         map.losses.sort_unstable();
-        (map, stand_ins)
+        (map, remains)
     }
 
     fn roomiest(&self, map: &Map, shard: ShardId, shard_bytes: u64) -> MemberIndex {

@@ -118,11 +118,34 @@ impl<'a> Survey<'a> {
     pub fn has_log_for(&self, member: MemberIndex, copy: CopyReport) -> bool {
         // While a serving replica is catching up no cut closes, so no writer joins, and no record changes.
         let is_serving = self.map.placement(copy.shard).serving().contains(&member);
-        let goal =
-            if is_serving { self.map.began } else { CutNumber(self.last.0 - u64::from(self.is_last_empty)) };
-        let mut reached = copy.applied;
+        self.has_log(
+            copy.shard,
+            copy.applied,
+            if is_serving { self.map.began } else { self.last_with_changes() },
+        )
+    }
+
+    /// Those that have some of a shard's log.
+    pub fn members_with_log(&self, shard: ShardId) -> impl Iterator<Item = MemberIndex> {
+        let has_some =
+            move |inventory: &Inventory| inventory.log.iter().any(|stretch| stretch.shard == shard);
+        self.map.indexes().filter(move |member| self.inventories[member.index()].is_some_and(has_some))
+    }
+
+    /// The earliest cut from which they have a shard's log unbroken to the last.
+    pub(super) fn logged_after(&self, shard: ShardId) -> CutNumber {
+        let stretches = self.inventories.iter().flatten().flat_map(|inventory| &inventory.log);
+        let starts = stretches.filter(|stretch| stretch.shard == shard).map(|stretch| stretch.after);
+        starts.filter(|&after| self.has_log(shard, after, self.last_with_changes())).fold(self.last, Ord::min)
+    }
+
+    fn last_with_changes(&self) -> CutNumber {
+        CutNumber(self.last.0 - u64::from(self.is_last_empty))
+    }
+
+    fn has_log(&self, shard: ShardId, mut reached: CutNumber, goal: CutNumber) -> bool {
         while reached < goal {
-            let Some(further) = self.continuation(copy.shard, reached) else { return false };
+            let Some(further) = self.continuation(shard, reached) else { return false };
             reached = further;
         }
         true
@@ -172,7 +195,7 @@ impl<'a> Survey<'a> {
             let floor = counted.into_iter().flatten().map(|member| state(member).0).min();
             (shard, floor.unwrap_or(CutNumber(0)))
         };
-        let followed = map.shard_ids().filter(|&shard| !map.placement(shard).followers.is_empty());
+        let followed = map.shard_ids().filter(|&shard| map.placement(shard).is_logged());
         Floors { closed, shards: followed.map(floor).collect() }
     }
 }

@@ -11,7 +11,7 @@ use crate::node::scan::Scan;
 use crate::wire::message::{self, MetadataVersion, Response};
 use crate::wire::tags;
 use farline_verbs::{Outbox, Peer, Region};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
@@ -27,6 +27,8 @@ pub mod purpose {
     pub const STORE: u8 = 8;
     pub const ANNOUNCE: u8 = 9;
     pub const ADDRESS_SPACE: u8 = 10;
+    pub const IMAGE: u8 = 11;
+    pub const RESCUE: u8 = 12;
 }
 
 /// The host's name for a call that waits for its answer.
@@ -159,8 +161,15 @@ pub struct Duty {
     pub serves: bool,
     /// It is the primary.
     pub leads: bool,
-    /// It keeps it for the shard's followers.
+    /// It keeps it for the shard's followers, or for want of a third replica.
     pub logs: bool,
+}
+
+impl Duty {
+    /// Whether it holds the shard's changes without its records.
+    pub fn is_spare(self) -> bool {
+        self.logs && !self.serves
+    }
 }
 
 /// What one map makes of this node, worked out once.
@@ -174,6 +183,8 @@ pub struct Role {
     pub shard_count: u64,
     /// The shards that it logs.
     pub logged: Vec<ShardId>,
+    /// The members that are a spare of any shard.
+    pub spares: BTreeSet<MemberIndex>,
     duties: Vec<Duty>,
     peers: Vec<Peer>,
 }
@@ -192,6 +203,7 @@ impl Role {
             takes_updates: map.takes_updates(),
             shard_count: map.shards_of(me).count() as u64,
             logged: map.shard_ids().filter(|shard| duties[shard.index()].logs).collect(),
+            spares: map.shards.iter().flat_map(Placement::spares).copied().collect(),
             duties,
             peers: map.members.iter().map(|member| outbox.peer(member.address)).collect(),
             map,

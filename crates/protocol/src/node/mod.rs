@@ -103,6 +103,11 @@ impl Node {
         self.replica.replay_logged(place, slot);
     }
 
+    /// For those who audit it: its image of the slot at `place`, if it has one.
+    pub fn image(&self, place: Place) -> Option<&[u64]> {
+        self.replica.image(place)
+    }
+
     /// What it has done and how it stands, as of the last time that it was driven.
     pub fn activity(&mut self) -> Activity {
         let Shared { now, totals, hottest, most_contended, .. } = &mut self.shared;
@@ -142,7 +147,7 @@ impl Node {
         let label = tags::label(tag);
         match label.purpose {
             purpose::ANNOUNCE => {}
-            purpose::PROBE | purpose::PROPOSAL => {
+            purpose::PROBE | purpose::PROPOSAL | purpose::RESCUE => {
                 let response = result.map(|words| message::decode(words).ok());
                 self.reconfig.on_response(&self.shared, label, response);
             }
@@ -203,6 +208,9 @@ impl Node {
             Request::Apply(cut) => return Ok(replica.take_cut(shared, cut, Some(rpc))),
             Request::Preview(cut) => replica.preview(cut),
             Request::AddressSpace(bytes) => replica.try_address_space(shared, bytes),
+            Request::FetchImages(cut) => return Ok(replica.fetch_images(shared.now, rpc, cut)),
+            Request::ListImages { epoch, from, since } => replica.list_images(epoch, from, since),
+            Request::TakeImages { epoch, images } => replica.take_images(epoch, images),
             Request::Log(request) => replica.serve_log(request),
             Request::Describe(known) => {
                 self.reconfig.obstacle().map_or_else(|| replica.describe(known), Response::Blocked)

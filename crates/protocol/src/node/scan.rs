@@ -4,6 +4,7 @@
 //! at or below the state. Before the applier overwrites such a slot ahead of the scan, it hands the old
 //! version over. The applier never waits for the scan's consumer: if too much piles up, the scan fails.
 
+use crate::map::Rescued;
 use crate::model::ids::{CutNumber, ShardId, TableId};
 use crate::model::job::{Digest, StateId};
 use crate::model::slot::{self, STAMP_WORD};
@@ -103,6 +104,8 @@ pub struct Scan {
     regions: Vec<Arc<Region>>,
     /// For each table, where the lost records of a shard begin. Replicas need not agree on those slots.
     pub(super) lost: Vec<BTreeMap<ShardId, u64>>,
+    /// Those among them that are not lost after all.
+    pub(super) rescued: Rescued,
     pub(super) handover: Arc<Handover>,
     /// Which of the digests the scan is at, and how far into that shard.
     position: (usize, u64),
@@ -139,6 +142,7 @@ impl Scan {
             state,
             restored_from: None,
             lost: vec![BTreeMap::new(); tables.len()],
+            rescued: Rescued::default(),
             tables,
             shards,
             digests,
@@ -210,7 +214,9 @@ impl Scan {
         let shape = self.tables[table].shape;
         let Some(stamp) = slot::stamp(slot).filter(|&stamp| stamp <= self.state.cut.0) else { return };
         let (shard, id) = shape.occupant(offset);
-        if self.lost[table].get(&shard).is_some_and(|&first| offset >= first) {
+        if self.lost[table].get(&shard).is_some_and(|&first| offset >= first)
+            && !self.rescued.contains((shape.table, offset))
+        {
             return;
         }
         let Some(shard) = self.shards.binary_search(&shard).ok().filter(|_| id < shape.record_count) else {

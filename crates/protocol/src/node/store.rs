@@ -201,7 +201,7 @@ impl Tables {
             let tables = metadata.tables.values().cloned().zip(regions).collect();
             let mut scan = Scan::new(state, tables, shards.collect(), HANDED_BYTES_MAX / 8);
             scan.restored_from = metadata.restored_from;
-            scan.lost = lost;
+            (scan.lost, scan.rescued) = (lost, map.rescued.clone());
             self.handover = Some(Arc::clone(&scan.handover));
             Ok(Box::new(scan))
         };

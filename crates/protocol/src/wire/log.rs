@@ -11,6 +11,7 @@
 //! The age is how many cuts earlier the table was last pinned, or zero if it never was. A follower has no other way
 //! of knowing that, since it does not see the cuts' events.
 
+use crate::map::Position;
 use crate::model::ids::{CutNumber, Epoch, ShardId, TableId};
 use crate::model::table::Shape;
 use serde::{Deserialize, Serialize};
@@ -74,6 +75,26 @@ pub struct LogResponse {
     pub tables: Option<(u64, Vec<Shape>)>,
     /// One for each cursor and then for each inquiry, unless the member lacks the cut that follows it.
     pub pieces: Vec<Option<Piece>>,
+}
+
+/// One record, whole, as a spare has it (C8).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Image {
+    /// Which record.
+    pub at: Position,
+    /// It is the record as it was after this cut.
+    pub as_of: CutNumber,
+    /// Its slot.
+    pub slot: Vec<u64>,
+}
+
+impl Image {
+    /// Whether one that came from the wire can be a slot of this table.
+    pub(crate) fn fits(&self, shape: Shape) -> bool {
+        shape.contains(self.at.shard, self.at.offset)
+            && self.at.offset.is_multiple_of(shape.slot_bytes())
+            && 8 * self.slot.len() as u64 == shape.slot_bytes()
+    }
 }
 
 /// One record's changes in one cut.

@@ -1,13 +1,13 @@
 //! The calls that a node answers. A client makes none for an ordinary read, or for a commit once it is seated.
 
-use crate::map::{Floors, Inventory, Map, Member, Opened};
+use crate::map::{Floors, Inventory, Map, Member, Opened, Position};
 use crate::model::activity::Activity;
 use crate::model::ids::{CutNumber, Epoch, Incarnation, JobId, NodeId, OrderId, ShardId, TableId, WriterId};
 use crate::model::job::{Job, Progress, RestoreCommand, ScanCommand, StateId};
 use crate::model::metadata::{Cut, Metadata, Pin};
 use crate::model::session_outcome::SessionOutcome;
 use crate::model::table::{TableEntry, TableSpec};
-use crate::wire::log::{LogRequest, LogResponse};
+use crate::wire::log::{Image, LogRequest, LogResponse};
 use crate::wire::snapshot::Snapshot;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -80,6 +80,25 @@ pub enum Request {
     Preview(CutMessage),
     /// From a follower: some of the log.
     Log(LogRequest),
+    /// From the sequencer to a spare: get an image of each record that this cut changes, and respond only then.
+    /// The cut comes without its events, and may never be made. Asking twice does no harm.
+    FetchImages(CutMessage),
+    /// From the coordinator of a salvage: some of the member's images of one shard.
+    ListImages {
+        /// The epoch that has been proposed.
+        epoch: Epoch,
+        /// Where to begin.
+        from: Position,
+        /// Those from before this cut are of no use.
+        since: CutNumber,
+    },
+    /// From the coordinator of a salvage to a stand-in: keep these, in order to serve them if the epoch opens.
+    TakeImages {
+        /// The epoch that has been proposed.
+        epoch: Epoch,
+        /// The images.
+        images: Vec<Image>,
+    },
     /// The sequencer: as `CommandHolding`, for a command that must not happen late or twice.
     Order(Command, MetadataVersion, Fence),
     /// From the sequencer: whether the node could reserve addresses for so many more bytes of tables.
@@ -212,6 +231,8 @@ pub enum Response {
     Ticket(Ticket),
     /// So many orders have come since this one was first sent that nobody knows whether it was carried out.
     Forgotten,
+    /// Some images, in order. None means that there are no more.
+    Images(Vec<Image>),
 }
 
 impl Response {

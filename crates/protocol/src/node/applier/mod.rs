@@ -15,7 +15,7 @@ use crate::model::limits::BATCHES_IN_FLIGHT;
 use crate::model::metadata::{Advance, Cut, Event, Metadata};
 use crate::node::context::{Role, Settings, Shared, ThreadPool};
 use crate::node::store::Tables;
-use crate::wire::inbox::{Posted, Session};
+use crate::wire::inbox::{self, Posted, Session};
 use crate::wire::layout::{self, CONTROL, INBOXES, INBOXES_BYTES, control};
 use crate::wire::log::Chunk;
 use farline_verbs::{Memory, Region};
@@ -24,6 +24,7 @@ use lane::Lane;
 use plan::{CutWork, Plan};
 use std::io;
 use std::sync::Arc;
+use zerocopy::IntoBytes;
 
 /// A smaller cut is over before another thread has woken.
 const SHARED_FROM_BYTES: usize = 16 << 10;
@@ -65,6 +66,20 @@ pub struct Applier {
     batches: Vec<(Incarnation, Posted)>,
     /// R10: a cut that is applied after the seal grants no key.
     pub grants_keys: bool,
+}
+
+/// Those of the next cut's batches that concern this node, in order.
+fn batches(
+    metadata: &Metadata,
+    inboxes: &Region,
+    advances: &[Advance],
+) -> impl Iterator<Item = (Incarnation, Posted)> {
+    advances.iter().flat_map(move |advance| {
+        let (incarnation, session_outcome) = &metadata.sessions[&advance.writer_id];
+        let writer = Session { writer_id: advance.writer_id, incarnation: *incarnation };
+        let numbers = (session_outcome.last_batch.0 + 1..=advance.batch.0).map(BatchNumber);
+        numbers.filter_map(move |number| Some((writer.incarnation, Posted::find(inboxes, writer, number)?)))
+    })
 }
 
 impl Applier {
@@ -149,14 +164,18 @@ impl Applier {
 
     fn find_batches(&mut self, advances: &[Advance]) {
         self.batches.clear();
-        for advance in advances {
-            let (incarnation, session_outcome) = &self.metadata.sessions[&advance.writer_id];
-            let writer = Session { writer_id: advance.writer_id, incarnation: *incarnation };
-            let numbers = (session_outcome.last_batch.0 + 1..=advance.batch.0).map(BatchNumber);
-            let posted = numbers.filter_map(|number| Posted::find(&self.inboxes, writer, number));
-            self.batches.extend(posted.map(|posted| (writer.incarnation, posted)));
-        }
+        self.batches.extend(batches(&self.metadata, &self.inboxes, advances));
         self.lanes.iter_mut().for_each(|lane| lane.done = None);
+    }
+
+    /// Shows `visit` all that has been posted to this node of a `cut` that it could take next.
+    pub fn for_each_entry(&self, cut: &Cut, mut visit: impl FnMut(inbox::Entry)) {
+        let mut words = Vec::new();
+        for (_, posted) in batches(&self.metadata, &self.inboxes, &cut.advances) {
+            words.clear();
+            let range = posted.copy_entries(&self.inboxes, &mut words);
+            inbox::entries(words.as_bytes(), range).for_each(&mut visit);
+        }
     }
 
     pub fn is_applying(&self) -> bool {

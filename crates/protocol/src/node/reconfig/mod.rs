@@ -2,11 +2,13 @@
 //!
 //! The witnesses watch the cluster, and so does any member that no witness has probed for a while. Such a
 //! *monitor* asks `selection` who should be active. If that takes a new map it waits for its turn, proposes the
-//! next epoch in the configuration `store`, and takes the `proposal` through its steps. `bootstrap` draws the
-//! first map. The store is used only for changes, so a healthy cluster serves without it.
+//! next epoch in the configuration `store`, and takes the `proposal` through its steps, which in a salvage include a
+//! `rescue`. `bootstrap` draws the first map.
+//! The store is used only for changes, so a healthy cluster serves without it.
 
 mod bootstrap;
 mod proposal;
+mod rescue;
 mod selection;
 mod stall;
 mod store;
@@ -101,7 +103,7 @@ impl Reconfiguration {
     pub fn on_response(&mut self, shared: &Shared, label: Label, response: Result<Option<Response>, Fault>) {
         match (label.purpose, &mut self.detector, &mut self.proposal) {
             (purpose::PROBE, Some(detector), _) => detector.on_response(shared.clock.now, label, response),
-            (purpose::PROPOSAL, _, Some(proposal)) => {
+            (purpose::PROPOSAL | purpose::RESCUE, _, Some(proposal)) => {
                 proposal.on_response(label, response.ok().flatten());
                 self.has_news = true;
             }

@@ -4,9 +4,10 @@
 //! It has no timeouts of its own. It keeps asking who should be active, and is done when all those have responded.
 //! So a member that fails meanwhile is left to trail, and the proposal goes on.
 
+use super::rescue::Rescue;
 use super::selection::View;
 use crate::Time;
-use crate::map::{Ending, Inventory, Opened, Succession, Survey};
+use crate::map::{Ending, Inventory, Map, Opened, Remains, Succession, Survey};
 use crate::model::ids::{Epoch, MemberIndex, NodeId};
 use crate::model::metadata::{Cut, Metadata};
 use crate::node::context::{Shared, purpose};
@@ -64,11 +65,12 @@ pub struct Proposal {
     participants: BTreeMap<NodeId, Participant>,
     /// The old epoch's last cut, if it made any, and the metadata after it. Once found, they stay.
     ending: Option<(Option<Cut>, Metadata)>,
+    rescue: Option<Rescue>,
 }
 
 impl Proposal {
     pub fn new(epoch: Epoch, base: Arc<Opened>, given_up: Vec<NodeId>) -> Proposal {
-        Proposal { epoch, base, given_up, participants: BTreeMap::new(), ending: None }
+        Proposal { epoch, base, given_up, participants: BTreeMap::new(), ending: None, rescue: None }
     }
 
     pub fn is_salvage(&self) -> bool {
@@ -76,6 +78,9 @@ impl Proposal {
     }
 
     pub fn on_response(&mut self, label: Label, response: Option<Response>) {
+        if label.purpose == purpose::RESCUE {
+            return self.rescue.as_mut().map_or((), |rescue| rescue.on_response(label, response));
+        }
         let asked =
             self.participants.iter_mut().find(|(_, participant)| participant.serial == Some(label.serial));
         let Some((&node, participant)) = asked else { return };
@@ -167,7 +172,22 @@ impl Proposal {
                 }
             }
             if are_all_settled {
-                stage = Stage::Drawn(Arc::new(self.draw(&view, &chosen, last.clone(), metadata)));
+                let is_last_empty = last.as_ref().is_some_and(|cut| cut.advances.is_empty());
+                let survey = Survey { last: metadata.cut, is_last_empty, ..view.survey(&chosen) };
+                let (mut salvaged, remains) = survey.salvage(metadata);
+                if !remains.is_empty() {
+                    assert!(!self.given_up.is_empty(), "C4: only an operator gives records up");
+                    let rescue = self.rescue.get_or_insert_with(|| Rescue::new(remains.clone(), &survey));
+                    if rescue.remains != remains {
+                        return Stage::Failed;
+                    }
+                    if !rescue.drive(shared, (survey.map, metadata, epoch), outbox) {
+                        return Stage::Waiting;
+                    }
+                    salvaged.note_rescued(&remains, &rescue.rescued, metadata);
+                }
+                let opened = self.draw(&view, &chosen, survey, (salvaged, &remains), last.clone(), metadata);
+                stage = Stage::Drawn(Arc::new(opened));
             }
         }
         for (node, request) in requests {
@@ -192,17 +212,22 @@ impl Proposal {
         stage
     }
 
-    fn draw(&self, view: &View, chosen: &[bool], last: Option<Cut>, metadata: &Metadata) -> Opened {
-        let is_last_empty = last.as_ref().is_some_and(|cut| cut.advances.is_empty());
-        let survey = Survey { last: metadata.cut, is_last_empty, ..view.survey(chosen) };
+    fn draw(
+        &self,
+        view: &View,
+        chosen: &[bool],
+        survey: Survey,
+        (salvaged, remains): (Map, &[Remains]),
+        last: Option<Cut>,
+        metadata: &Metadata,
+    ) -> Opened {
         let is_left = |member: &MemberIndex| chosen[member.index()];
         let shards =
             survey.map.shards.iter().filter(|placement| !placement.serving().iter().any(is_left)).count();
         if shards > 0 && self.given_up.is_empty() {
             tracing::warn!(shards, "a replica that trailed takes over, since no other is left");
         }
-        let (salvaged, stand_ins) = survey.salvage(metadata);
-        assert!(stand_ins.is_empty() || !self.given_up.is_empty(), "C4: only an operator gives records up");
+        let stand_ins: Vec<_> = remains.iter().map(|it| (it.loss.from.shard, it.stand_in)).collect();
         // A stand-in counts as in step, whatever it has said of that shard.
         let revised = |(member, inventory): (_, &Option<&Inventory>)| {
             let mut inventory = (*inventory)?.clone();

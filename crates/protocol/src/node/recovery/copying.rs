@@ -13,14 +13,17 @@ use crate::model::slot::{self, LOCK_WORD, Lock};
 use crate::model::table::Place;
 use crate::node::context::{Role, Settings, Shared, purpose};
 use crate::node::store::{Store, Tables};
-use crate::timing::{RETRY_INTERVAL, SILENCE_LIMIT};
+use crate::timing::{RETRY_INTERVAL, SILENCE_LIMIT, TICK};
 use crate::wire::layout::{self, CONTROL, control};
 use crate::wire::tags::{self, Label};
 use farline_verbs::rules::Rule;
 use farline_verbs::{LINE_WORDS, Outbox};
+use std::time::Duration;
 
 /// One READ. Only one is under way, which leaves most of the link to the traffic.
 const CHUNK_BYTES: u64 = 512 << 10;
+/// A cut may have to wait behind that READ, for a spare's images. So on a slow link it shrinks, down to this.
+const CHUNK_BYTES_MIN: u64 = 64 << 10;
 
 /// The consecutive slots that are being copied.
 #[derive(Debug)]
@@ -35,6 +38,8 @@ struct Run {
 #[derive(Debug)]
 pub struct Copier {
     run_slots: u64,
+    chunk_bytes: u64,
+    sent_at: Time,
     run: Option<Run>,
     /// The READ that is under way.
     serial: Option<u32>,
@@ -55,6 +60,8 @@ impl Copier {
         let (waiting_since, postponed) = (None, Vec::new());
         Copier {
             run_slots,
+            chunk_bytes: CHUNK_BYTES,
+            sent_at: Time::ZERO,
             run: None,
             serial: None,
             response: None,
@@ -90,6 +97,18 @@ impl Copier {
         }
     }
 
+    /// Keeps the time that a READ `took` at about one or two ticks, or less.
+    fn fit_chunks_to(&mut self, took: Duration) {
+        let bytes = if took > 2 * TICK {
+            self.chunk_bytes / 2
+        } else if took < TICK {
+            self.chunk_bytes * 2
+        } else {
+            self.chunk_bytes
+        };
+        self.chunk_bytes = bytes.clamp(CHUNK_BYTES_MIN, CHUNK_BYTES);
+    }
+
     pub fn on_response(&mut self, label: Label, words: Option<&[u64]>) {
         if self.serial.take_if(|serial| *serial == label.serial).is_some() {
             self.response = Some(words.map(<[u64]>::to_vec));
@@ -115,6 +134,7 @@ impl Copier {
         if let Some((response, shard)) = self.response.take().zip(self.run.as_ref().map(|run| run.end.shard))
         {
             if self.take(shared, role, followers, tables, response).is_some() {
+                self.fit_chunks_to(shared.now - self.sent_at);
                 self.waiting_since = None;
                 self.postponed.retain(|&other| other != shard);
             } else {
@@ -146,6 +166,7 @@ impl Copier {
         let sources = role.map.placement(end.shard).serving();
         let source = sources[sources.len() - 1 - self.failures % sources.len()];
         let tag = tags::tag(purpose::COPY, *self.serial.insert(shared.serials.take(purpose::COPY)), 0);
+        self.sent_at = shared.now;
         let words = (slots_each * store.shape.slot_bytes() / 8) as usize;
         let mut request = outbox.request(role.peer(source), role.map.member_key(), tag);
         request.read(CONTROL, 1, [control::APPLIED]).fence();
@@ -161,7 +182,8 @@ impl Copier {
         let (shard, follower) =
             partial.min_by_key(|&(shard, follower)| (turn(shard), follower.has_yet_to_begin()))?;
         let (Store { shape, .. }, range) = follower.uncopied(tables).next()?;
-        let slots_each = self.run_slots.min((range.end - range.start).min(CHUNK_BYTES) / shape.slot_bytes());
+        let slots_each =
+            self.run_slots.min((range.end - range.start).min(self.chunk_bytes) / shape.slot_bytes());
         let end =
             Position { shard, table: shape.table, offset: range.start + slots_each * shape.slot_bytes() };
         Some(Run { end, slots_each, offsets: vec![range.start] })

@@ -1,4 +1,4 @@
-//! The log that a node keeps of the shards which it holds, while they have followers.
+//! The log that a node keeps of the shards which it holds, while they have followers or spares.
 //!
 //! It outlasts the node's time as a holder, and goes only when the sequencer says that nobody needs it (C5).
 
@@ -42,9 +42,8 @@ impl Log {
     }
 
     /// Adds a cut that has just been applied.
-    pub fn append(&mut self, role: &Role, cut: CutNumber, entries: impl Iterator<Item = (ShardId, Vec<u8>)>) {
-        for (shard, bytes) in entries {
-            let chunk = Chunk { cut, bytes };
+    pub fn append(&mut self, role: &Role, cut: CutNumber, chunks: impl Iterator<Item = (ShardId, Chunk)>) {
+        for (shard, chunk) in chunks {
             self.bytes += cost_bytes(&chunk);
             self.shards.get_mut(&shard).expect("a logged shard has a log").chunks.push_back(chunk);
         }

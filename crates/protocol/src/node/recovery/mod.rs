@@ -3,20 +3,27 @@
 //! A member that trails has its base already. A new replica gets one by `copying`. Either then goes on by
 //! `replay` of the `log` that the shard's holders keep, until a map makes it a serving replica and it has
 //! applied the last cut before that map.
+//!
+//! A spare has no base. So it keeps `images` of the records that change, which it gets by `fetching`, and from which a
+//! salvage can make a base.
 
 mod copying;
+pub mod fetching;
 mod follower;
+pub mod images;
 pub mod log;
 mod replay;
 mod search;
 
 use crate::Time;
-use crate::map::{Base, Inventory, StandIn};
+use crate::map::{Base, Inventory, Position, StandIn};
 use crate::model::ids::{CutNumber, ShardId};
 use crate::model::metadata::Metadata;
+use crate::model::slot::{self, LOCK_WORD, Lock};
 use crate::node::applier::Applier;
 use crate::node::context::{Role, Settings, Shared, purpose};
 use crate::node::store::Tables;
+use crate::wire::log::Image;
 use crate::wire::tags::Label;
 use copying::Copier;
 use farline_verbs::Outbox;
@@ -83,6 +90,23 @@ impl Recovery {
                 let applied = if stand_in == StandIn::Empty { role.map.began } else { follower.applied };
                 *follower = Follower::complete(applied);
             }
+        }
+    }
+
+    /// C8: writes the images that a stand-in was handed into its tables. Like copied slots they are from different
+    /// cuts, so it replays the log from the earliest.
+    pub fn install(&mut self, role: &Role, tables: &Tables, mut images: Vec<Image>) {
+        images.sort_by_key(|image| image.as_of);
+        for mut image in images {
+            let Position { shard, table, offset } = image.at;
+            let follower = self.followers.get_mut(&shard).filter(|_| role.duty(shard).serves);
+            let store = tables.get(table).filter(|store| image.fits(store.shape));
+            let Some((follower, store)) = follower.zip(store) else { continue };
+            follower.applied = follower.applied.min(image.as_of);
+            // The lock word and the links mean something only where they came from.
+            image.slot[LOCK_WORD] = Lock::FREE.0;
+            slot::set_links(&mut image.slot, 0);
+            store.region.write(offset, &image.slot);
         }
     }
 

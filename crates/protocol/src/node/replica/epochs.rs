@@ -9,6 +9,7 @@ use crate::model::ids::{CutNumber, Epoch};
 use crate::model::metadata::{Cut, Metadata};
 use crate::node::applier::Applier;
 use crate::node::context::{Role, Shared};
+use crate::node::recovery::images::Images;
 use crate::node::recovery::log::Log;
 use crate::node::recovery::{Past, Recovery};
 use crate::wire::layout::{CONTROL, HISTORY, INBOXES, OUTCOMES};
@@ -61,7 +62,7 @@ impl Replica {
         }
         let Some(membership) = &mut self.membership else { return Ok(()) };
         if let Some(serving) = membership.serving.take() {
-            for (rpc, _) in serving.awaiting {
+            for rpc in serving.awaiting.into_iter().map(|(rpc, _)| rpc).chain(serving.awaiting_images) {
                 shared.respond(rpc, &not_now("the node has been sealed"));
             }
             if let Some(sequencer) = serving.sequencer {
@@ -91,7 +92,7 @@ impl Replica {
 
     /// Takes what it lacks in order to be active in `epoch`: the `last` cut of the old one, or else the `metadata`.
     pub fn settle(&mut self, epoch: Epoch, last: Option<Cut>, metadata: Option<Metadata>) -> Response {
-        if epoch != self.sealed || !self.is_sealed() {
+        if !self.is_sealed_for(epoch) {
             return not_now("a later step has come first");
         }
         if let Some(metadata) = metadata.filter(|metadata| self.map().is_some_and(|map| metadata.suits(map)))
@@ -147,15 +148,22 @@ impl Replica {
     }
 
     fn adopt(&mut self, shared: &mut Shared, role: Role, endings: &[Ending]) -> io::Result<()> {
-        let (old_role, applied, mut applier, mut log, mut recovery) = match self.membership.take() {
+        let (old_role, applied, mut applier, mut log, images, mut recovery) = match self.membership.take() {
             Some(mut old) => {
                 let applied =
                     old.end_epoch(shared, endings.iter().find(|it| it.epoch == old.role.map.epoch))?;
-                (Some(old.role), applied, old.applier, old.log, old.recovery)
+                (Some(old.role), applied, old.applier, old.log, old.images, old.recovery)
             }
             None => {
                 let applier = Applier::new(&self.memory, &self.settings, role.map.cluster)?;
-                (None, CutNumber(0), applier, Log::default(), Recovery::new(&self.settings))
+                (
+                    None,
+                    CutNumber(0),
+                    applier,
+                    Log::default(),
+                    Images::default(),
+                    Recovery::new(&self.settings),
+                )
             }
         };
         let missed =
@@ -183,17 +191,20 @@ impl Replica {
             applier.forget_recent_versions(role.map.began);
         }
         let is_new = |loss| old_role.as_ref().is_some_and(|old| !old.map.losses.contains(loss));
-        if let Some(scan) = applier.tables.handover().filter(|_| role.map.losses.iter().any(is_new)) {
+        let handed = self.handed.take().filter(|(proposed, _)| *proposed == role.map.epoch);
+        let has_lost = role.map.losses.iter().any(is_new) || handed.is_some();
+        if let Some(scan) = applier.tables.handover().filter(|_| has_lost) {
             // What is copied over a lost record may bear any stamp, and would pass for the scan's state.
             scan.end("an operator has given records up");
         }
         let stand_ins = endings.last().map_or(&[][..], |ending| &ending.stand_ins);
         let past = Past { role: old_role.as_ref(), applied };
         recovery.begin(shared, &role, past, stand_ins, &applier.metadata, &mut applier.tables);
+        handed.into_iter().for_each(|(_, images)| recovery.install(&role, &applier.tables, images));
         shared.time_cuts_under(&role.map);
         let closed = role.map.began;
         self.membership =
-            Some(Membership { role, applier, log, recovery, serving: None, closed, previewed: None });
+            Some(Membership { role, applier, log, images, recovery, serving: None, closed, previewed: None });
         Ok(())
     }
 
@@ -221,7 +232,7 @@ impl Replica {
         }
         // Or it would need their addresses twice over when it joins again, as all nodes do after a restore.
         [CONTROL, INBOXES, HISTORY, OUTCOMES].into_iter().for_each(|region| self.memory.unregister(region));
-        self.settled = None;
+        (self.settled, self.handed) = (None, None);
         self.floor = CutNumber(0);
     }
 }

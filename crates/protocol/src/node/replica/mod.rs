@@ -1,9 +1,11 @@
 //! A member's part in the cluster, and the commit loop: take a cut, apply it, log it, and say so.
 //!
-//! `epochs` is what happens between two maps. From a seal until the next map, and while it trails or catches up,
+//! `spare` is about whole records on members that have no replica of them. `epochs` is what happens between two maps.
+//! From a seal until the next map, and while it trails or catches up,
 //! a member admits no key. So nothing of an earlier epoch touches its memory, and no client hears from it.
 
 mod epochs;
+mod spare;
 
 use crate::Time;
 use crate::map::{Floors, Inventory, Map, Opened};
@@ -14,11 +16,13 @@ use crate::model::table::Place;
 use crate::node::applier::Applier;
 use crate::node::context::{Role, RpcId, Settings, Shared, purpose};
 use crate::node::recovery::Recovery;
+use crate::node::recovery::fetching::Fetcher;
+use crate::node::recovery::images::Images;
 use crate::node::recovery::log::Log;
 use crate::node::sequencer::Sequencer;
 use crate::wire::inbox;
 use crate::wire::layout::control;
-use crate::wire::log::{self, LogRequest, LogResponse};
+use crate::wire::log::{self, Chunk, Image, LogRequest, LogResponse};
 use crate::wire::message::{ClientMetadata, Command, CutMessage, Fence, Rejection, Response, Version};
 use crate::wire::tags::Label;
 use farline_verbs::{Memory, Outbox, Region};
@@ -37,6 +41,9 @@ struct Serving {
     sequencer: Option<Sequencer>,
     /// The sequencer's RPCs, each of which gets its response when its cut has been applied.
     awaiting: Vec<(RpcId, CutNumber)>,
+    fetcher: Fetcher,
+    /// The RPCs that get their response when that is done.
+    awaiting_images: Vec<RpcId>,
 }
 
 /// What a node has while the map includes it.
@@ -45,6 +52,7 @@ struct Membership {
     role: Role,
     applier: Applier,
     log: Log,
+    images: Images,
     recovery: Recovery,
     serving: Option<Serving>,
     /// The last cut that the sequencer's probes have shown to be closed, or else the last before this epoch.
@@ -66,6 +74,8 @@ pub struct Replica {
     membership: Option<Membership>,
     /// The metadata with which it is to begin an epoch that has been proposed.
     settled: Option<(Epoch, Metadata)>,
+    /// The images with which it is to stand in for some shards in such an epoch.
+    handed: Option<(Epoch, Vec<Image>)>,
     /// No shard needs its log up to this cut.
     pub floor: CutNumber,
 }
@@ -79,9 +89,17 @@ impl Membership {
     fn step(&mut self, shared: &mut Shared) -> io::Result<()> {
         if self.applier.step(shared, &self.role)? {
             let cut = self.applier.metadata.cut;
-            self.log.append(&self.role, cut, self.applier.take_logged());
+            let chunks = self.applier.take_logged().map(|(shard, bytes)| (shard, Chunk { cut, bytes }));
+            let chunks = Vec::from_iter(chunks);
+            chunks.iter().for_each(|(shard, chunk)| self.images.apply(&self.applier.tables, *shard, chunk));
+            self.log.append(&self.role, cut, chunks.into_iter());
         }
         Ok(())
+    }
+
+    /// What counts against its budget for the log.
+    fn log_bytes(&self) -> u64 {
+        self.log.bytes + self.images.bytes
     }
 
     /// The last cut that every active member is known to have, so that not even a salvage can lose it. A cut is made
@@ -103,6 +121,7 @@ impl Replica {
             opened: None,
             membership: None,
             settled: None,
+            handed: None,
             floor,
         }
     }
@@ -113,6 +132,11 @@ impl Replica {
 
     pub fn is_sealed(&self) -> bool {
         self.map().is_none_or(|map| map.epoch < self.sealed)
+    }
+
+    /// Whether `epoch` is the last that it has been sealed for, and has yet to open.
+    fn is_sealed_for(&self, epoch: Epoch) -> bool {
+        epoch == self.sealed && self.is_sealed()
     }
 
     pub fn metadata(&self) -> Option<&Metadata> {
@@ -148,21 +172,23 @@ impl Replica {
         inventory
     }
 
-    /// Whether a replica that is to be brought up to date here makes no progress.
+    /// Whether a replica that is to be brought up to date here makes no progress, or a cut waits for images.
     pub fn is_stalled(&self, now: Time) -> bool {
-        self.membership.as_ref().is_some_and(|membership| membership.recovery.is_stalled(now))
+        self.membership.as_ref().is_some_and(|Membership { recovery, serving, .. }| {
+            recovery.is_stalled(now) || serving.as_ref().is_some_and(|it| it.fetcher.is_stalled(now))
+        })
     }
 
     /// How much of its budget for the log is used, in hundredths.
     pub fn log_percent(&self) -> u64 {
         self.membership
             .as_ref()
-            .map_or(0, |membership| 100 * membership.log.bytes / self.settings.log_bytes.max(1))
+            .map_or(0, |membership| 100 * membership.log_bytes() / self.settings.log_bytes.max(1))
     }
 
     /// Those figures that follow from its place in the map.
     pub fn standing(&self) -> Activity {
-        let Some(Membership { role, applier, log, recovery, serving, .. }) = &self.membership else {
+        let Some(membership @ Membership { role, applier, recovery, serving, .. }) = &self.membership else {
             return Activity::default();
         };
         let shard_bytes: u64 = applier.tables.shapes().map(|shape| shape.shard_bytes()).sum();
@@ -174,7 +200,7 @@ impl Replica {
             writers: serving.as_ref().and_then(|it| it.sequencer.as_ref()).map(Sequencer::writer_count),
             table_bytes: shard_bytes.saturating_mul(role.shard_count),
             rebuild_left_bytes: recovery.uncopied_bytes(&applier.tables),
-            log_bytes: log.bytes,
+            log_bytes: membership.log_bytes(),
             ..Activity::default()
         }
     }
@@ -281,10 +307,11 @@ impl Replica {
     /// what it has, and must keep it.
     pub fn trim(&mut self, floors: &Floors) {
         if !self.is_sealed()
-            && let Some(Membership { role, log, closed, .. }) = &mut self.membership
+            && let Some(Membership { role, log, images, closed, .. }) = &mut self.membership
         {
             *closed = floors.closed.max(*closed);
             log.trim(role, floors);
+            images.trim(floors);
             self.floor = floors.lowest();
         }
     }
@@ -303,6 +330,9 @@ impl Replica {
     pub fn on_response(&mut self, shared: &mut Shared, label: Label, words: Option<&[u64]>) {
         if let purpose::COPY | purpose::LOG = label.purpose {
             self.membership.iter_mut().for_each(|membership| membership.recovery.on_response(label, words));
+        } else if label.purpose == purpose::IMAGE {
+            let serving = self.membership.iter_mut().flat_map(|membership| &mut membership.serving);
+            serving.for_each(|serving| serving.fetcher.on_response(label, words));
         } else if let Some(sequencer) = self.sequencer() {
             sequencer.on_response(shared, label, words);
         }
@@ -313,8 +343,12 @@ impl Replica {
         let is_sealed = self.is_sealed();
         let Some(membership) = &mut self.membership else { return Ok(()) };
         membership.step(shared)?;
-        let Membership { role, applier, recovery, serving, .. } = membership;
-        if let Some(Serving { sequencer, awaiting }) = serving {
+        let Membership { role, applier, images, recovery, serving, .. } = membership;
+        if let Some(Serving { sequencer, awaiting, fetcher, awaiting_images }) = serving {
+            fetcher.drive(shared, role, &applier.tables, images, outbox);
+            if fetcher.is_done() {
+                awaiting_images.drain(..).for_each(|rpc| shared.respond(rpc, &Response::Done));
+            }
             for (rpc, _) in awaiting.extract_if(.., |(_, cut)| *cut <= applier.metadata.cut) {
                 shared.respond(rpc, &Response::Done);
             }
@@ -327,6 +361,7 @@ impl Replica {
         if !applier.is_applying() {
             recovery.drive(shared, role, is_sealed, applier, outbox)?;
             applier.tables.discard_some(shared);
+            images.drop_some(shared);
         }
         self.serve_if_ready(shared)
     }
@@ -347,7 +382,12 @@ impl Replica {
         let is_sequencer = role.map.sequencer() == role.me;
         let sequencer =
             is_sequencer.then(|| Sequencer::new(shared, role, applier, &self.memory)).transpose()?;
-        *serving = Some(Serving { sequencer, awaiting: Vec::new() });
+        *serving = Some(Serving {
+            sequencer,
+            awaiting: Vec::new(),
+            fetcher: Fetcher::default(),
+            awaiting_images: Vec::new(),
+        });
         self.memory.grant(role.map.member_key());
         self.memory.grant(role.map.reader_key());
         shared.wake = shared.now;

@@ -2,6 +2,7 @@
 //!
 //! This file sends cuts and closes them. `draft` decides what goes in one. Every active member is sent a cut
 //! twice: first to store and plan it, and then, once the witnesses have stored it (C2), to apply it and respond.
+//! Before either, the spares get the records that it changes (C8).
 //! A cut that is too large for the configuration store is shown to them all before that.
 
 mod address_space;
@@ -54,6 +55,7 @@ enum Owed {
 /// What the members are being asked to do with a cut.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
+    FetchImages,
     Preview,
     Store,
     Apply,
@@ -268,6 +270,9 @@ impl Sequencer {
             self.open = self.draft(shared, role);
         }
         if let Some(open) = &mut self.open {
+            if open.phase == Phase::FetchImages && open.undone == 0 {
+                open.preview(shared, role);
+            }
             let is_new = open.phase == Phase::Preview && open.undone == 0;
             if is_new {
                 open.store(shared, role, applier);
@@ -393,9 +398,11 @@ impl Sequencer {
     fn open(&mut self, shared: &mut Shared, role: &Role, cut: Cut, owed: Vec<(RpcId, Owed)>) -> OpenCut {
         self.metadata.cut = cut.number;
         let (serial, made, message, unsent) = (0, shared.now, Vec::new(), Vec::new());
-        let mut open = OpenCut { cut, serial, made, message, owed, phase: Phase::Preview, unsent, undone: 0 };
-        if role.map.makes_cuts() && !open.cut.fits_in_store() {
-            open.send(shared, role, Request::Preview, role.map.active());
+        let mut open =
+            OpenCut { cut, serial, made, message, owed, phase: Phase::FetchImages, unsent, undone: 0 };
+        // C8: once a single witness has the cut, it may become the last of its epoch, and be acknowledged.
+        if !role.spares.is_empty() && !open.cut.advances.is_empty() && Rule::C8.holds() {
+            open.fetch_images(shared, role);
         }
         open
     }
@@ -415,11 +422,35 @@ impl OpenCut {
         members: impl Iterator<Item = MemberIndex>,
     ) {
         let (cluster, epoch) = (role.map.cluster, role.map.epoch);
-        self.message = message::encode(&request(CutMessage { cluster, epoch, cut: self.cut.clone() }));
+        let request = request(CutMessage { cluster, epoch, cut: self.cut.clone() });
+        self.ask(shared, &request, members.filter(|&member| member != role.me));
+    }
+
+    fn ask(&mut self, shared: &mut Shared, request: &Request, members: impl Iterator<Item = MemberIndex>) {
+        self.message = message::encode(request);
         self.serial = shared.serials.take(self.purpose());
         self.unsent.clear();
-        self.unsent.extend(members.filter(|&member| member != role.me).map(|member| (member, shared.now)));
+        self.unsent.extend(members.map(|member| (member, shared.now)));
         self.undone = self.unsent.len();
+    }
+
+    /// Has the spares get the records that the cut changes. This node asks itself like any other.
+    fn fetch_images(&mut self, shared: &mut Shared, role: &Role) {
+        let cut = Cut { number: self.cut.number, advances: self.cut.advances.clone(), events: Vec::new() };
+        let (cluster, epoch) = (role.map.cluster, role.map.epoch);
+        self.ask(
+            shared,
+            &Request::FetchImages(CutMessage { cluster, epoch, cut }),
+            role.spares.iter().copied(),
+        );
+    }
+
+    /// Has every active member keep the cut's events, if the configuration store could not.
+    fn preview(&mut self, shared: &mut Shared, role: &Role) {
+        self.phase = Phase::Preview;
+        if role.map.makes_cuts() && !self.cut.fits_in_store() {
+            self.send(shared, role, Request::Preview, role.map.active());
+        }
     }
 
     /// Has the witnesses store the cut.

@@ -117,6 +117,7 @@ mod tests {
             standings: vec![],
             shards: vec![Placement::default()],
             losses: vec![],
+            rescued: Default::default(),
         }
     }
 

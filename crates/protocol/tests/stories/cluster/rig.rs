@@ -38,10 +38,19 @@ impl Message {
         Some(request)
     }
 
+    /// Whether a spare is fetching images with it. A copy first asks how far its source is.
+    pub fn is_fetch(&self) -> bool {
+        let Body::Verbs(_, words) = &self.body else { return false };
+        let reads_slots =
+            |verb: outbox::Verb| verb.region.0 >= FIRST_TABLE.0 && matches!(verb.action, Action::Read { .. });
+        self.from != CLIENT && outbox::parse(words).flatten().all(reads_slots)
+    }
+
     /// Where in a table it begins to read, if it is part of one node's copying from another.
     pub fn copied_offset(&self) -> Option<u64> {
         let Body::Verbs(_, words) = &self.body else { return None };
-        let verb = outbox::parse(words).flatten().find(|verb| verb.region.0 >= FIRST_TABLE.0)?;
+        let verb =
+            outbox::parse(words).flatten().find(|verb| verb.region.0 >= FIRST_TABLE.0 && !self.is_fetch())?;
         let Action::Read { offsets, .. } = verb.action else { return None };
         offsets.first().copied().filter(|_| self.from != CLIENT)
     }

@@ -7,8 +7,8 @@ use farline_protocol::model::ids::{Epoch, NodeId, ShardId};
 const RECORDS: u64 = 64;
 const COPIED: u64 = 24;
 
-/// Nodes 2 and 3 have crashed, and nodes 4 and 5 have copied some records from node 1.
-fn rebuilding() -> (Rig, Shape) {
+/// Nodes 2 and 3 have crashed, and nodes 4 and 5 have copied some records from node 1. Then so many are updated.
+fn rebuilding(updated: u64) -> (Rig, Shape) {
     let mut rig = Rig::with_settings(5, small_steps());
     let table = rig.create(RECORDS);
     rig.add(table);
@@ -16,7 +16,8 @@ fn rebuilding() -> (Rig, Shape) {
     rig.crash(2);
     rig.crash(3);
     rig.run_until(2000, |rig| [4, 5].iter().all(|&node| rig.count_on(node, table).is_none()));
-    rig.add(table);
+    rig.begin_adding(table, 0..updated);
+    rig.await_commit();
     (rig, table)
 }
 
@@ -34,7 +35,11 @@ fn missing(rig: &mut Rig) -> Vec<NodeId> {
 
 #[test]
 fn salvage_keeps_what_was_copied_with_its_later_updates_and_the_tables_created_since() {
-    let (mut rig, table) = rebuilding();
+    let (mut rig, table) = rebuilding(COPIED / 2);
+    rig.begin_adding(table, [RECORDS - 1]);
+    rig.await_commit();
+    let kept = || (0..COPIED).chain([RECORDS - 1]);
+    let counts = Vec::from_iter(kept().map(|id| if (COPIED / 2..COPIED).contains(&id) { 1 } else { 2 }));
     let new = rig.create(RECORDS);
     rig.add(new);
     rig.crash(1);
@@ -43,9 +48,9 @@ fn salvage_keeps_what_was_copied_with_its_later_updates_and_the_tables_created_s
     let given_up = missing(&mut rig);
     salvage(&mut rig, Some(given_up));
     rig.assert_reads(new, 1);
-    assert_eq!(rig.read_at(table, 0..COPIED, None), Ok(vec![2; COPIED as usize]));
+    assert_eq!(rig.read_at(table, kept(), None), Ok(counts.clone()));
     assert_eq!(rig.read_at(table, [COPIED], None), Err(Failure::Lost(table.table, COPIED)));
-    assert_eq!(Vec::from_iter(rig.map().lost_ids(table)), Vec::from_iter(COPIED..RECORDS));
+    assert_eq!(Vec::from_iter(rig.map().lost_ids(table)), Vec::from_iter(COPIED..RECORDS - 1));
 
     // What was kept is copied like anything else.
     rig.start(6);
@@ -54,12 +59,12 @@ fn salvage_keeps_what_was_copied_with_its_later_updates_and_the_tables_created_s
     rig.crash(4);
     rig.crash(5);
     rig.assert_reads(new, 2);
-    assert_eq!(rig.read_at(table, 0..COPIED, None), Ok(vec![2; COPIED as usize]));
+    assert_eq!(rig.read_at(table, kept(), None), Ok(counts));
 }
 
 #[test]
 fn an_order_to_salvage_is_void_if_it_comes_too_soon_or_names_others_or_the_member_returns() {
-    let (mut rig, table) = rebuilding();
+    let (mut rig, table) = rebuilding(RECORDS);
     let all = [1, 2, 3].map(|number| member(number).id).to_vec();
     assert!(matches!(salvage(&mut rig, Some(all.clone())), Response::Rejected(_)));
 

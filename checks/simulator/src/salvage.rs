@@ -1,0 +1,102 @@
+//! What crashes may cost. An operator salvages a cluster that does not recover by itself, and must have lost no more
+//! than the promises allow.
+
+use super::Violation;
+use super::network::paths::machine_of;
+use super::tables::Record;
+use super::world::World;
+use farline_history::{Operation, Reply};
+use farline_protocol::map::{COPIES, Cause, Map};
+use farline_protocol::model::table::Place;
+use farline_protocol::wire::message::Request;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// The operator looks at the cluster this often, and so many times.
+const INTERVAL: Duration = Duration::from_secs(5);
+const TRIES_MAX: usize = 5;
+
+impl World {
+    /// A map with no under-replicated shard promises to survive any two crashes that it does not know of.
+    pub fn note_whether_whole(&mut self, map: &Map) {
+        if map.short_shards() == 0 {
+            let unknown =
+                map.indexes().filter(|&it| self.is_dead(map, it) && map.cause(it) != Some(Cause::Lost));
+            self.watch.crashed_since_whole =
+                unknown.map(|member| machine_of(map.members[member.index()].address)).collect();
+        }
+    }
+
+    /// Waits for every fault to heal and for the cluster to settle. If that waits for members that have crashed, they
+    /// are given up. Returns whether any active member was left to go on.
+    pub fn mend(&mut self) -> Result<bool, Violation> {
+        self.require("healing", |world| world.remedies_due == 0)?;
+        self.require("settling", |world| world.outlook().is_settled || !world.outlook().can_update)?;
+        for _ in 0..TRIES_MAX {
+            let is_settled = self.run_until(INTERVAL, |world| world.outlook().is_settled)?;
+            let map = Arc::clone(self.config_store.holds.map().expect("it has been founded"));
+            if is_settled {
+                self.audit_losses(|place| map.is_lost(place))?;
+                return Ok(true);
+            }
+            if self.watch.crashed_since_whole.len() < COPIES {
+                continue;
+            }
+            // The others watch the cluster only if no witness is left.
+            let mut monitors = map.witnesses().iter().copied().chain(map.active());
+            let Some(coordinator) = monitors.find(|&member| !self.is_dead(&map, member)) else {
+                // A salvage would give up every record, and every writer's session.
+                return self.audit_losses(|_| true).map(|()| false);
+            };
+            let dead = map.indexes().filter(|&member| self.is_dead(&map, member));
+            let given_up = Some(dead.map(|member| map.members[member.index()].id).collect());
+            let coordinator = &map.members[coordinator.index()];
+            let order = Request::Salvage { node: coordinator.id, epoch: map.epoch, given_up };
+            let operator = *self.workers.keys().next().expect("every worker has been replaced");
+            self.direct(operator, |worker| worker.ask(Some(coordinator.address), order));
+            self.stage.diary.count("operator: orders a salvage");
+        }
+        let crashed = &self.watch.crashed_since_whole;
+        Err(format!("the cluster is stuck for good, and {crashed:?} have crashed since no shard was short"))
+    }
+
+    /// The records that have not been given up.
+    pub fn surviving_records(&self) -> Vec<Record> {
+        let (map, tables) =
+            (self.config_store.holds.map().expect("it has been founded"), &self.workload.tables);
+        tables.records().filter(|&record| !map.is_lost(tables.place(record))).collect()
+    }
+
+    /// A record of an acknowledged update may be lost only if, after the update was sent, three machines crashed that
+    /// held its shard from then on.
+    fn audit_losses(&self, is_lost: impl Fn(Place) -> bool) -> Result<(), Violation> {
+        for Operation { request, started, ending, .. } in self.history.operations() {
+            let (farline_history::Request::Update { additions, .. }, Some((_, Reply::Committed))) =
+                (request, ending)
+            else {
+                continue;
+            };
+            let places = additions.iter().map(|&(cell, _)| self.workload.tables.record_of(cell));
+            for place in places.map(|it| self.workload.tables.place(it)).filter(|&place| is_lost(place)) {
+                let first = self.maps.partition_point(|(opened, _)| opened <= started).saturating_sub(1);
+                let has_held = |node| {
+                    self.maps[first..].iter().any(|(_, map)| {
+                        map.index_of(node)
+                            .is_some_and(|it| map.placement(place.shard()).holders.contains(&it))
+                    })
+                };
+                let dead =
+                    self.dead_hosts.iter().filter(|(died, host)| died >= started && has_held(host.member.id));
+                let machines: BTreeSet<_> = dead.map(|(_, host)| self.stage[host.id].machine).collect();
+                if machines.len() < COPIES {
+                    return Err(format!(
+                        "{place:?} is lost, though an update of it that was sent at {started:?} was acknowledged, and \
+                         of its holders only {machines:?} have crashed since"
+                    ));
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,116 @@
+//! The coordinator's part in a salvage that keeps what the spares have (C8).
+//!
+//! Before it draws the map, it asks all who have logged a stranded shard for their images of it, and hands those that the
+//! stand-in lacks to that. So the map names as rescued only what the stand-in already has.
+
+use crate::Time;
+use crate::map::{Map, Position, Remains, SlotId, Survey};
+use crate::model::ids::{Epoch, MemberIndex};
+use crate::model::metadata::Metadata;
+use crate::model::table::Place;
+use crate::node::context::{Shared, purpose};
+use crate::timing::RETRY_INTERVAL;
+use crate::wire::log::Image;
+use crate::wire::message::{self, Request, Response};
+use crate::wire::tags::{self, Label};
+use farline_verbs::Outbox;
+
+/// One member's images of one shard.
+#[derive(Debug)]
+struct Errand {
+    remains: Remains,
+    keeper: MemberIndex,
+    /// Where those begin that it has yet to give.
+    from: Position,
+}
+
+#[derive(Debug)]
+pub struct Rescue {
+    /// What it was planned for.
+    pub remains: Vec<Remains>,
+    /// The last of them is under way.
+    errands: Vec<Errand>,
+    /// What the stand-in has yet to take.
+    carried: Vec<Image>,
+    /// What the stand-ins have taken.
+    pub rescued: Vec<SlotId>,
+    serial: Option<u32>,
+    response: Option<Response>,
+    next_try: Time,
+}
+
+impl Rescue {
+    pub fn new(remains: Vec<Remains>, survey: &Survey) -> Rescue {
+        let errands = remains.iter().flat_map(|&remains| {
+            survey.members_with_log(remains.loss.from.shard).map(move |keeper| Errand {
+                remains,
+                keeper,
+                from: remains.loss.from,
+            })
+        });
+        let (errands, carried, rescued) = (errands.collect(), Vec::new(), Vec::new());
+        Rescue { remains, errands, carried, rescued, serial: None, response: None, next_try: Time::ZERO }
+    }
+
+    pub fn on_response(&mut self, label: Label, response: Option<Response>) {
+        if self.serial.take_if(|serial| *serial == label.serial).is_some() {
+            self.response = response;
+        }
+    }
+
+    /// Returns whether it is done. `metadata` has the last cut of `map` in it, and `epoch` has been proposed.
+    pub fn drive(
+        &mut self,
+        shared: &mut Shared,
+        (map, metadata, epoch): (&Map, &Metadata, Epoch),
+        outbox: &mut Outbox,
+    ) -> bool {
+        if let Some(response) = self.response.take() {
+            self.take(map, metadata, response);
+        }
+        let Some(&Errand { remains, keeper, from }) = self.errands.last() else { return true };
+        if self.serial.is_none() && shared.is_due(self.next_try) {
+            let (member, request) = if self.carried.is_empty() {
+                (keeper, Request::ListImages { epoch, from, since: remains.logged_after })
+            } else {
+                (remains.member, Request::TakeImages { epoch, images: self.carried.clone() })
+            };
+            let tag =
+                tags::tag(purpose::RESCUE, *self.serial.insert(shared.serials.take(purpose::RESCUE)), 0);
+            let peer = outbox.peer(map.members[member.index()].address);
+            outbox.priority_rpc(peer, tag, &message::encode(&request));
+            self.next_try = shared.now + RETRY_INTERVAL;
+        }
+        false
+    }
+
+    fn take(&mut self, map: &Map, metadata: &Metadata, response: Response) {
+        let Some(Errand { remains, from, .. }) = self.errands.last_mut() else { return };
+        match response {
+            Response::Images(mut images) if self.carried.is_empty() => {
+                match images.last().map(|image| image.at).filter(|at| at >= from) {
+                    Some(last) => *from = Position { offset: last.offset.saturating_add(1), ..last },
+                    None => {
+                        self.errands.pop();
+                        self.next_try = Time::ZERO;
+                        return;
+                    }
+                }
+                images.retain(|image @ &Image { at, as_of, .. }| {
+                    let place =
+                        Place { offset: at.offset, table: at.table, shard: at.shard, record_bytes: 0 };
+                    metadata.tables.get(&at.table).is_some_and(|entry| image.fits(entry.shape))
+                        && (remains.logged_after..=metadata.cut).contains(&as_of)
+                        && remains.loss.covers(at)
+                        && !map.is_lost(place)
+                });
+                self.carried = images;
+            }
+            Response::Done => {
+                self.rescued.extend(self.carried.drain(..).map(|image| (image.at.table, image.at.offset)));
+            }
+            _ => return,
+        }
+        self.next_try = Time::ZERO;
+    }
+}

@@ -1,0 +1,47 @@
+//! What a member is asked because it is a spare, or has been one, or is to stand in for a shard that is salvaged (C8).
+
+use super::{Membership, Replica, not_now};
+use crate::Time;
+use crate::map::Position;
+use crate::model::ids::{CutNumber, Epoch};
+use crate::model::table::Place;
+use crate::node::context::RpcId;
+use crate::wire::log::Image;
+use crate::wire::message::{CutMessage, Response};
+
+impl Replica {
+    /// Gets an image of each record that the next cut changes. `None` means that the response comes then.
+    pub fn fetch_images(&mut self, now: Time, rpc: RpcId, message: CutMessage) -> Option<Response> {
+        let Some(Membership { role, applier, images, serving: Some(serving), .. }) =
+            self.under(message.cluster, message.epoch)
+        else {
+            return Some(not_now("the node is not serving in that epoch"));
+        };
+        if !serving.fetcher.begin(now, role, applier, images, &message.cut) {
+            return Some(not_now("that cut does not follow from what the node has applied"));
+        }
+        serving.awaiting_images.push(rpc);
+        None
+    }
+
+    pub fn image(&self, place: Place) -> Option<&[u64]> {
+        self.membership.as_ref()?.images.get(place)
+    }
+
+    pub fn list_images(&self, epoch: Epoch, from: Position, since: CutNumber) -> Response {
+        match self.membership.as_ref().filter(|_| self.is_sealed_for(epoch)) {
+            Some(membership) => Response::Images(membership.images.list(from, since)),
+            None => not_now("a later step has come first"),
+        }
+    }
+
+    /// Keeps images for the shards that it stands in for if `epoch` opens.
+    pub fn take_images(&mut self, epoch: Epoch, images: Vec<Image>) -> Response {
+        if !self.is_sealed_for(epoch) {
+            return not_now("a later step has come first");
+        }
+        self.handed.take_if(|(proposed, _)| *proposed != epoch);
+        self.handed.get_or_insert((epoch, Vec::new())).1.extend(images);
+        Response::Done
+    }
+}

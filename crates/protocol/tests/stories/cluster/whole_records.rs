@@ -1,0 +1,193 @@
+//! An update that a spare holds survives the crash of its other two holders, whole (C8).
+
+use super::*;
+use farline_protocol::model::ids::NodeId;
+
+const RECORDS: u64 = 64;
+const CHANGED: [u64; 4] = [3, 40, 41, 63];
+
+fn is_copying(message: &Message) -> bool {
+    message.copied_offset().is_some()
+}
+
+/// Every record is at 1, the nodes `gone` have crashed, and no new replica gets anything.
+fn rebuilding(nodes: u16, records: u64, gone: &[u16]) -> (Rig, Shape) {
+    let mut rig = Rig::new(nodes);
+    let table = rig.create(records);
+    rig.add(table);
+    rig.hold(is_copying);
+    gone.iter().for_each(|&node| rig.crash(node));
+    rig.run_until(2000, |rig| gone.iter().all(|&node| !rig.is_active(node)));
+    (rig, table)
+}
+
+fn add_to(rig: &mut Rig, table: Shape, ids: impl IntoIterator<Item = u64>) {
+    rig.begin_adding(table, ids);
+    rig.await_commit();
+}
+
+/// Crashes these nodes, and has `coordinator` give up all who are missing.
+fn crash_and_salvage(rig: &mut Rig, nodes: &[u16], coordinator: u16) {
+    nodes.iter().for_each(|&node| rig.crash(node));
+    rig.release();
+    rig.run(3000);
+    let (node, epoch) = (rig.host(coordinator).id, rig.map().epoch);
+    let order = |given_up: Option<Vec<NodeId>>| Request::Salvage { node, epoch, given_up };
+    let Response::Missing { members, .. } = rig.ask(Some(coordinator), &order(None)) else {
+        panic!("nothing is stranded")
+    };
+    rig.ask(Some(coordinator), &order(Some(members)));
+    rig.run_until(FAILOVER_MS, |rig| rig.map().epoch > epoch);
+}
+
+#[track_caller]
+fn assert_only_these_are_left(rig: &mut Rig, table: Shape, ids: &[u64], count: u64) {
+    assert_eq!(rig.read_at(table, ids.iter().copied(), None), Ok(vec![count; ids.len()]));
+    let lost = Vec::from_iter((0..table.record_count).filter(|id| ids.binary_search(id).is_err()));
+    assert_eq!(Vec::from_iter(rig.map().lost_ids(table)), lost);
+    assert_eq!(rig.map().lost_count(table), lost.len() as u64);
+    assert_eq!(rig.read_at(table, [lost[0]], None), Err(Failure::Lost(table.table, lost[0])));
+}
+
+#[test]
+fn an_update_during_a_rebuild_survives_the_crash_of_its_serving_replicas() {
+    for (gone, then) in [(&[3][..], &[1, 2][..]), (&[2, 3], &[1])] {
+        let (mut rig, table) = rebuilding(6, RECORDS, gone);
+        (0..2).for_each(|_| add_to(&mut rig, table, CHANGED));
+        let spare = rig.witnesses()[2];
+        crash_and_salvage(&mut rig, then, spare);
+        assert_only_these_are_left(&mut rig, table, &CHANGED, 3);
+
+        // They take updates, and are copied, like any others.
+        add_to(&mut rig, table, CHANGED);
+        rig.run_until_calm();
+        let serving = rig.serving();
+        serving[..2].iter().for_each(|&node| rig.crash(node));
+        assert_only_these_are_left(&mut rig, table, &CHANGED, 4);
+    }
+}
+
+#[test]
+fn either_of_two_spares_has_the_update_by_itself() {
+    for (survivor, other) in [(1, 2), (2, 1)] {
+        let (mut rig, table) = rebuilding(6, RECORDS, &[2, 3]);
+        add_to(&mut rig, table, CHANGED);
+        let holders = rig.witnesses();
+        crash_and_salvage(&mut rig, &[1, holders[other]], holders[survivor]);
+        assert_only_these_are_left(&mut rig, table, &CHANGED, 2);
+    }
+}
+
+#[test]
+fn a_member_that_seems_to_trail_is_not_counted_on_for_the_rest_of_a_record() {
+    let mut rig = Rig::new(6);
+    let table = rig.create(RECORDS);
+    rig.add(table);
+    rig.freeze(3);
+    rig.run_until(1000, |rig| !rig.is_active(3));
+    add_to(&mut rig, table, CHANGED);
+    assert_eq!(rig.map().short_shards(), 0);
+    let spare = rig.witnesses()[2];
+    crash_and_salvage(&mut rig, &[1, 2, 3], spare);
+    assert_only_these_are_left(&mut rig, table, &CHANGED, 2);
+}
+
+#[test]
+fn what_a_former_spare_has_is_kept_and_is_brought_up_to_date() {
+    let (mut rig, table) = rebuilding(7, RECORDS, &[3]);
+    add_to(&mut rig, table, [3, 40]);
+    let former = rig.witnesses()[2];
+    rig.freeze(former);
+    rig.run_until(1000, |rig| !rig.is_active(former));
+    add_to(&mut rig, table, [40, 41]);
+    let spare = rig.witnesses()[2];
+    rig.thaw(former);
+    crash_and_salvage(&mut rig, &[1, 2], spare);
+    assert_eq!(rig.read_at(table, [3, 40, 41], None), Ok(vec![2, 3, 2]));
+    assert_eq!(rig.map().lost_count(table), RECORDS - 3);
+}
+
+#[test]
+fn an_image_is_given_up_if_nobody_can_tell_whether_its_record_changed_later() {
+    let (mut rig, table) = rebuilding(8, RECORDS, &[3]);
+    let mut spares = Vec::new();
+    for ids in [[3, 40], [40, 50]] {
+        add_to(&mut rig, table, ids);
+        let spare = rig.witnesses()[2];
+        rig.freeze(spare);
+        rig.run_until(1000, |rig| !rig.is_active(spare));
+        spares.push(spare);
+    }
+    add_to(&mut rig, table, [63]);
+    rig.thaw(spares[0]);
+    let spare = rig.witnesses()[2];
+    crash_and_salvage(&mut rig, &[1, 2, spares[1]], spare);
+    assert_only_these_are_left(&mut rig, table, &[63], 2);
+}
+
+#[test]
+fn a_spare_that_misses_the_last_cut_of_its_epoch_has_its_records_all_the_same() {
+    let (mut rig, table) = rebuilding(7, RECORDS, &[3]);
+    add_to(&mut rig, table, [3]);
+    let former = rig.witnesses()[2];
+    rig.begin_adding(table, [40]);
+    let stores_a_change = move |message: &Message| matches!(message.request(), Some(Request::Store(it)) if message.to == former && !it.cut.advances.is_empty());
+    rig.run_until(100, |rig| rig.wire.iter().any(stores_a_change));
+    rig.freeze(former);
+    rig.await_commit();
+    assert!(!rig.is_active(former));
+    let spare = rig.witnesses()[2];
+    rig.thaw(former);
+    crash_and_salvage(&mut rig, &[1, 2], spare);
+    assert_only_these_are_left(&mut rig, table, &[3, 40], 2);
+}
+
+#[test]
+fn more_images_than_fit_in_a_message_are_kept_and_a_table_that_has_them_all_loses_nothing() {
+    let (mut rig, table) = rebuilding(6, 20_000, &[3]);
+    rig.add(table);
+    let spare = rig.witnesses()[2];
+    crash_and_salvage(&mut rig, &[1, 2], spare);
+    rig.assert_reads(table, 2);
+    assert!(rig.map().losses.is_empty() && rig.map().rescued.all().is_empty());
+    rig.run_until_calm();
+    rig.run_until(1000, |rig| rig.activity(spare).log_bytes == 0);
+}
+
+#[test]
+fn a_spare_fetches_a_record_once_and_from_whichever_replica_responds() {
+    for silent in [1, 2] {
+        let (mut rig, table) = rebuilding(6, RECORDS, &[3]);
+        add_to(&mut rig, table, [0]);
+        rig.hold(move |message| is_copying(message) || (message.is_fetch() && message.to == silent));
+        rig.begin_adding(table, CHANGED);
+        rig.run_until(50, |rig| rig.client.has_done());
+        rig.await_commit();
+        rig.hold(|message| is_copying(message) || message.is_fetch());
+        add_to(&mut rig, table, CHANGED);
+    }
+}
+
+#[test]
+fn a_spare_that_can_reach_no_serving_replica_holds_updates_up_for_less_than_a_failover() {
+    let mut rig = Rig::with_many_shards(8);
+    let table = rig.create(512);
+    rig.hold(is_copying);
+    let map = std::sync::Arc::clone(rig.map());
+    let is_apart =
+        |it: &&farline_protocol::map::Placement| it.holders.iter().all(|it| !map.witnesses().contains(it));
+    let shard = map.shards.iter().position(|it| is_apart(&it)).expect("some shard is on no witness");
+    let holder = |rig: &Rig, rank: usize| {
+        rig.map().members[rig.map().shards[shard].holders[rank].index()].address.port()
+    };
+    let gone = holder(&rig, 2);
+    rig.crash(gone);
+    rig.run_until(2000, |rig| !rig.is_active(gone));
+    let [first, second, spare] = [0, 1, 2].map(|rank| holder(&rig, rank));
+    rig.hold(move |message| {
+        let is_between = |one, other| [[one, other], [other, one]].contains(&[message.from, message.to]);
+        is_copying(message) || is_between(spare, first) || is_between(spare, second)
+    });
+    rig.add(table);
+    assert!(!rig.is_active(spare));
+}

@@ -1,0 +1,41 @@
+# Bug 17: an update that a spare held did not survive the crash of its other holders
+
+**How it showed.** One node of seven crashed, and an update of 384 records was acknowledged during the rebuild, on two replicas and a spare. The two replicas crashed.
+After a salvage, 6 to 16 of those records were lost. With two nodes down beforehand, the crash of one holder was enough. The review of 25be620 found it.
+
+**Cause.** A spare logged only edits, and had no record to apply them to. Salvage kept only what a new replica had copied.
+
+**Fix.** There is a new rule, C8, which [the design](../docs/design.md#whole-records-on-a-spare) describes.
+
+- Before a cut is stored, each spare fetches an *image*, the whole slot, of every record that the cut changes there and that it lacks. It then applies the cuts to its images.
+- A salvage gathers the images from all who have logged the shard, and hands them to the stand-in, which replays the log over them. The map names those records as *rescued*.
+- A sibling: a shard with a spare and no follower, for want of room, had its log dropped. It now keeps both log and images.
+
+**Tests.** The stories in `crates/protocol/tests/stories/cluster/whole_records.rs`, and `model/trailing/spares.pml`, which has a counterexample for each clause.
+The simulator now counts a spare as a copy only if it has the record whole. It salvages a cluster that is stuck, and audits those runs too. Its seeds from 8,000,000,000 on
+crash two nodes whenever no shard is short, and two holders of an update just after that is acknowledged.
+
+One story asserted the bug. `salvage_keeps_what_was_copied_with_its_later_updates_and_the_tables_created_since` updated every record during the rebuild, and required the uncopied ones to be lost.
+It now updates only some, and requires that exactly the others of the uncopied ones are lost.
+
+**What is left.**
+
+- The shard's older records were on three machines that have all crashed, so the cluster still waits, and the update can be read only after an operator's salvage.
+  The review's script reports that wait as the bug, in words of its own, though it then finds every record of the update right.
+  The two tests `an_update_that_…` in `crates/cli/tests/failover/salvage.rs` replace it: on real processes, in both its forms, they require every updated record to read right after the salvage.
+  To go on unasked would give up those older records for good, while their machines may only be cut off.
+- If a later spare of the shard crashes too, nobody can tell whether the record changed again, and it is given up. That takes three crashes among the shard's holders after the update.
+- The map has 640 KiB to name the rescued records. That is enough for any choice among 3 million slots, which is more than a shard of the brief's table, or for about 280,000 records that are scattered thinly.
+  Beyond that, salvage gives the rest up and logs an error. To lift the limit, the names would have to move from the map to the metadata.
+
+**Cost.** The protocol's version rose. A calm cluster has no spare, and does nothing more. While there is one:
+
+- Each cut with updates takes up to two more round trips.
+- An image takes its slot and about 100 bytes, out of `--log`. So with updates spread over many records, the log fills sooner, which makes bug 69 easier to meet.
+- Updates wait while a spare can reach no serving replica. One end of the link is then set aside, in about 1.5 s. After two crashes neither end may be dispensable until its shards have been copied.
+- A spare's fetch may queue behind a copy's READ. On links of 2 MiB/s that kept every cut waiting until the next change of map, and a failover test showed it. So a copy's READs now shrink on a slow link.
+
+MEASURED
+
+**What was considered.** A spare that fetches just before it responds to the cut saves one trip. But a cut that ends its epoch is acknowledged without that response, and the model has
+the counterexample (`WITHOUT_C8_STORE`). A writer could post whole slots, but a batch of small edits to large records would outgrow its inbox. Whole slots in the log would repeat a hot record in every cut.
