@@ -74,6 +74,8 @@ certify job -CA "$folder/etcd/authority.pem" -CAkey "$folder/etcd/authority.key"
   -addext basicConstraints=CA:FALSE -addext "subjectAltName=${addresses#,}"
 
 export FARLINE_CLUSTER=etcd://${endpoints#,}/job-$SLURM_JOB_ID FARLINE_SECRET_FILE=$folder/secret
+# TLS keeps whoever can tap the network from reading or changing records. It is off because a move then takes 12.9 µs
+# of processor time in place of 10.5 (journal/tls.md). Set FARLINE_TLS=on where the network is not trusted.
 export FARLINE_TLS=${FARLINE_TLS:-off} FARLINE_ETCD_CA=$folder/etcd/authority.pem
 export FARLINE_ETCD_CERT=$folder/etcd/job.pem FARLINE_ETCD_KEY=$folder/etcd/job.key
 farline secret >"$folder/secret.log" 2>&1 || fail "$(cat "$folder/secret.log")"

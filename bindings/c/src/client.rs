@@ -37,8 +37,13 @@ pub struct FarlineOptions {
     pub timeout_seconds: f64,
     /// How requests reach the nodes.
     pub route: FarlineRoute,
+    // It saves the caller from handling a pause. It is off because it gives up the 2 s of promise 4: when this was
+    // the rule, 36 of 48 writers that had been paused for 3 or 10 s had their updates take effect on waking
+    // (journal/paused-writers.md). Turn it on when nobody acts on an update's absence, as in Louvain.
     /// Whether an update is sent again after a long pause, however late, where it would end with FARLINE_PAUSED.
     pub resend_after_pause: bool,
+    // This and the next are unset for the reasons that `farline::Options` gives, with their gains and uses
+    // (journal/paused-writers.md and journal/python.md).
     /// Optional, for tracing and fault tests: called as each step of a commit is about to be sent.
     pub on_commit_step: Option<extern "C" fn(context: *mut c_void, step: FarlineCommitStep)>,
     /// Optional: asked about 20 times a second while the client waits. While it says yes, every operation

@@ -30,6 +30,8 @@ mod tests {
         let builder = cbindgen::Builder::new().with_config(config).with_src(folder.join("src/lib.rs"));
         let (mut generated, header) = (Vec::new(), folder.join("include/farline.h"));
         builder.generate().unwrap().write(&mut generated);
+        // It makes this test write the header anew, and is unset so that a stale header fails. `make header` sets
+        // it, after a change to the interface. It has no gain to measure, and no journal entry.
         if std::env::var_os("FARLINE_WRITE_HEADER").is_some() {
             std::fs::write(&header, &generated).unwrap();
         }

@@ -49,6 +49,8 @@ pub struct Scan {
     /// Records that each writer keeps in flight
     #[arg(long, default_value_t = 4096)]
     writes_in_flight: usize,
+    // It shows that the scan can fail, and is off because it then does. Give it to test the scan. It has no gain to
+    // measure (journal/promises.md).
     /// Store one record that is half of one value and half of another, which the scan must then report
     #[arg(long)]
     plant: bool,

@@ -17,6 +17,9 @@ use crate::files::Format;
 pub struct Reporting {
     #[command(flatten)]
     pub cluster: ClusterArguments,
+    // Here and in the other subcommands, this is for scripts, and is off because people read text. Like the options
+    // that name a file, a format or a range, it chooses what is done, and has no gain to measure and no journal
+    // entry.
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -56,14 +59,22 @@ impl TableFile {
 /// For `up` and `node`.
 #[derive(clap::Args)]
 pub struct Tuning {
+    // More lets a snapshot or an export last longer under updates (journal/older-versions.md), by how much was not
+    // measured. It is unset because the room comes out of the tables'. Raise it when snapshots end as too old.
     /// A node's room for the older versions that snapshots and exports read. It keeps a quarter as much
     /// again for ordinary reads [default: 512MiB]
     #[arg(long, value_name = "SIZE", value_parser = parse_bytes)]
     pub history: Option<u64>,
+    // More lets a member trail, or a rebuild last, for longer before updates wait (journal/trailing.md and
+    // journal/bug-69-log-fills-in-rebuild.md), by how much was not measured. It is unset because the room comes out
+    // of the tables'. Raise it when updates wait during a rebuild.
     /// A node's room for the log, from which a member that trails catches up. At half, that member's shards are
     /// copied to others, and when it is full, updates wait [default: 1GiB]
     #[arg(long, value_name = "SIZE", value_parser = parse_bytes)]
     pub log: Option<u64>,
+    // `harsh` makes torn reads common, so that a test meets them: 71 million in 20 billion reads
+    // (journal/promises.md). It is off because a thread then serves 1.9 million slots a second in place of 4.5 to
+    // 7.1 (journal/fabric.md). Choose it only to test.
     /// How much a node reorders reads and holds back writes, as a network card might: mild, or harsh for tests
     #[arg(long, value_name = "LEVEL", default_value_t = Plan::default().disorder)]
     pub disorder: Disorder,

@@ -28,9 +28,14 @@ pub struct Arguments {
     /// How many seconds to run before measuring
     #[arg(long, default_value = "1", value_parser = parse_seconds, value_name = "SECONDS")]
     warm_up: Duration,
+    // It shows the waits at a given load, overload included (journal/overload.md). It is unset because a run then
+    // finds the highest rate by itself. Give it to measure waits. It gains no speed.
     /// Offer this many moves a second in all, whether or not the store keeps up
     #[arg(long)]
     rate: Option<u64>,
+    // A wider window hides long round trips, and makes every move wait longer: 65,536 kept only 74% of the rate on
+    // one machine, with the slowest 1% at 237 ms (journal/overload.md). The default was the best there for waits
+    // under 20 ms (journal/one-machine-speed.md). Give it on slower networks.
     /// How many moves, with their reads, each worker may have in flight [default: up to 2800]
     #[arg(long)]
     window: Option<usize>,
@@ -46,6 +51,8 @@ pub struct Arguments {
     /// End with the figures as one JSON object
     #[arg(long)]
     json: bool,
+    // It shows that the benchmark's check can fail, and is off because the run then does. Only tests give it. It has
+    // no gain to measure, and no journal entry.
     /// Commit this fault on purpose, to show that it is caught
     #[arg(long, hide = true)]
     plant: Option<Plant>,

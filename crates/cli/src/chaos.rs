@@ -28,6 +28,8 @@ pub struct Arguments {
     /// The most operations to send a second
     #[arg(long, default_value_t = 10_000, value_parser = value_parser!(u32).range(100..=200_000))]
     rate: u32,
+    // It meets one kind of fault more often, by how much was not measured. It is unset so that a run covers all
+    // kinds. Give it to chase one bug (journal/chaos.md).
     /// Only these kinds of fault, separated by commas [default: all]
     #[arg(long, value_delimiter = ',', value_name = "KINDS")]
     faults: Vec<Burst>,

@@ -10,6 +10,8 @@ use crate::cluster::ClusterArguments;
 pub struct Arguments {
     #[command(flatten)]
     cluster: ClusterArguments,
+    // It frees the disk. It is off because a checkpoint may be the last copy of the records. Give it when they are
+    // not wanted. It has no gain to measure (journal/local-clusters.md).
     /// Remove confirmed checkpoints too
     #[arg(long)]
     discard_checkpoints: bool,

@@ -22,6 +22,8 @@ use crate::progress;
 pub struct Arguments {
     #[command(flatten)]
     target: TableFile,
+    // It gets out what a salvage has left. It is off because a file with rows missing could pass for the whole
+    // table. Give it after a salvage that lost records. It has no gain to measure (journal/salvage.md).
     /// Leave out the records that `farline salvage` has given up, and begin each row with its record's id
     #[arg(long)]
     surviving: bool,

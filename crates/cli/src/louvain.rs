@@ -39,6 +39,9 @@ pub struct Arguments {
 #[derive(clap::Args)]
 #[command(next_help_heading = "The layout of an edge list")]
 struct LayoutArguments {
+    // These four replace guesses with what the user knows. They are unset because the guesses fit the usual files.
+    // Give them when a file is refused, or a warning says what was assumed. They have no gain to measure
+    // (journal/graph-files.md).
     /// Skip the first line that is no comment [default: skip it if it is clearly a header]
     #[arg(long, requires = "graph")]
     header: bool,
@@ -73,6 +76,8 @@ struct Generated {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Several machines")]
 struct Parts {
+    // It spreads a run over several machines (journal/louvain.md). It is unset because every part must then be
+    // started, each with its share. Give it when one machine cannot hold the graph.
     /// Run as one of this many parts. Each reads its own share of the graph's lines, split in any
     /// way, or generates its share; and each writes a share of the output's lines, to a file of its own
     #[arg(long, requires_all = ["part", "run", "cluster"])]

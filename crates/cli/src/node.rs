@@ -28,6 +28,9 @@ pub struct Arguments {
     /// Where to listen. For other machines to reach it, give something like 0.0.0.0:7400, and --advertise
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:0", value_parser = resolve)]
     listen: SocketAddr,
+    // The options that name an address or a machine are unset because the system's answer is right on most machines,
+    // and they have no gain to measure. Give them when it is wrong: with a wildcard address, several networks, or
+    // several nodes on a host (journal/local-clusters.md).
     /// Where others reach this node [default: where it listens]
     #[arg(long, value_name = "HOST:PORT", value_parser = resolve)]
     advertise: Option<SocketAddr>,
@@ -40,20 +43,34 @@ pub struct Arguments {
     /// The machine that this node fails with; a shard's replicas are on different ones [default: host name]
     #[arg(long, value_name = "NAME")]
     machine: Option<String>,
+    // It keeps a node from taking memory that workers need. It is unset because only the operator knows their share,
+    // so give it on any machine that has workers. No speed depends on it (journal/bug-15-huge-pages.md).
     /// The budget for tables, such as 12GiB [default: what the history and the log leave of this machine's memory]
     #[arg(long, value_name = "SIZE", value_parser = parse_bytes)]
     memory: Option<u64>,
+    // It allows checkpoints, the only thing that outlasts a power cut (journal/checkpoints.md). It is unset because
+    // no folder can be assumed to be local and to have room for two. Give it whenever the records cannot be loaded
+    // again. No cost was measured while no checkpoint is being taken.
     /// Where this node keeps its part of checkpoints. None can be taken unless every node has its own
     #[arg(long, value_name = "DIRECTORY")]
     data: Option<PathBuf>,
+    // It lets a monitor see a stalled or short cluster. It is off because it opens a port that asks for no secret.
+    // Turn it on where something watches. The counting took 17 of about 43,000 samples of a profile, and goes on
+    // either way (journal/watching.md).
     /// Where to serve /metrics and /health over HTTP, to anybody who asks
     #[arg(long, value_name = "HOST:PORT", value_parser = resolve)]
     metrics: Option<SocketAddr>,
+    // Fewer threads help where they would outnumber the cores: with two agent threads and two lanes, five nodes on
+    // one machine made 1.46 to 1.57 million moves a second, and with three of each 1.26 to 1.47
+    // (journal/one-machine-speed.md). It is unset because the default suits one node on a machine. Give it for
+    // several.
     /// How many threads serve remote reads and writes [default: a third of this machine's cores]
     #[arg(long, value_name = "COUNT")]
     agent_threads: Option<std::num::NonZeroUsize>,
     #[command(flatten)]
     tuning: Tuning,
+    // It lets a node outlive `farline up`, which alone gives it. It is off so that a service manager or Ctrl-C can
+    // end a node. It has no gain to measure (journal/local-clusters.md).
     /// Leave the terminal and the process group of the command that started this node
     #[arg(long, hide = true)]
     detach: bool,
@@ -70,6 +87,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         signal_hook::flag::register(signal, Arc::default())?;
     }
     let log = LogQueue::start()?;
+    // `RUST_LOG=warn` makes the log shorter, by how much was not measured. It is unset because the lines at `info`
+    // are how a failover is traced afterwards. Set it where logs are costly to keep (journal/watching.md).
     tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info")))
         .with_writer(move || log)

@@ -17,6 +17,9 @@ use crate::{exit, progress};
 pub struct Arguments {
     #[command(flatten)]
     reporting: Reporting,
+    // This and the next two are for a restore that cannot go the usual way: the newest checkpoint is damaged, or
+    // machines are gone. They are unset because each settles for less, which only an operator may decide. They have
+    // no gain to measure (journal/checkpoints.md).
     /// Which checkpoint [default: the newest that was confirmed]
     #[arg(long, value_name = "NAME")]
     checkpoint: Option<String>,
@@ -26,6 +29,8 @@ pub struct Arguments {
     /// After all nodes have restarted: go ahead with so many, even if they were told to wait for more
     #[arg(long, value_name = "COUNT")]
     nodes: Option<usize>,
+    // It lets a cluster that has records go back to a checkpoint. It is off because every later update is then lost.
+    // Give it only when that is meant. It has no gain to measure (journal/bug-03-restore-wipes-survivors.md).
     /// Give up what the cluster holds, even if it is serving or could still recover
     #[arg(long)]
     force: bool,

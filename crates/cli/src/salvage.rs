@@ -19,9 +19,14 @@ use crate::exit;
 pub struct Arguments {
     #[command(flatten)]
     reporting: Reporting,
+    // It gets a cluster serving again after the last copies of a shard have gone. It is off because records that
+    // only those nodes have are lost for good. Give it when they will not come back. It has no gain to measure
+    // (journal/salvage.md).
     /// Go on without these nodes, which must be all the missing ones. This cannot be undone
     #[arg(long, value_name = "HOST:PORT", num_args = 1.., value_parser = resolve)]
     give_up: Vec<SocketAddr>,
+    // It is off because no program can tell an ended node from one that is cut off, and a false statement allows
+    // stale reads. Give it after seeing that they have ended. It has no gain to measure (journal/salvage.md).
     /// State that those nodes have ended, and are not just cut off or paused. It is required if they hold
     /// every replica of shard 0, since nothing could then stop them from serving old records
     #[arg(long, requires = "give_up")]

@@ -14,6 +14,8 @@ pub struct Arguments {
     /// How many nodes; each counts as a machine
     #[arg(long, value_name = "COUNT", default_value_t = Plan::default().nodes)]
     nodes: usize,
+    // It is unset because equal shares suit a machine that does little else. Give it to leave room for other work.
+    // It has no gain to measure (journal/local-clusters.md).
     /// Each node's budget for tables, such as 512MiB [default: a share of this machine's memory]
     #[arg(long, value_name = "SIZE", value_parser = parse_bytes)]
     memory: Option<u64>,

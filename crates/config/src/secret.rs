@@ -9,6 +9,9 @@ use std::path::{Path, PathBuf};
 
 use crate::{ClusterName, DRAFT_PREFIX, Error};
 
+// It lets a service or a job keep the secret outside a home directory. It is unset because one user's programs all
+// find the usual place. Set it when nodes and clients share no home. It changes no speed, and nothing was measured;
+// journal/tls.md says what is derived from the secret.
 /// The environment variable that names the secret's file for an etcd cluster.
 pub const SECRET_FILE_VARIABLE: &str = "FARLINE_SECRET_FILE";
 

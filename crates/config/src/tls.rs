@@ -8,10 +8,18 @@ use ureq::tls::{Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConf
 
 use crate::{ClusterName, Error};
 
+// TLS keeps whoever can tap the network from reading or changing records. It is off because a move then takes 12.9
+// µs of processor time in place of 10.5 (journal/tls.md). Turn it on, in every node and client, where the network is
+// not trusted.
 /// The environment variable that switches TLS on for links: `on`, or `off` by default.
 pub const TLS_VARIABLE: &str = "FARLINE_TLS";
+// It keeps the network from reading or forging the map. It is unset because it needs an etcd with certificates. Set
+// it wherever others can reach etcd's network. Its cost was not measured (journal/tls.md).
 /// The PEM file of the authorities that vouch for etcd. With it, etcd is reached by HTTPS.
 const AUTHORITY_VARIABLE: &str = "FARLINE_ETCD_CA";
+// They let etcd refuse everybody else, who could otherwise change the map. They are unset because somebody must
+// issue them. Set them when etcd runs with `--client-cert-auth`, as it should on shared machines. Their cost was not
+// measured (journal/tls.md).
 /// The PEM files with which this process proves itself to etcd.
 const CERTIFICATE_VARIABLE: &str = "FARLINE_ETCD_CERT";
 const KEY_VARIABLE: &str = "FARLINE_ETCD_KEY";

@@ -4,6 +4,11 @@ use crate::{Error, Result, random};
 use farline_protocol::map::Member;
 use std::net::SocketAddr;
 
+// `direct` saves the hop through the relay: an idle round trip on one machine took 7 to 70 µs, against 125 to 156
+// (journal/fabric.md). `shared` saves packets, which were what limited 16 machines (journal/slow-machines.md); its
+// gain for a client on a machine with no node was not measured. It is unset because `Auto` suits workers beside a
+// node. Choose `direct` for a few clients that want quick answers, and `shared` for many whose host name is no
+// member's.
 /// The environment variable that overrides [`Route::Auto`], with `direct` or `shared`.
 pub const ROUTE_VARIABLE: &str = "FARLINE_ROUTE";
 

@@ -57,6 +57,8 @@ mod sabotage {
     use std::cell::Cell;
     use std::sync::LazyLock;
 
+    // It shows that a checker notices the loss of a rule: without R3, 3,176 torn records got through in 2 s
+    // (journal/promises.md). It is unset because answers are then wrong. Set it only to test a checker.
     /// The rule that `FARLINE_WITHOUT` names, such as `R3`, is out for the whole process.
     static FROM_ENVIRONMENT: LazyLock<Option<u8>> = LazyLock::new(|| {
         use Rule::*;

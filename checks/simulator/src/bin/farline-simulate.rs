@@ -14,6 +14,8 @@ struct Arguments {
     /// overloaded, from 7000000000 crashes meet its return, and from 8000000000 they go on until a salvage is needed.
     #[arg(required_unless_present = "script")]
     seed: Option<u64>,
+    // This, `--print` and `--show` are for studying one run that has failed, and are off because a sweep needs only
+    // verdicts. They have no gain to measure (journal/simulator.md).
     /// Replay the script in this file. With a seed, its faults strike under the traffic of that seed.
     #[arg(long, value_parser = read_script)]
     script: Option<Script>,

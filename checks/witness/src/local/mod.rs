@@ -55,6 +55,9 @@ pub struct Local {
     /// The faults of the cluster, in order [default: all up to `partial`]
     #[arg(long, value_delimiter = ',')]
     scenes: Vec<Scene>,
+    // This, `--last-two`, `--give-up`, `--gates` and `--hasty` each add faults or clients that a plain run lacks.
+    // They are off because they change the cluster or the workload for the other scenes. Give them to check salvage,
+    // the last two machines, damaged links or short deadlines. They have no gain to measure (journal/checkers.md).
     /// After the scenes, lose three machines in this way, and salvage
     #[arg(long)]
     salvage: Option<Disaster>,
@@ -82,6 +85,8 @@ pub struct Local {
     /// As for `farline node`
     #[arg(long, default_value = "1GiB")]
     memory: String,
+    // This and `--no-etcd` let a run do without namespaces or etcd. They are off because it then meets fewer faults.
+    // Give them where those are not to be had. They have no gain to measure (journal/checkers.md).
     /// Use no namespaces, and so cut no links
     #[arg(long)]
     loopback: bool,
