@@ -43,7 +43,6 @@ A burst of updates that takes too much memory is bug 16, which has its own entry
   `ulimit -v` that leaves no room for the log. A table is refused unless that room is there, but nothing checks it while all tables together are under 16 MiB.
   A link's buffers also keep the size of its longest frame until it closes.
 - **Signals from outside.** SIGTERM and SIGINT end a node, as does the SIGKILL of a hard `ulimit -t`.
-  A terminal with `stty tostop` stops a background node at its next log line.
 - **Deleting a local cluster's directory** ends its nodes, on purpose. So would a program that cleans old files out of it.
 
 ## Seeing how a node ended in a test

@@ -3,13 +3,13 @@
 mod common;
 
 use std::fs::File;
-use std::io::{ErrorKind, Read, Write};
+use std::io::{BufRead, BufReader, ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
-use std::process::{Child, Stdio};
+use std::process::{Child, Command, Stdio};
 
-use common::{Sandbox, assert_serves, map, succeed, wait_until};
+use common::{FARLINE, Sandbox, assert_serves, map, succeed, wait_until};
 use farline::Client;
 use farline_admin::Admin;
 use rustix::process::Signal;
@@ -79,4 +79,22 @@ fn a_terminal_that_hangs_up_ends_no_node_and_nor_does_a_soft_limit_on_its_time()
     }
     assert_serves(&cluster);
     assert!(nodes.iter_mut().all(|node| node.try_wait().unwrap().is_none()));
+}
+
+#[test]
+fn a_terminal_that_stops_writers_in_its_background_stops_no_node() {
+    let sandbox = Sandbox::new();
+    succeed(&mut sandbox.farline("secret --cluster lab"));
+    // `script` gives the shell a terminal. With job control, `wait` returns when the node is stopped.
+    let job =
+        format!("stty tostop; set -m; '{FARLINE}' node --cluster lab --nodes 3 & wait $!; echo has stopped");
+    let mut terminal = Command::new("script");
+    terminal.args(["--quiet", "--flush", "--command", &job, "/dev/null"]).current_dir(sandbox.path(""));
+    // By TMPDIR the sandbox knows the node as its own, and ends it.
+    terminal.env("SHELL", "bash").env("TMPDIR", sandbox.path("lab").parent().unwrap()).env_remove("RUST_LOG");
+    let mut terminal = terminal.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut screen = BufReader::new(terminal.stdout.take().unwrap()).lines().map(Result::unwrap);
+    let first = screen.find(|line| line.contains("INFO") || line.contains("has stopped"));
+    terminal.kill().and_then(|()| terminal.wait()).unwrap();
+    assert!(first.as_ref().is_some_and(|line| line.contains("INFO")), "{first:?}");
 }

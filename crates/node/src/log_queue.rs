@@ -3,6 +3,7 @@
 //! All nodes log the same events, often to the same disk. So a log that fails, fills or blocks must cost nothing
 //! but lines: three copies are no help against what stops every node. The lines that are lost are counted.
 
+use nix::sys::signal::{SigSet, Signal};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 use std::collections::VecDeque;
@@ -83,6 +84,8 @@ fn queue() -> MutexGuard<'static, Queue> {
 }
 
 fn write_lines() {
+    // A terminal with `stty tostop` would otherwise stop every node in its background at the next line.
+    let _cannot_fail = SigSet::from(Signal::SIGTTOU).thread_block();
     let mut owned_up_to = 0;
     loop {
         let waited = CHANGED.wait_while(queue(), |queue| queue.lines.is_empty());
