@@ -13,6 +13,9 @@ The review of 25be620 found it.
 A slot has one link for all pinned states, so an early snapshot is reached only through the versions of the later ones. To change that needs a link for each, or a ring that knows
 which snapshots are still wanted, and a snapshot holds nothing by design. Neither was tried.
 
-**Tests.** The story `a_pinned_snapshot_outlasts_the_long_reads_of_others`. `a_pinned_snapshot_outlasts_later_ones` shows what remains, and is expected to fail.
+For later *snapshots* the old promise cannot be kept at all. Take many snapshots of a small table, and change all of it after each. The records changed since any of them, each counted once, are one table,
+so each would have to last for ever. But each is another state, and none is ever released, so no history of a fixed size holds them. A third ring could still keep the pins that exports, long reads and transactions take by themselves apart.
+
+**Tests.** The story `a_pinned_snapshot_outlasts_the_long_reads_of_others`. `checks/known/snapshot-outlasts-later-ones.py` shows what remains, and is expected to fail.
 
 **Cost.** Under a heavy load, a read of 4 to 128 MiB may be made twice. That was not measured.

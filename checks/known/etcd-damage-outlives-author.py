@@ -1,29 +1,10 @@
-#!/usr/bin/env python3
 """Bug 50: a map that reached etcd damaged stays unreadable if its author never writes it again.
 
 The script plays that author: it stores the map with one bit flipped, beside the checksum of the true one.
-
-It runs $FARLINE, and exits 1 while the bug shows, 0 if it does not, and 2 if it could not run.
 """
-import base64, json, os, signal, socket, subprocess, sys, tempfile, time, traceback, urllib.request
+import base64, json, os, socket, subprocess, time, urllib.request
 
-children = []
-
-
-def start(*command, **options):
-    children.append(subprocess.Popen(command, start_new_session=True, text=True, **options))
-    return children[-1]
-
-
-def farline(*arguments, check=True):
-    return subprocess.run([FARLINE, *arguments], capture_output=True, text=True, timeout=40, check=check)
-
-
-def until(what, holds):
-    deadline = time.monotonic() + 20
-    while not holds():
-        assert time.monotonic() < deadline, f"it took too long until {what}"
-        time.sleep(0.2)
+from sandbox import FARLINE, conclude, farline, start, until
 
 
 def shows():
@@ -57,21 +38,4 @@ def shows():
     return "damaged" in ended.stderr
 
 
-signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-with tempfile.TemporaryDirectory() as folder:
-    try:
-        FARLINE = os.path.abspath(os.environ["FARLINE"])
-        os.chdir(folder)
-        os.environ["FARLINE_CLUSTER"] = f"{folder}/lab"
-        status = int(shows())
-    except Exception:
-        traceback.print_exc()
-        status = 2
-    finally:
-        for child in children:
-            if child.poll() is None:
-                os.killpg(child.pid, signal.SIGKILL)
-                child.wait()
-        if os.path.exists(f"{folder}/lab"):
-            farline("down", check=False)
-sys.exit(status)
+conclude(shows)

@@ -1,14 +1,7 @@
-#!/usr/bin/env python3
-"""Bug 37: an edge list that is cut in its last line, or has `#rust` only at the start of lines, is read as another graph.
+"""Bug 37: an edge list that is cut in its last line, or has `#rust` only at the start of lines, is read as another graph."""
+import json
 
-It runs $FARLINE, and exits 1 while the bug shows, 0 if it does not, and 2 if it could not run.
-"""
-import json, os, signal, subprocess, sys, tempfile, traceback
-
-
-def farline(*arguments, check=True):
-    return subprocess.run([FARLINE, *arguments], capture_output=True, text=True, timeout=40, check=check)
-
+from sandbox import conclude, farline
 
 WHOLE = "ann bob\nbob cat\ncat ann\ncat dan\ndan eve\neve fay\nfay dan\n"
 # Each file, with the vertices and edges that its author meant.
@@ -32,17 +25,4 @@ def shows():
     return misread
 
 
-signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-with tempfile.TemporaryDirectory() as folder:
-    try:
-        FARLINE = os.path.abspath(os.environ["FARLINE"])
-        os.chdir(folder)
-        os.environ["FARLINE_CLUSTER"] = f"{folder}/lab"
-        status = int(shows())
-    except Exception:
-        traceback.print_exc()
-        status = 2
-    finally:
-        if os.path.exists(f"{folder}/lab"):
-            farline("down", check=False)
-sys.exit(status)
+conclude(shows)

@@ -1,22 +1,10 @@
-#!/usr/bin/env python3
 """Bug 84: the tables of a Louvain run that was killed on one machine outlast a later run on another.
 
 The other machine is made by changing the name of the table that says where the killed run was.
-
-It runs $FARLINE, and exits 1 while the bug shows, 0 if it does not, and 2 if it could not run.
 """
-import json, os, signal, subprocess, sys, tempfile, time, traceback
+import json, os, signal, time
 
-children = []
-
-
-def start(*command, **options):
-    children.append(subprocess.Popen(command, start_new_session=True, text=True, **options))
-    return children[-1]
-
-
-def farline(*arguments, check=True):
-    return subprocess.run([FARLINE, *arguments], capture_output=True, text=True, timeout=40, check=check)
+from sandbox import FARLINE, conclude, farline, start
 
 
 def tables():
@@ -41,21 +29,4 @@ def shows():
     return bool(left)
 
 
-signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-with tempfile.TemporaryDirectory() as folder:
-    try:
-        FARLINE = os.path.abspath(os.environ["FARLINE"])
-        os.chdir(folder)
-        os.environ["FARLINE_CLUSTER"] = f"{folder}/lab"
-        status = int(shows())
-    except Exception:
-        traceback.print_exc()
-        status = 2
-    finally:
-        for child in children:
-            if child.poll() is None:
-                os.killpg(child.pid, signal.SIGKILL)
-                child.wait()
-        if os.path.exists(f"{folder}/lab"):
-            farline("down", check=False)
-sys.exit(status)
+conclude(shows)

@@ -1,21 +1,7 @@
-#!/usr/bin/env python3
-"""Bug 36: a Louvain part that is killed just after it has renamed its file leaves that file, though the run fails.
+"""Bug 36: a Louvain part that is killed just after it has renamed its file leaves that file, though the run fails."""
+import os, signal, subprocess
 
-It runs $FARLINE, and exits 1 while the bug shows, 0 if it does not, and 2 if it could not run.
-"""
-import os, signal, subprocess, sys, tempfile, traceback
-
-children = []
-
-
-def start(*command, **options):
-    children.append(subprocess.Popen(command, start_new_session=True, text=True, **options))
-    return children[-1]
-
-
-def farline(*arguments, check=True):
-    return subprocess.run([FARLINE, *arguments], capture_output=True, text=True, timeout=40, check=check)
-
+from sandbox import FARLINE, conclude, farline, start
 
 # The folder is synced right after the rename.
 SHIM = """
@@ -44,21 +30,4 @@ def shows():
     return are_old[0] != are_old[1]
 
 
-signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-with tempfile.TemporaryDirectory() as folder:
-    try:
-        FARLINE = os.path.abspath(os.environ["FARLINE"])
-        os.chdir(folder)
-        os.environ["FARLINE_CLUSTER"] = f"{folder}/lab"
-        status = int(shows())
-    except Exception:
-        traceback.print_exc()
-        status = 2
-    finally:
-        for child in children:
-            if child.poll() is None:
-                os.killpg(child.pid, signal.SIGKILL)
-                child.wait()
-        if os.path.exists(f"{folder}/lab"):
-            farline("down", check=False)
-sys.exit(status)
+conclude(shows)
