@@ -35,7 +35,17 @@ It now updates only some, and requires that exactly the others of the uncopied o
 - Updates wait while a spare can reach no serving replica. One end of the link is then set aside, in about 1.5 s. After two crashes neither end may be dispensable until its shards have been copied.
 - A spare's fetch may queue behind a copy's READ. On links of 2 MiB/s that kept every cut waiting until the next change of map, and a failover test showed it. So a copy's READs now shrink on a slow link.
 
-MEASURED
+The commits before and after the fix were timed alternately, five times each, on one machine of 32 cores. Six nodes carried `farline bench moves` on 16 million records, and one was killed.
+Its shards were rebuilt in 1.2 to 1.7 s either way. The figures are medians, with their ranges.
+
+| | Before | After |
+|---|---|---|
+| Calm, in million moves a second | 2.25 (1.19 to 2.44) | 2.34 (1.73 to 2.39) |
+| The second of the crash | 1.05 (0.77 to 1.07) | 0.66 (0.55 to 0.69) |
+| The next second | 1.78 (1.23 to 1.85) | 1.43 (1.11 to 1.72) |
+| Longest wait, in ms | 387 (350 to 395) | 395 (383 to 404) |
+
+So a rebuild costs a fifth to over a third more of the rate, and a calm cluster nothing that can be told from the noise. Separate machines, where a round trip costs more, were not measured.
 
 **What was considered.** A spare that fetches just before it responds to the cut saves one trip. But a cut that ends its epoch is acknowledged without that response, and the model has
 the counterexample (`WITHOUT_C8_STORE`). A writer could post whole slots, but a batch of small edits to large records would outgrow its inbox. Whole slots in the log would repeat a hot record in every cut.
