@@ -52,6 +52,7 @@ const FINGERPRINTS: &[&str] = &[
     "b39ceb0000d9cecd",
     "bf3517e6ab451fc9",
     "f4e16a949f2cde8d",
+    "942b19b8f0d2a53b",
 ];
 
 #[test]

@@ -5,7 +5,7 @@ use std::thread;
 
 use farline::rpc::Rpc;
 use farline::{Error, Schema, Type};
-use farline_admin::{Admin, Progress, Restore, restore};
+use farline_admin::{Admin, Checkpoint, Progress, Restore, restore};
 use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::{self, ScanCommand};
 use farline_protocol::wire::message::{Command, Request, Response};
@@ -187,4 +187,32 @@ fn no_table_takes_a_name_that_a_restore_is_about_to_give() {
     assert!(matches!(&created, Some(Err(Error::Invalid(why))) if why.contains("restore")), "{created:?}");
     assert!(lab.contents() == before);
     lab.client().create_table("later", &schema, 9).unwrap();
+}
+
+/// The restore has ended by the time of that stage, so nothing is unfinished any more.
+fn checkpoint_around_a_forced_restore(lab: &Lab, stage: &str) -> (String, farline::Result<Checkpoint>) {
+    let first = lab.full_checkpoint();
+    lab.change_tables();
+    let mut order = Some(Restore { checkpoint: Some(first.clone()), ..forced() });
+    let overtake = |progress: Progress| {
+        if let Some(order) = order.take_if(|_| progress.stage == stage) {
+            restore(&lab.name(), &order, |_| {}).unwrap();
+        }
+    };
+    (first, lab.client().checkpoint(overtake))
+}
+
+#[test]
+fn a_checkpoint_of_a_state_that_a_restore_has_discarded_is_not_confirmed() {
+    let lab = Lab::new(3);
+    let (first, second) = checkpoint_around_a_forced_restore(&lab, "confirming");
+    assert!(second.as_ref().is_err_and(|error| error.to_string().contains("discarded")), "{second:?}");
+    assert_eq!(restore(&lab.name(), &forced(), |_| {}).unwrap().checkpoint, first);
+}
+
+#[test]
+fn a_checkpoint_of_a_state_that_a_restore_has_discarded_removes_no_other() {
+    let lab = Lab::new(3);
+    let (first, _) = checkpoint_around_a_forced_restore(&lab, "tidying");
+    (0..3).for_each(|node| assert!(lab.folders(node).contains(&first)));
 }

@@ -18,6 +18,8 @@ pub const ALREADY_SCANNING: &str = "another checkpoint or verification is under 
 
 /// Why a node neither saves a checkpoint nor removes one.
 pub const RESTORING: &str = "the cluster has an unfinished restore; wait for that, or run it again";
+/// Why a checkpoint that a restore has overtaken is given up. It would pass for newer than the one that was restored.
+pub const DISCARDED: &str = "a restore has discarded the state that was being saved";
 /// Why there is nothing to save. A checkpoint of nothing would pass for the newest at the next restore.
 pub const NO_TABLES: &str = "the cluster has no tables to save";
 
@@ -154,6 +156,14 @@ impl Job {
     /// Whether it may remove files that a restore is reading, or needs when it is run again.
     pub(crate) fn removes_checkpoints(&self) -> bool {
         matches!(self, Job::Supersede { .. } | Job::Discard(_))
+    }
+
+    /// The checkpoint that it would put in the place of the earlier ones.
+    pub(crate) fn promotes(&self) -> Option<StateId> {
+        match *self {
+            Job::Confirm { state, .. } | Job::Supersede { state, .. } => Some(state),
+            _ => None,
+        }
     }
 }
 

@@ -94,6 +94,8 @@ pub struct Restoration {
     pub attempt: JobId,
     /// What [`Metadata::table_changes`] was once it had begun.
     pub began: u64,
+    /// The cut in which it began.
+    pub cut: CutNumber,
     /// The tables that it fills.
     pub tables: Vec<TableId>,
     /// Whether they are whole, and have their real names.
@@ -207,6 +209,11 @@ impl Metadata {
         unfinished.flat_map(|it| &it.tables).any(|table| self.tables.contains_key(table))
     }
 
+    /// Whether a restore has taken the place of the state after this cut.
+    pub fn has_discarded(&self, cut: CutNumber) -> bool {
+        self.last_restore.as_ref().is_some_and(|restore| cut < restore.cut)
+    }
+
     /// The writer id of an incarnation that still has one.
     pub fn writer_id_of(&self, incarnation: Incarnation) -> Option<WriterId> {
         self.sessions.iter().find(|(_, (holder, _))| *holder == incarnation).map(|(&writer_id, _)| writer_id)
@@ -271,9 +278,9 @@ impl Metadata {
             }
             &Event::Restoring(attempt, ref tables) => {
                 self.table_changes += 1;
-                let (began, tables) = (self.table_changes, tables.clone());
+                let (began, cut, tables) = (self.table_changes, self.cut.next(), tables.clone());
                 self.last_restore =
-                    Some(Box::new(Restoration { attempt, began, tables, is_finished: false }));
+                    Some(Box::new(Restoration { attempt, began, cut, tables, is_finished: false }));
             }
             Event::Restored(state, names) => {
                 self.last_restore.iter_mut().for_each(|restore| restore.is_finished = true);

@@ -26,7 +26,7 @@ use crate::Time;
 use crate::map::{Configuration, Member};
 use crate::model::activity::{Activity, Totals};
 use crate::model::ids::{CutNumber, Epoch};
-use crate::model::job::{Progress, RESTORING};
+use crate::model::job::{DISCARDED, Progress, RESTORING};
 use crate::model::metadata::Metadata;
 use crate::model::table::Place;
 use crate::wire::message::{self, BOOTSTRAPPED_ANEW, Command, Rejection, Request, Response};
@@ -198,6 +198,11 @@ impl Node {
                 if job.removes_checkpoints() && replica.metadata().is_some_and(Metadata::is_restoring) =>
             {
                 Response::Job(Progress::Over(Err(RESTORING.into())))
+            }
+            Request::Job(_, Some(job))
+                if job.promotes().is_some_and(|state| replica.has_discarded(state)) =>
+            {
+                Response::Job(Progress::Over(Err(DISCARDED.into())))
             }
             Request::Job(id, job) => {
                 shared.effects.push_back(Effect::Job(rpc, id, job));

@@ -1,7 +1,7 @@
 //! The tables' memory on one node, and the snapshot scan that may be going over it.
 
 use crate::model::ids::{CutNumber, ShardId, TableId};
-use crate::model::job::{ALREADY_SCANNING, NO_TABLES, RESTORING, ScanCommand, StateId};
+use crate::model::job::{ALREADY_SCANNING, DISCARDED, NO_TABLES, RESTORING, ScanCommand, StateId};
 use crate::model::metadata::Metadata;
 use crate::model::table::Shape;
 use crate::node::context::{Effect, Role, Shared};
@@ -125,6 +125,10 @@ impl Tables {
         role: &Role,
         metadata: &Metadata,
     ) -> io::Result<()> {
+        // A member that trails could not refuse to confirm it.
+        if let Some(handover) = self.handover().filter(|handover| metadata.has_discarded(handover.cut)) {
+            handover.end(DISCARDED);
+        }
         let shapes: Vec<_> = metadata.tables.values().map(|entry| entry.shape).collect();
         self.follow(shared, role, metadata.table_changes, &shapes)?;
         for store in &mut self.stores {

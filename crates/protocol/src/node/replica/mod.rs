@@ -11,6 +11,7 @@ use crate::Time;
 use crate::map::{Floors, Inventory, Map, Opened};
 use crate::model::activity::Activity;
 use crate::model::ids::{CutNumber, Epoch};
+use crate::model::job::StateId;
 use crate::model::metadata::{Cut, Metadata};
 use crate::model::table::Place;
 use crate::node::applier::Applier;
@@ -214,6 +215,12 @@ impl Replica {
         } else {
             Response::NoNews
         }
+    }
+
+    /// Whether it knows that a restore has taken the place of this state, in this cluster or by founding it.
+    pub fn has_discarded(&self, state: StateId) -> bool {
+        self.map().is_some_and(|map| map.cluster != state.cluster)
+            || self.metadata().is_some_and(|metadata| metadata.has_discarded(state.cut))
     }
 
     /// Whether it could take on tables of so many bytes, and still have addresses for all else that it may need.
