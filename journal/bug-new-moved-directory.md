@@ -5,7 +5,7 @@
 
 **Cause.** A node ends when its cluster's directory has been deleted, since nothing could find it any more. It looked for its entry by path, and so took a move for a deletion.
 
-**Fix.** It keeps the folder open, and looks for its entry there. It follows its configuration store and its data directory too (`crates/node/src/whereabouts.rs`), so the cluster
+**Fix.** It keeps the folder open, and looks for its entry there. It follows its configuration store too, and a data directory [inside the cluster's](bug-new-data-directory-put-aside.md) (`crates/node/src/whereabouts.rs`), so the cluster
 goes on under its new name.
 
 A first try followed only the entry, and a tester broke that twice. If `farline up` made a second cluster at the old path, the first wrote its checkpoints there, and at its next

@@ -3,6 +3,9 @@
 
 mod common;
 
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::process::Stdio;
 use std::{env, fs};
 
 use common::{Sandbox, cluster_with, run_again, signal, succeed, this_test, wait_until};
@@ -68,4 +71,40 @@ fn a_cluster_that_is_moved_keeps_its_own_map_and_checkpoints_though_another_take
     wait_until("its own store has the next map", || common::map(&name).members.len() == 3);
     moved("restore --force");
     assert!(moved("get kept 7").contains("label=42"));
+}
+
+#[test]
+fn a_data_directory_that_is_put_aside_keeps_its_checkpoint_and_gets_no_other() {
+    let sandbox = Sandbox::new();
+    let farline = |arguments: &str| succeed(&mut sandbox.farline(&format!("{arguments} --cluster lab")));
+    let names = |folder: &str| {
+        Vec::from_iter(fs::read_dir(sandbox.path(folder)).unwrap().map(|entry| entry.unwrap().file_name()))
+    };
+    farline("secret");
+    let start = |machine| {
+        let options = format!("node --cluster lab --nodes 3 --machine {machine} --data data-{machine}");
+        sandbox.farline(&options).stderr(Stdio::null()).spawn().unwrap()
+    };
+    let nodes = ["a", "b", "c"].map(start);
+    farline("table create kept --records 10 label:u64");
+    farline("checkpoint");
+    fs::rename(sandbox.path("data-a"), sandbox.path("aside")).unwrap();
+    fs::create_dir(sandbox.path("data-a")).unwrap();
+    let before = names("aside");
+    farline("checkpoint");
+    assert_eq!((names("aside"), names("data-a").len()), (before, 1));
+    nodes.into_iter().for_each(|mut node| _ = node.kill().and_then(|()| node.wait()));
+}
+
+#[test]
+fn a_data_directory_whose_path_is_not_utf_8_fails_a_checkpoint_and_ends_no_node() {
+    let sandbox = Sandbox::new();
+    succeed(&mut sandbox.farline("up --nodes 3 --cluster lab"));
+    succeed(&mut sandbox.farline("table create kept --records 10 label:u64 --cluster lab"));
+    succeed(&mut sandbox.farline("checkpoint --cluster lab"));
+    let latin = sandbox.path("").join(OsStr::from_bytes(b"caf\xe9"));
+    fs::rename(sandbox.path("lab"), &latin).unwrap();
+    std::os::unix::fs::symlink(&latin, sandbox.path("lab")).unwrap();
+    common::fail(&mut sandbox.farline("checkpoint --cluster lab"), "is not UTF-8");
+    succeed(&mut sandbox.farline("get kept 7 --cluster lab"));
 }

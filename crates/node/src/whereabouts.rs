@@ -1,4 +1,4 @@
-//! Follows a node's directories when they are moved.
+//! Follows a local cluster's directory when it is moved.
 //!
 //! The old path may lead to another cluster by then, whose map and checkpoints this node must not take for its own.
 
@@ -17,12 +17,12 @@ pub struct Followed {
 }
 
 impl Followed {
-    pub fn open(path: &Path) -> io::Result<Followed> {
+    fn open(path: &Path) -> io::Result<Followed> {
         Ok(Followed { first_path: path.canonicalize()?, handle: File::open(path)? })
     }
 
     /// Where it is now. If it has been deleted or unmounted, whatever has taken its place will do.
-    pub fn path(&self) -> PathBuf {
+    fn path(&self) -> PathBuf {
         let identity = |metadata: io::Result<Metadata>| metadata.ok().map(|it| (it.dev(), it.ino()));
         let leads_to_it = |path: &PathBuf| identity(path.metadata()) == identity(self.handle.metadata());
         let found = std::fs::read_link(format!("/proc/self/fd/{}", self.handle.as_raw_fd()));
@@ -50,5 +50,27 @@ impl Whereabouts {
             Whereabouts::Fixed(name) => name.clone(),
             Whereabouts::Directory(directory) => ClusterName::Directory(directory.path()),
         }
+    }
+}
+
+/// A folder that moves with the cluster's directory if it is inside that. Any other is where its path leads, since that
+/// is where the node will look for it when it is next started.
+pub struct Place {
+    inside: Option<Arc<Followed>>,
+    path: PathBuf,
+}
+
+impl Place {
+    pub fn of(path: &Path, cluster: &Whereabouts) -> io::Result<Place> {
+        if let Whereabouts::Directory(directory) = cluster
+            && let Ok(rest) = path.canonicalize()?.strip_prefix(directory.path())
+        {
+            return Ok(Place { inside: Some(Arc::clone(directory)), path: rest.to_owned() });
+        }
+        Ok(Place { inside: None, path: std::path::absolute(path)? })
+    }
+
+    pub fn path(&self) -> PathBuf {
+        self.inside.as_ref().map_or_else(|| self.path.clone(), |directory| directory.path().join(&self.path))
     }
 }

@@ -9,7 +9,7 @@
 
 use super::format::{CONFIRMED, MANIFEST, Manifest, RECORDS, WITHHELD};
 use crate::predecessor;
-use crate::whereabouts::Followed;
+use crate::whereabouts::{Place, Whereabouts};
 use anyhow::{Context, Result, ensure};
 use farline_protocol::map::COPIES;
 use farline_protocol::model::ids::NodeId;
@@ -24,7 +24,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 const PREFIX: &str = "checkpoint-";
 
 pub struct DataDirectory {
-    place: Followed,
+    place: Place,
     /// Locked against other nodes. The mutex keeps a folder from being removed while it is marked.
     handle: Mutex<File>,
 }
@@ -43,13 +43,13 @@ pub fn sync(folder: &Path) -> io::Result<()> {
 }
 
 impl DataDirectory {
-    pub fn open(path: &Path) -> Result<DataDirectory> {
+    pub fn open(path: &Path, cluster: &Whereabouts) -> Result<DataDirectory> {
         let open = || {
             DirBuilder::new().recursive(true).mode(0o700).create(path)?;
             let handle = File::open(path)?;
             predecessor::outwait(path.display(), || Ok(handle.try_lock()?))
                 .context("another node is using it")?;
-            anyhow::Ok(DataDirectory { place: Followed::open(path)?, handle: Mutex::new(handle) })
+            anyhow::Ok(DataDirectory { place: Place::of(path, cluster)?, handle: Mutex::new(handle) })
         };
         open().with_context(|| format!("cannot use {} as the data directory", path.display()))
     }
@@ -64,6 +64,8 @@ impl DataDirectory {
 
     /// Makes the folder of a new checkpoint, in the room of any that were never finished.
     pub fn begin(&self, state: StateId) -> Result<PathBuf> {
+        // No restore could be told of it otherwise.
+        real_path(&self.place.path())?;
         self.remove(|_, folder| !is_confirmed(folder) && !has(folder, MANIFEST))?;
         let folder = self.folder(state);
         DirBuilder::new()
@@ -194,12 +196,19 @@ pub fn remove_checkpoints(directory: &Path) -> Result<()> {
     })
 }
 
+/// A message can carry a path only as text.
+fn real_path(directory: &Path) -> Result<PathBuf> {
+    let path = directory.canonicalize().with_context(|| format!("cannot find {}", directory.display()))?;
+    ensure!(path.to_str().is_some(), "the path {} is not UTF-8", path.display());
+    Ok(path)
+}
+
 /// What there is in the node's own directory, and in those of `others` that are on this machine.
 pub fn list(own: Option<&DataDirectory>, mut others: Vec<PathBuf>) -> Result<JobResult> {
     others.retain(|directory| directory.is_dir());
-    let own = own.map(|own| Ok(own.place.path()));
+    let own = own.map(|own| own.place.path());
     let directories: BTreeSet<_> =
-        others.iter().map(fs::canonicalize).chain(own).collect::<io::Result<_>>()?;
+        others.iter().chain(&own).map(|path| real_path(path)).collect::<Result<_>>()?;
     let mut found = Vec::new();
     for directory in directories {
         for (state, path) in folders(&directory)? {

@@ -55,7 +55,7 @@ fn required(data: Option<Arc<DataDirectory>>) -> Result<Arc<DataDirectory>> {
 
 impl CheckpointStore {
     pub fn new(cluster: Whereabouts, data: Option<&Path>) -> Result<CheckpointStore> {
-        let data = data.map(DataDirectory::open).transpose()?.map(Arc::new);
+        let data = data.map(|path| DataDirectory::open(path, &cluster)).transpose()?.map(Arc::new);
         Ok(CheckpointStore { cluster, data, jobs: VecDeque::new() })
     }
 
