@@ -11,3 +11,6 @@ Found by the review of 25be620.
 **Test.** The last in `crates/cli/tests/failover/etcd.rs`.
 
 **Cost.** A client that starts before any node knocks at up to three old addresses each time that it looks. The unit has still never been started under a real systemd.
+
+**A tester broke the first fix.** A node that started after the loss entered itself in the empty store, and clients then waited for more founders. They now go to the remembered nodes whenever the store has no map
+and one listens that is not a founder. The test has that case too.

@@ -1,7 +1,7 @@
 //! Asks the configuration store where the nodes are, on a thread of its own, so that a slow store holds nothing up.
 
 use farline_config::{ClusterName, ConfigStore};
-use farline_protocol::map::{COPIES, Configuration};
+use farline_protocol::map::{COPIES, Configuration, Member};
 use std::net::{SocketAddr, TcpStream};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
@@ -55,19 +55,21 @@ fn find(name: &ClusterName, config_store: &mut ConfigStore) -> Found {
                 name.remember_addresses(&configuration.addresses());
                 Found::Members { cluster: map.cluster, addresses: configuration.addresses() }
             }
-            None => Found::Founders(configuration.founders.len()),
+            None => without_map(name, &configuration.founders),
         },
-        Ok(None) if is_any_listening(&name.remembered_addresses()) => {
-            Found::Unreadable("it has no map, and may have lost its data".into())
-        }
-        Ok(None) => Found::Founders(0),
+        Ok(None) => without_map(name, &[]),
         Ok(Some(Err(error))) => Found::Garbage(error.to_string()),
         Err(error) => Found::Unreadable(error.to_string()),
     }
 }
 
-/// A node enters itself in an empty store as it starts. So one that listens without having done so is of a cluster
+/// A node enters itself in a store with no map as it starts. So one that listens without having done so is of a cluster
 /// that the store has forgotten. If that still serves, one of any few of its members is likely to be there.
-fn is_any_listening(addresses: &[SocketAddr]) -> bool {
-    addresses.iter().take(COPIES).any(|address| TcpStream::connect_timeout(address, KNOCK_TIMEOUT).is_ok())
+fn without_map(name: &ClusterName, founders: &[Member]) -> Found {
+    let mut others = name.remembered_addresses();
+    others.retain(|address| founders.iter().all(|founder| founder.address != *address));
+    if others.iter().take(COPIES).any(|address| TcpStream::connect_timeout(address, KNOCK_TIMEOUT).is_ok()) {
+        return Found::Unreadable("it has no map, and may have lost its data".into());
+    }
+    Found::Founders(founders.len())
 }

@@ -164,4 +164,13 @@ fn a_checkpoint_finds_the_nodes_after_etcd_has_lost_its_data_though_nothing_can_
         .unwrap();
     // It gets as far as the nodes' disks, of which these have none.
     fail(farline("checkpoint").env("FARLINE_CLUSTER", cluster_in(&empty)), "it has no data directory");
+
+    // A node that starts now takes itself for a founder, which must not hide the others.
+    let mut founder = farline("node --machine f");
+    let mut founder =
+        founder.env("FARLINE_CLUSTER", cluster_in(&empty)).stderr(Stdio::null()).spawn().unwrap();
+    let mut store = cluster_in(&empty).parse::<ClusterName>().unwrap().config_store();
+    crate::common::wait_until("it has enrolled", || store.read().is_ok_and(|held| held.is_some()));
+    fail(farline("checkpoint").env("FARLINE_CLUSTER", cluster_in(&empty)), "it has no data directory");
+    founder.kill().and_then(|()| founder.wait()).unwrap();
 }

@@ -203,6 +203,8 @@ impl Rpcs {
         let mut response = decode(result);
         if matches!(&response, Ok(Response::Described(it)) if self.first_contact.is_foreign(it.map.cluster)) {
             response = if self.first_contact.is_over {
+                // Asking for the view in vain is what sends a client to the configuration store.
+                shared.is_view_stale = true;
                 Ok(Response::Blocked(BOOTSTRAPPED_ANEW.into()))
             } else {
                 // Or the cluster has just been founded anew, which only the configuration store can say.

@@ -73,3 +73,12 @@ fn a_command_that_only_met_full_queues_is_known_not_to_have_happened() {
         assert_eq!(failure, expected("full".into()));
     }
 }
+
+#[test]
+fn a_client_whose_sequencer_answers_for_another_cluster_asks_where_the_nodes_are() {
+    let mut client = Client::connect(map(1, &[1, 2, 3], 3));
+    Arc::make_mut(&mut client.map).cluster += 1;
+    client.engine.ask(TOKEN, Time::MAX, None, &Request::Command(Command::Describe));
+    client.run(2000);
+    assert!(client.engine.needs_introduction());
+}
