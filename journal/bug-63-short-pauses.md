@@ -12,3 +12,9 @@ The updates of a load each have their own sum, since a load may take hours. One 
 The simulator and the witness allowed `Paused` only after 1 s on end, and now allow it only after 1 s in all. The witness's planted fault of two short pauses now has two that add up to 1 s.
 
 **Cost.** A caller that computes for over 250 ms between polls, with updates in flight, now gets `Paused` after a few such turns, unless it has set `resend_after_pause`.
+
+**Two testers broke the first fix.** Stops of 0.22 s came on top of one of 1 s, so an update appeared after 2.3 s. A transaction could likewise use the 1.1 s once in its reads and again in its commit.
+Once an update has met a pause of over 250 ms, all gaps of over 30 ms since its handover now count, the earlier ones too. The story is `waits_that_are_too_short_for_pauses_count_beside_one`.
+A caller that computes between polls can so get `Paused` after a single pause, where it did not before.
+
+To count short gaps by themselves was rejected. A caller that works for 50 ms between polls cannot be told from one that is stopped for as long, and would lose the end of any long queue, and all that waits for a failover.

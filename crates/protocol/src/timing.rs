@@ -33,6 +33,10 @@ const COMMIT_ALLOWANCE: Duration = Duration::from_millis(100);
 /// A shorter wait for its turn is no pause of a writer. A commit takes so few turns that these cannot add up to 2 s.
 pub const PAUSE_MIN: Duration = Duration::from_millis(250);
 
+/// Once an update has met a pause, the shorter gaps between its writer's turns count too, since they come on top of it.
+/// Only those do not that the engine may have asked for itself, with some slack.
+pub const GAP_MIN: Duration = EXPIRY_INTERVAL.saturating_add(Duration::from_millis(10));
+
 /// The most that the pauses since an update was handed over may add up to, if it is to be carried on with: 1.1 s.
 pub const PAUSE_MAX: Duration = PROMISED_SETTLING.saturating_sub(PATIENCE).saturating_sub(COMMIT_ALLOWANCE);
 

@@ -176,12 +176,17 @@ fn an_update_is_refused_on_one_version_of_a_record_but_not_on_halves_of_two() {
 
 /// How an update ends whose writer runs for a millisecond at a time, between pauses of this length.
 fn ending_with_pauses(pause_ms: u64) -> Result<Outcome, Failure> {
+    ending_with(|_| pause_ms)
+}
+
+/// The same, where each turn has a pause of its own length before it.
+fn ending_with(pause_ms: impl Fn(u32) -> u64) -> Result<Outcome, Failure> {
     let mut client = Client::connect(map(1, &[1, 2, 3], 3));
     // A writer with nothing in hand is not paused.
     client.now += Time::from_secs(10);
     client.update(1);
-    for _ in 0..50 {
-        client.now += Time::from_millis(pause_ms);
+    for turn in 0..50 {
+        client.now += Time::from_millis(pause_ms(turn));
         client.run_with(1, |verb| match verb.action {
             Action::CompareAndSwap { .. } => vec![Lock::FREE.0],
             _ => respond_to_verb(verb),
@@ -199,6 +204,16 @@ fn short_pauses_add_up_to_a_long_one() {
     assert_eq!(ending_with_pauses(400), Err(Failure::Paused));
     assert_eq!(ending_with_pauses(1000), Err(Failure::Paused));
     assert_eq!(ending_with_pauses(1200), Err(Failure::Paused));
+}
+
+#[test]
+fn waits_that_are_too_short_for_pauses_count_beside_one() {
+    for long_turn in 0..3 {
+        let ending =
+            |long_ms, short_ms| ending_with(|turn| if turn == long_turn { long_ms } else { short_ms });
+        assert_eq!(ending(700, 220), Err(Failure::Paused));
+        assert_eq!(ending(700, 20), Ok(Outcome::Committed));
+    }
 }
 
 #[test]
