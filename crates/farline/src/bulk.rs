@@ -173,7 +173,12 @@ impl Client {
                 in_flight.extend(result.is_ok().then_some((token, step)));
             }
             let Some((token, step)) = in_flight.pop_front() else { return result };
-            let records = self.await_read(token);
+            let mut records = self.await_read(token);
+            // A read gives up on a long way back after a while, and that while may have passed in the sink.
+            if result.is_ok() && matches!(records, Err(Error::SnapshotTooOld)) {
+                let (token, ids) = (self.awaited_token(), step.iter().map(|&id| table.record(id)));
+                records = self.start_read(token, Some(snapshot), ids).and_then(|()| self.await_read(token));
+            }
             result = result.and(records).and_then(|records| {
                 piece.clear();
                 (0..records.len()).for_each(|index| piece.extend_from_slice(records.bytes(index)));

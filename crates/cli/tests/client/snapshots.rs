@@ -1,6 +1,6 @@
 //! Several reads, or an export, from one state while updates go on; and what happens when it is too old.
 
-use farline::{Client, Error, Outcome, Snapshot, Update};
+use farline::{Client, Error, Outcome, Schema, Snapshot, Type, Update};
 use farline_admin::local::{LocalCluster, Plan};
 use farline_transport::Disorder;
 
@@ -195,4 +195,30 @@ fn a_history_of_an_absurd_size_is_refused() {
             "history takes from 256 KiB",
         );
     }
+}
+
+#[test]
+fn an_export_is_not_charged_for_the_time_that_its_sink_takes() {
+    const PIECE: u64 = 1 << 14;
+    let cluster = cluster(Disorder::Mild);
+    let (mut client, mut other) = (connect(&cluster), connect(&cluster));
+    let table = client.create_table("slow", &Schema::new().plain("value", Type::U64), 6 * PIECE).unwrap();
+    let value = table.field::<u64>("value").unwrap();
+    let export = client.export(&table, |first_id, bytes| {
+        assert!(bytes.iter().all(|&byte| byte == 0));
+        // Each pin adds a link to the way back. The last piece is half way there when the one before has arrived.
+        for turn in 1..=if first_id == 0 { 60 } else { 0 } {
+            let mut update = Update::new();
+            update.set(5 * PIECE, value, turn);
+            if turn <= 30 {
+                update.set(4 * PIECE, value, turn);
+            }
+            other.update(update).and_then(|_| other.snapshot()).unwrap();
+        }
+        if first_id == 4 * PIECE {
+            std::thread::sleep(std::time::Duration::from_millis(1400));
+        }
+        Ok(())
+    });
+    export.unwrap();
 }
