@@ -3,17 +3,35 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
 
 use farline::Options;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::flag;
 
-/// A flag that a signal sets. No number of them ends the process, since `timeout` sends two at once.
+/// How long a program has to end in good order, before another signal ends it at once.
+const GRACE: Duration = Duration::from_secs(5);
+const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A flag that a signal sets. More of them do nothing at first, since `timeout` sends two at once. But a program may be
+/// stuck in a file or a pipe, where it never looks at the flag, so one that comes much later ends the process.
 pub fn by_any_signal() -> io::Result<Arc<AtomicBool>> {
-    let interrupted = Arc::default();
+    let (interrupted, is_overdue) = (Arc::<AtomicBool>::default(), Arc::default());
     for signal in [SIGINT, SIGTERM].into_iter().chain((!is_under_nohup()).then_some(SIGHUP)) {
+        flag::register_conditional_default(signal, Arc::clone(&is_overdue))?;
         flag::register(signal, Arc::clone(&interrupted))?;
     }
+    let has_come = Arc::clone(&interrupted);
+    let time_grace = move || {
+        while !has_come.load(Ordering::Relaxed) {
+            thread::sleep(LOOK_INTERVAL);
+        }
+        thread::sleep(GRACE);
+        is_overdue.store(true, Ordering::Relaxed);
+    };
+    // A program that is short of threads can do without.
+    let _ = thread::Builder::new().name("grace".into()).spawn(time_grace);
     Ok(interrupted)
 }
 

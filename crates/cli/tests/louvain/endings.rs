@@ -1,6 +1,7 @@
 //! What ends a run and what does not, and what it leaves in the cluster.
 
 use std::fs::File;
+use std::io::Write;
 use std::process::{Command, Stdio};
 use std::time::Instant;
 
@@ -19,6 +20,38 @@ fn a_signal_ends_a_run_whose_cluster_does_not_answer_and_the_tables_are_named() 
     fail(child, "farline table drop");
     assert!(signalled.elapsed() < PATIENCE / 2);
     scene.cluster.pids().into_iter().for_each(|pid| common::signal(pid, Signal::CONT));
+}
+
+#[test]
+fn a_signal_ends_a_run_whose_graph_does_not_come() {
+    let scene = Scene::new();
+    let mut command = scene.sandbox.farline("louvain /dev/stdin --workers 1");
+    command.env("FARLINE_CLUSTER", scene.cluster.name()).stdin(Stdio::piped());
+    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    // The pipe holds less than this, so the run is reading when it has been written.
+    let mut graph = child.stdin.take().unwrap();
+    graph.write_all("1 2\n".repeat(100_000).as_bytes()).unwrap();
+    common::wait_until("it has read all", || rustix::io::ioctl_fionread(&graph) == Ok(0));
+    std::thread::sleep(PATIENCE / 100);
+    common::signal(child.id(), Signal::TERM);
+    common::wait_until("it has ended", || child.try_wait().unwrap().is_some());
+    fail(child, "interrupted");
+    assert_eq!(scene.tables(), [""; 0]);
+}
+
+#[test]
+fn a_later_signal_ends_a_run_that_is_stuck_in_its_output() {
+    let scene = Scene::new();
+    let mut command = scene.sandbox.farline("louvain --vertices 30000 --workers 1 --out /dev/stdout");
+    command.env("FARLINE_CLUSTER", scene.cluster.name()).stdout(Stdio::piped());
+    let mut child = command.stderr(Stdio::null()).spawn().unwrap();
+    let output = child.stdout.take().unwrap();
+    common::wait_until("it has begun to write", || rustix::io::ioctl_fionread(&output).unwrap() > 0);
+    std::thread::sleep(PATIENCE / 100);
+    common::wait_until("it has ended", || {
+        common::signal(child.id(), Signal::TERM);
+        child.try_wait().unwrap().is_some()
+    });
 }
 
 #[test]

@@ -11,6 +11,7 @@
 //! | `matrix_market` | a sparse matrix |
 //! | `foreign` | the formats that are recognised only to be refused |
 
+mod aside;
 mod fields;
 mod first_row;
 mod foreign;
@@ -18,7 +19,6 @@ mod lines;
 mod matrix_market;
 mod rows;
 
-use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::str::FromStr;
@@ -30,6 +30,7 @@ pub use fields::Separator;
 
 use super::edge_list::EdgeList;
 use super::group::Check;
+use aside::ReadAside;
 use lines::Lines;
 
 /// What the user has said about an edge list. The rest is found out from the file.
@@ -73,9 +74,10 @@ pub fn read(
     bar: &ProgressBar,
     check: Check,
 ) -> Result<(EdgeList, Vec<String>)> {
-    let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
-    bar.set_length(file.metadata()?.len());
-    parse(BufReader::with_capacity(1 << 16, bar.wrap_read(file)), path, layout, is_share, check)
+    bar.set_length(path.metadata().with_context(|| format!("cannot open {}", path.display()))?.len());
+    let input = BufReader::with_capacity(1 << 16, bar.wrap_read(ReadAside::start(path, check)?));
+    // A wait that was given up says nothing about the file.
+    parse(input, path, layout, is_share, check).or_else(|error| check().and(Err(error)))
 }
 
 fn parse(
