@@ -8,3 +8,7 @@ A tester found that the first fix parked the main thread too, if a destructor us
 `test_a_destructor_may_connect_and_transact_as_the_interpreter_ends` shows.
 
 The test is `test_a_program_may_end_while_a_daemon_thread_is_in_a_callback`. It was run on Python 3.11 only.
+
+**That fix did nothing in the package that users install**, as the check against the promises found. The suite built the package without inlining. With it, the guard's frame makes the call into Python itself,
+and since PyO3 declares that this cannot unwind, the unwinder aborted there. The call now goes through a pointer that may unwind, which costs three lines of unsafe code (`bindings/python/src/callback.rs`).
+`scripts/check-python` runs the test on a release build too.

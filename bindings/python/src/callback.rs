@@ -2,12 +2,32 @@
 
 use crate::error::ForkedError;
 use crate::signals::is_main_thread;
+use pyo3::ffi::{PyObject, PyObject_CallObject};
 use pyo3::prelude::*;
+use pyo3::types::PyTuple;
 
 /// A child that `callback` forks does not get to go on with the call, which is its parent's.
 pub fn call_back<R>(callback: impl FnOnce(Python<'_>) -> PyResult<R>) -> PyResult<R> {
     let pid = std::process::id();
     attach(callback).and_then(|value| refuse_child_of(pid).map(|()| value))
+}
+
+/// Calls a function that may run for long, and so be unwound when the interpreter ends.
+///
+/// PyO3 declares that no call into Python unwinds. An optimised build then has no way to [`WaitForExit`], and aborts.
+#[allow(unsafe_code)]
+pub fn call(function: &Py<PyAny>, arguments: &Bound<'_, PyTuple>) -> PyResult<Py<PyAny>> {
+    type Declared = unsafe extern "C" fn(*mut PyObject, *mut PyObject) -> *mut PyObject;
+    type Unwinding = unsafe extern "C-unwind" fn(*mut PyObject, *mut PyObject) -> *mut PyObject;
+    // SAFETY: the two conventions differ only in whether the callee may unwind. The optimiser must not see which it is.
+    let call_object =
+        unsafe { std::mem::transmute::<Declared, Unwinding>(std::hint::black_box(PyObject_CallObject)) };
+    let guard = WaitForExit;
+    // SAFETY: `arguments` shows that this thread is attached, and both objects outlive the call.
+    let result = unsafe { call_object(function.as_ptr(), arguments.as_ptr()) };
+    std::mem::forget(guard);
+    // SAFETY: the result is a new reference, or null with an exception set.
+    unsafe { Bound::from_owned_ptr_or_err(arguments.py(), result) }.map(Bound::unbind)
 }
 
 /// As [`Python::attach`], but a daemon thread may be here when the interpreter ends.

@@ -1,6 +1,6 @@
 //! The client's calls. Each gives up the GIL, and ends soon after a signal handler raises something.
 
-use crate::callback::call_back;
+use crate::callback::{call, call_back};
 use crate::error::{InvalidError, Knowledge, UpdateId, exception};
 use crate::flights::{Flights, Read, UpdateArray, code};
 use crate::guarded::{Guarded, Interruption};
@@ -246,8 +246,10 @@ impl Client {
 
     fn export(&self, python: Python<'_>, table: &Table, sink: Py<PyAny>) -> PyResult<()> {
         let hand_over = |first_id: u64, bytes: &[u8]| {
-            call_back(|python| sink.call1(python, (first_id, PyArray1::from_slice(python, bytes))).map(drop))
-                .map_err(std::io::Error::other)
+            call_back(|python| {
+                call(&sink, &(first_id, PyArray1::from_slice(python, bytes)).into_pyobject(python)?).map(drop)
+            })
+            .map_err(std::io::Error::other)
         };
         self.call(python, |client| client.export(&table.0, hand_over))
     }

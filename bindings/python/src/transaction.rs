@@ -1,7 +1,7 @@
 //! The transaction closure. Python may keep the object that it is handed, so that object holds only a
 //! number, and the Rust transaction is lent to the thread for as long as the closure runs.
 
-use crate::callback::{attach, call_back, refuse_child_of};
+use crate::callback::{attach, call, call_back, refuse_child_of};
 use crate::error::{InvalidError, exception, from_callback};
 use crate::guarded::Interruption;
 use crate::steps::{ArrayStep, Given};
@@ -40,7 +40,7 @@ pub fn attempt(
         }
     };
     LENDER.set(&mut lender, || {
-        call_back(|python| body.call1(python, (handle,)))
+        call_back(|python| call(body, &(handle,).into_pyobject(python)?))
             .map_err(|raised| attach(|python| from_callback(python, raised)))
     })
 }
