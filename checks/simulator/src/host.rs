@@ -78,7 +78,7 @@ impl Host {
             .node
             .drive(now, &mut self.outbox)
             .map_err(|error| format!("{:?} gave up: {error}", self.id))?;
-        let applied = self.node.activity().totals.slots_applied;
+        let applied = self.node.totals().slots_applied;
         let records = applied - std::mem::replace(&mut self.records_applied, applied);
         stage.work(stage[self.id].machine, stage.costs.record.0 * records as u32);
         while let Some(effect) = self.node.next_effect() {

@@ -36,20 +36,22 @@ fn on_two_machines_reads_go_on_and_updates_wait_for_a_third() {
 }
 
 #[test]
-fn when_memory_is_short_of_three_copies_dropping_a_table_lets_updates_go_on() {
+fn when_memory_is_short_of_three_copies_updates_go_on_and_dropping_a_table_restores_them() {
     let plan = Plan { nodes: 4, memory_bytes: Some(16 << 20), ..Plan::default() };
     let (_turn, cluster) = (share_processors(), cluster_with(plan));
     let mut client = connect(&cluster);
     // Its 18 MiB fit while a node has three shards in four, and not once it needs them all.
     let (numbers, ballast) = (Numbers::create(&mut client), create_ballast(&mut client, 300_000));
     let short = lose_a_node(cluster.name());
-    assert!(short.active().count() == 3 && !short.takes_updates(), "{short:?}");
-    assert_updates_wait(&mut client, &numbers);
+    assert!(short.active().count() == 3 && !short.has_placed_every_replica(), "{short:?}");
+    numbers.add_one(&mut client).unwrap();
+    assert_eq!(numbers.read(&mut client).unwrap(), 2);
+    assert!(client.status().unwrap().short_shards > 0);
 
     client.drop_table(&ballast).unwrap();
     numbers.add_one(&mut client).unwrap();
     wait_until_whole(cluster.name(), 3);
-    assert_eq!(numbers.read(&mut client).unwrap(), 2);
+    assert_eq!(numbers.read(&mut client).unwrap(), 3);
 }
 
 #[test]

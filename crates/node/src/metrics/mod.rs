@@ -78,7 +78,7 @@ fn ailment(age: Duration, Report { activity, .. }: &Report) -> Option<String> {
     } else if activity.epoch.is_none() {
         Some("the node is waiting for a map that includes it".into())
     } else if !activity.takes_updates {
-        Some("updates wait, since fewer than three machines have room for them".into())
+        Some("updates wait, since fewer than three machines are active".into())
     } else {
         None
     }

@@ -242,8 +242,13 @@ impl Map {
         self.shards.iter().flat_map(|shard| &shard.followers).any(|follower| self.is_active(follower.member))
     }
 
-    /// Whether every shard has three machines to hold an update, and three that have or are getting its records.
+    /// Whether every shard has three machines to hold an update. A spare needs no room for the shard (C8).
     pub fn takes_updates(&self) -> bool {
+        self.shards.iter().all(|placement| placement.holders.len() == COPIES)
+    }
+
+    /// Whether every shard also has three machines that have or are getting its records.
+    pub fn has_placed_every_replica(&self) -> bool {
         self.shards.iter().all(|placement| {
             let kept = placement.replicas().filter(|&member| self.cause(member) != Some(Cause::Lost));
             placement.holders.len() == COPIES && self.machines_of(kept) >= COPIES

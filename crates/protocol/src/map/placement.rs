@@ -64,7 +64,11 @@ impl Succession<'_> {
         // each of them only one more.
         let mut by_need: Vec<_> = map.shard_ids().collect();
         by_need.sort_by_cached_key(|&shard| map.staying(shard).count());
-        by_need.into_iter().for_each(|shard| loads.add_copies(&mut map, shard));
+        by_need.iter().for_each(|&shard| loads.add_copies(&mut map, shard));
+        // The copies that are under way may be making room already.
+        if !map.is_rebuilding() {
+            by_need.iter().for_each(|&shard| loads.make_room(&mut map, shard));
+        }
         map.shard_ids().for_each(|shard| loads.relieve(&mut map, shard, &self.late));
         if map.short_shards() == 0 {
             map.shard_ids().for_each(|shard| loads.even_out(&mut map, shard));
@@ -375,6 +379,40 @@ impl Loads {
         }
     }
 
+    /// The last room may be left on a machine that has the shard which is `short` of a replica. Another shard then moves
+    /// there, from a member that can take this one in the next map. If none can, that machine has every shard that
+    /// could move, so no longer chain of moves would help.
+    fn make_room(&mut self, map: &mut Map, short: ShardId) {
+        let staying: Vec<_> = map.staying(short).collect();
+        if map.machines_of(staying.iter().copied()) >= COPIES {
+            return;
+        }
+        let stays = |member: &MemberIndex| !map.members[member.index()].draining;
+        let has_room = |member: &MemberIndex| self.members[member.index()].room > 0;
+        let source = |shard, to| {
+            let placement = map.placement(shard);
+            let others = |from| placement.serving().iter().copied().filter(move |&other| other != from);
+            let can_move = placement.followers.is_empty() && placement.serving().len() == COPIES;
+            placement.serving().iter().copied().filter(stays).find(|&from| {
+                can_move
+                    && from != to
+                    && map.is_apart(from, staying.iter().copied())
+                    && map.is_apart(to, others(from))
+            })
+        };
+        let mut targets = self.active.iter().copied().filter(stays).filter(has_room);
+        let found = targets.find_map(|to| map.shard_ids().find_map(|it| Some((it, source(it, to)?, to))));
+        if let Some((shard, from, to)) = found {
+            self.plan_move(map, shard, from, to);
+        }
+    }
+
+    fn plan_move(&mut self, map: &mut Map, shard: ShardId, from: MemberIndex, to: MemberIndex) {
+        self.add_follower(map, shard, to);
+        self.members[from.index()].replicas -= 1;
+        map.shards[shard.index()].leaving = Some(from);
+    }
+
     fn relief(&mut self, map: &Map, shard: ShardId, late: &[NodeId]) -> Option<MemberIndex> {
         let replicas: Vec<_> = map.placement(shard).replicas().collect();
         self.copier(map, shard, &replicas, |member, _| !member.draining && !late.contains(&member.id))
@@ -406,11 +444,9 @@ impl Loads {
             let evens = load.replicas < fair_share && load.replicas + 1 < held;
             !member.draining && load.moves_left > 0 && (evens || must_go)
         };
-        if let Some(member) = self.copier(map, shard, &others, suits) {
-            self.add_follower(map, shard, member);
-            self.members[member.index()].moves_left -= 1;
-            self.members[from.index()].replicas -= 1;
-            map.shards[shard.index()].leaving = Some(from);
+        if let Some(to) = self.copier(map, shard, &others, suits) {
+            self.plan_move(map, shard, from, to);
+            self.members[to.index()].moves_left -= 1;
         }
     }
 

@@ -108,6 +108,11 @@ impl Node {
         self.replica.image(place)
     }
 
+    /// The part of its [`activity`](Self::activity) that costs nothing to ask for.
+    pub fn totals(&self) -> &Totals {
+        &self.shared.totals
+    }
+
     /// What it has done and how it stands, as of the last time that it was driven.
     pub fn activity(&mut self) -> Activity {
         let Shared { now, totals, hottest, most_contended, .. } = &mut self.shared;

@@ -137,9 +137,13 @@ impl Tables {
         Ok(())
     }
 
-    /// Backs a shard with memory, for a new replica. Whatever is left of an earlier one will be copied over.
-    pub fn take_shard(&mut self, shared: &mut Shared, shard: ShardId) {
+    /// Keeps a shard's memory, for a new replica. Whatever is left of an earlier one will be copied over.
+    pub fn take_shard(&mut self, shard: ShardId) {
         self.unwanted.retain(|(_, unwanted, _)| *unwanted != shard);
+    }
+
+    /// Backs all of a shard with memory.
+    pub fn prefault(&self, shared: &mut Shared, shard: ShardId) {
         self.stores.iter().for_each(|store| store.prefault(shared, shard));
     }
 

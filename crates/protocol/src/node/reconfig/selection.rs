@@ -386,7 +386,11 @@ impl<'a> View<'a> {
             ),
             (&|| map.active().any(can_step_aside), "a node has been drained"),
             (
-                &|| tables_have_changed && map.makes_cuts() && (!map.takes_updates() || waits_for_room()),
+                &|| {
+                    tables_have_changed
+                        && map.makes_cuts()
+                        && (!map.has_placed_every_replica() || waits_for_room())
+                },
                 "there may be room for more replicas",
             ),
         ];

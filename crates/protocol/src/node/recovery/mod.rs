@@ -76,7 +76,11 @@ impl Recovery {
                 continue;
             }
             let follower = had.unwrap_or_else(|| {
-                tables.take_shard(shared, shard);
+                tables.take_shard(shard);
+                // Such a stand-in may have been chosen though it has no room, and nothing touches its lost records.
+                if !(role.duty(shard).serves && stand_ins.contains(&(shard, StandIn::Empty))) {
+                    tables.prefault(shared, shard);
+                }
                 // R12: a new process has nothing, whatever an earlier one at its address had.
                 if !Rule::R12.holds() && role.duty(shard).serves {
                     return Follower::complete(role.map.began);

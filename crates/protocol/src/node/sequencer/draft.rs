@@ -192,7 +192,11 @@ impl Sequencer {
         match *command {
             Command::Describe => {}
             // Joining tells a writer the outcome of its last updates, which acknowledges them.
-            Command::Create(_) | Command::Restore(_) | Command::Join { .. } if !role.takes_updates => {
+            Command::Create(_) | Command::Join { .. } if !role.takes_updates => {
+                return Err(Response::NotNow(TOO_FEW_MACHINES.into()).into());
+            }
+            // It would drop the old tables, and then stop when the new ones have filled a spare's log.
+            Command::Restore(_) if !role.map.has_placed_every_replica() => {
                 return Err(Response::NotNow(TOO_FEW_MACHINES.into()).into());
             }
             Command::Drop(_) | Command::Restored(..) if !role.map.makes_cuts() => {

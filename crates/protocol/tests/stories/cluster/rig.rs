@@ -68,6 +68,8 @@ pub struct Host {
     pub has_exited: bool,
     /// The scans that it has begun.
     pub scans: Vec<Scan>,
+    /// How much memory it has asked to have backed.
+    pub prefaulted_bytes: u64,
     outbox: Outbox,
     /// Who waits for each of its RPCs.
     callers: BTreeMap<RpcId, (u16, Tag)>,
@@ -175,6 +177,7 @@ impl Rig {
             lag_ms: 0,
             has_exited: false,
             scans: Vec::new(),
+            prefaulted_bytes: 0,
             outbox: Outbox::default(),
             callers: BTreeMap::new(),
             last_read: Configuration::default(),
@@ -415,6 +418,7 @@ impl Host {
                     (self.store_request, self.store_asked_at) = (Some(Some(*value)), now)
                 }
                 Effect::Scan(_, Ok(scan)) => self.scans.push(*scan),
+                Effect::Prefault(_, range) => self.prefaulted_bytes += range.end - range.start,
                 Effect::Exit => self.has_exited = true,
                 _ => {}
             }

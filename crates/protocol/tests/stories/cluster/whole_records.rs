@@ -21,13 +21,13 @@ fn rebuilding(nodes: u16, records: u64, gone: &[u16]) -> (Rig, Shape) {
     (rig, table)
 }
 
-fn add_to(rig: &mut Rig, table: Shape, ids: impl IntoIterator<Item = u64>) {
+pub fn add_to(rig: &mut Rig, table: Shape, ids: impl IntoIterator<Item = u64>) {
     rig.begin_adding(table, ids);
     rig.await_commit();
 }
 
 /// Crashes these nodes, and has `coordinator` give up all who are missing.
-fn crash_and_salvage(rig: &mut Rig, nodes: &[u16], coordinator: u16) {
+pub fn crash_and_salvage(rig: &mut Rig, nodes: &[u16], coordinator: u16) {
     nodes.iter().for_each(|&node| rig.crash(node));
     rig.release();
     rig.run(3000);
@@ -41,7 +41,7 @@ fn crash_and_salvage(rig: &mut Rig, nodes: &[u16], coordinator: u16) {
 }
 
 #[track_caller]
-fn assert_only_these_are_left(rig: &mut Rig, table: Shape, ids: &[u64], count: u64) {
+pub fn assert_only_these_are_left(rig: &mut Rig, table: Shape, ids: &[u64], count: u64) {
     assert_eq!(rig.read_at(table, ids.iter().copied(), None), Ok(vec![count; ids.len()]));
     let lost = Vec::from_iter((0..table.record_count).filter(|id| ids.binary_search(id).is_err()));
     assert_eq!(Vec::from_iter(rig.map().lost_ids(table)), lost);
