@@ -8,7 +8,7 @@ After a salvage, 6 to 16 of those records were lost. With two nodes down beforeh
 **Fix.** There is a new rule, C8, which [the design](../docs/design.md#whole-records-on-a-spare) describes.
 
 - Before a cut is stored, each spare fetches an *image*, the whole slot, of every record that the cut changes there and that it lacks. It then applies the cuts to its images.
-- A salvage gathers the images from all who have logged the shard, and hands them to the stand-in, which replays the log over them. The map names those records as *rescued*.
+- A salvage gathers the images from all who have logged the shard, and hands them to the stand-in, which replays the log over them. The metadata names those records as *rescued*.
 - A sibling: a shard with a spare and no follower, for want of room, had its log dropped. It now keeps both log and images.
 
 **Tests.** The stories in `crates/protocol/tests/stories/cluster/whole_records.rs`, and `model/trailing/spares.pml`, which has a counterexample for each clause.
@@ -25,8 +25,16 @@ It now updates only some, and requires that exactly the others of the uncopied o
   The two tests `an_update_that_…` in `crates/cli/tests/failover/salvage.rs` replace it: on real processes, in both its forms, they require every updated record to read right after the salvage.
   To go on unasked would give up those older records for good, while their machines may only be cut off.
 - If a later spare of the shard crashes too, nobody can tell whether the record changed again, and it is given up. That takes three crashes among the shard's holders after the update.
-- The map has 640 KiB to name the rescued records. That is enough for any choice among 3 million slots, which is more than a shard of the brief's table, or for about 280,000 records that are scattered thinly.
-  Beyond that, salvage gives the rest up and logs an error. To lift the limit, the names would have to move from the map to the metadata.
+- The metadata has 8 MiB to name the rescued records. That is enough for any choice among 40 million slots, which is twenty shards of the brief's table, or for 5 million records that are one in a hundred.
+  Beyond that, salvage gives the rest up and logs an error. At the default `--log`, a spare has at most 7 million images of all its shards together.
+- A stand-in takes memory for the pages of its rescued records, even if it has no room for the shard. The images that it is handed take about as much again as they did on the spares, until the map opens.
+
+**What a review of the fix found.**
+
+- The names were at first in the map, which etcd limits. They had 640 KiB there, and beyond that acknowledged updates were given up: 1.7 million records of 5 million need 830 KiB.
+  They are now in the metadata, and a story of that size, run by hand, kept them all. The coordinator tells every node of them before it records the map. Each description carries them, and they take from the room for evicted writers' outcomes.
+  The tests are the last three stories in `whole_records.rs`. The protocol's version rose again.
+- A stand-in with nothing of its shard backed all of it with memory, though it may have been chosen without having room. It no longer does. The test is in `no_room.rs`.
 
 **Cost.** The protocol's version rose. A calm cluster has no spare, and does nothing more. While there is one:
 

@@ -195,6 +195,11 @@ impl World {
     /// In a settled cluster with no update under way, every record is the same on three machines.
     pub fn audit_replicas(&self) -> Result<(), Violation> {
         let map = self.config_store.holds.map().expect("the cluster is settled");
+        let rescued = self.rescued();
+        let mut current = self.hosts.values().filter(|host| host.node.epoch() == Some(map.epoch));
+        if let Some(host) = current.find(|host| host.node.rescued().is_some_and(|it| *it != rescued)) {
+            return Err(format!("{:?} differs from the others in which records were rescued", host.id));
+        }
         for record in self.surviving_records() {
             let place = self.workload.tables.place(record);
             let replicas = map.placement(place.shard()).serving().iter();

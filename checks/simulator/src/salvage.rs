@@ -7,6 +7,7 @@ use super::tables::Record;
 use super::world::World;
 use farline_history::{Operation, Reply};
 use farline_protocol::map::{COPIES, Cause, Map};
+use farline_protocol::model::rescued::Rescued;
 use farline_protocol::model::table::Place;
 use farline_protocol::wire::message::Request;
 use std::collections::BTreeSet;
@@ -37,7 +38,8 @@ impl World {
             let is_settled = self.run_until(INTERVAL, |world| world.outlook().is_settled)?;
             let map = Arc::clone(self.config_store.holds.map().expect("it has been founded"));
             if is_settled {
-                self.audit_losses(|place| map.is_lost(place))?;
+                let rescued = self.rescued();
+                self.audit_losses(|place| map.losses_but(&rescued).is_lost(place))?;
                 return Ok(true);
             }
             if self.watch.crashed_since_whole.len() < COPIES {
@@ -61,11 +63,19 @@ impl World {
         Err(format!("the cluster is stuck for good, and {crashed:?} have crashed since no shard was short"))
     }
 
+    /// What the member that has come furthest knows to have been rescued. The last map may have yet to reach any.
+    pub fn rescued(&self) -> Rescued {
+        let nodes = self.hosts.values().map(|host| &host.node);
+        let furthest = nodes.max_by_key(|node| (node.latest_cut(), node.epoch()));
+        furthest.and_then(|node| node.rescued()).cloned().unwrap_or_default()
+    }
+
     /// The records that have not been given up.
     pub fn surviving_records(&self) -> Vec<Record> {
         let (map, tables) =
             (self.config_store.holds.map().expect("it has been founded"), &self.workload.tables);
-        tables.records().filter(|&record| !map.is_lost(tables.place(record))).collect()
+        let rescued = self.rescued();
+        tables.records().filter(|&record| !map.losses_but(&rescued).is_lost(tables.place(record))).collect()
     }
 
     /// A record of an acknowledged update may be lost only if, after the update was sent, three machines crashed that

@@ -261,7 +261,7 @@ impl Worker {
         }
         let open = self.open.remove(&token.serial).ok_or_else(|| format!("{done:?} had ended already"))?;
         let is_overdue = open.deadline.is_some_and(|deadline| deadline <= stage.now);
-        let is_lost = |place| self.engine.description().is_some_and(|known| known.map.is_lost(place));
+        let is_lost = |place| self.engine.description().is_some_and(|known| known.losses().is_lost(place));
         let (what, reply) = match (&open.task, done) {
             (Task::Read(records, at) | Task::Transact(records, at), Done::Read(_, Ok(fetched))) => {
                 let seen = workload.tables.values(records, &fetched);

@@ -126,8 +126,9 @@ fn request(map: &Map, member: &Member, given_up: Option<Vec<NodeId>>) -> (Socket
 }
 
 /// For each table that has lost records, how many.
-pub(crate) fn lost_records(ClientMetadata { map, tables, .. }: &ClientMetadata) -> BTreeMap<String, u64> {
-    let counts = tables.iter().map(|entry| (&entry.spec.name, map.lost_count(entry.shape)));
+pub(crate) fn lost_records(description: &ClientMetadata) -> BTreeMap<String, u64> {
+    let losses = description.losses();
+    let counts = description.tables.iter().map(|entry| (&entry.spec.name, losses.lost_count(entry.shape)));
     counts.filter(|&(_, count)| count > 0).map(|(name, count)| (name.clone(), count)).collect()
 }
 

@@ -151,8 +151,8 @@ impl Client {
         sink: impl FnMut(&[u64], &[u8]) -> io::Result<()>,
     ) -> Result<()> {
         let snapshot = self.snapshot_of(table)?;
-        let (map, shape) = (self.description().map.clone(), table.shape());
-        let ids = (0..table.record_count()).filter(|&id| !map.is_lost(shape.place(id)));
+        let (description, shape) = (self.description().clone(), table.shape());
+        let ids = (0..table.record_count()).filter(|&id| !description.losses().is_lost(shape.place(id)));
         self.export_ids(table, snapshot, ids, sink)
     }
 

@@ -8,16 +8,16 @@ impl Client {
     pub fn lost_ids(&mut self, table: &Table) -> Result<impl Iterator<Item = u64> + use<>> {
         self.tables()?;
         self.live_table(table.shape().table)?;
-        Ok(self.description().map.lost_ids(table.shape()))
+        Ok(self.description().losses().lost_ids(table.shape()))
     }
 
     /// Refuses work in many steps before the first, if one of them is known to need a lost record.
     pub(crate) fn check_not_lost(&self, table: &Table, mut ids: impl Iterator<Item = u64>) -> Result<()> {
-        let (map, shape) = (&self.description().map, table.shape());
-        if !self.is_live(shape.table) || map.lost_tails(shape).is_empty() {
+        let (losses, shape) = (self.description().losses(), table.shape());
+        if !self.is_live(shape.table) || losses.lost_tails(shape).is_empty() {
             return Ok(());
         }
-        let lost = ids.find(|&id| map.is_lost(shape.place(id)));
+        let lost = ids.find(|&id| losses.is_lost(shape.place(id)));
         lost.map_or(Ok(()), |id| Err(Error::Lost { table: table.name().into(), id }))
     }
 }

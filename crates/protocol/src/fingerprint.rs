@@ -53,6 +53,7 @@ const FINGERPRINTS: &[&str] = &[
     "bf3517e6ab451fc9",
     "f4e16a949f2cde8d",
     "942b19b8f0d2a53b",
+    "6592f7af0006453e",
 ];
 
 #[test]

@@ -69,7 +69,7 @@ impl View {
             let Some(entry) = self.metadata.table(place.table) else {
                 return Some(Failure::NoSuchTable(place.table));
             };
-            let is_lost = self.has_losses && self.map().is_lost(place);
+            let is_lost = self.has_losses && self.metadata.losses().is_lost(place);
             is_lost.then(|| Failure::Lost(place.table, entry.shape.occupant(place.offset).1))
         })
     }

@@ -1,7 +1,6 @@
 //! The members of one epoch, and where each shard is among them.
 
 use super::loss::Loss;
-use super::rescued::Rescued;
 use crate::model::ids::{CutNumber, Epoch, MemberIndex, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -159,10 +158,8 @@ pub struct Map {
     pub standings: Vec<Standing>,
     /// One for each shard. Their number is a power of two.
     pub shards: Vec<Placement>,
-    /// The records that an operator has given up, in rising order.
+    /// The records that an operator has given up, in rising order. The metadata names those of them that were saved.
     pub losses: Vec<Loss>,
-    /// Those of them that were saved all the same.
-    pub rescued: Rescued,
 }
 
 impl Map {

@@ -2,14 +2,13 @@
 //!
 //! `arrangement` has the map itself, and `configuration` what the configuration store keeps beside it. The next map
 //! is drawn by `placement`, from a `survey` of what the members have, and with regard to the `keepers` of the log.
-//! A `loss` is what an operator has given up in a `salvage`, but for the records that were `rescued`.
+//! A `loss` is what an operator has given up in a `salvage`.
 
 mod arrangement;
 mod configuration;
 mod keepers;
 mod loss;
 mod placement;
-mod rescued;
 mod salvage;
 mod survey;
 
@@ -19,6 +18,6 @@ pub use arrangement::{
 pub use configuration::{Configuration, Ending, Opened, StandIn};
 pub use loss::{Loss, Position};
 pub use placement::Succession;
-pub use rescued::{Rescued, SlotId};
+pub use salvage::Losses;
 pub(crate) use salvage::Remains;
 pub use survey::{Base, CopyReport, Floors, Inventory, Stretch, Survey};

@@ -40,16 +40,8 @@ impl Succession<'_> {
         let old = self.survey.map;
         let (members, standings): (Vec<_>, _) = self.members.iter().cloned().unzip();
         let (cluster, losses, began) = (old.cluster, old.losses.clone(), self.survey.last);
-        let mut map = Map {
-            cluster,
-            epoch: self.epoch,
-            began,
-            members,
-            standings,
-            shards: Vec::new(),
-            losses,
-            rescued: old.rescued.clone(),
-        };
+        let mut map =
+            Map { cluster, epoch: self.epoch, began, members, standings, shards: Vec::new(), losses };
         let position = |old: &Member| {
             // R12: a process that has restarted is another member, even at the same address.
             let is_same =
@@ -166,16 +158,8 @@ impl Map {
         // Enough shards that a lost node's share spreads evenly over the others.
         let shards = vec![Placement::default(); (16 * members.len()).next_power_of_two().clamp(64, 4096)];
         let standings = vec![Standing::default(); members.len()];
-        let mut map = Map {
-            cluster,
-            epoch,
-            began: CutNumber(0),
-            members,
-            standings,
-            shards,
-            losses: Vec::new(),
-            rescued: Default::default(),
-        };
+        let mut map =
+            Map { cluster, epoch, began: CutNumber(0), members, standings, shards, losses: Vec::new() };
         let mut loads = Loads::new(&map, 0);
         for shard in map.shard_ids() {
             loads.add_copies(&mut map, shard);

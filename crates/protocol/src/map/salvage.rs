@@ -3,10 +3,10 @@
 use super::arrangement::{Map, Placement};
 use super::configuration::StandIn;
 use super::loss::{Loss, Position};
-use super::rescued::{Rescued, SlotId};
 use super::survey::{Base, Survey};
 use crate::model::ids::{CutNumber, MemberIndex, ShardId};
 use crate::model::metadata::Metadata;
+use crate::model::rescued::{Rescued, SlotId};
 use crate::model::table::{Place, Shape};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -24,7 +24,14 @@ pub struct Remains {
     pub logged_after: CutNumber,
 }
 
-impl Map {
+/// Which records are lost: the tails that a map lists, but for those that the metadata of its epoch names as rescued.
+#[derive(Clone, Copy, Debug)]
+pub struct Losses<'a> {
+    tails: &'a [Loss],
+    rescued: &'a Rescued,
+}
+
+impl<'a> Losses<'a> {
     /// Whether a record has been given up.
     #[inline]
     pub fn is_lost(&self, Place { shard, table, offset, .. }: Place) -> bool {
@@ -47,7 +54,7 @@ impl Map {
     pub fn lost_tails(&self, shape: Shape) -> BTreeMap<ShardId, u64> {
         let mut tails = BTreeMap::new();
         for (shard, first) in
-            self.losses.iter().filter_map(|&loss| Some((loss.from.shard, self.first_lost(loss, shape)?)))
+            self.tails.iter().filter_map(|&loss| Some((loss.from.shard, self.first_lost(loss, shape)?)))
         {
             // Of several losses of one shard, the one that begins first comes first.
             tails.entry(shard).or_insert(first);
@@ -82,42 +89,60 @@ impl Map {
         })
     }
 
-    /// Forgets the losses that cost no table of `metadata` a record.
-    pub(crate) fn forget_idle_losses(&mut self, metadata: &Metadata) {
-        let costs =
-            |&loss: &Loss| metadata.tables.values().any(|it| self.first_lost(loss, it.shape).is_some());
-        self.losses = self.losses.iter().copied().filter(costs).collect();
-        let is_needed = |slot: &SlotId| {
-            position_of(*slot, metadata)
-                .is_some_and(|at| self.losses_of(at.shard).any(|loss| loss.covers(at)))
-        };
-        self.rescued = self.rescued.all().iter().copied().filter(is_needed).collect();
-    }
-
-    fn losses_of(&self, shard: ShardId) -> impl Iterator<Item = &Loss> {
-        let later = &self.losses[self.losses.partition_point(|loss| loss.from.shard < shard)..];
+    fn losses_of(&self, shard: ShardId) -> impl Iterator<Item = &'a Loss> + use<'a> {
+        let later = &self.tails[self.tails.partition_point(|loss| loss.from.shard < shard)..];
         later.iter().take_while(move |loss| loss.from.shard == shard)
     }
+}
 
-    /// Notes that these records of the `remains` have been rescued, and no others, even if they once were.
-    pub(crate) fn note_rescued(&mut self, remains: &[Remains], slots: &[SlotId], metadata: &Metadata) {
+impl Map {
+    /// Its losses, given the records that are `rescued` in its epoch.
+    #[inline]
+    pub fn losses_but<'a>(&'a self, rescued: &'a Rescued) -> Losses<'a> {
+        Losses { tails: &self.losses, rescued }
+    }
+
+    /// Forgets the losses that cost no table of `metadata` a record, but for those that are `rescued`.
+    pub(crate) fn forget_idle_losses(&mut self, metadata: &Metadata, rescued: &Rescued) {
+        let losses = self.losses_but(rescued);
+        let costs =
+            |&loss: &Loss| metadata.tables.values().any(|it| losses.first_lost(loss, it.shape).is_some());
+        self.losses = self.losses.iter().copied().filter(costs).collect();
+    }
+
+    /// The records that count as rescued in this map, to which the losses of the `remains` have been added. Of those it
+    /// is these `slots` and no others, even if they once were. A loss that they make up for is forgotten.
+    pub(crate) fn name_rescued(
+        &mut self,
+        remains: &[Remains],
+        slots: &[SlotId],
+        metadata: &Metadata,
+    ) -> Rescued {
         let is_lost_now = |at: Position| remains.iter().any(|it| it.loss.covers(at));
-        let mut earlier = self.rescued.all().to_vec();
-        earlier.retain(|&slot| position_of(slot, metadata).is_some_and(|at| !is_lost_now(at)));
+        let mut all = metadata.rescued.all().to_vec();
+        all.retain(|&slot| position_of(slot, metadata).is_some_and(|at| !is_lost_now(at)));
+        all.extend(slots);
+        self.forget_idle_losses(metadata, &all.iter().copied().collect());
+        let none = Rescued::default();
+        let losses = self.losses_but(&none);
+        all.retain(|&slot| {
+            position_of(slot, metadata)
+                .is_some_and(|at| losses.losses_of(at.shard).any(|loss| loss.covers(at)))
+        });
+        let wanted = all.len();
         // Leaving some out can lengthen the distances that remain, so even the earlier ones may not fit.
-        let mut all = [&earlier[..], slots].concat();
         loop {
-            self.rescued = all.iter().copied().collect();
-            if self.rescued.packed_bytes() <= Rescued::PACKED_BYTES_MAX {
-                break;
+            let rescued: Rescued = all.iter().copied().collect();
+            if rescued.packed_bytes() <= Rescued::PACKED_BYTES_MAX {
+                if let records @ 1.. = wanted - all.len() {
+                    tracing::error!(
+                        records,
+                        "giving up records that a spare has, since there is no room to name them"
+                    );
+                }
+                return rescued;
             }
             all.truncate(all.len() - all.len().div_ceil(16));
-        }
-        if let records @ 1.. = earlier.len() + slots.len() - all.len() {
-            tracing::error!(
-                records,
-                "giving up records that a spare has, since the map has no room to name them"
-            );
         }
     }
 }

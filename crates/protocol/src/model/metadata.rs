@@ -5,6 +5,7 @@ use crate::model::ids::{BatchNumber, CutNumber, Epoch, Incarnation, JobId, Order
 use crate::model::job::{ScanCommand, StateId};
 use crate::model::limits::{COMBINER_ID, FIRST_TABLE};
 use crate::model::orders::RecentOrders;
+use crate::model::rescued::Rescued;
 use crate::model::schema::{Schema, Type};
 use crate::model::session_outcome::{RequestOutcome, SessionOutcome};
 use crate::model::table::{Shape, TableEntry, TableSpec};
@@ -130,6 +131,8 @@ pub struct Metadata {
     pub last_scan: Option<JobId>,
     /// The orders that were carried out last.
     pub orders: RecentOrders,
+    /// The records among the map's losses that were saved. A salvage sets them, as its epoch begins.
+    pub rescued: Rescued,
 }
 
 impl Metadata {
@@ -149,6 +152,7 @@ impl Metadata {
             pinned: BTreeMap::new(),
             last_scan: None,
             orders: RecentOrders::default(),
+            rescued: Rescued::default(),
         }
     }
 
@@ -164,6 +168,8 @@ impl Metadata {
         while let Some((&writer_id, _)) = self.sessions.first_key_value() {
             self.record(&Event::Evict(writer_id));
         }
+        // The two share what a message has room for.
+        self.departed.leave_room(self.rescued.packed_bytes());
     }
 
     /// What can be said after any number of unknown cuts that followed `known`, unless the counts are used up. Each leaps
@@ -274,6 +280,7 @@ impl Metadata {
             }
             Event::Drop(table) => {
                 self.pinned.remove(table);
+                self.rescued.forget(*table);
                 self.table_changes += u64::from(self.tables.remove(table).is_some());
             }
             &Event::Restoring(attempt, ref tables) => {

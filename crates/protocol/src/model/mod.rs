@@ -7,6 +7,7 @@ pub mod job;
 pub mod limits;
 pub mod metadata;
 pub mod orders;
+pub mod rescued;
 pub mod schema;
 pub mod session_outcome;
 pub mod slot;

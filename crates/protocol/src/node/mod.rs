@@ -28,6 +28,7 @@ use crate::model::activity::{Activity, Totals};
 use crate::model::ids::{CutNumber, Epoch};
 use crate::model::job::{DISCARDED, Progress, RESTORING};
 use crate::model::metadata::Metadata;
+use crate::model::rescued::Rescued;
 use crate::model::table::Place;
 use crate::wire::message::{self, BOOTSTRAPPED_ANEW, Command, Rejection, Request, Response};
 use crate::wire::tags;
@@ -106,6 +107,11 @@ impl Node {
     /// For those who audit it: its image of the slot at `place`, if it has one.
     pub fn image(&self, place: Place) -> Option<&[u64]> {
         self.replica.image(place)
+    }
+
+    /// The records that it knows to have been rescued, for those who audit it.
+    pub fn rescued(&self) -> Option<&Rescued> {
+        self.replica.metadata().map(|metadata| &metadata.rescued)
     }
 
     /// The part of its [`activity`](Self::activity) that costs nothing to ask for.
@@ -221,6 +227,7 @@ impl Node {
             Request::FetchImages(cut) => return Ok(replica.fetch_images(shared.now, rpc, cut)),
             Request::ListImages { epoch, from, since } => replica.list_images(epoch, from, since),
             Request::TakeImages { epoch, images } => replica.take_images(epoch, images),
+            Request::TakeRescued { epoch, rescued } => replica.take_rescued(epoch, rescued),
             Request::Log(request) => replica.serve_log(request),
             Request::Describe(known) => {
                 self.reconfig.obstacle().map_or_else(|| replica.describe(known), Response::Blocked)
@@ -245,7 +252,7 @@ impl Node {
                 replica.seal(shared, cluster, base, epoch)?;
                 Response::Sealed(Box::new(replica.report(self.reconfig.status(shared, replica))))
             }
-            Request::Settle { epoch, last, metadata } => replica.settle(epoch, last, metadata),
+            Request::Settle { epoch, last, metadata } => replica.settle(epoch, last, metadata.map(|it| *it)),
             Request::Open(opened) => {
                 self.reconfig.announced(shared, replica, outbox, opened)?;
                 Response::Done

@@ -4,9 +4,9 @@
 //! at or below the state. Before the applier overwrites such a slot ahead of the scan, it hands the old
 //! version over. The applier never waits for the scan's consumer: if too much piles up, the scan fails.
 
-use crate::map::Rescued;
 use crate::model::ids::{CutNumber, ShardId, TableId};
 use crate::model::job::{Digest, StateId};
+use crate::model::rescued::Rescued;
 use crate::model::slot::{self, STAMP_WORD};
 use crate::model::table::{Shape, TableEntry};
 use farline_verbs::Region;

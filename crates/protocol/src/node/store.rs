@@ -188,7 +188,8 @@ impl Tables {
         metadata: &Metadata,
         command: ScanCommand,
     ) {
-        let lost: Vec<_> = self.stores.iter().map(|store| role.map.lost_tails(store.shape)).collect();
+        let losses = role.map.losses_but(&metadata.rescued);
+        let lost: Vec<_> = self.stores.iter().map(|store| losses.lost_tails(store.shape)).collect();
         let damaged = metadata.tables.values().zip(&lost).find(|(_, tails)| !tails.is_empty());
         let scan = if self.handover().is_some_and(|handover| !handover.has_ended()) {
             Err(ALREADY_SCANNING.into())
@@ -209,7 +210,7 @@ impl Tables {
             let tables = metadata.tables.values().cloned().zip(regions).collect();
             let mut scan = Scan::new(state, tables, shards.collect(), HANDED_BYTES_MAX / 8);
             scan.restored_from = metadata.restored_from;
-            (scan.lost, scan.rescued) = (lost, map.rescued.clone());
+            (scan.lost, scan.rescued) = (lost, metadata.rescued.clone());
             self.handover = Some(Arc::clone(&scan.handover));
             Ok(Box::new(scan))
         };

@@ -1,10 +1,11 @@
 //! The calls that a node answers. A client makes none for an ordinary read, or for a commit once it is seated.
 
-use crate::map::{Floors, Inventory, Map, Member, Opened, Position};
+use crate::map::{Floors, Inventory, Losses, Map, Member, Opened, Position};
 use crate::model::activity::Activity;
 use crate::model::ids::{CutNumber, Epoch, Incarnation, JobId, NodeId, OrderId, ShardId, TableId, WriterId};
 use crate::model::job::{Job, Progress, RestoreCommand, ScanCommand, StateId};
 use crate::model::metadata::{Cut, Metadata, Pin};
+use crate::model::rescued::Rescued;
 use crate::model::session_outcome::SessionOutcome;
 use crate::model::table::{TableEntry, TableSpec};
 use crate::wire::log::{Image, LogRequest, LogResponse};
@@ -67,7 +68,7 @@ pub enum Request {
         /// For an active member: the last cut of the old epoch.
         last: Option<Cut>,
         /// For any other node: the metadata after that cut.
-        metadata: Option<Metadata>,
+        metadata: Option<Box<Metadata>>,
     },
     /// The configuration store has recorded this map.
     Open(Arc<Opened>),
@@ -103,6 +104,13 @@ pub enum Request {
     Order(Command, MetadataVersion, Fence),
     /// From the sequencer: whether the node could reserve addresses for so many more bytes of tables.
     AddressSpace(u64),
+    /// From the coordinator of a salvage to every node that is to be active: keep these for the metadata.
+    TakeRescued {
+        /// The epoch that has been proposed.
+        epoch: Epoch,
+        /// All the records that count as rescued if it opens.
+        rescued: Rescued,
+    },
 }
 
 /// What keeps one copy of an order from happening late, or after another copy.
@@ -371,12 +379,21 @@ pub struct ClientMetadata {
     pub map: Arc<Map>,
     /// The tables, by rising id.
     pub tables: Vec<Arc<TableEntry>>,
+    /// The records among the map's losses that were saved.
+    pub rescued: Rescued,
 }
 
 impl ClientMetadata {
     pub(crate) fn new(map: &Arc<Map>, metadata: &Metadata) -> ClientMetadata {
         let tables = metadata.tables.values().cloned().collect();
-        ClientMetadata { version: (map.epoch, metadata.table_changes), map: Arc::clone(map), tables }
+        let (version, rescued) = ((map.epoch, metadata.table_changes), metadata.rescued.clone());
+        ClientMetadata { version, map: Arc::clone(map), tables, rescued }
+    }
+
+    /// Which records are lost.
+    #[inline]
+    pub fn losses(&self) -> Losses<'_> {
+        self.map.losses_but(&self.rescued)
     }
 
     /// Its name. Descriptions with the same one are equal.

@@ -43,6 +43,7 @@ fn connect(
             let words = answer(outbox.address(Peer(header.peer)).port(), now_ms).map(|cluster| {
                 let map = Arc::new(Map { cluster, ..Map::clone(&map(1, &[1, 2, 3], 3)) });
                 message::encode(&Response::Described(ClientMetadata {
+                    rescued: Default::default(),
                     version: (map.epoch, 0),
                     map,
                     tables: vec![],

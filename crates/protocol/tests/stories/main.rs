@@ -52,7 +52,6 @@ fn map(epoch: u32, members: &[u16], serving: usize) -> Arc<Map> {
         standings: vec![Standing::default(); members.len()],
         shards: vec![shard],
         losses: Vec::new(),
-        rescued: Default::default(),
     })
 }
 

@@ -67,7 +67,7 @@ impl Newcomer {
         let mut metadata = Metadata::new(CLUSTER);
         metadata.record(&Event::Create(table()));
         metadata.cut = BEGAN;
-        self.rpc(&message::encode(&Request::Settle { epoch, last: None, metadata: Some(metadata) }));
+        self.rpc(&message::encode(&Request::Settle { epoch, last: None, metadata: Some(metadata.into()) }));
     }
 
     fn open(&mut self, map: &Arc<Map>) {

@@ -48,11 +48,11 @@ fn every_writer_id_can_learn_its_outcomes_even_from_a_newcomer() {
         metadata.record(&Event::Decided(writer_id, writer, late));
     }
     come_and_go(&mut metadata, 40_000);
-    let settle = Request::Settle { epoch: Epoch(2), last: None, metadata: Some(metadata.clone()) };
+    let settle = Request::Settle { epoch: Epoch(2), last: None, metadata: Some(metadata.clone().into()) };
     let words = message::encode(&settle);
     assert!(words.len() <= farline_verbs::BODY_WORDS_MAX, "no link would carry {} words", words.len());
     let Ok(Request::Settle { metadata: Some(received), .. }) = message::decode(&words) else { panic!() };
-    assert!(received == metadata);
+    assert!(*received == metadata);
     for (_, writer) in writers {
         let mut expected = most_outcomes(writer);
         expected.sort_by_key(|request_outcome| request_outcome.request_id);

@@ -166,8 +166,11 @@ impl Proposal {
                 }
                 are_all_settled = false;
                 if participant.serial.is_none() {
-                    let (last, metadata) =
-                        if has_metadata { (last.clone(), None) } else { (None, Some(metadata.clone())) };
+                    let (last, metadata) = if has_metadata {
+                        (last.clone(), None)
+                    } else {
+                        (None, Some(metadata.clone().into()))
+                    };
                     requests.push((node, Request::Settle { epoch, last, metadata }));
                 }
             }
@@ -175,16 +178,23 @@ impl Proposal {
                 let is_last_empty = last.as_ref().is_some_and(|cut| cut.advances.is_empty());
                 let survey = Survey { last: metadata.cut, is_last_empty, ..view.survey(&chosen) };
                 let (mut salvaged, remains) = survey.salvage(metadata);
-                if !remains.is_empty() {
+                if remains.is_empty() {
+                    // Some nodes may have been told of rescued records, which mean nothing without their losses.
+                    if self.rescue.is_some() {
+                        return Stage::Failed;
+                    }
+                    salvaged.forget_idle_losses(metadata, &metadata.rescued);
+                } else {
                     assert!(!self.given_up.is_empty(), "C4: only an operator gives records up");
                     let rescue = self.rescue.get_or_insert_with(|| Rescue::new(remains.clone(), &survey));
                     if rescue.remains != remains {
                         return Stage::Failed;
                     }
-                    if !rescue.drive(shared, (survey.map, metadata, epoch), outbox) {
+                    let members =
+                        nodes().filter(|&node| chosen[node]).map(|node| &detector.nodes[node].member);
+                    if !rescue.drive(shared, (survey.map, metadata, epoch), &mut salvaged, members, outbox) {
                         return Stage::Waiting;
                     }
-                    salvaged.note_rescued(&remains, &rescue.rescued, metadata);
                 }
                 let opened = self.draw(&view, &chosen, survey, (salvaged, &remains), last.clone(), metadata);
                 stage = Stage::Drawn(Arc::new(opened));
@@ -252,8 +262,7 @@ impl Proposal {
             floor: view.floor,
         };
         succession.members = view.members(chosen, |cause| succession.trailing(cause));
-        let mut map = succession.draw();
-        map.forget_idle_losses(metadata);
+        let map = succession.draw();
         let ending = Ending { stand_ins, ..Ending::new(self.base.map.epoch, last, &map) };
         self.base.followed_by(map, ending)
     }

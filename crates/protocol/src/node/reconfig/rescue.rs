@@ -1,12 +1,14 @@
 //! The coordinator's part in a salvage that keeps what the spares have (C8).
 //!
 //! Before it draws the map, it asks all who have logged a stranded shard for their images of it, and hands those that the
-//! stand-in lacks to that. So the map names as rescued only what the stand-in already has.
+//! stand-in lacks to that. It then tells every node which records those are. So the map opens only when the
+//! stand-in has them, and nobody can begin its epoch without their names.
 
 use crate::Time;
-use crate::map::{Map, Position, Remains, SlotId, Survey};
-use crate::model::ids::{Epoch, MemberIndex};
+use crate::map::{Loss, Map, Member, Position, Remains, Survey};
+use crate::model::ids::{Epoch, MemberIndex, NodeId};
 use crate::model::metadata::Metadata;
+use crate::model::rescued::{Rescued, SlotId};
 use crate::model::table::Place;
 use crate::node::context::{Shared, purpose};
 use crate::timing::RETRY_INTERVAL;
@@ -14,6 +16,7 @@ use crate::wire::log::Image;
 use crate::wire::message::{self, Request, Response};
 use crate::wire::tags::{self, Label};
 use farline_verbs::Outbox;
+use std::collections::BTreeSet;
 
 /// One member's images of one shard.
 #[derive(Debug)]
@@ -33,7 +36,12 @@ pub struct Rescue {
     /// What the stand-in has yet to take.
     carried: Vec<Image>,
     /// What the stand-ins have taken.
-    pub rescued: Vec<SlotId>,
+    taken: Vec<SlotId>,
+    /// Once they have taken all: the losses that are left, and the records among those that are rescued.
+    outcome: Option<(Vec<Loss>, Rescued)>,
+    /// The nodes that have been told of those, and the one that was last sent them.
+    told: BTreeSet<NodeId>,
+    telling: Option<NodeId>,
     serial: Option<u32>,
     response: Option<Response>,
     next_try: Time,
@@ -48,8 +56,18 @@ impl Rescue {
                 from: remains.loss.from,
             })
         });
-        let (errands, carried, rescued) = (errands.collect(), Vec::new(), Vec::new());
-        Rescue { remains, errands, carried, rescued, serial: None, response: None, next_try: Time::ZERO }
+        Rescue {
+            errands: errands.collect(),
+            remains,
+            carried: Vec::new(),
+            taken: Vec::new(),
+            outcome: None,
+            told: BTreeSet::new(),
+            telling: None,
+            serial: None,
+            response: None,
+            next_try: Time::ZERO,
+        }
     }
 
     pub fn on_response(&mut self, label: Label, response: Option<Response>) {
@@ -58,34 +76,59 @@ impl Rescue {
         }
     }
 
-    /// Returns whether it is done. `metadata` has the last cut of `map` in it, and `epoch` has been proposed.
-    pub fn drive(
+    /// Returns whether the `chosen` nodes all know what has been rescued. It then leaves in the `salvaged` map only
+    /// the losses that remain. `metadata` has the last cut of `map` in it, and `epoch` has been proposed.
+    pub fn drive<'a>(
         &mut self,
         shared: &mut Shared,
         (map, metadata, epoch): (&Map, &Metadata, Epoch),
+        salvaged: &mut Map,
+        mut chosen: impl Iterator<Item = &'a Member>,
         outbox: &mut Outbox,
     ) -> bool {
         if let Some(response) = self.response.take() {
             self.take(map, metadata, response);
         }
-        let Some(&Errand { remains, keeper, from }) = self.errands.last() else { return true };
-        if self.serial.is_none() && shared.is_due(self.next_try) {
-            let (member, request) = if self.carried.is_empty() {
-                (keeper, Request::ListImages { epoch, from, since: remains.logged_after })
-            } else {
-                (remains.member, Request::TakeImages { epoch, images: self.carried.clone() })
-            };
-            let tag =
-                tags::tag(purpose::RESCUE, *self.serial.insert(shared.serials.take(purpose::RESCUE)), 0);
-            let peer = outbox.peer(map.members[member.index()].address);
-            outbox.priority_rpc(peer, tag, &message::encode(&request));
-            self.next_try = shared.now + RETRY_INTERVAL;
+        if self.serial.is_some() || !shared.is_due(self.next_try) {
+            return false;
         }
+        let (address, request) = match self.errands.last() {
+            Some(&Errand { remains, keeper, from }) if self.carried.is_empty() => {
+                let request = Request::ListImages { epoch, from, since: remains.logged_after };
+                (map.members[keeper.index()].address, request)
+            }
+            Some(Errand { remains, .. }) => {
+                let request = Request::TakeImages { epoch, images: self.carried.clone() };
+                (map.members[remains.member.index()].address, request)
+            }
+            None => {
+                let (losses, rescued) = self.outcome.get_or_insert_with(|| {
+                    let rescued = salvaged.name_rescued(&self.remains, &self.taken, metadata);
+                    (salvaged.losses.clone(), rescued)
+                });
+                let Some(member) = chosen.find(|member| !self.told.contains(&member.id)) else {
+                    salvaged.losses.clone_from(losses);
+                    return true;
+                };
+                self.telling = Some(member.id);
+                (member.address, Request::TakeRescued { epoch, rescued: rescued.clone() })
+            }
+        };
+        let tag = tags::tag(purpose::RESCUE, *self.serial.insert(shared.serials.take(purpose::RESCUE)), 0);
+        let peer = outbox.peer(address);
+        outbox.priority_rpc(peer, tag, &message::encode(&request));
+        self.next_try = shared.now + RETRY_INTERVAL;
         false
     }
 
     fn take(&mut self, map: &Map, metadata: &Metadata, response: Response) {
-        let Some(Errand { remains, from, .. }) = self.errands.last_mut() else { return };
+        let Some(Errand { remains, from, .. }) = self.errands.last_mut() else {
+            if response == Response::Done {
+                self.told.extend(self.telling);
+                self.next_try = Time::ZERO;
+            }
+            return;
+        };
         match response {
             Response::Images(mut images) if self.carried.is_empty() => {
                 match images.last().map(|image| image.at).filter(|at| at >= from) {
@@ -102,12 +145,12 @@ impl Rescue {
                     metadata.tables.get(&at.table).is_some_and(|entry| image.fits(entry.shape))
                         && (remains.logged_after..=metadata.cut).contains(&as_of)
                         && remains.loss.covers(at)
-                        && !map.is_lost(place)
+                        && !map.losses_but(&metadata.rescued).is_lost(place)
                 });
                 self.carried = images;
             }
             Response::Done => {
-                self.rescued.extend(self.carried.drain(..).map(|image| (image.at.table, image.at.offset)));
+                self.taken.extend(self.carried.drain(..).map(|image| (image.at.table, image.at.offset)));
             }
             _ => return,
         }

@@ -6,7 +6,7 @@
 
 use super::follower::{Follower, Followers};
 use crate::Time;
-use crate::map::{Base, Position};
+use crate::map::{Base, Losses, Position};
 use crate::model::ids::{ShardId, TableId};
 use crate::model::metadata::Metadata;
 use crate::model::slot::{self, LOCK_WORD, Lock};
@@ -133,7 +133,10 @@ impl Copier {
         }
         if let Some((response, shard)) = self.response.take().zip(self.run.as_ref().map(|run| run.end.shard))
         {
-            if self.take(shared, role, followers, tables, response).is_some() {
+            if self
+                .take(shared, role.map.losses_but(&metadata.rescued), followers, tables, response)
+                .is_some()
+            {
                 self.fit_chunks_to(shared.now - self.sent_at);
                 self.waiting_since = None;
                 self.postponed.retain(|&other| other != shard);
@@ -193,7 +196,7 @@ impl Copier {
     fn take(
         &mut self,
         shared: &mut Shared,
-        role: &Role,
+        losses: Losses,
         followers: &mut Followers,
         tables: &Tables,
         mut response: Option<Vec<u64>>,
@@ -215,8 +218,7 @@ impl Copier {
                 slot::set_links(slot, 0);
                 let _held_until_written = offer_to_scan(tables, end.table, offset, stamp);
                 region.write(offset, slot);
-            } else if !role.map.is_lost(Place { offset, table: end.table, shard: end.shard, record_bytes: 0 })
-            {
+            } else if !losses.is_lost(Place { offset, table: end.table, shard: end.shard, record_bytes: 0 }) {
                 torn.push(offset);
             }
         }

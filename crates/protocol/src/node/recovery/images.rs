@@ -4,8 +4,9 @@
 //! cut that changes it can be stored, and applies the cut to that. Images outlast the node's time as a spare, as its
 //! log does, and go when three complete replicas have their cuts. Only a salvage reads them.
 
-use crate::map::{Floors, Position, SlotId};
+use crate::map::{Floors, Position};
 use crate::model::ids::{CutNumber, ShardId};
+use crate::model::rescued::SlotId;
 use crate::model::slot;
 use crate::model::table::Place;
 use crate::node::context::Shared;

@@ -140,7 +140,7 @@ impl Replica {
         if let Some(me) = me {
             self.adopt(shared, Role::new(Arc::clone(map), me, outbox), &opened.endings)?;
         }
-        self.settled = None;
+        (self.settled, self.rescued) = (None, None);
         self.sealed = self.sealed.max(map.epoch);
         self.opened = Some(opened);
         self.serve_if_ready(shared)?;
@@ -213,6 +213,9 @@ impl Replica {
         if let Some((_, settled)) = self.settled.take_if(|(proposed, _)| *proposed == epoch) {
             *metadata = settled;
         }
+        if let Some((_, rescued)) = self.rescued.take_if(|(proposed, _)| *proposed == epoch) {
+            metadata.rescued = rescued;
+        }
         metadata.begin(epoch);
     }
 
@@ -232,7 +235,7 @@ impl Replica {
         }
         // Or it would need their addresses twice over when it joins again, as all nodes do after a restore.
         [CONTROL, INBOXES, HISTORY, OUTCOMES].into_iter().for_each(|region| self.memory.unregister(region));
-        (self.settled, self.handed) = (None, None);
+        (self.settled, self.handed, self.rescued) = (None, None, None);
         self.floor = CutNumber(0);
     }
 }

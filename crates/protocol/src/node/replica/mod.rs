@@ -13,6 +13,7 @@ use crate::model::activity::Activity;
 use crate::model::ids::{CutNumber, Epoch};
 use crate::model::job::StateId;
 use crate::model::metadata::{Cut, Metadata};
+use crate::model::rescued::Rescued;
 use crate::model::table::Place;
 use crate::node::applier::Applier;
 use crate::node::context::{Role, RpcId, Settings, Shared, purpose};
@@ -77,6 +78,8 @@ pub struct Replica {
     settled: Option<(Epoch, Metadata)>,
     /// The images with which it is to stand in for some shards in such an epoch.
     handed: Option<(Epoch, Vec<Image>)>,
+    /// The records that count as rescued from such an epoch on.
+    rescued: Option<(Epoch, Rescued)>,
     /// No shard needs its log up to this cut.
     pub floor: CutNumber,
 }
@@ -123,6 +126,7 @@ impl Replica {
             membership: None,
             settled: None,
             handed: None,
+            rescued: None,
             floor,
         }
     }

@@ -4,6 +4,7 @@ use super::{Membership, Replica, not_now};
 use crate::Time;
 use crate::map::Position;
 use crate::model::ids::{CutNumber, Epoch};
+use crate::model::rescued::Rescued;
 use crate::model::table::Place;
 use crate::node::context::RpcId;
 use crate::wire::log::Image;
@@ -42,6 +43,15 @@ impl Replica {
         }
         self.handed.take_if(|(proposed, _)| *proposed != epoch);
         self.handed.get_or_insert((epoch, Vec::new())).1.extend(images);
+        Response::Done
+    }
+
+    /// Keeps the names of the records that are rescued if `epoch` opens.
+    pub fn take_rescued(&mut self, epoch: Epoch, rescued: Rescued) -> Response {
+        if !self.is_sealed_for(epoch) {
+            return not_now("a later step has come first");
+        }
+        self.rescued = Some((epoch, rescued));
         Response::Done
     }
 }

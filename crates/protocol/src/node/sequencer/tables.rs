@@ -117,7 +117,6 @@ mod tests {
             standings: vec![],
             shards: vec![Placement::default()],
             losses: vec![],
-            rescued: Default::default(),
         }
     }
 

@@ -12,7 +12,7 @@ use farline_protocol::model::slot;
 use farline_protocol::model::table::{Shape, TableSpec};
 use farline_protocol::model::update::{Action, Change, Outcome, Span, Step};
 use farline_protocol::wire::layout;
-use farline_protocol::wire::message::{Command, Request, Response};
+use farline_protocol::wire::message::{ClientMetadata, Command, Request, Response};
 use farline_protocol::wire::snapshot::Snapshot;
 
 const TOKEN: Token = Token { serial: 0, tag: 0 };
@@ -54,6 +54,14 @@ impl Rig {
     #[track_caller]
     pub fn command(&mut self, command: Command) -> Response {
         self.ask(None, &Request::Command(command))
+    }
+
+    #[track_caller]
+    pub fn describe(&mut self) -> ClientMetadata {
+        match self.command(Command::Describe) {
+            Response::Described(description) => description,
+            other => panic!("the response is {other:?}"),
+        }
     }
 
     /// Does what `farline salvage --give-up ... --confirm-ended` does, if `coordinator` waits for somebody.

@@ -50,7 +50,7 @@ fn salvage_keeps_what_was_copied_with_its_later_updates_and_the_tables_created_s
     rig.assert_reads(new, 1);
     assert_eq!(rig.read_at(table, kept(), None), Ok(counts.clone()));
     assert_eq!(rig.read_at(table, [COPIED], None), Err(Failure::Lost(table.table, COPIED)));
-    assert_eq!(Vec::from_iter(rig.map().lost_ids(table)), Vec::from_iter(COPIED..RECORDS - 1));
+    assert_eq!(Vec::from_iter(rig.describe().losses().lost_ids(table)), Vec::from_iter(COPIED..RECORDS - 1));
 
     // What was kept is copied like anything else.
     rig.start(6);
@@ -95,9 +95,11 @@ fn lost_records_are_counted_as_they_are_listed_though_the_last_row_is_not_full()
         Loss { from: Position { shard, table: shape.table, offset }, until: shape.table.next() }
     };
     map.losses = map.shard_ids().map(loss).collect();
-    let lost: Vec<_> = (0..200).filter(|&id| map.is_lost(shape.place(id))).collect();
+    let none = Default::default();
+    let losses = map.losses_but(&none);
+    let lost: Vec<_> = (0..200).filter(|&id| losses.is_lost(shape.place(id))).collect();
     assert!((1..200).contains(&lost.len()));
-    assert_eq!((map.lost_count(shape), Vec::from_iter(map.lost_ids(shape))), (lost.len() as u64, lost));
+    assert_eq!((losses.lost_count(shape), Vec::from_iter(losses.lost_ids(shape))), (lost.len() as u64, lost));
 }
 
 #[test]
@@ -109,6 +111,8 @@ fn lost_records_are_counted_as_they_are_listed_wherever_a_table_and_a_loss_end()
         let offset = shape.shard_range(shard).start + rows_kept * shape.slot_bytes();
         let loss = Loss { from: Position { shard, table: shape.table, offset }, until: shape.table.next() };
         let map = Map { losses: vec![loss], ..Map::clone(&crate::map(1, &[1], 1)) };
-        assert_eq!(map.lost_count(shape), map.lost_ids(shape).count() as u64, "{shape:?}, {loss:?}");
+        let none = Default::default();
+        let losses = map.losses_but(&none);
+        assert_eq!(losses.lost_count(shape), losses.lost_ids(shape).count() as u64, "{shape:?}, {loss:?}");
     }
 }

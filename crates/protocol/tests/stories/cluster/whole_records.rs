@@ -44,8 +44,8 @@ pub fn crash_and_salvage(rig: &mut Rig, nodes: &[u16], coordinator: u16) {
 pub fn assert_only_these_are_left(rig: &mut Rig, table: Shape, ids: &[u64], count: u64) {
     assert_eq!(rig.read_at(table, ids.iter().copied(), None), Ok(vec![count; ids.len()]));
     let lost = Vec::from_iter((0..table.record_count).filter(|id| ids.binary_search(id).is_err()));
-    assert_eq!(Vec::from_iter(rig.map().lost_ids(table)), lost);
-    assert_eq!(rig.map().lost_count(table), lost.len() as u64);
+    assert_eq!(Vec::from_iter(rig.describe().losses().lost_ids(table)), lost);
+    assert_eq!(rig.describe().losses().lost_count(table), lost.len() as u64);
     assert_eq!(rig.read_at(table, [lost[0]], None), Err(Failure::Lost(table.table, lost[0])));
 }
 
@@ -104,7 +104,7 @@ fn what_a_former_spare_has_is_kept_and_is_brought_up_to_date() {
     rig.thaw(former);
     crash_and_salvage(&mut rig, &[1, 2], spare);
     assert_eq!(rig.read_at(table, [3, 40, 41], None), Ok(vec![2, 3, 2]));
-    assert_eq!(rig.map().lost_count(table), RECORDS - 3);
+    assert_eq!(rig.describe().losses().lost_count(table), RECORDS - 3);
 }
 
 #[test]
@@ -149,7 +149,7 @@ fn more_images_than_fit_in_a_message_are_kept_and_a_table_that_has_them_all_lose
     let spare = rig.witnesses()[2];
     crash_and_salvage(&mut rig, &[1, 2], spare);
     rig.assert_reads(table, 2);
-    assert!(rig.map().losses.is_empty() && rig.map().rescued.all().is_empty());
+    assert!(rig.map().losses.is_empty() && rig.describe().rescued.all().is_empty());
     rig.run_until_calm();
     rig.run_until(1000, |rig| rig.activity(spare).log_bytes == 0);
 }
@@ -190,4 +190,71 @@ fn a_spare_that_can_reach_no_serving_replica_holds_updates_up_for_less_than_a_fa
     });
     rig.add(table);
     assert!(!rig.is_active(spare));
+}
+
+#[test]
+fn the_configuration_store_does_not_have_to_name_the_rescued_records() {
+    let stored_bytes = [64, 4].map(|one_in| {
+        let (mut rig, table) = rebuilding(6, 40_000, &[3]);
+        let mut random = fastrand::Rng::with_seed(1);
+        let ids = Vec::from_iter((1..table.record_count).filter(|_| random.u8(..one_in) == 0));
+        add_to(&mut rig, table, ids.clone());
+        let spare = rig.witnesses()[2];
+        crash_and_salvage(&mut rig, &[1, 2], spare);
+        assert_only_these_are_left(&mut rig, table, &ids, 2);
+        rig.configuration.to_stored().len()
+    });
+    assert!(stored_bytes[1] < stored_bytes[0] + 200, "{stored_bytes:?}");
+}
+
+#[test]
+fn the_names_of_rescued_records_outlast_all_who_took_part_in_the_salvage() {
+    let (mut rig, table) = rebuilding(6, RECORDS, &[3]);
+    add_to(&mut rig, table, CHANGED);
+    let spare = rig.witnesses()[2];
+    crash_and_salvage(&mut rig, &[1, 2], spare);
+    for (old, new) in (4..=6).zip(7..) {
+        rig.run_until_calm();
+        rig.crash(old);
+        rig.start(new);
+        rig.run_until(FAILOVER_MS, |rig| rig.is_active(new) && !rig.is_active(old));
+        rig.client.introduce(rig.configuration.addresses());
+        rig.describe();
+    }
+    assert_only_these_are_left(&mut rig, table, &CHANGED, 2);
+}
+
+#[test]
+fn a_second_salvage_loses_what_only_the_first_rescued_even_for_a_member_that_misses_its_map() {
+    let (mut rig, table) = rebuilding(10, RECORDS, &[3]);
+    add_to(&mut rig, table, CHANGED);
+    let spare = rig.witnesses()[2];
+    crash_and_salvage(&mut rig, &[1, 2], spare);
+    rig.run_until_calm();
+    rig.run(500);
+
+    rig.hold(is_copying);
+    let gone = rig.serving();
+    rig.crash(gone[2]);
+    rig.run_until(2000, |rig| !rig.is_active(gone[2]));
+    add_to(&mut rig, table, [40, 63]);
+    let spare = rig.witnesses()[2];
+    let absent = *rig.hosts.keys().find(|node| !rig.witnesses().contains(node)).expect("some are idle");
+    gone[..2].iter().for_each(|&node| rig.crash(node));
+    rig.run(3000);
+    rig.cut_off_from_store.push(absent);
+    rig.hold(move |message| message.to == absent && matches!(message.request(), Some(Request::Open(_))));
+    let epoch = rig.map().epoch;
+    rig.give_up_the_missing(spare);
+    rig.run_until(FAILOVER_MS, |rig| rig.map().epoch > epoch);
+    rig.freeze(absent);
+    rig.run_until(FAILOVER_MS, |rig| !rig.is_active(absent));
+    rig.release();
+    rig.cut_off_from_store.clear();
+    rig.thaw(absent);
+    rig.run_until_calm();
+
+    assert_eq!(rig.read_at(table, [40, 63], None), Ok(vec![3, 3]));
+    let rescued = [40, 63].map(|id| (table.table, table.place(id).offset()));
+    assert!(rig.hosts.values().all(|host| host.node.rescued().is_some_and(|it| it.all() == rescued)));
 }

@@ -143,8 +143,12 @@ impl Client {
         let mut table = table();
         Arc::make_mut(&mut table).shape.shard_bits = self.map.shard_bits();
         let (changes, tables) = if self.dropped { (2, Vec::new()) } else { (1, vec![table]) };
-        let description =
-            ClientMetadata { version: (self.map.epoch, changes), map: Arc::clone(&self.map), tables };
+        let description = ClientMetadata {
+            version: (self.map.epoch, changes),
+            map: Arc::clone(&self.map),
+            tables,
+            rescued: Default::default(),
+        };
         match request {
             Request::CommandHolding(command, held) => {
                 let response = self.respond_to_rpc(Request::Command(command));

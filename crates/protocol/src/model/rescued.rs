@@ -1,13 +1,13 @@
 //! The records that a salvage has rescued from the tails that it gave up, since some spare had them whole (C8).
 //!
-//! They travel in the map, so that a client can tell by itself whether a record is lost. The configuration store has
-//! little room, so they are packed: table by table, each distance from the one before in Elias's gamma code. A record
-//! then takes about one bit among close neighbours, and thirteen where one in a hundred is rescued.
+//! They are too many for the configuration store, so they are in the metadata. Every description has them too, so that a
+//! client can tell by itself whether a record is lost. They are packed: table by table, each distance from the one before
+//! in Elias's gamma code. A record then takes about one bit among close neighbours, and thirteen where one in a hundred
+//! is rescued.
 
 use crate::model::ids::TableId;
-use base64::Engine;
-use base64::prelude::BASE64_STANDARD;
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
@@ -17,18 +17,18 @@ pub type SlotId = (TableId, u64);
 
 /// A set of records. It is cheap to clone and to send, since every description of the cluster has it.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
+#[serde(try_from = "ByteBuf", into = "ByteBuf")]
 pub struct Rescued {
     /// In rising order.
     slots: Arc<[SlotId]>,
-    packed: Arc<str>,
+    packed: Arc<[u8]>,
 }
 
 impl Rescued {
-    /// The most that they may take in the configuration store, since etcd limits a value to 1.5 MiB.
-    pub const PACKED_BYTES_MAX: usize = 640 << 10;
+    /// The most that they may take, since the metadata must fit in one message.
+    pub const PACKED_BYTES_MAX: usize = 8 << 20;
 
-    /// What they take there.
+    /// What they take in a message.
     pub fn packed_bytes(&self) -> usize {
         self.packed.len()
     }
@@ -41,6 +41,13 @@ impl Rescued {
     /// Whether this is one of them.
     pub fn contains(&self, slot: SlotId) -> bool {
         self.slots.binary_search(&slot).is_ok()
+    }
+
+    /// Leaves out those of a table that has been dropped.
+    pub(crate) fn forget(&mut self, table: TableId) {
+        if !self.within(table, 0..u64::MAX).is_empty() {
+            *self = self.slots.iter().copied().filter(|slot| slot.0 != table).collect();
+        }
     }
 
     /// Those in one part of a table.
@@ -67,17 +74,16 @@ impl FromIterator<SlotId> for Rescued {
                 next = offset / stride + 1;
             }
         }
-        Rescued { slots: slots.into(), packed: BASE64_STANDARD.encode(bits.bytes).into() }
+        Rescued { slots: slots.into(), packed: bits.bytes.into() }
     }
 }
 
-impl TryFrom<String> for Rescued {
+impl TryFrom<ByteBuf> for Rescued {
     type Error = &'static str;
 
-    fn try_from(packed: String) -> Result<Rescued, &'static str> {
+    fn try_from(packed: ByteBuf) -> Result<Rescued, &'static str> {
         let unpack = || {
-            let (mut bits, mut slots) =
-                (Bits { bytes: BASE64_STANDARD.decode(&packed).ok()?, at: 0 }, Vec::new());
+            let (mut bits, mut slots) = (Bits { bytes: packed.to_vec(), at: 0 }, Vec::new());
             // The zeros that fill the last byte are no number.
             while let Some(table) = bits.take() {
                 let (table, stride, count) =
@@ -92,13 +98,16 @@ impl TryFrom<String> for Rescued {
             slots.is_sorted_by(|one, other| one < other).then_some(slots)
         };
         let slots = (packed.len() <= Rescued::PACKED_BYTES_MAX).then(unpack).flatten();
-        Ok(Rescued { slots: slots.ok_or("the rescued records are malformed")?.into(), packed: packed.into() })
+        Ok(Rescued {
+            slots: slots.ok_or("the rescued records are malformed")?.into(),
+            packed: packed.into_vec().into(),
+        })
     }
 }
 
-impl From<Rescued> for String {
-    fn from(rescued: Rescued) -> String {
-        String::from(&*rescued.packed)
+impl From<Rescued> for ByteBuf {
+    fn from(rescued: Rescued) -> ByteBuf {
+        ByteBuf::from(&*rescued.packed)
     }
 }
 
@@ -154,7 +163,7 @@ mod tests {
             let rows = 1 << random.u8(..36);
             let slot = |_| (TableId(random.u32(20..23)), 192 * random.u64(..rows));
             let rescued: Rescued = (0..count).map(slot).collect();
-            assert_eq!(Rescued::try_from(String::from(rescued.clone())), Ok(rescued));
+            assert_eq!(Rescued::try_from(Into::<ByteBuf>::into(rescued.clone())), Ok(rescued));
         }
     }
 
@@ -164,7 +173,7 @@ mod tests {
         for percent in [1, 30, 50, 70, 100] {
             let rows = (0..2_000_000).filter(|_| random.u8(..100) < percent);
             let rescued: Rescued = rows.map(|row| (TableId(20), 128 * row)).collect();
-            assert!(rescued.packed_bytes() <= Rescued::PACKED_BYTES_MAX * 2 / 3);
+            assert!(rescued.packed_bytes() <= 320 << 10);
         }
     }
 }
