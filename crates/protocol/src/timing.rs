@@ -85,6 +85,8 @@ pub const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 pub const PROBE_SPACING: Duration = Duration::from_micros(1500);
 /// A response is not overdue by less than this. Waiting for a core takes about as long.
 pub const MARGIN: Duration = Duration::from_millis(3);
+/// A copy's READs shrink when they take longer than this. A member that is copying may respond so much later.
+pub const COPY_READ_TIME: Duration = Duration::from_millis(50);
 /// A member is late when its responses have been overdue for this long, beyond what is common.
 /// Where all machines respond erratically it takes longer, and only [`SILENCE_LIMIT`] is certain.
 pub const DELAY_LIMIT: Duration = Duration::from_millis(200);
@@ -152,7 +154,9 @@ const REPLAY_ALLOWANCE: Duration = Duration::from_millis(1000);
 const PROBE_INTERVAL_MAX: Duration = PROBE_SPACING.saturating_mul(256);
 
 // A member that stops is set aside within half a second in a small, quiet cluster, and a client has asked for the map by then.
-const _: () = assert!(total_ms(&[PROBE_INTERVAL, TICK, DELAY_LIMIT, TICK, CLIENT_RETRY_INTERVAL]) <= 400);
+const _: () = assert!(
+    total_ms(&[PROBE_INTERVAL, TICK, COPY_READ_TIME, DELAY_LIMIT, TICK, CLIENT_RETRY_INTERVAL]) <= 400
+);
 const _: () = assert!(total_ms(&[VIEW_STALE_AFTER, EXPIRY_INTERVAL]) <= 400);
 // One that is paused for 3 s has none of its shards copied.
 const _: () = assert!(total_ms(&[Duration::from_secs(3), SILENCE_LIMIT]) <= LOST_AFTER.as_millis());

@@ -99,8 +99,8 @@ pub enum Part<'a> {
 #[derive(Debug, Default)]
 pub struct Delays {
     pub gauges: Vec<Gauge>,
-    /// A node whose responses may take so much longer than those of the others.
-    pub slack: Option<(usize, Duration)>,
+    /// For the first so many nodes, how much longer their responses may take than those of the others.
+    pub slack: Vec<Duration>,
     /// For each machine, which of the gauges are on it. The second list has the reserves too.
     machines: [Vec<Vec<usize>>; 2],
     charged_at: Time,
@@ -152,7 +152,7 @@ impl Delays {
         let kept = DELAY_MEMORY.div_duration_f64(DELAY_MEMORY + (now - self.charged_at));
         self.charged_at = now;
         for (node, gauge) in self.gauges.iter_mut().enumerate() {
-            let slack = self.slack.filter(|it| it.0 == node).map_or(Duration::ZERO, |it| it.1);
+            let slack = self.slack.get(node).copied().unwrap_or_default();
             if !gauge.delay.is_zero() {
                 gauge.delay = gauge.delay.mul_f64(kept);
             }

@@ -12,8 +12,8 @@ use crate::model::limits::MEMBERS_MAX;
 use crate::node::context::{Shared, purpose};
 use crate::node::delays::{Delays, Gauge, Part};
 use crate::timing::{
-    DELAY_LIMIT, DELAY_MEMORY, LOST_AFTER, PROBATION, PROBATION_AFTER_RELAPSE, PROBE_INTERVAL, PROBE_SPACING,
-    RELAPSE_WITHIN, SILENCE_LIMIT,
+    COPY_READ_TIME, DELAY_LIMIT, DELAY_MEMORY, LOST_AFTER, PROBATION, PROBATION_AFTER_RELAPSE,
+    PROBE_INTERVAL, PROBE_SPACING, RELAPSE_WITHIN, SILENCE_LIMIT,
 };
 use crate::wire::message::{self, Probe, Request, Response, Status};
 use crate::wire::tags::{self, Label};
@@ -122,6 +122,8 @@ pub struct FailureDetector {
     probed_at: Option<Time>,
     /// Each sequencer that was late puts this off by [`RELAPSE_WITHIN`]. See [`FailureDetector::sequencer_slack`].
     sequencers_forgiven_at: Time,
+    /// For each member. All that is sent to one with a new replica may wait behind that on its link, which is no fault.
+    slack_for_copying: Vec<Duration>,
 }
 
 impl FailureDetector {
@@ -154,6 +156,11 @@ impl FailureDetector {
             nodes.push((observed, gauge));
         }
         nodes.extend(known.into_iter().filter(|(observed, _)| cause_before(observed.member.id).is_none()));
+        let mut slack_for_copying = vec![Duration::ZERO; map.members.len()];
+        let followers = map.shards.iter().flat_map(|placement| &placement.followers);
+        for follower in followers.filter(|follower| map.is_active(follower.member)) {
+            slack_for_copying[follower.member.index()] = COPY_READ_TIME;
+        }
         let mut detector = FailureDetector {
             map,
             nodes: Vec::new(),
@@ -161,6 +168,7 @@ impl FailureDetector {
             probes: Delays::default(),
             probed_at: probed_at.flatten(),
             sequencers_forgiven_at,
+            slack_for_copying,
         };
         detector.observe(now, nodes);
         detector
@@ -325,8 +333,9 @@ impl FailureDetector {
                 .filter(|&index| !is_active(index))
                 .for_each(|index| self.nodes[index].begin_probation(now, has_relapsed(index)));
         }
-        let slack = Some((map.sequencer().index(), self.sequencer_slack(now)));
-        (self.probes.slack, shared.cut_delays.slack) = (slack, slack);
+        let mut slack = self.slack_for_copying.clone();
+        slack[map.sequencer().index()] += self.sequencer_slack(now);
+        (self.probes.slack, shared.cut_delays.slack) = (slack.clone(), slack);
         self.probes.charge(now);
         shared.cut_delays.charge(now);
         let strictness = |index| if is_active(index) { 1 } else { IDLE_STRICTNESS };

@@ -13,7 +13,7 @@ use crate::model::slot::{self, LOCK_WORD, Lock};
 use crate::model::table::Place;
 use crate::node::context::{Role, Settings, Shared, purpose};
 use crate::node::store::{Store, Tables};
-use crate::timing::{RETRY_INTERVAL, SILENCE_LIMIT, TICK};
+use crate::timing::{COPY_READ_TIME, RETRY_INTERVAL, SILENCE_LIMIT};
 use crate::wire::layout::{self, CONTROL, control};
 use crate::wire::tags::{self, Label};
 use farline_verbs::rules::Rule;
@@ -97,11 +97,11 @@ impl Copier {
         }
     }
 
-    /// Keeps the time that a READ `took` at about one or two ticks, or less.
+    /// Keeps the time that a READ `took` within what the failure detector allows for.
     fn fit_chunks_to(&mut self, took: Duration) {
-        let bytes = if took > 2 * TICK {
+        let bytes = if took > COPY_READ_TIME {
             self.chunk_bytes / 2
-        } else if took < TICK {
+        } else if took < COPY_READ_TIME / 2 {
             self.chunk_bytes * 2
         } else {
             self.chunk_bytes

@@ -83,3 +83,20 @@ fn a_follower_whose_log_is_gone_copies_again_but_never_while_it_is_sealed() {
         assert_eq!(rig.activity(4).totals.bytes_copied, 2 * RECORDS * table.slot_bytes());
     }
 }
+
+/// On a real link, the cuts and probes wait behind the copy's READs.
+#[test]
+fn a_member_is_not_set_aside_for_the_delay_that_its_own_copy_causes_but_is_for_more() {
+    for (lag_ms, set_aside) in [(10, &[][..]), (120, &[4])] {
+        let mut rig = Rig::with_settings(4, small_steps());
+        let table = rig.create(2048);
+        rig.ask(Some(3), &Request::Drain);
+        rig.run_until(1000, |rig| rig.map().is_rebuilding());
+        rig.host(4).lag_ms = lag_ms;
+        while !rig.serving().contains(&4) && rig.is_active(4) {
+            rig.begin_adding(table, [0]);
+            rig.await_commit();
+        }
+        assert_eq!(Vec::from_iter(rig.ever_trailed().into_iter().filter(|&node| node != 3)), set_aside);
+    }
+}
