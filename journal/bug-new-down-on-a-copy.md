@@ -11,3 +11,6 @@ Found by a tester.
 **Test.** `a_copy_of_a_directory_is_not_the_running_cluster` in `crates/cli/tests/local.rs`.
 
 **Cost.** Each read of a directory's store reads one more small file.
+
+**A tester found a sibling.** If `data` was a link, a copy shared it, and `down --discard-checkpoints` on the copy removed the running cluster's checkpoints. It now takes each data directory's lock first, and fails if a node holds that.
+The test is `down_removes_no_checkpoint_of_another_clusters_node`.

@@ -48,14 +48,14 @@ impl Listing {
         self.folders.iter().filter(move |(_, folder)| folder.state == state)
     }
 
-    /// The checkpoints that are known not to be confirmed. One that is has a mark on a copy of each shard, so
+    /// The checkpoints that are no longer being saved, and are known not to be confirmed. One that is has a mark on a copy of each shard, so
     /// members that have not been heard make no difference once all copies of any one shard are found without.
     fn unconfirmed(&self) -> BTreeSet<StateId> {
         let is_unconfirmed = |&state: &StateId| {
             let mut copies = BTreeMap::<_, usize>::new();
             let shards = self.of(state).flat_map(|(_, folder)| &folder.contents).flat_map(|it| &it.shards);
             shards.for_each(|shard| *copies.entry(shard).or_default() += 1);
-            self.of(state).all(|(_, folder)| !folder.confirmed)
+            self.of(state).all(|(_, folder)| !folder.confirmed && !folder.is_being_saved)
                 && (self.is_complete || copies.values().any(|&copies| copies >= COPIES))
         };
         let states: BTreeSet<_> = self.folders.iter().map(|(_, folder)| folder.state).collect();

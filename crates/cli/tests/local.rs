@@ -154,6 +154,20 @@ fn a_copy_of_a_directory_is_not_the_running_cluster() {
 }
 
 #[test]
+fn down_removes_no_checkpoint_of_another_clusters_node() {
+    let sandbox = Sandbox::new();
+    for command in ["up --nodes 3", "table create kept --records 10 label:u64", "checkpoint"] {
+        succeed(&mut sandbox.farline(&format!("{command} --cluster lab")));
+    }
+    // As a copy of a cluster whose `data` is a link has it.
+    fs::create_dir(sandbox.path("copy")).unwrap();
+    fs::copy(sandbox.path("lab/farline-cluster"), sandbox.path("copy/farline-cluster")).unwrap();
+    std::os::unix::fs::symlink(sandbox.path("lab/data"), sandbox.path("copy/data")).unwrap();
+    fail(&mut sandbox.farline("down --discard-checkpoints --cluster copy"), "a node is using");
+    succeed(&mut sandbox.farline("restore --force --cluster lab"));
+}
+
+#[test]
 fn a_directory_into_which_a_running_cluster_has_been_moved_is_no_copy() {
     let sandbox = Sandbox::new();
     succeed(&mut sandbox.farline("up --cluster lab --nodes 3"));

@@ -54,6 +54,7 @@ const FINGERPRINTS: &[&str] = &[
     "f4e16a949f2cde8d",
     "942b19b8f0d2a53b",
     "6592f7af0006453e",
+    "af00a181e1969ed7",
 ];
 
 #[test]

@@ -216,3 +216,16 @@ fn a_checkpoint_of_a_state_that_a_restore_has_discarded_removes_no_other() {
     let (first, _) = checkpoint_around_a_forced_restore(&lab, "tidying");
     (0..3).for_each(|node| assert!(lab.folders(node).contains(&first)));
 }
+
+#[test]
+fn a_checkpoint_that_begins_while_another_is_saving_leaves_one_confirmed() {
+    let lab = Lab::new(3);
+    let mut client = lab.client();
+    client.create_table("large", &Schema::new().plain("value", Type::U64), 4_000_000).unwrap();
+    thread::scope(|scope| {
+        let first = scope.spawn(|| lab.client().checkpoint(|_| {}));
+        wait_until("it is saving", || (0..3).any(|node| !lab.folders(node).is_empty()));
+        let (second, first) = (client.checkpoint(|_| {}), first.join().unwrap());
+        assert!(first.is_ok() || second.is_ok(), "{first:?}, {second:?}");
+    });
+}

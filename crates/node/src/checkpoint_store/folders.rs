@@ -27,6 +27,8 @@ pub struct DataDirectory {
     place: Place,
     /// Locked against other nodes. The mutex keeps a folder from being removed while it is marked.
     handle: Mutex<File>,
+    /// The checkpoints that scans are writing. One whose disk hangs may outlast the next.
+    saving: Mutex<BTreeSet<StateId>>,
 }
 
 /// For writing a file that only its owner can read. The data directory may be open to others, and a
@@ -49,13 +51,21 @@ impl DataDirectory {
             let handle = File::open(path)?;
             predecessor::outwait(path.display(), || Ok(handle.try_lock()?))
                 .context("another node is using it")?;
-            anyhow::Ok(DataDirectory { place: Place::of(path, cluster)?, handle: Mutex::new(handle) })
+            anyhow::Ok(DataDirectory {
+                place: Place::of(path, cluster)?,
+                handle: Mutex::new(handle),
+                saving: Mutex::default(),
+            })
         };
         open().with_context(|| format!("cannot use {} as the data directory", path.display()))
     }
 
     fn lock(&self) -> MutexGuard<'_, File> {
         self.handle.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn saving(&self) -> MutexGuard<'_, BTreeSet<StateId>> {
+        self.saving.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn folder(&self, state: StateId) -> PathBuf {
@@ -188,8 +198,11 @@ pub fn confirmed_checkpoints(directory: &Path) -> Result<impl Iterator<Item = St
     Ok(folders(directory)?.into_iter().filter(|(_, folder)| is_confirmed(folder)).map(|(state, _)| state))
 }
 
-/// Removes every checkpoint from a data directory that no node is using, and nothing else.
+/// Removes every checkpoint from a data directory, and nothing else. It fails if a node is using that.
 pub fn remove_checkpoints(directory: &Path) -> Result<()> {
+    let handle = File::open(directory).ok();
+    predecessor::outwait(directory.display(), || handle.iter().try_for_each(|it| Ok(it.try_lock()?)))
+        .with_context(|| format!("a node is using {}", directory.display()))?;
     folders(directory)?.into_iter().try_for_each(|(_, folder)| match fs::remove_dir_all(&folder) {
         Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(()),
         other => other.with_context(|| format!("cannot remove {}", folder.display())),
@@ -206,6 +219,7 @@ fn real_path(directory: &Path) -> Result<PathBuf> {
 /// What there is in the node's own directory, and in those of `others` that are on this machine.
 pub fn list(own: Option<&DataDirectory>, mut others: Vec<PathBuf>) -> Result<JobResult> {
     others.retain(|directory| directory.is_dir());
+    let is_being_saved = |state| own.is_some_and(|own| own.saving().contains(&state));
     let own = own.map(|own| own.place.path());
     let directories: BTreeSet<_> =
         others.iter().chain(&own).map(|path| real_path(path)).collect::<Result<_>>()?;
@@ -221,6 +235,7 @@ pub fn list(own: Option<&DataDirectory>, mut others: Vec<PathBuf>) -> Result<Job
             let (copies, uncounted) = (marked_copies(&path), marked_uncounted(&path));
             found.push(Folder {
                 confirmed: is_confirmed(&path),
+                is_being_saved: is_being_saved(state),
                 copies,
                 uncounted,
                 path,

@@ -241,6 +241,8 @@ pub struct Folder {
     pub state: StateId,
     /// Whether it has the mark that every shard had been synced.
     pub confirmed: bool,
+    /// Whether a scan is still writing it.
+    pub is_being_saved: bool,
     /// On how many machines the mark says that every shard is.
     pub copies: usize,
     /// The nodes that were asked to mark the checkpoint and did not answer, so that it does not count on them.
