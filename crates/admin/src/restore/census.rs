@@ -10,7 +10,7 @@ use farline::{Client, Error, Options, Result, Route};
 use farline_protocol::map::{COPIES, Map, Member};
 use farline_protocol::model::ids::MemberIndex;
 use farline_protocol::timing::{POLL_INTERVAL, PROBE_INTERVAL, PROMISED_FAILOVER, SILENCE_LIMIT};
-use farline_protocol::wire::message::{Probe, Request, Response, Status};
+use farline_protocol::wire::message::{Probe, Report, Request, Response, Status};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::net::{SocketAddr, TcpStream};
@@ -68,6 +68,12 @@ pub fn take(client: &mut Client, map: &Map, needs_all: bool) -> Result<Finding> 
             RECOVERY_TIMEOUT
         };
         if holders.is_empty() || is_settled || (started.elapsed() > patience && changed.elapsed() > QUIET) {
+            if let Some(member) = member_that_serves(client, map).filter(|_| needs_all) {
+                return Err(Error::Failed(format!(
+                    "node {member} says that the cluster is serving, but this machine cannot reach enough of it, \
+                     so nothing was given up ({reason})"
+                )));
+            }
             let answering = count.statuses.into_values().map(|status| status.member).collect();
             return Ok(Finding::Stalled { holders, answering, reason });
         }
@@ -110,6 +116,19 @@ fn probe(map: &Map) -> Request {
         floors: None,
         obstacle: None,
         stall: None,
+    })
+}
+
+/// An active member that knows of nothing which holds the cluster up. Such a one would never notice that the map has
+/// been cleared.
+fn member_that_serves(client: &mut Client, map: &Map) -> Option<SocketAddr> {
+    let active: Vec<_> = map.active().map(|member| &map.members[member.index()]).collect();
+    let responses =
+        client.ask_each_within(SILENCE_LIMIT, active.iter().map(|it| (it.address, Request::Report)));
+    active.into_iter().zip(responses).find_map(|(member, response)| {
+        let Ok(Response::Reported(Report { node, activity, .. })) = response else { return None };
+        let is_well = activity.trailing.is_none() && activity.obstacle.is_none() && activity.stall.is_none();
+        (node == member.id && is_well).then_some(member.address)
     })
 }
 

@@ -1,7 +1,7 @@
 //! A restore gives no record up unforced, and none before it has found what is to take its place.
 
 use std::fs;
-use std::process::{Child, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
@@ -90,6 +90,36 @@ fn a_cluster_is_not_taken_for_ended_because_it_refuses_the_machine_of_the_comman
     thread::sleep(Duration::from_secs(2));
     restore.kill().and_then(|()| restore.wait()).unwrap();
     assert!(lab.has_map(), "the map has been cleared");
+}
+
+/// A firewall for one process, which refuses two ports.
+const FIREWALL: &str = "
+    #define _GNU_SOURCE
+    #include <errno.h>
+    #include <netinet/in.h>
+    #include <sys/syscall.h>
+    #include <unistd.h>
+    int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t length) {
+        int port = ntohs(address.__sockaddr_in__->sin_port), refused[] = {PORTS};
+        if (port == refused[0] || port == refused[1]) return errno = ECONNREFUSED, -1;
+        return syscall(SYS_connect, socket, address.__sockaddr__, length);
+    }";
+
+#[test]
+fn a_forced_restore_that_misses_the_sequencer_leaves_the_cluster_its_map() {
+    let lab = Lab::new(5);
+    lab.full_checkpoint();
+    let (map, source, firewall) =
+        (calm_map(&lab.name()), lab.sandbox.path("wall.c"), lab.sandbox.path("wall.so"));
+    fs::write(&source, FIREWALL).unwrap();
+    // With two, no single member can be blamed and set aside.
+    let ports =
+        [map.sequencer(), map.witnesses()[1]].map(|member| map.members[member.index()].address.port());
+    let port = format!("-DPORTS={},{}", ports[0], ports[1]);
+    succeed(Command::new("cc").args(["-shared", "-fPIC", &port, "-o"]).args([&firewall, &source]));
+    let restore = lab.farline("restore --force").env("LD_PRELOAD", firewall).output().unwrap();
+    // It may also have got through to a new sequencer.
+    assert!(lab.has_map(), "the map has been cleared: {restore:?}");
 }
 
 #[test]
