@@ -16,3 +16,5 @@ exits 0, as `status` did.
 
 `checkpoint`, `restore`, `salvage --give-up` and `drain` also died of a signal without a word. They still end at once, but now say what may have happened, and exit 4,
 or die of Ctrl-C. They say so even if the signal came before any change. The test is `an_operators_command_that_a_signal_cuts_short_says_what_may_have_happened`.
+
+A tester found that those four commands then heeded a Ctrl-C that their shell had told them to ignore. They no longer do, as `an_operators_command_in_the_background_of_a_script_leaves_ctrl_c_ignored` shows.

@@ -8,7 +8,7 @@ use std::thread;
 use std::time::Duration;
 
 use farline_workers::{eprintln, interruption, printing};
-use signal_hook::consts::SIGINT;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 /// A condition of an update did not hold.
 pub const REFUSED: u8 = 3;
@@ -34,8 +34,11 @@ pub fn pass_on_ctrl_c() -> io::Result<()> {
 /// For a command whose work the nodes carry on, or that is safe to cut short anywhere. A signal still ends it at once,
 /// but with `aftermath` said, and the status of a change that may have happened.
 pub fn explain_any_signal(aftermath: &'static str) -> io::Result<()> {
-    pass_on_ctrl_c()?;
-    let interrupted = interruption::by_any_signal()?;
+    if !interruption::is_ignored(SIGINT) {
+        pass_on_ctrl_c()?;
+    }
+    let heeded = [SIGINT, SIGHUP].into_iter().filter(|&signal| !interruption::is_ignored(signal));
+    let interrupted = interruption::by_signals(heeded.chain([SIGTERM]))?;
     let watch = move || {
         while !interrupted.load(Ordering::Relaxed) {
             thread::sleep(SIGNAL_INTERVAL);

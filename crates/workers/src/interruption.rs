@@ -17,8 +17,14 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// A flag that a signal sets. More of them do nothing at first, since `timeout` sends two at once. But a program may be
 /// stuck in a file or a pipe, where it never looks at the flag, so one that comes much later ends the process.
 pub fn by_any_signal() -> io::Result<Arc<AtomicBool>> {
+    // A handler would undo `nohup`, here and in the processes that this one starts.
+    by_signals([SIGINT, SIGTERM].into_iter().chain((!is_ignored(SIGHUP)).then_some(SIGHUP)))
+}
+
+/// As [`by_any_signal`], for these alone.
+pub fn by_signals(signals: impl Iterator<Item = i32>) -> io::Result<Arc<AtomicBool>> {
     let (interrupted, is_overdue) = (Arc::<AtomicBool>::default(), Arc::default());
-    for signal in [SIGINT, SIGTERM].into_iter().chain((!is_under_nohup()).then_some(SIGHUP)) {
+    for signal in signals {
         flag::register_conditional_default(signal, Arc::clone(&is_overdue))?;
         flag::register(signal, Arc::clone(&interrupted))?;
     }
@@ -35,13 +41,13 @@ pub fn by_any_signal() -> io::Result<Arc<AtomicBool>> {
     Ok(interrupted)
 }
 
-/// Whether hangups are ignored. A handler would undo that, here and in the processes that this one starts.
-fn is_under_nohup() -> bool {
+/// Whether this process ignores a signal, as `nohup` or a script's `&` has it do.
+pub fn is_ignored(signal: i32) -> bool {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     let ignored = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
     ignored
         .and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok())
-        .is_some_and(|mask| mask >> (SIGHUP - 1) & 1 == 1)
+        .is_some_and(|mask| mask >> (signal - 1) & 1 == 1)
 }
 
 /// Options for a client whose calls end at once when `interrupted` is set.

@@ -138,3 +138,21 @@ fn an_operators_command_that_a_signal_cuts_short_says_what_may_have_happened() {
     }
     lab.cluster.pids().into_iter().for_each(|pid| signal(pid, Signal::CONT));
 }
+
+#[test]
+fn an_operators_command_in_the_background_of_a_script_leaves_ctrl_c_ignored() {
+    let lab = Lab::new();
+    lab.cluster.pids().into_iter().for_each(stop);
+    let mut shell = std::process::Command::new("sh");
+    shell.args([
+        "-c",
+        "trap '' INT; exec \"$0\" checkpoint --cluster \"$1\"",
+        crate::common::FARLINE,
+        lab.cluster.name(),
+    ]);
+    let command = shell.stderr(Stdio::piped()).spawn().unwrap();
+    wait_until("it has begun", || catches(&command, Signal::TERM));
+    assert!(!catches(&command, Signal::INT));
+    interrupt(command);
+    lab.cluster.pids().into_iter().for_each(|pid| signal(pid, Signal::CONT));
+}
