@@ -13,3 +13,6 @@ The tests are in `crates/cli/tests/louvain/collisions.rs`. Each level with sever
 with several owners is coarsened once more. On a planted graph of 400,000 vertices with three workers, the time and the modularity
 were the same as before in five runs. There were about 530 communities in place of 495, since the top level's few moves were
 undone.
+
+**A tester broke that fix.** From 2,048 vertices on, one worker has several blocks under way, and those collide just as workers do. One edge among 4,000 vertices gave modularity -0.5 in every other run.
+Such a level is now checked too, and solved again with one block at a time. The last test in `collisions.rs` shows it. After such a collision the rest of the run is slower on levels with one owner, which was not timed.

@@ -19,6 +19,9 @@ const VISITS_MAX: usize = 4096;
 const BLOCK_LINKS: RangeInclusive<usize> = 16_384..=60_000;
 const BLOCK_LINKS_PER_WORKER: usize = 512;
 const LANES_MAX: usize = 3;
+const LANE_VISITS_MIN: usize = 1024;
+/// With no more vertices in flight than this, each visit sees all the moves that its worker has made.
+pub const IN_TURN_MAX: usize = 2 * LANE_VISITS_MIN - 1;
 const VERTICES_IN_FLIGHT_MAX: usize = 16_384;
 
 /// Some vertices, and what one state of the store says of their neighbourhoods.
@@ -161,7 +164,7 @@ pub fn visit(
     // Visits in one block see each other's moves and visits in two do not, so a second lane opens
     // only when blocks are large enough to be worth overlapping.
     let at_once = at_once.clamp(1, VERTICES_IN_FLIGHT_MAX);
-    let lane_count = (at_once / 1024).clamp(1, LANES_MAX);
+    let lane_count = (at_once / LANE_VISITS_MIN).clamp(1, LANES_MAX);
     let block_visits = (at_once / lane_count).min(VISITS_MAX);
     let most_links =
         (share.owners.count * BLOCK_LINKS_PER_WORKER).clamp(*BLOCK_LINKS.start(), *BLOCK_LINKS.end());

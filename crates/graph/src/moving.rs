@@ -46,15 +46,18 @@ pub struct Sweep {
 }
 
 /// Sweeps until the level settles, telling `swept` what all the workers did in each sweep.
+/// With `in_turn`, a level's only owner has no two blocks under way at once.
 pub fn settle(
     group: &mut Group,
     level: &mut Level,
     share: &Share,
     start: Start,
+    in_turn: bool,
     mut swept: impl FnMut(Sweep) -> Result<()>,
 ) -> Result<()> {
     let steps = if share.owners.count == 1 { 1 } else { STEPS_PER_SWEEP };
-    let at_once = share.vertices.len().div_ceil(steps);
+    let at_once_max = if in_turn && share.owners.count == 1 { block::IN_TURN_MAX } else { usize::MAX };
+    let at_once = share.vertices.len().div_ceil(steps).min(at_once_max);
     let mut awake: Vec<u32> = share.vertices.clone().collect();
     let mut mover = Mover::new(share);
     // The same in every worker, so that all agree on when to stop.

@@ -80,7 +80,8 @@ fn detect(order: Order, parent: &mut Parent<Order, Report>) -> Result<Summary> {
     let edge_count = group.meet(edges.len() as u64)?.iter().sum();
     parent.send(&Report::Started)?;
     let summary = Summary { vertices: order.vertices.into(), edges: edge_count, ..Summary::default() };
-    let mut worker = Worker { group, parent, prefix: order.prefix, started: Instant::now(), summary };
+    let mut worker =
+        Worker { in_turn: false, group, parent, prefix: order.prefix, started: Instant::now(), summary };
 
     let workers = worker.group.size;
     let share = Share::deal(&mut worker.group, order.vertices, edges, workers)?;
@@ -113,6 +114,8 @@ struct Worker<'a> {
     started: Instant,
     /// Its `reads` are this worker's alone, on the levels that it has left.
     summary: Summary,
+    /// Whether the blocks of a level's only owner have collided, so that such levels now take theirs in turn.
+    in_turn: bool,
 }
 
 impl Worker<'_> {
@@ -123,7 +126,8 @@ impl Worker<'_> {
         let (audited, gain) = self.settle(&mut level, share, Start::Alone, &format!("level {depth}"))?;
         let is_top = gain < moving::GAIN_MIN;
         let has_merged = audited.communities < share.owners.vertices;
-        let may_have_collided = share.owners.count > 1 && gain > 0.0;
+        let has_lanes = !self.in_turn && share.owners.vertices as usize > block::IN_TURN_MAX;
+        let may_have_collided = (share.owners.count > 1 || has_lanes) && gain > 0.0;
         if !may_have_collided && (is_top || !has_merged) {
             return Ok((level, audited));
         }
@@ -140,8 +144,9 @@ impl Worker<'_> {
             if is_top {
                 return Ok((level, audited));
             }
-            // The next level is this one again, with fewer owners. One alone never collides.
-            coarse = coarsen(&mut self.group, &mut level, share, &audited, share.owners.count / 2)?;
+            // The next level is this one again, with fewer owners, or else with one block at a time.
+            self.in_turn |= share.owners.count == 1;
+            coarse = coarsen(&mut self.group, &mut level, share, &audited, (share.owners.count / 2).max(1))?;
         } else if is_top {
             return Ok((level, audited));
         }
@@ -166,7 +171,7 @@ impl Worker<'_> {
     ) -> Result<(Audited, f64)> {
         let began_seconds = self.started.elapsed().as_secs_f64();
         let (mut sweeps, mut moves, mut gain) = (0, 0, 0.0);
-        moving::settle(&mut self.group, level, share, start, |sweep| {
+        moving::settle(&mut self.group, level, share, start, self.in_turn, |sweep| {
             sweeps += 1;
             moves += sweep.moves;
             gain += sweep.gain;

@@ -27,3 +27,11 @@ fn leaves_that_all_join_their_hub_at_once_do_not_end_worse_than_alone() {
     let found = worst_modularity(&lines.repeat(25_000), 4);
     assert!(found > alone, "it began with {alone}, and ended with {found}");
 }
+
+#[test]
+fn two_vertices_in_different_blocks_of_one_worker_still_end_in_one_community() {
+    let scene = Scene::new();
+    scene.write("graph", "%%MatrixMarket matrix coordinate pattern symmetric\n4000 4000 1\n2 1\n");
+    // They are in different blocks in about every other run.
+    (0..12).for_each(|_| assert_eq!(scene.run_parts(&["graph --workers 1"]).0, 0.0));
+}
