@@ -11,3 +11,6 @@ table does not record whether `V` or `S` was declared, so arrays still have `S`;
 
 The tests are at the end of `bindings/python/tests/test_bad_input.py`. Values for a float field of another dtype cost one more
 pass, which was not measured.
+
+A tester found that a number or a masked item in a list of bytes was stored as text, if the field was wide enough. That is now refused, and so is a transaction whose body is a coroutine or a generator, which returned
+without having run. The tests are `test_only_bytes_go_in_a_wide_field_of_bytes` and `test_a_transaction_whose_body_would_never_run_is_refused`. Each item of such a list is looked at once more.

@@ -126,3 +126,18 @@ def test_masked_items(client, graph):
     with pytest.raises(farline.InvalidError, match="item 1 is masked"):
         farline.Update().set(0, real, list(records["weight"]))
     farline.Update().set(records["label"], graph.field("label"), 1)
+
+
+@pytest.mark.parametrize("item", [np.ma.masked, 1.5, 5])
+def test_only_bytes_go_in_a_wide_field_of_bytes(client, graph, item):
+    text = client.create_table(graph.name + "2", [("text", "S64")], 2).field("text")
+    with pytest.raises(farline.InvalidError, match="must be bytes, but item 1"):
+        farline.Update().set([0, 1], text, [b"a", item])
+
+
+def test_a_transaction_whose_body_would_never_run_is_refused(client):
+    async def body(_):
+        pass
+
+    with pytest.raises(farline.InvalidError, match="plain function"):
+        client.transact(body)

@@ -90,6 +90,10 @@ def values(given: ArrayLike, dtype: np.dtype[Any], what: str, amounts: bool) -> 
     elif dtype.kind == "f":
         return floats(given, array, dtype, what)
     elif dtype.kind == "S" and array.size > 0:
+        # Among bytes, NumPy has made text of any other item.
+        for at, item in enumerate(given if isinstance(given, list | tuple) else ()):
+            if not isinstance(item, bytes | np.void):
+                raise InvalidError(f"{what} must be bytes, but item {at} is {item!r}")
         if kind == "V" and array.dtype.names is None:
             array = array.view(f"S{array.itemsize}")
         if array.dtype.kind != "S" or array.itemsize > dtype.itemsize:

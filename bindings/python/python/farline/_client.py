@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import inspect
 import json
 import os
 from collections.abc import Callable, Iterable
@@ -150,6 +151,8 @@ class Client(Reader):
 
         Otherwise it runs `body` again, until the deadline. An exception from `body` changes nothing.
         """
+        if inspect.iscoroutinefunction(body) or inspect.isgeneratorfunction(body):
+            raise InvalidError("the body of a transaction must be a plain function, or it would never run")
         return carry_out(
             lambda receipt: self._client.transact(receipt, in_turn(lambda native: body(Transaction(native)))),
             lambda value: cast(T, value),
