@@ -6,6 +6,7 @@ use crate::{Client, Error, Handover, Result, Snapshot, Table, Update};
 use farline_protocol::client::Token;
 use std::collections::VecDeque;
 use std::io;
+use std::time::{Duration, Instant};
 
 /// About how much one update of a load carries.
 const LOAD_STEP_BYTES: usize = 128 << 10;
@@ -173,11 +174,16 @@ impl Client {
                 in_flight.extend(result.is_ok().then_some((token, step)));
             }
             let Some((token, step)) = in_flight.pop_front() else { return result };
-            let mut records = self.await_read(token);
-            // A read gives up on a long way back after a while, and that while may have passed in the sink.
-            if result.is_ok() && matches!(records, Err(Error::SnapshotTooOld)) {
-                let (token, ids) = (self.awaited_token(), step.iter().map(|&id| table.record(id)));
-                records = self.start_read(token, Some(snapshot), ids).and_then(|()| self.await_read(token));
+            let (awaited_since, mut records) = (Instant::now(), self.await_read(token));
+            // A read gives up after a while, and that while may have passed in the sink.
+            let has_given_up = matches!(records, Err(Error::SnapshotTooOld | Error::TimedOut(_)));
+            if has_given_up && result.is_ok() && awaited_since.elapsed() < self.connection.options.timeout / 2
+            {
+                records = self.in_time_left(awaited_since, Duration::ZERO, |client| {
+                    let token = client.awaited_token();
+                    client.start_read(token, Some(snapshot), step.iter().map(|&id| table.record(id)))?;
+                    client.await_read(token)
+                });
             }
             result = result.and(records).and_then(|records| {
                 piece.clear();

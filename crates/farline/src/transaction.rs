@@ -98,8 +98,8 @@ impl Client {
         })
     }
 
-    /// Gives one step of a transaction what is left of the timeout since `started`, or `least` if that is more.
-    fn in_time_left<T>(
+    /// Gives one step of a transaction or an export what is left of the timeout since `started`, or `least` if that is more.
+    pub(crate) fn in_time_left<T>(
         &mut self,
         started: Instant,
         least: Duration,

@@ -222,3 +222,19 @@ fn an_export_is_not_charged_for_the_time_that_its_sink_takes() {
     });
     export.unwrap();
 }
+
+#[test]
+fn the_time_that_an_exports_sink_takes_is_not_taken_from_the_timeout_of_its_reads() {
+    let cluster = cluster(Disorder::Mild);
+    let mut client = connect(&cluster);
+    let table = client.create_table("slow", &Schema::new().plain("value", Type::U64), 5 << 14).unwrap();
+    client.set_timeout(std::time::Duration::from_secs(3));
+    let export = client.export(&table, |first_id, _| {
+        // The last piece has been asked for by then, but not sent.
+        if first_id == 1 << 14 {
+            std::thread::sleep(std::time::Duration::from_millis(3100));
+        }
+        Ok(())
+    });
+    export.unwrap();
+}
