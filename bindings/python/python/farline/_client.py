@@ -50,9 +50,10 @@ class Client(Reader):
         cluster: str | os.PathLike[str] | None = None,
         *,
         timeout_seconds: float = 30,
-        # It saves the caller from handling a pause. It is off because it gives up the 2 s of promise 4: when this
-        # was the rule, 36 of 48 writers that had been paused for 3 or 10 s had their updates take effect on waking
-        # (journal/paused-writers.md). Turn it on when nobody acts on an update's absence, as in Louvain.
+        # It saves the caller from handling a pause. It is off because it gives up the 2 s of promise 4:
+        # when this was the rule, 36 of 48 writers that had been paused for 3 or 10 s had their updates take
+        # effect on waking (journal/paused-writers.md). Turn it on when nobody acts on an update's absence,
+        # as in Louvain.
         resend_after_pause: bool = False,
     ) -> None:
         self._client = _native.Client(cluster_name(cluster), timeout_seconds, resend_after_pause)
