@@ -384,6 +384,19 @@ def short_pauses(lab):
             wake_all(stopped), sleep(0.05)
 
 
+@scenario("writer-mixed-pauses", loaders=0, standard=False)
+def mixed_pauses(lab):
+    """A writer is stopped at every step of one commit: once for 1 s, just before it says that it is ready, and otherwise for 0.22 s."""
+    lab.signal_clients("", SIGTERM)
+    [lab.client(host, "watch", "watch") for host in ["c0", "c1"]]
+    for turn in range(4):
+        stopped, stops = victims(lab, turn, ["c1"], ["each"], 30), iter([0.22, 0.22, 1])
+        while stopped[0].poll() is None:
+            sleep(next(stops, 0.22)), wake_all(stopped), sleep(0.002)
+            while not is_still(stopped[0]):
+                sleep(0.001)
+
+
 @scenario("writer-in-closure")
 def in_closure(lab):
     """A writer is stopped for 4 s at the end of a transaction's closure. Nothing that it read changes meanwhile."""
@@ -525,7 +538,19 @@ def bad_client_host(lab):
         lab.cut(lab.members, ["c0"], False), sleep(7), mend("no answers")
         for _ in range(12):
             lab.pause_clients("c0-", 0.7), sleep(0.01)
+        lab.short_pauses = {client: [(began, began + SECOND * 7 // 10) for began in times] for client, times in lab.stops.items()}
         lab.stops.clear(), mend("pauses of 0.7 s")
+
+
+@scenario("slow-client-host", ballast=0, rate=8000, standard=False)
+def slow_client_host(lab):
+    """A host with workers and no node is 1.1 s away from every node alike. No member may be set aside."""
+    lab.delay("c0", 0), sleep(1)
+    wait = lab.watch()
+    with lab.excused(clients="c0-"):
+        lab.delay("c0", 1100), sleep(15), lab.delay("c0", 0)
+    blamed = list(iter(lambda: wait("this node trails", 0.05), None))
+    lab.expect("D62", not blamed, f"= these healthy members were set aside: {blamed or 'none'}"), lab.whole(active=False)
 
 
 @scenario("stalled-connection", standard=False)
