@@ -55,6 +55,129 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [tls.md](tls.md): TLS with no certificate authority, and its cost.
 - [versions.md](versions.md): refusing another build, and a test that notices when the version must change.
 
+## Bugs
+
+One entry for each bug: how it showed, its cause, its fix and test, who found it, and what the fix cost. Those up to 88 have the numbers of the review of 25be620.
+The README lists [those that are open](../README.md#known-issues), and [how-a-node-ends.md](how-a-node-ends.md) every way in which a node can end.
+
+- [Bug 1: a log line that could not be written ended the node](bug-01-log-ends-the-node.md)
+- [Bug 2: a log that blocked stopped the cluster](bug-02-log-blocks-the-node.md)
+- [Bug 3: a restore that restored nothing had wiped the surviving nodes](bug-03-restore-wipes-survivors.md)
+- [Bug 4: a checkpoint saved half a restore, and removed the good checkpoint](bug-04-checkpoint-of-half-a-restore.md)
+- [Bug 5: an interrupted forced restore, and then a checkpoint, lost tables](bug-05-interrupted-restore.md)
+- [Bug 6: a second plain restore dropped live tables](bug-06-second-restore.md)
+- [Bug 7: a plain restore behind a firewall gave up a healthy cluster](bug-07-restore-behind-firewall.md)
+- [Bug 8: restore took the older checkpoint if a clock was fast](bug-08-restore-trusts-clock.md)
+- [Bug 9: an unmarked folder was removed though it was the last good copy](bug-09-unmarked-folder-removed.md)
+- [Bug 10: a leftover node of an old cluster made a new cluster throw its records away](bug-10-node-of-another-cluster.md)
+- [Bug 11: just after a restart, status said that no shard was short](bug-11-status-misses-restart.md)
+- [Bug 12: under `ulimit -v`, creating a table ended every node](bug-12-address-space.md)
+- [Bug 13: `farline up` ended a running cluster whose processes it could not see](bug-13-up-ends-unseen-cluster.md)
+- [Bug 14: `farline down` removed some of the user's own files](bug-14-down-removes-other-files.md)
+- [Bug 15: huge pages made tables take several times `--memory`](bug-15-huge-pages.md)
+- [Bug 16: a burst of updates took far more memory than the reserve](bug-16-memory-of-a-burst.md)
+- [Bug 17: an update that a spare held did not survive the crash of its other holders](bug-17-whole-records-on-spares.md)
+- [Bug 18: a spare's log was lost with it, and `short_shards` returned to 0](bug-18-lost-spare.md)
+- [Bug 19: a member that had missed a large cut could never take over](bug-19-missed-large-cut.md)
+- [Bug 20: salvage could not run if only members that trail had survived](bug-20-only-trailing-members-survive.md)
+- [Bug 21: a frame that arrived a second time was carried out](bug-21-repeated-frame.md)
+- [Bug 22: after a salvage, an update had happened twice](bug-22-salvage-doubles-an-update.md)
+- [Bug 23: a scan that outlasted a salvage took zeros for records](bug-23-scan-outlasts-a-salvage.md)
+- [Bug 24: a late order to salvage put an old map back in the store](bug-24-late-order-to-salvage.md)
+- [Bug 25: an update that named a dropped table was committed by half](bug-25-update-of-a-dropped-table.md)
+- [Bug 26: an order that the network held back happened again](bug-26-late-orders.md)
+- [Bug 27: a table that was newer than the snapshot was read as zeros](bug-27-table-newer-than-snapshot.md)
+- [Bug 28: Ctrl-C in `submit_update_each` left rows that could not be asked about](bug-28-python-rows-that-cannot-be-asked-about.md)
+- [Bug 29: after Ctrl-C, Python's `update` and `transact` had committed and did not say so](bug-29-python-ctrl-c-without-cause.md)
+- [Bug 30: `result()` after `close()` said that nothing had changed, for rows that had committed](bug-30-python-result-after-close.md)
+- [Bug 31: Python rounded integers for float fields, and cut raw bytes](bug-31-python-values-changed.md)
+- [Bug 32: a change that had happened ended with exit status 1 or 101](bug-32-exit-status-with-full-output.md)
+- [Bug 33: `get --json` printed one f64 in ten with a wrong last digit](bug-33-json-floats.md)
+- [Bug 34: `load` ignored the checksums of Parquet pages](bug-34-parquet-checksums.md)
+- [Bug 35: `load` turned a large CSV value into infinity, and moved rows up past an empty one](bug-35-csv-values-and-rows.md)
+- [Bug 36: a Louvain run that failed replaced older output, and one part exited 0](bug-36-louvain-failed-run-replaces-output.md)
+- [Bug 37: Louvain misread some graphs, with exit status 0](bug-37-louvain-misreads-graphs.md)
+- [Bug 38: Louvain ended with negative modularity when two workers swapped labels](bug-38-louvain-colliding-moves.md)
+- [Bug 39: `/health` was 200 on every node while nothing committed](bug-39-health-while-stalled.md)
+- [Bug 40: a node that still held shards was called drained, and never came back](bug-40-stuck-drain-says-drained.md)
+- [Bug 41: a slow etcd stopped the whole cluster](bug-41-slow-etcd.md)
+- [Bug 42: a burst of updates never drained](bug-42-burst-never-drains.md)
+- [Bug 43: an update of the documented size never committed](bug-43-large-update.md)
+- [Bug 44: a copy that could not go on was never given to another member](bug-44-stuck-copy.md)
+- [Bug 45: one valid update kept the cluster failing over](bug-45-one-update-holds-the-sequencer.md)
+- [Bug 46: a second try at the first start never served](bug-46-stale-founders.md)
+- [Bug 47: a disk that stopped answering hung the checkpoint](bug-47-hung-disk.md)
+- [Bug 48: idle clients used up the nodes' descriptors, and then there was no failover](bug-48-descriptors.md)
+- [Bug 49: when a map of two machines loses both, the members that trail serve nothing](bug-49-map-of-two.md)
+- [Bug 50: one flipped bit on the way to etcd kept all new clients out](bug-50-etcd-bit.md)
+- [Bug 51: a node that could not start a thread during a restore panicked](bug-51-restore-short-of-threads.md)
+- [Bug 52: Louvain ignored signals for minutes when the cluster took no updates](bug-52-louvain-deaf-to-signals.md)
+- [Bug 53: Python aborted at exit if a daemon thread was in `transact` or `export`](bug-53-python-exit-with-daemon-thread.md)
+- [Bug 54: a transaction that read many fields passed its deadline, and could not be stopped](bug-54-transaction-with-many-reads.md)
+- [Bug 55: Louvain panicked when standard error was closed, and left its tables](bug-55-louvain-closed-stderr.md)
+- [Bug 56: `export` to `.npy` panicked for a table with thousands of fields](bug-56-npy-with-many-fields.md)
+- [Bug 57: a C program died under valgrind as it connected](bug-57-c-under-valgrind.md)
+- [Bug 58: another user of the machine could get in without the secret](bug-58-proof-passed-on.md)
+- [Bug 59: a stranger could fill every node's memory and log](bug-59-long-denial.md)
+- [Bug 60: a new client gave up at the first denial](bug-60-one-denial.md)
+- [Bug 61: a link that took no responses could cost its node any amount of memory](bug-61-unread-responses.md)
+- [Bug 62: a dead writer's update committed seconds after its death](bug-62-old-heartbeats.md)
+- [Bug 63: short pauses were not added up](bug-63-short-pauses.md)
+- [Bug 64: a pause in a transaction's closure was not counted](bug-64-pause-in-a-closure.md)
+- [Bug 66: a thread that held the GIL made other threads' updates end as `Paused`](bug-66-python-gil-pauses-others.md)
+- [Bug 67: everything waits while a member replays its backlog](bug-67-long-replay.md)
+- [Bug 68: with the documented memory, two crashes stopped updates for good](bug-68-no-room.md)
+- [Bug 69, still open: after one crash, a full log makes updates wait for over 5 s](bug-69-log-fills-in-rebuild.md)
+- [Bug 71: a worker waits for as long as a link is down](bug-71-worker-waits-for-a-link.md)
+- [Bug 72: one slow or half cut-off client had healthy members set aside](bug-72-slow-client-is-believed.md)
+- [Bug 76: tests that failed now and then](bug-76-tests-that-fail-by-chance.md)
+- [Bug 78: other clients' long reads used up a pinned snapshot](bug-78-long-reads-use-up-a-snapshot.md)
+- [Bug 79: a pinned read failed because another read shared its round](bug-79-pinned-read-and-its-neighbour.md)
+- [Bug 80: no checkpoint could be taken after etcd had lost its data](bug-80-no-checkpoint-without-etcd.md)
+- [Bug 81: hundreds of tables beside a large one made every checkpoint fail](bug-81-many-tables.md)
+- [Bug 82: a drain that had stopped for lack of room never went on](bug-82-drain-never-resumes.md)
+- [Bug 83: a stray process that was refused ended a healthy Louvain run](bug-83-louvain-stray-part.md)
+- [Bug 84: a killed Louvain job left its tables for ever](bug-84-louvain-killed-leaves-tables.md)
+- [Bug 85: a hangup ended Louvain despite `nohup`](bug-85-nohup.md)
+- [Bug 86: a load that a signal cut short said nothing](bug-86-load-cut-short-in-silence.md)
+- [Bug 87: a `LocalCluster` outlived its owner if that had forked workers](bug-87-local-cluster-outlives-owner.md)
+- [Bug 88: statements in the documents that were false](bug-88-false-statements.md)
+- [Bug 89, still open: the client's own work on a very large read counts as a pause](bug-89-large-read-counts-as-a-pause.md)
+
+**Found while those were being fixed**
+
+- [A node that joined again needed its addresses twice over](bug-new-addresses-twice-over.md)
+- [A caught panic in an export's sink left its reads to be taken for completions](bug-new-caught-panic-in-an-export.md)
+- [`farline chaos` copied logs to a name that other users could foresee](bug-new-chaos-logs-in-tmp.md)
+- [A checkpoint that was saving during a forced restore removed the one that was restored](bug-new-checkpoint-outlasts-a-restore.md)
+- [A checkpoint removed the files of one that was still being saved, and both failed](bug-new-checkpoint-removes-one-being-saved.md)
+- [Two checkpoints with the same cut removed each other](bug-new-checkpoints-remove-each-other.md)
+- [A new node was never filled on links of 1 Gbit/s or less](bug-new-copy-makes-its-member-late.md)
+- [A node followed a data directory that had been put aside](bug-new-data-directory-put-aside.md)
+- [`farline down` on a copy of a directory killed the running original](bug-new-down-on-a-copy.md)
+- [New bug: a client that kept dropping tables starved a large update](bug-new-drops-starve-updates.md)
+- [A forced restore emptied the survivors, and then found that the checkpoint did not fit](bug-new-forced-restore-does-not-fit.md)
+- [A fork in a transaction's closure let both processes go on with the call](bug-new-fork-in-a-callback.md)
+- [Python crashed when two greenlets switched inside their transactions' closures](bug-new-greenlets-in-transactions.md)
+- [A terminal that closed ended all the nodes that were started from it](bug-new-hangup-ends-all-nodes.md)
+- [`farline load` went on after a long pause, if that fell while it read its file](bug-new-load-command-outlasts-a-pause.md)
+- [Moving a local cluster's directory ended all its nodes](bug-new-moved-directory.md)
+- [Two overlapping checkpoints left a marked one that lacked shards](bug-new-overlap-guts-a-checkpoint.md)
+- [`export` wrote an invalid Parquet file for a field of over 64 bytes](bug-new-parquet-statistics.md)
+- [A checkpoint ended every node if the path of its data directory was not UTF-8](bug-new-path-that-is-no-text.md)
+- [`load_scattered` could keep the earlier of two records with one id](bug-new-repeated-id-in-a-load.md)
+- [Restore looked only at the disks of the first nodes to enrol](bug-new-restore-sees-only-founders.md)
+- [A salvage from a node that trails let the next checkpoint replace the only good one](bug-new-salvage-forgets-tables.md)
+- [A worker on the shared route waited for ever when a link between two members was down](bug-new-shared-route-waits-for-ever.md)
+- [An export with a slow sink failed as too old, though its snapshot was alive](bug-new-slow-sink-fails-an-export.md)
+- [A `farline up` that was overtaken removed the next cluster at its path](bug-new-stale-up-removes-new-cluster.md)
+- [New bug: a load that had given up landed over a later update](bug-new-stopped-load-lands-later.md)
+- [A worker never complained of a dead link while tables kept changing](bug-new-table-changes-silence-complaints.md)
+- [A table that was created during a restore could fail it](bug-new-table-created-during-a-restore.md)
+- [A transaction could outlast its timeout many times over](bug-new-transaction-outlasts-its-timeout.md)
+- [Two replicas on one machine counted as two copies](bug-new-two-copies-on-one-machine.md)
+- [`farline up` ended a running cluster that it took for a copy](bug-new-up-takes-a-move-for-a-copy.md)
+
 ## Older words
 
 Earlier entries use words that the code and the documents have since replaced with the field's own.
