@@ -1,16 +1,34 @@
-# Bug 49: when a map of two machines loses both, the members that trail serve nothing
+# Bug 49: when a map of two machines lost both, the members that trail served nothing
 
-Found by the review of 25be620. **It is open, and no code has been tried.** This entry records the two designs that were weighed.
+Found by the review of 25be620.
 
-**How it shows.** One node of three is silent for 1 s, and the two others then crash. The first wakes with every update and serves nothing, until those are restarted or an operator salvages. Nothing is lost.
+**How it showed.** One node of three is silent for 1 s, and the two others then crash. The first wakes with every update and served nothing, until those were restarted or an operator salvaged.
+In a cluster of five, three machines that were well waited in the same way.
 
-**Cause.** A new map must seal a witness of the old one, or know that all of them have ended (C3). Two dead machines look the same as two that are cut off and still serve reads.
+**Cause.** A new map had to seal a witness of the old one, or know that all of them had ended (C3). Two dead machines look the same as two that are cut off and still serve reads.
 
-| Design | What it gives | What it costs |
-|---|---|---|
-| A map with no cuts may follow another without a seal. It carries the unsealed witnesses, and makes no cut until one is sealed, or all have ended or been given up. | Reads. Both maps serve the same state, so none is stale. | Updates still need the operator. `makes_cuts` and salvage change. |
-| Under a map with no cuts, the sequencer reads the configuration store before it vouches for a read or answers a command. Any map may then follow without a seal. | Reads and updates, with no clock. | With two machines left, every read waits for etcd. Without etcd there would be no read, export or checkpoint, just when a checkpoint matters most. |
+**What cannot be had together.** Let A and B be the last two. Suppose that they serve reads of the latest state with no word from anybody else, and that three others take updates once A and B have crashed.
+Now cut A and B off from everything, with one client. The three cannot tell that from a crash, so they acknowledge an update. A and B cannot tell it from an outage of etcd, so they serve a read that misses it.
+A lease would not help, since A and B would have to stop when it ends. A checkpoint is such a read too: one taken there would lack the update, and bear a later time than those that have it.
 
-Both need a rule against taking turns, since a member that is merely cut off reaches the store too. One would do: the side that cannot seal proposes and waits 1 s, and a witness that is alive overtakes the proposal in the store.
+**Fix.** Rule C9 (`node/reconfig/takeover.rs`). A map that made no cuts may be followed without a seal. The size of the cluster decides what is given up for that.
 
-**Tests.** They are in `checks/known`, and are expected to fail.
+- Where three other machines could take updates, the last two ask etcd before each answer. The clients' reads share one such question, and a checkpoint asks it too. The others then take over with reads and updates.
+- In a cluster of three or four machines, the rest could take no updates anyway. So the last two need no etcd, as before. The others take over with reads and checkpoints, and their map lists the old witnesses as unsealed.
+  It makes no cuts, even on new machines, until one of those is heard, or all have been restarted or given up. `farline status` says so.
+
+A member that is merely cut off reaches etcd too. So a takeover that would make no cuts waits 0.6 s after its proposal, and a witness that still serves overtakes it in the store.
+
+**Tests.** `protocol/tests/stories/cluster/takeovers.rs`. In the simulator, `the_others_take_over_from_a_map_of_two` reaches both kinds of takeover and the objection, and finds a stale read without either half of C9.
+Its outlook now requires service after such crashes in every run. `model/trailing/takeover.pml` checks the rule, and finds a stale read without each of five clauses.
+
+Two older tests said that no map may follow, and now say that none may make cuts: one in `stories/cluster/trailing.rs`, and the salvage after a map of two in `cli/tests/failover/survivors.rs`.
+
+**Cost.**
+
+- Where five machines or more are down to two, every read waits for the sequencer and for etcd, and up to 25 ms more behind another read of its client. Without etcd there is then no read and no checkpoint.
+- The witnesses of a map with no cuts read etcd five times a second. While a member is cut off from them and not from etcd, each side swaps the store's value about every 2 s.
+- If the last two lose etcd just as such a member takes over, they cannot object. Should that member then die, it is an unsealed witness in its turn.
+- The map has two more fields, so the protocol has a new version.
+
+**What was not taken.** Either half alone is simpler. But the first alone takes reads from a cluster of three that has lost one machine and etcd, and the second alone leaves three well machines with no updates.

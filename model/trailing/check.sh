@@ -35,6 +35,7 @@ copying  ok                 LEAVING COPIES=2
 copying  ok                 LEAVING NODES=5 COPIES=2 SLOTS=1 CUTS=1
 copying  ok                 LEAVING NODES=5 TWINS SLOTS=1
 spares   ok
+takeover ok
 
 # One amendment taken out, which leaves the first draft, or one reading of it.
 copying  bad_lost_update    LEAVING WITHOUT_BASE_KEPT               # A1
@@ -84,6 +85,11 @@ copying  bad_wrong_replica  WITHOUT_C6_SOURCE
 copying  bad_wrong_replica  WITHOUT_C6_NEWEST
 copying  bad_wrong_replica  WITHOUT_STAMP
 copying  bad_wrong_replica  WITHOUT_STAMP_BELOW
+takeover bad_stale_read     WITHOUT_C9_UNSEALED
+takeover bad_stale_read     WITHOUT_C9_CARRIED
+takeover bad_stale_read     WITHOUT_C9_ALL_ENDED
+takeover bad_stale_read     WITHOUT_C9_STORE
+takeover bad_stale_read     WITHOUT_C9_FRESH
 spares   bad_lost_update    WITHOUT_C8
 spares   bad_lost_update    WITHOUT_C8_STORE
 spares   bad_lost_update    WITHOUT_C8_FLOOR
@@ -121,6 +127,10 @@ copying  bad_witness  WITNESS=5 LEAVING      # a trailing replica gives up its b
 copying  bad_witness  WITNESS=6 RESTARTS=1   # a shard is repaired after a restart
 copying  bad_witness  WITNESS=7 LEAVING NODES=5 COPIES=2 SLOTS=1 CUTS=1  # one relies on a successor that has itself left
 spares   bad_witness  WITNESS=1              # a record is rescued from a former spare
+takeover bad_witness  WITNESS=1              # a cut is made while all the witnesses of an earlier map hold its key
+takeover bad_witness  WITNESS=2              # witnesses that have been passed over can still serve reads
+takeover bad_witness  WITNESS=3              # a map lists the witnesses of two earlier ones
+takeover bad_witness  WITNESS=4              # a cut is made after an unsealed witness has been heard
 TABLE
 }
 

@@ -78,13 +78,20 @@ impl World {
             let keepers = |shard| self.keepers(old, shard).map(bit).fold(0, |all, one| all | one);
             holders_of_shards.extend(map.shard_ids().map(|shard| vec![keepers(shard)]));
         }
-        if map.witnesses().iter().all(|&member| self.is_dead(map, member)) {
-            // Only another process at its address shows that a witness is not merely cut off.
-            let successor = |it: &MemberIndex| {
-                those(&|id| self.hosts[&id].member.address == map.members[it.index()].address)
-            };
-            holders_of_shards.insert(map.witnesses().iter().map(successor).collect());
-        }
+        // Updates wait while the witnesses of this map or an earlier one could be serving reads. Only another process
+        // at its address shows that a witness is not merely cut off.
+        let successor =
+            |it: &MemberIndex| those(&|id| self.hosts[&id].member.address == map.members[it.index()].address);
+        let earlier =
+            map.unsealed.iter().map(|nodes| nodes.iter().flat_map(|&it| map.index_of(it)).collect());
+        let own = (!map.makes_cuts() && !map.reads_ask_store()).then(|| map.witnesses().to_vec());
+        let to_stop: Vec<Vec<MemberIndex>> = earlier.chain(own).collect();
+        let can_stop_reads = |group: Group| {
+            to_stop.iter().all(|witnesses| {
+                witnesses.iter().any(|it| of_member[it.index()] & group != 0)
+                    || witnesses.iter().all(|it| successor(it) & group != 0)
+            })
+        };
         let neighbours: Vec<Group> =
             healthy.iter().map(|&near| those(&|far| self.are_linked(near, far))).collect();
         let is_intact = !of_member.contains(&0)
@@ -103,7 +110,7 @@ impl World {
             let machines: BTreeSet<_> = positions(group).map(|position| machine(healthy[position])).collect();
             let is_able = lacks_at_most_two(group)
                 || holders_of_shards.iter().flatten().all(|holders| holders & group != 0);
-            is_able.then_some(machines.len().min(COPIES))
+            is_able.then(|| machines.len().min(if can_stop_reads(group) { COPIES } else { COPIES - 1 }))
         };
         // For each number of machines, the nodes that are in an able group with so many.
         let mut able = [0; COPIES + 1];
@@ -118,7 +125,8 @@ impl World {
             && self.watch.hurt.is_empty()
             && !self.watch.links_failed
             && self.config_store.holds.proposed == map.epoch
-            && self.config_store.is_known();
+            && self.config_store.is_known()
+            && !map.reads_ask_store();
         if needs_no_new_map {
             most_machines = most_machines.max(machines_if_able(members));
         }

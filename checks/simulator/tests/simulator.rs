@@ -167,6 +167,38 @@ fn a_slow_configuration_store_breaks_no_promise() {
     });
 }
 
+/// A cluster of three or of five is down to two machines, which crash or are cut off as the others wake.
+fn map_of_two(seed: u64) -> Script {
+    let pause =
+        |node, lasts| format!(r#"Strike(Sicken(node: Node({node}), illness: Paused, lasts: "{lasts}")),"#);
+    let crash = |node| format!(r#"Strike(Crash(node: Node({node}), extent: Node, lasts: "15s")),"#);
+    let cut_off = |from| {
+        format!(
+            r#"Strike(CutOff(nodes: [Node(0), Node(1)], from: {from}, stops: Everything, lasts: "12s")),"#
+        )
+    };
+    let (nodes, pauses) = match seed % 2 {
+        0 => ("[0, 1, 2]", pause(2, "3s")),
+        _ => ("[0, 1, 2, 3, 4]", pause(4, "11s") + r#"Wait("8s"),"# + &pause(2, "3s") + &pause(3, "3s")),
+    };
+    let fate = [cut_off("All"), crash(0) + &crash(1), cut_off("AllButRegister")];
+    let text = include_str!("map-of-two.ron").replace("NODES", nodes).replace("PAUSES", &pauses);
+    let mut script: Script = text.replace("FATE", &fate[seed as usize % 3]).parse().unwrap();
+    script.seed = seed;
+    script
+}
+
+#[test]
+fn the_others_take_over_from_a_map_of_two() {
+    let summary = require_runs_pass(0..48, |seed| strictly(run(&map_of_two(seed), Detail::Quiet)));
+    let rare = [
+        r#"logged: taking over from witnesses that made no cuts, and cannot be sealed "their reads stop""#,
+        r#"logged: taking over from witnesses that made no cuts, and cannot be sealed "they may still serve""#,
+        "logged: objecting to a takeover, since this witness still serves",
+    ];
+    require_all_happened(&summary, rare);
+}
+
 #[test]
 fn faults_aimed_at_rare_races_break_no_promise() {
     let summary = require_range_passes(RACING_SEEDS, 160);
@@ -298,5 +330,7 @@ mod without {
         c6_replay_from_where_the_copy_began: C6 in seeds(TRAILING_SEEDS),
         c7_no_state_that_was_passed_over: C7 in seeds(TRAILING_SEEDS),
         c8_spares_have_whole_records: C8 in seeds(TRAILING_SEEDS),
+        c9_no_cuts_beside_unsealed_witnesses: C9 in |index| super::map_of_two(6 * index),
+        c9_reads_ask_the_store: C9 in |index| super::map_of_two(6 * index + 3),
     }
 }

@@ -23,7 +23,7 @@ pub struct Shortfall {
     pub shards: Vec<StrandedShard>,
     /// How many shards there are in all.
     pub shard_count: usize,
-    /// Whether every replica of shard 0 is missing. Then nothing can stop those members from serving old
+    /// Whether every replica of shard 0 is missing, in this map or an earlier one. Then nothing can stop those members from serving old
     /// records to the clients that reach them, if they are only cut off or paused. So a salvage needs
     /// [`Fate::Ended`].
     pub missing_may_serve: bool,
@@ -107,7 +107,8 @@ impl Survey {
             missing: map.indexes().filter(|&member| !is_left(member)).map(address).collect(),
             shards: stranded.collect(),
             shard_count: map.shards.len(),
-            missing_may_serve: !map.witnesses().iter().any(|&member| is_left(member)),
+            missing_may_serve: !map.witnesses().iter().any(|&member| is_left(member))
+                || !map.unsealed.is_empty(),
             only_trailing_are_left: !map.active().any(is_left),
         }
     }

@@ -88,7 +88,7 @@ fn print_shortfall(shortfall: &Shortfall) {
         println!(
             "No record would be lost, but the cluster cannot tell whether the missing nodes still serve."
         );
-        println!("It goes on by itself if they are restarted at their addresses.");
+        println!("It takes updates again by itself if they are restarted at their addresses.");
     } else if is_total {
         println!("Only nodes that trail are left, and they cannot tell which updates they have missed.");
         println!(

@@ -107,6 +107,8 @@ pub const PROBATION_AFTER_RELAPSE: Duration = Duration::from_secs(7);
 pub const TURN: Duration = Duration::from_millis(200);
 /// A monitor that would leave out more machines than it keeps lets those go first.
 pub const MINORITY_DELAY: Duration = Duration::from_millis(1000);
+/// The witnesses of a map with no cuts have so long to object to a takeover, besides the store's own time.
+pub const OBJECTION_TIME: Duration = Duration::from_millis(600);
 /// How often a node that has a reason to reads the configuration store, and one that is no member applies.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A drained node may have opened the map that lets it go, and stays until the news has left.
@@ -176,6 +178,9 @@ const RESUMING_MS: u128 = total_ms(&[CHANGE_ALLOWANCE, REPLAY_ALLOWANCE, VIEW_ST
 const _: () = assert!(
     NOTICING_MS + WAITING_MS + MINORITY_DELAY.as_millis() + RESUMING_MS <= PROMISED_FAILOVER.as_millis()
 );
+// A takeover waits for objections instead, and a witness has two looks at the store in that time.
+const _: () = assert!(OBJECTION_TIME.as_millis() <= MINORITY_DELAY.as_millis());
+const _: () = assert!(total_ms(&[POLL_INTERVAL, TICK, POLL_INTERVAL, TICK]) < OBJECTION_TIME.as_millis());
 // A larger side has had all its turns before a smaller one moves.
 const _: () = assert!(WAITING_MS < MINORITY_DELAY.as_millis());
 // A verdict outlasts the change of map that it leads to.

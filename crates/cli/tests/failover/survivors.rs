@@ -121,8 +121,16 @@ fn lose_the_last_two(cluster: &LocalCluster, sleeper: u32) -> Vec<Member> {
     map.active().map(|member| map.members[member.index()].clone()).collect()
 }
 
+fn wait_for_takeover(cluster: &LocalCluster) {
+    wait_until("the others have taken over", || {
+        let map = map(cluster.name());
+        !map.unsealed.is_empty() && map.active().count() >= 3
+    });
+}
+
 #[track_caller]
 fn salvage_everything(cluster: &LocalCluster, gone: &[Member]) {
+    wait_for_takeover(cluster);
     wait_until_missed(cluster, gone.len());
     let preview = succeed(farline(cluster).arg("salvage"));
     assert!(preview.contains("No record would be lost") && preview.contains("--confirm-ended"), "{preview}");
@@ -168,8 +176,9 @@ fn when_the_last_two_members_die_and_are_restarted_the_cluster_goes_on_by_itself
 fn when_the_last_two_members_die_for_good_a_salvage_loses_nothing() {
     outlive_a_map_of_two(|cluster, gone| {
         (0..2).for_each(|_| _ = cluster.add_node().unwrap());
+        wait_for_takeover(cluster);
         // That would go back to the checkpoint, and empty the one node that has more.
-        fail(farline(cluster).arg("restore"), "farline salvage");
+        fail(farline(cluster).arg("restore"), "only a forced restore");
         salvage_everything(cluster, gone);
     });
 }

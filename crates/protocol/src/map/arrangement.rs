@@ -160,6 +160,11 @@ pub struct Map {
     pub shards: Vec<Placement>,
     /// The records that an operator has given up, in rising order. The metadata names those of them that were saved.
     pub losses: Vec<Loss>,
+    /// C9: for each earlier map under which reads may still be served, its witnesses. They stay members.
+    pub unsealed: Vec<Vec<NodeId>>,
+    /// The most machines that the cluster has had, less those that were drained since. A member that was lost has
+    /// left the map, but its machine may come back at any time.
+    pub most_machines: usize,
 }
 
 impl Map {
@@ -191,9 +196,17 @@ impl Map {
         &self.placement(ShardId(0)).holders
     }
 
-    /// Whether there are three witnesses. With fewer, a cut could be lost, so none is made.
+    /// Whether the state may change. With fewer than three witnesses a cut could be lost, and unsealed ones would go
+    /// on serving the state before it.
     pub fn makes_cuts(&self) -> bool {
-        self.witnesses().len() == COPIES
+        self.witnesses().len() == COPIES && self.unsealed.is_empty()
+    }
+
+    /// C9: whether a read of the latest state counts only if the configuration store still has this map. That is so
+    /// where all its witnesses may crash, and leave enough other machines to take updates.
+    pub fn reads_ask_store(&self) -> bool {
+        let witnesses = self.witnesses().len();
+        witnesses < COPIES && self.most_machines >= witnesses + COPIES
     }
 
     /// A serving replica that has the older versions which a read of the state after `cut` may need.
@@ -241,15 +254,16 @@ impl Map {
 
     /// Whether every shard has three machines to hold an update. A spare needs no room for the shard (C8).
     pub fn takes_updates(&self) -> bool {
-        self.shards.iter().all(|placement| placement.holders.len() == COPIES)
+        self.makes_cuts() && self.shards.iter().all(|placement| placement.holders.len() == COPIES)
     }
 
     /// Whether every shard also has three machines that have or are getting its records.
     pub fn has_placed_every_replica(&self) -> bool {
-        self.shards.iter().all(|placement| {
-            let kept = placement.replicas().filter(|&member| self.cause(member) != Some(Cause::Lost));
-            placement.holders.len() == COPIES && self.machines_of(kept) >= COPIES
-        })
+        self.takes_updates()
+            && self.shards.iter().all(|placement| {
+                let kept = placement.replicas().filter(|&member| self.cause(member) != Some(Cause::Lost));
+                self.machines_of(kept) >= COPIES
+            })
     }
 
     /// How many machines these members are on.

@@ -1,6 +1,6 @@
 //! Draws maps: three copies of each shard on three machines, spread evenly, and moved as little as may be.
 
-use super::arrangement::{COPIES, Cause, Follower, Map, Member, Placement, Standing, Trailing};
+use super::arrangement::{COPIES, Cause, Follower, Map, Member, Placement, Standing, Trailing, machines};
 use super::survey::{Base, Survey};
 use crate::model::ids::{CutNumber, Epoch, MemberIndex, NodeId, ShardId};
 use farline_verbs::rules::Rule;
@@ -27,6 +27,8 @@ pub struct Succession<'a> {
     pub shard_bytes: u64,
     /// No shard needs its log up to this cut.
     pub floor: CutNumber,
+    /// What it says of the witnesses of earlier maps.
+    pub unsealed: Vec<Vec<NodeId>>,
 }
 
 impl Succession<'_> {
@@ -40,8 +42,17 @@ impl Succession<'_> {
         let old = self.survey.map;
         let (members, standings): (Vec<_>, _) = self.members.iter().cloned().unzip();
         let (cluster, losses, began) = (old.cluster, old.losses.clone(), self.survey.last);
-        let mut map =
-            Map { cluster, epoch: self.epoch, began, members, standings, shards: Vec::new(), losses };
+        let mut map = Map {
+            cluster,
+            epoch: self.epoch,
+            began,
+            members,
+            standings,
+            shards: Vec::new(),
+            losses,
+            unsealed: self.unsealed.clone(),
+            most_machines: old.most_machines,
+        };
         let position = |old: &Member| {
             // R12: a process that has restarted is another member, even at the same address.
             let is_same =
@@ -72,6 +83,10 @@ impl Succession<'_> {
         }
         map.choose_primaries();
         self.let_the_replaced_go(&mut map);
+        let is_drained =
+            |it: &&Member| it.draining && map.members.iter().all(|new| new.machine != it.machine);
+        let drained = machines(old.members.iter().filter(is_drained));
+        map.most_machines = old.most_machines.saturating_sub(drained).max(machines(&map.members));
         map
     }
 
@@ -158,8 +173,17 @@ impl Map {
         // Enough shards that a lost node's share spreads evenly over the others.
         let shards = vec![Placement::default(); (16 * members.len()).next_power_of_two().clamp(64, 4096)];
         let standings = vec![Standing::default(); members.len()];
-        let mut map =
-            Map { cluster, epoch, began: CutNumber(0), members, standings, shards, losses: Vec::new() };
+        let mut map = Map {
+            cluster,
+            epoch,
+            began: CutNumber(0),
+            most_machines: machines(&members),
+            members,
+            standings,
+            shards,
+            losses: Vec::new(),
+            unsealed: Vec::new(),
+        };
         let mut loads = Loads::new(&map, 0);
         for shard in map.shard_ids() {
             loads.add_copies(&mut map, shard);
@@ -206,6 +230,7 @@ impl Map {
         self.standings[member.index()].trailing.is_some_and(|it| it.cause != Cause::Late && it.after <= floor)
             && self.shards_of(member).next().is_none()
             && !self.may_need_metadata_of(member)
+            && !self.unsealed.iter().flatten().any(|&node| node == self.members[member.index()].id)
     }
 
     /// With no cuts, all the active members may crash and lose nothing. A replica that trails then takes over, and needs

@@ -108,6 +108,20 @@ impl Default for Settings {
     }
 }
 
+/// C9: the sequencer's questions whether the configuration store still has its map, counted from one.
+#[derive(Debug, Default)]
+pub struct Vouchers {
+    pub asked: u64,
+    /// The last that was asked before a read began which found that it has.
+    pub given: u64,
+}
+
+impl Vouchers {
+    pub fn are_awaited(&self) -> bool {
+        self.given < self.asked
+    }
+}
+
 /// What the parts of a node all use.
 #[derive(Debug)]
 pub struct Shared {
@@ -125,6 +139,7 @@ pub struct Shared {
     pub clock: Clock,
     /// On the sequencer: how long each member takes over the cuts.
     pub cut_delays: Delays,
+    pub vouchers: Vouchers,
     pub totals: Totals,
     pub hottest: Busiest,
     pub most_contended: Busiest,

@@ -63,6 +63,7 @@ impl Node {
                 prefaulting: false,
                 clock: Default::default(),
                 cut_delays: Default::default(),
+                vouchers: Default::default(),
                 totals: Totals::default(),
                 hottest: Busiest::default(),
                 most_contended: Busiest::default(),

@@ -1,6 +1,6 @@
 //! The calls that a node answers. A client makes none for an ordinary read, or for a commit once it is seated.
 
-use crate::map::{Floors, Inventory, Losses, Map, Member, Opened, Position};
+use crate::map::{COPIES, Floors, Inventory, Losses, Map, Member, Opened, Position};
 use crate::model::activity::Activity;
 use crate::model::ids::{CutNumber, Epoch, Incarnation, JobId, NodeId, OrderId, ShardId, TableId, WriterId};
 use crate::model::job::{Job, Progress, RestoreCommand, ScanCommand, StateId};
@@ -18,7 +18,15 @@ use zerocopy::IntoBytes;
 
 pub(crate) const TOO_FEW_MACHINES: &str =
     "an update needs three machines with room for it, and the cluster has fewer";
+const UNSEALED_WITNESSES: &str =
+    "updates wait for nodes that may still serve reads under an earlier map; see `farline salvage`";
 pub(crate) const BOOTSTRAPPED_ANEW: &str = "the cluster has been founded anew since this client connected";
+
+/// Why a map takes no updates.
+pub(crate) fn why_no_updates(map: &Map) -> String {
+    let has_machines = map.witnesses().len() == COPIES;
+    if has_machines && !map.makes_cuts() { UNSEALED_WITNESSES } else { TOO_FEW_MACHINES }.into()
+}
 
 /// What a node can be asked.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

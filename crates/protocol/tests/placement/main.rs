@@ -66,6 +66,7 @@ fn follow(old: &Map, roll: Roll, has_finished: impl Fn(MemberIndex, ShardId) -> 
         (member, Standing { trailing, has_relapsed: false })
     };
     let succession = Succession {
+        unsealed: Vec::new(),
         epoch: old.epoch.next(),
         survey,
         previous_epoch: old.epoch,

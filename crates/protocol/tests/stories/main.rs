@@ -52,6 +52,8 @@ fn map(epoch: u32, members: &[u16], serving: usize) -> Arc<Map> {
         standings: vec![Standing::default(); members.len()],
         shards: vec![shard],
         losses: Vec::new(),
+        unsealed: Vec::new(),
+        most_machines: members.len(),
     })
 }
 

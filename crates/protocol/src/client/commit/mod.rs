@@ -28,7 +28,7 @@ use crate::model::session_outcome::SessionOutcome;
 use crate::model::update::{BatchRoom, Step, is_a_race, load_bytes};
 use crate::timing::{CLIENT_RETRY_INTERVAL, HEARTBEAT_INTERVAL, PATIENCE, VIEW_STALE_AFTER};
 use crate::wire::inbox::Session;
-use crate::wire::message::{self, ClientMetadata, Command, Request, Response, TOO_FEW_MACHINES};
+use crate::wire::message::{self, ClientMetadata, Command, Request, Response, why_no_updates};
 use crate::wire::tags::{self, Label};
 use acknowledgement::Acknowledgements;
 use batch::{Batch, Stage};
@@ -259,7 +259,7 @@ impl Writer {
         }
         if !view.takes_updates {
             if !self.is_idle() {
-                shared.trouble = TOO_FEW_MACHINES.into();
+                shared.trouble = why_no_updates(view.map());
                 shared.is_view_stale = true;
             }
             return;

@@ -13,6 +13,7 @@ use super::operation::{Done, Failure, Token};
 use crate::Time;
 use crate::client::rpcs;
 use crate::model::ids::CutNumber;
+use crate::model::metadata::Pin;
 use crate::model::table::Place;
 use crate::timing::{CLIENT_RETRY_INTERVAL, VIEW_STALE_AFTER};
 use crate::wire::message::{self, Command, Request, Response};
@@ -32,12 +33,24 @@ use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-/// A long read that waits for the sequencer to pin a snapshot for it.
+/// Reads that wait for the sequencer to pin a snapshot for them.
 #[derive(Debug)]
 struct Pinning {
-    read: Read,
+    reads: Vec<Read>,
+    /// Whether they are here only because of the map (C9). Otherwise it is one long read.
+    is_shared: bool,
     rpc: Option<u32>,
     next_try: Time,
+}
+
+impl Pinning {
+    fn of(read: Read) -> Pinning {
+        Pinning { reads: vec![read], is_shared: false, rpc: None, next_try: Time::ZERO }
+    }
+
+    fn pin(&self) -> Pin {
+        if self.is_shared { Pin::ALL } else { self.reads[0].pin() }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -81,7 +94,7 @@ impl Reader {
             && places.len() > SHORT_READ_RECORDS
             && places.iter().map(|place| place.slot_words()).sum::<usize>() > LONG_READ_WORDS
         {
-            self.pinning.push(Pinning { read, rpc: None, next_try: Time::ZERO });
+            self.pinning.push(Pinning::of(read));
         } else {
             self.waiting.push_back(read);
         }
@@ -118,7 +131,8 @@ impl Reader {
             failure(read).map(|failure| shared.done.push_back(Done::Read(read.token, Err(failure)))).is_none()
         };
         self.waiting.retain(&mut survives);
-        self.pinning.retain(|pinning| survives(&pinning.read));
+        self.pinning.iter_mut().for_each(|pinning| pinning.reads.retain(&mut survives));
+        self.pinning.retain(|pinning| !pinning.reads.is_empty());
         self.rounds.iter_mut().for_each(|round| round.reads.retain(|(read, _)| survives(read)));
     }
 
@@ -127,6 +141,7 @@ impl Reader {
         while let Some(mut round) = self.rounds.pop() {
             self.queue_again(&mut round);
         }
+        self.waiting.extend(self.pinning.extract_if(.., |it| it.is_shared).flat_map(|it| it.reads));
         self.pinning.iter_mut().for_each(|pinning| pinning.rpc = None);
         // The node at fault may have been dropped, so this pause ends, and the next is short again.
         self.paused_until = Time::ZERO;
@@ -153,7 +168,8 @@ impl Reader {
         {
             self.pinning[index].rpc = None;
             if let Some(Response::Pinned(snapshot)) = rpcs::parse(shared, result) {
-                self.waiting.push_back(Read { at: Some(snapshot), ..self.pinning.remove(index).read });
+                let reads = self.pinning.remove(index).reads.into_iter();
+                self.waiting.extend(reads.map(|read| Read { at: Some(snapshot), ..read }));
             }
         }
     }
@@ -174,10 +190,13 @@ impl Reader {
                 }
             }
         }
+        if view.map().reads_ask_store() {
+            self.share_a_pin();
+        }
         for pinning in self.pinning.iter_mut().filter(|pinning| pinning.rpc.is_none()) {
             if shared.is_due(pinning.next_try) {
                 let serial = *pinning.rpc.insert(shared.serials.take(purpose::PIN));
-                let request = message::encode(&Request::Command(Command::Pin(pinning.read.pin())));
+                let request = message::encode(&Request::Command(Command::Pin(pinning.pin())));
                 outbox.rpc(view.sequencer(), tags::tag(purpose::PIN, serial, 0), &request);
                 pinning.next_try = shared.now + CLIENT_RETRY_INTERVAL;
             }
@@ -194,6 +213,23 @@ impl Reader {
             match round.advance(shared, view, outbox) {
                 Progress::UnderWay => self.rounds.push(round),
                 end => self.finish(shared, round, end),
+            }
+        }
+    }
+
+    /// C9: has the sequencer find the state for all waiting reads of the latest, since it asks the configuration store.
+    /// They cannot join a request that is under way, whose state may be from before they began.
+    fn share_a_pin(&mut self) {
+        if self.waiting.iter().all(|read| read.at.is_some()) {
+            return;
+        }
+        let (latest, fixed): (VecDeque<_>, _) = self.waiting.drain(..).partition(|read| read.at.is_none());
+        self.waiting = fixed;
+        match self.pinning.iter_mut().rfind(|pinning| pinning.is_shared) {
+            Some(unsent @ Pinning { rpc: None, .. }) => unsent.reads.extend(latest),
+            last => {
+                let next_try = last.map_or(Time::ZERO, |last| last.next_try);
+                self.pinning.push(Pinning { reads: latest.into(), is_shared: true, rpc: None, next_try });
             }
         }
     }
@@ -268,7 +304,7 @@ impl Reader {
                     if read.chosen {
                         shared.done.push_back(Done::Read(read.token, Err(Failure::SnapshotTooOld)));
                     } else if read.at.is_some() || read.places.len() > SHORT_READ_RECORDS {
-                        self.pinning.push(Pinning { read, rpc: None, next_try: Time::ZERO });
+                        self.pinning.push(Pinning::of(read));
                     } else {
                         // Trying again at once would take time from the very cut that it waits for.
                         let pause = (shared.now - round.started).min(PAUSE_AFTER_FAULT_MAX);

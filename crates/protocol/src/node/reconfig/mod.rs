@@ -3,8 +3,8 @@
 //! The witnesses watch the cluster, and so does any member that no witness has probed for a while. Such a
 //! *monitor* asks `selection` who should be active. If that takes a new map it waits for its turn, proposes the
 //! next epoch in the configuration `store`, and takes the `proposal` through its steps, which in a salvage include a
-//! `rescue`. `bootstrap` draws the first map.
-//! The store is used only for changes, so a healthy cluster serves without it.
+//! `rescue`. `bootstrap` draws the first map, and `takeover` is about following one whose witnesses are all gone.
+//! A healthy cluster uses the store only for changes, and so serves without it.
 
 mod bootstrap;
 mod proposal;
@@ -12,6 +12,7 @@ mod rescue;
 mod selection;
 mod stall;
 mod store;
+mod takeover;
 
 use crate::Time;
 use crate::map::{COPIES, Configuration, Map, Member, Opened};
@@ -20,7 +21,7 @@ use crate::model::ids::{Epoch, MemberIndex, NodeId};
 use crate::node::context::{Effect, Shared, purpose};
 use crate::node::detector::{FailureDetector, Verdict};
 use crate::node::replica::Replica;
-use crate::timing::{FAREWELL, MINORITY_DELAY, POLL_INTERVAL, SILENCE_LIMIT, TICK, TURN};
+use crate::timing::{FAREWELL, MINORITY_DELAY, OBJECTION_TIME, POLL_INTERVAL, SILENCE_LIMIT, TICK, TURN};
 use crate::wire::message::{self, Probe, Rejection, Request, Response, Status};
 use crate::wire::tags::{self, Label};
 use bootstrap::Bootstrap;
@@ -244,6 +245,7 @@ impl Reconfiguration {
             let intent = self.intent.take();
             if is_reached {
                 self.learn(shared, replica, outbox, intent)?;
+                self.store.vouch_for(shared, replica.map());
             }
             if !is_reached {
                 self.stall.note_store_trouble("the configuration store cannot be used");
@@ -268,6 +270,8 @@ impl Reconfiguration {
         if std::mem::take(&mut self.has_news) {
             self.pursue_proposal(shared, replica, outbox);
         }
+        // This comes last, so that however many reads wait for it, a swap gets its turn.
+        self.store.read_if_needed(shared);
         Ok(())
     }
 
@@ -313,7 +317,9 @@ impl Reconfiguration {
             && (proposed, coordinator) == (epoch, shared.me.id)
             && is_current
         {
-            self.proposal = Some(Proposal::new(epoch, opened, given_up));
+            // A witness may have to finish one read, make another, and then swap.
+            let unopposed_at = shared.now + OBJECTION_TIME + 3 * self.store.response_time;
+            self.proposal = Some(Proposal::new(epoch, opened, given_up, unopposed_at));
         }
         Ok(())
     }
@@ -389,6 +395,11 @@ impl Reconfiguration {
             let obstacle = choice.as_ref().err().filter(|_| view.missing().next().is_some());
             set_obstacle(&mut self.obstacle, obstacle.cloned());
         }
+        let is_witness = map.index_of(shared.me.id).is_some_and(|me| map.witnesses().contains(&me));
+        let may_be_taken_over = is_witness && !map.makes_cuts();
+        if may_be_taken_over && choice.is_ok() && self.proposal.is_none() {
+            takeover::object(shared, &view, &mut self.store);
+        }
         self.wanting_since = reason.map(|_| self.wanting_since.unwrap_or(now));
         if let (Ok(chosen), Some(reason), Some(since)) = (&choice, reason, self.wanting_since)
             && turn(&view, chosen, shared.me.id, replica).is_some_and(|turn| now >= since + turn)
@@ -399,7 +410,7 @@ impl Reconfiguration {
                 map.active().filter(|it| !chosen[it.index()]).map(|it| map.members[it.index()].address);
             self.propose(shared, replica, reason, left_out.collect(), Vec::new());
         }
-        if is_behind || choice.is_err() || reason.is_some() || self.proposal.is_some() {
+        if is_behind || may_be_taken_over || choice.is_err() || reason.is_some() || self.proposal.is_some() {
             self.store.poll(shared, POLL_INTERVAL);
         }
     }
@@ -493,7 +504,8 @@ impl Reconfiguration {
         let Some(detector) = self.detector.as_ref().filter(|detector| detector.map.epoch == epoch) else {
             return refuse("the map is changing");
         };
-        if self.obstacle.is_none() && !self.proposal.as_ref().is_some_and(Proposal::is_salvage) {
+        let is_waiting = self.obstacle.is_some() || !detector.map.unsealed.is_empty();
+        if !is_waiting && !self.proposal.as_ref().is_some_and(Proposal::is_salvage) {
             return refuse("it can reach a complete replica of every shard");
         }
         let view = View::new(shared.clock.now, detector, replica.floor);
@@ -554,7 +566,8 @@ fn turn(view: &View, chosen: &[bool], me: NodeId, replica: &Replica) -> Option<D
     // The members that it cannot hear may be hearing each other, and could go on with more machines.
     let is_left_out = |member: &MemberIndex| !chosen[member.index()];
     let (ours, theirs) = (view.machines(chosen), map.machines_of(map.active().filter(is_left_out)));
-    let is_minority = theirs > ours || (theirs == ours && ours < COPIES);
+    let is_minority =
+        (theirs > ours || (theirs == ours && ours < COPIES)) && !view.must_await_objection(chosen);
     Some(TURN * turns as u32 + if is_minority { MINORITY_DELAY } else { Duration::ZERO })
 }
 

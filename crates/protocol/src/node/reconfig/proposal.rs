@@ -66,11 +66,14 @@ pub struct Proposal {
     /// The old epoch's last cut, if it made any, and the metadata after it. Once found, they stay.
     ending: Option<(Option<Cut>, Metadata)>,
     rescue: Option<Rescue>,
+    /// By then, any witness that is running has seen this proposal in the configuration store, and could object.
+    unopposed_at: Time,
 }
 
 impl Proposal {
-    pub fn new(epoch: Epoch, base: Arc<Opened>, given_up: Vec<NodeId>) -> Proposal {
-        Proposal { epoch, base, given_up, participants: BTreeMap::new(), ending: None, rescue: None }
+    pub fn new(epoch: Epoch, base: Arc<Opened>, given_up: Vec<NodeId>, unopposed_at: Time) -> Proposal {
+        let participants = BTreeMap::new();
+        Proposal { epoch, base, given_up, participants, ending: None, rescue: None, unopposed_at }
     }
 
     pub fn is_salvage(&self) -> bool {
@@ -123,6 +126,9 @@ impl Proposal {
             Ok(chosen) => chosen,
             Err(obstacle) => return Stage::Blocked(obstacle),
         };
+        if view.must_await_objection(&chosen) && !shared.is_due(self.unopposed_at) {
+            return Stage::Waiting;
+        }
         let nodes = || 0..chosen.len();
         let is_unsealed = |&node: &usize| reports[node].is_none();
         // Sealing an active member stops the cuts, so the others come first: one of them may be slow to respond.
@@ -260,7 +266,13 @@ impl Proposal {
             late: view.late(chosen),
             shard_bytes: metadata.shard_bytes(),
             floor: view.floor,
+            unsealed: view.unsealed_after(chosen),
         };
+        if view.is_takeover(chosen) {
+            let reason =
+                if succession.unsealed.is_empty() { "their reads stop" } else { "they may still serve" };
+            tracing::warn!(reason, "taking over from witnesses that made no cuts, and cannot be sealed");
+        }
         succession.members = view.members(chosen, |cause| succession.trailing(cause));
         let map = succession.draw();
         let ending = Ending { stand_ins, ..Ending::new(self.base.map.epoch, last, &map) };

@@ -65,7 +65,7 @@ impl<'a> View<'a> {
     }
 
     /// Whether a node will never be heard of again.
-    fn has_ended(&self, node: usize) -> bool {
+    pub fn has_ended(&self, node: usize) -> bool {
         let observed = &self.detector.nodes[node];
         observed.verdict == Verdict::Ended || self.given_up.contains(&observed.member.id)
     }
@@ -133,13 +133,13 @@ impl<'a> View<'a> {
         )
     }
 
-    /// C2 and C3: sealing a witness stops the old epoch's reads, and finds its last cut. If it made no cuts, then it is
-    /// enough that all its witnesses have ended.
+    /// C2 and C3: sealing a witness stops the old epoch's reads, and finds its last cut. If it made no cuts, there is
+    /// none to find, and C9 sees to the reads. A witness that responds is sealed all the same.
     fn can_end_epoch(&self, chosen: &[bool]) -> bool {
         let witnesses = || self.map().witnesses().iter().map(|witness| witness.index());
         witnesses().any(|witness| chosen[witness])
-            || (witnesses().all(|witness| self.has_ended(witness))
-                && !(self.map().makes_cuts() && self.given_up.is_empty()))
+            || (!self.map().makes_cuts() && witnesses().all(|it| self.fitness(it) == Fitness::Absent))
+            || (!self.given_up.is_empty() && witnesses().all(|witness| self.has_ended(witness)))
     }
 
     /// C4: whether a map of the `chosen` nodes can open with every record.
@@ -356,7 +356,7 @@ impl<'a> View<'a> {
                 && map.indexes().any(|member| is_to_go(member) && map.shards_of(member).next().is_some())
         };
         let described = |node: usize| &self.detector.nodes[node].member;
-        let reasons: [(&dyn Fn() -> bool, _); 11] = [
+        let reasons: [(&dyn Fn() -> bool, _); 12] = [
             (&|| any_member(&|node| self.is_active(node) && !chosen[node]), "members are late or gone"),
             (&|| self.is_half_changed(), "the last change was left half done"),
             (&|| any_member(&|node| trails(node) && chosen[node]), "a member is coming back"),
@@ -370,6 +370,7 @@ impl<'a> View<'a> {
                 },
                 "a member that trails is to be replaced",
             ),
+            (&|| self.still_unsealed() != map.unsealed, "the witnesses of an earlier map have stopped"),
             (&|| map.can_relieve(&self.late(chosen), shard_bytes), "a shard has only late replicas"),
             (&|| map.is_rebuilding() && map.active().all(has_caught_up), "replicas have caught up"),
             (

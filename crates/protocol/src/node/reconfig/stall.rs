@@ -4,6 +4,7 @@
 
 use super::selection::View;
 use crate::Time;
+use crate::map::COPIES;
 use crate::model::ids::NodeId;
 use crate::node::detector::Verdict;
 use crate::timing::{PROBATION, SILENCE_LIMIT};
@@ -35,6 +36,14 @@ impl Stall {
             "a change of map has begun, and not ended".into()
         } else if is_sequencer && view.statuses.iter().flatten().any(|status| status.log_percent >= 100) {
             "a member's log is full".into()
+        } else if map.witnesses().len() == COPIES && !map.makes_cuts() {
+            let unsealed =
+                map.members.iter().filter(|it| map.unsealed.iter().flatten().any(|&id| id == it.id));
+            format!(
+                "the nodes {:?} may still serve reads under an earlier map: bring one back, start new ones at their \
+                 addresses, or see `farline salvage`",
+                Vec::from_iter(unsealed.map(|member| member.address))
+            )
         } else {
             return None;
         };

@@ -3,9 +3,10 @@
 //! The pause between two reads counts from the response. So however slow the store is, reads leave room for a swap.
 
 use crate::Time;
-use crate::map::Configuration;
+use crate::map::{Configuration, Map};
 use crate::node::context::{Effect, Shared};
 use crate::timing::{POLL_INTERVAL, TURN};
+use std::sync::Arc;
 use std::time::Duration;
 
 #[derive(Debug, Default)]
@@ -23,6 +24,8 @@ pub struct ConfigStore {
     pub is_swapping: bool,
     pub next_poll: Time,
     next_swap: Time,
+    /// If the last request was a read: how often the sequencer had asked for one by then.
+    read_for: Option<u64>,
 }
 
 impl ConfigStore {
@@ -50,9 +53,32 @@ impl ConfigStore {
     /// Reads it, unless that was done less than the last `interval` ago.
     pub fn poll(&mut self, shared: &mut Shared, interval: Duration) {
         if self.asked_at.is_none() && shared.now >= self.next_poll {
-            self.asked_at = Some(shared.now);
-            self.next_poll = shared.now + interval;
-            shared.effects.push_back(Effect::ReadConfiguration);
+            self.read(shared, interval);
+        }
+    }
+
+    /// C9: reads it as soon as may be, if the sequencer waits for that. After a failure it pauses as a swap does.
+    pub fn read_if_needed(&mut self, shared: &mut Shared) {
+        if shared.vouchers.are_awaited() && self.asked_at.is_none() && shared.is_due(self.next_swap) {
+            self.read(shared, POLL_INTERVAL);
+        }
+    }
+
+    fn read(&mut self, shared: &mut Shared, interval: Duration) {
+        self.asked_at = Some(shared.now);
+        self.read_for = Some(shared.vouchers.asked);
+        self.next_poll = shared.now + interval;
+        shared.effects.push_back(Effect::ReadConfiguration);
+    }
+
+    /// Tells the sequencer if the read that has just been answered found this node's `map` to be the last.
+    pub fn vouch_for(&mut self, shared: &mut Shared, map: Option<&Arc<Map>>) {
+        let name = |map: &Arc<Map>| (map.cluster, map.epoch);
+        match self.read_for.take() {
+            Some(asked) if self.known.map().map(name) == map.map(name) => shared.vouchers.given = asked,
+            // It may have lost the map, and then it is no use to ask again at once.
+            Some(_) if shared.vouchers.are_awaited() => self.next_swap = shared.now + TURN,
+            _ => {}
         }
     }
 
@@ -68,6 +94,7 @@ impl ConfigStore {
             "one request to the store is under way at a time"
         );
         self.is_swapping = true;
+        self.read_for = None;
         // Its response is as good as a read's.
         self.next_poll = self.next_poll.max(shared.now + POLL_INTERVAL);
         shared.effects.push_back(Effect::SwapConfiguration(Box::new(configuration)));

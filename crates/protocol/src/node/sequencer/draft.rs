@@ -12,7 +12,7 @@ use crate::timing::{IDLE_CUT_INTERVAL, PATIENCE, READY_AGE_MAX};
 use crate::wire::heartbeat::Heartbeat;
 use crate::wire::inbox::{Posted, Session};
 use crate::wire::layout::control;
-use crate::wire::message::{BOOTSTRAPPED_ANEW, Command, Fence, Response, TOO_FEW_MACHINES};
+use crate::wire::message::{BOOTSTRAPPED_ANEW, Command, Fence, Response, why_no_updates};
 use farline_verbs::rules::Rule;
 use std::sync::Arc;
 
@@ -193,14 +193,14 @@ impl Sequencer {
             Command::Describe => {}
             // Joining tells a writer the outcome of its last updates, which acknowledges them.
             Command::Create(_) | Command::Join { .. } if !role.takes_updates => {
-                return Err(Response::NotNow(TOO_FEW_MACHINES.into()).into());
+                return Err(Response::NotNow(why_no_updates(&role.map)).into());
             }
             // It would drop the old tables, and then stop when the new ones have filled a spare's log.
             Command::Restore(_) if !role.map.has_placed_every_replica() => {
-                return Err(Response::NotNow(TOO_FEW_MACHINES.into()).into());
+                return Err(Response::NotNow(why_no_updates(&role.map)).into());
             }
             Command::Drop(_) | Command::Restored(..) if !role.map.makes_cuts() => {
-                return Err(Response::NotNow(TOO_FEW_MACHINES.into()).into());
+                return Err(Response::NotNow(why_no_updates(&role.map)).into());
             }
             Command::Join { cluster, .. } if cluster != role.map.cluster => {
                 return Err(Response::NotNow(BOOTSTRAPPED_ANEW.into()).into());

@@ -215,7 +215,12 @@ impl Sequencer {
     /// Why updates wait, if a cut has been open for longer than any should.
     pub fn stall(&self, now: Time) -> Option<String> {
         let open = self.open.as_ref().filter(|open| now > open.made + SILENCE_LIMIT)?;
-        Some(format!("cut {} has not been applied by every active member", open.cut.number))
+        Some(if open.phase == Phase::Store && open.undone == 0 {
+            "fewer than three machines are left, and the configuration store does not confirm their map"
+                .into()
+        } else {
+            format!("cut {} has not been applied by every active member", open.cut.number)
+        })
     }
 
     /// Says whether some member's log is full. Dropping any of it could lose updates, so they wait instead.
@@ -278,7 +283,11 @@ impl Sequencer {
                 open.store(shared, role, applier);
             }
             // C2: nobody applies a cut until it can no longer be lost.
-            if open.phase == Phase::Store && (open.undone == 0 || !Rule::C2.holds()) {
+            let is_stored = open.undone == 0 || !Rule::C2.holds();
+            if open.phase == Phase::Store
+                && is_stored
+                && !(role.map.reads_ask_store() && shared.vouchers.are_awaited())
+            {
                 open.commit(shared, role, applier);
             }
             let purpose = open.purpose();
@@ -453,12 +462,15 @@ impl OpenCut {
         }
     }
 
-    /// Has the witnesses store the cut.
+    /// Has the witnesses store the cut. One that only repeats the last may need the configuration store's word instead (C9).
     fn store(&mut self, shared: &mut Shared, role: &Role, applier: &mut Applier) {
         self.phase = Phase::Store;
         if role.map.makes_cuts() {
             self.send(shared, role, Request::Store, role.map.witnesses().iter().copied());
             assert!(applier.store(role, self.cut.clone()), "the sequencer's own cut follows from its last");
+        } else if role.map.reads_ask_store() && Rule::C9.holds() {
+            shared.vouchers.asked += 1;
+            shared.wake = shared.now;
         }
     }
 

@@ -117,6 +117,8 @@ mod tests {
             standings: vec![],
             shards: vec![Placement::default()],
             losses: vec![],
+            unsealed: Vec::new(),
+            most_machines: 0,
         }
     }
 

@@ -23,7 +23,7 @@ fn if_both_its_partners_crash_a_member_that_trails_serves_with_the_spares_log() 
 }
 
 #[test]
-fn a_map_of_two_machines_that_both_crash_is_followed_once_both_have_restarted() {
+fn a_map_of_two_machines_that_both_crash_is_followed_by_updates_once_both_have_restarted() {
     let mut rig = Rig::new(3);
     let table = rig.create(4);
     rig.add(table);
@@ -35,9 +35,10 @@ fn a_map_of_two_machines_that_both_crash_is_followed_once_both_have_restarted() 
     rig.thaw(3);
 
     // A node that does not respond may only be cut off, and still be serving reads.
-    rig.start(1);
+    [1, 4].into_iter().for_each(|node| rig.start(node));
     rig.run(6000);
-    assert!(rig.maps.len() == 2 && rig.activity(3).obstacle.is_some());
+    assert!(rig.maps[1..].iter().all(|(_, map)| !map.makes_cuts()) && rig.activity(3).stall.is_some());
+    rig.crash(4);
     rig.start(2);
     rig.assert_reads(table, 1);
     rig.add(table);

@@ -1,0 +1,134 @@
+//! C9: a map with no cuts loses all its witnesses, or seems to.
+
+use super::scans::SCAN;
+use super::*;
+use farline_protocol::Time;
+use farline_protocol::client::{Done, Token};
+
+/// Nodes 1 and 2 go on alone, with one update made, while all the others are paused.
+fn down_to_two(nodes: u16) -> (Rig, Shape) {
+    let mut rig = Rig::new(nodes);
+    let table = rig.create(4);
+    rig.add(table);
+    rig.run(2000);
+    (3..=nodes).for_each(|node| rig.freeze(node));
+    rig.run_until(FAILOVER_MS, |rig| !rig.map().makes_cuts());
+    rig.assert_reads(table, 1);
+    (rig, table)
+}
+
+/// The others wake, but reach only each other and the configuration store. The client stays with nodes 1 and 2.
+fn wake_apart(rig: &mut Rig) {
+    rig.hold(|message| (message.from <= 2) != (message.to <= 2));
+    Vec::from_iter(rig.hosts.keys().copied()).into_iter().for_each(|node| rig.thaw(node));
+}
+
+#[test]
+fn the_last_of_three_serves_reads_and_scans_when_a_map_of_two_loses_both() {
+    let (mut rig, table) = down_to_two(3);
+    [1, 2].into_iter().for_each(|node| rig.crash(node));
+    rig.thaw(3);
+    rig.assert_reads(table, 1);
+    rig.command(SCAN);
+    assert_eq!(rig.host(3).scans.len(), 1);
+}
+
+#[test]
+fn three_of_five_take_updates_when_a_map_of_two_loses_both() {
+    let (mut rig, table) = down_to_two(5);
+    [1, 2].into_iter().for_each(|node| rig.crash(node));
+    (3..=5).for_each(|node| rig.thaw(node));
+    rig.add(table);
+    rig.assert_reads(table, 2);
+}
+
+#[test]
+fn two_machines_of_three_or_four_serve_reads_and_scans_without_the_store() {
+    for nodes in [3, 4] {
+        let (mut rig, table) = down_to_two(nodes);
+        rig.cut_off_from_store = vec![1, 2];
+        rig.run(3000);
+        rig.assert_reads(table, 1);
+        rig.command(SCAN);
+    }
+}
+
+#[test]
+fn two_machines_of_five_that_are_cut_off_serve_nothing_once_the_others_may_take_updates() {
+    let (mut rig, table) = down_to_two(5);
+    rig.cut_off_from_store = vec![1, 2];
+    wake_apart(&mut rig);
+    rig.run_until(FAILOVER_MS, |rig| rig.map().takes_updates());
+    rig.client.read(Token { serial: 0, tag: 0 }, Time::MAX, &[table.place(0)], None);
+    rig.run(2000);
+    rig.cut_off_from_store.clear();
+    rig.run(2000);
+    assert!(!rig.client.has_done());
+    rig.release();
+    rig.run_until(FAILOVER_MS, |rig| matches!(rig.client.next_done(), Some(Done::Read(_, Ok(_)))));
+}
+
+#[test]
+fn nothing_changes_until_the_witnesses_that_were_passed_over_are_known_to_have_stopped() {
+    let ways: [fn(&mut Rig); 3] = [
+        |rig| {
+            rig.crash(1);
+            rig.release();
+        },
+        |rig| {
+            [1, 2].into_iter().for_each(|node| rig.crash(node));
+            rig.release();
+            rig.start(1);
+            rig.run(3000);
+            assert!(!rig.map().makes_cuts());
+            rig.start(2);
+        },
+        |rig| {
+            [1, 2].into_iter().for_each(|node| rig.crash(node));
+            rig.release();
+            rig.give_up_the_missing(3);
+        },
+    ];
+    for stop_them in ways {
+        let (mut rig, table) = down_to_two(3);
+        rig.cut_off_from_store = vec![1, 2];
+        [4, 5].into_iter().for_each(|node| rig.start(node));
+        wake_apart(&mut rig);
+        rig.run(12_000);
+        assert!((3..=5).all(|node| rig.is_active(node)) && !rig.map().makes_cuts());
+        assert!(rig.activity(3).stall.is_some_and(|reason| reason.contains("farline salvage")));
+        rig.assert_reads(table, 1);
+        stop_them(&mut rig);
+        rig.add(table);
+        rig.assert_reads(table, 2);
+    }
+}
+
+#[test]
+fn a_member_that_is_only_cut_off_does_not_take_over() {
+    for lag_ms in [0, 100, 400] {
+        let (mut rig, table) = down_to_two(3);
+        rig.store_lag_ms = lag_ms;
+        wake_apart(&mut rig);
+        rig.run(30_000);
+        rig.assert_reads(table, 1);
+        assert_eq!(rig.ever_trailed(), [3]);
+        // It has not given up.
+        rig.store_lag_ms = 0;
+        [1, 2].into_iter().for_each(|node| rig.crash(node));
+        rig.release();
+        rig.assert_reads(table, 1);
+    }
+}
+
+#[test]
+fn reads_that_keep_asking_a_slow_store_leave_room_for_a_change_of_map() {
+    let (mut rig, table) = down_to_two(5);
+    rig.store_lag_ms = 100;
+    rig.thaw(3);
+    for _ in 0..200 {
+        rig.client.read(Token { serial: 0, tag: 0 }, Time::MAX, &[table.place(0)], None);
+        rig.run(20);
+    }
+    assert!(rig.map().makes_cuts());
+}
