@@ -4,7 +4,7 @@ use crate::machines::{Machines, SHARING_MACHINE};
 use crate::nemesis::Notice;
 use crate::pages::{Pages, Purpose};
 use crate::report::Report;
-use crate::waits::{STALL_MAX, Waits};
+use crate::waits::Waits;
 use crate::watcher::Spell;
 use crate::worker::{Answer, Ending, Job, Order};
 use crate::{Settings, now, to_pid};
@@ -165,9 +165,7 @@ impl Conductor {
     }
 
     fn stopped(&mut self, worker: usize, health: Health, wakes: Time) {
-        // During a failover nothing is decided, so its 5 s apply instead.
-        let is_troubled = self.waits.troubled_until == Time::MAX;
-        let start = now() + if is_troubled { STALL_MAX - SETTLED_WITHIN } else { Duration::ZERO };
+        let start = now();
         self.pages.stop(
             self.processes.pid(worker) as usize,
             start..wakes,

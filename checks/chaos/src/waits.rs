@@ -5,7 +5,7 @@ use farline_protocol::Time;
 use std::ops::Range;
 use std::time::Duration;
 
-pub const STALL_MAX: Duration = Duration::from_secs(5);
+const STALL_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 pub struct Waits {

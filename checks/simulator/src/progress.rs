@@ -63,8 +63,6 @@ pub struct Watch {
     pub struck: Time,
     /// The moments at which more was wrong than stopped workers.
     troubled: Vec<Time>,
-    /// Those of them at which a fault struck, or no cluster could have taken updates.
-    setbacks: Vec<Time>,
     excused: HashMap<ProcessId, Excused>,
     /// Each time that a worker was paused or dead.
     stops: Vec<(ProcessId, Range<Time>)>,
@@ -80,7 +78,6 @@ impl Watch {
     pub fn disturb(&mut self, now: Time) {
         self.struck = now;
         self.troubled.push(now);
-        self.setbacks.push(now);
         self.reconsider();
     }
 
@@ -125,19 +122,10 @@ impl Watch {
             let is_near = |(_, other): &&(_, Range<Time>)| other.start < due && other.end > during.start;
             // After a shorter stop it may carry on, and can then be held up afresh by any other.
             let (is_long, is_alone) = (during.end >= due, self.stops.iter().filter(is_near).count() == 1);
-            if self.was_calm(during.start..due) && (is_long || is_alone) {
+            if is_long || (is_alone && self.was_calm(during.start..due)) {
                 history.settle(worker.0, during.end, due);
-            } else if is_long {
-                history.settle(worker.0, during.end, self.end_of_failovers(during.start));
             }
         }
-    }
-
-    /// The end of the first 5 s after `start` in which the cluster had no setback.
-    fn end_of_failovers(&self, start: Time) -> Time {
-        let extend =
-            |end: Time, &setback: &Time| if setback <= end { end.max(setback + STALL_MAX) } else { end };
-        self.setbacks.iter().fold(start + STALL_MAX, extend)
     }
 }
 
@@ -175,7 +163,6 @@ impl World {
         let Outlook { can_read, can_update, .. } = self.outlook();
         let (can_read, can_update) = (can_read.clone(), *can_update);
         let is_overloaded = self.watch.overloads > 0;
-        self.watch.setbacks.extend((!can_update || is_overloaded).then_some(self.stage.now));
         let slow = self.slow_members_fit_to_keep(&can_read);
         for &id in self.workers.keys().filter(|&&id| self.stage[id].thread_runs()) {
             let excused = self.watch.excused.entry(id).or_default();

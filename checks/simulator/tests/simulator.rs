@@ -200,6 +200,16 @@ fn the_others_take_over_from_a_map_of_two() {
 }
 
 #[test]
+fn a_slow_failover_lets_no_update_appear_late() {
+    let script: Script = include_str!("slow-failover.ron").parse().unwrap();
+    require_runs_pass(0..48, |seed| {
+        let mut script = script.clone();
+        script.seed = seed;
+        run(&script, Detail::Quiet)
+    });
+}
+
+#[test]
 fn faults_aimed_at_rare_races_break_no_promise() {
     let summary = require_range_passes(RACING_SEEDS, 160);
     let aimed = [
@@ -322,6 +332,7 @@ mod without {
         r8_locks_void_only_when_closed: R8 in script(include_str!("fraying.ron")),
         r10_sealed_members_stop: R10 in seeds(DROPPING_SEEDS),
         r12_restarted_means_empty: R12 in seeds(DROPPING_SEEDS),
+        r13_reads_wait_for_overdue_updates: R13 in script(include_str!("slow-failover.ron")),
         c1_posted_to_spares_too: C1 in seeds(TRAILING_SEEDS),
         c2_applied_only_when_stored: C2 in seeds(DROPPING_SEEDS),
         c3_witnesses_vouch_for_each_read: C3 in seeds(RACING_SEEDS),

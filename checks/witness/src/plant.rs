@@ -63,8 +63,8 @@ const PLANTS: [(&str, Violation, Doctor); 29] = [
     ("a read waited for 5.1 s while most nodes were slow", Violation::Stalled, |recording| {
         stall(recording, Harm::MostSlow, Waiter::Read, 5100)
     }),
-    ("a dead writer's update appeared after 5.5 s of slow nodes", Violation::LateWrite, |recording| {
-        let from = die_earlier(recording, 5500)?;
+    ("a dead writer's update appeared after 2.5 s of slow nodes", Violation::LateWrite, |recording| {
+        let from = die_earlier(recording, 2500)?;
         recording.faults.retain(|fault| matches!(fault.harm, Harm::Writer(_)));
         add_fault(recording, Harm::Lasting, from, FOREVER)
     }),

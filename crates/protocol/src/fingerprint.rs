@@ -148,6 +148,7 @@ fn layouts() -> Vec<String> {
         layout::outcome_offset(writer_id, 100_000),
         control::APPLIED,
         control::CLOSED,
+        control::READABLE_UNTIL,
         control::CLOCK,
         control::WRITERS,
         control::horizon(Ring::Recent),

@@ -15,6 +15,8 @@
 //!
 //! So the slowest update that still happens is carried on after the longest pause, then waits for one eviction,
 //! such as that of a lock's holder, and then commits.
+//!
+//! A fault may hold that commit up for any time. Reads then wait for it, from [`UNSEEN_MAX`] on.
 
 #![allow(missing_docs, reason = "constants that belong together share a comment")]
 
@@ -39,6 +41,9 @@ pub const GAP_MIN: Duration = EXPIRY_INTERVAL.saturating_add(Duration::from_mill
 
 /// The most that the pauses since an update was handed over may add up to, if it is to be carried on with: 1.1 s.
 pub const PAUSE_MAX: Duration = PROMISED_SETTLING.saturating_sub(PATIENCE).saturating_sub(COMMIT_ALLOWANCE);
+
+/// A read waits for an update that is under way, if its writer may have stopped so long before the read began.
+pub const UNSEEN_MAX: Duration = PROMISED_SETTLING.saturating_sub(COMMIT_ALLOWANCE);
 
 // Writers.
 
@@ -144,6 +149,8 @@ const _: () = assert!(
 );
 const _: () =
     assert!(total_ms(&[READY_AGE_MAX, DELAY_LIMIT, COMMIT_ALLOWANCE]) <= PROMISED_SETTLING.as_millis());
+// With no fault, the oldest line that is taken holds no read up.
+const _: () = assert!(total_ms(&[READY_AGE_MAX, DELAY_LIMIT, COMMIT_ALLOWANCE]) <= UNSEEN_MAX.as_millis());
 const _: () = assert!(total_ms(&[DROP_DELAY_MAX, CUT_TIME_MAX]) < TICKET_LIFETIME.as_millis());
 const _: () = assert!(SNAPSHOT_WAIT_MAX.as_millis() < PROMISED_FAILOVER.as_millis());
 

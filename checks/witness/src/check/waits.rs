@@ -10,8 +10,7 @@ pub const WRITER_BOUND_NS: i64 = 2 * SECOND_NS;
 const FAILOVER_BOUND_NS: i64 = 5 * SECOND_NS;
 
 /// From 2 s after a writer stopped until it wakes, its lane must stand still, and show every earlier update
-/// that will ever commit. While slow nodes or a stalled connection may keep cuts from closing, the bound of a
-/// failover holds instead.
+/// that will ever commit. No other fault is an excuse.
 pub fn check_settling(book: &Book, faults: &[Fault], skew_ns: i64, report: &mut Report) {
     for fault in faults {
         let Harm::Writer(lane) = fault.harm else { continue };
@@ -32,21 +31,8 @@ pub fn check_settling(book: &Book, faults: &[Fault], skew_ns: i64, report: &mut 
         let unsettled =
             meanwhile.filter(|&(_, count)| count < settled).map(|(after, _)| after).max().unwrap_or(0);
         report.count("stopped_lanes_watched", 1);
-        let hinders = |other: &Fault| {
-            matches!(other.harm, Harm::Lasting | Harm::MostSlow)
-                && other.span.from < fault.span.from + WRITER_BOUND_NS
-                && fault.span.from < other.span.to
-        };
-        let (what, counted, bound) = if faults.iter().any(hinders) {
-            let wait = Span { from: fault.span.from, to: fault.span.from + unsettled };
-            let excuses = faults.iter().filter_map(|other| excuse(other, None, Waiter::Update));
-            let part = longest_unexcused(wait, excuses.collect());
-            (", in a lasting fault", part.to - part.from, FAILOVER_BOUND_NS)
-        } else {
-            ("", unsettled, WRITER_BOUND_NS)
-        };
-        report.longest(&format!("until a stopped writer's update appeared{what}"), counted / MILLISECOND_NS);
-        if counted > bound {
+        report.longest("until a stopped writer's update appeared", unsettled / MILLISECOND_NS);
+        if unsettled > WRITER_BOUND_NS {
             let example = format!(
                 "update {settled} was still missing {} ms after {fault:?}",
                 unsettled / MILLISECOND_NS

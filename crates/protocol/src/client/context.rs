@@ -28,6 +28,7 @@ pub mod purpose {
     /// Not in any tag, but counted in the same way.
     pub const REQUEST_ID: u8 = 8;
     pub const COMPLAINT: u8 = 9;
+    pub const CLOCK: u8 = 12;
 }
 
 /// The cluster as this client knows it.

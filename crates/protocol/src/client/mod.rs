@@ -193,7 +193,9 @@ impl ClientEngine {
         }
         match label.purpose {
             purpose::DESCRIBE | purpose::ASK => self.rpcs.on_response(&mut self.shared, label, result),
-            purpose::ROUND | purpose::PIN => self.reader.on_response(&mut self.shared, label, result),
+            purpose::ROUND | purpose::PIN | purpose::CLOCK => {
+                self.reader.on_response(&mut self.shared, label, result)
+            }
             purpose::JOIN => {
                 if let Some(metadata) = self.writer.on_join_response(&mut self.shared, label, result) {
                     self.rpcs.learn(metadata);

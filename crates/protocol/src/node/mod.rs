@@ -229,6 +229,7 @@ impl Node {
             Request::ListImages { epoch, from, since } => replica.list_images(epoch, from, since),
             Request::TakeImages { epoch, images } => replica.take_images(epoch, images),
             Request::TakeRescued { epoch, rescued } => replica.take_rescued(epoch, rescued),
+            Request::Clock(cluster, epoch) => replica.tell_time(shared.now, cluster, epoch),
             Request::Log(request) => replica.serve_log(request),
             Request::Describe(known) => {
                 self.reconfig.obstacle().map_or_else(|| replica.describe(known), Response::Blocked)

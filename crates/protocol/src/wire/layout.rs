@@ -48,21 +48,29 @@ pub fn outcome_offset(writer_id: WriterId, number: u64) -> u64 {
 /// Offsets in [`CONTROL`].
 pub mod control {
     use super::{BatchNumber, LINE_BYTES, WRITERS_MAX, WriterId};
+    use crate::Time;
     use crate::model::slot::Ring;
 
     /// The last cut that this node has applied.
     pub const APPLIED: u64 = 0;
     /// On the sequencer: the last cut that every node has applied.
     pub const CLOSED: u64 = 8;
-    const HORIZONS: u64 = 16;
+    /// On the sequencer: until when that will do for the latest state. See [`readable_until`].
+    pub const READABLE_UNTIL: u64 = 16;
+    const HORIZONS: u64 = 24;
     /// On the sequencer: its clock, in milliseconds.
-    pub const CLOCK: u64 = 32;
+    pub const CLOCK: u64 = 40;
     /// On the sequencer, in the next word: how many writers have a session.
     pub const WRITERS: u64 = CLOCK + 8;
     const READY: u64 = LINE_BYTES;
     const ACKNOWLEDGEMENTS: u64 = READY + WRITERS_MAX as u64 * LINE_BYTES;
     /// The size of the control region.
     pub const BYTES: u64 = ACKNOWLEDGEMENTS + WRITERS_MAX as u64 * LINE_BYTES;
+
+    /// What the word at [`READABLE_UNTIL`] says: a moment by the sequencer's clock, or that there is no writer.
+    pub fn readable_until(word: u64) -> Option<Time> {
+        (word > 0).then(|| Time::from_millis(word))
+    }
 
     /// The earliest state that can still be read through a ring.
     pub fn horizon(ring: Ring) -> u64 {

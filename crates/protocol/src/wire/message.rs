@@ -119,6 +119,8 @@ pub enum Request {
         /// All the records that count as rescued if it opens.
         rescued: Rescued,
     },
+    /// The sequencer of this cluster and epoch: what its clock shows. It needs no cut.
+    Clock(u64, Epoch),
 }
 
 /// What keeps one copy of an order from happening late, or after another copy.
@@ -249,6 +251,8 @@ pub enum Response {
     Forgotten,
     /// Some images, in order. None means that there are no more.
     Images(Vec<Image>),
+    /// The sequencer's clock, in milliseconds and rounded up.
+    Clock(u64),
 }
 
 impl Response {

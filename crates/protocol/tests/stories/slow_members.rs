@@ -23,7 +23,7 @@ fn version(stamp: u64) -> Vec<u64> {
 /// The hot record has changed in each cut up to 7.
 fn response(state: u64, Verb { region, action, .. }: Verb) -> Vec<u64> {
     match action {
-        Action::Read { offsets: [control::APPLIED], .. } if region == CONTROL => vec![state, state],
+        Action::Read { offsets: [control::APPLIED], .. } if region == CONTROL => vec![state, state, 0],
         Action::Read { .. } if region == CONTROL => vec![0],
         Action::Read { offsets: &[offset], .. } if region == HISTORY => version(offset / 64),
         Action::Read { offsets, .. } => {

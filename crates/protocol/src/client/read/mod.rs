@@ -1,7 +1,9 @@
 //! Reads. All that are waiting go in one round, which fetches each record once and never waits for a
 //! writer. This file queues the reads, `pace` holds a backlog of them back, and `round` fetches them.
+//! `lateness` has them wait for an update that a fault has held up for too long.
 
 mod added;
+mod lateness;
 mod pace;
 mod policy;
 mod request;
@@ -21,6 +23,7 @@ use crate::wire::snapshot::Snapshot;
 use crate::wire::tags::{self, Label};
 use added::Added;
 use farline_verbs::{Fault, Outbox};
+use lateness::{Assurance, Lateness};
 use pace::Pace;
 use policy::{
     ALL_ROUNDS_IN_FLIGHT, CALM_AFTER_PAUSE, FAILING_PER_PAUSE, LONG_READ_WORDS, LONG_TRIP, PAUSE_AFTER_FAULT,
@@ -68,6 +71,7 @@ pub struct Reader {
     /// Since when rounds have kept failing, under this map.
     failing_since: Time,
     pace: Pace,
+    lateness: Lateness,
     /// Whether a read of a chosen state has come since the engine was last driven.
     has_undated: bool,
     /// No read's deadline is earlier, so until then a long queue need not be looked through.
@@ -87,6 +91,7 @@ impl Reader {
                 .and_then(|at| at.pinned)
                 .is_some_and(|pin| places.iter().all(|it| pin.covers(it.table))),
             asked: None,
+            began: None,
         };
         self.has_undated |= read.chosen;
         self.first_deadline = self.first_deadline.min(deadline);
@@ -143,6 +148,7 @@ impl Reader {
         }
         self.waiting.extend(self.pinning.extract_if(.., |it| it.is_shared).flat_map(|it| it.reads));
         self.pinning.iter_mut().for_each(|pinning| pinning.rpc = None);
+        self.lateness.restart();
         // The node at fault may have been dropped, so this pause ends, and the next is short again.
         self.paused_until = Time::ZERO;
     }
@@ -155,6 +161,16 @@ impl Reader {
         self.paused_until = now + pause.clamp(PAUSE_AFTER_FAULT, PAUSE_AFTER_FAULT_MAX);
     }
 
+    /// R13: these reads wait for a newer state, unless one has been heard of already.
+    fn try_again(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox, reads: Vec<Read>) {
+        if reads.iter().any(|read| read.began >= Some(self.lateness.until)) {
+            shared.trouble = "reads wait for updates that have been under way for 2 s".into();
+            self.lateness.compare_clocks(shared, view, outbox);
+            self.pause_after_fault(shared.now);
+        }
+        reads.into_iter().rev().for_each(|read| self.waiting.push_front(read));
+    }
+
     fn queue_again(&mut self, round: &mut Round) {
         round.reads.drain(..).rev().for_each(|(read, _)| self.waiting.push_front(read));
     }
@@ -162,7 +178,11 @@ impl Reader {
     pub fn on_response(&mut self, shared: &mut Shared, label: Label, result: Result<&[u64], Fault>) {
         if label.purpose == purpose::ROUND {
             if let Some(round) = self.rounds.iter_mut().find(|round| round.serial == label.serial) {
-                round.on_response(shared, label.part, result);
+                round.on_response(shared, &mut self.lateness, label.part, result);
+            }
+        } else if label.purpose == purpose::CLOCK {
+            if self.lateness.on_response(shared, label, result) {
+                self.paused_until = self.paused_until.min(shared.now);
             }
         } else if let Some(index) = self.pinning.iter().position(|pinning| pinning.rpc == Some(label.serial))
         {
@@ -182,7 +202,10 @@ impl Reader {
         }
         let mut index = 0;
         while let Some(round) = self.rounds.get_mut(index) {
-            match round.advance(shared, view, outbox) {
+            let progress = round.advance(shared, view, outbox);
+            let put_off = std::mem::take(&mut round.put_off);
+            self.try_again(shared, view, outbox, put_off);
+            match progress {
                 Progress::UnderWay => index += 1,
                 end => {
                     let round = self.rounds.remove(index);
@@ -276,7 +299,7 @@ impl Reader {
             free.and_then(|index| Arc::into_inner(self.spare_buffers.remove(index)?)).unwrap_or_default();
         let kind @ (at, _) = self.waiting[0].kind();
         self.bring_forward(reads_max);
-        round.begin(shared, at, self.closed, buffer);
+        round.begin(shared, at, Assurance { closed: self.closed, until: self.lateness.until }, buffer);
         self.added.forget();
         let fits = |read: &&Read| read.kind() == kind && round.add(read, view.map(), &mut self.added);
         let count = self.waiting.iter().take(reads_max).take_while(fits).count();

@@ -21,6 +21,8 @@ pub struct Read {
     pub is_pinned: bool,
     /// When the engine was first driven after the caller chose a state.
     pub asked: Option<Time>,
+    /// When its first round started, if it has been put off since (R13).
+    pub began: Option<Time>,
 }
 
 impl Read {

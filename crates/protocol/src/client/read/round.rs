@@ -4,6 +4,7 @@
 //! it asks. A slot with a later stamp is followed back through its older versions to that state.
 
 use super::added::Added;
+use super::lateness::{Assurance, Lateness};
 use super::policy::{
     ALL_ROUNDS_IN_FLIGHT, HURRIED_PARTS_MAX, LONG_TRIP, PAUSE_AFTER_FAULT, ROUND_RECORDS, ROUNDS_IN_FLIGHT,
     SHORT_READ_RECORDS, STALLED_TRIP, UNANSWERED_WORDS_MAX, UNTIMED_TRIPS,
@@ -84,6 +85,10 @@ pub struct Round {
     state: CutNumber,
     /// The state is known to be no earlier than this.
     floor: CutNumber,
+    /// R13: what was known when it began, and what the sequencer has said since.
+    assurances: [Assurance; 2],
+    /// The reads for which its state will not do. They leave it each time that it has advanced.
+    pub put_off: Vec<Read>,
     /// How many trips it has made, and when the last untimed one ended.
     trips: u32,
     timed_from: Time,
@@ -116,13 +121,15 @@ pub struct Round {
 }
 
 impl Round {
-    pub fn begin(&mut self, shared: &mut Shared, at: Option<Snapshot>, closed: CutNumber, buffer: Buffer) {
+    /// No state that it can find is earlier than the one that is `known`.
+    pub fn begin(&mut self, shared: &mut Shared, at: Option<Snapshot>, known: Assurance, buffer: Buffer) {
         assert!(self.reads.is_empty(), "a round is reused only when all its reads have left it");
         self.started = shared.now;
         self.at = at;
         self.buffer = buffer;
         self.end = None;
-        self.floor = at.map_or(closed, |at| at.cut);
+        self.floor = at.map_or(known.closed, |at| at.cut);
+        self.assurances = [known; 2];
         self.state = at.map_or(CutNumber(u64::MAX), |at| at.cut);
         self.buffer.entries.clear();
         self.unsettled.clear();
@@ -306,7 +313,7 @@ impl Round {
             tags::tag(purpose::ROUND, self.serial, index),
         );
         if self.finds_state(index) {
-            request.read(CONTROL, 2, [control::APPLIED]).fence();
+            request.read(CONTROL, 3, [control::APPLIED]).fence();
         }
         let Some(part) = self.part(index) else { return };
         let offsets = part.offsets.iter().copied();
@@ -319,7 +326,13 @@ impl Round {
         }
     }
 
-    pub fn on_response(&mut self, shared: &mut Shared, index: usize, words: Result<&[u64], Fault>) {
+    pub fn on_response(
+        &mut self,
+        shared: &mut Shared,
+        lateness: &mut Lateness,
+        index: usize,
+        words: Result<&[u64], Fault>,
+    ) {
         assert!(
             index < self.posted && self.fetches[index].is_some(),
             "a response came to a request that is not under way"
@@ -345,10 +358,13 @@ impl Round {
         };
         self.unanswered -= 1;
         if self.finds_state(index) {
-            let (applied, closed) = (words[0], words[1]);
-            let reached = if self.member(index) == self.sequencer { closed } else { applied };
-            self.state = self.state.min(CutNumber(reached));
-            words = &words[2..];
+            let (applied, closed, readable_until) = (CutNumber(words[0]), CutNumber(words[1]), words[2]);
+            let is_sequencer = self.member(index) == self.sequencer;
+            self.state = self.state.min(if is_sequencer { closed } else { applied });
+            if is_sequencer {
+                self.assurances[1] = lateness.assure(self.started, closed, readable_until);
+            }
+            words = &words[3..];
         }
         self.fetches[index] = None;
         self.has_news = true;
@@ -407,7 +423,20 @@ impl Round {
         if self.fetches[..self.lap_end].iter().all(Option::is_none) {
             self.laps += 1;
             self.lap_end = self.fetches.len();
+            self.put_off_late_reads();
             self.deliver_settled(shared, Snapshot::new(map, self.state, None));
+        }
+    }
+
+    /// R13: called when the state is known. A primary may have answered long before the sequencer did, and then the
+    /// state is older than the one of which that spoke.
+    fn put_off_late_reads(&mut self) {
+        let applying = self.assurances.iter().filter(|assurance| assurance.closed <= self.state);
+        let until = applying.map(|assurance| assurance.until).max().unwrap_or_default();
+        if self.at.is_none() && self.started >= until {
+            let late =
+                self.reads.extract_if(.., |(read, _)| *read.began.get_or_insert(self.started) >= until);
+            self.put_off.extend(late.map(|(read, _)| read));
         }
     }
 
@@ -437,6 +466,7 @@ impl Round {
             "a trip is over only when every request has returned"
         );
         self.floor = self.state;
+        self.put_off_late_reads();
         self.unsettled.retain(|record| record.need(self.floor).is_some());
         let snapshot = self.at.unwrap_or(Snapshot::new(map, self.state, None));
         if self.unsettled.is_empty() || self.reads.is_empty() {

@@ -83,6 +83,10 @@ impl Backlog {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.forwardings.is_empty() && self.blocked.is_empty()
+    }
+
     pub fn has_any_of(&self, writer: Incarnation) -> bool {
         self.forwardings.iter().any(|forwarding| forwarding.writer.incarnation == writer)
             || self.blocked.iter().any(|update| update.writer.incarnation == writer)

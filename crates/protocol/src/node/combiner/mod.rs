@@ -82,6 +82,15 @@ impl Combiner {
         self.backlog.has_any_of(writer)
     }
 
+    pub fn has_any_undecided(&self) -> bool {
+        !self.backlog.is_empty()
+    }
+
+    /// The last of its batches that is in a closed cut, and the last that it has made.
+    pub fn progress(&self) -> (BatchNumber, BatchNumber) {
+        (self.closed_batch, self.last_batch)
+    }
+
     /// Whether outcomes for any such writer are still on their way to a cut.
     pub fn owes(&self, chosen: impl Fn(Incarnation) -> bool) -> bool {
         self.posting.iter().flat_map(|batch| batch.decided.keys()).any(|writer| chosen(writer.incarnation))

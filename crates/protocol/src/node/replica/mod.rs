@@ -227,6 +227,16 @@ impl Replica {
             || self.metadata().is_some_and(|metadata| metadata.has_discarded(state.cut))
     }
 
+    /// Another process at the sequencer's address has another clock, and is no member of that map.
+    pub fn tell_time(&mut self, now: Time, cluster: u64, epoch: Epoch) -> Response {
+        match self.under(cluster, epoch) {
+            Some(Membership { role, .. }) if role.me == role.map.sequencer() => {
+                Response::Clock(now.as_millis() as u64 + 1)
+            }
+            _ => not_now("the node is not the sequencer of that epoch"),
+        }
+    }
+
     /// Whether it could take on tables of so many bytes, and still have addresses for all else that it may need.
     pub fn try_address_space(&self, shared: &Shared, bytes: u64) -> Response {
         let spare_bytes = self.settings.log_bytes.saturating_add(SPARE_ADDRESS_BYTES);

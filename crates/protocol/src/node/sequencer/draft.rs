@@ -24,6 +24,8 @@ impl Sequencer {
         // With fewer than three witnesses the last cut is only repeated, which shows that this epoch still stands.
         let number = if role.map.makes_cuts() { self.metadata.cut.next() } else { self.metadata.cut };
         let mut cut = Cut { number, ..Cut::default() };
+        let (closed_batch, last_batch) = self.combiner.progress();
+        self.settling.begin_cut(closed_batch, last_batch);
         if let Some((batch, decided)) = self.combiner.take_ready_batches() {
             self.advance(&mut cut, Advance { writer_id: COMBINER_ID, batch, outcomes_taken: 0 });
             for (Session { writer_id, incarnation }, outcomes) in decided {
@@ -68,6 +70,13 @@ impl Sequencer {
                 Ok(None) => self.commands.push_back((rpc, command, fence)),
                 Err(response) => shared.respond(rpc, &response),
             }
+        }
+        self.settling.writers = self.writers.values().map(|watched| watched.alive_at).min();
+        // A writer whose line is too old has just been evicted, and its undecided updates dropped.
+        if let Some(alive_at) =
+            self.settling.unheard(shared.now).filter(|_| self.combiner.has_any_undecided())
+        {
+            self.settling.note(alive_at);
         }
         // The log of earlier epochs can go only when a cut has closed in this one.
         let is_first = self.closed.is_none() && role.map.makes_cuts();
@@ -125,6 +134,7 @@ impl Sequencer {
             let batch =
                 BatchNumber(ready.clamp(session_outcome.last_batch.0, session_outcome.last_batch.0 + most));
             if batch > session_outcome.last_batch {
+                self.settling.note(watched.alive_at);
                 let statistics = Statistics::from_line(line);
                 totals.hear(std::mem::replace(&mut watched.statistics, statistics), statistics);
             }
@@ -204,6 +214,14 @@ impl Sequencer {
             }
             Command::Join { cluster, .. } if cluster != role.map.cluster => {
                 return Err(Response::NotNow(BOOTSTRAPPED_ANEW.into()).into());
+            }
+            // R13: these read the state after this cut.
+            Command::Pin(_) | Command::Scan(_)
+                if self
+                    .settling
+                    .is_overdue(shared.now, self.metadata.sessions[&COMBINER_ID].1.last_batch) =>
+            {
+                return Ok(None);
             }
             Command::Pin(pin) => {
                 let pin = if pin == Pin::ALL { Pin::Before(self.metadata.next_table) } else { pin };

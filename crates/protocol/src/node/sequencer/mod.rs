@@ -11,6 +11,7 @@ mod drops;
 mod evictions;
 mod restore;
 mod room;
+mod settling;
 mod tables;
 mod tickets;
 
@@ -35,6 +36,7 @@ use evictions::Evictions;
 use farline_verbs::rules::Rule;
 use farline_verbs::{Memory, Outbox, Region};
 use room::Room;
+use settling::Settling;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -122,6 +124,7 @@ pub struct Sequencer {
     epoch: Epoch,
     writers: BTreeMap<WriterId, Watched>,
     room: Room,
+    settling: Settling,
     dropping: Dropping,
     evictions: Evictions,
     /// R8: the writers whose locks stand. One leaves only when the cut that evicts it has closed.
@@ -146,6 +149,7 @@ impl Sequencer {
         let outcomes = Arc::new(Region::sparse(OUTCOMES_BYTES)?);
         memory.register(OUTCOMES, Arc::clone(&outcomes));
         applier.control.store(control::CLOSED, applier.metadata.cut.0);
+        applier.control.store(control::READABLE_UNTIL, 0);
         Ok(Sequencer {
             metadata: applier.metadata.clone(),
             control: Arc::clone(&applier.control),
@@ -159,6 +163,7 @@ impl Sequencer {
             epoch: role.map.epoch,
             writers: BTreeMap::new(),
             room: Room::new(role.map.active().count()),
+            settling: Settling::default(),
             dropping: Dropping::Nothing,
             evictions: Evictions::default(),
             standing: BTreeSet::new(),
@@ -274,6 +279,8 @@ impl Sequencer {
         if self.open.is_none() {
             self.open = self.draft(shared, role);
         }
+        let readable_until = self.settling.readable_until(shared.now).filter(|_| Rule::R13.holds());
+        self.publish(control::READABLE_UNTIL, readable_until.map_or(0, |moment| moment.as_millis() as u64));
         if let Some(open) = &mut self.open {
             if open.phase == Phase::FetchImages && open.undone == 0 {
                 open.preview(shared, role);

@@ -63,6 +63,8 @@ pub struct Host {
     pub id: NodeId,
     /// It is not driven, and what is sent to it waits.
     pub is_frozen: bool,
+    /// It is not driven, but its agent still serves verbs.
+    pub is_stuck: bool,
     /// How much longer everything takes that it sends to others.
     pub lag_ms: u64,
     pub has_exited: bool,
@@ -174,6 +176,7 @@ impl Rig {
             memory,
             id,
             is_frozen: false,
+            is_stuck: false,
             lag_ms: 0,
             has_exited: false,
             scans: Vec::new(),
@@ -323,7 +326,7 @@ impl Rig {
         self.client.steps_begun().for_each(drop);
         let mut sent = take_messages(CLIENT, &mut self.client_outbox);
         for number in Vec::from_iter(self.hosts.keys().copied()) {
-            if !self.host(number).is_frozen {
+            if !(self.host(number).is_frozen || self.host(number).is_stuck) {
                 self.serve_configuration(number);
                 let now = self.now();
                 sent.extend(self.host(number).drive(number, now));

@@ -147,7 +147,7 @@ fn a_read_does_not_wait_for_many_that_are_on_a_long_version_chain_to_other_state
     client.engine.read(TOKEN, Time::MAX, &[SHAPE.place(0)], None);
     // No older version is old enough for them, and the control region says that the latest state is 100.
     client.run_with(2, |verb| match verb.action {
-        Action::Read { words: 2, .. } if verb.region == CONTROL => vec![100, 100],
+        Action::Read { words: 3, .. } if verb.region == CONTROL => vec![100, 100, 0],
         _ if verb.region == CONTROL => vec![0],
         _ => stamped(100),
     });
@@ -163,7 +163,7 @@ fn after_a_long_trip_a_read_does_not_wait_for_another_reads_older_version() {
     // The state is cut 5, and the hot record has changed since. Each version holds its own stamp.
     let version = |stamp| vec![stamp, 0, stamp, 0, 0, 0, 0, 0];
     let agent = |Verb { region, action, .. }: Verb| match action {
-        Action::Read { offsets: [control::APPLIED], .. } if region == CONTROL => vec![5, 5],
+        Action::Read { offsets: [control::APPLIED], .. } if region == CONTROL => vec![5, 5, 0],
         Action::Read { .. } if region == CONTROL => vec![0],
         Action::Read { .. } if region == HISTORY => version(4),
         Action::Read { offsets, .. } => {

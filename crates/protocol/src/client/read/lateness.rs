@@ -1,0 +1,93 @@
+//! R13: which reads began too late to be given a state, since it may lack an update of a writer that stopped 2 s before.
+//!
+//! Beside its last closed cut, the sequencer publishes until when that will do (`node/sequencer/settling.rs`). That is by
+//! its own clock, so a client asks once in each epoch what that shows. The two need only run at nearly the same rate.
+
+use crate::Time;
+use crate::client::context::{Shared, View, purpose};
+use crate::client::rpcs;
+use crate::model::ids::CutNumber;
+use crate::timing::{CLIENT_RETRY_INTERVAL, UNSEEN_MAX, VIEW_STALE_AFTER};
+use crate::wire::layout::control;
+use crate::wire::message::{self, Request, Response};
+use crate::wire::tags::{self, Label};
+use farline_verbs::{Fault, Outbox};
+
+/// Two clocks differ by at most one part in so many. That is twice what NTP may make of one.
+const DRIFT_ONE_IN: u32 = 1000;
+
+/// A state as of `closed`, or a later one, will do for the reads that began before `until`, by this client's clock.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Assurance {
+    pub closed: CutNumber,
+    pub until: Time,
+}
+
+/// When this client's clock showed `asked`, the sequencer's showed no more than `shown`.
+#[derive(Clone, Copy, Debug)]
+struct Comparison {
+    asked: Time,
+    shown: Time,
+}
+
+impl Comparison {
+    /// Before this, by the client's clock, the sequencer's had not reached `moment`.
+    fn earliest(self, moment: Time) -> Time {
+        let drift = moment.abs_diff(self.shown) / DRIFT_ONE_IN;
+        (self.asked + moment).saturating_sub(self.shown + drift)
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Lateness {
+    /// The best so far. A round that begins now finds a state that is no older.
+    pub until: Time,
+    comparison: Option<Comparison>,
+    /// The RPC that is under way, and when it was sent.
+    question: Option<(u32, Time)>,
+    next_question: Time,
+}
+
+impl Lateness {
+    /// Takes the sequencer's words, as found by a round that `started` then.
+    pub fn assure(&mut self, started: Time, closed: CutNumber, word: u64) -> Assurance {
+        let until = match (control::readable_until(word), self.comparison) {
+            // Whoever updates next has yet to join.
+            (None, _) => started + UNSEEN_MAX,
+            (Some(moment), Some(comparison)) => comparison.earliest(moment),
+            (Some(_), None) => Time::ZERO,
+        };
+        self.until = self.until.max(until);
+        Assurance { closed, until }
+    }
+
+    /// Forgets the clock of a sequencer whose epoch has ended.
+    pub fn restart(&mut self) {
+        *self = Lateness { until: self.until, ..Lateness::default() };
+    }
+
+    /// A read has had to wait. The cause may be that the clocks were compared long ago, over a slow trip, or never.
+    pub fn compare_clocks(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox) {
+        shared.is_view_stale |= self.question.is_some_and(|(_, asked)| shared.now > asked + VIEW_STALE_AFTER);
+        if self.question.is_none() && shared.now >= self.next_question {
+            let serial = shared.serials.take(purpose::CLOCK);
+            let request = message::encode(&Request::Clock(view.map().cluster, view.map().epoch));
+            outbox.rpc(view.sequencer(), tags::tag(purpose::CLOCK, serial, 0), &request);
+            self.question = Some((serial, shared.now));
+            let pause = if self.comparison.is_some() { VIEW_STALE_AFTER } else { CLIENT_RETRY_INTERVAL };
+            self.next_question = shared.now + pause;
+        }
+    }
+
+    /// Returns whether it has learnt something.
+    pub fn on_response(&mut self, shared: &mut Shared, label: Label, result: Result<&[u64], Fault>) -> bool {
+        let Some((_, asked)) = self.question.take_if(|(serial, _)| *serial == label.serial) else {
+            return false;
+        };
+        let Some(Response::Clock(milliseconds)) = rpcs::parse(shared, result) else { return false };
+        let shown = Time::from_millis(milliseconds);
+        let is_better = self.comparison.is_none_or(|old| old.earliest(shown) <= asked);
+        self.comparison = self.comparison.filter(|_| !is_better).or(Some(Comparison { asked, shown }));
+        is_better
+    }
+}

@@ -1,0 +1,54 @@
+//! R13: until when the last closed cut may pass for the latest state, for all that the sequencer has under way.
+//!
+//! An update that is in a cut, or that the combiner has decided, can no longer be called off. If a fault holds it up,
+//! its writer may be dead for over 2 s before it appears. No read may then say that it is missing.
+//!
+//! The sequencer's thread may be what is held up, so it cannot be the one to stop the reads. It publishes a moment
+//! by its own clock, and keeps putting that off. Readers compare it with when they began (`client/read/lateness.rs`).
+
+use crate::Time;
+use crate::model::ids::BatchNumber;
+use crate::timing::{READY_AGE_MAX, UNSEEN_MAX};
+use std::collections::VecDeque;
+
+/// Each time here is one after which all the writers concerned are known to have run.
+#[derive(Debug, Default)]
+pub struct Settling {
+    /// For all that have a session, if any does.
+    pub writers: Option<Time>,
+    /// For those with a batch in the open cut, or with updates that the combiner may decide before the next.
+    drafted: Option<Time>,
+    /// For the combiner's batches that have yet to close, up to each of these.
+    decided: VecDeque<(BatchNumber, Time)>,
+}
+
+impl Settling {
+    /// The last cut has closed, with the combiner's batches up to `closed`. It has made those up to `last`.
+    pub fn begin_cut(&mut self, closed: BatchNumber, last: BatchNumber) {
+        let is_new = self.decided.back().is_none_or(|&(noted, _)| noted < last);
+        self.decided.extend(self.drafted.take().filter(|_| is_new).map(|alive_at| (last, alive_at)));
+        self.decided.retain(|&(batch, _)| batch > closed);
+    }
+
+    /// Some update that may yet appear is of a writer which was last heard of at `alive_at`.
+    pub fn note(&mut self, alive_at: Time) {
+        self.drafted = Some(self.drafted.map_or(alive_at, |earlier| earlier.min(alive_at)));
+    }
+
+    /// For the writers whose lines could be taken at `now` or later.
+    pub fn unheard(&self, now: Time) -> Option<Time> {
+        self.writers.map(|alive_at| alive_at.max(now.saturating_sub(READY_AGE_MAX)))
+    }
+
+    /// A read that begins before this may do without all that has yet to close. `None` if there is nothing of the kind,
+    /// and no writer.
+    pub fn readable_until(&self, now: Time) -> Option<Time> {
+        let decided = self.decided.iter().map(|&(_, alive_at)| alive_at);
+        Some(decided.chain(self.drafted).chain(self.unheard(now)).min()? + UNSEEN_MAX)
+    }
+
+    /// Whether a cut with the combiner's batches up to `included` would be too old a state for a read that begins now.
+    pub fn is_overdue(&self, now: Time, included: BatchNumber) -> bool {
+        self.decided.iter().any(|&(batch, alive_at)| batch > included && now >= alive_at + UNSEEN_MAX)
+    }
+}

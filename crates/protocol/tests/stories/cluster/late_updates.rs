@@ -1,0 +1,85 @@
+//! R13: a fault holds an update up for over 2 s. Its writer may have stopped by then, so no read may miss it.
+
+use super::*;
+use farline_protocol::Time;
+use farline_protocol::client::{ClientEngine, Done, Token};
+
+const PROMISED_MS: u64 = 2000;
+
+/// Whether this has a witness store a cut with an update.
+fn stores_an_update(message: &Message) -> bool {
+    matches!(message.request(), Some(Request::Store(it)) if !it.cut.advances.is_empty())
+}
+
+/// Ends the client just as its update gets into a cut, and starts another. No map can change.
+fn writer_dies(rig: &mut Rig, table: Shape, strike: impl FnOnce(&mut Rig)) {
+    rig.add(table);
+    rig.cut_off_from_store = (1..=5).collect();
+    rig.begin_adding(table, 0..4);
+    rig.run_until(100, |rig| rig.wire.iter().any(stores_an_update));
+    strike(rig);
+    rig.client = ClientEngine::new(1);
+    rig.wire.retain(|message| message.to != rig::CLIENT);
+    rig.client.introduce(vec![member(2).address]);
+    rig.ask(Some(2), &Request::Describe(None));
+}
+
+fn begin_reading(rig: &mut Rig, table: Shape) {
+    rig.client.read(Token { serial: 0, tag: 0 }, Time::MAX, &[table.place(0)], None);
+}
+
+/// The read begins after the 2 s, and the fault lasts for a while yet.
+fn assert_waits_for_the_update(rig: &mut Rig, table: Shape, mend: impl FnOnce(&mut Rig)) {
+    begin_reading(rig, table);
+    rig.run(1500);
+    mend(rig);
+    rig.run_until(FAILOVER_MS, |rig| rig.client.has_done());
+    let Some(Done::Read(_, Ok(read))) = rig.client.next_done() else { panic!("the read has failed") };
+    assert_eq!(read.words(0)[0], 2);
+}
+
+#[test]
+fn a_read_waits_for_a_dead_writers_update_that_a_slow_failover_holds_up() {
+    for has_read_before in [false, true] {
+        let mut rig = Rig::new(5);
+        let table = rig.create(4);
+        writer_dies(&mut rig, table, |rig| rig.freeze(5));
+        let died_ms = rig.now_ms;
+        // A short stall holds no read up.
+        while has_read_before && rig.now_ms < died_ms + 1500 {
+            let began_ms = rig.now_ms;
+            rig.assert_reads(table, 1);
+            assert!(rig.now_ms < began_ms + 50);
+        }
+        rig.run(died_ms + PROMISED_MS - rig.now_ms);
+        assert_waits_for_the_update(&mut rig, table, |rig| rig.cut_off_from_store.clear());
+    }
+}
+
+/// The sequencer's agent serves reads all along, and its thread could do nothing to stop them.
+#[test]
+fn a_read_waits_for_it_though_the_threads_of_all_the_witnesses_stand_still() {
+    let mut rig = Rig::new(5);
+    let table = rig.create(4);
+    writer_dies(&mut rig, table, |rig| rig.hold(stores_an_update));
+    rig.assert_reads(table, 1);
+    (1..=3).for_each(|node| rig.host(node).is_stuck = true);
+    rig.run(PROMISED_MS);
+    assert_waits_for_the_update(&mut rig, table, |rig| {
+        rig.release();
+        (1..=3).for_each(|node| rig.host(node).is_stuck = false);
+    });
+}
+
+#[test]
+fn reads_go_on_while_a_cut_with_no_update_is_held_up() {
+    let mut rig = Rig::new(5);
+    let table = rig.create(4);
+    rig.add(table);
+    rig.cut_off_from_store = (1..=5).collect();
+    rig.freeze(5);
+    for _ in 0..10 {
+        rig.run(1000);
+        rig.assert_reads(table, 1);
+    }
+}
