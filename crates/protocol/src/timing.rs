@@ -100,6 +100,8 @@ pub const DELAY_MEMORY: Duration = Duration::from_secs(2);
 /// A member that has not responded for this long is set aside, even if fewer than three machines are left.
 /// A member that no witness has probed for this long becomes a monitor itself.
 pub const SILENCE_LIMIT: Duration = Duration::from_millis(1000);
+/// A node that keeps standing still for this long, and hardly runs between, is late even if most others do the same.
+pub const STARVING_PAUSE: Duration = Duration::from_millis(400);
 /// After this long, its shards are copied.
 pub const LOST_AFTER: Duration = Duration::from_secs(5);
 /// A node becomes active when it has been prompt for this long.

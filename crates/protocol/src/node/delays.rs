@@ -8,7 +8,7 @@
 //! chance alone makes large sums.
 
 use crate::Time;
-use crate::timing::{DELAY_LIMIT, DELAY_MEMORY, MARGIN, TICK};
+use crate::timing::{DELAY_LIMIT, DELAY_MEMORY, MARGIN, SILENCE_LIMIT, STARVING_PAUSE, TICK};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -20,6 +20,8 @@ const DELAY_RATIO: u32 = 2;
 const JITTER_RATIO: u32 = 16;
 /// Jitter is an average over about so many responses.
 const JITTER_MEMORY: u32 = 8;
+/// A node is starved if it stands still for this many times as long as it runs.
+const STARVED_RATIO: u32 = 4;
 
 /// A clock that stands still while this node does, so that its own pauses count against nobody.
 #[derive(Debug, Default)]
@@ -27,6 +29,8 @@ pub struct Clock {
     pub now: Time,
     /// When it last went on after a pause that others will have noticed.
     pub woke_at: Option<Time>,
+    /// If that pause came hard upon another: until when it would have to run for this to be over.
+    starved_until: Time,
     last_read: Time,
 }
 
@@ -34,11 +38,21 @@ impl Clock {
     /// A node is driven at least once a tick.
     pub fn advance(&mut self, now: Time) {
         let gap = now.saturating_sub(self.last_read);
+        let is_relapse =
+            self.woke_at.is_some_and(|woke_at| self.now < woke_at + gap.min(SILENCE_LIMIT) / STARVED_RATIO);
         self.now += gap.min(2 * TICK);
+        if gap >= STARVING_PAUSE && is_relapse {
+            self.starved_until = self.now + gap.min(SILENCE_LIMIT) / STARVED_RATIO;
+        }
         if gap >= DELAY_LIMIT {
             self.woke_at = Some(self.now);
         }
         self.last_read = now;
+    }
+
+    /// Whether this node only runs now and then.
+    pub fn is_starved(&self) -> bool {
+        self.now < self.starved_until
     }
 }
 

@@ -6,7 +6,7 @@
 //! A verdict costs little and may be wrong, since a member that is set aside keeps all that it has.
 
 use crate::Time;
-use crate::map::{Cause, Map, Member, Standing};
+use crate::map::{COPIES, Cause, Map, Member, Standing, machines};
 use crate::model::ids::{MemberIndex, NodeId};
 use crate::model::limits::MEMBERS_MAX;
 use crate::node::context::{Shared, purpose};
@@ -88,6 +88,10 @@ impl Observed {
     /// Whether another process is at its address, or none. Only the first is proof.
     pub fn seems_to_have_ended(&self) -> bool {
         self.verdict == Verdict::Ended || self.is_refusing
+    }
+
+    fn is_starved(&self) -> bool {
+        self.status.as_ref().is_some_and(|status| status.is_starved)
     }
 
     pub fn has_lately_stalled(&self, now: Time) -> bool {
@@ -321,6 +325,17 @@ impl FailureDetector {
         if self.sequencers_forgiven_at > now + RELAPSE_WITHIN { DELAY_LIMIT / 2 } else { Duration::ZERO }
     }
 
+    /// Whether those that say they are starved are late for that. Where most are, no comparison of delays finds them
+    /// out. But if hardly any machine does better, there is nobody to leave the work to.
+    fn blames_the_starved(&self, now: Time) -> bool {
+        let members = self.nodes[..self.map.members.len()].iter().zip(&self.probes.gauges);
+        let well = members.filter(|(observed, gauge)| {
+            observed.status.as_ref().is_some_and(|it| !it.is_starved)
+                && gauge.response_time(now) < DELAY_LIMIT
+        });
+        self.nodes.iter().any(Observed::is_starved) && machines(well.map(|(it, _)| &it.member)) >= COPIES - 1
+    }
+
     /// Brings the verdicts up to date.
     pub fn judge(&mut self, shared: &mut Shared) {
         self.find_broken_links(shared);
@@ -345,11 +360,13 @@ impl FailureDetector {
         late_with_cuts.retain(|&index| {
             self.nodes.get(index).is_some_and(|it| it.status.as_ref().is_none_or(|it| !it.is_prefaulting))
         });
-        let usual = self.probes.usual(now);
+        let (usual, blames_the_starved) = (self.probes.usual(now), self.blames_the_starved(now));
         for (index, (observed, gauge)) in self.nodes.iter_mut().zip(&self.probes.gauges).enumerate() {
             let (silence, evidence) =
                 (gauge.silence(now), late_with_probes.contains(&index).then_some("probes"));
             let evidence = evidence.or(late_with_cuts.contains(&index).then_some("cuts"));
+            let evidence =
+                evidence.or((blames_the_starved && observed.is_starved()).then_some("its own clock"));
             let is_refusing = observed.is_refusing;
             observed.response_time = gauge.response_time(now);
             if evidence.is_some() || silence >= SILENCE_LIMIT {

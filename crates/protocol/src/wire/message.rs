@@ -346,6 +346,8 @@ pub struct Status {
     pub applicants: Vec<SocketAddr>,
     /// Whether it is touching fresh memory.
     pub is_prefaulting: bool,
+    /// Whether it finds by its own clock that it only runs now and then.
+    pub is_starved: bool,
     /// Whether it is a monitor that wants a new map.
     pub wants_change: bool,
     /// Whether it has proposed one, and is only waiting for nodes that respond.

@@ -128,6 +128,7 @@ impl Reconfiguration {
             refusing: self.detector.iter().flat_map(FailureDetector::refusing).collect(),
             applicants: self.detector.iter().flat_map(FailureDetector::applicants).collect(),
             is_prefaulting: shared.prefaulting,
+            is_starved: shared.clock.is_starved(),
             wants_change: self.wanting_since.is_some() || self.obstacle.is_some(),
             is_proposing: self.is_proposing,
         }

@@ -1,0 +1,29 @@
+# Bug 74: three nodes of five that barely run were kept, and blocked everything
+
+Found by the review of 25be620. **It is partly fixed.** Two of the three now step aside, and a light load is then served. The first wait is still over 5 s, and a heavy load still waits throughout.
+
+**How it showed.** Three nodes of five are stopped for 0.8 to 0.94 s at a time, and run for 10 ms between. Updates waited for the whole 15 s.
+
+**Cause.** A member is late only by comparison with most others, and here most are slow. The verdicts also came and went with the phases of the pauses. So the sequencer proposed a map every 2 s, changed its mind before
+that was drawn, and evicted every writer for nothing. A cut that needs three such machines in turn takes longer than that.
+
+**Fix.** A node sees its own pauses by its clock. If one of 0.4 s or more follows another after less than a quarter as long a run, it says in its status that it is *starved* (`node/delays.rs`).
+It is then late for as long as it says so, provided that two machines are neither starved nor slow (`node/detector.rs`). So all but one of the three step aside, and stay there.
+
+**Test.** `protocol/tests/stories/cluster/stutter.rs`. With periods of about 0.9 s and a well sequencer, an update there waited for over 20 s, through 15 maps or more. Now there is one change of map, the first update takes 3.6 s, and later ones 1 s.
+If the three are the witnesses, the first takes 5.05 s, and later ones up to 2.6 s.
+
+**What is left.** `checks/audit/run.py stutter-three` still fails, and stays among the tests that are expected to.
+
+| Real processes, one run each | Longest wait |
+|---|---|
+| With the audit's loaders | 15.1 s, as before |
+| With its recorders alone | 10.6 s, from the start of the fault |
+
+- *No store could serve every load.* Each update must be in memory on three machines, and only two are well. So each needs one of the three, which together run for 3.5% of the time. A load that takes more than that of one machine has a backlog that grows for as long as the fault lasts.
+- *But the first wait is farline's own.* The three are the witnesses, and probe often enough that the well members never become monitors. So a starved node coordinates the change, one step in each of its turns, and is the sequencer afterwards. The first map took about 4 s.
+- *So is the taking of turns.* The one that is kept is silent for 1 s as soon as it misses a turn. Another of the three then takes its place, and has to replay its log first.
+
+Letting a well member coordinate, and keeping a starved member while only another starved one could replace it, are the next things to try. Neither has been tried.
+
+**Cost.** The status has one more field. A machine that keeps pausing for 0.4 s is now set aside even if most others do the same, which leaves more work to the two that do not.
