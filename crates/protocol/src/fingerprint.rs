@@ -55,6 +55,7 @@ const FINGERPRINTS: &[&str] = &[
     "942b19b8f0d2a53b",
     "6592f7af0006453e",
     "af00a181e1969ed7",
+    "ca30c5fbd5a3ec3f",
 ];
 
 #[test]
