@@ -1,4 +1,4 @@
-//! The end of a run in which all but two nodes are set aside, those two are killed, and are then restarted or given up.
+//! The end of a run in which all but two nodes are set aside, and those two are killed. The others must take over.
 
 use std::fs;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use farline_admin::Status;
 
 use super::absence::{Absences, Watcher, is_active, is_member};
 use super::cluster::Program::Node;
-use super::scenes::{LONG_MS, Stage, rest};
+use super::scenes::{LONG_MS, Stage};
 use crate::recording::{Harm, MILLISECOND_NS};
 
 #[derive(clap::ValueEnum, Clone, Copy, Debug, PartialEq)]
@@ -33,7 +33,7 @@ impl Stage<'_> {
         let (machines, sequencer) = self.draw_machines()?;
         eprintln!("{} {decline:?}: machines {machines:?}, sequencer {sequencer}", self.clock.now());
         let (away, last_two) = machines.split_at(machines.len() - 2);
-        let was_serving = self.with_scribe(|stage| {
+        self.with_scribe(|stage| {
             let (mut watcher, mut absences) = (Watcher::new(&stage.cluster.name)?, Absences::default());
             let mut from = 0;
             for (index, &machine) in away.iter().enumerate() {
@@ -63,12 +63,17 @@ impl Stage<'_> {
             last_two.iter().try_for_each(|&machine| fs::remove_dir_all(stage.cluster.disk(machine)))?;
             stage.rest_up_to(4000);
             stage.bring_back(&mut absences)?;
-            rest(3000);
+            // Three others must go on by themselves. Fewer can serve only reads, until there are new nodes.
+            let has_three = away.len() >= 3;
+            if has_three {
+                stage.note("down to two members, and those killed", Harm::Stranded, &[], from)?;
+            }
+            stage.hold("the others take over", Harm::Cluster, &[], 3000)?;
             let options = Options { timeout: Duration::from_secs(2), ..Options::default() };
-            let was_serving = Client::connect_with(&stage.cluster.name, options)
+            Client::connect_with(&stage.cluster.name, options)
                 .and_then(|mut client| client.snapshot().map(drop))
-                .is_ok();
-            if gives_up && !was_serving {
+                .context("the others did not take over in 5 s")?;
+            if gives_up {
                 let addresses: Vec<_> =
                     last_two.iter().map(|&machine| stage.cluster.address(machine)).collect();
                 stage.cluster.farline(&[
@@ -78,19 +83,21 @@ impl Stage<'_> {
                     &addresses[0],
                     &addresses[1],
                 ])?;
-            } else {
-                stage.cluster.start_all(Node)?;
             }
-            stage.note("down to two members, and those killed", Harm::Stranded, &[], from)?;
-            stage.hold("the last two restarted or given up", Harm::Cluster, &[], LONG_MS)?;
+            if has_three {
+                stage.hold("the others go on alone", Harm::Cluster, &[], 3000)?;
+            }
             stage.cluster.start_all(Node)?;
+            if !has_three {
+                stage.note("down to two members, and those killed", Harm::Stranded, &[], from)?;
+            }
+            stage.hold("the last two restarted or given up", Harm::Cluster, &[], LONG_MS)?;
             stage.cluster.await_health()?;
-            Ok(was_serving)
+            Ok(())
         })?;
         let lost = self.cluster.status()?.lost_records;
         ensure!(lost.is_empty(), "records were given up: {lost:?}");
         self.annals.as_mut().context("there are no annals")?.review()?;
-        ensure!(!was_serving, "a node was taken back in time, so the last two were not the last");
         Ok(())
     }
 }

@@ -64,7 +64,7 @@ pub struct Local {
     /// After the scenes, set all but two nodes aside in this way, kill those, and start them again
     #[arg(long, conflicts_with = "salvage")]
     last_two: Option<Decline>,
-    /// Give the last two up with `farline salvage`, which must lose nothing, instead of starting them again
+    /// Give the last two up with `farline salvage`, which must lose nothing. It takes fewer than five machines
     #[arg(long, requires = "last_two")]
     give_up: bool,
     /// The size of the table that makes a rebuild last, in the `trail` scenes and with `--last-two`
