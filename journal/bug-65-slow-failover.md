@@ -15,6 +15,10 @@ The moment is by the sequencer's clock. A client asks by RPC what that shows, on
 **Tests.** `protocol/tests/stories/cluster/late_updates.rs`, and in the simulator `a_slow_failover_lets_no_update_appear_late`, whose script breaks the promise without R13.
 The simulator, chaos and the witness all allowed 5 s or more during other faults. They now hold the 2 s from the writer's stop, whatever else is wrong.
 
+**One of the review's reproductions measures something else.** `writer_that_dies_with_a_machine_is_settled_in_time` says that it times how long reads find the old value, but takes the end of the first read that finds the new one.
+A read that waits for the failover ends late, as promise 5 allows, so that test still fails whenever etcd takes over 2 s to elect a leader.
+With the start of the last read that found the old value instead, it passed 30 tries of 30, with 1.88 s at most. Without R13 it then failed at the 14th, with 2.13 s. The audit's `writer-dies-etcd-down` holds unchanged.
+
 **Cost.**
 
 - While a cut with an update is held up for over 1.9 s, no read of the latest state ends, even if its writer is alive. So with etcd down and one member dead under load, reads now wait too. Reads at a snapshot go on, and so do all reads if no update was under way.
