@@ -12,3 +12,4 @@ The test is `test_a_program_may_end_while_a_daemon_thread_is_in_a_callback`. It 
 **That fix did nothing in the package that users install**, as the check against the promises found. The suite built the package without inlining. With it, the guard's frame makes the call into Python itself,
 and since PyO3 declares that this cannot unwind, the unwinder aborted there. The call now goes through a pointer that may unwind, which costs three lines of unsafe code (`bindings/python/src/callback.rs`).
 `scripts/check-python` runs the test on a release build too.
+A tester found that the observers of `checkpoint` and `verify` had been left out, so the test has one of those too.

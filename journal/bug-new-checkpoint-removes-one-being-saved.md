@@ -4,8 +4,9 @@ A tester found it. It came of removing checkpoints that were never marked, which
 
 **Cause.** A checkpoint begins by removing those that no node has marked. One that is being saved looked just the same.
 
-**Fix.** A node's list says which folder a scan is still writing, and that checkpoint is left alone.
+**Fix.** A node's list says whether it is saving, and a checkpoint then fails at once. The first fix only left the other's folder alone. A second tester showed that the later checkpoint
+then went on without the slowest node, and took the place of the earlier one with two copies.
 
-**Test.** `a_checkpoint_that_begins_while_another_is_saving_leaves_one_confirmed` in `crates/cli/tests/checkpoints/overlapping.rs`.
+**Tests.** `a_checkpoint_that_begins_while_another_is_saving_leaves_one_confirmed` and the next, in `crates/cli/tests/checkpoints/overlapping.rs`.
 
-**Cost.** The list has a new field, so the protocol has a new version.
+**Cost.** The list has a new field, so the protocol has a new version. If a disk hangs in a checkpoint whose command is then killed, none can be taken until the disk answers or its node is stopped.

@@ -11,4 +11,7 @@ After a power cut, the nodes looked in the new one, and a restore took an old st
 
 **Test.** `a_data_directory_that_is_put_aside_keeps_its_checkpoint_and_gets_no_other` in `crates/cli/tests/ended_nodes.rs`.
 
+A second tester broke the first fix twice. A directory behind a link inside the cluster's was taken for one outside, and a restore failed if one node's directory had gone. The tests of those are
+`a_cluster_whose_data_is_behind_a_link_keeps_its_checkpoints_when_it_is_moved` and `a_restore_does_without_a_data_directory_that_has_gone`.
+
 **Cost.** None.

@@ -63,8 +63,9 @@ impl Client {
 
     fn observer(&self, observe: Py<PyAny>) -> impl FnMut(Progress) {
         move |Progress { stage, done_bytes, total_bytes }| {
-            self.interruption
-                .attempt(|python| observe.call1(python, (stage, done_bytes, total_bytes)).map(drop))
+            self.interruption.attempt(|python| {
+                call(&observe, &(stage, done_bytes, total_bytes).into_pyobject(python)?).map(drop)
+            })
         }
     }
 }

@@ -51,12 +51,12 @@ def spin(*_):
 class Slow:
     def __del__(self, sleep=time.sleep):
         sleep(0.2)
-first, second = farline.Client({cluster.name!r}), farline.Client({cluster.name!r})
+first, second, third = (farline.Client({cluster.name!r}) for _ in range(3))
 inside, graph = threading.Semaphore(0), first.open_table({graph.name!r})
-for call, arguments in [(first.transact, [spin]), (second.export_to, [graph, spin])]:
+for call, arguments in [(first.transact, [spin]), (second.export_to, [graph, spin]), (third.verify, [spin])]:
     threading.Thread(target=call, args=arguments, daemon=True).start()
     inside.acquire()
-# It makes the interpreter's end last until both threads have asked for the GIL.
+# It makes the interpreter's end last until all threads have asked for the GIL.
 time.slow = Slow()
 """
     ended = subprocess.run([sys.executable, "-c", script], capture_output=True, timeout=60)

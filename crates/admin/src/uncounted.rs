@@ -22,6 +22,8 @@ pub(crate) struct Listing {
     folders: Vec<Held>,
     /// Whether every member has said.
     is_complete: bool,
+    /// Whether any is saving a checkpoint.
+    pub is_any_saving: bool,
 }
 
 /// It reads no records, so it has no progress to report.
@@ -30,9 +32,13 @@ pub(crate) fn list(client: &mut Client) -> Result<Listing> {
     let members: Vec<_> = map.active().map(|member| &map.members[member.index()]).collect();
     let lists = members.iter().map(|member| (member.address, Job::List(Vec::new())));
     let listed = jobs::run_jobs(client, "listing", lists, &|_| true, &mut |_| {})?.finished;
-    let mut listing = Listing { folders: Vec::new(), is_complete: listed.len() == map.members.len() };
+    let mut listing =
+        Listing { folders: Vec::new(), is_any_saving: false, is_complete: listed.len() == map.members.len() };
     for (address, result) in listed {
-        let JobResult::Listed { folders, .. } = result else { return Err(jobs::unexpected(result)) };
+        let JobResult::Listed { is_saving, folders, .. } = result else {
+            return Err(jobs::unexpected(result));
+        };
+        listing.is_any_saving |= is_saving;
         let member = *members.iter().find(|member| member.address == address).expect("only they were asked");
         listing.folders.extend(folders.into_iter().map(|folder| (member.clone(), folder)));
     }
@@ -48,14 +54,14 @@ impl Listing {
         self.folders.iter().filter(move |(_, folder)| folder.state == state)
     }
 
-    /// The checkpoints that are no longer being saved, and are known not to be confirmed. One that is has a mark on a copy of each shard, so
+    /// The checkpoints that are known not to be confirmed. One that is has a mark on a copy of each shard, so
     /// members that have not been heard make no difference once all copies of any one shard are found without.
     fn unconfirmed(&self) -> BTreeSet<StateId> {
         let is_unconfirmed = |&state: &StateId| {
             let mut copies = BTreeMap::<_, usize>::new();
             let shards = self.of(state).flat_map(|(_, folder)| &folder.contents).flat_map(|it| &it.shards);
             shards.for_each(|shard| *copies.entry(shard).or_default() += 1);
-            self.of(state).all(|(_, folder)| !folder.confirmed && !folder.is_being_saved)
+            self.of(state).all(|(_, folder)| !folder.confirmed)
                 && (self.is_complete || copies.values().any(|&copies| copies >= COPIES))
         };
         let states: BTreeSet<_> = self.folders.iter().map(|(_, folder)| folder.state).collect();

@@ -108,3 +108,20 @@ fn a_data_directory_whose_path_is_not_utf_8_fails_a_checkpoint_and_ends_no_node(
     common::fail(&mut sandbox.farline("checkpoint --cluster lab"), "is not UTF-8");
     succeed(&mut sandbox.farline("get kept 7 --cluster lab"));
 }
+
+#[test]
+fn a_cluster_whose_data_is_behind_a_link_keeps_its_checkpoints_when_it_is_moved() {
+    let sandbox = Sandbox::new();
+    succeed(&mut sandbox.farline("secret --cluster lab"));
+    fs::create_dir(sandbox.path("disk")).unwrap();
+    std::os::unix::fs::symlink(sandbox.path("disk"), sandbox.path("lab/data")).unwrap();
+    let start = |machine| {
+        let options = format!("node --cluster lab --nodes 3 --machine {machine} --data lab/data/{machine}");
+        sandbox.farline(&options).stderr(Stdio::null()).spawn().unwrap()
+    };
+    let nodes = ["a", "b", "c"].map(start);
+    succeed(&mut sandbox.farline("table create kept --records 10 label:u64 --cluster lab"));
+    fs::rename(sandbox.path("lab"), sandbox.path("moved")).unwrap();
+    succeed(&mut sandbox.farline("checkpoint --cluster moved"));
+    nodes.into_iter().for_each(|mut node| _ = node.kill().and_then(|()| node.wait()));
+}

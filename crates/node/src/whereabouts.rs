@@ -62,12 +62,17 @@ pub struct Place {
 
 impl Place {
     pub fn of(path: &Path, cluster: &Whereabouts) -> io::Result<Place> {
-        if let Whereabouts::Directory(directory) = cluster
-            && let Ok(rest) = path.canonicalize()?.strip_prefix(directory.path())
-        {
-            return Ok(Place { inside: Some(Arc::clone(directory)), path: rest.to_owned() });
+        let path = std::path::absolute(path)?;
+        if let Whereabouts::Directory(directory) = cluster {
+            // There may be links above the cluster's directory, and below it.
+            let is_cluster = |above: &&Path| above.canonicalize().is_ok_and(|it| it == directory.path());
+            if let Some(rest) =
+                path.ancestors().find(is_cluster).and_then(|above| path.strip_prefix(above).ok())
+            {
+                return Ok(Place { inside: Some(Arc::clone(directory)), path: rest.to_owned() });
+            }
         }
-        Ok(Place { inside: None, path: std::path::absolute(path)? })
+        Ok(Place { inside: None, path })
     }
 
     pub fn path(&self) -> PathBuf {

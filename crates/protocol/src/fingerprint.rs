@@ -56,6 +56,7 @@ const FINGERPRINTS: &[&str] = &[
     "6592f7af0006453e",
     "af00a181e1969ed7",
     "ca30c5fbd5a3ec3f",
+    "e812c9055ebd589a",
 ];
 
 #[test]

@@ -167,7 +167,7 @@ fn list(
     }
     damage.extend(results.absent.into_iter().map(|(_, reason)| reason));
     for (address, result) in results.finished {
-        let JobResult::Listed { folders, directories } = result else {
+        let JobResult::Listed { folders, directories, .. } = result else {
             return Err(jobs::unexpected(result));
         };
         found.extend(folders.into_iter().map(|folder| (address, folder)));

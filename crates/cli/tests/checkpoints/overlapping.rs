@@ -10,7 +10,9 @@ use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::{self, ScanCommand};
 use farline_protocol::wire::message::{Command, Request, Response};
 
-use crate::common::{SetOnDrop, fail, json, stop, succeed, wait_until};
+use crate::common::{
+    Sandbox, SetOnDrop, calm_map, fail, has_stepped_aside_since, json, stop, succeed, wait_until,
+};
 use crate::lab::{Lab, create_tables, interrupt};
 
 fn forced() -> Restore {
@@ -228,4 +230,47 @@ fn a_checkpoint_that_begins_while_another_is_saving_leaves_one_confirmed() {
         let (second, first) = (client.checkpoint(|_| {}), first.join().unwrap());
         assert!(first.is_ok() || second.is_ok(), "{first:?}, {second:?}");
     });
+}
+
+/// The first node cannot begin a checkpoint's folder until the file `RELEASE` is there.
+const SLOW_DISK: &str = r#"
+    #include <fcntl.h>
+    #include <string.h>
+    #include <sys/stat.h>
+    #include <unistd.h>
+    int mkdir(const char *path, mode_t mode) {
+        while (strstr(path, "node-0/checkpoint-") && access(RELEASE, F_OK)) usleep(1000);
+        return mkdirat(AT_FDCWD, path, mode);
+    }"#;
+
+#[test]
+fn a_checkpoint_does_not_go_on_without_a_node_that_is_still_saving_another() {
+    let lab = Lab { sandbox: Sandbox::new() };
+    let [source, shim, release] = ["slow.c", "slow.so", "release"].map(|name| lab.sandbox.path(name));
+    std::fs::write(&source, SLOW_DISK).unwrap();
+    let mut compiler = std::process::Command::new("cc");
+    succeed(
+        compiler.args(["-shared", "-fPIC", &format!("-DRELEASE={release:?}"), "-o"]).args([&shim, &source]),
+    );
+    succeed(lab.farline("up --nodes 3").env("LD_PRELOAD", shim));
+    create_tables(&mut lab.client());
+    let before = calm_map(&lab.name());
+    let has_saved = |node| lab.folders(node).iter().any(|name| lab.file(node, name, "manifest").exists());
+    thread::scope(|scope| {
+        let first = scope.spawn(|| lab.client().checkpoint(|_| {}));
+        wait_until("the others have saved", || (1..3).all(has_saved) || first.is_finished());
+        let second = lab.client().checkpoint(|_| {});
+        std::fs::write(release, "").unwrap();
+        let first = first.join().unwrap();
+        let is_right = second.is_err() && first.as_ref().is_ok_and(|first| first.copies == 3);
+        assert!(is_right || has_stepped_aside_since(&lab.name(), &before), "{first:?}, {second:?}");
+    });
+}
+
+#[test]
+fn a_restore_does_without_a_data_directory_that_has_gone() {
+    let lab = Lab::new(3);
+    let first = lab.full_checkpoint();
+    std::fs::remove_dir_all(lab.disk(1)).unwrap();
+    assert_eq!(restore(&lab.name(), &forced(), |_| {}).unwrap().checkpoint, first);
 }

@@ -25,9 +25,9 @@ impl<'a> ReadAside<'a> {
         let send_all = move || {
             let send_pieces = |file: File| loop {
                 let mut piece = Vec::with_capacity(PIECE_BYTES);
-                if (&file).take(PIECE_BYTES as u64).read_to_end(&mut piece)? == 0
-                    || sender.send(Ok(piece)).is_err()
-                {
+                // A terminal says only once that it has ended.
+                let is_last = (&file).take(PIECE_BYTES as u64).read_to_end(&mut piece)? < PIECE_BYTES;
+                if sender.send(Ok(piece)).is_err() || is_last {
                     return Ok(());
                 }
             };

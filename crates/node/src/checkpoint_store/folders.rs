@@ -27,8 +27,6 @@ pub struct DataDirectory {
     place: Place,
     /// Locked against other nodes. The mutex keeps a folder from being removed while it is marked.
     handle: Mutex<File>,
-    /// The checkpoints that scans are writing. One whose disk hangs may outlast the next.
-    saving: Mutex<BTreeSet<StateId>>,
 }
 
 /// For writing a file that only its owner can read. The data directory may be open to others, and a
@@ -51,21 +49,13 @@ impl DataDirectory {
             let handle = File::open(path)?;
             predecessor::outwait(path.display(), || Ok(handle.try_lock()?))
                 .context("another node is using it")?;
-            anyhow::Ok(DataDirectory {
-                place: Place::of(path, cluster)?,
-                handle: Mutex::new(handle),
-                saving: Mutex::default(),
-            })
+            anyhow::Ok(DataDirectory { place: Place::of(path, cluster)?, handle: Mutex::new(handle) })
         };
         open().with_context(|| format!("cannot use {} as the data directory", path.display()))
     }
 
     fn lock(&self) -> MutexGuard<'_, File> {
         self.handle.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    pub fn saving(&self) -> MutexGuard<'_, BTreeSet<StateId>> {
-        self.saving.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn folder(&self, state: StateId) -> PathBuf {
@@ -217,10 +207,9 @@ fn real_path(directory: &Path) -> Result<PathBuf> {
 }
 
 /// What there is in the node's own directory, and in those of `others` that are on this machine.
-pub fn list(own: Option<&DataDirectory>, mut others: Vec<PathBuf>) -> Result<JobResult> {
+pub fn list(own: Option<&DataDirectory>, mut others: Vec<PathBuf>, is_saving: bool) -> Result<JobResult> {
     others.retain(|directory| directory.is_dir());
-    let is_being_saved = |state| own.is_some_and(|own| own.saving().contains(&state));
-    let own = own.map(|own| own.place.path());
+    let own = own.map(|own| own.place.path()).filter(|directory| directory.is_dir());
     let directories: BTreeSet<_> =
         others.iter().chain(&own).map(|path| real_path(path)).collect::<Result<_>>()?;
     let mut found = Vec::new();
@@ -235,7 +224,6 @@ pub fn list(own: Option<&DataDirectory>, mut others: Vec<PathBuf>) -> Result<Job
             let (copies, uncounted) = (marked_copies(&path), marked_uncounted(&path));
             found.push(Folder {
                 confirmed: is_confirmed(&path),
-                is_being_saved: is_being_saved(state),
                 copies,
                 uncounted,
                 path,
@@ -245,5 +233,5 @@ pub fn list(own: Option<&DataDirectory>, mut others: Vec<PathBuf>) -> Result<Job
             });
         }
     }
-    Ok(JobResult::Listed { folders: found, directories: others })
+    Ok(JobResult::Listed { is_saving, folders: found, directories: others })
 }

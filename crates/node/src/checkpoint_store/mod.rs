@@ -47,6 +47,8 @@ pub struct CheckpointStore {
     data: Option<Arc<DataDirectory>>,
     /// The oldest first.
     jobs: VecDeque<(JobId, Arc<Tracker>)>,
+    /// The last scan that began to save.
+    last_save: Option<JobId>,
 }
 
 fn required(data: Option<Arc<DataDirectory>>) -> Result<Arc<DataDirectory>> {
@@ -56,11 +58,14 @@ fn required(data: Option<Arc<DataDirectory>>) -> Result<Arc<DataDirectory>> {
 impl CheckpointStore {
     pub fn new(cluster: Whereabouts, data: Option<&Path>) -> Result<CheckpointStore> {
         let data = data.map(|path| DataDirectory::open(path, &cluster)).transpose()?.map(Arc::new);
-        Ok(CheckpointStore { cluster, data, jobs: VecDeque::new() })
+        Ok(CheckpointStore { cluster, data, jobs: VecDeque::new(), last_save: None })
     }
 
     pub fn scan(&mut self, command: ScanCommand, scan: Result<Box<Scan>, String>) {
         let data = self.data.clone();
+        if command.save && scan.is_ok() {
+            self.last_save = Some(command.job);
+        }
         self.start(command.job, move |tracker| {
             let mut scan = scan.map_err(anyhow::Error::msg)?;
             let saved_bytes = if command.save {
@@ -82,6 +87,7 @@ impl CheckpointStore {
         if let Some(job) = job {
             let (cluster, data) = (self.cluster.name().to_string(), self.data.clone());
             let walker = if let Job::Abandon(scan) = job { self.find(scan).cloned() } else { None };
+            let is_saving = self.is_saving();
             self.start(id, move |tracker| {
                 match job {
                     Job::Abandon(_) => walker.map_or(Ok(()), |walker| abandon(&walker, data))?,
@@ -91,7 +97,7 @@ impl CheckpointStore {
                     }
                     Job::Discard(state) => required(data)?.discard_even_if_confirmed(state)?,
                     Job::Withhold(state) => required(data)?.withhold(state)?,
-                    Job::List(others) => return folders::list(data.as_deref(), others),
+                    Job::List(others) => return folders::list(data.as_deref(), others, is_saving),
                     Job::Check(parts) => return load::check(&parts, tracker).map(JobResult::Checked),
                     Job::Load { parts, tables } => load::load(&cluster, &parts, &tables, tracker)?,
                 }
@@ -103,6 +109,12 @@ impl CheckpointStore {
         };
         let (done_bytes, total_bytes) = (tracker.done_bytes.load(Relaxed), tracker.total_bytes.load(Relaxed));
         tracker.result.get().cloned().map_or(Progress::Running { done_bytes, total_bytes }, Progress::Over)
+    }
+
+    /// A checkpoint that was abandoned does not count, since its disk may hang for good.
+    fn is_saving(&self) -> bool {
+        let tracker = self.last_save.and_then(|job| self.find(job));
+        tracker.is_some_and(|tracker| tracker.result.get().is_none() && !tracker.abandoned.load(Relaxed))
     }
 
     fn find(&self, id: JobId) -> Option<&Arc<Tracker>> {

@@ -31,10 +31,8 @@ pub fn step(scan: &mut Scan, tracker: &Tracker, visit: impl FnMut(Visited<'_>)) 
 
 /// Returns how much it wrote, once that is synced. After a failure it leaves nothing.
 pub fn save(scan: &mut Scan, data: &DataDirectory, tracker: &Tracker) -> Result<u64> {
-    data.saving().insert(scan.state);
-    let folder = data.begin(scan.state).inspect_err(|_| _ = data.saving().remove(&scan.state))?;
+    let folder = data.begin(scan.state)?;
     let result = fill(scan, &folder, tracker).with_context(|| format!("cannot save {}", folder.display()));
-    data.saving().remove(&scan.state);
     if result.is_err() {
         // If this fails too, the next checkpoint tries again.
         let _ = data.discard(scan.state);

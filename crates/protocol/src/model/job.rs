@@ -206,6 +206,8 @@ pub enum JobResult {
     },
     /// See [`Job::List`].
     Listed {
+        /// Whether the node is saving a checkpoint, which may have no folder yet.
+        is_saving: bool,
         /// The checkpoints' folders.
         folders: Vec<Folder>,
         /// Which of the directories that were named are on this machine.
@@ -241,8 +243,6 @@ pub struct Folder {
     pub state: StateId,
     /// Whether it has the mark that every shard had been synced.
     pub confirmed: bool,
-    /// Whether a scan is still writing it.
-    pub is_being_saved: bool,
     /// On how many machines the mark says that every shard is.
     pub copies: usize,
     /// The nodes that were asked to mark the checkpoint and did not answer, so that it does not count on them.
