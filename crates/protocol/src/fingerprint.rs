@@ -57,6 +57,7 @@ const FINGERPRINTS: &[&str] = &[
     "af00a181e1969ed7",
     "ca30c5fbd5a3ec3f",
     "e812c9055ebd589a",
+    "824e9ac4342450de",
 ];
 
 #[test]

@@ -1,7 +1,7 @@
 //! A shard's log, as its holders keep it and send it to followers.
 //!
 //! ```text
-//! entry   offset of the slot (64 bits), table (32), bytes of edits (32), age of the pin (32),
+//! entry   offset of the slot (48 bits), table (32), bytes of edits (48), age of the pin (32),
 //!         then the edits as in an inbox
 //! ```
 //!
@@ -38,6 +38,8 @@ pub struct Cursor {
     pub after: CutNumber,
     /// How many chunks of the next cut it has had from the same member. One cut may not fit in a message.
     pub chunks: u32,
+    /// How much of the chunk after those. One record's entry may not fit in a message either.
+    pub bytes: u64,
 }
 
 /// What a follower asks of one member.
@@ -60,7 +62,7 @@ pub struct LogRequest {
 /// The part of a shard's log that follows a cursor.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Piece {
-    /// In the order of their cuts.
+    /// In the order of their cuts. The first goes on where the cursor is, and the last stops where `end` is.
     pub chunks: Vec<Chunk>,
     /// Where it leads.
     pub end: Cursor,
@@ -119,13 +121,12 @@ pub(crate) fn push_entry<'a>(
 ) {
     // A pin that is too old to name passes for a later one, which saves more versions and never fewer.
     let age = pinned.map_or(0, |pinned| cut.0.saturating_sub(pinned.0).clamp(1, u32::MAX.into()) as u32);
-    bytes.extend(offset.to_le_bytes());
-    bytes.extend(u64::from(table.0).to_le_bytes());
+    bytes.extend((u128::from(offset) | u128::from(table.0) << 48).to_le_bytes());
     bytes.extend(age.to_le_bytes());
     let start = bytes.len();
     runs.for_each(|run| bytes.extend_from_slice(run));
-    let length = u32::try_from(bytes.len() - start).expect("one cut has under 4 GiB of edits for one record");
-    bytes[start - 8..start - 4].copy_from_slice(&length.to_le_bytes());
+    let length = (bytes.len() - start) as u64;
+    bytes[start - 10..start - 4].copy_from_slice(&length.to_le_bytes()[..6]);
 }
 
 impl Chunk {
@@ -136,10 +137,10 @@ impl Chunk {
         std::iter::from_fn(move || {
             let (heading, rest) = self.bytes.get(start..)?.split_first_chunk()?;
             let (heading, age) = (u128::from_le_bytes(*heading), u32::from_le_bytes(*rest.first_chunk()?));
-            let edits = start + HEADING_BYTES..start + HEADING_BYTES + (heading >> 96) as usize;
+            let edits = start + HEADING_BYTES..start + HEADING_BYTES + (heading >> 80) as usize;
             start = edits.end;
             let pinned = (age > 0).then(|| CutNumber(self.cut.0.saturating_sub(age.into())));
-            let (table, offset) = (TableId((heading >> 64) as u32), heading as u64);
+            let (table, offset) = (TableId((heading >> 48) as u32), heading as u64 & ((1 << 48) - 1));
             (edits.end <= self.bytes.len()).then_some(Entry { table, offset, pinned, edits })
         })
     }

@@ -1,11 +1,12 @@
 //! One replica that is not in step with the cuts, and how much it has.
 
 use super::search::Search;
+use crate::Time;
 use crate::map::{Base, CopyReport, Position};
 use crate::model::ids::{CutNumber, MemberIndex, ShardId};
 use crate::model::metadata::Metadata;
 use crate::node::store::{Store, Tables};
-use crate::wire::log::Cursor;
+use crate::wire::log::{Chunk, Cursor, Piece};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -48,8 +49,26 @@ impl Follower {
 
     /// What it would ask of `member`. Nothing is replayed onto a base that is still being copied (C6).
     pub fn cursor(&self, shard: ShardId, member: MemberIndex) -> Option<Cursor> {
-        let cursor = Cursor { shard, after: self.applied, chunks: self.search.chunks_from(member) };
-        (self.base == Base::Complete).then_some(cursor)
+        let (chunks, bytes) = self.search.sent_by(member);
+        (self.base == Base::Complete).then_some(Cursor { shard, after: self.applied, chunks, bytes })
+    }
+
+    /// Takes the piece that follows its cursor at `member`, and returns the chunks that are now whole.
+    pub fn take(&mut self, now: Time, member: MemberIndex, piece: Piece) -> Vec<Chunk> {
+        let Piece { mut chunks, end, is_all } = piece;
+        let mut begun = self.search.take_begun(member);
+        if let Some(first) = chunks.first_mut().filter(|_| !begun.is_empty()) {
+            begun.append(&mut first.bytes);
+            first.bytes = std::mem::take(&mut begun);
+        }
+        if end.after > self.applied {
+            self.applied = end.after;
+            self.search.move_on();
+            begun.clear();
+        }
+        let begun = chunks.pop_if(|_| end.bytes > 0).map_or(begun, |last| last.bytes);
+        self.search.on_piece(now, member, (end.chunks, begun), is_all);
+        chunks
     }
 
     /// What it has yet to copy of each table, in order.

@@ -10,6 +10,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// What a chunk costs besides its entries.
 const CHUNK_OVERHEAD_BYTES: u64 = 64;
+/// A longer chunk is sent in parts. It has all that one cut does to some record, which only the writers' load bounds.
+const PART_BYTES: usize = 1 << 20;
 
 fn cost_bytes(chunk: &Chunk) -> u64 {
     chunk.bytes.len() as u64 + CHUNK_OVERHEAD_BYTES
@@ -91,7 +93,7 @@ impl Log {
         let covering = stretches.iter().find(|stretch| (stretch.after..stretch.through).contains(&after));
         let (Some(log), Some(stretch)) = (log, covering.or(growing.filter(|it| it.after <= after))) else {
             let next = after.0.checked_add(1).map(CutNumber).filter(|next| self.empty_cuts.contains(next))?;
-            let end = Cursor { shard, after: next.min(until).max(after), chunks: 0 };
+            let end = Cursor { shard, after: next.min(until).max(after), chunks: 0, bytes: 0 };
             return Some(Piece { chunks: Vec::new(), end, is_all: false });
         };
         let through = stretch.through.min(until).max(after);
@@ -102,17 +104,23 @@ impl Log {
         let mut chunks = Vec::new();
         for index in first..end {
             let chunk = &log.chunks[index];
-            if *room_bytes == 0 {
+            let mut sent = if index == first { chunk.bytes.len().min(cursor.bytes as usize) } else { 0 };
+            if *room_bytes > 0 {
+                let part = &chunk.bytes[sent..chunk.bytes.len().min(sent + PART_BYTES)];
+                sent += part.len();
+                *room_bytes = room_bytes.saturating_sub(part.len() as u64 + CHUNK_OVERHEAD_BYTES);
+                chunks.push(Chunk { cut: chunk.cut, bytes: part.to_vec() });
+            }
+            if sent < chunk.bytes.len() {
                 let had = (index - start_of(chunk.cut)) as u32;
-                let end = Cursor { shard, after: CutNumber(chunk.cut.0 - 1), chunks: had };
+                let end =
+                    Cursor { shard, after: CutNumber(chunk.cut.0 - 1), chunks: had, bytes: sent as u64 };
                 return Some(Piece { chunks, end, is_all: false });
             }
-            *room_bytes = room_bytes.saturating_sub(cost_bytes(chunk));
-            chunks.push(chunk.clone());
         }
         Some(Piece {
             chunks,
-            end: Cursor { shard, after: through, chunks: 0 },
+            end: Cursor { shard, after: through, chunks: 0, bytes: 0 },
             is_all: Some(stretch) == growing,
         })
     }

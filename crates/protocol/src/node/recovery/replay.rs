@@ -87,14 +87,9 @@ impl Replayer {
                 match piece {
                     None => follower.search.on_failure(member),
                     Some(None) => follower.search.on_lack(member),
-                    Some(Some(Piece { chunks, end, is_all })) => {
+                    Some(Some(piece @ Piece { end, is_all, .. })) => {
                         has_more |= !is_all && (end != cursor || follower.search.source.is_none());
-                        if end.after > follower.applied {
-                            follower.applied = end.after;
-                            follower.search.move_on();
-                        }
-                        follower.search.on_piece(shared.now, member, end.chunks, is_all);
-                        fetched.push((shard, chunks));
+                        fetched.push((shard, follower.take(shared.now, member, piece)));
                     }
                 }
             }

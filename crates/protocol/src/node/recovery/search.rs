@@ -16,6 +16,8 @@ pub struct Search {
     pub source: Option<MemberIndex>,
     /// How many chunks of the next cut each member has sent. Each divides a cut in its own way.
     chunks: BTreeMap<MemberIndex, u32>,
+    /// What each has sent of the chunk after those. It is replayed only when it is whole.
+    begun: BTreeMap<MemberIndex, Vec<u8>>,
     /// The members that have said that they lack the next cut.
     lacking: BTreeSet<MemberIndex>,
     /// When it last reached the end of the log, unless it has been behind for long since.
@@ -33,8 +35,14 @@ impl Search {
         role.map.indexes().filter(|member| !self.lacking.contains(member)).collect()
     }
 
-    pub fn chunks_from(&self, member: MemberIndex) -> u32 {
-        self.chunks.get(&member).copied().unwrap_or(0)
+    /// The whole chunks and the further bytes that a member has sent of the next cut.
+    pub fn sent_by(&self, member: MemberIndex) -> (u32, u64) {
+        let bytes = self.begun.get(&member).map_or(0, Vec::len);
+        (self.chunks.get(&member).copied().unwrap_or(0), bytes as u64)
+    }
+
+    pub fn take_begun(&mut self, member: MemberIndex) -> Vec<u8> {
+        self.begun.remove(&member).unwrap_or_default()
     }
 
     pub fn is_caught_up(&self) -> bool {
@@ -61,14 +69,24 @@ impl Search {
     /// All that it has heard was about a cut that the follower has now had.
     pub fn move_on(&mut self) {
         self.chunks.clear();
+        self.begun.clear();
         self.lacking.clear();
     }
 
-    pub fn on_piece(&mut self, now: Time, member: MemberIndex, chunks: u32, is_all: bool) {
+    pub fn on_piece(
+        &mut self,
+        now: Time,
+        member: MemberIndex,
+        (chunks, begun): (u32, Vec<u8>),
+        is_all: bool,
+    ) {
         self.source.get_or_insert(member);
         self.waiting_since = None;
         if chunks > 0 {
             self.chunks.insert(member, chunks);
+        }
+        if !begun.is_empty() {
+            self.begun.insert(member, begun);
         }
         // One response that could not hold everything does not put it far behind.
         let lately = self.caught_up_at.filter(|&moment| now < moment + DELAY_LIMIT);

@@ -16,7 +16,7 @@ use crate::wire::message::{BOOTSTRAPPED_ANEW, Command, Fence, Response, why_no_u
 use farline_verbs::rules::Rule;
 use std::sync::Arc;
 
-/// Bounds the size of a cut, in which one order to create a table may take a MiB.
+/// Bounds the size of a cut, together with this: an order that brings schemas or names, which may take MiBs, is its last.
 const COMMANDS_PER_CUT: usize = 256;
 
 impl Sequencer {
@@ -59,9 +59,9 @@ impl Sequencer {
         let mut owed = Vec::new();
         for _ in 0..self.commands.len() {
             let last_change = cut.events.iter().rfind(|event| !matches!(event, Event::Ordered(_)));
-            let created = matches!(last_change, Some(Event::Create(_)));
+            let is_full = matches!(last_change, Some(Event::Create(_) | Event::Restored(..)));
             let Some((rpc, command, fence)) =
-                self.commands.pop_front_if(|_| owed.len() < COMMANDS_PER_CUT && !created)
+                self.commands.pop_front_if(|_| owed.len() < COMMANDS_PER_CUT && !is_full)
             else {
                 break;
             };

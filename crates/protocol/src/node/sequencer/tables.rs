@@ -89,6 +89,9 @@ pub fn admit_names(metadata: &Metadata, names: &[(TableId, String)]) -> Result<(
                 "table {name:?} was dropped while it was being restored"
             )));
         }
+        if names[..index].iter().any(|(earlier, _)| earlier == table) {
+            return Err(Rejection::Invalid(format!("table {name:?} is given two names")));
+        }
         let is_taken =
             metadata.tables.iter().any(|(other, entry)| other != table && entry.spec.name == *name);
         if is_taken || names[..index].iter().any(|(_, earlier)| earlier == name) {
