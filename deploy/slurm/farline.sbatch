@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
 # Starts etcd and a farline node on each machine of an allocation, runs a command, and stops them. No root.
 #
-#     sbatch --nodes 64 farline.sbatch srun --overlap --no-kill --ntasks-per-node 8 python3 job.py
+#     salloc --no-kill --exclusive --mem=0 --nodes 64 farline.sbatch srun --overlap --no-kill --ntasks-per-node 8 python3 job.py
 #
-# deploy/README.md has the settings.
+# sbatch runs it too, but on the first machine, whose loss then ends the job. deploy/README.md has the settings.
 #
 # Without --no-kill, Slurm ends the whole job when one machine fails.
 #SBATCH --no-kill
@@ -20,7 +20,8 @@ for program in farline etcd openssl; do
   command -v $program >/dev/null || fail "$program is not on the PATH"
 done
 mapfile -t machines < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
-[ ${#machines[@]} -ge 3 ] || fail "a cluster needs 3 machines, and the allocation has ${#machines[@]}"
+# Updates need three machines, and etcd needs most of its own. Only five leave both when any two are lost.
+[ ${#machines[@]} -ge 5 ] || fail "a cluster needs 5 machines to outlive two, and the allocation has ${#machines[@]}"
 
 declare -A address
 for machine in "${machines[@]}"; do
@@ -53,8 +54,8 @@ keep_running() {
   steps+=($!)
 }
 
-# Five members outlive two machines, as the nodes do. The last are taken, since this script runs on the first.
-etcd_machines=("${machines[@]: -$((${#machines[@]} >= 5 ? 5 : 3))}")
+# The last machines are taken, since sbatch runs this script on the first.
+etcd_machines=("${machines[@]: -5}")
 members='' endpoints='' addresses=''
 for machine in "${etcd_machines[@]}"; do
   members+=,$machine=https://${address[$machine]}:$((port + 2))

@@ -66,6 +66,15 @@ fn run_commands(document: &str) {
 }
 
 #[test]
+fn every_etcd_that_is_shown_outlives_two_machines() {
+    let shown = [OPERATIONS, include_str!("../../../../deploy/systemd/farline.env")].concat();
+    let lists = ["etcd://", "--initial-cluster "].map(|start| shown.split(start).skip(1));
+    let lists = Vec::from_iter(lists.into_iter().flatten().filter_map(|rest| rest.split_whitespace().next()));
+    assert!(lists.len() >= 3);
+    lists.iter().for_each(|list| assert_eq!(list.split(',').count(), 5, "{list}"));
+}
+
+#[test]
 fn the_commands_of_the_readme_print_what_it_shows() {
     run_commands(README);
 }
