@@ -471,6 +471,7 @@ def partitions(lab, count, seconds):
 
 @scenario("one-link", 5, standard=False)
 @scenario("one-link-of-four", 4, nodes=4, envelope=False, standard=False)
+@scenario("one-link-of-three", 3, nodes=3, envelope=False, standard=False)
 def one_link(lab, count):
     """One link between two members is down for 9 s. Every client can reach the others, so all must be served."""
     for one, other, both in [(0, 1, True), (count - 2, count - 1, True), (count - 1, 0, False), (1, 2, False)]:
@@ -665,7 +666,7 @@ def power_with_etcd(lab):
 
 @scenario("power-with-etcd-of-three", etcds=3, envelope=False, standard=False)
 def etcd_of_three(lab):
-    """etcd has three members on the nodes' machines, as in the documents' example. Two of those lose power for 10 s."""
+    """etcd has three members on the nodes' machines, which the documents warn against. Two of those lose power for 10 s."""
     lab.power_off("n0", "n1"), sleep(10), lab.power_on("n0", "n1"), lab.whole()
 
 

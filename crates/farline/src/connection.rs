@@ -255,6 +255,7 @@ impl Connection {
             && self.routed_epoch.replace(map.epoch) != Some(map.epoch)
         {
             let machine = host_name();
+            self.endpoint.set_neighbours(map.neighbours_of(&machine));
             let active: Vec<_> = map.active().map(|member| map.members[member.index()].clone()).collect();
             let has_local_node = active.iter().any(|member| member.machine == machine);
             // A node that trails or is left out usually lives on, and comes back. Its machine is in trouble already,

@@ -10,13 +10,13 @@ use crate::whereabouts::Whereabouts;
 use crate::{fail_stop, machine, predecessor};
 use anyhow::{Context, ensure};
 use farline_config::{ClusterName, host_name};
-use farline_protocol::map::Member;
-use farline_protocol::model::ids::NodeId;
+use farline_protocol::map::{COPIES, Map, Member};
+use farline_protocol::model::ids::{Epoch, NodeId};
 use farline_protocol::model::limits::MEMBERS_MAX;
 use farline_protocol::node::{Effect, Node, RpcId, Settings};
 use farline_protocol::wire::message::{self, Report, Response};
 use farline_protocol::wire::version::PROTOCOL;
-use farline_transport::{Agent, AgentOptions, Denials, Disorder, Endpoint, Rpc, Secret, Waker};
+use farline_transport::{Agent, AgentOptions, Denials, Disorder, Endpoint, Neighbours, Rpc, Secret, Waker};
 use farline_verbs::{Memory, Outbox};
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -129,6 +129,8 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     let host = Host {
         agent: Agent::start(listener, agent_options, memory.clone(), waker.clone())?,
         id: me.id,
+        machine: me.machine.clone(),
+        introduced_epoch: None,
         memory_bytes: me.memory_bytes,
         metrics,
         node: Node::new(me, settings, memory),
@@ -142,8 +144,21 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     host.serve()
 }
 
+/// Those that the node itself may reach over bridges. While a machine can be spared, one end of a link that is down
+/// steps aside instead, which is quicker and makes no cut depend on a further machine. With fewer than three, a member
+/// that trails is waited for as much as any.
+fn own_neighbours(map: &Map, machine: &str) -> Neighbours {
+    let (active, neighbours) = (map.machines_of(map.active()), map.neighbours_of(machine).into_iter());
+    neighbours
+        .map(|(address, is_active)| (address, active < COPIES || (active == COPIES && is_active)))
+        .collect()
+}
+
 struct Host {
     id: NodeId,
+    machine: String,
+    /// The map whose members the agent has been told of.
+    introduced_epoch: Option<Epoch>,
     node: Node,
     agent: Agent,
     endpoint: Endpoint,
@@ -171,6 +186,12 @@ impl Host {
                 if self.carry_out(effect).is_break() {
                     return Ok(());
                 }
+            }
+            if let Some(map) = self.node.map()
+                && self.introduced_epoch.replace(map.epoch) != Some(map.epoch)
+            {
+                self.agent.set_neighbours(map.neighbours_of(&self.machine));
+                self.endpoint.set_neighbours(own_neighbours(map, &self.machine));
             }
             let now = origin.elapsed();
             if self.metrics.as_ref().is_some_and(|metrics| metrics.is_due(now)) {

@@ -2,7 +2,7 @@
 
 use crate::connection::Connection;
 use crate::frame::{
-    self, ALIVE, CHALLENGE, CLOSING, DAMAGED, PING, PONG, QUEUE_BROKEN, QueueName, RPC_RESPONSE,
+    self, ALIVE, BRIDGE, CHALLENGE, CLOSING, DAMAGED, PING, PONG, QUEUE_BROKEN, QueueName, RPC_RESPONSE,
 };
 use crate::handshake::{HELLO_WORDS, Hello, PROOF_WORDS, Purpose};
 use crate::{Secret, VERSION};
@@ -17,6 +17,7 @@ const FINGERPRINTS: &[(u64, &str)] = &[
     (6, "f5794a30b5ddf4df"),
     (7, "542cca58e833b869"),
     (8, "02177d9613179233"),
+    (9, "fa673dd988d8e58f"),
 ];
 
 #[test]
@@ -62,7 +63,7 @@ fn samples() -> Vec<u8> {
         for fault in explained.into_iter().chain([Fault::KeyRejected]) {
             outbound.push_fault(frame::header(frame::RESPONSE, 1, 2), &fault);
         }
-        for kind in [RPC_RESPONSE, QUEUE_BROKEN, ALIVE, CHALLENGE, CLOSING, PING, PONG, DAMAGED] {
+        for kind in [RPC_RESPONSE, QUEUE_BROKEN, ALIVE, CHALLENGE, CLOSING, PING, PONG, DAMAGED, BRIDGE] {
             outbound.push(frame::header(kind, 1, 2), &[]);
         }
         connection.send().unwrap();

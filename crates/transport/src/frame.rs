@@ -5,6 +5,7 @@
 
 use farline_verbs::Fault;
 use farline_verbs::outbox::Header;
+use std::net::SocketAddr;
 use zerocopy::IntoBytes;
 
 /// The outcome of a request, with its `peer` and tag. Each queue's come in order, but queues overtake each other.
@@ -27,6 +28,9 @@ pub const PING: u16 = 10;
 pub const PONG: u16 = 11;
 /// To an agent or a relay: one of its frames arrived damaged, and the sender is closing the link.
 pub const DAMAGED: u16 = 12;
+/// To a relay, as a link's first frame: pass all others on to the agent whose address is the body, and back. The key is
+/// the purpose of that link, and the tag says whether the caller is a node.
+pub const BRIDGE: u16 = 13;
 /// Either way: whole frames, packed. The tag is their number of words. Its checksum stands for theirs.
 pub const PACKED: u16 = 16;
 
@@ -104,6 +108,13 @@ pub fn decode_text(words: &[u64]) -> String {
         }
     }
     text
+}
+
+/// The address in the body of a frame to a relay.
+pub fn decode_address(header: Header, body: &[u64]) -> Result<SocketAddr, Fault> {
+    let text = decode_text(body);
+    text.parse()
+        .map_err(|_| Fault::Invalid(format!("`{text:.80}` is not an address for peer {}", header.peer)))
 }
 
 /// The fault for a frame that has no business on the link where it came.

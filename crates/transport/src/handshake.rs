@@ -49,7 +49,7 @@ type Statement = [u64; 4];
 pub struct Secret {
     bytes: [u8; 32],
     pub(crate) uses_tls: bool,
-    is_for_node: bool,
+    pub(crate) is_for_node: bool,
     protocol: u32,
     cluster: String,
 }

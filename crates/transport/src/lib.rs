@@ -2,7 +2,8 @@
 //!
 //! A node starts an [`Agent`] on its [`Memory`]. Others fill an [`Outbox`], and an [`Endpoint`]
 //! carries it out. All that one endpoint sends to one agent is a *queue*. A queue travels on a
-//! *link* of its own, or shares one with the other endpoints of its machine through a *relay*.
+//! *link* of its own, or shares one with the other endpoints of its machine through a *relay*. A link that is down
+//! goes round by a *bridge* on another machine.
 
 mod agent;
 mod checksum;
@@ -17,6 +18,7 @@ mod handshake;
 mod link;
 mod packing;
 mod relay;
+mod scouts;
 pub mod stall_detector;
 mod tls;
 mod waker;
@@ -29,4 +31,5 @@ pub use farline_verbs::VERSION;
 pub use handshake::Secret;
 pub use link::{SILENCE_LIMIT, WATCH_INTERVAL, set_source_address};
 pub use relay::{ALIVE_INTERVAL, pacing};
+pub use scouts::Neighbours;
 pub use waker::Waker;

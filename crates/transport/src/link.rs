@@ -29,6 +29,8 @@ static SOURCE: OnceLock<Ipv4Addr> = OnceLock::new();
 #[derive(Debug)]
 pub struct Link {
     address: SocketAddr,
+    /// The agent over which it goes, if it is not direct. The connection and the handshake are with that one.
+    bridge: Option<SocketAddr>,
     secret: Secret,
     purpose: Purpose,
     opened: Instant,
@@ -70,6 +72,7 @@ impl Link {
         connection.outbound.push_preamble(&[0; PROOF_WORDS]);
         Ok(Link {
             address,
+            bridge: None,
             secret: secret.clone(),
             purpose,
             opened: Instant::now(),
@@ -84,8 +87,45 @@ impl Link {
         })
     }
 
+    /// The same over the relay at `bridge`.
+    pub fn open_over(
+        bridge: SocketAddr,
+        address: SocketAddr,
+        secret: &Secret,
+        purpose: Purpose,
+    ) -> Result<Link, Fault> {
+        let mut link =
+            Link { address, bridge: Some(bridge), purpose, ..Link::open(bridge, secret, Purpose::Relay)? };
+        let header =
+            Header { key: purpose as u64, ..frame::header(frame::BRIDGE, 0, secret.is_for_node.into()) };
+        link.outbound().push(header, &frame::encode_text(&address.to_string()));
+        Ok(link)
+    }
+
     pub fn address(&self) -> SocketAddr {
         self.address
+    }
+
+    pub fn bridge(&self) -> Option<SocketAddr> {
+        self.bridge
+    }
+
+    pub fn purpose(&self) -> Purpose {
+        self.purpose
+    }
+
+    /// Whether the agent that it has called has proved itself.
+    pub fn is_established(&self) -> bool {
+        self.handshake.is_none() && !self.connection.is_shaking_hands()
+    }
+
+    pub fn has_been_ponged(&self) -> bool {
+        self.has_been_ponged
+    }
+
+    /// Whom its connection goes to, and for what.
+    fn called(&self) -> (SocketAddr, Purpose) {
+        self.bridge.map_or((self.address, self.purpose), |bridge| (bridge, Purpose::Relay))
     }
 
     pub fn outbound(&mut self) -> &mut Outbound {
@@ -158,8 +198,9 @@ impl Link {
 
     /// Starts the handshake again on a new connection. No frame has left yet, so none is lost.
     fn call_again(&mut self) -> Result<(), Fault> {
-        self.handshake = Some(Handshake::new(self.purpose, &self.secret));
-        self.connection.stream = connect(self.address)?;
+        let (called, purpose) = self.called();
+        self.handshake = Some(Handshake::new(purpose, &self.secret));
+        self.connection.stream = connect(called)?;
         self.connection.blocked = false;
         self.connection.take_wire_bytes();
         (self.connection.inbound, self.silent_since, self.send_error) = Default::default();
@@ -219,13 +260,12 @@ impl Link {
         on_frame: &mut impl FnMut(Header, &[u64]) -> Result<(), Fault>,
     ) -> Result<(), Fault> {
         if let Some(handshake) = &self.handshake {
+            let (called, _) = self.called();
             let (reply, proof) = match self.connection.inbound.next_bare_frame() {
                 Ok(None) => return Ok(()),
-                Ok(Some((header, body))) if header.kind == frame::CHALLENGE => handshake.hello.respond(
-                    &self.secret,
-                    (self.address, handshake.started.elapsed()),
-                    body,
-                )?,
+                Ok(Some((header, body))) if header.kind == frame::CHALLENGE => {
+                    handshake.hello.respond(&self.secret, (called, handshake.started.elapsed()), body)?
+                }
                 Ok(Some((header, body))) if header.kind == frame::CLOSING => {
                     return Err(frame::decode_fault(header, body));
                 }
@@ -245,7 +285,7 @@ impl Link {
                 return Err(Fault::Broken("bytes came between the challenge and TLS".into()));
             } else {
                 self.connection.outbound.advance(size_of_val(&proof));
-                let tls = Tls::for_endpoint(&self.secret, self.address, proof.as_bytes());
+                let tls = Tls::for_endpoint(&self.secret, called, proof.as_bytes());
                 self.connection.tls = Some(Box::new(tls));
             }
             self.handshake = None;

@@ -8,6 +8,7 @@ mod etcd;
 #[path = "../../../config/tests/etcd_server/mod.rs"]
 mod etcd_server;
 mod kills;
+mod links;
 mod rig;
 mod rolling;
 mod salvage;

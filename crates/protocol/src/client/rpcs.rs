@@ -354,8 +354,9 @@ impl Rpcs {
     }
 
     /// The witnesses cannot see that a link between two other machines is down, so the local node is told.
-    /// A client on a machine with no member tells a witness, and only of one machine. If it misses more, the fault is
-    /// its own. One beside a node that is not active tells nobody, since that may stand aside for the same link.
+    /// A client on a machine with no member tells a witness, and only of one machine that no bridge has led to. If it
+    /// misses more, the fault is its own.
+    /// One beside a node that is not active tells nobody, since that may stand aside for the same link.
     /// It only calls that node, to learn whether it has ended.
     fn complain(&self, shared: &Shared, view: &View, outbox: &mut Outbox) {
         let map = view.map();
@@ -369,7 +370,8 @@ impl Rpcs {
             let witness = map.witnesses().iter().find(|witness| !accused.contains(witness))?;
             let misses_one = map.machines_of(active_that(Silences::is_in_doubt)) == 1;
             let is_apart = view.last_local_node.is_none() || self.has_local_node_ended;
-            (is_apart && misses_one).then(|| view.peer(*witness))
+            let has_no_bridge = !active_that(Silences::is_beyond_bridges).is_empty();
+            (is_apart && misses_one && has_no_bridge).then(|| view.peer(*witness))
         };
         if let Some(address) =
             view.last_local_node.filter(|_| view.local_node.is_none() && !accused.is_empty())

@@ -230,6 +230,12 @@ impl Map {
         self.indexes().filter(|&member| self.is_active(member))
     }
 
+    /// Where the members on other machines than this one listen, and whether each is active.
+    pub fn neighbours_of(&self, machine: &str) -> Vec<(SocketAddr, bool)> {
+        let others = self.indexes().zip(&self.members).filter(|(_, member)| member.machine != machine);
+        others.map(|(index, member)| (member.address, self.is_active(index))).collect()
+    }
+
     /// The replicas of a shard that are not on their way out.
     pub fn staying(&self, shard: ShardId) -> impl Iterator<Item = MemberIndex> {
         let placement = self.placement(shard);

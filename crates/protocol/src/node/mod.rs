@@ -23,7 +23,7 @@ pub use scan::{Scan, Visited};
 pub use sequencer::would_take_restore;
 
 use crate::Time;
-use crate::map::{Configuration, Member};
+use crate::map::{Configuration, Map, Member};
 use crate::model::activity::{Activity, Totals};
 use crate::model::ids::{CutNumber, Epoch};
 use crate::model::job::{DISCARDED, Progress, RESTORING};
@@ -98,6 +98,11 @@ impl Node {
     /// The epoch of the last map that it has acted on.
     pub fn epoch(&self) -> Option<Epoch> {
         self.replica.map().map(|map| map.epoch)
+    }
+
+    /// That map.
+    pub fn map(&self) -> Option<&Map> {
+        self.replica.map().map(|map| &**map)
     }
 
     /// For those who audit it: applies to `slot` every edit of `place` that is in its log.

@@ -19,6 +19,7 @@ pub use rpc::Rpc;
 
 use crate::connection::Connection;
 use crate::relay::Relay;
+use crate::scouts::{Neighbours, Scouts};
 use crate::waker::{Mailbox, lock};
 use crate::{Disorder, Secret, Waker};
 use acceptor::Acceptor;
@@ -62,6 +63,7 @@ struct Shared {
     rpcs: Mutex<Rpcs>,
     servers: Vec<Arc<ServerHandle>>,
     relay_mailbox: Mailbox<Connection>,
+    neighbours: Arc<Mutex<Neighbours>>,
     /// Those of the acceptor and the relay. Each serving thread has its own.
     counters: Mutex<AgentCounters>,
     stop_accepting: Waker,
@@ -85,6 +87,7 @@ impl Agent {
             lineages: Lineages::default(),
             rpcs: Mutex::default(),
             relay_mailbox: Mailbox::new()?,
+            neighbours: Arc::default(),
             counters: Mutex::default(),
             stop_accepting: Waker::new()?,
         });
@@ -98,7 +101,8 @@ impl Agent {
         let acceptor = Acceptor::new(listener, shared.clone())?;
         agent.spawn("agent-accept".into(), move || acceptor.run())?;
         agent.spawn("agent-relay".into(), move || {
-            Relay::new(shared.options.secret.clone()).run(&shared.relay_mailbox, &shared.counters);
+            let scouts = Scouts::new(shared.options.secret.clone(), shared.neighbours.clone());
+            Relay::new(scouts).run(&shared.relay_mailbox, &shared.counters);
         })?;
         Ok(agent)
     }
@@ -111,6 +115,11 @@ impl Agent {
     /// Where the agent listens.
     pub fn address(&self) -> SocketAddr {
         self.address
+    }
+
+    /// Lets its relay reach one of these over another, when the uplink to it is down.
+    pub fn set_neighbours(&self, neighbours: Neighbours) {
+        *lock(&self.shared.neighbours) = neighbours;
     }
 
     /// The oldest RPC that the node has not yet taken, of those with priority if there are any.

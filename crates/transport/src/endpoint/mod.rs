@@ -7,7 +7,8 @@ pub use relay_health::RelayHealth;
 
 use crate::handshake::{Purpose, random_words};
 use crate::link::{Link, SILENCE_LIMIT, WATCH_INTERVAL, broken};
-use crate::waker::{Readiness, wait_for};
+use crate::scouts::{Neighbours, Scouts};
+use crate::waker::{Readiness, lock, wait_for};
 use crate::{Secret, Waker, frame};
 use farline_verbs::outbox::Header;
 use farline_verbs::{BODY_WORDS_MAX, Fault, Outbox, Tag};
@@ -35,7 +36,7 @@ impl<F: FnMut(Tag, Result<&[u64], Fault>)> Deliver for F {}
 /// is unflushed, the next ones fail instead, so that a flush never vouches for a WRITE that was lost.
 #[derive(Debug)]
 pub struct Endpoint {
-    secret: Secret,
+    scouts: Scouts,
     waker: Option<Waker>,
     remotes: Vec<Remote>,
     /// The relay to use. The link may still be to an earlier one, until all that went that way is answered.
@@ -75,7 +76,7 @@ impl Endpoint {
     /// An endpoint with no links yet.
     pub fn new(secret: Secret) -> Endpoint {
         Endpoint {
-            secret,
+            scouts: Scouts::new(secret, Default::default()),
             waker: None,
             remotes: Vec::new(),
             relay_address: None,
@@ -93,6 +94,11 @@ impl Endpoint {
     /// Makes [`poll`](Self::poll) return when `waker` is woken, too.
     pub fn set_waker(&mut self, waker: Waker) {
         self.waker = Some(waker);
+    }
+
+    /// Lets it reach one of these over another, when its link to that one is down.
+    pub fn set_neighbours(&mut self, neighbours: Neighbours) {
+        *lock(&self.scouts.neighbours) = neighbours;
     }
 
     /// Sends requests through the agent at `relay`, to share its links. RPCs still go direct, and so
@@ -215,7 +221,7 @@ impl Endpoint {
         if let (Some(address), None) = (self.relay_address, &self.relay_link)
             && self.relay_failed.is_none_or(|failed| now >= failed + RELAY_RETRY_AFTER)
         {
-            self.relay_link = Link::open(address, &self.secret, Purpose::Relay).ok();
+            self.relay_link = self.scouts.open(address, Purpose::Relay).ok();
             self.relay_failed = self.relay_link.is_none().then_some(now);
         }
         let is_usable = self.relay_link.is_some() && !self.relay_health.is_halting();
@@ -245,7 +251,7 @@ impl Endpoint {
         }
         let link = match (route, &mut self.relay_link) {
             (Route::Relayed, Some(relay_link)) => relay_link,
-            _ => match open_once(link, queue.address, &self.secret) {
+            _ => match open_once(link, queue.address, &mut self.scouts) {
                 Ok(link) => link,
                 Err(fault) => return queue.untold = Some(fault),
             },
@@ -264,7 +270,7 @@ impl Endpoint {
         }
         let Remote { queue, link, rpcs, .. } = &mut self.remotes[usize::from(header.peer)];
         self.rpcs_made += 1;
-        open_once(link, queue.address, &self.secret)?
+        open_once(link, queue.address, &mut self.scouts)?
             .outbound()
             .push(Header { tag: self.rpcs_made, ..header }, body);
         rpcs.insert(self.rpcs_made, Tag(header.tag));
@@ -293,11 +299,12 @@ impl Endpoint {
     /// Waits once, and gives every link its turn. Says whether the waker was woken.
     fn receive(&mut self, timeout: Duration, looked: Instant, deliver: &mut impl Deliver) -> bool {
         let links = self.remotes.iter().filter_map(|remote| remote.link.as_ref()).chain(&self.relay_link);
-        let mut found =
-            wait_for(links.map(Link::interest).chain(self.waker.iter().map(Waker::interest)), timeout);
+        let all = self.scouts.interests().chain(links.map(Link::interest));
+        let mut found = wait_for(all.chain(self.waker.iter().map(Waker::interest)), timeout);
         let mut next = || found.next().unwrap_or_default();
+        self.scouts.turn(&mut next, looked);
         for remote in self.remotes.iter_mut().filter(|remote| remote.link.is_some()) {
-            remote.turn(next(), looked, deliver);
+            remote.turn(next(), looked, &mut self.scouts, deliver);
         }
         if self.relay_link.is_some() {
             self.turn_relay(next(), looked, deliver);
@@ -340,6 +347,7 @@ impl Endpoint {
         let is_unused = relay_health.is_halting();
         let watched = turned.and_then(|()| {
             if is_unused { link.detect_stalls(looked) } else { link.watch(limit, owes_response, looked) }?;
+            self.scouts.watch(link, true, looked)?;
             relay_health.look(link.quiet_for(looked), looked, || {
                 link.ping();
                 Instant::now()
@@ -352,7 +360,7 @@ impl Endpoint {
             // Whatever the relay's reason, it says nothing about the peers behind it.
             let fault = Fault::Broken(format!("the relay failed ({fault})"));
             relayed.iter_mut().for_each(|queue| queue.fail(&fault, deliver));
-            self.relay_link = self.relay_link.take().and_then(Link::into_successor);
+            self.relay_link = self.relay_link.take().and_then(|link| self.scouts.successor(link));
             self.relay_failed = self.relay_link.is_none().then(Instant::now);
             if self.relay_trial.take().is_some() {
                 self.relay_address = None;
@@ -362,7 +370,13 @@ impl Endpoint {
 }
 
 impl Remote {
-    fn turn(&mut self, readiness: Readiness, looked: Instant, deliver: &mut impl Deliver) {
+    fn turn(
+        &mut self,
+        readiness: Readiness,
+        looked: Instant,
+        scouts: &mut Scouts,
+        deliver: &mut impl Deliver,
+    ) {
         let Remote { queue, link: Some(link), rpcs, .. } = self else { return };
         let is_direct = queue.route == Some(Route::Direct);
         let turned = link.turn(readiness, |header, body| match header.kind {
@@ -376,13 +390,15 @@ impl Remote {
         });
         link.awaits_requests = is_direct && !queue.owed.is_empty();
         let owes_response = !rpcs.is_empty() || link.awaits_requests;
-        if let Err(fault) = turned.and_then(|()| link.watch(SILENCE_LIMIT, owes_response, looked)) {
+        let watched = turned.and_then(|()| link.watch(SILENCE_LIMIT, owes_response, looked));
+        // A request that fails is sent again, but some RPCs cannot be.
+        if let Err(fault) = watched.and_then(|()| scouts.watch(link, rpcs.is_empty(), looked)) {
             if is_direct {
                 queue.fail(&fault, deliver);
                 self.is_beyond_relay = false;
             }
             rpcs.drain().for_each(|(_, tag)| deliver(tag, Err(fault.clone())));
-            self.link = self.link.take().and_then(Link::into_successor);
+            self.link = self.link.take().and_then(|link| scouts.successor(link));
         }
     }
 }
@@ -390,10 +406,10 @@ impl Remote {
 fn open_once<'a>(
     link: &'a mut Option<Link>,
     address: SocketAddr,
-    secret: &Secret,
+    scouts: &mut Scouts,
 ) -> Result<&'a mut Link, Fault> {
     match link {
         Some(link) => Ok(link),
-        None => Ok(link.insert(Link::open(address, secret, Purpose::Serve)?)),
+        None => Ok(link.insert(scouts.open(address, Purpose::Serve)?)),
     }
 }

@@ -5,15 +5,20 @@
 //! request travels under a number of the uplink's own, by which its response finds its way back.
 //! When an uplink breaks, so does every queue on it: their
 //! endpoints are told, and whatever they sent before they heard is dropped.
+//!
+//! Its thread also runs the [bridges](bridge) that other machines have asked for.
 
+pub mod bridge;
 pub mod pacing;
 
+use crate::AgentCounters;
 use crate::connection::Connection;
 use crate::frame::{self, QueueName};
 use crate::handshake::Purpose;
 use crate::link::{Link, SILENCE_LIMIT, WATCH_INTERVAL, broken};
+use crate::scouts::Scouts;
 use crate::waker::{Mailbox, Readiness, lock, wait_for};
-use crate::{AgentCounters, Secret};
+use bridge::Bridge;
 use farline_verbs::Fault;
 use farline_verbs::outbox::{Header, Tag};
 use foldhash::HashMap;
@@ -33,6 +38,7 @@ pub struct Relay {
     clients: HashMap<ClientId, Client>,
     clients_adopted: u64,
     uplinks: Uplinks,
+    bridges: Vec<Bridge>,
     uplink_pacer: Pacer,
     response_pacer: Pacer,
     counters: AgentCounters,
@@ -48,10 +54,12 @@ struct Client {
     queues: HashMap<u16, (QueueName, SocketAddr)>,
     outstanding: usize,
     last_told: Instant,
+    /// If it has asked for a bridge, the link to the other side.
+    onward: Option<Link>,
 }
 
 struct Uplinks {
-    secret: Secret,
+    scouts: Scouts,
     open: HashMap<SocketAddr, Uplink>,
     /// Uplinks that have failed, whose clients are yet to be told.
     failed: Vec<(SocketAddr, Fault)>,
@@ -70,11 +78,12 @@ struct Uplink {
 }
 
 impl Relay {
-    pub fn new(secret: Secret) -> Relay {
+    pub fn new(scouts: Scouts) -> Relay {
         Relay {
             clients: HashMap::default(),
             clients_adopted: 0,
-            uplinks: Uplinks { secret, open: HashMap::default(), failed: Vec::new() },
+            uplinks: Uplinks { scouts, open: HashMap::default(), failed: Vec::new() },
+            bridges: Vec::new(),
             uplink_pacer: Pacer::new(UPLINK_WRITES_PER_SECOND, Instant::now()),
             response_pacer: Pacer::new(RESPONSE_WRITES_PER_SECOND, Instant::now()),
             counters: AgentCounters::default(),
@@ -89,11 +98,21 @@ impl Relay {
             let uplinks = self.uplinks.open.values().map(|uplink| uplink.link.interest());
             let clients = self.clients.values().map(|client| client.connection.interest());
             // The maps stay as they are until they have been gone through again, so the order is the same.
-            let mut found = wait_for(uplinks.chain(clients).chain([mailbox.waker.interest()]), timeout);
+            let bridges = self.bridges.iter().flat_map(Bridge::interests);
+            let all = self.uplinks.scouts.interests().chain(bridges).chain(uplinks).chain(clients);
+            let mut found = wait_for(all.chain([mailbox.waker.interest()]), timeout);
             let mut next = || found.next().unwrap_or_default();
+            self.uplinks.scouts.turn(&mut next, looked);
+            self.bridges.retain_mut(|bridge| {
+                let turned = bridge.turn([next(), next()]);
+                goes_on(&mut bridge.caller, turned, &mut self.counters)
+            });
             let outstanding = self.uplinks.outstanding();
             for (&address, uplink) in &mut self.uplinks.open {
-                if let Err(fault) = uplink.turn(next(), looked, &mut self.clients) {
+                let turned = uplink.turn(next(), looked, &mut self.clients);
+                if let Err(fault) =
+                    turned.and_then(|()| self.uplinks.scouts.watch(&uplink.link, true, looked))
+                {
                     self.uplinks.failed.push((address, fault));
                 }
             }
@@ -101,9 +120,9 @@ impl Relay {
             self.break_failed_queues();
             self.clients.retain(|&id, client| {
                 let turned = client.turn(id, next(), &mut self.uplinks, &mut self.counters);
-                self.counters.frames_damaged += u64::from(client.connection.log_damage());
-                turned.inspect_err(|fault| client.connection.send_closing(fault)).is_ok()
+                goes_on(&mut client.connection, turned, &mut self.counters)
             });
+            self.build_bridges();
             self.break_failed_queues();
             let has_mail = next().readable;
             if has_mail {
@@ -121,9 +140,22 @@ impl Relay {
 
     fn adopt(&mut self, connection: Connection) {
         self.clients_adopted += 1;
-        let client =
-            Client { connection, queues: HashMap::default(), outstanding: 0, last_told: Instant::now() };
+        let (queues, last_told) = (HashMap::default(), Instant::now());
+        let client = Client { connection, queues, outstanding: 0, last_told, onward: None };
         self.clients.insert(ClientId(self.clients_adopted), client);
+    }
+
+    fn build_bridges(&mut self) {
+        let askers = self.clients.extract_if(|_, client| client.onward.is_some());
+        for mut bridge in
+            askers.filter_map(|(_, client)| Some(Bridge::new(client.connection, client.onward?)))
+        {
+            // Its next frames may have come with the first.
+            let turned = bridge.turn(Default::default());
+            if goes_on(&mut bridge.caller, turned, &mut self.counters) {
+                self.bridges.push(bridge);
+            }
+        }
     }
 
     fn break_failed_queues(&mut self) {
@@ -132,7 +164,8 @@ impl Relay {
                 for (asker, _) in askers.into_values() {
                     self.clients.entry(asker).and_modify(|client| client.outstanding -= 1);
                 }
-                self.uplinks.open.extend(link.into_successor().map(|link| (address, Uplink::new(link))));
+                let successor = self.uplinks.scouts.successor(link);
+                self.uplinks.open.extend(successor.map(|link| (address, Uplink::new(link))));
             }
             for client in self.clients.values_mut() {
                 for (peer, (name, _)) in client.queues.extract_if(|_, queue| queue.1 == address) {
@@ -147,7 +180,8 @@ impl Relay {
     fn send_requests(&mut self) -> Duration {
         let now = Instant::now();
         let (delay, mut writes) = (self.uplink_pacer.delay(now), 0);
-        let mut timeout = if self.uplinks.open.is_empty() { Duration::MAX } else { WATCH_INTERVAL };
+        let is_idle = self.uplinks.open.is_empty() && !self.uplinks.scouts.is_searching();
+        let mut timeout = if is_idle { Duration::MAX } else { WATCH_INTERVAL };
         for uplink in self.uplinks.open.values_mut().filter(|uplink| uplink.link.can_send()) {
             let gap_left = (uplink.written + PRESSING_GAP).saturating_duration_since(now);
             let delay = if uplink.is_pressing { delay.min(gap_left) } else { delay };
@@ -197,6 +231,12 @@ impl Relay {
     }
 }
 
+/// Ends a turn of a client's connection, and tells the client if that was its last.
+fn goes_on(connection: &mut Connection, turned: Result<(), Fault>, counters: &mut AgentCounters) -> bool {
+    counters.frames_damaged += u64::from(connection.log_damage());
+    turned.inspect_err(|fault| connection.send_closing(fault)).is_ok()
+}
+
 impl Client {
     /// Forwards what the client has sent. An error drops the client.
     fn turn(
@@ -228,11 +268,12 @@ impl Client {
                 // The queue broke, and the client fails this request itself when it hears of that.
                 (Header::REQUEST, None) => {}
                 (frame::QUEUE, _) => {
-                    let text = frame::decode_text(body);
-                    let address = text.parse().map_err(|_| {
-                        Fault::Invalid(format!("`{text:.80}` is not an address for peer {}", header.peer))
-                    })?;
+                    let address = frame::decode_address(header, body)?;
                     self.queues.insert(header.peer, (QueueName::from_header(header), address));
+                }
+                (frame::BRIDGE, _) => {
+                    self.onward = Some(bridge::open_onward(header, body, uplinks.scouts.secret())?);
+                    break;
                 }
                 (frame::PING, _) => self.connection.outbound.push_pong(),
                 _ => return Err(frame::unexpected(header)),
@@ -253,7 +294,7 @@ impl Uplinks {
             Entry::Occupied(entry) => Some(entry.into_mut()),
             Entry::Vacant(_) if self.failed.iter().any(|failure| failure.0 == address) => None,
             Entry::Vacant(entry) => {
-                let opened = Link::open(address, &self.secret, Purpose::Serve);
+                let opened = self.scouts.open(address, Purpose::Serve);
                 let link = opened.map_err(|fault| self.failed.push((address, fault))).ok()?;
                 Some(entry.insert(Uplink::new(link)))
             }
@@ -313,7 +354,7 @@ impl Uplink {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Agent, AgentOptions, Disorder, Waker};
+    use crate::{Agent, AgentOptions, Disorder, Secret, Waker};
     use farline_verbs::Memory;
 
     /// Forwards an empty request, lets the relay write what it will, and says whether the request has left.
@@ -340,7 +381,7 @@ mod tests {
             AgentOptions { secret: secret.clone(), advertised: None, threads: 1, disorder: Disorder::Mild };
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let agent = Agent::start(listener, options, Memory::default(), Waker::new().unwrap()).unwrap();
-        let (mut relay, address) = (Relay::new(secret), agent.address());
+        let (mut relay, address) = (Relay::new(Scouts::new(secret, Default::default())), agent.address());
         assert!(leaves(&mut relay, address, 1));
         await_responses(relay.uplinks.to(address).unwrap());
 

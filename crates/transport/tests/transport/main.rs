@@ -2,6 +2,7 @@
 
 mod atomicity;
 mod bad_input;
+mod bridges;
 mod damage;
 mod exhaustion;
 mod handshake;

@@ -52,6 +52,18 @@ fn a_client_whose_machine_once_had_a_member_complains_too() {
 }
 
 #[test]
+fn a_client_that_misses_a_member_only_until_it_has_a_bridge_has_none_set_aside() {
+    let mut rig = Rig::new(5);
+    let table = rig.create(4);
+    cut_client_from(&mut rig, &[3]);
+    begin_reading(&mut rig, table);
+    rig.run(1800);
+    rig.release();
+    rig.run(1000);
+    assert!(rig.ever_trailed().is_empty());
+}
+
+#[test]
 fn a_client_that_misses_two_members_has_none_set_aside() {
     for missed in [&[2, 3], &[1, 4], &[3, 5], &[4, 3]] {
         let mut rig = Rig::new(5);

@@ -1,0 +1,85 @@
+//! A link is down in a cluster of three machines, which can spare neither end. The third machine carries its traffic.
+
+use std::io::{self, Read, Write};
+use std::net::{IpAddr, Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::Duration;
+
+use farline_admin::local::{LocalCluster, Plan, Site};
+
+use crate::common::{FARLINE, connect, map};
+use crate::rig::{
+    assert_replicas_agree, farline, finish_load, share_processors, start_load, wait_until_whole,
+};
+
+/// Where the links of workers leave from.
+const WORKERS: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
+
+/// Pairs of a caller and a node, by their machines. Nothing that the first sends reaches the second.
+type Cuts = Arc<Mutex<Vec<(IpAddr, IpAddr)>>>;
+
+fn carry(near: &TcpStream, node: SocketAddr, cuts: &Cuts) -> io::Result<()> {
+    let (ends, far) = ((near.peer_addr()?.ip(), node.ip()), &TcpStream::connect(node)?);
+    [near, far].iter().try_for_each(|socket| socket.set_nodelay(true))?;
+    thread::scope(|scope| {
+        scope.spawn(|| (io::copy(&mut &*far, &mut &*near), near.shutdown(Shutdown::Both)));
+        let mut buffer = vec![0; 1 << 16];
+        while let Ok(length @ 1..) = (&*near).read(&mut buffer) {
+            while cuts.lock().unwrap().contains(&ends) {
+                thread::sleep(Duration::from_millis(20));
+            }
+            if (&*far).write_all(&buffer[..length]).is_err() {
+                break;
+            }
+        }
+        far.shutdown(Shutdown::Both)
+    })
+}
+
+/// A machine with an address of its own, which others reach through `cuts`.
+fn site(cuts: &Cuts) -> Site {
+    let host = Ipv4Addr::new(127, fastrand::u8(1..), fastrand::u8(..), fastrand::u8(1..255));
+    let listeners = [(); 2].map(|()| TcpListener::bind((host, 0)).unwrap());
+    let [listen, advertise] = listeners.each_ref().map(|listener| listener.local_addr().unwrap());
+    let ([_, front], cuts) = (listeners, cuts.clone());
+    thread::spawn(move || {
+        for near in front.incoming().flatten() {
+            let cuts = cuts.clone();
+            thread::spawn(move || carry(&near, listen, &cuts));
+        }
+    });
+    Site { listen: Some(listen), advertise: Some(advertise), source: Some(host), ..Site::default() }
+}
+
+/// `choose` is given the machines, the sequencer's first. Its cuts last for longer than anything may wait.
+fn serves_through(route: &str, choose: impl Fn([IpAddr; 3]) -> Vec<(IpAddr, IpAddr)>) {
+    let (_turn, cuts) = (share_processors(), Cuts::default());
+    let mut cluster =
+        LocalCluster::without_nodes(Path::new(FARLINE), Plan { nodes: 3, ..Plan::default() }).unwrap();
+    (0..3).for_each(|_| _ = cluster.add_node_at(site(&cuts)).unwrap());
+    cluster.wait_until_serving().unwrap();
+    let mut command = farline(&cluster);
+    command.env("FARLINE_ROUTE", route);
+    let load = start_load(command, 9);
+    let map = Some(map(cluster.name())).filter(|map| map.makes_cuts());
+    let map = map.unwrap_or_else(|| wait_until_whole(cluster.name(), 3));
+    *cuts.lock().unwrap() =
+        choose([0, 1, 2].map(|rank| map.members[map.witnesses()[rank].index()].address.ip()));
+    thread::sleep(Duration::from_secs(7));
+    cuts.lock().unwrap().clear();
+    finish_load(load);
+    wait_until_whole(cluster.name(), 3);
+    assert_replicas_agree(&mut connect(&cluster));
+}
+
+#[test]
+fn workers_that_reach_only_one_node_are_served() {
+    serves_through("direct", |[sequencer, second, _]| vec![(WORKERS, sequencer), (WORKERS, second)]);
+}
+
+#[test]
+fn three_nodes_take_updates_while_the_link_between_two_is_down() {
+    serves_through("shared", |[sequencer, second, _]| vec![(sequencer, second), (second, sequencer)]);
+}

@@ -1,0 +1,219 @@
+//! Finds a way to an agent that this machine cannot reach, and the way back when it can again.
+//!
+//! A link that is down must not keep a worker from a node that others reach. So a link that has stalled, or cannot be
+//! opened, has *scouts* sent out: new links to the same agent, each over a [bridge](crate::relay::bridge) on another
+//! machine. One whose ping the agent answers takes the link's place, just as a standby does. So to its owner a change
+//! of way is a broken link like any other: all that was owed fails, and each queue goes on as a new generation, which
+//! fences off whatever is still on the old way (R1).
+
+use crate::Secret;
+use crate::frame;
+use crate::handshake::Purpose;
+use crate::link::{Link, SILENCE_LIMIT, broken};
+use crate::stall_detector::{HEAD_START, REPLACE_AFTER, STANDBY_AFTER};
+use crate::waker::{Readiness, lock};
+use farline_verbs::Fault;
+use foldhash::HashMap;
+use rustix::event::PollFd;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+/// Between two scouts over bridges, and before the first, which leaves that long to a standby.
+const BRIDGED_INTERVAL: Duration = Duration::from_millis(250);
+/// Between two scouts for the direct way. That must answer within the same time, or it would soon be left again.
+const DIRECT_INTERVAL: Duration = REPLACE_AFTER;
+/// A search that nobody has wanted for so long is given up.
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(1);
+
+/// The members on other machines, and for each whether anything waits for it. Any of them may be a bridge. Only those
+/// that are waited for are searched for, so that one which was paused and trails does not wake to a crowd of scouts.
+pub type Neighbours = Vec<(SocketAddr, bool)>;
+
+#[derive(Debug)]
+pub struct Scouts {
+    secret: Secret,
+    pub neighbours: Arc<Mutex<Neighbours>>,
+    searches: Vec<Search>,
+    /// When each neighbour last seemed out of reach. It is tried as a bridge after those that have done so less lately.
+    doubted: HashMap<SocketAddr, Instant>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Way {
+    Direct,
+    Bridged,
+}
+
+type Goal = (SocketAddr, Purpose, Way);
+
+#[derive(Debug)]
+struct Search {
+    goal: Goal,
+    wanted: Instant,
+    last_sent: Instant,
+    scouts: Vec<Scout>,
+    /// The bridges that have had their turn.
+    tried: Vec<SocketAddr>,
+}
+
+#[derive(Debug)]
+struct Scout {
+    link: Link,
+    sent: Instant,
+    answered: Option<Instant>,
+}
+
+impl Scouts {
+    pub fn new(secret: Secret, neighbours: Arc<Mutex<Neighbours>>) -> Scouts {
+        Scouts { secret, neighbours, searches: Vec::new(), doubted: HashMap::default() }
+    }
+
+    pub fn secret(&self) -> &Secret {
+        &self.secret
+    }
+
+    /// A link to `address`: a scout that has been answered, or else a new and direct one.
+    pub fn open(&mut self, address: SocketAddr, purpose: Purpose) -> Result<Link, Fault> {
+        let opened =
+            self.take(address, purpose).map_or_else(|| Link::open(address, &self.secret, purpose), Ok);
+        opened.inspect_err(|_| _ = self.want((address, purpose, Way::Bridged), Instant::now()))
+    }
+
+    /// Fails if a scout is to take the place of `link`, which has just been watched. One that works over a bridge
+    /// gives way to a direct one only if it `may_be_broken` for that.
+    pub fn watch(&mut self, link: &Link, may_be_broken: bool, looked: Instant) -> Result<(), Fault> {
+        let (address, purpose, quiet) = (link.address(), link.purpose(), link.quiet_for(looked));
+        if quiet >= STANDBY_AFTER
+            && let Some(search) = self.want((address, purpose, Way::Bridged), looked)
+        {
+            // An answer from before this spell of quiet says nothing of an agent that has paused again.
+            search.scouts.retain(|scout| scout.answered.is_none_or(|answered| answered + quiet >= looked));
+            if quiet >= REPLACE_AFTER && search.answered().is_some_and(|at| looked >= at + HEAD_START) {
+                return Err(broken(address, "stalled, while a link over another node was answered"));
+            }
+        }
+        if link.bridge().is_some()
+            && let Some(search) = self.want((address, purpose, Way::Direct), looked)
+            && may_be_broken
+            && search.answered().is_some()
+        {
+            return Err(broken(address, "needs no other node as a bridge any more"));
+        }
+        Ok(())
+    }
+
+    /// The link to go on with after `link` has failed, if one has been answered.
+    pub fn successor(&mut self, link: Link) -> Option<Link> {
+        let (address, purpose) = (link.address(), link.purpose());
+        if !link.is_established() {
+            self.want((address, purpose, Way::Bridged), Instant::now());
+        }
+        link.into_successor().or_else(|| self.take(address, purpose))
+    }
+
+    /// Begins or keeps up a search, if it is worth one.
+    fn want(&mut self, goal @ (address, _, way): Goal, now: Instant) -> Option<&mut Search> {
+        if way == Way::Bridged && !lock(&self.neighbours).contains(&(address, true)) {
+            return None;
+        }
+        self.doubted.insert(address, now);
+        let index = self.searches.iter().position(|search| search.goal == goal).unwrap_or_else(|| {
+            self.searches.push(Search { goal, wanted: now, last_sent: now, scouts: vec![], tried: vec![] });
+            self.searches.len() - 1
+        });
+        self.searches[index].wanted = now;
+        Some(&mut self.searches[index])
+    }
+
+    fn take(&mut self, address: SocketAddr, purpose: Purpose) -> Option<Link> {
+        let has_found = |way| {
+            self.searches.iter().position(|it| it.goal == (address, purpose, way) && it.answered().is_some())
+        };
+        let index = has_found(Way::Direct).or_else(|| has_found(Way::Bridged))?;
+        let scouts = self.searches.swap_remove(index).scouts.into_iter();
+        Some(scouts.filter(|scout| scout.answered.is_some()).min_by_key(|scout| scout.answered)?.link)
+    }
+
+    /// Whether [`turn`](Self::turn) has anything to do.
+    pub fn is_searching(&self) -> bool {
+        !self.searches.is_empty()
+    }
+
+    pub fn interests(&self) -> impl Iterator<Item = PollFd<'_>> {
+        self.searches.iter().flat_map(|search| &search.scouts).map(|scout| scout.link.interest())
+    }
+
+    /// Acts on what a wait found for each of the [`interests`](Self::interests), and sends the scouts that are due.
+    pub fn turn(&mut self, mut next: impl FnMut() -> Readiness, looked: Instant) {
+        self.searches.retain_mut(|search| {
+            let (interval, patience) = match search.goal {
+                (.., Way::Direct) => (DIRECT_INTERVAL, DIRECT_INTERVAL),
+                (.., Way::Bridged) => (BRIDGED_INTERVAL, SILENCE_LIMIT),
+            };
+            search.scouts.retain_mut(|scout| {
+                let is_alive = scout.turn(next(), looked, &mut self.doubted);
+                is_alive && (scout.answered.is_some() || looked < scout.sent + patience)
+            });
+            if search.wanted >= search.last_sent + interval && search.answered().is_none() {
+                let neighbours = lock(&self.neighbours);
+                self.doubted.retain(|address, _| neighbours.iter().any(|(known, _)| known == address));
+                search.last_sent = looked;
+                if let Some(mut link) = search.next_link(&self.secret, &neighbours, &self.doubted) {
+                    link.ping();
+                    link.send();
+                    search.scouts.push(Scout { link, sent: looked, answered: None });
+                }
+            }
+            looked < search.wanted + FORGOTTEN_AFTER
+        });
+    }
+}
+
+impl Search {
+    fn answered(&self) -> Option<Instant> {
+        self.scouts.iter().filter_map(|scout| scout.answered).min()
+    }
+
+    fn next_link(
+        &mut self,
+        secret: &Secret,
+        neighbours: &Neighbours,
+        doubted: &HashMap<SocketAddr, Instant>,
+    ) -> Option<Link> {
+        let (address, purpose, Way::Bridged) = self.goal else {
+            return Link::open(self.goal.0, secret, self.goal.1).ok();
+        };
+        let others = neighbours.iter().map(|&(other, _)| other).filter(|&other| other != address);
+        if others.clone().all(|other| self.tried.contains(&other)) {
+            self.tried = self.scouts.iter().filter_map(|scout| scout.link.bridge()).collect();
+        }
+        // Chance spreads the clients over the bridges that are as good as each other.
+        let untried = others.filter(|other| !self.tried.contains(other));
+        let bridge = untried.min_by_key(|other| (doubted.get(other), fastrand::u64(..)))?;
+        self.tried.push(bridge);
+        Link::open_over(bridge, address, secret, purpose).ok()
+    }
+}
+
+impl Scout {
+    /// Says whether it is still of use, and notes what it shows of its bridge.
+    fn turn(
+        &mut self,
+        readiness: Readiness,
+        looked: Instant,
+        doubted: &mut HashMap<SocketAddr, Instant>,
+    ) -> bool {
+        let is_alive = self.link.turn(readiness, |header, _| Err(frame::unexpected(header))).is_ok();
+        self.link.send();
+        self.answered = self.answered.or_else(|| self.link.has_been_ponged().then(Instant::now));
+        match self.link.bridge() {
+            Some(bridge) if self.link.is_established() => _ = doubted.remove(&bridge),
+            Some(bridge) if !is_alive || looked >= self.sent + BRIDGED_INTERVAL => {
+                _ = doubted.insert(bridge, looked)
+            }
+            _ => {}
+        }
+        is_alive
+    }
+}

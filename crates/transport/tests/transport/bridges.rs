@@ -1,0 +1,205 @@
+//! An agent that one machine cannot reach is reached over another, with every queue's order kept.
+//!
+//! All links come from one address here. So the machine that is cut off is the only one whose links say that they are
+//! a node's, and a gate before an agent stops just those.
+
+use crate::rig::{Client, Node, REGION, eventually, happens_within, listener, secret};
+use farline_transport::{AgentOptions, Disorder, Endpoint, Secret};
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::time::Duration;
+
+/// Where a hello has its flag for nodes.
+const NODE_FLAG: (usize, u8) = (17, 2);
+
+#[derive(Default)]
+struct Gate {
+    /// What the machine sends waits, and arrives once this is over.
+    is_shut: AtomicBool,
+    /// Its new links are closed at once.
+    refuses: AtomicBool,
+    /// How many of its links have ended, with all that they carried served.
+    ended: AtomicUsize,
+    /// How many links of others have come, and how many of those have ended.
+    others: [AtomicUsize; 2],
+}
+
+impl Gate {
+    fn carry(&self, near: &TcpStream, agent: SocketAddr) -> io::Result<()> {
+        let mut buffer = vec![0; 1 << 16];
+        let mut length = NODE_FLAG.0 + 1;
+        (&*near).read_exact(&mut buffer[..length])?;
+        let is_cut_off = buffer[NODE_FLAG.0] & NODE_FLAG.1 != 0;
+        if is_cut_off && self.refuses.load(SeqCst) {
+            return Ok(());
+        }
+        self.others[0].fetch_add((!is_cut_off).into(), SeqCst);
+        let far = &TcpStream::connect(agent)?;
+        [near, far].iter().for_each(|socket| socket.set_nodelay(true).unwrap());
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                let _ = io::copy(&mut &*far, &mut &*near);
+                let _ = io::copy(&mut &*far, &mut io::sink());
+            });
+            while length > 0 {
+                while is_cut_off && self.is_shut.load(SeqCst) {
+                    std::thread::sleep(Duration::from_millis(5));
+                }
+                let passed = (&*far).write_all(&buffer[..length]);
+                length = passed.and_then(|()| (&*near).read(&mut buffer)).unwrap_or(0);
+            }
+            let _ = far.shutdown(Shutdown::Write);
+        });
+        if is_cut_off { &self.ended } else { &self.others[1] }.fetch_add(1, SeqCst);
+        Ok(())
+    }
+}
+
+struct Gated {
+    node: Node,
+    address: SocketAddr,
+    gate: Arc<Gate>,
+}
+
+impl Gated {
+    fn start(secret: &Secret) -> Gated {
+        let (front, gate) = (listener(), Arc::new(Gate::default()));
+        let address = front.local_addr().unwrap();
+        let options = AgentOptions {
+            secret: secret.clone(),
+            advertised: Some(address),
+            threads: 1,
+            disorder: Disorder::Mild,
+        };
+        let node = Node::start_with(listener(), options);
+        let (agent, shared) = (node.address(), gate.clone());
+        std::thread::spawn(move || {
+            for near in front.incoming().flatten() {
+                let gate = shared.clone();
+                std::thread::spawn(move || gate.carry(&near, agent));
+            }
+        });
+        Gated { node, address, gate }
+    }
+
+    fn shut(&self, is_shut: bool) {
+        self.gate.is_shut.store(is_shut, SeqCst);
+    }
+
+    fn bridged_links(&self) -> usize {
+        let ended = self.gate.others[1].load(SeqCst);
+        self.gate.others[0].load(SeqCst) - ended
+    }
+}
+
+/// A client of the first of `nodes`, on the machine that is cut off.
+fn client(secret: &Secret, nodes: &[Gated]) -> Client {
+    let mut client = Client::new(nodes[0].address);
+    client.endpoint = Endpoint::new(secret.clone().for_node());
+    client.endpoint.set_neighbours(nodes.iter().map(|node| (node.address, true)).collect());
+    client
+}
+
+#[track_caller]
+fn write_in_the_end(client: &mut Client, word: u64) {
+    eventually("it is written", || client.ask(|it| it.write(REGION, 0, &[word]).flush(REGION)).is_ok());
+}
+
+#[test]
+fn requests_and_rpcs_take_the_one_bridge_that_there_is_until_the_link_is_up_again() {
+    for secret in [secret(), secret().with_tls(true)] {
+        let nodes = [(); 4].map(|()| Gated::start(&secret));
+        let mut client = client(&secret, &nodes);
+        write_in_the_end(&mut client, 1);
+        nodes[..3].iter().for_each(|node| node.shut(true));
+        write_in_the_end(&mut client, 2);
+        let long = Vec::from_iter(0..1 << 18);
+        eventually("an RPC is answered", || {
+            client.rpc(0, &long);
+            client.poll_until("it ends", |client| {
+                if let Some(rpc) = nodes[0].node.agent.next_rpc() {
+                    let echo = rpc.message().to_vec();
+                    rpc.respond(&echo);
+                }
+                !client.responses.is_empty()
+            });
+            client.outcome().is_ok_and(|echo| echo == long)
+        });
+
+        nodes[0].shut(false);
+        eventually("it is served without a bridge", || {
+            client.flush().is_ok() && nodes[0].bridged_links() == 0
+        });
+        assert_eq!(nodes[0].node.region.load(0), 2);
+    }
+}
+
+#[test]
+fn a_link_that_is_refused_takes_a_bridge_too() {
+    let nodes = [(); 2].map(|()| Gated::start(&secret()));
+    nodes[0].gate.refuses.store(true, SeqCst);
+    write_in_the_end(&mut client(&secret(), &nodes), 1);
+}
+
+#[test]
+fn a_relays_uplink_takes_a_bridge() {
+    let nodes = [(); 2].map(|()| Gated::start(&secret()));
+    let options =
+        AgentOptions { secret: secret().for_node(), advertised: None, threads: 1, disorder: Disorder::Mild };
+    let relay = Node::start_with(listener(), options);
+    relay.agent.set_neighbours(nodes.iter().map(|node| (node.address, true)).collect());
+    let mut client = relay.client_of(nodes[0].address);
+    client.endpoint = Endpoint::new(secret().for_node());
+    client.endpoint.set_relay(Some(relay.address()));
+    write_in_the_end(&mut client, 1);
+    nodes[0].shut(true);
+    write_in_the_end(&mut client, 2);
+    nodes[0].shut(false);
+    eventually("it does without the bridge", || client.flush().is_ok() && nodes[0].bridged_links() == 0);
+}
+
+#[test]
+fn a_write_that_was_held_up_on_an_old_way_lands_after_none_on_the_new() {
+    let nodes = [(); 3].map(|()| Gated::start(&secret()));
+    let mut client = client(&secret(), &nodes);
+    write_in_the_end(&mut client, 1);
+
+    // The first is held up on the direct link, and the second on its way to a bridge.
+    [0, 2].iter().for_each(|&index| nodes[index].shut(true));
+    client.ask(|it| it.write(REGION, 0, &[2]).flush(REGION)).unwrap_err();
+    write_in_the_end(&mut client, 3);
+    nodes[1].shut(true);
+    nodes[2].shut(false);
+    client.ask(|it| it.write(REGION, 0, &[4]).flush(REGION)).unwrap_err();
+    write_in_the_end(&mut client, 5);
+
+    drop(client);
+    nodes.iter().for_each(|node| node.shut(false));
+    eventually("the old links have ended", || nodes[..2].iter().all(|node| node.gate.ended.load(SeqCst) > 0));
+    assert!(!happens_within(Duration::from_millis(500), || nodes[0].node.region.load(0) != 5));
+}
+
+#[test]
+fn a_flush_over_a_bridge_vouches_for_no_write_that_the_old_link_has_lost() {
+    let nodes = [(); 2].map(|()| Gated::start(&secret()));
+    let mut client = client(&secret(), &nodes);
+    write_in_the_end(&mut client, 1);
+    nodes[0].shut(true);
+    client.post(1).write(REGION, 0, &[2]);
+    client.post(2).flush(REGION);
+    assert!(client.collect(2).iter().all(|(_, outcome)| outcome.is_err()));
+    eventually("it is served", || client.flush().inspect(|words| assert_eq!(words, &[1])).is_ok());
+}
+
+#[test]
+fn no_scout_is_sent_to_a_member_that_trails() {
+    let nodes = [(); 2].map(|()| Gated::start(&secret()));
+    let mut client = client(&secret(), &nodes);
+    client.endpoint.set_neighbours(vec![(nodes[0].address, false), (nodes[1].address, true)]);
+    nodes[0].shut(true);
+    client.flush().unwrap_err();
+    assert_eq!(nodes[1].node.agent.counters().links_accepted, 0);
+}
