@@ -104,6 +104,8 @@ pub const DELAY_MEMORY: Duration = Duration::from_secs(2);
 pub const SILENCE_LIMIT: Duration = Duration::from_millis(1000);
 /// A node that keeps standing still for this long, and hardly runs between, is late even if most others do the same.
 pub const STARVING_PAUSE: Duration = Duration::from_millis(400);
+/// A member that has waited in vain for another's records or log goes on probing for this long.
+pub const PROBING_AFTER_STALL: Duration = Duration::from_secs(3);
 /// After this long, its shards are copied.
 pub const LOST_AFTER: Duration = Duration::from_secs(5);
 /// A node becomes active when it has been prompt for this long.

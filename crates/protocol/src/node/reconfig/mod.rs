@@ -21,7 +21,9 @@ use crate::model::ids::{Epoch, MemberIndex, NodeId};
 use crate::node::context::{Effect, Shared, purpose};
 use crate::node::detector::{FailureDetector, Verdict};
 use crate::node::replica::Replica;
-use crate::timing::{FAREWELL, MINORITY_DELAY, OBJECTION_TIME, POLL_INTERVAL, SILENCE_LIMIT, TICK, TURN};
+use crate::timing::{
+    FAREWELL, MINORITY_DELAY, OBJECTION_TIME, POLL_INTERVAL, PROBING_AFTER_STALL, SILENCE_LIMIT, TICK, TURN,
+};
 use crate::wire::message::{self, Probe, Rejection, Request, Response, Status};
 use crate::wire::tags::{self, Label};
 use bootstrap::Bootstrap;
@@ -60,6 +62,8 @@ pub struct Reconfiguration {
     stall: Stall,
     /// When a witness last probed this node, by the clock that skips its own pauses.
     probed_at: Time,
+    /// By the same clock, until when it probes because its own work has been stalled.
+    probes_until: Time,
     /// The count of changes to tables when the map opened.
     table_changes: u64,
     next_tick: Time,
@@ -82,6 +86,7 @@ impl Reconfiguration {
             obstacle: None,
             stall: Stall::default(),
             probed_at: Time::ZERO,
+            probes_until: Time::ZERO,
             table_changes: 0,
             next_tick: Time::ZERO,
             next_application: Time::ZERO,
@@ -347,7 +352,11 @@ impl Reconfiguration {
         self.wanting_since = self.wanting_since.filter(|_| self.is_monitor);
         // A member that trails probes too, so that it does not come back while a link of its own is down.
         // So does one whose new replicas make no progress, or nobody would learn that it cannot reach their sources.
-        if !self.is_monitor && me.is_none_or(|me| map.is_active(me) && !replica.is_stalled(shared.now)) {
+        // It goes on for a while, since each new map starts that work afresh, and a link takes longer to judge.
+        if replica.is_stalled(shared.now) {
+            self.probes_until = now + PROBING_AFTER_STALL;
+        }
+        if !self.is_monitor && me.is_none_or(|me| map.is_active(me) && now >= self.probes_until) {
             return detector.rest(now);
         }
         detector.judge(shared);

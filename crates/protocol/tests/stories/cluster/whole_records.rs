@@ -258,3 +258,36 @@ fn a_second_salvage_loses_what_only_the_first_rescued_even_for_a_member_that_mis
     let rescued = [40, 63].map(|id| (table.table, table.place(id).offset()));
     assert!(rig.hosts.values().all(|host| host.node.rescued().is_some_and(|it| it.all() == rescued)));
 }
+
+/// A witness probes anyway, so none of the shard's holders is one.
+#[test]
+fn a_spare_that_can_reach_no_serving_replica_is_found_though_the_map_keeps_changing() {
+    let mut rig = Rig::with_many_shards(10);
+    let table = rig.create(1024);
+    rig.hold(is_copying);
+    let witnesses = rig.witnesses();
+    let gone = (1..).find(|node| !witnesses.contains(node)).expect("most are no witness");
+    rig.crash(gone);
+    rig.run_until(2000, |rig| !rig.is_active(gone));
+    let map = std::sync::Arc::clone(rig.map());
+    let with_a_spare = map.shards.iter().filter(|placement| !placement.spares().is_empty());
+    let mut holders =
+        with_a_spare.map(|it| [0, 1, 2].map(|rank| map.members[it.holders[rank].index()].address.port()));
+    let [first, second, spare] = holders
+        .find(|holders| holders.iter().all(|node| !witnesses.contains(node)))
+        .expect("one is on no witness");
+    rig.hold(move |message| {
+        let is_between = |one, other| [[one, other], [other, one]].contains(&[message.from, message.to]);
+        is_copying(message) || is_between(spare, first) || is_between(spare, second)
+    });
+
+    rig.begin_adding(table, 0..table.record_count);
+    let (began_ms, mut newcomers) = (rig.now_ms, 11..);
+    rig.run_until(FAILOVER_MS, |rig| {
+        if (rig.now_ms - began_ms).is_multiple_of(600) {
+            rig.start_as(newcomers.next().expect("there is no last"), |member| member.memory_bytes = 0);
+        }
+        rig.client.has_done()
+    });
+    rig.await_commit();
+}
