@@ -6,7 +6,7 @@ use super::host::Host;
 use super::network::paths::machine_of;
 use super::stage::ProcessId;
 use super::world::World;
-use farline_history::{Operation, OperationId, Request};
+use farline_history::{Cell, Operation, OperationId, Request};
 use farline_protocol::Time;
 use farline_protocol::map::{COPIES, Cause, Configuration, Map};
 use farline_protocol::model::ids::{NodeId, ShardId, TableId};
@@ -72,6 +72,14 @@ impl World {
                 self.stores.extend(region.map(|region| Store { node, table, region }));
             }
         }
+    }
+
+    /// Whether a node's table has, or had when it died, the bit that an update adds to a cell.
+    pub fn has_in_table(&self, node: ProcessId, cell: Cell, bit: u64) -> bool {
+        let tables = &self.workload.tables;
+        let place = tables.place(tables.record_of(cell));
+        let mut stores = self.stores.iter().filter(|it| it.node == node && it.table == place.table());
+        stores.any(|it| tables.field(cell).get(&held(&it.region, place).1) & bit != 0)
     }
 
     /// An update that has just been acknowledged is in memory on three machines, or was until they failed. Each has

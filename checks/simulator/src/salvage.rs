@@ -2,6 +2,7 @@
 //! than the promises allow.
 
 use super::Violation;
+use super::host::Host;
 use super::network::paths::machine_of;
 use super::tables::Record;
 use super::world::World;
@@ -79,7 +80,8 @@ impl World {
     }
 
     /// A record of an acknowledged update may be lost only if, after the update was sent, three machines crashed that
-    /// held its shard from then on.
+    /// held its shard from then on. A complete replica that trailed counts only if it had replayed that very update, and so
+    /// had taken the spare's place.
     fn audit_losses(&self, is_lost: impl Fn(Place) -> bool) -> Result<(), Violation> {
         for Operation { request, started, ending, .. } in self.history.operations() {
             let (farline_history::Request::Update { additions, .. }, Some((_, Reply::Committed))) =
@@ -87,17 +89,23 @@ impl World {
             else {
                 continue;
             };
-            let places = additions.iter().map(|&(cell, _)| self.workload.tables.record_of(cell));
-            for place in places.map(|it| self.workload.tables.place(it)).filter(|&place| is_lost(place)) {
+            for &(cell, bit) in additions {
+                let place = self.workload.tables.place(self.workload.tables.record_of(cell));
+                if !is_lost(place) {
+                    continue;
+                }
                 let first = self.maps.partition_point(|(opened, _)| opened <= started).saturating_sub(1);
-                let has_held = |node| {
+                let has_held = |host: &Host| {
                     self.maps[first..].iter().any(|(_, map)| {
-                        map.index_of(node)
-                            .is_some_and(|it| map.placement(place.shard()).holders.contains(&it))
+                        let (placement, member) =
+                            (map.placement(place.shard()), map.index_of(host.member.id));
+                        let follows =
+                            placement.followers.iter().any(|it| Some(it.member) == member && it.counts);
+                        member.is_some_and(|it| placement.holders.contains(&it))
+                            || (follows && self.has_in_table(host.id, cell, bit))
                     })
                 };
-                let dead =
-                    self.dead_hosts.iter().filter(|(died, host)| died >= started && has_held(host.member.id));
+                let dead = self.dead_hosts.iter().filter(|(died, host)| died >= started && has_held(host));
                 let machines: BTreeSet<_> = dead.map(|(_, host)| self.stage[host.id].machine).collect();
                 if machines.len() < COPIES {
                     return Err(format!(
