@@ -14,7 +14,7 @@ In a cluster with no room to spare, one crash was enough. The review of 25be620 
 - [The formula](../docs/operations.md#sizing) counts whole shards.
 - When nothing is being copied and a shard has no place, another shard's replica moves to the member with room, and the next map uses the place that it leaves (`Loads::make_room`).
   One move is always enough. If no member that could take the shard has anything that the machine with room lacks, then that machine has every shard.
-- Updates need only three holders. Since [bug 17](bug-17-whole-records-on-spares.md) a spare has each changed record whole, so they are on three machines. They wait only when a log is full.
+- Updates need only three holders. Since [bug 17](bug-17-whole-records-on-spares.md) a spare has each changed record whole, so they are on three machines. They wait only when a log is full, which is what is left of [bug 69](bug-69-log-fills-in-rebuild.md).
   A restore still waits for room, since it would drop the old tables and then fill a spare's log.
 
 **Tests.** `crates/protocol/tests/placement/tight.rs`, and the stories in `crates/protocol/tests/stories/cluster/no_room.rs`.

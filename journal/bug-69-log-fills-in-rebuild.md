@@ -1,18 +1,29 @@
-# Bug 69, still open: after one crash, a full log makes updates wait for over 5 s
+# Bug 69: after one crash, a full log made updates wait for over 5 s
 
-**How it shows.** One node crashes under a steady load. If the log fills before the rebuild is over, updates wait until another shard has been copied, which was 7 to 15 s in a scale model.
-The review of 25be620 found it.
+The review of 25be620 found it. **It is fixed for the edits, and open for a spare's images.**
 
-**Cause.** The log of every under-replicated shard is kept from the crash on, though a node copies one shard at a time. Since [bug 17](bug-17-whole-records-on-spares.md), a spare's images take from the same budget.
+**How it showed.** One node crashed under a steady load. The log filled before the rebuild was over, and updates then waited until another shard had been copied, which was 7 to 15 s in a scale model.
+
+**Cause.** The log of every under-replicated shard was kept from the crash on, though a node copies one shard at a time.
 
 **Why the obvious fix was not made.** It is to keep no log for a shard whose copy has yet to begin. But a member that is `lost` may only be cut off, and its records with that log are then the shard's third copy.
-Without the log, two crashes would lose records that a living machine still has. Nor can the images go, since they are the third copy of the updates. Either would cure a wait by risking data.
+Without the log, two crashes would lose records that a living machine still has.
 
-**A design that would be sound.** It has not been tried.
+**Fix.** Since [bug 17](bug-17-whole-records-on-spares.md), a spare has an image of every record that has changed, and those lead the lost member to the same state as the edits would.
+So a node that has used half its budget [condenses](../docs/design.md#the-log) the log: it drops the edits that only members which are being replaced could want.
 
-1. A spare's images are a compacted log: a replica at any cut of the spare's time can take the images that are newer, as it takes copied slots (C6), and replay from there. It then vouches for no older snapshot (C7).
-   So `Survey::has_log_for` could go through a spare's stretch whose chunks have been dropped, and the chunks kept only for a `lost` member could go. That alone bounds the log by the number of records that change.
-2. A spare that is also the shard's new replica has memory set aside for the whole shard, and is the usual case after a crash. If it kept its images there, they would cost the budget nothing.
-   The copy would have to pass over those slots.
+- A member that has to take over is sent the images in their place, and the map says that it has no earlier snapshot.
+- A member that comes back while the shard is served copies it again. That used to give up its old base, which now stays usable until the copy is whole. Otherwise two crashes during that copy would have lost the shard.
 
-Until then, give `--log` room for about 250 bytes for each record of 96 bytes that changes in a node's share of the short shards during a rebuild, besides the edits.
+**Tests.** The stories in `crates/protocol/tests/stories/cluster/condensed_logs.rs`. The Spin models do not have condensing. Ordinary simulated runs seldom reach it, so it was also swept with a build that condensed always,
+took a member for lost after 0.4 s, and copied slowly. Of its 4,500 seeds none had a wrong history. Twelve ran out of time: four stalled with a full log, and eight were still copying. Six of those eight were run again with more time, and passed.
+One more was reported as a loss, since the simulator did not try a salvage when only a member that trailed was left. It now does, if no cut was made without that member, and that run then loses no update.
+
+**Cost.** The protocol's version rose. Nothing changes below half of `--log`. Above that, a member that was `lost` or `behind` copies its shards when it comes back, where it replayed them. If it has to take over, pinned snapshots of
+its changed records end as too old.
+
+**Open.** The images themselves cannot go, since they are the third copy of the updates. Each takes its slot and about 100 bytes. So the log still fills if over about 4 million different records of 96 bytes change
+on one spare, at the default `--log`, before their shards have been copied. With [no room](bug-68-no-room.md) for the copies that is only a matter of time. The test is `checks/known/images-fill-the-log.py`.
+
+A spare that is also the shard's new replica has memory set aside for the whole shard, and could keep its images there at no cost. That has not been tried. Merely lending that memory to the log was rejected: the allocator need not give it back
+when the copy begins, and a node could then run out of memory in the middle of a rebuild.

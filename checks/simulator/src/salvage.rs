@@ -8,6 +8,7 @@ use super::tables::Record;
 use super::world::World;
 use farline_history::{Operation, Reply};
 use farline_protocol::map::{COPIES, Cause, Map};
+use farline_protocol::model::ids::MemberIndex;
 use farline_protocol::model::rescued::Rescued;
 use farline_protocol::model::table::Place;
 use farline_protocol::wire::message::Request;
@@ -47,7 +48,13 @@ impl World {
                 continue;
             }
             // The others watch the cluster only if no witness is left.
-            let mut monitors = map.witnesses().iter().copied().chain(map.active());
+            // One that trails can go on too, if no cut has been made without it.
+            let has_every_cut = |member: &MemberIndex| {
+                !map.makes_cuts()
+                    && map.standings[member.index()].trailing.is_some_and(|it| it.after == map.began)
+            };
+            let active = map.witnesses().iter().copied().chain(map.active());
+            let mut monitors = active.chain(map.indexes().filter(has_every_cut));
             let Some(coordinator) = monitors.find(|&member| !self.is_dead(&map, member)) else {
                 // A salvage would give up every record, and every writer's session.
                 return self.audit_losses(|_| true).map(|()| false);

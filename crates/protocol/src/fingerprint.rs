@@ -58,6 +58,7 @@ const FINGERPRINTS: &[&str] = &[
     "ca30c5fbd5a3ec3f",
     "e812c9055ebd589a",
     "824e9ac4342450de",
+    "4b15ce7e4cde2883",
 ];
 
 #[test]

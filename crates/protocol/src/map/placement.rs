@@ -117,7 +117,8 @@ impl Succession<'_> {
         for &(member, new, copy) in usable.iter().filter(|(_, new, _)| chosen.contains(new)) {
             placement.holders.push(new);
             // C7: only a follower itself knows whether it has been copied again since it last served.
-            placement.since.push(old.since_of(member).unwrap_or(copy.since.min(map.began)));
+            let since = old.since_of(member).unwrap_or(copy.since.min(map.began));
+            placement.since.push(if self.survey.has_edits_for(member, copy) { since } else { map.began });
         }
         // C5: a replica is given up only when three others serve, or when another on its own machine does.
         let leaving =

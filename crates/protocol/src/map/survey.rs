@@ -1,11 +1,12 @@
 //! What the members say that they have, and what follows: which replicas can be brought up to date (C4),
 //! and how much of the log is still needed (C5).
 
-use super::arrangement::{COPIES, Map};
+use super::arrangement::{COPIES, Cause, Map};
 use super::loss::Position;
 use crate::model::ids::{CutNumber, MemberIndex, ShardId, TableId};
 use farline_verbs::rules::Rule;
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 /// How much of a shard's records a replica has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +35,8 @@ pub struct CopyReport {
     pub since: CutNumber,
     /// Whether it reached the end of the log when it last asked.
     pub is_caught_up: bool,
+    /// If it is copying over a complete base, every record is still at least as new as this cut.
+    pub old_base: Option<CutNumber>,
 }
 
 /// An unbroken part of one shard's log.
@@ -45,6 +48,8 @@ pub struct Stretch {
     pub after: CutNumber,
     /// Its last cut. For a holder that is the end of the epoch, since its inboxes have what it has yet to log.
     pub through: CutNumber,
+    /// Whether its edits are gone. A spare's images then lead through it in one step, past every state in between.
+    pub is_condensed: bool,
 }
 
 /// What one member has, beyond the serving replicas that are in step. It is empty in a calm cluster.
@@ -65,6 +70,8 @@ pub struct Floors {
     pub closed: CutNumber,
     /// By rising shard.
     pub shards: Vec<(ShardId, CutNumber)>,
+    /// By rising shard: up to which later cut it is needed only by members that are being replaced.
+    pub condensable: Vec<(ShardId, CutNumber)>,
 }
 
 impl Floors {
@@ -110,19 +117,26 @@ impl<'a> Survey<'a> {
             applied: CutNumber::END,
             since,
             is_caught_up: true,
+            old_base: None,
         };
         reported.or_else(|| self.map.placement(shard).since_of(member).map(in_step))
     }
 
     /// Whether the members have between them an unbroken log from what `member` has applied to the last cut.
     pub fn has_log_for(&self, member: MemberIndex, copy: CopyReport) -> bool {
+        self.has_log(copy.shard, copy.applied..self.goal(member, copy.shard), |_| true)
+    }
+
+    /// C7: whether that log also has every state on the way.
+    pub(super) fn has_edits_for(&self, member: MemberIndex, copy: CopyReport) -> bool {
+        self.has_log(copy.shard, copy.applied..self.goal(member, copy.shard), |stretch| !stretch.is_condensed)
+    }
+
+    /// The last cut that a replica needs the log of.
+    fn goal(&self, member: MemberIndex, shard: ShardId) -> CutNumber {
         // While a serving replica is catching up no cut closes, so no writer joins, and no record changes.
-        let is_serving = self.map.placement(copy.shard).serving().contains(&member);
-        self.has_log(
-            copy.shard,
-            copy.applied,
-            if is_serving { self.map.began } else { self.last_with_changes() },
-        )
+        let is_serving = self.map.placement(shard).serving().contains(&member);
+        if is_serving { self.map.began } else { self.last_with_changes() }
     }
 
     /// Those that have some of a shard's log.
@@ -136,26 +150,34 @@ impl<'a> Survey<'a> {
     pub(super) fn logged_after(&self, shard: ShardId) -> CutNumber {
         let stretches = self.inventories.iter().flatten().flat_map(|inventory| &inventory.log);
         let starts = stretches.filter(|stretch| stretch.shard == shard).map(|stretch| stretch.after);
-        starts.filter(|&after| self.has_log(shard, after, self.last_with_changes())).fold(self.last, Ord::min)
+        starts
+            .filter(|&after| self.has_log(shard, after..self.last_with_changes(), |_| true))
+            .fold(self.last, Ord::min)
     }
 
     fn last_with_changes(&self) -> CutNumber {
         CutNumber(self.last.0 - u64::from(self.is_last_empty))
     }
 
-    fn has_log(&self, shard: ShardId, mut reached: CutNumber, goal: CutNumber) -> bool {
-        while reached < goal {
-            let Some(further) = self.continuation(shard, reached) else { return false };
+    fn has_log(&self, shard: ShardId, cuts: Range<CutNumber>, counts: fn(&&Stretch) -> bool) -> bool {
+        let mut reached = cuts.start;
+        while reached < cuts.end {
+            let Some(further) = self.continuation(shard, reached, counts) else { return false };
             reached = further;
         }
         true
     }
 
     /// How far some member's log leads on from `cut`.
-    fn continuation(&self, shard: ShardId, cut: CutNumber) -> Option<CutNumber> {
+    fn continuation(
+        &self,
+        shard: ShardId,
+        cut: CutNumber,
+        counts: fn(&&Stretch) -> bool,
+    ) -> Option<CutNumber> {
         self.inventories.iter().flatten().find_map(|Inventory { log, empty_cuts, .. }| {
             let later = &log[log.partition_point(|stretch| stretch.shard < shard)..];
-            let mut stretches = later.iter().take_while(|stretch| stretch.shard == shard);
+            let mut stretches = later.iter().take_while(|stretch| stretch.shard == shard).filter(counts);
             let stretch = stretches.find(|stretch| (stretch.after..stretch.through).contains(&cut));
             let past_an_empty_cut = || Some(cut.next()).filter(|next| empty_cuts.contains(next));
             stretch.map(|stretch| stretch.through).or_else(past_an_empty_cut)
@@ -164,7 +186,11 @@ impl<'a> Survey<'a> {
 
     /// A replica's report, if it has every record and can be brought up to the last cut.
     pub fn usable(&self, member: MemberIndex, shard: ShardId) -> Option<CopyReport> {
-        self.copy(member, shard).filter(|&copy| copy.base == Base::Complete && self.has_log_for(member, copy))
+        let mut copy = self.copy(member, shard)?;
+        if let (Base::Partial { .. }, Some(applied)) = (copy.base, copy.old_base) {
+            copy = CopyReport { base: Base::Complete, applied, is_caught_up: false, ..copy };
+        }
+        (copy.base == Base::Complete && self.has_log_for(member, copy)).then_some(copy)
     }
 
     /// C4: the shards with no usable replica. No map of these members can open unless there are none.
@@ -196,6 +222,25 @@ impl<'a> Survey<'a> {
             (shard, floor.unwrap_or(CutNumber(0)))
         };
         let followed = map.shard_ids().filter(|&shard| map.placement(shard).is_logged());
-        Floors { closed, shards: followed.map(floor).collect() }
+        let shards: Vec<_> = followed.map(floor).collect();
+        let condensable =
+            shards.iter().map(|&(shard, floor)| (shard, floor, self.edits_floor(shard, closed)));
+        let condensable = condensable.filter(|(_, floor, higher)| higher > floor);
+        Floors {
+            closed,
+            condensable: condensable.map(|(shard, _, higher)| (shard, higher)).collect(),
+            shards,
+        }
+    }
+
+    /// How far all the followers of a shard have come that are not being replaced. A copy that has yet to begin moves
+    /// along with the cuts.
+    fn edits_floor(&self, shard: ShardId, closed: CutNumber) -> CutNumber {
+        let followers = self.map.placement(shard).followers.iter().map(|follower| follower.member);
+        let awaited =
+            followers.filter(|&it| !matches!(self.map.cause(it), Some(Cause::Lost | Cause::Behind)));
+        awaited
+            .map(|it| self.copy(it, shard).map_or(CutNumber(0), |copy| copy.applied))
+            .fold(closed, Ord::min)
     }
 }

@@ -13,6 +13,7 @@
 
 use crate::map::Position;
 use crate::model::ids::{CutNumber, Epoch, ShardId, TableId};
+use crate::model::rescued::SlotId;
 use crate::model::table::Shape;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -40,6 +41,8 @@ pub struct Cursor {
     pub chunks: u32,
     /// How much of the chunk after those. One record's entry may not fit in a message either.
     pub bytes: u64,
+    /// If a spare's images will do for a stretch that has been condensed: the first that it has yet to get from that member.
+    pub next_image: Option<SlotId>,
 }
 
 /// What a follower asks of one member.
@@ -64,6 +67,8 @@ pub struct LogRequest {
 pub struct Piece {
     /// In the order of their cuts. The first goes on where the cursor is, and the last stops where `end` is.
     pub chunks: Vec<Chunk>,
+    /// What stands for the chunks of a stretch that has been condensed. It leads nowhere until the last has come.
+    pub images: Vec<Image>,
     /// Where it leads.
     pub end: Cursor,
     /// Whether this is all that there is so far, as only a present holder can say.

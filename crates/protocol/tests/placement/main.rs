@@ -36,9 +36,21 @@ fn inventory(map: &Map, member: MemberIndex, has_finished: impl Fn(ShardId) -> b
         let reached = Position::start_of(shard);
         let partial = Base::Partial { reached, new_tables: reached.table.next() };
         let base = if follower.is_complete || is_caught_up { Base::Complete } else { partial };
-        Some(CopyReport { shard, base, applied: map.began, since: CutNumber::END, is_caught_up })
+        Some(CopyReport {
+            shard,
+            base,
+            applied: map.began,
+            since: CutNumber::END,
+            is_caught_up,
+            old_base: None,
+        })
     };
-    let log = map.shard_ids().map(|shard| Stretch { shard, after: CutNumber(0), through: CutNumber::END });
+    let log = map.shard_ids().map(|shard| Stretch {
+        shard,
+        after: CutNumber(0),
+        through: CutNumber::END,
+        is_condensed: false,
+    });
     Inventory {
         copies: map.shard_ids().filter_map(report).collect(),
         log: log.collect(),

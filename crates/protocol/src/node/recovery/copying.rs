@@ -147,7 +147,7 @@ impl Copier {
         for (&shard, follower) in followers.iter_mut() {
             // One that is waiting for its turn needs no log yet.
             if follower.has_yet_to_begin() && self.run.as_ref().is_none_or(|run| run.end.shard != shard) {
-                *follower = Follower::empty(shard, metadata, tables);
+                follower.copy_afresh(shard, metadata, tables);
             }
             if follower.base != Base::Complete && follower.uncopied(tables).next().is_none() {
                 let applied = if Rule::C6.holds() { follower.applied } else { metadata.cut };
@@ -205,7 +205,7 @@ impl Copier {
         let (&mut source_applied, slots) = response.as_mut()?.split_first_mut()?;
         let follower =
             followers.get_mut(&end.shard).filter(|follower| follower.applied.0 <= source_applied)?;
-        let Store { shape, region, .. } = tables.get(end.table)?;
+        let store @ Store { shape, .. } = tables.get(end.table)?;
         let each = |start| (0..slots_each).map(move |index| start + index * shape.slot_bytes());
         let mut torn = Vec::new();
         shared.totals.bytes_copied += 8 * slots.len() as u64;
@@ -213,11 +213,7 @@ impl Copier {
             slots.chunks_exact_mut(shape.slot_bytes() as usize / 8).zip(offsets.into_iter().flat_map(each))
         {
             if let Some(stamp) = slot::stamp(slot) {
-                // The lock word and the links mean something only where they came from.
-                slot[LOCK_WORD] = Lock::FREE.0;
-                slot::set_links(slot, 0);
-                let _held_until_written = offer_to_scan(tables, end.table, offset, stamp);
-                region.write(offset, slot);
+                install(tables, store, offset, stamp, slot);
             } else if !losses.is_lost(Place { offset, table: end.table, shard: end.shard, record_bytes: 0 }) {
                 torn.push(offset);
             }
@@ -229,6 +225,15 @@ impl Copier {
         }
         Some(())
     }
+}
+
+/// Writes a whole slot that has come from another member.
+pub(super) fn install(tables: &Tables, store: &Store, offset: u64, stamp: u64, slot: &mut [u64]) {
+    // The lock word and the links mean something only where they came from.
+    slot[LOCK_WORD] = Lock::FREE.0;
+    slot::set_links(slot, 0);
+    let _held_until_written = offer_to_scan(tables, store.shape.table, offset, stamp);
+    store.region.write(offset, slot);
 }
 
 /// A scan that began when this node last served the shard may still need the version that is about to go.

@@ -20,12 +20,21 @@ pub struct Follower {
     /// C7: it has the versions of the snapshots pinned at this cut or later. A copy vouches for none until it has
     /// served, and has [`CutNumber::END`] here.
     pub since: CutNumber,
+    /// If it is copying over a complete base, every record is still at least as new as this cut. Should the serving
+    /// replicas crash meanwhile, a spare's images may bring that up to date.
+    pub old_base: Option<CutNumber>,
     pub search: Search,
 }
 
 impl Follower {
     pub fn complete(applied: CutNumber) -> Follower {
-        Follower { base: Base::Complete, applied, since: CutNumber::END, search: Search::default() }
+        Follower {
+            base: Base::Complete,
+            applied,
+            since: CutNumber::END,
+            old_base: None,
+            search: Search::default(),
+        }
     }
 
     /// One that has copied nothing. If there are no tables, that is all that there is.
@@ -36,6 +45,12 @@ impl Follower {
             Base::Partial { reached: Position::start_of(shard), new_tables: metadata.next_table }
         };
         Follower { base, ..Follower::complete(metadata.cut) }
+    }
+
+    /// Starts its copy from the beginning, as of the last cut.
+    pub fn copy_afresh(&mut self, shard: ShardId, metadata: &Metadata, tables: &Tables) {
+        let old_base = if self.base == Base::Complete { Some(self.applied) } else { self.old_base };
+        *self = Follower { old_base, ..Follower::empty(shard, metadata, tables) };
     }
 
     #[must_use]
@@ -50,12 +65,19 @@ impl Follower {
     /// What it would ask of `member`. Nothing is replayed onto a base that is still being copied (C6).
     pub fn cursor(&self, shard: ShardId, member: MemberIndex) -> Option<Cursor> {
         let (chunks, bytes) = self.search.sent_by(member);
-        (self.base == Base::Complete).then_some(Cursor { shard, after: self.applied, chunks, bytes })
+        let next_image = self.search.next_image_from(member);
+        (self.base == Base::Complete).then_some(Cursor {
+            shard,
+            after: self.applied,
+            chunks,
+            bytes,
+            next_image,
+        })
     }
 
     /// Takes the piece that follows its cursor at `member`, and returns the chunks that are now whole.
     pub fn take(&mut self, now: Time, member: MemberIndex, piece: Piece) -> Vec<Chunk> {
-        let Piece { mut chunks, end, is_all } = piece;
+        let Piece { mut chunks, end, is_all, .. } = piece;
         let mut begun = self.search.take_begun(member);
         if let Some(first) = chunks.first_mut().filter(|_| !begun.is_empty()) {
             begun.append(&mut first.bytes);
@@ -88,7 +110,7 @@ impl Follower {
     }
 
     pub fn report(&self, shard: ShardId) -> CopyReport {
-        let Follower { base, applied, since, .. } = *self;
-        CopyReport { shard, base, applied, since, is_caught_up: self.search.is_caught_up() }
+        let Follower { base, applied, since, old_base, .. } = *self;
+        CopyReport { shard, base, applied, since, is_caught_up: self.search.is_caught_up(), old_base }
     }
 }

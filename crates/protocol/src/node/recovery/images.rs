@@ -2,7 +2,8 @@
 //!
 //! C8: the log has only edits, which are of no use without a replica. So a spare has an image of each record before a
 //! cut that changes it can be stored, and applies the cut to that. Images outlast the node's time as a spare, as its
-//! log does, and go when three complete replicas have their cuts. Only a salvage reads them.
+//! log does, and go when three complete replicas have their cuts. They are read when no serving replica is left: for a member
+//! whose log has been condensed, or else by a salvage.
 
 use crate::map::{Floors, Position};
 use crate::model::ids::{CutNumber, ShardId};

@@ -1,8 +1,13 @@
 //! The log that a node keeps of the shards which it holds, while they have followers or spares.
 //!
 //! It outlasts the node's time as a holder, and goes only when the sequencer says that nobody needs it (C5).
+//!
+//! A member that is being replaced may only be cut off, so its log must be kept until its successor has been copied.
+//! When room runs short, that log is *condensed*: the edits go. A spare's images lead that member to the same records,
+//! and a holder that applied the edits has a better replica itself.
 
-use crate::map::{Floors, Inventory, Stretch};
+use super::images::Images;
+use crate::map::{Floors, Inventory, Position, Stretch};
 use crate::model::ids::{CutNumber, ShardId};
 use crate::node::context::Role;
 use crate::wire::log::{Chunk, Cursor, Piece};
@@ -22,6 +27,22 @@ struct ShardLog {
     /// In order. A cut that one of them covers, and that has no chunk, did not change the shard.
     stretches: Vec<Stretch>,
     chunks: VecDeque<Chunk>,
+    /// The cuts that this node has logged as a spare, in order. Its images cover them, whether or not it has their chunks.
+    imaged: Vec<Stretch>,
+}
+
+impl ShardLog {
+    /// Drops the chunks and stretches up to `floor`, and returns what they cost.
+    fn drop_edits(&mut self, floor: CutNumber, is_growing: bool) -> u64 {
+        let mut bytes = 0;
+        while let Some(chunk) = self.chunks.pop_front_if(|chunk| chunk.cut <= floor) {
+            bytes += cost_bytes(&chunk);
+        }
+        self.stretches.iter_mut().for_each(|it| it.after = floor.clamp(it.after, it.through));
+        let growing = self.stretches.last().copied().filter(|_| is_growing);
+        self.stretches.retain(|&stretch| stretch.after < stretch.through || Some(stretch) == growing);
+        bytes
+    }
 }
 
 #[derive(Debug, Default)]
@@ -38,7 +59,7 @@ impl Log {
         for &shard in &role.logged {
             let stretches = &mut self.shards.entry(shard).or_default().stretches;
             if stretches.last().is_none_or(|last| last.through != began) {
-                stretches.push(Stretch { shard, after: began, through: began });
+                stretches.push(Stretch { shard, after: began, through: began, is_condensed: false });
             }
         }
     }
@@ -49,11 +70,18 @@ impl Log {
             self.bytes += cost_bytes(&chunk);
             self.shards.get_mut(&shard).expect("a logged shard has a log").chunks.push_back(chunk);
         }
-        for shard in &role.logged {
-            let last = self.shards.get_mut(shard).and_then(|log| log.stretches.last_mut());
-            let last = last.expect("a logged shard has a stretch");
-            assert_eq!(last.through.next(), cut, "a holder logs every cut of its epoch");
-            last.through = cut;
+        for &shard in &role.logged {
+            let ShardLog { stretches, imaged, .. } =
+                self.shards.get_mut(&shard).expect("a logged shard has a log");
+            let last = stretches.last_mut().expect("a logged shard has a stretch");
+            let after = std::mem::replace(&mut last.through, cut);
+            assert_eq!(after.next(), cut, "a holder logs every cut of its epoch");
+            if role.duty(shard).is_spare() {
+                match imaged.last_mut().filter(|last| last.through == after) {
+                    Some(last) => last.through = cut,
+                    None => imaged.push(Stretch { shard, after, through: cut, is_condensed: true }),
+                }
+            }
         }
     }
 
@@ -64,18 +92,49 @@ impl Log {
 
     pub fn trim(&mut self, role: &Role, floors: &Floors) {
         self.empty_cuts.retain(|&cut| cut > floors.lowest());
-        self.shards.retain(|&shard, ShardLog { stretches, chunks }| {
+        self.shards.retain(|&shard, log| {
             let floor = floors.of(shard);
-            while let Some(chunk) = chunks.pop_front_if(|chunk| chunk.cut <= floor) {
-                self.bytes -= cost_bytes(&chunk);
-            }
-            stretches
-                .iter_mut()
-                .for_each(|stretch| stretch.after = floor.clamp(stretch.after, stretch.through));
-            let growing = stretches.last().copied().filter(|_| role.duty(shard).logs);
-            stretches.retain(|&stretch| stretch.after < stretch.through || Some(stretch) == growing);
-            !stretches.is_empty()
+            self.bytes -= log.drop_edits(floor, role.duty(shard).logs);
+            log.imaged.retain(|stretch| stretch.through > floor);
+            log.imaged.iter_mut().for_each(|stretch| stretch.after = stretch.after.max(floor));
+            !log.stretches.is_empty() || !log.imaged.is_empty()
         });
+    }
+
+    /// Drops the edits that only members which are being replaced could want.
+    pub fn condense(&mut self, role: &Role, floors: &Floors) {
+        for &(shard, floor) in &floors.condensable {
+            if let Some(log) = self.shards.get_mut(&shard) {
+                self.bytes -= log.drop_edits(floor, role.duty(shard).logs);
+            }
+        }
+    }
+
+    /// The same as [`piece`](Self::piece) from `images`, for a follower that takes those.
+    pub fn condensed_piece(
+        &self,
+        images: &Images,
+        cursor: Cursor,
+        until: CutNumber,
+        room_bytes: &mut u64,
+    ) -> Option<Piece> {
+        let (Cursor { shard, after, .. }, (table, offset)) = (cursor, cursor.next_image?);
+        let imaged = &self.shards.get(&shard)?.imaged;
+        let stretch = imaged.iter().find(|stretch| (stretch.after..stretch.through).contains(&after))?;
+        let mut piece = Piece { chunks: Vec::new(), images: Vec::new(), end: cursor, is_all: false };
+        if *room_bytes > 0 {
+            piece.images = images.list(Position { shard, table, offset }, after);
+            *room_bytes =
+                room_bytes.saturating_sub(piece.images.iter().map(|it| 8 * it.slot.len() as u64).sum());
+            match piece.images.last() {
+                Some(last) => piece.end.next_image = Some((last.at.table, last.at.offset + 1)),
+                None => {
+                    piece.end =
+                        Cursor { after: stretch.through.min(until).max(after), chunks: 0, bytes: 0, ..cursor }
+                }
+            }
+        }
+        Some(piece)
     }
 
     /// What follows `cursor`, up to the cut `until`. It stops once `room_bytes` are used up.
@@ -93,8 +152,8 @@ impl Log {
         let covering = stretches.iter().find(|stretch| (stretch.after..stretch.through).contains(&after));
         let (Some(log), Some(stretch)) = (log, covering.or(growing.filter(|it| it.after <= after))) else {
             let next = after.0.checked_add(1).map(CutNumber).filter(|next| self.empty_cuts.contains(next))?;
-            let end = Cursor { shard, after: next.min(until).max(after), chunks: 0, bytes: 0 };
-            return Some(Piece { chunks: Vec::new(), end, is_all: false });
+            let end = Cursor { after: next.min(until).max(after), chunks: 0, bytes: 0, ..cursor };
+            return Some(Piece { chunks: Vec::new(), images: Vec::new(), end, is_all: false });
         };
         let through = stretch.through.min(until).max(after);
         let start_of = |cut: CutNumber| log.chunks.partition_point(|chunk| chunk.cut < cut);
@@ -114,20 +173,25 @@ impl Log {
             if sent < chunk.bytes.len() {
                 let had = (index - start_of(chunk.cut)) as u32;
                 let end =
-                    Cursor { shard, after: CutNumber(chunk.cut.0 - 1), chunks: had, bytes: sent as u64 };
-                return Some(Piece { chunks, end, is_all: false });
+                    Cursor { after: CutNumber(chunk.cut.0 - 1), chunks: had, bytes: sent as u64, ..cursor };
+                return Some(Piece { chunks, images: Vec::new(), end, is_all: false });
             }
         }
         Some(Piece {
             chunks,
-            end: Cursor { shard, after: through, chunks: 0, bytes: 0 },
+            images: Vec::new(),
+            end: Cursor { after: through, chunks: 0, bytes: 0, ..cursor },
             is_all: Some(stretch) == growing,
         })
     }
 
     /// Adds what it has to `inventory`.
     pub fn list(&self, role: &Role, inventory: &mut Inventory) {
-        for (&shard, ShardLog { stretches, .. }) in &self.shards {
+        for (&shard, ShardLog { stretches, imaged, .. }) in &self.shards {
+            let has_edits = |it: &Stretch| {
+                stretches.iter().any(|kept| kept.after <= it.after && it.through <= kept.through)
+            };
+            inventory.log.extend(imaged.iter().filter(|it| !has_edits(it)));
             inventory.log.extend(stretches);
             if let Some(growing) = inventory.log.last_mut().filter(|_| role.duty(shard).logs) {
                 growing.through = CutNumber::END;

@@ -89,11 +89,16 @@ impl Recovery {
             });
             self.followers.insert(shard, follower.in_new_epoch());
         }
-        for &(shard, stand_in) in stand_ins {
-            if let Some(follower) = self.followers.get_mut(&shard).filter(|_| role.duty(shard).serves) {
-                let applied = if stand_in == StandIn::Empty { role.map.began } else { follower.applied };
-                *follower = Follower::complete(applied);
+        for (&shard, follower) in self.followers.iter_mut().filter(|(shard, _)| role.duty(**shard).serves) {
+            match (stand_ins.iter().find(|it| it.0 == shard), follower.base, follower.old_base) {
+                (Some((_, StandIn::Empty)), ..) => *follower = Follower::complete(role.map.began),
+                (Some((_, StandIn::PartialCopy)), ..) => *follower = Follower::complete(follower.applied),
+                (None, Base::Partial { .. }, Some(applied)) => *follower = Follower::complete(applied),
+                (None, ..) => {}
             }
+            // C7: images pass over versions, so the map must not vouch for any. No record changes until it has caught up.
+            follower.search.takes_images =
+                role.map.placement(shard).since_of(role.me) == Some(role.map.began);
         }
     }
 
@@ -147,7 +152,7 @@ impl Recovery {
         for (&shard, follower) in &mut self.followers {
             if follower.search.has_failed(role) && !role.duty(shard).serves && !is_sealed {
                 tracing::info!(%shard, applied = %follower.applied, "copying a shard again, since nobody has the log that it needs");
-                *follower = Follower::empty(shard, metadata, tables);
+                follower.copy_afresh(shard, metadata, tables);
             }
         }
         // Only an active member knows the tables as of a recent cut, which a copy must start from.

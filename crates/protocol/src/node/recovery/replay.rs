@@ -1,16 +1,18 @@
 //! Fetches the log of each follower from whoever has it, and has the applier replay it. It never skips a cut (C5).
 
+use super::copying;
 use super::follower::Followers;
 use crate::Time;
 use crate::map::Base;
-use crate::model::ids::{CutNumber, MemberIndex};
+use crate::model::ids::{CutNumber, MemberIndex, ShardId};
 use crate::model::metadata::Metadata;
+use crate::model::slot;
 use crate::node::applier::Applier;
 use crate::node::context::{Role, Shared, purpose};
 use crate::node::store::Tables;
 use crate::timing::{DELAY_LIMIT, RETRY_INTERVAL};
 use crate::wire::checks;
-use crate::wire::log::{Cursor, LogRequest, LogResponse, Piece};
+use crate::wire::log::{Cursor, Image, LogRequest, LogResponse, Piece};
 use crate::wire::message::{self, Request, Response};
 use crate::wire::tags::{self, Label};
 use farline_verbs::Outbox;
@@ -87,7 +89,11 @@ impl Replayer {
                 match piece {
                     None => follower.search.on_failure(member),
                     Some(None) => follower.search.on_lack(member),
-                    Some(Some(piece @ Piece { end, is_all, .. })) => {
+                    Some(Some(mut piece @ Piece { end, is_all, .. })) => {
+                        if !piece.images.is_empty() && cursor.next_image.is_some() {
+                            take_images(shared, &applier.tables, shard, std::mem::take(&mut piece.images));
+                            follower.search.on_images(member, end.next_image);
+                        }
                         has_more |= !is_all && (end != cursor || follower.search.source.is_none());
                         fetched.push((shard, follower.take(shared.now, member, piece)));
                     }
@@ -156,6 +162,22 @@ impl Replayer {
             });
             let tag = tags::tag(purpose::LOG, serial, member.index());
             outbox.priority_rpc(role.peer(member), tag, &message::encode(&request));
+        }
+    }
+}
+
+/// Installs those of a spare's images that are newer than the follower's slots.
+fn take_images(shared: &mut Shared, tables: &Tables, shard: ShardId, images: Vec<Image>) {
+    for mut image in images {
+        shared.totals.bytes_replayed += 8 * image.slot.len() as u64;
+        // The table may have been dropped since.
+        let store =
+            tables.get(image.at.table).filter(|store| image.at.shard == shard && image.fits(store.shape));
+        if let Some(store) = store
+            && let Some(stamp) = slot::stamp(&image.slot)
+            && stamp > store.region.load(image.at.offset + 8 * slot::STAMP_WORD as u64)
+        {
+            copying::install(tables, store, image.at.offset, stamp, &mut image.slot);
         }
     }
 }

@@ -5,7 +5,8 @@
 
 use crate::Time;
 use crate::map::Cause;
-use crate::model::ids::{MemberIndex, ShardId};
+use crate::model::ids::{MemberIndex, ShardId, TableId};
+use crate::model::rescued::SlotId;
 use crate::node::context::Role;
 use crate::timing::{DELAY_LIMIT, SILENCE_LIMIT};
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,9 @@ pub struct Search {
     chunks: BTreeMap<MemberIndex, u32>,
     /// What each has sent of the chunk after those. It is replayed only when it is whole.
     begun: BTreeMap<MemberIndex, Vec<u8>>,
+    /// C7: whether a spare's images will do for a condensed stretch, and the next that each member has to send.
+    pub takes_images: bool,
+    next_images: BTreeMap<MemberIndex, SlotId>,
     /// The members that have said that they lack the next cut.
     lacking: BTreeSet<MemberIndex>,
     /// When it last reached the end of the log, unless it has been behind for long since.
@@ -45,6 +49,14 @@ impl Search {
         self.begun.remove(&member).unwrap_or_default()
     }
 
+    pub fn next_image_from(&self, member: MemberIndex) -> Option<SlotId> {
+        self.takes_images.then(|| self.next_images.get(&member).copied().unwrap_or((TableId(0), 0)))
+    }
+
+    pub fn on_images(&mut self, member: MemberIndex, next: Option<SlotId>) {
+        self.next_images.extend(next.map(|next| (member, next)));
+    }
+
     pub fn is_caught_up(&self) -> bool {
         self.caught_up_at.is_some()
     }
@@ -70,6 +82,7 @@ impl Search {
     pub fn move_on(&mut self) {
         self.chunks.clear();
         self.begun.clear();
+        self.next_images.clear();
         self.lacking.clear();
     }
 

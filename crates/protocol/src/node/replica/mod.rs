@@ -307,7 +307,7 @@ impl Replica {
         // A member that trails has no say in how the epoch ends, so it is given nothing that could still be undone.
         let (safe, trails) = (membership.last_safe_cut(), request.table_changes.is_some());
         let until = if trails { request.until.min(safe) } else { request.until };
-        let Membership { role, applier, log, .. } = membership;
+        let Membership { role, applier, log, images, .. } = membership;
         let (tables, mut room_bytes) = (&applier.tables, LOG_RESPONSE_BYTES);
         let is_news = request.table_changes.is_some_and(|known| known < tables.changes);
         if is_news && applier.tables_changed_in > safe {
@@ -315,7 +315,8 @@ impl Replica {
         }
         let piece = |cursor: log::Cursor, room_bytes: &mut u64| {
             let exists = cursor.shard.index() < role.map.shards.len();
-            exists.then(|| log.piece(role, cursor, until, room_bytes))?
+            let piece = exists.then(|| log.piece(role, cursor, until, room_bytes))?;
+            piece.or_else(|| log.condensed_piece(images, cursor, until, room_bytes))
         };
         let fetched = request.cursors.iter().map(|&cursor| piece(cursor, &mut room_bytes));
         Response::Log(LogResponse {
@@ -333,6 +334,9 @@ impl Replica {
             *closed = floors.closed.max(*closed);
             log.trim(role, floors);
             images.trim(floors);
+            if log.bytes + images.bytes >= self.settings.log_bytes / 2 {
+                log.condense(role, floors);
+            }
             self.floor = floors.lowest();
         }
     }

@@ -118,7 +118,11 @@ impl Rig {
 
     /// With as many shards as a real cluster has.
     pub fn with_many_shards(count: u16) -> Rig {
-        Rig::begin(Map::first(CLUSTER, Epoch(1), (1..=count).map(member).collect()), Settings::default())
+        Rig::with_many_shards_and(count, Settings::default())
+    }
+
+    pub fn with_many_shards_and(count: u16, settings: Settings) -> Rig {
+        Rig::begin(Map::first(CLUSTER, Epoch(1), (1..=count).map(member).collect()), settings)
     }
 
     /// The same, but the founders that are not `alive` have ended before the map was drawn.

@@ -27,7 +27,10 @@ fn a_scan_visits_each_record_once_though_its_shard_is_copied_again() {
 
     // The log that node 3 needs is thrown away.
     let closed = rig.host(1).node.latest_cut().expect("it is a member");
-    let (map, floors) = ((rig.map().cluster, rig.map().epoch), Some(Floors { closed, shards: Vec::new() }));
+    let (map, floors) = (
+        (rig.map().cluster, rig.map().epoch),
+        Some(Floors { closed, shards: Vec::new(), condensable: Vec::new() }),
+    );
     let probe = Request::Probe(Probe { map, is_witness: true, floors, obstacle: None, stall: None });
     [1, 2, 4].into_iter().for_each(|node| _ = rig.ask(Some(node), &probe));
     rig.thaw(3);
