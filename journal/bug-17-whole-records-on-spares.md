@@ -59,3 +59,6 @@ So a rebuild costs a fifth to over a third more of the rate, and a calm cluster 
 
 **What was considered.** A spare that fetches just before it responds to the cut saves one trip. But a cut that ends its epoch is acknowledged without that response, and the model has
 the counterexample (`WITHOUT_C8_STORE`). A writer could post whole slots, but a batch of small edits to large records would outgrow its inbox. Whole slots in the log would repeat a hot record in every cut.
+
+**Checked by a developer who wrote none of it.** The changed story is as strict: it still requires exact values of every kept record and the exact list of the lost ones, and now also has copied records that no image could have supplied.
+The two tests that replace the review's script are as strict about the records. They do not require that the cluster serves without an operator, which the script did. That is the first point under "What is left".

@@ -17,3 +17,8 @@ Found by the review of 25be620, whose fresh clone failed `scripts/check`.
 **What was tried first.** The first version let any member step aside on the crowded cores, and made the jumps up to three times. A tester who had not written it found both less strict than the old tests, and proposed the measurement.
 
 **Cost.** On a host that takes the cores away, those two tests do not notice a healthy member that steps aside and comes back.
+
+**Checked by a developer who wrote none of it.** The planting of faults and the choice of ports are as strict as before. The exception for a core that was away had a hole: where a real-time thread is refused,
+as it is to an ordinary user, the test's own spinners delayed the measuring thread, which would have excused every run. That thread's waits for its core are now left out in that case.
+The same check found the newer tests in `client/transactions.rs` and the transport's `stalls.rs` as strict as their former selves. In `client/callbacks.rs`, the case of an interrupted load was silently replaced by the other case
+if connecting took 200 ms. It now always runs.

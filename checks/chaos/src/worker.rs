@@ -7,12 +7,13 @@ use farline::{
     Client, Comparison, Completion, Error, Field, Options, Outcome, Route, Schema, Table, Type, Update,
     UpdateId,
 };
-use farline_history::{Cell, Condition};
+use farline_history::{Absences, Cell, Condition};
 use farline_protocol::Time;
 use farline_workers::Parent;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use std::net::Ipv4Addr;
+use std::ops::Range;
 use std::time::Duration;
 
 /// A record of 96 bytes, in two lines.
@@ -69,7 +70,7 @@ pub enum Answer {
     Saw(Vec<u64>),
     Committed,
     Refused(usize),
-    /// It timed out, and did not happen.
+    /// It timed out or its worker was paused for long, and it did not happen.
     Nothing,
     /// An error that no fault explains.
     Failed(String),
@@ -87,17 +88,27 @@ pub fn run() -> Result<()> {
     let table = client.open_table(&table)?;
     let fields = (0..CELLS_PER_RECORD).map(|cell| table.field(&format!("cell {cell}")));
     let fields = fields.collect::<Result<_, _>>()?;
-    let mut worker = Worker { client, table, fields, started: HashMap::default(), unknown: Vec::new() };
+    let mut worker = Worker {
+        client,
+        table,
+        fields,
+        started: HashMap::default(),
+        unknown: Vec::new(),
+        absences: Absences::default(),
+    };
+    let mut last_polled = now();
     parent.send(&Vec::new())?;
     loop {
         while let Some(Order::Send(jobs)) = parent.try_receive()? {
             jobs.into_iter().try_for_each(|(serial, job)| {
-                // Nothing is sent before the next poll. An earlier time would count an update as handed over
-                // before a pause that began in between.
-                worker.submit(serial, job).map(|()| _ = worker.started.insert(serial, now()))
+                // A pause may begin at any moment between the two readings of the clock.
+                let before = now();
+                worker.submit(serial, job).map(|()| _ = worker.started.insert(serial, before..now()))
             })?;
         }
         worker.client.poll(POLL);
+        let polled = now();
+        worker.absences.note(std::mem::replace(&mut last_polled, polled)..polled);
         let endings = worker.take_endings();
         if !endings.is_empty() {
             parent.send(&endings)?;
@@ -109,7 +120,9 @@ struct Worker {
     client: Client,
     table: Table,
     fields: Vec<Field<u64>>,
-    started: HashMap<u64, Time>,
+    /// The time within which each operation was handed over.
+    started: HashMap<u64, Range<Time>>,
+    absences: Absences,
     unknown: Vec<(u64, UpdateId)>,
 }
 
@@ -150,9 +163,14 @@ impl Worker {
 
     fn take_endings(&mut self) -> Vec<Ending> {
         let mut endings = Vec::new();
-        let mut end = |serial, was_unknown, answer| {
+        let mut end = |serial, was_unknown, answer: Result<Answer, Error>| {
             let started = self.started.remove(&serial).expect("an operation ends once");
-            endings.push(Ending { serial, started, ended: now(), was_unknown, answer });
+            let answer = answer.unwrap_or_else(|error| match error {
+                Error::TimedOut(_) => Answer::Nothing,
+                Error::Paused if self.absences.allow_paused(started.start) => Answer::Nothing,
+                error => Answer::Failed(error.to_string()),
+            });
+            endings.push(Ending { serial, started: started.end, ended: now(), was_unknown, answer });
         };
         while let Some(completion) = self.client.next_completion() {
             let (serial, result) = match completion {
@@ -165,16 +183,14 @@ impl Worker {
                 Completion::Update { tag, result } => (tag, result.map(decided)),
             };
             match result {
-                Ok(answer) => end(serial, false, answer),
-                Err(Error::TimedOut(_) | Error::Paused) => end(serial, false, Answer::Nothing),
                 Err(Error::Unknown { update: Some(update), .. }) => self.unknown.push((serial, update)),
-                Err(error) => end(serial, false, Answer::Failed(error.to_string())),
+                result => end(serial, false, result),
             }
         }
         self.client.set_timeout(Duration::ZERO);
         self.unknown.retain(|&(serial, update)| {
             let outcome = self.client.outcome(update);
-            outcome.map(|outcome| end(serial, true, outcome.map_or(Answer::Nothing, decided))).is_err()
+            outcome.map(|outcome| end(serial, true, Ok(outcome.map_or(Answer::Nothing, decided)))).is_err()
         });
         endings
     }

@@ -7,10 +7,13 @@
 //!
 //! `assertions` works out what the replies assert, and `replay` looks for the order.
 
+mod absences;
 mod assertions;
 mod replay;
 #[cfg(test)]
 mod tests;
+
+pub use absences::Absences;
 
 use farline_protocol::Time;
 use serde::{Deserialize, Serialize};

@@ -8,7 +8,7 @@ use super::plan::Habits;
 use super::stage::{Input, ProcessId, Stage};
 use super::tables::draw_spec;
 use super::workload::{Task, Workload};
-use farline_history::{self as history, History, OperationId, Reply};
+use farline_history::{self as history, Absences, History, OperationId, Reply};
 use farline_protocol::Time;
 use farline_protocol::client::{ClientEngine, CommitStep, Done, Failure, Token};
 use farline_protocol::map::Map;
@@ -19,7 +19,6 @@ use farline_protocol::wire::message::{Command, Rejection, Request, Response};
 use farline_verbs::Outbox;
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,8 +28,6 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 const TRICKLE_INTERVAL: Duration = millis(400);
 /// It does so even while earlier ones are stuck, up to this many.
 const OPEN_MAX: usize = 40;
-/// Pauses that add up to this length must cost the caller nothing but time.
-const HARMLESS_PAUSE: Duration = Duration::from_secs(1);
 /// For a question whose answer nobody waits for. The serials of operations start at 1.
 const UNRECORDED: Token = Token { serial: 0, tag: 0 };
 /// The table that [`Task::Churn`] creates and drops.
@@ -77,8 +74,9 @@ pub struct Worker {
     habits: Habits,
     last_serial: u64,
     last_turn: Time,
-    /// From its last turn before each pause to its first after that.
-    pauses: Vec<Range<Time>>,
+    absences: Absences,
+    /// When it last went on after a pause.
+    woke: Time,
 }
 
 impl Worker {
@@ -106,7 +104,8 @@ impl Worker {
             habits,
             last_serial: 0,
             last_turn: stage.now,
-            pauses: Vec::new(),
+            absences: Absences::default(),
+            woke: Time::ZERO,
         }
     }
 
@@ -133,8 +132,9 @@ impl Worker {
         maps: &[(Time, Arc<Map>)],
     ) -> Result<(), Violation> {
         let last_turn = std::mem::replace(&mut self.last_turn, stage.now);
+        self.absences.note(last_turn..stage.now);
         if stage[self.id].woke > last_turn {
-            self.pauses.push(last_turn..stage.now);
+            self.woke = stage.now;
         }
         while let Some(input) = stage[self.id].inputs.pop_front() {
             match input {
@@ -298,7 +298,7 @@ impl Worker {
             (_, Done::Update(_, Err(Failure::TimedOut(_)))) if is_overdue => {
                 ("update: timed out", Reply::Nothing)
             }
-            (_, Done::Update(_, Err(Failure::Paused))) if self.paused_since(open.sent) > HARMLESS_PAUSE => {
+            (_, Done::Update(_, Err(Failure::Paused))) if self.was_paused_since(open.sent) => {
                 ("update: lapsed in a pause", Reply::Nothing)
             }
             (_, Done::Update(_, Err(Failure::Unknown(_)))) if is_overdue => {
@@ -333,8 +333,9 @@ impl Worker {
         Ok(())
     }
 
-    fn paused_since(&self, moment: Time) -> Duration {
-        self.pauses.iter().map(|pause| pause.end.saturating_sub(pause.start.max(moment))).sum()
+    /// An engine that has only asked to sleep for too long was not paused.
+    fn was_paused_since(&self, moment: Time) -> bool {
+        self.woke > moment && self.absences.allow_paused(moment)
     }
 
     /// Adds what its session has counted to the diary. To be called once, at its end.

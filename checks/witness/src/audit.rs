@@ -23,9 +23,7 @@ pub fn run(cluster: &str, directory: &Path, heading: Heading, checkpoint: Option
         recorder.note(&Event::Read(tables.summarise(book, WHOLE_BOOK, span, &records)));
     }
     if checkpoint.is_none() {
-        // This fails if a node is still joining, which changes the map.
-        let mut verify = || verify(&mut client, &recorder);
-        (0..3).fold(verify(), |last, _| last.or_else(|_| verify()))?;
+        verify(&mut client, &recorder)?;
     }
     recorder.finish();
     Ok(())

@@ -16,7 +16,7 @@ use crate::stops::{SLEEPERS_MARK, Stop, Told};
 /// Changes a recording, or gives `None` if that has nothing to change in this way.
 type Doctor = fn(&mut Recording) -> Option<()>;
 
-const PLANTS: [(&str, Violation, Doctor); 29] = [
+const PLANTS: [(&str, Violation, Doctor); 31] = [
     ("one bit of a read is wrong", Violation::WrongContents, flip_a_bit),
     (
         "a read has the counts of one state and the records of another",
@@ -52,6 +52,15 @@ const PLANTS: [(&str, Violation, Doctor); 29] = [
     }),
     ("an update ended as `Paused` after two short pauses", Violation::WronglyPaused, |recording| {
         end_as_paused(recording, &[(0, 500), (100, 500), (1000, 1500)])
+    }),
+    (
+        "an update ended as `Paused` after many pauses, all of them short",
+        Violation::WronglyPaused,
+        |recording| end_as_paused(recording, &Vec::from_iter((0..10).map(|it| (300 * it, 300 * it + 200)))),
+    ),
+    ("an update ended as `Paused` for pauses too brief to count", Violation::WronglyPaused, |recording| {
+        let brief = (50..100).map(|it| (30 * it, 30 * it + 20));
+        end_as_paused(recording, &Vec::from_iter(brief.chain([(0, 900)])))
     }),
     ("an update ended as `Paused` for a pause that came before it", Violation::WronglyPaused, |recording| {
         end_as_paused(recording, &[(-3000, 100)])

@@ -20,6 +20,8 @@ pub const SECOND_NS: i64 = 1000 * MILLISECOND_NS;
 
 /// Shorter waits and pauses are not recorded.
 pub const NOTABLE_NS: i64 = 200 * MILLISECOND_NS;
+/// The guide adds up absences of over 30 ms. The rest allows for measuring from outside.
+pub const ABSENCE_MIN_NS: i64 = 20 * MILLISECOND_NS;
 
 /// Unix nanoseconds that never jump. Processes that share `offset` on one machine agree exactly.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]
@@ -214,7 +216,7 @@ pub enum Event {
         milliseconds: i64,
     },
     Stop(Stop),
-    /// The worker did not poll its client.
+    /// The worker did not poll its client, or stood still for a moment. It excuses only the error `Paused`.
     Away(Span),
     /// An update that was in hand for this span ended with `Error::Paused`.
     Paused(Span),

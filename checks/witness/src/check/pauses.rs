@@ -1,10 +1,13 @@
 //! An update may end as `Paused` only if its client had it in hand, and did not run or did not poll, for over a second in all.
+//! The briefest absences do not count towards that, and one of them must have been long.
 
 use super::{Report, Violation};
-use crate::recording::{Event, Harm, Recording, Role, SECOND_NS, Span};
+use crate::recording::{ABSENCE_MIN_NS, Event, Harm, MILLISECOND_NS, Recording, Role, SECOND_NS, Span};
 
 /// The guide says 1.1 s. The rest allows for measuring from outside.
 pub const PAUSE_MIN_NS: i64 = SECOND_NS;
+/// The guide says 0.25 s, from one turn of the client to the next. It sleeps for up to 20 ms of that.
+const LONG_ABSENCE_NS: i64 = 220 * MILLISECOND_NS;
 
 pub fn check(recording: &Recording, report: &mut Report) {
     for log in &recording.logs {
@@ -19,12 +22,19 @@ pub fn check(recording: &Recording, report: &mut Report) {
                 _ => {}
             }
         }
+        absences.retain(|absence| absence.to - absence.from > ABSENCE_MIN_NS);
         absences.sort_by_key(|absence| absence.from);
         report.count("updates_ended_as_paused", updates.len());
-        for update in updates.into_iter().filter(|&update| covered_ns(update, &absences) <= PAUSE_MIN_NS) {
+        for update in updates.into_iter().filter(|&update| !was_paused(update, &absences)) {
             report.violate(Violation::WronglyPaused, format!("{role:?} was not paused in {update:?}"));
         }
     }
+}
+
+fn was_paused(update: Span, absences: &[Span]) -> bool {
+    let is_long = |absence: &Span| absence.to - absence.from > LONG_ABSENCE_NS;
+    let meanwhile = |absence: &&Span| absence.to > update.from && absence.from < update.to;
+    absences.iter().filter(meanwhile).any(is_long) && covered_ns(update, absences) > PAUSE_MIN_NS
 }
 
 /// How much of `span` the `absences` cover, which are sorted by their starts and may overlap.

@@ -117,20 +117,13 @@ fn move_home(directory: &Path) -> Result<()> {
     Err(command.exec().into())
 }
 
-/// Takes a checkpoint, and says when. One may fail if the map changes, and is then taken again.
+/// Takes a checkpoint, and says when.
 fn checkpoint(cluster: &mut Cluster, clock: Clock) -> Result<Span> {
-    let mut failures = 0;
-    loop {
-        cluster.await_health()?;
-        let mut client = Client::connect(&cluster.name)?;
-        let from = clock.now();
-        match client.checkpoint(|_| {}) {
-            Ok(_) => return Ok(clock.since(from)),
-            Err(error) if failures < 5 => eprintln!("a checkpoint failed: {error}"),
-            Err(error) => return Err(error.into()),
-        }
-        failures += 1;
-    }
+    cluster.await_health()?;
+    let mut client = Client::connect(&cluster.name)?;
+    let from = clock.now();
+    client.checkpoint(|_| {})?;
+    Ok(clock.since(from))
 }
 
 /// The first of so many UDP ports in a row that are free. They lie below those that the system hands out.

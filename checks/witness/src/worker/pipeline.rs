@@ -8,7 +8,7 @@ use farline::{Comparison, Completion, Records, Update, UpdateId};
 
 use super::{Worker, rest_if_told};
 use crate::plan::{GATES, Plan};
-use crate::recording::{Answer, Attempt, Event, MILLISECOND_NS, NOTABLE_NS, Waiter};
+use crate::recording::{ABSENCE_MIN_NS, Answer, Attempt, Event, MILLISECOND_NS, Waiter};
 use crate::tables::gate_id;
 
 const READ_EVERY_NS: i64 = 2 * MILLISECOND_NS;
@@ -106,7 +106,7 @@ impl Pipeline<'_> {
         let away = self.worker.clock.since(self.last_polled);
         let result = call(self.worker);
         self.last_polled = self.worker.clock.now();
-        if away.to - away.from > NOTABLE_NS {
+        if away.to - away.from > ABSENCE_MIN_NS {
             self.worker.recorder.note(&Event::Away(away));
         }
         result

@@ -1,6 +1,7 @@
 //! Loads, exports and transactions, when what the caller gives them is awkward.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -86,10 +87,12 @@ fn update_after_a_load_has_given_up(is_interrupted: bool) {
     thread::scope(|scope| {
         scope.spawn(|| holder.update(set(0, 9)).unwrap());
         has_locked.recv().unwrap();
-        let end = Instant::now() + Duration::from_millis(200);
-        let options =
-            Options { is_interrupted: Some(Box::new(move || Instant::now() > end)), ..Options::default() };
-        let mut other = Client::connect_with(cluster.name(), options).ok().filter(|_| is_interrupted);
+        let end = Arc::new(OnceLock::new());
+        let seen = Arc::clone(&end);
+        let is_late = move || seen.get().is_some_and(|&end| Instant::now() > end);
+        let options = Options { is_interrupted: Some(Box::new(is_late)), ..Options::default() };
+        let mut other = is_interrupted.then(|| Client::connect_with(cluster.name(), options).unwrap());
+        end.set(Instant::now() + Duration::from_millis(200)).unwrap();
         client.set_timeout(Duration::from_millis(200));
         let loader = other.as_mut().unwrap_or(&mut client);
         let _perhaps_partial = loader.load(&table, 0, &1u64.to_le_bytes().repeat(1000));

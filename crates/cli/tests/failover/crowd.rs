@@ -5,14 +5,14 @@ use std::thread;
 use std::time::Duration;
 
 use farline_config::ClusterName;
-use farline_protocol::map::Map;
+use farline_protocol::map::{Configuration, Map};
 use farline_protocol::wire::message::{self, Command, Request, Response};
 use farline_protocol::wire::version::PROTOCOL;
 use farline_transport::{Disorder, Endpoint, Secret};
 use farline_verbs::{Outbox, Tag};
 use rustix::process::Signal;
 
-use crate::common::{cluster, connect, signal, stop, wait_until};
+use crate::common::{self, cluster, connect, signal, stop, wait_until};
 use crate::rig::{Numbers, kill, pids, share_processors, wait_until_whole};
 
 /// More than all the queues of a node hold together.
@@ -106,6 +106,47 @@ fn a_crowd_of_clients_does_not_keep_a_cluster_from_recovering_when_a_rack_comes_
     kill(&nodes[1..3]);
     signal(nodes[3], Signal::CONT);
     wait_until_whole(cluster.name(), 3);
+    numbers.add_one(&mut client).unwrap();
+    assert_eq!(numbers.read(&mut client).unwrap(), 2);
+}
+
+#[test]
+fn a_crowd_of_clients_does_not_keep_a_sealed_sequencer_from_recovering() {
+    let (_turn, cluster) = (share_processors(), cluster(Disorder::Mild));
+    let mut client = connect(&cluster);
+    let numbers = Numbers::create(&mut client);
+    let (map, name) = (wait_until_whole(cluster.name(), 5), cluster.name().parse::<ClusterName>());
+    let (nodes, name) = (pids(&map), name.unwrap());
+    nodes[1..4].iter().copied().for_each(stop);
+
+    // One of those had proposed an epoch, and got as far as sealing the sequencer.
+    let (mut store, mut epoch) = (name.config_store(), map.epoch);
+    wait_until("the proposal is in the configuration store", || {
+        let (version, bytes) = store.read().unwrap().unwrap();
+        let old = Configuration::from_stored(&bytes).unwrap();
+        epoch = old.proposed.next();
+        let coordinator = map.members.iter().find(|member| member.pid == nodes[1]).unwrap().id;
+        let new = Configuration { proposed: epoch, coordinator, ..old };
+        store.swap(Some(version), &new.to_stored()).unwrap().is_some()
+    });
+    let (mut crowd, base) = (Crowd::new(&name, &map), common::map(cluster.name()).epoch);
+    let node = map.members[map.sequencer().index()].id;
+    let sealed = crowd.ask(&Request::Seal { node, cluster: map.cluster, base, epoch });
+    assert!(matches!(sealed, Response::Sealed(_)), "{sealed:?}");
+
+    (0..COMMANDS / COMMANDS_PER_BURST).for_each(|_| crowd.command(COMMANDS_PER_BURST));
+    let response = crowd.ask(&Request::Describe(None));
+    assert!(matches!(response, Response::NotNow(_) | Response::Blocked(_)), "{response:?}");
+    kill(&nodes[1..3]);
+    signal(nodes[3], Signal::CONT);
+    thread::scope(|scope| {
+        let name = cluster.name();
+        let recovery = scope.spawn(move || wait_until_whole(name, 3));
+        while !recovery.is_finished() {
+            crowd.command(COMMANDS_PER_BURST);
+            thread::sleep(Duration::from_millis(10));
+        }
+    });
     numbers.add_one(&mut client).unwrap();
     assert_eq!(numbers.read(&mut client).unwrap(), 2);
 }

@@ -74,7 +74,8 @@ fn keep_to_cores(count: usize) {
 }
 
 /// The longest that any of this thread's cores was taken away during `work`, as a busy host does. A thread on each
-/// core adds up its longer oversleeps. Where it may be a real-time thread, no load of the test's own delays it.
+/// core adds up its longer oversleeps. It is a real-time thread, so that no load of the test's own delays it. Where that
+/// is refused, its waits for the core are left out, or that load would excuse everything.
 fn time_stolen_during(work: impl FnOnce()) -> Duration {
     let (allowed, is_over) = (sched_getaffinity(None).unwrap(), &AtomicBool::new(false));
     let watch = move |core| {
@@ -82,12 +83,15 @@ fn time_stolen_during(work: impl FnOnce()) -> Duration {
         only.set(core);
         sched_setaffinity(None, &only).unwrap();
         let thread = rustix::thread::gettid().as_raw_nonzero().to_string();
-        let _may_be_refused = Command::new("chrt").args(["--fifo", "--pid", "1", &thread]).output();
+        let promotion = Command::new("chrt").args(["--fifo", "--pid", "1", &thread]).output();
+        let is_real_time = promotion.is_ok_and(|output| output.status.success());
+        let waited = || if is_real_time { Duration::ZERO } else { time_waited_for_a_core() };
         let mut stolen = Duration::ZERO;
         while !is_over.load(Ordering::Relaxed) {
-            let began = Instant::now();
+            let (before, began) = (waited(), Instant::now());
             thread::sleep(Duration::from_millis(2));
-            stolen += Some(began.elapsed()).filter(|slept| slept.as_millis() >= 10).unwrap_or_default();
+            let slept = began.elapsed().saturating_sub(waited() - before);
+            stolen += Some(slept).filter(|slept| slept.as_millis() >= 10).unwrap_or_default();
         }
         stolen
     };
@@ -99,6 +103,11 @@ fn time_stolen_during(work: impl FnOnce()) -> Duration {
         drop(end);
         watchers.into_iter().map(|watcher| watcher.join().unwrap()).max().unwrap()
     })
+}
+
+fn time_waited_for_a_core() -> Duration {
+    let statistics = fs::read_to_string("/proc/thread-self/schedstat").unwrap();
+    Duration::from_nanos(statistics.split(' ').nth(1).unwrap().parse().unwrap())
 }
 
 /// The map must be unchanged, unless a core was away for so long that a member really was late. It may then have

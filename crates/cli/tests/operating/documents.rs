@@ -9,11 +9,17 @@ pub const GUIDE: &str = include_str!("../../../../docs/guide.md");
 pub const README: &str = include_str!("../../../../README.md");
 const OPERATIONS: &str = include_str!("../../../../docs/operations.md");
 const SEPARATOR: &str = "--next-command--";
-/// The documents show what these print while no member trails. They are run again while they say that one does.
+/// The documents show what these print while no member trails. They are run again while they say that one does,
+/// unless the cluster was calm before and its map has not changed.
 const OF_A_CALM_CLUSTER: [&str; 2] = ["farline checkpoint", "farline top --once"];
 const WHEN_CALM: &str = r#"when_calm() {
-    local printed deadline=$((SECONDS + 60))
-    while printed=$("$@" 2>&1) && grep -qE '[0-9] trailing\)|took no part' <<<"$printed" && ((SECONDS < deadline)); do :; done
+    local before printed deadline=$((SECONDS + 60))
+    while
+        before=$(farline status 2>&1)
+        printed=$("$@" 2>&1) && grep -qE '[0-9] trailing\)|took no part' <<<"$printed" && ((SECONDS < deadline))
+    do
+        [[ $before == *'three complete replicas'* && $before != *' trails, '* && $(farline status 2>&1) == "${before%%,*},"* ]] && break
+    done
     echo "$printed"
 }"#;
 

@@ -116,3 +116,31 @@ fn a_cluster_of_64_gets_over_two_silent_members_in_half_the_promised_time() {
         assert_eq!(rig.ever_trailed(), silent);
     }
 }
+
+#[test]
+fn the_last_witness_of_64_members_proposes_in_time_when_those_before_it_cannot() {
+    for (silent, without_store) in [(&[1][..], &[2][..]), (&[64], &[1, 2]), (&[2, 64], &[1])] {
+        let mut rig = Rig::with_many_shards(64);
+        let table = rig.create(256);
+        rig.add(table);
+        let (began_ms, witnesses) = (rig.now_ms, rig.witnesses());
+        let number = |rank: &u16| witnesses.get(usize::from(*rank) - 1).copied().unwrap_or(*rank);
+        rig.cut_off_from_store.extend(without_store.iter().map(number));
+        silent.iter().map(number).for_each(|node| rig.freeze(node));
+        rig.add(table);
+        assert!(rig.now_ms - began_ms < FAILOVER_MS / 2, "{} ms without {silent:?}", rig.now_ms - began_ms);
+        rig.assert_reads(table, 2);
+    }
+}
+
+#[test]
+fn a_member_of_64_that_hears_from_nobody_keeps_reading_the_configuration_store() {
+    let mut rig = Rig::with_many_shards(64);
+    rig.hold(|message| (message.from == 64) != (message.to == 64));
+    for silent in [62, 63] {
+        rig.freeze(silent);
+        rig.run_until(FAILOVER_MS, |rig| !rig.is_active(silent) && !rig.is_active(64));
+        let epoch = rig.map().epoch;
+        rig.run_until(FAILOVER_MS / 2, |rig| rig.host(64).node.epoch() >= Some(epoch));
+    }
+}

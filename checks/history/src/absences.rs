@@ -1,0 +1,52 @@
+//! When a client did not run, and whether that allows an update to end as `Paused`.
+
+use farline_protocol::Time;
+use std::ops::Range;
+use std::time::Duration;
+
+/// A shorter time between two turns is no absence.
+const ABSENCE_MIN: Duration = Duration::from_millis(30);
+/// Absences that are all as short as this must cost the caller nothing but time, however many there are.
+const HARMLESS_EACH: Duration = Duration::from_millis(250);
+/// So must those that add up to this. The guide says 1.1 s, and the rest allows for measuring from outside.
+const HARMLESS_IN_ALL: Duration = Duration::from_secs(1);
+
+/// The times between a client's turns.
+#[derive(Debug, Default)]
+pub struct Absences(Vec<Range<Time>>);
+
+impl Absences {
+    /// Takes the time from one turn to the next.
+    pub fn note(&mut self, gap: Range<Time>) {
+        self.0.extend((gap.end - gap.start > ABSENCE_MIN).then_some(gap));
+    }
+
+    /// Whether an update that was `handed_over` then may end as `Paused` now.
+    pub fn allow_paused(&self, handed_over: Time) -> bool {
+        let since = || self.0.iter().rev().take_while(|gap| gap.end > handed_over);
+        since().any(|gap| gap.end - gap.start > HARMLESS_EACH)
+            && since().map(|gap| gap.end - gap.start.max(handed_over)).sum::<Duration>() > HARMLESS_IN_ALL
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn allow_paused(lengths_ms: &[u64]) -> bool {
+        let (mut absences, mut now) = (Absences::default(), Time::from_secs(9));
+        absences.note(Time::ZERO..now);
+        for &length in lengths_ms {
+            let end = now + Duration::from_millis(length);
+            absences.note(std::mem::replace(&mut now, end)..end);
+        }
+        absences.allow_paused(Time::from_secs(9))
+    }
+
+    #[test]
+    fn only_absences_that_are_long_singly_and_in_all_allow_an_update_to_end_as_paused() {
+        assert!(allow_paused(&[1200]) && allow_paused(&[300, 200, 200, 200, 200]));
+        assert!(!allow_paused(&[]) && !allow_paused(&[500, 500]) && !allow_paused(&[240; 20]));
+        assert!(!allow_paused(&[&[900][..], &[30; 20]].concat()));
+    }
+}

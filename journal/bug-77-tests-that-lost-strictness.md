@@ -1,0 +1,23 @@
+# Bug 77: fault tests that had become less strict
+
+Found by the review of 25be620, which compared each fault test with its former self. A tester later found that the checkers of `Paused` were laxer than the guide.
+
+| Test | How it was weaker | Now |
+|---|---|---|
+| The witness | It took a failed checkpoint again five times, and a failed `verify` three times. | Each gets one try. |
+| The witness and the simulator | They excused `Paused` after 1 s of pauses in all, however tiny each was. | They follow the guide: the briefest gaps do not count, and one pause must be long. The witness has two more planted faults for that. |
+| Chaos | It accepted `Paused` unchecked. | Each worker times its own turns, and is held to the simulator's rule (`checks/history/src/absences.rs`). |
+| `failover/crowd.rs` | A sealed sequencer under a crowd had no test. | `a_crowd_of_clients_does_not_keep_a_sealed_sequencer_from_recovering` |
+| The stories of a large cluster | Two had been deleted without successors. | `the_last_witness_of_64_members_proposes_in_time_when_those_before_it_cannot` and `a_member_of_64_that_hears_from_nobody_keeps_reading_the_configuration_store` |
+| `operating/documents.rs` | It repeated a command that said that a member trails, and did not check that. | It repeats it only if the cluster was not calm before, or the map has changed since. |
+| Python's salvage test | It spared an active node. | Restored with [bug 20](bug-20-only-trailing-members-survive.md). |
+
+None of these stricter forms has failed so far.
+
+**Not restored.**
+
+- The simulator's old rule for three crashes was built on relics, which are gone. Since [bug 17](bug-17-whole-records-on-spares.md) it salvages such runs and audits them.
+- The former story had the last *member* propose. Only the witnesses watch now, while any of them is alive, so its successor has the last witness do so.
+- The tests that try again when a member has stepped aside still cannot see a map that changes too often. The test of two crowded cores does see that.
+
+**Cost.** None to the system.
