@@ -62,3 +62,6 @@ the counterexample (`WITHOUT_C8_STORE`). A writer could post whole slots, but a 
 
 **Checked by a developer who wrote none of it.** The changed story is as strict: it still requires exact values of every kept record and the exact list of the lost ones, and now also has copied records that no image could have supplied.
 The two tests that replace the review's script are as strict about the records. They do not require that the cluster serves without an operator, which the script did. That is the first point under "What is left".
+
+One story had to follow later. `half_a_log_has_the_laggard_replaced_and_a_full_one_makes_updates_wait` required that nobody is replaced until the log of node 1 is half full. With images, the spare's is half full five commits sooner,
+and the story passed only by the phase of the probes. It now watches the spare's log, with the same limits.

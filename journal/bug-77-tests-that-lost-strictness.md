@@ -10,9 +10,14 @@ Found by the review of 25be620, which compared each fault test with its former s
 | `failover/crowd.rs` | A sealed sequencer under a crowd had no test. | `a_crowd_of_clients_does_not_keep_a_sealed_sequencer_from_recovering` |
 | The stories of a large cluster | Two had been deleted without successors. | `the_last_witness_of_64_members_proposes_in_time_when_those_before_it_cannot` and `a_member_of_64_that_hears_from_nobody_keeps_reading_the_configuration_store` |
 | `operating/documents.rs` | It repeated a command that said that a member trails, and did not check that. | It repeats it only if the cluster was not calm before, or the map has changed since. |
+| The simulator's 5 s | Outside the envelope they were required only in six ranges. | Every fixed seed must keep them, 2,100,000,032 too. `farline-simulate --strict` requires that of any run. |
+| The simulator's test of overload | It was ignored, and another ran its seeds and threw the stalls away. | It runs again on its 160 fixed seeds, with no allowance: see [bug 70](bug-70-overload-feeds-on-itself.md). |
 | Python's salvage test | It spared an active node. | Restored with [bug 20](bug-20-only-trailing-members-survive.md). |
 
-None of these stricter forms has failed so far.
+None of these stricter forms has failed in the suite. Two do fail on seeds that are drawn anew, and so the suite leaves those out:
+
+- A wait of over 5 s outside the envelope. `checks/known/waits-outside-the-envelope.ron` shows it under about one seed of traffic in three, with up to 6.8 s. It has not been traced.
+- A wait of over 5 s after an overload, which is the rest of bug 70.
 
 **Not restored.**
 

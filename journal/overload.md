@@ -113,3 +113,5 @@ the envelope, so 1816431 started the 5 s again each time that this backlog had h
 - In 141 two members trail and a third crashes. The two that are left get every client's retries, answer probes after more than a second, and so cannot finish a change of map.
 
 All three come from clients that go on sending to machines which cannot keep up. The next thing to try is a window for each client that shrinks as its trips grow longer, in place of a fixed one.
+
+That was the state at 25be620. [Bug 70](bug-70-overload-feeds-on-itself.md) has what followed.

@@ -100,3 +100,15 @@ pub fn run(script: &Script, detail: Detail) -> Report {
         counts: world.stage.diary.into_counts(),
     }
 }
+
+impl Report {
+    /// Makes a violation of a wait of over 5 s outside the envelope too, where it is otherwise only counted.
+    #[must_use]
+    pub fn held_to_the_limit_everywhere(mut self) -> Report {
+        let stalls = self.counts.get("slack: runs with a stall over 5 s outside the envelope");
+        if stalls.is_some_and(|&stalls| stalls > 0) {
+            self.violation.get_or_insert("an operation stalled for over 5 s outside the envelope".into());
+        }
+        self
+    }
+}

@@ -59,6 +59,7 @@ const FINGERPRINTS: &[&str] = &[
     "e812c9055ebd589a",
     "824e9ac4342450de",
     "4b15ce7e4cde2883",
+    "42d9932142e003ce",
 ];
 
 #[test]

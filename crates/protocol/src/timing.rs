@@ -45,6 +45,22 @@ pub const PAUSE_MAX: Duration = PROMISED_SETTLING.saturating_sub(PATIENCE).satur
 /// A read waits for an update that is under way, if its writer may have stopped so long before the read began.
 pub const UNSEEN_MAX: Duration = PROMISED_SETTLING.saturating_sub(COMMIT_ALLOWANCE);
 
+// Waiting.
+
+/// The longest that [`retry_interval`] grows to.
+pub const RETRY_INTERVAL_MAX: Duration = Duration::from_millis(100);
+
+/// The pause before asking again, after having `waited` so long. Under overload everybody waits, and if each went on
+/// asking at the `least` pause, that alone would keep the machines overloaded. It makes a wait an eighth longer at most.
+pub fn retry_interval(waited: Duration, least: Duration) -> Duration {
+    (waited / 8).min(RETRY_INTERVAL_MAX).max(least)
+}
+
+/// The pause before a node asks again for news, when a response takes this `trip`. Long trips mean busy machines.
+pub fn rest_after(trip: Duration, least: Duration) -> Duration {
+    (8 * trip).min(RETRY_INTERVAL_MAX).max(least)
+}
+
 // Writers.
 
 /// How often a writer with work under way shows that it is alive.
@@ -90,6 +106,8 @@ pub const TICK: Duration = Duration::from_millis(25);
 pub const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 /// In a large cluster, it sends at most one probe in this time.
 pub const PROBE_SPACING: Duration = Duration::from_micros(1500);
+/// How often a node that is no monitor probes another, once that has responded under the present map.
+pub const LINK_CHECK_INTERVAL: Duration = Duration::from_millis(400);
 /// A response is not overdue by less than this. Waiting for a core takes about as long.
 pub const MARGIN: Duration = Duration::from_millis(3);
 /// A copy's READs shrink when they take longer than this. A member that is copying may respond so much later.
@@ -114,6 +132,13 @@ pub const PROBATION: Duration = Duration::from_millis(500);
 pub const RELAPSE_WITHIN: Duration = Duration::from_secs(10);
 /// The member then trails for at least this long.
 pub const PROBATION_AFTER_RELAPSE: Duration = Duration::from_secs(7);
+/// A change of map that can wait leaves the last one time for so many of its longest cuts, which is what the writers
+/// need to join again and to redo their work.
+pub const CUTS_TO_SETTLE: u32 = 16;
+/// But no more than this.
+pub const SETTLING_MAX: Duration = Duration::from_secs(4);
+/// A cut that takes this long is a sign of overload.
+pub const SLOW_CUT: Duration = Duration::from_millis(50);
 /// A monitor lets each one before it have so long to propose, and a rival so long to finish.
 pub const TURN: Duration = Duration::from_millis(200);
 /// A monitor that would leave out more machines than it keeps lets those go first.

@@ -31,6 +31,9 @@ struct Arguments {
     /// Stop after this many seeds have failed.
     #[arg(long, default_value = "10")]
     violations_max: NonZeroUsize,
+    /// Require the 5 s also while more than two machines are faulty, or fewer than three are well.
+    #[arg(long)]
+    strict: bool,
     /// How much of the run to print, when replaying one seed.
     #[arg(long, value_enum, default_value_t, conflicts_with = "count")]
     show: Detail,
@@ -41,7 +44,7 @@ fn read_script(path: &str) -> Result<Script, Box<dyn std::error::Error + Send + 
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, script, print, count, threads, violations_max, show } = Arguments::parse();
+    let Arguments { seed, script, print, count, threads, violations_max, strict, show } = Arguments::parse();
     let first = seed.or(script.as_ref().map(|script| script.seed)).expect("one of the two is required");
     let script_of = |seed| {
         let mut script = script.clone().unwrap_or_else(|| Script::draw(seed));
@@ -59,7 +62,7 @@ fn main() -> ExitCode {
         if count == 1 {
             report.missed.iter().for_each(|step| println!("missed {step}"));
         }
-        report
+        if strict { report.held_to_the_limit_everywhere() } else { report }
     });
     println!("{summary}");
     if summary.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }

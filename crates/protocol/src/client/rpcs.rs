@@ -7,17 +7,21 @@ use super::silences::Silences;
 use crate::Time;
 use crate::map::Map;
 use crate::model::ids::{MemberIndex, OrderId};
-use crate::timing::{CLIENT_RETRY_INTERVAL, VIEW_STALE_AFTER};
-use crate::wire::message::{self, BOOTSTRAPPED_ANEW, ClientMetadata, Fence, Request, Response};
+use crate::model::metadata::Pin;
+use crate::timing::{CLIENT_RETRY_INTERVAL, SILENCE_LIMIT, VIEW_STALE_AFTER, retry_interval};
+use crate::wire::message::{self, BOOTSTRAPPED_ANEW, ClientMetadata, Command, Fence, Request, Response};
 use crate::wire::tags::{self, Label};
 use farline_verbs::{Fault, Outbox};
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::time::Duration;
 
-/// After asking for the view so often in vain, a client needs to be told again where the nodes are.
-const VAIN_DESCRIBES_MAX: u32 = 60;
+/// After asking for the view so long in vain, a client needs to be told again where the nodes are.
+const ASKING_IN_VAIN_MAX: Duration = Duration::from_millis(1500);
 /// Every node that is asked by a client with no view sends it the whole map, so it waits for so many at most.
 const FIRST_DESCRIBES_MAX: usize = 8;
+/// While so many wait for a pin, later ones gather.
+const PINS_MAX: usize = 4;
 /// In a tag, this marks a complaint of nobody, which only finds out whether a node is there.
 const IS_IT_THERE: usize = 1;
 
@@ -42,6 +46,18 @@ struct PendingRpc {
 impl PendingRpc {
     fn is_sent(&self) -> bool {
         self.rpcs_in_doubt > 0
+    }
+
+    /// Those that ask for the same pin can share one RPC, which is sent after all of them were handed over.
+    fn pin(&self) -> Option<Pin> {
+        let Request::Command(Command::Pin(pin)) = self.request else { return None };
+        self.node.is_none().then_some(pin)
+    }
+
+    fn note_sent(&mut self, now: Time, serial: u32) {
+        self.serial = Some(serial);
+        self.next_try = now + CLIENT_RETRY_INTERVAL;
+        self.rpcs_in_doubt += 1;
     }
 
     /// The next copy of the request.
@@ -72,8 +88,10 @@ pub struct Rpcs {
     /// Which of them was last asked.
     last_asked: Option<usize>,
     next_describe: Time,
-    /// How often it has asked for the view since a member last answered.
-    vain_describes: u32,
+    /// Since when it has kept asking for the view.
+    asking_since: Time,
+    /// For how long it has asked for the view since a member last answered.
+    asked_in_vain: Duration,
     /// The RPCs for a first view that are under way, each to a different node.
     first_describes: Vec<(u32, SocketAddr)>,
     pub first_contact: FirstContact,
@@ -135,7 +153,7 @@ impl Rpcs {
     }
 
     fn set_addresses(&mut self, addresses: Vec<SocketAddr>, stays: impl Fn(usize) -> bool) {
-        self.vain_describes = 0;
+        self.asked_in_vain = Duration::ZERO;
         if !addresses.is_empty() {
             let is_kept = |index: usize| self.addresses.get(index) == addresses.get(index) && stays(index);
             self.silences.renumber(addresses.len(), is_kept);
@@ -151,7 +169,7 @@ impl Rpcs {
     }
 
     pub fn is_lost(&self) -> bool {
-        self.vain_describes >= VAIN_DESCRIBES_MAX
+        self.asked_in_vain >= ASKING_IN_VAIN_MAX
     }
 
     pub fn submit(&mut self, token: Token, deadline: Time, node: Option<SocketAddr>, request: &Request) {
@@ -183,6 +201,12 @@ impl Rpcs {
     }
 
     pub fn on_response(&mut self, shared: &mut Shared, label: Label, result: Result<&[u64], Fault>) {
+        let sharers =
+            self.pending.iter().filter(|it| label.purpose == purpose::ASK && it.serial == Some(label.serial));
+        (0..sharers.count().max(1)).for_each(|_| self.take_response(shared, label, result.clone()));
+    }
+
+    fn take_response(&mut self, shared: &mut Shared, label: Label, result: Result<&[u64], Fault>) {
         let was_view_stale = shared.is_view_stale;
         let index = if label.purpose == purpose::ASK {
             self.pending.iter().position(|pending| pending.serial == Some(label.serial))
@@ -208,7 +232,7 @@ impl Rpcs {
                 Ok(Response::Blocked(BOOTSTRAPPED_ANEW.into()))
             } else {
                 // Or the cluster has just been founded anew, which only the configuration store can say.
-                self.vain_describes = VAIN_DESCRIBES_MAX;
+                self.asked_in_vain = ASKING_IN_VAIN_MAX;
                 Err("a node of another cluster answers at a member's address".into())
             };
         }
@@ -220,7 +244,7 @@ impl Rpcs {
         // A node that does not answer when asked for the view is no reason to ask again.
         shared.is_view_stale &= was_view_stale || label.purpose != purpose::DESCRIBE;
         if matches!(response, Some(Response::Described(_) | Response::NoNews)) {
-            self.vain_describes = 0;
+            self.asked_in_vain = Duration::ZERO;
             shared.obstacle = None;
         }
         if let Some(Response::Described(metadata)) = &response {
@@ -291,7 +315,19 @@ impl Rpcs {
         if self.next_command.is_some() {
             self.pending.sort_by_key(|pending| pending.next_try);
         }
+        let interval = retry_interval(shared.now - self.asking_since, CLIENT_RETRY_INTERVAL);
+        // The pins that have been asked for in this turn.
+        let mut pins: Vec<(Pin, u32)> = Vec::new();
+        let are_pins_gathering =
+            self.pending.iter().filter(|it| it.serial.is_some() && it.pin().is_some()).count() >= PINS_MAX;
         for pending in self.pending.iter_mut().filter(|pending| pending.serial.is_none()) {
+            if let Some(pin) = pending.pin() {
+                let shared_rpc = pins.iter().find(|&&(other, _)| other == pin);
+                shared_rpc.inspect(|&&(_, serial)| pending.note_sent(shared.now, serial));
+                if are_pins_gathering || shared_rpc.is_some() {
+                    continue;
+                }
+            }
             let sequencer = view.map(View::sequencer);
             let Some(peer) = pending.node.map(|address| outbox.peer(address)).or(sequencer) else {
                 shared.is_view_stale = true;
@@ -299,14 +335,13 @@ impl Rpcs {
             };
             let turn = self.next_command.as_mut().filter(|_| pending.node.is_none());
             if shared.is_due(pending.next_try.max(turn.as_deref().copied().unwrap_or_default())) {
-                turn.into_iter().for_each(|turn| *turn = shared.now + CLIENT_RETRY_INTERVAL);
+                turn.into_iter().for_each(|turn| *turn = shared.now + interval);
                 let serial = shared.serials.take(purpose::ASK);
                 let message = pending.encode(shared, view);
                 let rpc = if pending.request.is_for_recovery() { Outbox::priority_rpc } else { Outbox::rpc };
                 rpc(outbox, peer, tags::tag(purpose::ASK, serial, 0), &message);
-                pending.serial = Some(serial);
-                pending.next_try = shared.now + CLIENT_RETRY_INTERVAL;
-                pending.rpcs_in_doubt += 1;
+                pending.note_sent(shared.now, serial);
+                pins.extend(pending.pin().map(|pin| (pin, serial)));
             }
         }
         if shared.is_view_stale && shared.is_due(self.next_describe) {
@@ -318,10 +353,15 @@ impl Rpcs {
     fn ask_for_view(&mut self, shared: &mut Shared, view: Option<&View>, outbox: &mut Outbox) {
         if shared.now > self.next_describe + VIEW_STALE_AFTER {
             self.silences.forget_failures();
+            self.asking_since = shared.now;
         }
         shared.is_view_stale = false;
-        self.vain_describes += 1;
-        self.next_describe = shared.now + CLIENT_RETRY_INTERVAL;
+        // A member that this client cannot reach is found only by going round them all, which must not take long.
+        let turn_max = SILENCE_LIMIT / 2 / self.addresses.len().max(1) as u32;
+        let waited = view.map_or(Time::ZERO, |_| shared.now - self.asking_since);
+        let pause = retry_interval(waited, Time::ZERO).min(turn_max).max(CLIENT_RETRY_INTERVAL);
+        self.next_describe = shared.now + pause;
+        self.asked_in_vain += pause;
         let next = self.last_asked.map_or_else(|| shared.random.usize(..), |last| last + 1);
         let Some(index) = next.checked_rem(self.addresses.len()) else { return };
         self.last_asked = Some(index);

@@ -8,6 +8,7 @@ use crate::model::job::{Job, ScanCommand};
 use crate::node::busiest::Busiest;
 use crate::node::delays::{Clock, Delays, Gauge, Part};
 use crate::node::scan::Scan;
+use crate::node::strain::Strain;
 use crate::wire::message::{self, MetadataVersion, Response};
 use crate::wire::tags;
 use farline_verbs::{Outbox, Peer, Region};
@@ -140,6 +141,7 @@ pub struct Shared {
     /// On the sequencer: how long each member takes over the cuts.
     pub cut_delays: Delays,
     pub vouchers: Vouchers,
+    pub strain: Strain,
     pub totals: Totals,
     pub hottest: Busiest,
     pub most_contended: Busiest,

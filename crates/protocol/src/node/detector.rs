@@ -11,9 +11,10 @@ use crate::model::ids::{MemberIndex, NodeId};
 use crate::model::limits::MEMBERS_MAX;
 use crate::node::context::{Shared, purpose};
 use crate::node::delays::{Delays, Gauge, Part};
+use crate::node::rounds::{Probed, Rounds};
 use crate::timing::{
-    COPY_READ_TIME, DELAY_LIMIT, DELAY_MEMORY, LOST_AFTER, PROBATION, PROBATION_AFTER_RELAPSE,
-    PROBE_INTERVAL, PROBE_SPACING, RELAPSE_WITHIN, SILENCE_LIMIT,
+    COPY_READ_TIME, DELAY_LIMIT, DELAY_MEMORY, LINK_CHECK_INTERVAL, LOST_AFTER, PROBATION,
+    PROBATION_AFTER_RELAPSE, PROBE_INTERVAL, PROBE_SPACING, RELAPSE_WITHIN, SILENCE_LIMIT, rest_after,
 };
 use crate::wire::message::{self, Probe, Request, Response, Status};
 use crate::wire::tags::{self, Label};
@@ -62,6 +63,7 @@ pub struct Observed {
     /// When it last seemed to have stopped. What others say of it may be from then.
     stalled_at: Option<Time>,
     probe: Option<u32>,
+    probed: Probed,
     /// Whether nothing listened at its address when it was last probed.
     is_refusing: bool,
 }
@@ -81,6 +83,7 @@ impl Observed {
             complained_of_at: None,
             stalled_at: None,
             probe: None,
+            probed: Probed::default(),
             is_refusing: false,
         }
     }
@@ -122,8 +125,10 @@ pub struct FailureDetector {
     /// Pairs of members that both respond to this node, of which the first cannot reach the second.
     pub broken_links: Vec<(MemberIndex, MemberIndex)>,
     probes: Delays,
-    /// When it last sent probes, if it is probing.
-    probed_at: Option<Time>,
+    rounds: Rounds,
+    /// How long a machine that is well takes to respond.
+    pub usual: Duration,
+    is_probing: bool,
     /// Each sequencer that was late puts this off by [`RELAPSE_WITHIN`]. See [`FailureDetector::sequencer_slack`].
     sequencers_forgiven_at: Time,
     /// For each member. All that is sent to one with a new replica may wait behind that on its link, which is no fault.
@@ -133,7 +138,8 @@ pub struct FailureDetector {
 impl FailureDetector {
     /// What has been seen carries over from the `old` map, or each change would hide a failing member anew.
     pub fn new(now: Time, map: Arc<Map>, old: Option<FailureDetector>) -> FailureDetector {
-        let (old_map, probed_at) = old.as_ref().map(|old| (Arc::clone(&old.map), old.probed_at)).unzip();
+        let (old_map, was_probing) = old.as_ref().map(|old| (Arc::clone(&old.map), old.is_probing)).unzip();
+        let (rounds, usual) = old.as_ref().map(|old| (old.rounds, old.usual)).unwrap_or_default();
         let sequencers_forgiven_at = old.as_ref().map_or(Time::ZERO, |old| {
             let former = map.index_of(old.map.members[old.map.sequencer().index()].id);
             let was_late = former.is_some_and(|former| map.cause(former) == Some(Cause::Late));
@@ -170,7 +176,9 @@ impl FailureDetector {
             nodes: Vec::new(),
             broken_links: Vec::new(),
             probes: Delays::default(),
-            probed_at: probed_at.flatten(),
+            rounds,
+            usual,
+            is_probing: was_probing == Some(true),
             sequencers_forgiven_at,
             slack_for_copying,
         };
@@ -195,17 +203,13 @@ impl FailureDetector {
         self.nodes.drain(..).zip(self.probes.gauges.drain(..)).collect()
     }
 
-    fn is_probing(&self) -> bool {
-        self.probed_at.is_some()
-    }
-
     pub fn find(&self, node: NodeId) -> Option<&Observed> {
         self.nodes.iter().find(|observed| observed.member.id == node)
     }
 
     /// Begins to watch a node that wants to be a member.
     pub fn enlist(&mut self, now: Time, member: Member) {
-        if self.is_probing() && self.find(member.id).is_none() && self.nodes.len() < MEMBERS_MAX {
+        if self.is_probing && self.find(member.id).is_none() && self.nodes.len() < MEMBERS_MAX {
             let mut nodes = self.take_nodes();
             // It is not late, or it would be set aside again if it had to join before its probation was over.
             nodes.push((
@@ -216,13 +220,16 @@ impl FailureDetector {
         }
     }
 
-    pub fn on_response(&mut self, now: Time, label: Label, response: Result<Option<Response>, Fault>) {
+    pub fn on_response(&mut self, shared: &Shared, label: Label, response: Result<Option<Response>, Fault>) {
         let Some(index) = self.nodes.iter().position(|observed| observed.probe == Some(label.serial)) else {
             return;
         };
         let observed = &mut self.nodes[index];
         observed.probe = None;
         observed.is_refusing = response.as_ref().is_err_and(Fault::is_refusal);
+        if observed.is_refusing {
+            observed.probed.on_refusal();
+        }
         let is_applicant = index >= self.map.members.len();
         match response {
             // It has applied at this address, but to another cluster.
@@ -234,7 +241,8 @@ impl FailureDetector {
             Ok(Some(Response::Status(status)))
                 if status.member.id == observed.member.id || !Rule::R12.holds() =>
             {
-                self.probes.gauges[index].respond(now);
+                self.probes.gauges[index].respond(shared.clock.now);
+                self.rounds.on_answer(&mut observed.probed, observed.member.id == shared.me.id);
                 observed.needs_news = status.map.is_none_or(|(_, epoch)| epoch < self.map.epoch);
                 observed.member = status.member.clone();
                 observed.status = Some(status);
@@ -246,7 +254,7 @@ impl FailureDetector {
 
     /// Forgets what it has seen, since that will be out of date when it next probes.
     pub fn rest(&mut self, now: Time) {
-        if self.probed_at.take().is_some() {
+        if std::mem::take(&mut self.is_probing) {
             let fresh = |(observed, _): (Observed, Gauge)| {
                 (
                     Observed { returned_at: observed.returned_at, ..Observed::new(observed.member) },
@@ -342,7 +350,7 @@ impl FailureDetector {
         let (now, map) = (shared.clock.now, &self.map);
         let is_active = |index| map.standings.get(index).is_some_and(|it: &Standing| it.trailing.is_none());
         let has_relapsed = |index| map.standings.get(index).is_some_and(|it: &Standing| it.has_relapsed);
-        if self.probed_at.is_none() {
+        if !self.is_probing {
             // Their probation begins when somebody is looking.
             (0..self.nodes.len())
                 .filter(|&index| !is_active(index))
@@ -361,12 +369,14 @@ impl FailureDetector {
             self.nodes.get(index).is_some_and(|it| it.status.as_ref().is_none_or(|it| !it.is_prefaulting))
         });
         let (usual, blames_the_starved) = (self.probes.usual(now), self.blames_the_starved(now));
+        self.usual = usual;
         for (index, (observed, gauge)) in self.nodes.iter_mut().zip(&self.probes.gauges).enumerate() {
-            let (silence, evidence) =
-                (gauge.silence(now), late_with_probes.contains(&index).then_some("probes"));
+            let silence = gauge.silence(now).max(self.rounds.silence(&observed.probed));
+            let evidence = late_with_probes.contains(&index).then_some("probes");
             let evidence = evidence.or(late_with_cuts.contains(&index).then_some("cuts"));
             let evidence =
                 evidence.or((blames_the_starved && observed.is_starved()).then_some("its own clock"));
+            let evidence = evidence.or((observed.probed.refusing() >= DELAY_LIMIT).then_some("refusals"));
             let is_refusing = observed.is_refusing;
             observed.response_time = gauge.response_time(now);
             if evidence.is_some() || silence >= SILENCE_LIMIT {
@@ -394,18 +404,26 @@ impl FailureDetector {
         }
     }
 
-    /// Whether a round of probes is due. A large cluster has them less often.
+    /// Whether a round of probes is due. A large cluster has them less often, and so does a busy one.
     pub fn is_due(&self, now: Time) -> bool {
         let interval = PROBE_INTERVAL.max(PROBE_SPACING * self.nodes.len() as u32);
-        self.probed_at.is_none_or(|moment| now >= moment + interval)
+        !self.is_probing || now >= self.rounds.sent_at + rest_after(self.usual, interval)
     }
 
     /// Probes every node that owes no response yet. It must have judged just before.
-    pub fn probe(&mut self, shared: &mut Shared, outbox: &mut Outbox, probe: Probe) {
+    /// One that is no monitor only wants to know that its links work, and has no need to keep the others busy.
+    pub fn probe(&mut self, shared: &mut Shared, outbox: &mut Outbox, probe: Probe, is_monitor: bool) {
+        let map = Some(probe.map);
         let (now, message) = (shared.clock.now, message::encode(&Request::Probe(probe)));
-        self.probed_at = Some(now);
+        self.is_probing = true;
+        self.rounds.begin(shared.now);
         for (observed, gauge) in self.nodes.iter_mut().zip(&mut self.probes.gauges) {
-            if observed.probe.is_none() && observed.verdict != Verdict::Ended {
+            let is_reached =
+                observed.probed.has_answered() && observed.status.as_ref().is_some_and(|it| it.map == map);
+            let is_due =
+                is_monitor || !is_reached || self.rounds.since_probe(&observed.probed) >= LINK_CHECK_INTERVAL;
+            if is_due && observed.probe.is_none() && observed.verdict != Verdict::Ended {
+                self.rounds.on_probe(&mut observed.probed);
                 let serial = *observed.probe.insert(shared.serials.take(purpose::PROBE));
                 let peer = outbox.peer(observed.member.address);
                 outbox.priority_rpc(peer, tags::tag(purpose::PROBE, serial, 0), &message);

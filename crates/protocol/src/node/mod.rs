@@ -14,9 +14,11 @@ mod detector;
 mod reconfig;
 mod recovery;
 mod replica;
+mod rounds;
 mod scan;
 mod sequencer;
 mod store;
+mod strain;
 
 pub use context::{Effect, RpcId, Settings, ThreadPool};
 pub use scan::{Scan, Visited};
@@ -64,6 +66,7 @@ impl Node {
                 clock: Default::default(),
                 cut_delays: Default::default(),
                 vouchers: Default::default(),
+                strain: Default::default(),
                 totals: Totals::default(),
                 hottest: Busiest::default(),
                 most_contended: Busiest::default(),

@@ -352,6 +352,10 @@ pub struct Status {
     pub wants_change: bool,
     /// Whether it has proposed one, and is only waiting for nodes that respond.
     pub is_proposing: bool,
+    /// From the sequencer: whether a change of map that can wait should do so.
+    pub is_settling: bool,
+    /// From the sequencer: whether even a member that responds should be replaced, if the log is being kept for it.
+    pub is_log_overdue: bool,
 }
 
 /// How far a node came in the old epoch.

@@ -17,7 +17,7 @@ use crate::model::activity::Statistics;
 use crate::model::ids::{BatchNumber, WriterId};
 use crate::model::limits::FORWARDED_MAX;
 use crate::model::session_outcome::RequestOutcome;
-use crate::timing::VIEW_STALE_AFTER;
+use crate::timing::{RETRY_INTERVAL_MAX, VIEW_STALE_AFTER, retry_interval};
 use crate::wire::inbox::Session;
 use crate::wire::layout::{self, CONTROL, OUTCOMES, control};
 use crate::wire::tags;
@@ -110,8 +110,9 @@ impl Acknowledgements {
     /// Either source may be behind the other.
     fn learn(&mut self, now: Time, closed: BatchNumber, outcomes_issued: u64) {
         if closed > self.closed || outcomes_issued > self.outcomes_issued {
-            self.usual_wait =
-                (7 * self.usual_wait + now.saturating_sub(self.waiting_since).min(8 * PAUSE_MAX)) / 8;
+            self.usual_wait = (7 * self.usual_wait
+                + now.saturating_sub(self.waiting_since).min(8 * RETRY_INTERVAL_MAX))
+                / 8;
             self.waiting_since = now;
         }
         self.closed = self.closed.max(closed);
@@ -129,7 +130,8 @@ impl Acknowledgements {
     }
 
     fn pause(&self, now: Time, polls_per_wait: u32) -> Duration {
-        (self.usual_wait.max(now.saturating_sub(self.waiting_since)) / polls_per_wait).min(PAUSE_MAX)
+        let wait = self.usual_wait.max(now.saturating_sub(self.waiting_since));
+        retry_interval(wait, (wait / polls_per_wait).min(PAUSE_MAX))
     }
 
     /// Polling more often than a few times for each cut would only load the sequencer's agent.

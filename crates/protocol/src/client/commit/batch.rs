@@ -346,16 +346,19 @@ impl Batch {
     ) {
         let is_stale =
             |wanted: &&Wanted| wanted.found != Lock::FREE && wanted.found.holder() < first_of_epoch;
-        for Wanted { place, found, .. } in self.wanted.iter().filter(is_stale) {
-            let (peer, key) =
-                (view.peer(view.map().primary(place.shard)), view.map().writer_key(session.incarnation));
-            outbox.request(peer, key, BatchPart::FreeStale.tag(self.serial)).compare_and_swap(
-                layout::table_region(place.table),
-                found.0,
-                Lock::FREE.0,
-                [place.offset + LOCK_OFFSET],
-            );
-            self.unanswered += 1;
+        for part in self.fanout.parts() {
+            let mut stale =
+                part.items.iter().map(|&item| &self.wanted[item as usize]).filter(is_stale).peekable();
+            if stale.peek().is_some() {
+                let (region, key) =
+                    (layout::table_region(part.place.table), view.map().writer_key(session.incarnation));
+                let mut request =
+                    outbox.request(view.peer(part.member), key, BatchPart::FreeStale.tag(self.serial));
+                for Wanted { place, found, .. } in stale {
+                    request.compare_and_swap(region, found.0, Lock::FREE.0, [place.offset + LOCK_OFFSET]);
+                }
+                self.unanswered += 1;
+            }
         }
     }
 

@@ -26,7 +26,7 @@ use crate::model::ids::{BatchNumber, Epoch, Incarnation};
 use crate::model::limits::{BATCHES_IN_FLIGHT, share_bytes};
 use crate::model::session_outcome::SessionOutcome;
 use crate::model::update::{BatchRoom, Step, is_a_race, load_bytes};
-use crate::timing::{CLIENT_RETRY_INTERVAL, HEARTBEAT_INTERVAL, PATIENCE, VIEW_STALE_AFTER};
+use crate::timing::{CLIENT_RETRY_INTERVAL, HEARTBEAT_INTERVAL, PATIENCE, VIEW_STALE_AFTER, retry_interval};
 use crate::wire::inbox::Session;
 use crate::wire::message::{self, ClientMetadata, Command, Request, Response, why_no_updates};
 use crate::wire::tags::{self, Label};
@@ -52,6 +52,8 @@ pub struct Writer {
     /// The RPC that is under way, and the metadata that it named.
     joining: Option<(u32, ClientMetadata)>,
     next_join: Time,
+    /// When it first asked for the session that it lacks.
+    joining_since: Option<Time>,
     /// Whether the waiting updates have yet to be checked against the tables that there are.
     just_joined: bool,
     last_batch: BatchNumber,
@@ -211,7 +213,7 @@ impl Writer {
         self.incarnations = [Some(incarnation), self.incarnations[0]];
         self.last_batch = BatchNumber(0);
         self.just_joined = true;
-        self.next_join = Time::ZERO;
+        (self.next_join, self.joining_since) = (Time::ZERO, None);
         self.acknowledgements = self.acknowledgements.renewed(shared);
         self.epoch = metadata.map.epoch;
         Some(metadata)
@@ -283,7 +285,7 @@ impl Writer {
             let writers = Some(self.acknowledgements.pulse.writers).filter(|&writers| writers > 0);
             let writers = writers.unwrap_or(session.writer_id.index());
             self.window.set_share(share_bytes(view.map().active().count(), writers));
-            self.start_batch(shared, view, outbox, session);
+            self.start_batch(shared, view, outbox, session, writers);
         }
         let mut all_posted = true;
         for batch in &mut self.batches {
@@ -336,7 +338,14 @@ impl Writer {
         (self.queues.waiting.len() + self.queues.overflow.len()) * UNDER_WAY_PER_WAITING_MAX >= under_way
     }
 
-    fn start_batch(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox, session: Session) {
+    fn start_batch(
+        &mut self,
+        shared: &mut Shared,
+        view: &View,
+        outbox: &mut Outbox,
+        session: Session,
+        writers: usize,
+    ) {
         assert!(
             self.batches.len() < BATCHES_IN_FLIGHT,
             "a batch would overwrite an earlier one in the inbox"
@@ -362,7 +371,8 @@ impl Writer {
             queues.pack(shared, &mut batch.forwarding, pending);
         }
         queues.hot.expire(shared.now);
-        let all_are_hot = queues.hot.are_all(shared.now, queues.updates());
+        let all_are_hot =
+            queues.hot.are_all(shared.now, queues.updates()) || queues.is_late_backlog(shared.now, writers);
         while let Some(pending) = queues.waiting.pop_front_if(&mut take) {
             if let Some(later) = queues.waiting.get(PREFETCH_AHEAD) {
                 prefetch_all(&later.steps);
@@ -395,7 +405,8 @@ impl Writer {
                 tags::tag(purpose::JOIN, serial, 0),
                 &message::encode(&Request::CommandHolding(command, view.metadata.metadata_version())),
             );
-            self.next_join = shared.now + CLIENT_RETRY_INTERVAL;
+            let waited = shared.now - *self.joining_since.get_or_insert(shared.now);
+            self.next_join = shared.now + retry_interval(waited, CLIENT_RETRY_INTERVAL);
         }
     }
 }

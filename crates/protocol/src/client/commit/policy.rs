@@ -33,6 +33,9 @@ pub const SLOW_TRIP: Duration = Duration::from_millis(75);
 pub const SMALL_BATCH_MAX: usize = 64;
 /// Long enough to outlast a change of map, after which every update under way starts again.
 pub const SLOW_TRIP_MEMORY: Duration = Duration::from_secs(3);
+/// An update that has waited this long tries no lock either, unless all the writers may have more such updates than this.
+pub const LATE_AFTER: Duration = Duration::from_secs(1);
+pub const LATE_UPDATES_MAX: usize = 16_384;
 
 /// A shorter pause between two polls is left out. Cuts are that quick only under a light load, where
 /// polls cost little, and a timer and the sleep that it ends would be a large part of the wait.

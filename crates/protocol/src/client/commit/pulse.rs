@@ -21,7 +21,7 @@ pub enum Way {
 pub struct Pulse {
     /// When the next heartbeat is due.
     pub next: Time,
-    /// How many writers there are, or zero before the first response.
+    /// How many writers there are, or a multiple of that while cuts take long. It is zero before the first response.
     pub writers: usize,
     /// How long the last response took, if that came by the detour.
     pub detour_trip: Option<Duration>,

@@ -1,6 +1,7 @@
 //! The updates that are not over, and where they wait while they are in no batch.
 
 use super::hot::HotRecords;
+use super::policy::{LATE_AFTER, LATE_UPDATES_MAX};
 use super::spare::SpareSteps;
 use crate::client::context::{Shared, purpose};
 use crate::client::operation::{Done, Failure, Token};
@@ -72,6 +73,13 @@ pub struct Queues {
 impl Queues {
     pub fn updates(&self) -> usize {
         self.waiting.len() + self.overflow.len() + self.forwarded.len()
+    }
+
+    /// Whether the waiting updates have no time left for contesting locks with the backlogs of the other `writers`.
+    /// The combiner takes them in one go, if they are few enough that those of all the writers do not flood it.
+    pub fn is_late_backlog(&self, now: Time, writers: usize) -> bool {
+        self.waiting.front().is_some_and(|oldest| now > oldest.handed_over + LATE_AFTER)
+            && self.updates() * writers <= LATE_UPDATES_MAX
     }
 
     /// For an update that is known not to have happened.

@@ -26,9 +26,9 @@ use farline_verbs::{Fault, Outbox};
 use lateness::{Assurance, Lateness};
 use pace::Pace;
 use policy::{
-    ALL_ROUNDS_IN_FLIGHT, CALM_AFTER_PAUSE, FAILING_PER_PAUSE, LONG_READ_WORDS, LONG_TRIP, PAUSE_AFTER_FAULT,
-    PAUSE_AFTER_FAULT_MAX, ROUND_RECORDS, ROUNDS_IN_FLIGHT, SHORT_READ_RECORDS, SPARE_BUFFER_WORDS_MAX,
-    SPARE_BUFFERS_MAX, STALLED_TRIP,
+    ALL_ROUNDS_IN_FLIGHT, CALM_AFTER_PAUSE, FAILING_PER_PAUSE, FAILING_ROUNDS_IN_FLIGHT, LONG_READ_WORDS,
+    LONG_TRIP, PAUSE_AFTER_FAULT, PAUSE_AFTER_FAULT_MAX, PAUSE_FOR_A_CUT_MAX, ROUND_RECORDS,
+    ROUNDS_IN_FLIGHT, SHORT_READ_RECORDS, SPARE_BUFFER_WORDS_MAX, SPARE_BUFFERS_MAX, STALLED_TRIP,
 };
 use request::Read;
 use round::{Progress, Round};
@@ -70,6 +70,8 @@ pub struct Reader {
     paused_until: Time,
     /// Since when rounds have kept failing, under this map.
     failing_since: Time,
+    /// By how many the rounds in flight are limited further, since rounds have failed.
+    rounds_withheld: usize,
     pace: Pace,
     lateness: Lateness,
     /// Whether a read of a chosen state has come since the engine was last driven.
@@ -151,6 +153,7 @@ impl Reader {
         self.lateness.restart();
         // The node at fault may have been dropped, so this pause ends, and the next is short again.
         self.paused_until = Time::ZERO;
+        self.rounds_withheld = self.rounds_withheld.min(ALL_ROUNDS_IN_FLIGHT - ROUNDS_IN_FLIGHT);
     }
 
     fn pause_after_fault(&mut self, now: Time) {
@@ -159,6 +162,8 @@ impl Reader {
         }
         let pause = (now - self.failing_since) / FAILING_PER_PAUSE;
         self.paused_until = now + pause.clamp(PAUSE_AFTER_FAULT, PAUSE_AFTER_FAULT_MAX);
+        let allowed = ((ALL_ROUNDS_IN_FLIGHT - self.rounds_withheld) / 2).max(FAILING_ROUNDS_IN_FLIGHT);
+        self.rounds_withheld = ALL_ROUNDS_IN_FLIGHT - allowed;
     }
 
     /// R13: these reads wait for a newer state, unless one has been heard of already.
@@ -262,7 +267,7 @@ impl Reader {
     fn may_start_round(&self, shared: &mut Shared) -> bool {
         let mut short =
             self.rounds.iter().rev().filter(|round| round.is_short_first_trip(self.waiting[0].at));
-        self.rounds.len() < ALL_ROUNDS_IN_FLIGHT
+        self.rounds.len() + self.rounds_withheld < ALL_ROUNDS_IN_FLIGHT
             && self.rounds.iter().filter(|round| !round.is_light()).count() < ROUNDS_IN_FLIGHT
             && match (short.next(), short.next()) {
                 (None, _) => true,
@@ -312,6 +317,7 @@ impl Reader {
         match end {
             Progress::Complete(snapshot) => {
                 self.closed = self.closed.max(snapshot.cut);
+                self.rounds_withheld = self.rounds_withheld.saturating_sub(1);
                 let buffer = round.deliver(shared, snapshot);
                 if buffer.words.capacity() > SPARE_BUFFER_WORDS_MAX {
                     return;
@@ -330,7 +336,7 @@ impl Reader {
                         self.pinning.push(Pinning::of(read));
                     } else {
                         // Trying again at once would take time from the very cut that it waits for.
-                        let pause = (shared.now - round.started).min(PAUSE_AFTER_FAULT_MAX);
+                        let pause = (2 * (shared.now - round.started)).min(PAUSE_FOR_A_CUT_MAX);
                         self.paused_until = self.paused_until.max(shared.now + pause);
                         self.waiting.push_back(read);
                     }

@@ -26,6 +26,10 @@ pub const PAUSE_AFTER_FAULT: Duration = Duration::from_millis(5);
 /// the nodes that are well. So the pause is this share of the time for which rounds have been failing.
 pub const FAILING_PER_PAUSE: u32 = 16;
 pub const PAUSE_AFTER_FAULT_MAX: Duration = Duration::from_millis(100);
+/// Each round that fails also halves how many may be in flight, down to this. Each that succeeds allows one more.
+pub const FAILING_ROUNDS_IN_FLIGHT: usize = 2;
+/// The longest that reads leave the nodes alone, so that these can finish a cut which has overwritten what they need.
+pub const PAUSE_FOR_A_CUT_MAX: Duration = Duration::from_millis(500);
 /// Rounds have stopped failing once none has for this long after a pause. One that succeeds does not show
 /// it, since it may not have needed the node at fault.
 pub const CALM_AFTER_PAUSE: Duration = Duration::from_millis(100);

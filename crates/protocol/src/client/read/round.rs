@@ -18,7 +18,7 @@ use crate::map::Map;
 use crate::model::ids::{CutNumber, MemberIndex, TableId};
 use crate::model::slot::{self, Ring};
 use crate::model::table::Place;
-use crate::timing::{SNAPSHOT_WAIT_MAX, VERSION_CHAIN_MAX};
+use crate::timing::{SNAPSHOT_WAIT_MAX, VERSION_CHAIN_MAX, retry_interval};
 use crate::wire::fanout::{Fanout, Part};
 use crate::wire::layout::{self, CONTROL, HISTORY, control};
 use crate::wire::snapshot::Snapshot;
@@ -342,8 +342,9 @@ impl Round {
             Ok(words) => words,
             Err(Fault::Broken(_)) if self.is_worth_repeating(index, shared.now) => {
                 // A node that is down fails every repeat at once, so they thin out as the round ages.
-                let pause = if is_back { Duration::ZERO } else { (shared.now - self.started) / 2 };
-                self.next_try = shared.now + pause.max(PAUSE_AFTER_FAULT);
+                let age = shared.now - self.started;
+                let least = if is_back { Duration::ZERO } else { age / 2 };
+                self.next_try = shared.now + retry_interval(age, least.max(PAUSE_AFTER_FAULT));
                 return self.failed.push(index);
             }
             // The node has sealed, and only a pinned snapshot is sure to outlast the epoch. There is no use in waiting for it.

@@ -21,6 +21,7 @@ use crate::model::ids::{Epoch, MemberIndex, NodeId};
 use crate::node::context::{Effect, Shared, purpose};
 use crate::node::detector::{FailureDetector, Verdict};
 use crate::node::replica::Replica;
+use crate::node::strain::Strain;
 use crate::timing::{
     FAREWELL, MINORITY_DELAY, OBJECTION_TIME, POLL_INTERVAL, PROBING_AFTER_STALL, SILENCE_LIMIT, TICK, TURN,
 };
@@ -108,7 +109,7 @@ impl Reconfiguration {
 
     pub fn on_response(&mut self, shared: &Shared, label: Label, response: Result<Option<Response>, Fault>) {
         match (label.purpose, &mut self.detector, &mut self.proposal) {
-            (purpose::PROBE, Some(detector), _) => detector.on_response(shared.clock.now, label, response),
+            (purpose::PROBE, Some(detector), _) => detector.on_response(shared, label, response),
             (purpose::PROPOSAL | purpose::RESCUE, _, Some(proposal)) => {
                 proposal.on_response(label, response.ok().flatten());
                 self.has_news = true;
@@ -136,6 +137,8 @@ impl Reconfiguration {
             is_starved: shared.clock.is_starved(),
             wants_change: self.wanting_since.is_some() || self.obstacle.is_some(),
             is_proposing: self.is_proposing,
+            is_settling: shared.strain.is_settling(shared.now),
+            is_log_overdue: shared.strain.is_log_overdue,
         }
     }
 
@@ -231,6 +234,7 @@ impl Reconfiguration {
         self.wanting_since = None;
         self.obstacle = None;
         self.stall.end();
+        shared.strain = Strain::new(shared.now, old.is_some());
         self.probed_at = shared.clock.now;
         self.next_application = Time::ZERO;
         Ok(())
@@ -360,10 +364,11 @@ impl Reconfiguration {
             return detector.rest(now);
         }
         detector.judge(shared);
-        if detector.is_due(now) {
+        if detector.is_due(shared.now) {
             let view = View::new(now, detector, replica.floor);
             let floors = replica.sequencer().and_then(|sequencer| {
-                sequencer.throttle(view.statuses.iter().flatten().any(|status| status.log_percent >= 100));
+                sequencer.throttle(view.log_percent() >= 100);
+                shared.strain.note_log(shared.now, view.log_percent());
                 let heard: Vec<_> = view.statuses.iter().map(Option::is_some).collect();
                 Some(view.survey(&heard).floors(sequencer.closed_in_epoch()?))
             });
@@ -382,7 +387,7 @@ impl Reconfiguration {
                 obstacle: self.obstacle.clone(),
                 stall,
             };
-            detector.probe(shared, outbox, probe);
+            detector.probe(shared, outbox, probe, self.is_monitor);
         }
         if self.is_monitor {
             self.consider_change(shared, replica);

@@ -4,13 +4,11 @@ use crate::Time;
 use crate::map::{Base, COPIES, Cause, Inventory, Map, Member, Standing, Survey, Trailing, machines};
 use crate::model::ids::{CutNumber, MemberIndex, NodeId};
 use crate::node::detector::{FailureDetector, Observed, Verdict};
+use crate::node::strain::LOG_PERCENT_OF_THE_HOPELESS;
 use crate::timing::DELAY_LIMIT;
 use crate::wire::message::Status;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-
-/// With more of its budget for the log used on any member, the member that is furthest behind is replaced.
-const LOG_PERCENT_OF_THE_HOPELESS: u64 = 50;
 
 static NOTHING: Inventory = Inventory { copies: Vec::new(), log: Vec::new(), empty_cuts: Vec::new() };
 
@@ -259,10 +257,26 @@ impl<'a> View<'a> {
         }
     }
 
+    /// The most that any member has used of its budget for the log.
+    pub fn log_percent(&self) -> u64 {
+        self.statuses.iter().flatten().map(|status| status.log_percent).max().unwrap_or(0)
+    }
+
+    fn does_sequencer_say(&self, test: fn(&Status) -> bool) -> bool {
+        self.statuses[self.map().sequencer().index()].is_some_and(test)
+    }
+
+    /// Whether a member has responded under this map, or has yet to have had the time to.
+    fn responds(&self, node: usize) -> bool {
+        let observed = &self.detector.nodes[node];
+        observed.verdict < Verdict::Silent
+            && (self.statuses[node].is_some()
+                || observed.response_time < DELAY_LIMIT + 2 * self.detector.usual)
+    }
+
     /// The member for which a log that has grown too long is being kept.
     fn hopeless(&self) -> Option<usize> {
-        let log_percent = self.statuses.iter().flatten().map(|status| status.log_percent).max();
-        let is_full = log_percent.filter(|&it| it >= LOG_PERCENT_OF_THE_HOPELESS)? >= 100;
+        let is_full = Some(self.log_percent()).filter(|&it| it >= LOG_PERCENT_OF_THE_HOPELESS)? >= 100;
         // The log may also be kept for a new replica on an active member, or on one that has yet to report.
         let applied = |node: usize| match self.statuses[node] {
             Some(status) => status.inventory.copies.iter().map(|copy| copy.applied).min(),
@@ -281,6 +295,7 @@ impl<'a> View<'a> {
             behind.iter().enumerate().filter(|&(rank, &(_, node))| rank == 0 || (is_full && is_stuck(node)));
         candidates
             .map(|(_, &(_, node))| node)
+            .filter(|&node| !self.responds(node) || self.does_sequencer_say(|it| it.is_log_overdue))
             .find(|&node| self.map().cause(MemberIndex(node as u16)) == Some(Cause::Late))
     }
 
@@ -332,6 +347,24 @@ impl<'a> View<'a> {
         self.map().active().any(|member| self.statuses[member.index()].is_some_and(is_sealed))
     }
 
+    /// Whether a map of the `chosen` nodes should wait until the last has settled. Until then the map changes only for
+    /// what stops the clients, or to begin a rebuild.
+    fn can_wait(&self, chosen: &[bool]) -> bool {
+        let is_only_late =
+            |node| self.fitness(node) == Fitness::LateMember && self.detector.broken_links.is_empty();
+        let is_pressing = |node: usize| {
+            let is_newly_lost = self.detector.nodes[node].is_lost
+                && self.map().cause(MemberIndex(node as u16)) != Some(Cause::Lost);
+            is_newly_lost || (self.is_active(node) && !chosen[node] && !is_only_late(node))
+        };
+        self.does_sequencer_say(|it| it.is_settling)
+            && self.map().takes_updates()
+            && self.log_percent() < 100
+            && self.hopeless().is_none()
+            && !self.is_half_changed()
+            && !(0..self.map().members.len()).any(is_pressing)
+    }
+
     /// Why there should be a new map with the `chosen` nodes active, if there should.
     pub fn reason(
         &self,
@@ -339,6 +372,9 @@ impl<'a> View<'a> {
         shard_bytes: u64,
         tables_have_changed: bool,
     ) -> Option<&'static str> {
+        if self.can_wait(chosen) {
+            return None;
+        }
         let (map, hopeless) = (self.map(), self.hopeless());
         let any_member = |test: &dyn Fn(usize) -> bool| (0..map.members.len()).any(test);
         let trails = |node: usize| !self.is_active(node);

@@ -10,7 +10,7 @@ use crate::model::slot;
 use crate::node::applier::Applier;
 use crate::node::context::{Role, Shared, purpose};
 use crate::node::store::Tables;
-use crate::timing::{DELAY_LIMIT, RETRY_INTERVAL};
+use crate::timing::{DELAY_LIMIT, RETRY_INTERVAL, rest_after};
 use crate::wire::checks;
 use crate::wire::log::{Cursor, Image, LogRequest, LogResponse, Piece};
 use crate::wire::message::{self, Request, Response};
@@ -66,7 +66,7 @@ impl Replayer {
         outbox: &mut Outbox,
     ) -> io::Result<()> {
         let mut fetched = Vec::new();
-        for (member, Fetch { cursors, response, .. }) in
+        for (member, Fetch { cursors, response, sent_at, .. }) in
             self.fetches.extract_if(.., |_, it| it.response.is_some())
         {
             let is_sound = |response: &LogResponse| checks::is_sound_log(response, &role.map, cursors.len());
@@ -99,7 +99,8 @@ impl Replayer {
                     }
                 }
             }
-            self.resting.insert(member, if has_more { Time::ZERO } else { shared.now + RETRY_INTERVAL });
+            let rest = rest_after(shared.now - sent_at, RETRY_INTERVAL);
+            self.resting.insert(member, if has_more { Time::ZERO } else { shared.now + rest });
             self.next_round = Time::ZERO;
         }
         if shared.is_due(self.next_round) {

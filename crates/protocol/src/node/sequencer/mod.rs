@@ -264,7 +264,7 @@ impl Sequencer {
 
     pub fn drive(&mut self, shared: &mut Shared, role: &Role, applier: &mut Applier, outbox: &mut Outbox) {
         self.publish(control::CLOCK, shared.now.as_millis() as u64);
-        self.publish(control::WRITERS, self.writer_count());
+        self.publish(control::WRITERS, self.room.sharers(self.writers.len()) as u64);
         if !applier.is_applying() {
             shared.cut_delays.gauges[role.me.index()].respond(shared.clock.now);
         }
@@ -334,6 +334,8 @@ impl Sequencer {
 
     fn close(&mut self, shared: &mut Shared, role: &Role, OpenCut { cut, owed, made, .. }: OpenCut) {
         shared.totals.cuts.note(shared.now - made);
+        shared.strain.note_cut_closed(shared.now);
+        self.room.note_cut(shared.now - made);
         self.running += (shared.now - self.last_closed_at).min(CUT_TIME_MAX);
         self.last_closed_at = shared.now;
         shared.cut_delays.charge(shared.clock.now);
@@ -413,6 +415,7 @@ impl Sequencer {
 
     fn open(&mut self, shared: &mut Shared, role: &Role, cut: Cut, owed: Vec<(RpcId, Owed)>) -> OpenCut {
         self.metadata.cut = cut.number;
+        shared.strain.note_cut_made(shared.now);
         let (serial, made, message, unsent) = (0, shared.now, Vec::new(), Vec::new());
         let mut open =
             OpenCut { cut, serial, made, message, owed, phase: Phase::FetchImages, unsent, undone: 0 };

@@ -2,13 +2,23 @@
 //!
 //! Writers keep to their shares, so nearly all that is ready fits. But one update may be far larger than a share,
 //! and a writer may not have heard yet how many others there are. Such large loads take turns.
+//!
+//! Overloaded machines would need most of a second for a full cut, and a commit takes several. So while cuts take
+//! long the shares are made smaller, and the backlog waits in the clients.
 
 use crate::model::ids::WriterId;
 use crate::model::limits::{cluster_load_bytes, share_bytes};
+use std::time::Duration;
+
+/// A longer cut halves the shares, and one of half this length doubles them again.
+const LONG_CUT: Duration = Duration::from_millis(200);
+/// They shrink no further than this, since a slow member or a large update makes cuts long at any load.
+const HALVINGS_MAX: u32 = 4;
 
 #[derive(Debug)]
 pub struct Room {
     members: usize,
+    halvings: u32,
     /// A load is large beyond this.
     small_bytes: usize,
     /// What is left for large loads in this cut.
@@ -22,7 +32,20 @@ pub struct Room {
 impl Room {
     /// For a map with so many active members.
     pub fn new(members: usize) -> Room {
-        Room { members, small_bytes: 0, left_bytes: 0, turn: WriterId(0), next_turn: None }
+        Room { members, halvings: 0, small_bytes: 0, left_bytes: 0, turn: WriterId(0), next_turn: None }
+    }
+
+    pub fn note_cut(&mut self, took: Duration) {
+        if took > LONG_CUT {
+            self.halvings = (self.halvings + 1).min(HALVINGS_MAX);
+        } else if took < LONG_CUT / 2 {
+            self.halvings = self.halvings.saturating_sub(1);
+        }
+    }
+
+    /// How many writers they are told that there are, so that each takes no more than its share.
+    pub fn sharers(&self, writers: usize) -> usize {
+        writers << self.halvings
     }
 
     pub fn begin_cut(&mut self, writers: usize) {
@@ -50,6 +73,16 @@ impl Room {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn shares_shrink_while_cuts_are_long_but_only_so_far() {
+        let mut room = Room::new(3);
+        let sharers = [5, 300, 150, 300, 300, 300, 300, 50, 50, 50, 50, 50].map(|took_ms| {
+            room.note_cut(Duration::from_millis(took_ms));
+            room.sharers(1)
+        });
+        assert_eq!(sharers, [1, 2, 2, 4, 8, 16, 16, 8, 4, 2, 1, 1]);
+    }
 
     #[test]
     fn large_loads_take_turns_and_hold_up_no_small_one() {

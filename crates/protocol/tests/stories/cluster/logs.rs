@@ -46,7 +46,8 @@ fn half_a_log_has_the_laggard_replaced_and_a_full_one_makes_updates_wait() {
     hold_copies_from(&mut rig, table, 0);
     rig.freeze(3);
     let mut commits = 0;
-    while rig.activity(1).log_bytes < BUDGET / 2 {
+    // The spare has the longest log, since its images count too.
+    while rig.activity(4).log_bytes < BUDGET / 2 {
         rig.add(table);
         commits += 1;
         assert_eq!(rig.cause(3), Some(Cause::Late));

@@ -1,0 +1,65 @@
+//! What the sequencer makes of slow cuts and of a long log. Both are signs of overload, which a new map only makes worse.
+//!
+//! A change of map throws away the updates that are under way. The burst with which they start again makes the next
+//! member late, and so on. To replace a member costs more still, since all its shards are copied.
+
+use crate::Time;
+use crate::timing::{CUTS_TO_SETTLE, LOST_AFTER, SETTLING_MAX, SILENCE_LIMIT, SLOW_CUT};
+use std::time::Duration;
+
+/// With more of its budget for the log used on any member, the member that is furthest behind may be replaced.
+pub const LOG_PERCENT_OF_THE_HOPELESS: u64 = 50;
+
+/// It is of one epoch, and outlasts the seal, since the next map is drawn by it.
+#[derive(Debug, Default)]
+pub struct Strain {
+    /// When the change of map ended. The first map has thrown no work away.
+    changed_at: Option<Time>,
+    /// When the open cut was made.
+    cut_made_at: Option<Time>,
+    longest_cut: Duration,
+    /// When a cut was last slow, or all logs were short.
+    excused_at: Time,
+    /// When no log was last full.
+    had_room_at: Time,
+    /// Whether a long log has outlasted what overload explains, so that even a member that responds is replaced for it.
+    pub is_log_overdue: bool,
+}
+
+impl Strain {
+    pub fn new(now: Time, is_change: bool) -> Strain {
+        let changed_at = is_change.then_some(now);
+        Strain { changed_at, excused_at: now, had_room_at: now, ..Strain::default() }
+    }
+
+    pub fn note_cut_made(&mut self, now: Time) {
+        self.cut_made_at = Some(now);
+    }
+
+    pub fn note_cut_closed(&mut self, now: Time) {
+        let took = self.cut_made_at.take().map_or(Duration::ZERO, |made| now - made);
+        self.longest_cut = self.longest_cut.max(took);
+        if took >= SLOW_CUT {
+            self.excused_at = now;
+        }
+    }
+
+    /// Takes the most that any member has used of its budget. While a log is full, updates wait, and a member that was
+    /// only overloaded soon makes room.
+    pub fn note_log(&mut self, now: Time, percent: u64) {
+        if percent < LOG_PERCENT_OF_THE_HOPELESS {
+            self.excused_at = now;
+        }
+        if percent < 100 {
+            self.had_room_at = now;
+        }
+        self.is_log_overdue = now >= self.excused_at + LOST_AFTER || now >= self.had_room_at + SILENCE_LIMIT;
+    }
+
+    /// Whether the writers may still be redoing what the last change of map threw away, and are getting on with it.
+    pub fn is_settling(&self, now: Time) -> bool {
+        let open = self.cut_made_at.map_or(Duration::ZERO, |made| now - made);
+        let needed = (CUTS_TO_SETTLE * self.longest_cut.max(open)).min(SETTLING_MAX);
+        self.changed_at.is_some_and(|changed| now < changed + needed) && open < SILENCE_LIMIT
+    }
+}
