@@ -38,6 +38,9 @@ It now updates only some, and requires that exactly the others of the uncopied o
 - The simulator's audit of losses was wrong in one case, as the seeds 5,000,772,064 and 5,000,772,438 showed. A member that trailed had replayed an update, so the spare had let its image go. That member and both serving replicas then crashed
   within half a second. Those are three crashes among the three machines that had the update, as after any move of a replica, but the audit counted only holders. It now also counts a complete follower whose table had that very update.
 
+**Sweeps.** 17,500 new seeds from 8,000,000,000 on had no violation, and a longest stall of 3.85 s. That is short of the 100,000 that were asked for, which would take about 12 hours of one core. They ran on
+six builds, from the fix itself to the one that condenses the log, and 3,500 of them on builds with that. Another 1,100 or so are not counted: they ran with a mistake in the audit, which looked for the rescued records' names before any node had the last map.
+
 **Cost.** The protocol's version rose. A calm cluster has no spare, and does nothing more. While there is one:
 
 - Each cut with updates takes up to two more round trips.
