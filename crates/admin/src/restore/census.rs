@@ -8,7 +8,7 @@ use super::bootstrap::{self, BOOTSTRAP_TIMEOUT};
 use farline::rpc::{self, Rpc};
 use farline::{Client, Error, Options, Result, Route};
 use farline_protocol::map::{COPIES, Map, Member};
-use farline_protocol::model::ids::MemberIndex;
+use farline_protocol::model::ids::{Epoch, MemberIndex};
 use farline_protocol::timing::{POLL_INTERVAL, PROBE_INTERVAL, PROMISED_FAILOVER, SILENCE_LIMIT};
 use farline_protocol::wire::message::{Probe, Report, Request, Response, Status};
 use std::collections::{BTreeMap, BTreeSet};
@@ -93,7 +93,7 @@ pub fn await_newcomers(client: &mut Client, is_new: bool) -> Result<Vec<SocketAd
         client.tables()?;
         let map = client.description().map.clone();
         let sequencer = map.members[map.sequencer().index()].address;
-        let applicants = match client.ask_each([(sequencer, probe(&map))]).pop() {
+        let applicants = match client.ask_each([(sequencer, probe((map.cluster, map.epoch)))]).pop() {
             Some(Ok(Response::Status(status))) if status.map == Some((map.cluster, map.epoch)) => {
                 Some(status.applicants)
             }
@@ -109,14 +109,15 @@ pub fn await_newcomers(client: &mut Client, is_new: bool) -> Result<Vec<SocketAd
     }
 }
 
-fn probe(map: &Map) -> Request {
-    Request::Probe(Probe {
-        map: (map.cluster, map.epoch),
-        is_witness: false,
-        floors: None,
-        obstacle: None,
-        stall: None,
-    })
+/// Those of `nodes` that say they are draining. A map that cannot change does not show that.
+pub fn draining(client: &mut Client, nodes: &BTreeSet<SocketAddr>) -> Vec<SocketAddr> {
+    let responses = client.ask_each(nodes.iter().map(|&it| (it, probe((0, Epoch(0))))));
+    let is_draining = |response: &_| matches!(response, Ok(Response::Status(it)) if it.member.draining);
+    nodes.iter().zip(responses).filter(|(_, response)| is_draining(response)).map(|(&node, _)| node).collect()
+}
+
+fn probe(map: (u64, Epoch)) -> Request {
+    Request::Probe(Probe { map, is_witness: false, floors: None, obstacle: None, stall: None })
 }
 
 /// An active member that knows of nothing which holds the cluster up. Such a one would never notice that the map has
@@ -152,7 +153,7 @@ impl Count {
             knocks.into_iter().filter_map(|knock| knock.join().expect("it only connects")).collect()
         });
         let addresses: Vec<_> = members().chain(outsiders.iter().copied()).collect();
-        let responses = client.ask_each(addresses.iter().map(|&it| (it, probe(map))));
+        let responses = client.ask_each(addresses.iter().map(|&it| (it, probe((map.cluster, map.epoch)))));
         let mut statuses = BTreeMap::new();
         for (address, response) in addresses.into_iter().zip(responses) {
             match response {

@@ -1,5 +1,6 @@
 //! Chooses a checkpoint, and for each of its shards a copy that matches its checksums.
 
+use super::census;
 use crate::jobs::{self, Progress};
 use farline::rpc::Rpc;
 use farline::{Client, Error, Result};
@@ -39,9 +40,15 @@ pub fn find(
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Sources> {
     let mut damage = BTreeSet::new();
-    let folders = list(client, nodes, from, &mut damage, observe)?;
-    let confirmed = confirmed(&folders);
+    let mut folders = list(client, nodes, from, &mut damage, observe)?;
+    let mut confirmed = confirmed(&folders);
+    // The only node with its mark may have gone since, which must not lead to an older one.
+    checked.iter().for_each(|checked| _ = confirmed.entry(checked.state).or_default());
     let state = choose(&confirmed, wanted)?;
+    // Once the tables have gone, a node that is draining has nothing left to hand over, and ends before it has loaded.
+    let owners = folders.iter().filter(|(_, folder)| folder.state == state).map(|&(address, _)| address);
+    let draining = census::draining(client, &owners.collect());
+    folders.retain(|(address, _)| !draining.contains(address));
     let is_there = |(address, parts): (&SocketAddr, &Vec<Part>)| {
         parts
             .iter()
@@ -58,8 +65,14 @@ pub fn find(
         } else {
             String::new()
         };
+        let passed_over = |address| {
+            format!(
+                "\nnode {address} is draining, so its files do not count until it is started again with the same --data"
+            )
+        };
+        let draining: String = draining.iter().map(passed_over).collect();
         Error::Failed(format!(
-            "checkpoint {state} has no good copy of {lack}, so nothing was restored{shown}{others}"
+            "checkpoint {state} has no good copy of {lack}, so nothing was restored{shown}{draining}{others}"
         ))
     };
 

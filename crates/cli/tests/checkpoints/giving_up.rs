@@ -7,8 +7,10 @@ use std::time::Duration;
 
 use farline::rpc::Rpc;
 use farline::{Options, Schema, Type};
+use farline_admin::Restore;
 use farline_config::ClusterName;
-use farline_protocol::model::ids::ShardId;
+use farline_protocol::map::Member;
+use farline_protocol::model::ids::{MemberIndex, ShardId};
 use farline_protocol::wire::message::{Request, Response};
 use rustix::process::Signal;
 
@@ -67,6 +69,34 @@ fn survivors_are_not_given_up_for_a_checkpoint_that_the_new_cluster_has_no_room_
     let (nodes, map) = (lose_a_shard(&lab, "--nodes 5 --memory 4MiB"), lab.map());
     fail(&mut lab.farline("restore --force"), "cannot restore table \"wide\"");
     assert_eq!(lab.map().cluster, map.cluster);
+    end(&lab, nodes);
+}
+
+#[test]
+fn survivors_are_not_given_up_for_a_copy_that_only_a_draining_node_has() {
+    let lab = Lab::new(5);
+    let (checkpoint, map) = (lab.full_checkpoint(), calm_map(&lab.name()));
+    let disk = |member: MemberIndex| map.members[member.index()].machine["local-".len()..].parse().unwrap();
+    let survivor = map.indexes().find(|it| !map.placement(ShardId(0)).serving().contains(it)).unwrap();
+    let shard = map.shards_of(survivor).next().unwrap();
+    for &other in map.placement(shard).serving().iter().filter(|&&it| it != survivor) {
+        fs::remove_dir_all(lab.file(disk(other), &checkpoint, "")).unwrap();
+    }
+    let (before, mut nodes) = (lab.contents(), lose_a_shard(&lab, "--nodes 5"));
+    let Member { address, pid, .. } = map.members[survivor.index()];
+    let mut client = farline::rpc::open(&lab.name(), Options::default()).unwrap();
+    client.ask_each([(address, Request::Drain)]).pop().unwrap().unwrap();
+    // The command would have every node of a local cluster look on every disk.
+    let forced = Restore { force: true, ..Restore::default() };
+    let refusal = farline_admin::restore(&lab.name(), &forced, |_| {}).unwrap_err().to_string();
+    assert!(refusal.contains(&format!("node {address} is draining")), "{refusal}");
+    assert_eq!(lab.map().cluster, map.cluster);
+
+    signal(pid, Signal::KILL);
+    fs::rename(lab.disk(disk(survivor)), lab.sandbox.path(&format!("disk-{}", disk(survivor)))).unwrap();
+    nodes.push(restart(&lab, disk(survivor), "--nodes 5"));
+    succeed(&mut lab.farline("restore --force"));
+    assert!(lab.contents() == before);
     end(&lab, nodes);
 }
 
