@@ -10,6 +10,7 @@ mod keepers;
 mod loss;
 mod placement;
 mod salvage;
+mod shares;
 mod survey;
 
 pub use arrangement::{

@@ -1,6 +1,7 @@
 //! Draws maps: three copies of each shard on three machines, spread evenly, and moved as little as may be.
 
 use super::arrangement::{COPIES, Cause, Follower, Map, Member, Placement, Standing, Trailing, machines};
+use super::shares;
 use super::survey::{Base, Survey};
 use crate::model::ids::{CutNumber, Epoch, MemberIndex, NodeId, ShardId};
 use farline_verbs::rules::Rule;
@@ -300,6 +301,23 @@ impl Loads {
             ..Load::default()
         };
         let mut members: Vec<_> = map.members.iter().map(load).collect();
+        let stays = |member: &MemberIndex| {
+            !map.members[member.index()].draining
+                && map.cause(*member).is_none_or(|cause| cause == Cause::Late)
+        };
+        let staying: Vec<_> = map.indexes().filter(stays).collect();
+        let mut total = COPIES * map.shards.len();
+        // Tables are admitted only where the shards already are. So while there are none, the shards go where the
+        // largest will fit: a member counts as holding those which it cannot take, and the largest member can.
+        if shard_bytes == 0 {
+            let shares = shares::by_memory(map, &staying);
+            let largest = shares.iter().copied().max().unwrap_or(0);
+            for (member, share) in staying.iter().zip(shares) {
+                let load = &mut members[member.index()];
+                (load.replicas, load.incoming) = (largest - share, largest - share);
+                total += largest - share;
+            }
+        }
         for placement in &map.shards {
             for member in placement.replicas() {
                 let load = &mut members[member.index()];
@@ -313,13 +331,9 @@ impl Loads {
                 load.moves_left = load.moves_left.saturating_sub(1);
             }
         }
-        let stays = |member: &MemberIndex| {
-            !map.members[member.index()].draining
-                && map.cause(*member).is_none_or(|cause| cause == Cause::Late)
-        };
         Loads {
             members,
-            fair_share: COPIES * map.shards.len() / map.indexes().filter(stays).count().max(1),
+            fair_share: total / staying.len().max(1),
             active: map.active().collect(),
             random: fastrand::Rng::with_seed(map.cluster ^ u64::from(map.epoch.0)),
         }

@@ -1,6 +1,7 @@
 //! The drawing of maps, with no nodes: a few known cases, and `histories` of random ones.
 
 mod histories;
+mod mixed;
 mod tight;
 
 use farline_protocol::map::{
@@ -60,6 +61,16 @@ fn inventory(map: &Map, member: MemberIndex, has_finished: impl Fn(ShardId) -> b
 
 /// The next map, checked for all that must hold of any. `None` if the active members lack some shard.
 fn follow(old: &Map, roll: Roll, has_finished: impl Fn(MemberIndex, ShardId) -> bool) -> Option<Map> {
+    follow_with(SHARD_BYTES, old, roll, has_finished)
+}
+
+/// The same, for tables of another size.
+fn follow_with(
+    shard_bytes: u64,
+    old: &Map,
+    roll: Roll,
+    has_finished: impl Fn(MemberIndex, ShardId) -> bool,
+) -> Option<Map> {
     let takes_part = |index: MemberIndex| {
         roll.iter().any(|(member, cause)| member.id == old.members[index.index()].id && cause.is_none())
     };
@@ -84,7 +95,7 @@ fn follow(old: &Map, roll: Roll, has_finished: impl Fn(MemberIndex, ShardId) -> 
         previous_epoch: old.epoch,
         members: roll.into_iter().map(standing).collect(),
         late: Vec::new(),
-        shard_bytes: SHARD_BYTES,
+        shard_bytes,
         floor: old.began,
     };
     let map = succession.draw();
@@ -96,7 +107,7 @@ fn follow(old: &Map, roll: Roll, has_finished: impl Fn(MemberIndex, ShardId) -> 
     }
     for (index, member) in map.indexes().zip(&map.members) {
         assert!(
-            map.shards_of(index).count() as u64 * SHARD_BYTES <= member.memory_bytes,
+            map.shards_of(index).count() as u64 * shard_bytes <= member.memory_bytes,
             "{member:?} is too full"
         );
     }
