@@ -60,6 +60,7 @@ const FINGERPRINTS: &[&str] = &[
     "824e9ac4342450de",
     "4b15ce7e4cde2883",
     "42d9932142e003ce",
+    "fc919ce6dedfa92e",
 ];
 
 #[test]

@@ -95,6 +95,9 @@ pub struct Configuration {
     pub coordinator: NodeId,
     /// The last map that was opened.
     pub opened: Option<Arc<Opened>>,
+    /// Whether the cluster of that map has never served. It creates no table before it has recorded otherwise, so
+    /// a swap that clears such a map loses nothing.
+    pub is_unused: bool,
 }
 
 impl Configuration {
@@ -116,6 +119,7 @@ impl Configuration {
         self.proposed = self.proposed.next();
         let map = Map::first(cluster, self.proposed, std::mem::take(&mut self.founders));
         self.opened = Some(Arc::new(Opened { map: Arc::new(map), endings: Vec::new() }));
+        self.is_unused = true;
     }
 
     /// Where a newcomer can ask about the cluster.

@@ -136,6 +136,8 @@ pub struct Shared {
     pub held_versions: BTreeMap<RpcId, MetadataVersion>,
     /// Whether the host is still busy with an [`Effect::Prefault`].
     pub prefaulting: bool,
+    /// The cluster that the configuration store was last seen to record as in use.
+    pub cluster_in_use: Option<u64>,
     /// What the failure detector goes by.
     pub clock: Clock,
     /// On the sequencer: how long each member takes over the cuts.

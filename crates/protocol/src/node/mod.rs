@@ -63,6 +63,7 @@ impl Node {
                 effects: VecDeque::new(),
                 held_versions: BTreeMap::new(),
                 prefaulting: false,
+                cluster_in_use: None,
                 clock: Default::default(),
                 cut_delays: Default::default(),
                 vouchers: Default::default(),

@@ -37,6 +37,20 @@ impl Newcomer {
         }
     }
 
+    /// Of a cluster with no tables, which the configuration store records as in use.
+    fn start_as_sequencer() -> Newcomer {
+        let map = Arc::new(Map { began: CutNumber(0), ..Map::clone(&map(2, &[ME, 1, 2], 3)) });
+        let opened = Some(Arc::new(Opened { map: Arc::clone(&map), endings: Vec::new() }));
+        let mut sequencer = Newcomer::start();
+        sequencer.node.config_store_holds(Some(Configuration {
+            proposed: map.epoch,
+            opened,
+            ..Default::default()
+        }));
+        sequencer.open(&map);
+        sequencer
+    }
+
     fn drive(&mut self) {
         self.node.drive(Time::ZERO, &mut self.outbox).expect("the node goes on");
     }
@@ -128,8 +142,7 @@ fn a_seal_that_arrives_again_after_settle_does_not_empty_a_newcomer() {
 
 #[test]
 fn a_sequencer_leaves_out_only_the_very_description_that_the_asker_holds() {
-    let mut sequencer = Newcomer::start();
-    sequencer.open(&Arc::new(Map { began: CutNumber(0), ..Map::clone(&map(2, &[ME, 1, 2], 3)) }));
+    let mut sequencer = Newcomer::start_as_sequencer();
     let mut tables_sent = |command, held| {
         while sequencer.node.next_effect().is_some() {}
         sequencer.rpc(&message::encode(&Request::CommandHolding(command, held)));
@@ -332,8 +345,7 @@ fn a_map_of_another_cluster_takes_nothing_from_a_node_and_does_not_keep_it_from_
 
 #[test]
 fn a_client_of_another_cluster_drops_no_table() {
-    let mut sequencer = Newcomer::start();
-    sequencer.open(&Arc::new(Map { began: CutNumber(0), ..Map::clone(&map(2, &[ME, 1, 2], 3)) }));
+    let mut sequencer = Newcomer::start_as_sequencer();
     for (command, cluster) in
         [(Command::Create(table().spec.clone()), CLUSTER), (Command::Drop(SHAPE.table), CLUSTER + 1)]
     {

@@ -2,7 +2,8 @@
 //!
 //! Only one swap can succeed at a time. So in a large cluster the founders spread their tries out, poll
 //! seldom, and are told of the first map by the node that draws it. A founder stays in the store when its process
-//! ends, so the first map may turn out to be of no use. The nodes then begin again.
+//! ends, so the first map may turn out to be of no use. The nodes then begin again. So that they can tell that from a
+//! power cut, a cluster serves only once the store records that it is in use.
 
 use super::store::ConfigStore;
 use crate::Time;
@@ -11,7 +12,8 @@ use crate::model::ids::{CutNumber, MemberIndex};
 use crate::node::context::Shared;
 use crate::node::detector::FailureDetector;
 use crate::node::replica::Replica;
-use crate::timing::{BOOTSTRAP_SPACING, PROBE_INTERVAL};
+use crate::node::sequencer::Sequencer;
+use crate::timing::{BOOTSTRAP_SPACING, POLL_INTERVAL, PROBE_INTERVAL};
 use std::io;
 use std::time::Duration;
 
@@ -23,8 +25,21 @@ fn stagger(shared: &mut Shared, nodes: usize) -> Duration {
     if nodes == 0 { Duration::ZERO } else { BOOTSTRAP_SPACING * shared.random.u32(..nodes as u32) }
 }
 
-/// Clears a first map that can never serve, since all the holders of some shard have gone. No cut closes without every
-/// member, so one that has applied at most the first, which a sequencer makes unasked, knows that nothing is lost.
+/// Has the store record that the cluster is in use, when this node is its sequencer and a cut has closed.
+pub fn record_use(shared: &mut Shared, replica: &mut Replica, store: &mut ConfigStore) {
+    let Some(cluster) = replica.map().filter(|map| map.makes_cuts()).map(|map| map.cluster) else { return };
+    let is_ready = |it: &mut Sequencer| it.closed_in_epoch().is_some() && !it.is_in_use(shared, cluster);
+    if !replica.sequencer().is_some_and(is_ready) {
+        return;
+    }
+    if store.known.map().is_none_or(|map| map.cluster != cluster) {
+        store.poll(shared, POLL_INTERVAL);
+    } else if store.can_swap(shared.now) {
+        store.swap(shared, Configuration { is_unused: false, ..store.known.clone() });
+    }
+}
+
+/// Clears a map that has held nothing and can never serve, since all the holders of some shard have gone.
 pub fn give_up_stillborn_map(
     shared: &mut Shared,
     replica: &mut Replica,
@@ -32,16 +47,21 @@ pub fn give_up_stillborn_map(
     store: &mut ConfigStore,
 ) -> io::Result<()> {
     let map = &detector.map;
-    let is_stored = store.known.opened.as_ref().is_some_and(|it| it.map == *map && it.endings.is_empty());
+    let Some(stored) = store.known.opened.as_ref().filter(|it| it.map == *map) else { return Ok(()) };
     let has_gone = |member: &MemberIndex| detector.nodes[member.index()].seems_to_have_ended();
-    if replica.metadata().is_some_and(|metadata| metadata.cut <= CutNumber(1) && metadata.tables.is_empty())
-        && is_stored
+    // No cut closes without every member. So one that has applied at most the first, which a sequencer makes unasked,
+    // needs no store to know that nothing is lost.
+    let is_empty_member = stored.endings.is_empty()
+        && replica.metadata().is_some_and(|it| it.cut <= CutNumber(1) && it.tables.is_empty());
+    if (is_empty_member || store.known.is_unused)
         && store.can_swap(shared.now)
         && map.shards.iter().any(|placement| placement.holders.iter().all(has_gone))
     {
         tracing::warn!("the first map is of processes that have ended, so the nodes begin again");
-        // Whatever has become of the others, no cut can close from now on.
-        replica.seal(shared, map.cluster, map.epoch, map.epoch.next())?;
+        if is_empty_member {
+            // Whatever has become of the others, no cut can close from now on.
+            replica.seal(shared, map.cluster, map.epoch, map.epoch.next())?;
+        }
         let cleared =
             Configuration { founders: Vec::new(), roll_call: None, opened: None, ..store.known.clone() };
         store.swap(shared, cleared);

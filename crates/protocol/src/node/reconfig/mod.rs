@@ -274,6 +274,7 @@ impl Reconfiguration {
                 bootstrap::give_up_stillborn_map(shared, replica, detector, &mut self.store)?;
             }
             self.tick(shared, replica, outbox);
+            bootstrap::record_use(shared, replica, &mut self.store);
             self.stall.tick(shared.clock.now);
             self.has_news = true;
         }
@@ -293,7 +294,8 @@ impl Reconfiguration {
         outbox: &mut Outbox,
         intent: Option<(Epoch, Vec<NodeId>)>,
     ) -> io::Result<()> {
-        let Configuration { proposed, coordinator, .. } = self.store.known;
+        let Configuration { proposed, coordinator, is_unused, .. } = self.store.known;
+        shared.cluster_in_use = self.store.known.map().filter(|_| !is_unused).map(|map| map.cluster);
         let Some(opened) = self.store.known.opened.clone() else {
             // An operator who clears the store, to restore a checkpoint, brings every node back here. But the
             // response may also have been overtaken by the first map.

@@ -18,6 +18,7 @@ use std::sync::Arc;
 
 /// Bounds the size of a cut, together with this: an order that brings schemas or names, which may take MiBs, is its last.
 const COMMANDS_PER_CUT: usize = 256;
+const NOT_YET_IN_USE: &str = "the new cluster has yet to record in the configuration store that it serves";
 
 impl Sequencer {
     pub(super) fn draft(&mut self, shared: &mut Shared, role: &Role) -> Option<OpenCut> {
@@ -199,6 +200,10 @@ impl Sequencer {
         cut: &mut Cut,
         command: &Command,
     ) -> Result<Option<Owed>, Box<Response>> {
+        // Until then any node may clear its map. Without cuts no table is made in any case.
+        if role.map.makes_cuts() && !self.is_in_use(shared, role.map.cluster) {
+            return Err(Response::NotNow(NOT_YET_IN_USE.into()).into());
+        }
         match *command {
             Command::Describe => {}
             // Joining tells a writer the outcome of its last updates, which acknowledges them.

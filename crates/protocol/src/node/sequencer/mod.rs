@@ -217,6 +217,11 @@ impl Sequencer {
         self.closed
     }
 
+    /// Whether the configuration store is known to record that `cluster` is in use. Any table shows that it does.
+    pub fn is_in_use(&self, shared: &Shared, cluster: u64) -> bool {
+        shared.cluster_in_use == Some(cluster) || self.metadata.table_changes > 0
+    }
+
     /// Why updates wait, if a cut has been open for longer than any should.
     pub fn stall(&self, now: Time) -> Option<String> {
         let open = self.open.as_ref().filter(|open| now > open.made + SILENCE_LIMIT)?;

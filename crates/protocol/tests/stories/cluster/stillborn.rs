@@ -20,3 +20,47 @@ fn a_cluster_that_has_had_a_table_waits_for_its_members() {
     rig.run(FAILOVER_MS);
     assert!(rig.configuration.map().is_some());
 }
+
+/// The nodes have drawn a first map, under which none has heard from another.
+fn founded_behind_a_firewall() -> Rig {
+    let mut rig = Rig::with_only(5, &[]);
+    rig.configuration.opened = None;
+    rig.hold(|_| true);
+    (1..=5).for_each(|node| rig.start(node));
+    rig.run_until(FAILOVER_MS, |rig| rig.configuration.map().is_some());
+    rig
+}
+
+fn restart_all(rig: &mut Rig) {
+    (1..=5).for_each(|node| rig.crash(node));
+    rig.release();
+    (1..=5).for_each(|node| rig.start(node));
+}
+
+#[test]
+fn the_nodes_begin_again_if_no_founder_is_left_of_a_cluster_that_never_served() {
+    let mut rig = founded_behind_a_firewall();
+    rig.run(FAILOVER_MS);
+    let first = rig.map().cluster;
+    restart_all(&mut rig);
+    rig.run_until(FAILOVER_MS, |rig| rig.configuration.map().is_some_and(|map| map.cluster != first));
+    rig.run_until(FAILOVER_MS, |rig| !rig.configuration.is_unused);
+}
+
+#[test]
+fn a_cluster_serves_only_once_the_store_says_so_and_then_never_begins_again() {
+    let mut rig = founded_behind_a_firewall();
+    rig.cut_off_from_store = (1..=5).collect();
+    rig.release();
+    rig.run(1000);
+    rig.client.introduce(rig.configuration.addresses());
+    rig.begin_creating(4);
+    rig.run(1000);
+    assert!(!rig.client.has_done());
+    rig.cut_off_from_store.clear();
+    assert!(matches!(rig.await_response(), Response::Described(it) if it.tables.len() == 1));
+    let first = rig.map().cluster;
+    restart_all(&mut rig);
+    rig.run(2 * FAILOVER_MS);
+    assert_eq!(rig.map().cluster, first);
+}
