@@ -13,3 +13,7 @@ To go by the wish for a new map was rejected, since a node that wants to join wh
 **Test.** `crates/cli/tests/operating/stalls.rs`.
 
 **Cost.** A probe and a report have a new field, so the protocol has a new version. `/health` turns to 503 about 1 s after a member has fallen silent, and not at once.
+
+**A sibling, which a tester found.** If only the link between the sequencer and one member was down, that member never heard the sequencer's finding, and the other witnesses had none of their own. So its `/health` stayed 200.
+Those witnesses now pass on what the sequencer last said. They do not pass on each other's word, which would never end. They know the sequencer's probes by their floors, so this works once a cut has closed under the map.
+The story is the last in `crates/protocol/tests/stories/cluster/config_store.rs`. A member may report a stall for one probe longer.

@@ -148,6 +148,10 @@ impl Reconfiguration {
             if !self.is_monitor {
                 self.obstacle = probe.obstacle;
             }
+            // Only the sequencer sends floors. A word that came back to where it began would go round for ever.
+            if probe.floors.is_some() && replica.sequencer().is_none() {
+                self.stall.sequencers_finding.clone_from(&probe.stall);
+            }
             if let Some(reason) = probe.stall {
                 self.stall.note(shared.clock.now, reason);
             }
@@ -374,8 +378,11 @@ impl Reconfiguration {
                 let heard: Vec<_> = view.statuses.iter().map(Option::is_some).collect();
                 Some(view.survey(&heard).floors(sequencer.closed_in_epoch()?))
             });
-            let stall =
-                self.stall.find(&view, shared.me.id).or_else(|| replica.sequencer()?.stall(shared.now));
+            let stall = self
+                .stall
+                .find(&view, shared.me.id)
+                .or_else(|| replica.sequencer()?.stall(shared.now))
+                .or_else(|| self.stall.sequencers_finding.clone());
             stall.iter().for_each(|reason| self.stall.note(now, reason.clone()));
             let uninformed = detector
                 .nodes

@@ -13,6 +13,8 @@ use crate::timing::{PROBATION, SILENCE_LIMIT};
 pub struct Stall {
     /// The reason, and when it was last found to hold.
     found: Option<(String, Time)>,
+    /// What the sequencer last said. The other witnesses pass it on, for a member that the sequencer cannot reach.
+    pub sequencers_finding: Option<String>,
     since: Time,
     is_logged: bool,
     /// What has been wrong with the configuration store meanwhile.

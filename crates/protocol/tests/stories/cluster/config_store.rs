@@ -77,3 +77,15 @@ fn a_late_order_to_salvage_leaves_a_newer_map_in_the_store() {
     rig.add(table);
     rig.assert_reads(table, 2);
 }
+
+#[test]
+fn a_member_that_the_sequencer_cannot_reach_learns_that_updates_wait_for_the_store() {
+    let mut rig = Rig::new(5);
+    let (table, sequencer) = (rig.create(4), rig.witnesses()[0]);
+    rig.cut_off_from_store = (1..=5).collect();
+    rig.hold(move |message| [(sequencer, 5), (5, sequencer)].contains(&(message.from, message.to)));
+    rig.begin_adding(table, 0..4);
+    rig.run_until(FAILOVER_MS, |rig| (1..=5).all(|node| rig.activity(node).stall.is_some()));
+    rig.release();
+    rig.run_until(FAILOVER_MS, |rig| (1..=5).all(|node| rig.activity(node).stall.is_none()));
+}
