@@ -98,7 +98,8 @@ fn files_that_others_have_put_among_the_clusters_are_left_alone() {
     succeed(&mut sandbox.farline("down --cluster lab --discard-checkpoints"));
     theirs.iter().for_each(|path| assert!(path.exists(), "{path:?} is gone"));
     let left = ["lab", "lab/data", "lab/logs", "lab/processes"].map(|name| count_files(&sandbox.path(name)));
-    assert_eq!(left, [4, 2, 1, 1]);
+    assert!(sandbox.path("lab/farline-cluster").exists(), "the mark stays with the folders");
+    assert_eq!(left, [5, 2, 1, 1]);
 }
 
 #[test]
@@ -112,6 +113,18 @@ fn a_file_that_down_has_left_among_the_logs_does_not_keep_the_next_cluster_out()
     fs::remove_file(&theirs).unwrap();
     succeed(&mut sandbox.farline("down --cluster lab"));
     assert!(!sandbox.path("lab").exists());
+}
+
+#[test]
+fn nor_does_it_once_a_file_beside_the_logs_has_been_removed() {
+    let sandbox = Sandbox::new();
+    succeed(&mut sandbox.farline("up --cluster lab --nodes 3"));
+    ["lab/logs/job.log", "lab/notes"].iter().for_each(|name| fs::write(sandbox.path(name), "mine").unwrap());
+    succeed(&mut sandbox.farline("down --cluster lab"));
+    fail(&mut sandbox.farline("up --cluster lab --nodes 3"), "it holds \"notes\"");
+    fs::remove_file(sandbox.path("lab/notes")).unwrap();
+    succeed(&mut sandbox.farline("up --cluster lab --nodes 3"));
+    succeed(&mut sandbox.farline("down --cluster lab"));
 }
 
 /// As from another container, each entry is given the name of a process that is not running here.

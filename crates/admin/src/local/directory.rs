@@ -200,8 +200,7 @@ impl ClusterDirectory {
         }
         remove_if_empty(&self.path.join(DATA))?;
         // Our folders stay for the files of others in them. Without the mark, `up` would take them for a stranger's.
-        let left = list(&self.path)?;
-        if left.iter().any(|name| name != MARK) && left.iter().all(|name| is_ours(name)) {
+        if list(&self.path)?.iter().any(|name| name != MARK && is_ours(name)) {
             return Ok(Some(stopped));
         }
         // The mark goes last, so that a removal that is cut short can be done again.
