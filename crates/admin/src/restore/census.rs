@@ -109,6 +109,23 @@ pub fn await_newcomers(client: &mut Client, is_new: bool) -> Result<Vec<SocketAd
     }
 }
 
+/// Waits until the sequencer would begin a restore. An order that it kept putting off would end in doubt.
+pub fn await_replicas(client: &mut Client) -> Result<()> {
+    let started = Instant::now();
+    while !client.description().map.has_placed_every_replica() {
+        if started.elapsed() > client.timeout() {
+            return Err(Error::Failed(
+                "some shards have no third machine with room for them, so nothing was restored; \
+                 add a node, or drop a table"
+                    .into(),
+            ));
+        }
+        std::thread::sleep(PROBE_INTERVAL);
+        client.tables()?;
+    }
+    Ok(())
+}
+
 /// Those of `nodes` that say they are draining. A map that cannot change does not show that.
 pub fn draining(client: &mut Client, nodes: &BTreeSet<SocketAddr>) -> Vec<SocketAddr> {
     let responses = client.ask_each(nodes.iter().map(|&it| (it, probe((0, Epoch(0))))));

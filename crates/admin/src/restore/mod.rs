@@ -95,6 +95,7 @@ fn carry_out(
         }
     };
 
+    census::await_replicas(&mut client)?;
     observe(Progress { stage: "creating", done_bytes: 0, total_bytes: 0 });
     let (attempt, tables) = (JobId(draw_random()), sources.tables.clone());
     let command = RestoreCommand { attempt, cluster, table_changes, force: restore.force, tables };

@@ -163,3 +163,14 @@ fn a_checkpoint_that_does_not_fit_costs_no_table() {
     fail(&mut lab.farline("restore --force"), "cannot restore table \"wide\"");
     client.open_table("kept").unwrap();
 }
+
+#[test]
+fn a_restore_that_has_to_wait_for_a_third_replica_says_that_it_has_changed_nothing() {
+    let lab = Lab::new(3);
+    lab.full_checkpoint();
+    let before = lab.contents();
+    signal(lab.map().members[2].pid, Signal::KILL);
+    wait_until("it has been left out", || !lab.map().has_placed_every_replica());
+    fail(&mut lab.farline("restore --force"), "so nothing was restored");
+    assert!(lab.contents() == before);
+}
