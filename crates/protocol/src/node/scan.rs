@@ -40,6 +40,14 @@ pub struct Pile {
     ended: Option<&'static str>,
 }
 
+impl Pile {
+    /// The scan may be waiting for a disk that hangs while others begin, so the memory cannot be left to it.
+    fn end(&mut self, reason: &'static str) {
+        self.ended.get_or_insert(reason);
+        self.words = Vec::new();
+    }
+}
+
 impl Handover {
     fn pile(&self) -> MutexGuard<'_, Pile> {
         self.pile.lock().unwrap_or_else(PoisonError::into_inner)
@@ -58,7 +66,7 @@ impl Handover {
             return None;
         }
         if pile.words.len() + 2 + slot.len() > self.words_max {
-            pile.ended = Some("records changed faster than this node could save their old versions");
+            pile.end("records changed faster than this node could save their old versions");
             return None;
         }
         pile.words.extend([table.0.into(), offset]);
@@ -67,7 +75,7 @@ impl Handover {
     }
 
     pub fn end(&self, reason: &'static str) {
-        self.pile().ended.get_or_insert(reason);
+        self.pile().end(reason);
     }
 
     pub fn has_ended(&self) -> bool {
@@ -88,7 +96,7 @@ pub struct Visited<'a> {
     pub record: &'a [u64],
 }
 
-/// One node's part of one committed state. No other scan starts on the node until this is dropped.
+/// One node's part of one committed state. No other scan starts on the node until this is dropped or has been ended.
 #[derive(Debug)]
 pub struct Scan {
     /// The state.
@@ -310,5 +318,17 @@ mod tests {
         (0..100).for_each(|id| overwrite(&scan.regions[0], Some(&scan.handover), id, 6, 0));
         assert!(scan.handover.pile().words.len() <= 1000);
         assert!(scan.step(|_| {}).unwrap_err().contains("faster"));
+    }
+
+    #[test]
+    fn a_scan_that_has_been_ended_keeps_no_old_versions_while_it_waits_for_its_disk() {
+        for changes in [10, 100] {
+            let scan = scan(1000);
+            (0..changes).for_each(|id| overwrite(&scan.regions[0], Some(&scan.handover), id, 6, 0));
+            if !scan.handover.has_ended() {
+                scan.handover.end("its state has been discarded");
+            }
+            assert_eq!(scan.handover.pile().words.capacity(), 0);
+        }
     }
 }
