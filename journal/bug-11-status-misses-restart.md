@@ -12,3 +12,6 @@ The command prints the survey of the map that it has found to serve, and otherwi
 **Test.** `crates/cli/tests/failover/rolling.rs`, which also restarts every node twice under load, two at a time.
 
 **Cost.** The shards of a member that is only paused now count as short while it is silent. A cluster that does not serve has its status printed after the 10 s of waiting, and not before. A report has a new field, so the protocol has a new version.
+
+**That fix caused another bug**, which the reproduction of bug 18 met. A member that trailed behind a slow link never answered within the 300 ms that it is given, so its shards were shown as short for good.
+It now has as long as an active member if it is responding to the sequencer. The test is `status_waits_for_a_member_that_trails_but_still_responds`.

@@ -5,6 +5,7 @@ use farline::rpc::{self, Rpc};
 use farline::{Client, Error, Options, Result};
 use farline_protocol::map::{COPIES, Cause, Map, Member};
 use farline_protocol::model::ids::{MemberIndex, ShardId};
+use farline_protocol::timing::SILENCE_LIMIT;
 use farline_protocol::wire::message::{ClientMetadata, Report, Request, Response};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
@@ -101,13 +102,30 @@ impl Survey {
     fn ask(&mut self, client: &mut Client, mut nodes: Vec<SocketAddr>) {
         nodes.retain(|address| !self.reports.contains_key(address));
         self.ask_within(client, TRAILING_WAIT, nodes.clone());
-        // Only their answers tell who trails.
-        let map = self.description.as_ref().filter(|_| self.is_confirmed).map(|description| &description.map);
-        nodes.retain(|&address| {
-            matches!(self.reports[&address], Err(Error::TimedOut(_) | Error::Unknown { .. }))
-                && map.is_none_or(|map| jobs::is_active(map, address))
+        nodes.retain(|address| {
+            matches!(self.reports[address], Err(Error::TimedOut(_) | Error::Unknown { .. }))
         });
+        // Only their answers tell who trails.
+        if let Some(ClientMetadata { map, .. }) = self.description.as_ref().filter(|_| self.is_confirmed) {
+            nodes.retain(|&address| {
+                jobs::is_active(map, address) || self.responds_to_sequencer(client, map, address)
+            });
+        }
         self.ask_within(client, ACTIVE_WAIT, nodes);
+    }
+
+    /// Whether a member that has let the first wait pass is only far away. What a silent one owes has grown meanwhile.
+    fn responds_to_sequencer(&self, client: &mut Client, map: &Map, member: SocketAddr) -> bool {
+        let owed_seconds = |response: &Result<Response>| {
+            let Ok(Response::Reported(report)) = response else { return None };
+            Some(report.activity.observations.iter().find(|it| it.address == member)?.response_seconds)
+        };
+        let sequencer = map.members[map.sequencer().index()].address;
+        let before = self.reports.get(&sequencer).and_then(owed_seconds);
+        before.filter(|&before| before < SILENCE_LIMIT.as_secs_f64()).is_some_and(|before| {
+            let again = client.ask_each_within(TRAILING_WAIT, [(sequencer, Request::Report)]);
+            owed_seconds(&again[0]).is_some_and(|now| now < before + TRAILING_WAIT.as_secs_f64() / 2.0)
+        })
     }
 
     fn ask_within(&mut self, client: &mut Client, wait: Duration, nodes: Vec<SocketAddr>) {

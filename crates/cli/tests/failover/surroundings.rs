@@ -208,3 +208,20 @@ fn a_restarted_node_is_let_in_while_two_crowded_cores_are_under_full_load() {
     wait_until_whole(cluster.name(), 5);
     assert_replicas_agree(&mut connect(&cluster));
 }
+
+#[test]
+fn status_waits_for_a_member_that_trails_but_still_responds() {
+    let _turn = crate::rig::share_processors();
+    let (mut cluster, throttle) =
+        (LocalCluster::without_nodes(Path::new(FARLINE), Plan::default()).unwrap(), Throttle::default());
+    let late = cluster.add_node_at(throttle.site()).unwrap();
+    (1..Plan::default().nodes).for_each(|_| _ = cluster.add_node().unwrap());
+    cluster.wait_until_serving().unwrap();
+    throttle.set_delay_ms(160);
+    wait_until_trails(cluster.name(), late);
+    // Each command has to open a link, which takes several round trips.
+    wait_until("it counts as a copy", || {
+        let status = farline_admin::status(cluster.name(), Default::default()).unwrap();
+        status.nodes.iter().all(|node| node.answering) && status.short_shards == 0
+    });
+}
