@@ -34,7 +34,7 @@ It now updates only some, and requires that exactly the others of the uncopied o
 - The names were at first in the map, which etcd limits. They had 640 KiB there, and beyond that acknowledged updates were given up: 1.7 million records of 5 million need 830 KiB.
   They are now in the metadata, and a story of that size, run by hand, kept them all. The coordinator tells every node of them before it records the map. Each description carries them, and they take from the room for evicted writers' outcomes.
   The tests are the last three stories in `whole_records.rs`. The protocol's version rose again.
-- A stand-in with nothing of its shard backed all of it with memory, though it may have been chosen without having room. It no longer does. The test is in `no_room.rs`.
+- A stand-in with nothing of its shard backed all of it with memory, though it may have been chosen without having room. It no longer does. The test is in `tight_memory.rs`.
 - The simulator's audit of losses was wrong in one case, as the seeds 5,000,772,064 and 5,000,772,438 showed. A member that trailed had replayed an update, so the spare had let its image go. That member and both serving replicas then crashed
   within half a second. Those are three crashes among the three machines that had the update, as after any move of a replica, but the audit counted only holders. It now also counts a complete follower whose table had that very update.
 

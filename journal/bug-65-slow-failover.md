@@ -12,7 +12,7 @@ Pins and checkpoints wait likewise for a batch of the combiner that is overdue.
 
 The moment is by the sequencer's clock. A client asks by RPC what that shows, once in an epoch, and errs on the side of waiting by the time that this took. The two clocks must run at the same rate, to a part in a thousand.
 
-**Tests.** `protocol/tests/stories/cluster/late_updates.rs`, and in the simulator `a_slow_failover_lets_no_update_appear_late`, whose script breaks the promise without R13.
+**Tests.** `protocol/tests/stories/cluster/unseen_updates.rs`, and in the simulator `a_slow_failover_lets_no_update_appear_late`, whose script breaks the promise without R13.
 The simulator, chaos and the witness all allowed 5 s or more during other faults. They now hold the 2 s from the writer's stop, whatever else is wrong.
 
 **One of the review's reproductions measures something else.** `writer_that_dies_with_a_machine_is_settled_in_time` says that it times how long reads find the old value, but takes the end of the first read that finds the new one.

@@ -17,7 +17,7 @@ In a cluster with no room to spare, one crash was enough. The review of 25be620 
 - Updates need only three holders. Since [bug 17](bug-17-whole-records-on-spares.md) a spare has each changed record whole, so they are on three machines. They wait only when a log is full, which is what is left of [bug 69](bug-69-log-fills-in-rebuild.md).
   A restore still waits for room, since it would drop the old tables and then fill a spare's log.
 
-**Tests.** `crates/protocol/tests/placement/tight.rs`, and the stories in `crates/protocol/tests/stories/cluster/no_room.rs`.
+**Tests.** `crates/protocol/tests/placement/tight.rs`, and the stories in `crates/protocol/tests/stories/cluster/tight_memory.rs`.
 
 Two tests asserted the bug, by requiring that updates wait when memory is short. `two_machines_or_too_little_memory_take_no_updates` and
 `when_memory_is_short_of_three_copies_dropping_a_table_lets_updates_go_on` now have other names, and require that updates go on while the shards stay short. They check all else that they did.

@@ -34,4 +34,4 @@ A cut never shares a message with the metadata, which has a bound of its own.
 
 ## Tests and cost
 
-The two stories of `crates/protocol/tests/stories/cluster/frames.rs` failed before. The protocol's version has gone up. A follower keeps a long chunk in memory until all of it has come, which the log's budget does not count.
+The two stories of `crates/protocol/tests/stories/cluster/within_a_frame.rs` failed before. The protocol's version has gone up. A follower keeps a long chunk in memory until all of it has come, which the log's budget does not count.
