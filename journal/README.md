@@ -105,10 +105,11 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [Bug 43: an update of the documented size never committed](bug-43-large-update.md)
 - [Bug 44: a copy that could not go on was never given to another member](bug-44-stuck-copy.md)
 - [Bug 45: one valid update kept the cluster failing over](bug-45-one-update-holds-the-sequencer.md)
+- [Bug 46 again: a second try never served if every founder had enrolled in the first](bug-46-second-try-after-all-enrolled.md)
 - [Bug 46: a second try at the first start never served](bug-46-stale-founders.md)
 - [Bug 47: a disk that stopped answering hung the checkpoint](bug-47-hung-disk.md)
 - [Bug 48: idle clients used up the nodes' descriptors, and then there was no failover](bug-48-descriptors.md)
-- [Bug 49: when a map of two machines loses both, the members that trail serve nothing](bug-49-map-of-two.md)
+- [Bug 49: when a map of two machines lost both, the members that trail served nothing](bug-49-map-of-two.md)
 - [Bug 50: one flipped bit on the way to etcd kept all new clients out](bug-50-etcd-bit.md)
 - [Bug 51: a node that could not start a thread during a restore panicked](bug-51-restore-short-of-threads.md)
 - [Bug 52: Louvain ignored signals for minutes when the cluster took no updates](bug-52-louvain-deaf-to-signals.md)
@@ -124,13 +125,19 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [Bug 62: a dead writer's update committed seconds after its death](bug-62-old-heartbeats.md)
 - [Bug 63: short pauses were not added up](bug-63-short-pauses.md)
 - [Bug 64: a pause in a transaction's closure was not counted](bug-64-pause-in-a-closure.md)
+- [Bug 65: during a slow failover, readers saw the old value for over 2 s, and then a dead writer's update](bug-65-slow-failover.md)
 - [Bug 66: a thread that held the GIL made other threads' updates end as `Paused`](bug-66-python-gil-pauses-others.md)
 - [Bug 67: everything waits while a member replays its backlog](bug-67-long-replay.md)
 - [Bug 68: with the documented memory, two crashes stopped updates for good](bug-68-no-room.md)
-- [Bug 69, still open: after one crash, a full log makes updates wait for over 5 s](bug-69-log-fills-in-rebuild.md)
-- [Bug 71: a worker waits for as long as a link is down](bug-71-worker-waits-for-a-link.md)
+- [Bug 69: after one crash, a full log made updates wait for over 5 s](bug-69-log-fills-in-rebuild.md)
+- [Bug 70: overload stretched a failover, and long waits went on after it had ended](bug-70-overload-feeds-on-itself.md)
+- [Bug 71: a worker waited for as long as a link was down](bug-71-worker-waits-for-a-link.md)
 - [Bug 72: one slow or half cut-off client had healthy members set aside](bug-72-slow-client-is-believed.md)
+- [Bug 73: the example's etcd did not outlive two machines](bug-73-etcd-of-three.md)
+- [Bug 74: three nodes of five that barely run were kept, and blocked everything](bug-74-three-barely-run.md)
+- [Bug 75: overload alone had a healthy member replaced](bug-75-overload-replaces-a-member.md)
 - [Bug 76: tests that failed now and then](bug-76-tests-that-fail-by-chance.md)
+- [Bug 77: fault tests that had become less strict](bug-77-tests-that-lost-strictness.md)
 - [Bug 78: other clients' long reads used up a pinned snapshot](bug-78-long-reads-use-up-a-snapshot.md)
 - [Bug 79: a pinned read failed because another read shared its round](bug-79-pinned-read-and-its-neighbour.md)
 - [Bug 80: no checkpoint could be taken after etcd had lost its data](bug-80-no-checkpoint-without-etcd.md)
@@ -143,6 +150,12 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [Bug 87: a `LocalCluster` outlived its owner if that had forked workers](bug-87-local-cluster-outlives-owner.md)
 - [Bug 88: statements in the documents that were false](bug-88-false-statements.md)
 - [Bug 89, still open: the client's own work on a very large read counts as a pause](bug-89-large-read-counts-as-a-pause.md)
+- [Bug 90, still open: with most machines far away, updates wait for over 5 s](bug-90-slow-members-beside-spares.md)
+- [A disk that hung could cost a node 96 MiB for each checkpoint](bug-old-versions-on-a-hung-disk.md)
+- [A forced restore gave the survivors up for files on a node that was about to end](bug-restore-from-a-draining-node.md)
+- [A restore that had changed nothing ended with exit status 4](bug-restore-that-waits-for-room.md)
+- [A cluster with one smaller node could not restore its own checkpoint](bug-restore-with-a-smaller-node.md)
+- [`up` refused the folders that `down` had left](bug-up-after-files-in-two-places.md)
 
 **Found while those were being fixed**
 
@@ -161,7 +174,9 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [Python crashed when two greenlets switched inside their transactions' closures](bug-new-greenlets-in-transactions.md)
 - [A terminal that closed ended all the nodes that were started from it](bug-new-hangup-ends-all-nodes.md)
 - [`farline load` went on after a long pause, if that fell while it read its file](bug-new-load-command-outlasts-a-pause.md)
+- [One record's log entry, or one cut, could outgrow a frame](bug-new-log-entry-outgrows-a-frame.md)
 - [Moving a local cluster's directory ended all its nodes](bug-new-moved-directory.md)
+- [Beside a node in a crash loop, a spare that could not reach its sources held up every update](bug-new-new-maps-hide-a-broken-link.md)
 - [Two overlapping checkpoints left a marked one that lacked shards](bug-new-overlap-guts-a-checkpoint.md)
 - [`export` wrote an invalid Parquet file for a field of over 64 bytes](bug-new-parquet-statistics.md)
 - [A checkpoint ended every node if the path of its data directory was not UTF-8](bug-new-path-that-is-no-text.md)
