@@ -42,6 +42,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [review-fixes.md](review-fixes.md): ten bugs that an outside review found, their tests, and what the fixes cost.
 - [chaos.md](chaos.md): faults on real processes, and the bugs that they found.
 - [restructuring.md](restructuring.md): new crates and the field's words, what the renaming broke, and how we know that behaviour stayed.
+- [cost-of-the-fixes.md](cost-of-the-fixes.md): what the fixes of all the bugs below cost together.
 - [checkers.md](checkers.md): three checkers in place of four, and where each scene of the fourth went.
 
 **Using it**

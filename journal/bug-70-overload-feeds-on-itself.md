@@ -17,7 +17,7 @@ Found by the review of 25be620. **It is much rarer now, and still open.**
 | On real processes the failover took 0.4 s, but each cut took about 0.5 s, and a commit needs several. | Long cuts shrink every writer's share (`node/sequencer/room.rs`). |
 
 **Tests.** The stories in `cluster/under_overload.rs`, and `shares_shrink_while_cuts_are_long_but_only_so_far`. The simulator's `overload_breaks_no_promise_and_service_returns_after_it` is no longer ignored,
-and takes the place of `overload_costs_only_time`, which ran the same 160 seeds and threw the stalls away. It does not draw its 80 new seeds, since it would then fail now and then.
+and takes the place of `overload_costs_only_time`, which ran the same 160 seeds and threw the stalls away. Its 80 new seeds would fail now and then, so they run among the tests that are expected to.
 
 **Measured.** Of the first 800 seeds, 10 failed and 21 had a wait of over 4 s. Now 1 fails, and no other has such a wait. Of 800 that were not used in this work, none fails, and the longest wait is 4.0 s. Of 300 more, run after other fixes had been merged, 6,000,020,179 fails. It has not been traced.
 On real processes and three cores, the audit's `overload-ends` held, and `overload-kill-two` had a longest wait of 5.01 s before shares could shrink, and of 4.41 s after. That is one run each, so there is little to spare.

@@ -242,7 +242,8 @@ fn crashes_beyond_two_cost_no_update_that_one_of_its_holders_has_outlived() {
     require_all_happened(&summary, ["end: records were lost", "end: records were rescued from a spare"]);
 }
 
-/// About one seed in a thousand still waits for over 5 s, which is a known bug. So none is drawn anew here.
+/// About one seed in a thousand still waits for over 5 s, which is a known bug. So this test's 80 new seeds are drawn
+/// in `checks/known`.
 #[test]
 fn overload_breaks_no_promise_and_service_returns_after_it() {
     let summary = require_all_pass(OVERLOADED_SEEDS.take(160));
