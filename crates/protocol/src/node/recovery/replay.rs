@@ -93,6 +93,8 @@ impl Replayer {
                         if !piece.images.is_empty() && cursor.next_image.is_some() {
                             take_images(shared, &applier.tables, shard, std::mem::take(&mut piece.images));
                             follower.search.on_images(member, end.next_image);
+                            // C7: they pass over versions, even if a later map has this replica replay the edits.
+                            follower.since = CutNumber::END;
                         }
                         has_more |= !is_all && (end != cursor || follower.search.source.is_none());
                         fetched.push((shard, follower.take(shared.now, member, piece)));
