@@ -24,6 +24,9 @@ Its outlook now requires service after such crashes in every run. `model/trailin
 
 Two older tests said that no map may follow, and now say that none may make cuts: one in `stories/cluster/trailing.rs`, and the salvage after a map of two in `cli/tests/failover/survivors.rs`.
 
+**A tester broke the first fix twice.** A member that was cut off won a takeover while etcd stood still for 1 s, and then objected for ever to the two well machines, which served no read. And the last two of five kept
+overtaking three that were slow to take over. A proposal now says how many machines it has, and nobody objects to a larger side. The tests are the last two stories of `takeovers.rs`.
+
 **Cost.**
 
 - Where five machines or more are down to two, every read waits for the sequencer and for etcd, and up to 25 ms more behind another read of its client. Without etcd there is then no read and no checkpoint.

@@ -61,6 +61,7 @@ const FINGERPRINTS: &[&str] = &[
     "4b15ce7e4cde2883",
     "42d9932142e003ce",
     "fc919ce6dedfa92e",
+    "fc1f8aefbce7acf7",
 ];
 
 #[test]

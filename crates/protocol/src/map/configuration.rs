@@ -93,6 +93,8 @@ pub struct Configuration {
     pub proposed: Epoch,
     /// Who proposed it.
     pub coordinator: NodeId,
+    /// How many machines would be active under it. It matters only between the two sides of a partition.
+    pub proposed_machines: usize,
     /// The last map that was opened.
     pub opened: Option<Arc<Opened>>,
     /// Whether the cluster of that map has never served. It creates no table before it has recorded otherwise, so

@@ -421,8 +421,11 @@ impl Reconfiguration {
         }
         let is_witness = map.index_of(shared.me.id).is_some_and(|me| map.witnesses().contains(&me));
         let may_be_taken_over = is_witness && !map.makes_cuts();
-        if may_be_taken_over && choice.is_ok() && self.proposal.is_none() {
-            takeover::object(shared, &view, &mut self.store);
+        if may_be_taken_over
+            && let Ok(chosen) = &choice
+            && self.proposal.is_none()
+        {
+            takeover::object(shared, &view, chosen, &mut self.store);
         }
         self.wanting_since = reason.map(|_| self.wanting_since.unwrap_or(now));
         if let (Ok(chosen), Some(reason), Some(since)) = (&choice, reason, self.wanting_since)
@@ -432,7 +435,7 @@ impl Reconfiguration {
         {
             let left_out =
                 map.active().filter(|it| !chosen[it.index()]).map(|it| map.members[it.index()].address);
-            self.propose(shared, replica, reason, left_out.collect(), Vec::new());
+            self.propose(shared, replica, reason, view.machines(chosen), left_out.collect(), Vec::new());
         }
         if is_behind || may_be_taken_over || choice.is_err() || reason.is_some() || self.proposal.is_some() {
             self.store.poll(shared, POLL_INTERVAL);
@@ -468,6 +471,7 @@ impl Reconfiguration {
         shared: &mut Shared,
         replica: &Replica,
         reason: &str,
+        proposed_machines: usize,
         set_aside: Vec<SocketAddr>,
         given_up: Vec<NodeId>,
     ) {
@@ -482,8 +486,12 @@ impl Reconfiguration {
         let epoch = self.store.known.proposed.next();
         tracing::info!(%epoch, reason, ?set_aside, "proposing an epoch");
         self.intent = Some((epoch, given_up));
-        let configuration =
-            Configuration { proposed: epoch, coordinator: shared.me.id, ..self.store.known.clone() };
+        let configuration = Configuration {
+            proposed: epoch,
+            coordinator: shared.me.id,
+            proposed_machines,
+            ..self.store.known.clone()
+        };
         self.store.swap(shared, configuration);
     }
 
@@ -552,6 +560,7 @@ impl Reconfiguration {
                 shared,
                 replica,
                 "an operator has given up the missing members",
+                0,
                 Vec::new(),
                 missing.clone(),
             );

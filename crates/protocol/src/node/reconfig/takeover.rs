@@ -50,16 +50,18 @@ impl View<'_> {
 }
 
 /// On a witness that can serve under a map with no cuts: overtakes the proposal of a member that is cut off from it.
-/// It takes the next epoch and opens nothing, so its own reads go on undisturbed.
-pub fn object(shared: &mut Shared, view: &View, store: &mut ConfigStore) {
-    let (map, Configuration { proposed, coordinator, .. }) = (view.map(), &store.known);
+/// It takes the next epoch and opens nothing, so its own reads go on undisturbed. It yields to a side with more
+/// machines than its own `chosen` ones, so that a partition ends with the larger side serving.
+pub fn object(shared: &mut Shared, view: &View, chosen: &[bool], store: &mut ConfigStore) {
+    let (map, Configuration { proposed, coordinator, proposed_machines, .. }) = (view.map(), &store.known);
     let is_cut_off = map.index_of(*coordinator).is_some_and(|member| {
         !map.witnesses().contains(&member) && view.detector.nodes[member.index()].verdict >= Verdict::Silent
     });
     let is_under_way = store.known.map().is_some_and(|it| **it == *map) && *proposed > map.epoch;
-    if is_cut_off && is_under_way && store.can_swap(shared.now) {
+    let own_machines = view.machines(chosen);
+    if is_cut_off && is_under_way && *proposed_machines <= own_machines && store.can_swap(shared.now) {
         tracing::debug!("objecting to a takeover, since this witness still serves");
-        let (proposed, coordinator) = (proposed.next(), shared.me.id);
-        store.swap(shared, Configuration { proposed, coordinator, ..store.known.clone() });
+        let (proposed, coordinator, proposed_machines) = (proposed.next(), shared.me.id, own_machines);
+        store.swap(shared, Configuration { proposed, coordinator, proposed_machines, ..store.known.clone() });
     }
 }

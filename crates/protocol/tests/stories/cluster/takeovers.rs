@@ -132,3 +132,23 @@ fn reads_that_keep_asking_a_slow_store_leave_room_for_a_change_of_map() {
     }
     assert!(rig.map().makes_cuts());
 }
+
+#[test]
+fn two_machines_take_over_again_from_one_that_has_passed_them_over() {
+    let (mut rig, table) = down_to_two(3);
+    rig.cut_off_from_store = vec![1, 2];
+    wake_apart(&mut rig);
+    rig.run_until(FAILOVER_MS, |rig| rig.is_active(3));
+    rig.cut_off_from_store.clear();
+    rig.run_until(FAILOVER_MS, |rig| rig.is_active(1) && rig.is_active(2));
+    rig.run(10_000);
+    rig.assert_reads(table, 1);
+}
+
+#[test]
+fn the_last_two_do_not_object_to_three_that_are_slow_to_take_over() {
+    let (mut rig, _) = down_to_two(5);
+    rig.host(5).lag_ms = 250;
+    wake_apart(&mut rig);
+    rig.run_until(FAILOVER_MS, |rig| rig.map().takes_updates());
+}
