@@ -174,6 +174,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [A fork in a transaction's closure let both processes go on with the call](bug-new-fork-in-a-callback.md)
 - [Python crashed when two greenlets switched inside their transactions' closures](bug-new-greenlets-in-transactions.md)
 - [A terminal that closed ended all the nodes that were started from it](bug-new-hangup-ends-all-nodes.md)
+- [A pinned snapshot was read wrongly from a member that had begun to take images](bug-new-images-under-an-old-snapshot.md)
 - [`farline load` went on after a long pause, if that fell while it read its file](bug-new-load-command-outlasts-a-pause.md)
 - [One record's log entry, or one cut, could outgrow a frame](bug-new-log-entry-outgrows-a-frame.md)
 - [Moving a local cluster's directory ended all its nodes](bug-new-moved-directory.md)

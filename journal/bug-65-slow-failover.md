@@ -29,3 +29,7 @@ With the start of the last read that found the old value instead, it passed 30 t
 
 - The sequencer, or any witness, could revoke the readers' key when a cut is overdue. But it may be their threads that stand still, while their agents serve. After a pause the agent also races the thread.
 - A reader could wait for any cut that it has not seen made within the last 0.4 s. That needs no comparing of clocks, but makes every occasional reader wait for a cut, and does not cover the combiner.
+
+**A tester found a case that is still open.** R13 counts from the ready line, and leaves out the pauses that the update had before. A writer that is stopped for 0.8 s, goes on, and dies during a slow failover has its update
+missed by reads up to 2.6 s after the first stop, and by reading up to 3 s. Counted from its death, the 2 s hold. The ready line would have to say how much pause its batches have had, which has not been tried.
+The audit's `writer-pauses-then-dies` is expected to fail. The simulator holds a short stop to the 2 s only when all else is calm, and so does not see it.

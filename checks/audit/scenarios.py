@@ -397,6 +397,22 @@ def mixed_pauses(lab):
                 sleep(0.001)
 
 
+@scenario("writer-pauses-then-dies", envelope=False, ballast=0, loaders=0, standard=False)
+def pauses_then_dies(lab):
+    """A writer is stopped for 0.8 s, goes on to its ready line, and dies, just as a member falls silent and etcd stands still."""
+    lab.signal_clients("", SIGTERM), [lab.client(host, "watch", "watch") for host in ["c0", "c1"]]
+    with lab.excused():
+        for turn in range(6):
+            host, stopped = lab.ranks()[4 - turn % 2], victims(lab, turn, ["c1"], ["each"], 4)
+            sleep(0.8)
+            for step in range(3):
+                if step == 2:
+                    lab.etcd["e"].send_signal(SIGSTOP), lab.stop(host)
+                wake_all(stopped), sleep(0.03)
+            lab.end(stopped[0]), sleep(4), lab.etcd["e"].send_signal(SIGCONT), sleep(1.5), lab.wake(host)
+            sleep(1), lab.whole(active=False)
+
+
 @scenario("writer-in-closure")
 def in_closure(lab):
     """A writer is stopped for 4 s at the end of a transaction's closure. Nothing that it read changes meanwhile."""
