@@ -37,6 +37,36 @@ A node that no outside worker can reach now stays active, and they all go round.
 **What failed.** It would be simpler if such a client never complained, and that held in all these scenarios. But the simulator has no bridges, so its script `1671376336` then waited for ever, and `3000830024`, whose links are reset
 again and again, had a wait of 5 s that has not been explained. So that was taken back. Before bridges, counting a client as apart after 2 s with no member failed `the_ends_of_a_link_that_is_down_do_not_take_turns`: a node that is cut off from a witness stays out of the map for longer than that.
 
+## A worker stayed on a bridge that had become slow
+
+A tester found this, and bridges had brought it about.
+
+**How it showed.** A worker missed one node of five and took a bridge. The bridge's link then fell to 0.7 Mbit/s, and the bridge was set aside as late. Three healthy bridges were free, but the worker stayed,
+and waited for 7.5 to 15.7 s at a time. If the bridge stuttered instead, every call took 3 s.
+
+**Cause.** A bridged link was left only when it fell quiet, or for a direct one. A slow link is never quiet, and the map's word that the bridge trails was not used.
+
+**Fix.** A link whose bridge trails sends scouts over the active members, and gives way to the first that is answered. If none is, it stays. In the tester's case the longest wait is now 1.0 s, which is the time to find the first bridge
+(six runs with the narrow link, and two with the stutter).
+
+**Test.** `a_bridge_that_trails_is_left_for_an_active_one_though_it_answers` in `bridges.rs`.
+
+**Cost.** The change of way is one more broken link, even if the bridge trails for another reason than being slow. So an RPC that is under way then, and cannot be sent again, ends as unknown.
+While only a member that trails leads to a node, each link over it sends up to four scouts a second in vain.
+
+**Limits.** A first bridge may still be one that trails, and is then left in the same manner. A bridge that is slow but stays active, for instance because it cannot be spared, is not left.
+
+**What failed.** At first the link gave way only while no RPC was unanswered, as it does for a direct one. But a client that waits keeps asking for the map, and on a slow way those RPCs overlap.
+Three runs of five still had waits of 4 to 10 s, with an answered scout standing by for over 6 s in the two that were traced. The test now leaves an RPC unanswered, and fails with that version too.
+
+## Still open: a link that loses only large packets
+
+A tester found this too. If the link between a client and one of three nodes drops only packets of over 1,000 bytes, no bridge is taken, and calls that need large packets get no answer.
+With five nodes, that member steps aside after 2.5 s. `checks/known/large-packets-lost.py` shows it.
+
+The cause has only been read from the code. A direct standby's ping is small and is answered, and `Scouts::successor` prefers the standby to a scout. So each second the link is replaced by another that stalls.
+A link on a bridge would go back for the same reason. No fix has been tried, for lack of time. Pings of standbys and scouts, and their answers, could be padded beyond one packet.
+
 ## Two leads
 
 **A client with a round trip of over 200 ms in a large cluster might never complain.** It may still not, but it no longer needs to. A scout is given 3 s for its three round trips, and the size of the cluster plays no part.

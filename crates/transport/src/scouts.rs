@@ -42,7 +42,10 @@ pub struct Scouts {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Way {
     Direct,
+    /// Over any neighbour, for a link that does not work.
     Bridged,
+    /// For a link that works, but over a neighbour that trails.
+    OverActive,
 }
 
 type Goal = (SocketAddr, Purpose, Way);
@@ -100,6 +103,14 @@ impl Scouts {
         {
             return Err(broken(address, "needs no other node as a bridge any more"));
         }
+        // A slow bridge never lets a link fall quiet. But the map knows of it, and nobody is to wait for it.
+        // This does not wait for `may_be_broken`: on a slow way, some RPC is always unanswered.
+        if link.bridge().is_some_and(|bridge| !self.is_waited_for(bridge))
+            && let Some(search) = self.want((address, purpose, Way::OverActive), looked)
+            && search.answered().is_some()
+        {
+            return Err(broken(address, "its bridge trails, while a link over an active node was answered"));
+        }
         Ok(())
     }
 
@@ -112,9 +123,13 @@ impl Scouts {
         link.into_successor().or_else(|| self.take(address, purpose))
     }
 
+    fn is_waited_for(&self, address: SocketAddr) -> bool {
+        lock(&self.neighbours).contains(&(address, true))
+    }
+
     /// Begins or keeps up a search, if it is worth one.
     fn want(&mut self, goal @ (address, _, way): Goal, now: Instant) -> Option<&mut Search> {
-        if way == Way::Bridged && !lock(&self.neighbours).contains(&(address, true)) {
+        if way != Way::Direct && !self.is_waited_for(address) {
             return None;
         }
         self.doubted.insert(address, now);
@@ -130,7 +145,7 @@ impl Scouts {
         let has_found = |way| {
             self.searches.iter().position(|it| it.goal == (address, purpose, way) && it.answered().is_some())
         };
-        let index = has_found(Way::Direct).or_else(|| has_found(Way::Bridged))?;
+        let index = [Way::Direct, Way::OverActive, Way::Bridged].into_iter().find_map(has_found)?;
         let scouts = self.searches.swap_remove(index).scouts.into_iter();
         Some(scouts.filter(|scout| scout.answered.is_some()).min_by_key(|scout| scout.answered)?.link)
     }
@@ -149,7 +164,7 @@ impl Scouts {
         self.searches.retain_mut(|search| {
             let (interval, patience) = match search.goal {
                 (.., Way::Direct) => (DIRECT_INTERVAL, DIRECT_INTERVAL),
-                (.., Way::Bridged) => (BRIDGED_INTERVAL, SILENCE_LIMIT),
+                (.., Way::Bridged | Way::OverActive) => (BRIDGED_INTERVAL, SILENCE_LIMIT),
             };
             search.scouts.retain_mut(|scout| {
                 let is_alive = scout.turn(next(), looked, &mut self.doubted);
@@ -181,10 +196,12 @@ impl Search {
         neighbours: &Neighbours,
         doubted: &HashMap<SocketAddr, Instant>,
     ) -> Option<Link> {
-        let (address, purpose, Way::Bridged) = self.goal else {
-            return Link::open(self.goal.0, secret, self.goal.1).ok();
-        };
-        let others = neighbours.iter().map(|&(other, _)| other).filter(|&other| other != address);
+        let (address, purpose, way) = self.goal;
+        if way == Way::Direct {
+            return Link::open(address, secret, purpose).ok();
+        }
+        let fit = neighbours.iter().filter(|&&(_, is_waited_for)| is_waited_for || way == Way::Bridged);
+        let others = fit.map(|&(other, _)| other).filter(|&other| other != address);
         if others.clone().all(|other| self.tried.contains(&other)) {
             self.tried = self.scouts.iter().filter_map(|scout| scout.link.bridge()).collect();
         }

@@ -21,6 +21,8 @@ struct Gate {
     is_shut: AtomicBool,
     /// Its new links are closed at once.
     refuses: AtomicBool,
+    /// How many of its links have been taken in.
+    begun: AtomicUsize,
     /// How many of its links have ended, with all that they carried served.
     ended: AtomicUsize,
     /// How many links of others have come, and how many of those have ended.
@@ -36,7 +38,7 @@ impl Gate {
         if is_cut_off && self.refuses.load(SeqCst) {
             return Ok(());
         }
-        self.others[0].fetch_add((!is_cut_off).into(), SeqCst);
+        if is_cut_off { &self.begun } else { &self.others[0] }.fetch_add(1, SeqCst);
         let far = &TcpStream::connect(agent)?;
         [near, far].iter().for_each(|socket| socket.set_nodelay(true).unwrap());
         std::thread::scope(|scope| {
@@ -87,6 +89,11 @@ impl Gated {
 
     fn shut(&self, is_shut: bool) {
         self.gate.is_shut.store(is_shut, SeqCst);
+    }
+
+    fn links_of_the_cut_off_machine(&self) -> usize {
+        let ended = self.gate.ended.load(SeqCst);
+        self.gate.begun.load(SeqCst) - ended
     }
 
     fn bridged_links(&self) -> usize {
@@ -192,6 +199,29 @@ fn a_flush_over_a_bridge_vouches_for_no_write_that_the_old_link_has_lost() {
     client.post(2).flush(REGION);
     assert!(client.collect(2).iter().all(|(_, outcome)| outcome.is_err()));
     eventually("it is served", || client.flush().inspect(|words| assert_eq!(words, &[1])).is_ok());
+}
+
+#[test]
+fn a_bridge_that_trails_is_left_for_an_active_one_though_it_answers() {
+    let nodes = [(); 3].map(|()| Gated::start(&secret()));
+    let mut client = client(&secret(), &nodes);
+    [0, 2].iter().for_each(|&index| nodes[index].shut(true));
+    write_in_the_end(&mut client, 1);
+
+    // It serves for as long as there is no other.
+    client.endpoint.set_neighbours(nodes.iter().map(|node| node.address).zip([true, false, true]).collect());
+    write_in_the_end(&mut client, 2);
+
+    // Nobody answers this, which must not keep the link where it is.
+    client.rpc(1, &[0]);
+    nodes[2].shut(false);
+    eventually("it is served without the bridge that trails", || {
+        client.post(2).flush(REGION);
+        client.poll_until("the flush ends", |client| client.responses.iter().any(|(tag, _)| tag.0 == 2));
+        let is_served = client.responses.drain(..).all(|(_, outcome)| outcome.is_ok());
+        is_served && nodes[1].links_of_the_cut_off_machine() == 0
+    });
+    assert_eq!(nodes[0].node.region.load(0), 2);
 }
 
 #[test]
