@@ -185,6 +185,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [`load_scattered` could keep the earlier of two records with one id](bug-new-repeated-id-in-a-load.md)
 - [Restore looked only at the disks of the first nodes to enrol](bug-new-restore-sees-only-founders.md)
 - [A salvage from a node that trails let the next checkpoint replace the only good one](bug-new-salvage-forgets-tables.md)
+- [A cluster that was salvaged before it had served could later clear its own map](bug-new-salvaged-cluster-seems-unused.md)
 - [A worker on the shared route waited for ever when a link between two members was down](bug-new-shared-route-waits-for-ever.md)
 - [An export with a slow sink failed as too old, though its snapshot was alive](bug-new-slow-sink-fails-an-export.md)
 - [A `farline up` that was overtaken removed the next cluster at its path](bug-new-stale-up-removes-new-cluster.md)

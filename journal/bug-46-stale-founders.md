@@ -15,3 +15,6 @@ so that this stays true, and clears the map. The nodes that are running then enr
 
 **A second bug, which the test found by failing once.** If the same node was the sequencer of the first map and of the second, a client that was connecting kept asking it, and was told of another cluster.
 Nothing made it ask for the map, so it never went back to the store. Such an answer now does. The story is `a_client_whose_sequencer_answers_for_another_cluster_asks_where_the_nodes_are`.
+
+**A tester found another hang.** After one founder had cleared the first map, the witnesses saw nothing wrong if it answered their probes, and so never read the store. They now do while any member says that it has no map.
+The story is `the_witnesses_learn_that_another_founder_has_cleared_their_map`.

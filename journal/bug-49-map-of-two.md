@@ -35,3 +35,6 @@ overtaking three that were slow to take over. A proposal now says how many machi
 - The map has two more fields, so the protocol has a new version.
 
 **What was not taken.** Either half alone is simpler. But the first alone takes reads from a cluster of three that has lost one machine and etcd, and the second alone leaves three well machines with no updates.
+
+After a takeover in a small cluster, a restore also has to wait until the old witnesses are known to have stopped. Its error now says so, where it advised adding a node.
+A tester compared the changed tests. They are as strict, except that the witness's run of the last two no longer checks that it met its case, nor restarts a small cluster. That has yet to be put back.

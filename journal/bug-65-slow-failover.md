@@ -33,3 +33,6 @@ With the start of the last read that found the old value instead, it passed 30 t
 **A tester found a case that is still open.** R13 counts from the ready line, and leaves out the pauses that the update had before. A writer that is stopped for 0.8 s, goes on, and dies during a slow failover has its update
 missed by reads up to 2.6 s after the first stop, and by reading up to 3 s. Counted from its death, the 2 s hold. The ready line would have to say how much pause its batches have had, which has not been tried.
 The audit's `writer-pauses-then-dies` is expected to fail. The simulator holds a short stop to the 2 s only when all else is calm, and so does not see it.
+
+**The fix caused a hang, which a tester and seed 32,000,591 found.** In a cluster of three whose sequencer could call nobody, the open cut held every read up for good. No member steps aside below three machines, which used to keep the reads.
+A sequencer that reaches no other member now does, and the two others serve reads. The story is `reads_go_on_in_a_cluster_of_three_whose_sequencer_cannot_call_anybody`.

@@ -113,6 +113,13 @@ pub fn await_newcomers(client: &mut Client, is_new: bool) -> Result<Vec<SocketAd
 pub fn await_replicas(client: &mut Client) -> Result<()> {
     let started = Instant::now();
     while !client.description().map.has_placed_every_replica() {
+        if started.elapsed() > client.timeout() && !client.description().map.unsealed.is_empty() {
+            return Err(Error::Failed(
+                "nodes that were passed over may still serve reads, so nothing was restored; \
+                 start them again, or use `farline salvage --confirm-ended`"
+                    .into(),
+            ));
+        }
         if started.elapsed() > client.timeout() {
             return Err(Error::Failed(
                 "some shards have no third machine with room for them, so nothing was restored; \

@@ -204,3 +204,32 @@ fn two_replicas_on_one_machine_are_one_copy() {
     assert!(map.shard_ids().any(|shard| map.complete_replicas(shard).count() == COPIES));
     assert_eq!(map.short_shards(), map.shards.len());
 }
+
+/// Every swap would be refused, for ever, if the value outgrew what etcd takes.
+#[test]
+fn a_map_fits_in_etcd() {
+    // Enough for the last cuts of four epochs with 2,047 writers.
+    const ENDINGS_BYTES: usize = 96 << 10;
+    for (nodes, lost) in [(64, 3), (64, 60), (256, 64), (1024, 3)] {
+        let describe = |number| Member {
+            id: NodeId(u64::MAX - number),
+            machine: format!("machine-{number:04}.rack-00.cluster.example.org"),
+            ..member(number, number)
+        };
+        let mut map = Map { began: CutNumber(1 << 36), ..first((0..nodes).map(describe)) };
+        for placement in &mut map.shards {
+            placement.since.fill(map.began);
+            // A stand-in.
+            if placement.holders.iter().all(|holder| holder.index() < lost) {
+                placement.holders[0] = MemberIndex(lost as u16);
+            }
+        }
+        let mut roll = roll(&map);
+        roll.iter_mut().take(lost).for_each(|(_, cause)| *cause = Some(Cause::Lost));
+        for _ in 0..2 {
+            map = follow(&map, roll.clone(), |_, _| false).expect("every shard has a replica left");
+        }
+        let bytes = serde_json::to_vec(&map).expect("it is plain data").len();
+        assert!(bytes + ENDINGS_BYTES < 1536 << 10, "{lost} of {nodes}: {bytes}");
+    }
+}

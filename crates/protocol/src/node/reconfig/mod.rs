@@ -410,6 +410,9 @@ impl Reconfiguration {
         let (map, choice) = (view.map(), view.choose());
         let has_newer_map = |status: &Status| status.map.is_some_and(|(_, epoch)| epoch > map.epoch);
         let is_behind = detector.nodes.iter().flat_map(|observed| &observed.status).any(has_newer_map);
+        // A member that has no map may have found the store cleared.
+        let may_be_cleared =
+            detector.nodes[..map.members.len()].iter().flat_map(|it| &it.status).any(|it| it.map.is_none());
         let tables_have_changed = replica.metadata().is_some_and(|it| it.table_changes != self.table_changes);
         let shard_bytes = replica.metadata().map_or(u64::MAX, |it| it.shard_bytes());
         let reason =
@@ -437,7 +440,13 @@ impl Reconfiguration {
                 map.active().filter(|it| !chosen[it.index()]).map(|it| map.members[it.index()].address);
             self.propose(shared, replica, reason, view.machines(chosen), left_out.collect(), Vec::new());
         }
-        if is_behind || may_be_taken_over || choice.is_err() || reason.is_some() || self.proposal.is_some() {
+        if is_behind
+            || may_be_cleared
+            || may_be_taken_over
+            || choice.is_err()
+            || reason.is_some()
+            || self.proposal.is_some()
+        {
             self.store.poll(shared, POLL_INTERVAL);
         }
     }
@@ -516,7 +525,12 @@ impl Reconfiguration {
             }
             // The swap succeeds only if no other proposal has been made since.
             Stage::Drawn(opened) if self.store.can_swap(shared.now) => {
-                self.store.swap(shared, Configuration { opened: Some(opened), ..self.store.known.clone() });
+                // A salvage may make up a table, and a sequencer takes any table for proof that this has been recorded.
+                let is_unused = self.store.known.is_unused && !proposal.is_salvage();
+                self.store.swap(
+                    shared,
+                    Configuration { opened: Some(opened), is_unused, ..self.store.known.clone() },
+                );
             }
             Stage::Drawn(_) => {}
         }

@@ -164,11 +164,14 @@ impl<'a> View<'a> {
         // Until every prompt member has reported under this map, it is not known whose log is still needed.
         let is_unsure =
             (0..chosen.len()).any(|node| fitness[node] == Fitness::Wanted && self.statuses[node].is_none());
-        // Slowness alone never takes the cluster below three machines.
+        // Slowness alone never takes the cluster below three machines. A sequencer that reaches nobody does, since no cut
+        // closes in any case, and its open one holds the reads up (R13).
         let machines = self.machines(&chosen).min(COPIES);
+        let machines_without =
+            |node| machines.min(COPIES - usize::from(self.is_sequencer_that_reaches_nobody(node)));
         let leave_out = |chosen: &mut [bool], node: usize| {
             chosen[node] = false;
-            chosen[node] = self.machines(chosen) < machines
+            chosen[node] = self.machines(chosen) < machines_without(node)
                 || (self.is_active(node) && (is_unsure || self.are_too_many_late(chosen, &fitness)))
                 || !self.will_do(chosen);
             !chosen[node]
@@ -192,6 +195,14 @@ impl<'a> View<'a> {
             }
         }
         Ok(chosen)
+    }
+
+    fn is_sequencer_that_reaches_nobody(&self, node: usize) -> bool {
+        let (map, sequencer) = (self.map(), self.map().sequencer());
+        let is_missed = |other| self.detector.broken_links.iter().any(|link| *link == (sequencer, other));
+        node == sequencer.index()
+            && map.makes_cuts()
+            && map.active().all(|it| it == sequencer || is_missed(it))
     }
 
     /// The members that `node` says it cannot reach, if they are all on one machine.

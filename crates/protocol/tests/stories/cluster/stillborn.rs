@@ -64,3 +64,40 @@ fn a_cluster_serves_only_once_the_store_says_so_and_then_never_begins_again() {
     rig.run(2 * FAILOVER_MS);
     assert_eq!(rig.map().cluster, first);
 }
+
+#[test]
+fn a_cluster_that_is_salvaged_before_it_has_served_is_in_use_from_then_on() {
+    let mut rig = founded_behind_a_firewall();
+    let first = rig.witnesses();
+    let trailing = Vec::from_iter((1..=5).filter(|node| !first.contains(node)));
+    // Its sequencer never gets to say that it is in use.
+    rig.cut_off_from_store = vec![first[0]];
+    trailing.iter().for_each(|&node| rig.freeze(node));
+    rig.release();
+    rig.run_until(FAILOVER_MS, |rig| trailing.iter().all(|&node| !rig.is_active(node)));
+    rig.cut_off_from_store = first.clone();
+    rig.run(500);
+    assert!(rig.configuration.is_unused);
+    first.iter().for_each(|&node| rig.freeze(node));
+    trailing.iter().for_each(|&node| rig.thaw(node));
+    rig.run(FAILOVER_MS);
+    rig.give_up_the_missing(trailing[0]);
+    rig.run_until(FAILOVER_MS, |rig| rig.is_active(trailing[0]));
+    rig.start(6);
+    rig.run_until(FAILOVER_MS, |rig| !rig.configuration.is_unused);
+}
+
+#[test]
+fn the_witnesses_learn_that_another_founder_has_cleared_their_map() {
+    let mut rig = Rig::new(5);
+    rig.run(1000);
+    // Only node 5 has cause to read the store, since nobody probes it for a while.
+    rig.configuration.opened = None;
+    rig.cut_off_from_store = vec![1, 2, 3, 4];
+    rig.hold(|message| message.from == 5 || message.to == 5);
+    rig.run_until(FAILOVER_MS, |rig| !rig.configuration.founders.is_empty());
+    rig.release();
+    rig.run(1000);
+    rig.cut_off_from_store.clear();
+    rig.run_until(2 * FAILOVER_MS, |rig| rig.configuration.map().is_some());
+}

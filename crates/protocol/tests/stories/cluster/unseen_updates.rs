@@ -83,3 +83,17 @@ fn reads_go_on_while_a_cut_with_no_update_is_held_up() {
         rig.assert_reads(table, 1);
     }
 }
+
+#[test]
+fn reads_go_on_in_a_cluster_of_three_whose_sequencer_cannot_call_anybody() {
+    let mut rig = Rig::new(3);
+    let table = rig.create(4);
+    rig.add(table);
+    rig.cut_off_from_store = vec![1];
+    rig.hold(|message| message.from == 1 && message.request().is_some());
+    rig.begin_adding(table, 0..4);
+    rig.run_until(FAILOVER_MS, |rig| rig.witnesses()[0] != 1);
+    let maps = rig.maps.len();
+    rig.run(20_000);
+    assert!(rig.witnesses()[0] != 1 && rig.maps.len() <= maps + 2);
+}
