@@ -152,6 +152,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [Bug 88: statements in the documents that were false](bug-88-false-statements.md)
 - [Bug 89, still open: the client's own work on a very large read counts as a pause](bug-89-large-read-counts-as-a-pause.md)
 - [Bug 90, still open: with most machines far away, updates wait for over 5 s](bug-90-slow-members-beside-spares.md)
+- [Bug 91, still open: a worker waits for 1 s for a paused node that has been set aside](bug-91-paused-relay-is-left-late.md)
 - [A disk that hung could cost a node 96 MiB for each checkpoint](bug-old-versions-on-a-hung-disk.md)
 - [A forced restore gave the survivors up for files on a node that was about to end](bug-restore-from-a-draining-node.md)
 - [A restore that had changed nothing ended with exit status 4](bug-restore-that-waits-for-room.md)

@@ -25,4 +25,7 @@ None of these stricter forms has failed in the suite. Two do fail on seeds that 
 - The former story had the last *member* propose. Only the witnesses watch now, while any of them is alive, so its successor has the last witness do so.
 - The tests that try again when a member has stepped aside still cannot see a map that changes too often. The test of two crowded cores does see that.
 
+**A tester checked these.** The simulator counted the engine's own long sleeps towards `Paused`, and no longer does. The witness's sum now takes in gaps of over 20 ms, where it took those of over 200 ms.
+That is looser, and follows from [the client's new rule](bug-63-short-pauses.md), which counts those of over 30 ms.
+
 **Cost.** None to the system.

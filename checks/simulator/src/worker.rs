@@ -77,6 +77,8 @@ pub struct Worker {
     absences: Absences,
     /// When it last went on after a pause.
     woke: Time,
+    /// Whether the engine has asked for no turn for longer than a client with work may. That is no absence.
+    has_chosen_to_sleep: bool,
 }
 
 impl Worker {
@@ -106,6 +108,7 @@ impl Worker {
             last_turn: stage.now,
             absences: Absences::default(),
             woke: Time::ZERO,
+            has_chosen_to_sleep: false,
         }
     }
 
@@ -132,9 +135,11 @@ impl Worker {
         maps: &[(Time, Arc<Map>)],
     ) -> Result<(), Violation> {
         let last_turn = std::mem::replace(&mut self.last_turn, stage.now);
-        self.absences.note(last_turn..stage.now);
         if stage[self.id].woke > last_turn {
             self.woke = stage.now;
+        }
+        if self.woke == stage.now || !self.has_chosen_to_sleep {
+            self.absences.note(last_turn..stage.now);
         }
         while let Some(input) = stage[self.id].inputs.pop_front() {
             match input {
@@ -162,6 +167,7 @@ impl Worker {
             self.finish(stage, workload, history, done)?;
             wake = Time::ZERO;
         }
+        self.has_chosen_to_sleep = wake > stage.clock(self.id) + millis(30);
         let trickle = self.next_trickle.filter(|_| is_connected).map(|moment| moment - stage[self.id].born);
         stage.set_alarm(self.id, wake.min(trickle.unwrap_or(Time::MAX)));
         Ok(())

@@ -199,7 +199,7 @@ impl<'a> View<'a> {
 
     fn is_sequencer_that_reaches_nobody(&self, node: usize) -> bool {
         let (map, sequencer) = (self.map(), self.map().sequencer());
-        let is_missed = |other| self.detector.broken_links.iter().any(|link| *link == (sequencer, other));
+        let is_missed = |other| self.detector.broken_links.contains(&(sequencer, other));
         node == sequencer.index()
             && map.makes_cuts()
             && map.active().all(|it| it == sequencer || is_missed(it))
