@@ -8,12 +8,14 @@ The review of 25be620 found it.
 **Fix.** A second key holds the value's CRC-32, and both are written and read back in one transaction (`crates/config/src/etcd.rs`). If they disagree, the writer
 writes them again, up to four times. A reader that finds them disagreeing takes the store for one that cannot be reached, so a client goes to the nodes that it remembers.
 
-One case is left, and takes two faults within milliseconds: if the write is damaged and its writer then dies or loses etcd, the value stays unreadable. The cluster then serves
-as when etcd's data is lost.
+That left one case: if the write was damaged and its writer then died, the value stayed unreadable. So a third key now holds a stripe of parity, with which any reader
+mends damage to one place in the value (`crates/config/src/parity.rs`). It has its own copy of the checksum, so damage to the second key is outlived too. Damage in two
+places far apart is still only detected, and then needs its author to live for one more request.
 
-**Tests.** The two tests `a_value_that_is_damaged_on_its_way_...` in `crates/config/tests/store.rs`.
+While fixing that I found a sibling. A flipped bit in the revision that a swap expects could make it the present one, so that a stale map replaced a newer one. The
+revision is now sent and compared twice.
 
-**Cost.** The response to a swap now carries the value. The checksum has a key of its own so that the value stays plain JSON, in which any build can find the versions.
+**Tests.** In `crates/config/tests/store.rs`: `a_value_with_a_flipped_bit_is_read_though_its_author_never_writes_again`, `a_flipped_bit_does_not_let_a_stale_swap_through`, and the two
+tests `a_value_that_is_damaged_on_its_way_...`. Those two now flip two bits, since one no longer leads to the second write or the error that they are there for.
 
-**Still open.** `checks/known/etcd-damage-outlives-author.py` shows the case that is left. A reader could mend the value if a stripe of parity were stored with the checksum. That changes
-what is stored, and was not tried.
+**Cost.** The response to a swap carries the value, and the parity adds a sixteenth. Checksum and parity have keys of their own so that the value stays plain JSON, in which any build can find the versions.

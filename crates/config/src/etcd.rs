@@ -1,14 +1,15 @@
 //! The configuration store as one key in etcd, reached through its JSON gateway. A version is the key's
 //! `mod_revision`.
 //!
-//! TCP lets some damage through. So a second key has the value's CRC-32, a swap reads both back and writes them again
-//! if they disagree, and until then a reader takes the store for one that cannot be reached.
+//! TCP lets some damage through. So a second key has the value's CRC-32, and a third its [`parity`], with which a reader
+//! mends damage to one place in any of the three. A swap reads them back, and writes them again if they are beyond
+//! mending. Until then a reader takes the store for one that cannot be reached.
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 
 use crate::members::{Answer, Members};
-use crate::{Error, Version};
+use crate::{Error, Version, parity};
 
 /// How often a value is written, while it arrives damaged.
 const WRITES_MAX: usize = 4;
@@ -19,7 +20,8 @@ pub(crate) struct Etcd {
     /// In base64, as the gateway wants all bytes.
     key: String,
     checksum_key: String,
-    /// Asks for both keys.
+    parity_key: String,
+    /// Asks for all three keys.
     range: Value,
 }
 
@@ -32,10 +34,10 @@ struct Held {
 
 impl Etcd {
     pub(crate) fn new(endpoints: &[String], name: &str) -> Self {
-        let [key, checksum_key, end] =
-            ["", ".crc", "/"].map(|suffix| BASE64_STANDARD.encode(format!("/farline/{name}/map{suffix}")));
+        let [key, checksum_key, parity_key, end] = ["", ".crc", ".parity", "/"]
+            .map(|suffix| BASE64_STANDARD.encode(format!("/farline/{name}/map{suffix}")));
         let range = json!({ "key": key, "range_end": end });
-        Self { members: Members::new(endpoints), key, checksum_key, range }
+        Self { members: Members::new(endpoints), key, checksum_key, parity_key, range }
     }
 
     pub(crate) fn read(&mut self) -> Result<Option<(Version, Vec<u8>)>, Error> {
@@ -57,7 +59,7 @@ impl Etcd {
                 // It may have been only the response that was damaged, and another swap has built on this one.
                 None => break,
             };
-            match self.held(&body["responses"][2]["response_range"])? {
+            match self.held(&body["responses"][3]["response_range"])? {
                 Some(Held { version, value: Some(held) }) if held == value => return Ok(Some(version)),
                 // Nobody can read a damaged value, and so nobody else will replace it.
                 Some(Held { version, value: None }) => expected = Some(version),
@@ -71,11 +73,15 @@ impl Etcd {
     fn write(&mut self, expected: Option<Version>, value: &[u8]) -> Result<Option<Value>, Error> {
         // A key that does not exist compares as revision 0.
         let expected = expected.map_or(0, |version| version.0).to_string();
+        let compare =
+            json!({ "key": self.key, "target": "MOD", "result": "EQUAL", "mod_revision": expected });
         let request = json!({
-            "compare": [{ "key": self.key, "target": "MOD", "result": "EQUAL", "mod_revision": expected }],
+            // Twice, since one flipped bit can make a stale revision the present one.
+            "compare": [compare, compare],
             "success": [
                 { "request_put": { "key": self.key, "value": BASE64_STANDARD.encode(value) } },
                 { "request_put": { "key": self.checksum_key, "value": checksum(value) } },
+                { "request_put": { "key": self.parity_key, "value": BASE64_STANDARD.encode(parity::of(value)) } },
                 { "request_range": self.range },
             ],
         });
@@ -99,11 +105,15 @@ impl Etcd {
         let find = |key: &str| range["kvs"].as_array()?.iter().find(|found| found["key"] == key);
         let Some(found) = find(&self.key) else { return Ok(None) };
         // An older build writes no checksum, and its value must be read for its versions to be named.
-        let expected = find(&self.checksum_key).filter(|it| it["mod_revision"] == found["mod_revision"]);
+        let beside = |key| find(key).filter(|it| it["mod_revision"] == found["mod_revision"]);
         // The gateway leaves out whatever is empty, false or zero.
-        let value = BASE64_STANDARD.decode(found["value"].as_str().unwrap_or_default()).ok();
-        let value =
-            value.filter(|value| expected.is_none_or(|expected| expected["value"] == checksum(value)));
+        let bytes = |held: &Value| BASE64_STANDARD.decode(held["value"].as_str().unwrap_or_default()).ok();
+        let value = bytes(found).and_then(|value| match beside(&self.checksum_key) {
+            Some(expected) if expected["value"] != checksum(&value) => {
+                parity::mend(value, &bytes(beside(&self.parity_key)?)?)
+            }
+            _ => Some(value),
+        });
         Ok(Some(Held { version: revision(&found["mod_revision"])?, value }))
     }
 }

@@ -9,6 +9,7 @@ mod error;
 mod etcd;
 mod members;
 mod name;
+mod parity;
 mod place;
 mod secret;
 mod tls;

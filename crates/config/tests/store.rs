@@ -345,11 +345,12 @@ fn damaging_proxy(etcd: &EtcdServer, damage: impl FnMut(&mut [u8]) + Send + 'sta
 const SENT: &[u8] = b"dGhlIG1hcCEh";
 const MAP: &[u8] = b"the map!!";
 
-/// Flips a bit of `MAP` in the first so many messages that have it.
+/// Damages `MAP` beyond mending in the first so many messages that have it.
 fn flipping(mut times: usize) -> impl FnMut(&mut [u8]) {
     move |bytes| {
         if let Some(start) = bytes.windows(SENT.len()).position(|it| it == SENT).filter(|_| times > 0) {
             bytes[start] ^= 0x20;
+            bytes[start + 5] ^= 0x20;
             times -= 1;
         }
     }
@@ -368,4 +369,40 @@ fn a_value_that_is_damaged_on_its_way_from_etcd_is_not_believed() {
     etcd.cluster("test").config_store().swap(None, MAP).unwrap().unwrap();
     let error = damaging_proxy(&etcd, flipping(usize::MAX)).read().unwrap_err();
     assert!(error.to_string().contains("damaged"), "{error}");
+}
+
+#[test]
+fn a_value_with_a_flipped_bit_is_read_though_its_author_never_writes_again() {
+    let etcd = EtcdServer::start();
+    let mut is_first = true;
+    let flip_and_die = move |bytes: &mut [u8]| {
+        if let Some(start) = bytes.windows(SENT.len()).position(|it| it == SENT) {
+            match std::mem::take(&mut is_first) {
+                true => bytes[start] ^= 0x20,
+                false => bytes[start] = b'"',
+            }
+        }
+    };
+    let _unheard = damaging_proxy(&etcd, flip_and_die).swap(None, MAP);
+    let mut reader = etcd.cluster("test").config_store();
+    let (version, value) = reader.read().unwrap().unwrap();
+    assert_eq!(value, MAP);
+    assert!(reader.swap(Some(version), b"the next").unwrap().is_some());
+}
+
+#[test]
+fn a_flipped_bit_does_not_let_a_stale_swap_through() {
+    let etcd = EtcdServer::start();
+    let mut direct = etcd.cluster("test").config_store();
+    let stale = direct.swap(None, b"first").unwrap();
+    let present = direct.swap(stale, b"second").unwrap();
+    // A new etcd's revisions are 2 and 3, which differ in one bit.
+    let flip = |bytes: &mut [u8]| {
+        let expected = br#""mod_revision": "2""#;
+        if let Some(start) = bytes.windows(expected.len()).position(|it| it == expected) {
+            bytes[start + expected.len() - 2] ^= 1;
+        }
+    };
+    assert!(!matches!(damaging_proxy(&etcd, flip).swap(stale, MAP), Ok(Some(_))));
+    assert_eq!(direct.read().unwrap(), present.map(|version| (version, b"second".to_vec())));
 }

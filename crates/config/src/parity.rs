@@ -1,0 +1,80 @@
+//! What is stored beside a value so that a reader can mend damage to one place in it, without its author.
+//!
+//! The value is cut into stripes, and their sum by XOR is kept. That shows how a stripe was damaged but not which,
+//! so each is tried until the checksum fits.
+
+const STRIPES: usize = 16;
+
+/// The value's length, its CRC-32, and the sum of its stripes.
+pub(crate) fn of(value: &[u8]) -> Vec<u8> {
+    let head = [value.len() as u32, crc32fast::hash(value)].map(u32::to_le_bytes);
+    [head.as_flattened(), &sum(value)].concat()
+}
+
+/// The value that `parity` was made of, if `held` differs from it in one stripe at most.
+pub(crate) fn mend(mut held: Vec<u8>, parity: &[u8]) -> Option<Vec<u8>> {
+    let (length, rest) = parity.split_first_chunk()?;
+    let (checksum, true_sum) = rest.split_first_chunk()?;
+    let (length, checksum) = (u32::from_le_bytes(*length) as usize, u32::from_le_bytes(*checksum));
+    if true_sum.len() != stripe_bytes(length) {
+        return None;
+    }
+    // Damage to base64's padding changes the length.
+    held.resize(length, 0);
+    let mut damage = sum(&held);
+    add(&mut damage, true_sum);
+    let mended_at = |start: usize| {
+        let mut mended = held.clone();
+        add(&mut mended[start..], &damage);
+        mended
+    };
+    (0..length).step_by(damage.len()).map(mended_at).find(|mended| crc32fast::hash(mended) == checksum)
+}
+
+/// A multiple of three, so that no character of base64 belongs to two stripes.
+fn stripe_bytes(value_bytes: usize) -> usize {
+    (value_bytes / STRIPES + 1).next_multiple_of(3)
+}
+
+fn sum(value: &[u8]) -> Vec<u8> {
+    let mut sum = vec![0; stripe_bytes(value.len())];
+    value.chunks(sum.len()).for_each(|stripe| add(&mut sum, stripe));
+    sum
+}
+
+fn add(to: &mut [u8], stripe: &[u8]) {
+    to.iter_mut().zip(stripe).for_each(|(to, byte)| *to ^= byte);
+}
+
+#[cfg(test)]
+mod tests {
+    use base64::prelude::{BASE64_STANDARD, Engine};
+
+    use super::*;
+
+    #[test]
+    fn any_one_bit_that_flips_in_base64_is_mended() {
+        for length in [1, 2, 3, 47, 48, 49, 200] {
+            let value = Vec::from_iter((0..length).map(|at: usize| (at * at + 7 * length) as u8));
+            let text = BASE64_STANDARD.encode(&value).into_bytes();
+            for bit in 0..8 * text.len() {
+                let mut text = text.clone();
+                text[bit / 8] ^= 1 << (bit % 8);
+                // What is not base64 is refused by etcd.
+                if let Ok(held) = BASE64_STANDARD.decode(text) {
+                    assert_eq!(mend(held, &of(&value)).as_ref(), Some(&value));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn wider_damage_is_not_taken_for_mended() {
+        let value = [5; 200];
+        for other in stripe_bytes(value.len())..value.len() {
+            let mut held = value.to_vec();
+            (held[0], held[other]) = (4, 4);
+            assert_eq!(mend(held, &of(&value)), None);
+        }
+    }
+}
