@@ -12,11 +12,12 @@ A tester found two flaws in the first version. A part that had stalled put its o
 looks whether the file is still its own. And the run that clears up after a killed one dropped its verdict, which is now kept if
 it says that the output stands.
 
-One case cannot be closed. A part that is killed between its rename and the verdict cannot put its file back, and one that loses
-the cluster there cannot know whether to. Both leave the older file beside the new one, and the second says so and exits 4.
+That still left a mixture if a part was killed between its rename and the verdict. Renaming only after the verdict would leave the same mixture the other way
+round. So a part now first puts a notice in its file's place, which names the older file and the new one beside it, and puts either there only after the verdict. Whenever a
+part is lost, the files never hold the communities of two runs, and a program that reads them all stumbles over the notice.
+
+What cannot be had is that the killed part's older file is still under its own name. One rename would have to switch all parts' files, and they may be on different machines.
+`checks/known/louvain-part-killed-after-rename.py` shows that. A part that loses the cluster at that moment leaves the notice too, says so, and exits 4.
 
 The tests are in `crates/cli/tests/louvain/publishing.rs`. No test forces the case of exit status 4. A run of several parts costs
-one more meeting, update and read.
-
-`checks/known/louvain-part-killed-after-rename.py` shows the killed part. Renaming only after the verdict would leave the same mixture the other way round. One rename
-would have to switch all parts' files, and they may be on different machines.
+one more meeting, update, read and rename, and for a moment its files hold the notice.

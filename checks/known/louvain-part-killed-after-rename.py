@@ -1,4 +1,4 @@
-"""Bug 36: a Louvain part that is killed just after it has renamed its file leaves that file, though the run fails."""
+"""Bug 36: a Louvain part that is killed as it publishes leaves a notice where its older file was, though the run fails."""
 import os, signal, subprocess
 
 from sandbox import FARLINE, conclude, farline, start

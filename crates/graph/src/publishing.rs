@@ -1,13 +1,14 @@
 //! How the parts of a run replace their older output: all of them, or none.
 //!
-//! All sync their drafts, and meet. Then each renames its draft, keeps its older file at hand, and meets the others
-//! again. Some may see that meeting through while others give it up, so the first to finish writes a verdict in the
-//! store, which binds them all.
+//! All sync their drafts, and meet. Then each puts a notice in its file's place, and meets the others again. Some may see
+//! that meeting through while others give it up, so the first to finish writes a verdict in the store, which binds them
+//! all. Only then does each put its new file or its older one there. So whichever part is lost, and whenever, the files
+//! never hold the communities of two runs.
 
 use std::fmt;
 
-use anyhow::{Context, Result, anyhow};
-use farline_workers::output::{Draft, Replaced};
+use anyhow::{Context, Result, anyhow, bail};
+use farline_workers::output::{Draft, Undecided};
 
 use crate::group::{Check, Group};
 use crate::heartbeat::Heartbeat;
@@ -15,7 +16,7 @@ use crate::tables::{ENDING_TIMEOUT, Tables};
 
 pub const CANNOT_WRITE: &str = "cannot write the communities";
 
-/// The error of a part that has replaced its older output, though the run has failed or may have.
+/// The error of a part that could put neither its new output nor its older one in place.
 #[derive(Debug)]
 pub struct InDoubt(String);
 
@@ -33,31 +34,32 @@ pub fn publish(draft: Option<Draft>, parts: &mut Group, tables: &mut Tables, che
         return draft.map_or(Ok(()), Draft::publish).context(CANNOT_WRITE);
     }
     parts.barrier()?;
-    let replaced = draft.map(Draft::publish_on_trial).transpose().context(CANNOT_WRITE)?;
+    let undecided = draft.map(Draft::await_decision).transpose().context(CANNOT_WRITE)?;
     let meeting = parts.barrier();
 
     tables.client.set_timeout(ENDING_TIMEOUT);
-    let in_doubt = |text: String| anyhow!(InDoubt(text));
     let heartbeat = tables.heartbeat.as_ref().expect("the part has met the others");
-    match Heartbeat::settle_verdict(&mut tables.client, heartbeat, meeting.is_ok()) {
-        Ok(true) => {
-            drop(replaced);
-            // Part 0 drops the tables once all are here, so only it is sure to see that they were.
-            tables.keeps_verdict = parts.barrier().is_err();
-            Ok(())
-        }
-        Ok(false) => {
-            replaced.map_or(Ok(()), Replaced::undo).map_err(|error| in_doubt(format!("{error:#}")))?;
-            Err(meeting
-                .err()
-                .unwrap_or_else(|| anyhow!("another part gave up as the output was being replaced")))
-        }
+    let verdict = Heartbeat::settle_verdict(&mut tables.client, heartbeat, meeting.is_ok());
+    tables.keeps_verdict = !matches!(verdict, Ok(false));
+    let is_replaced = match verdict {
+        Ok(is_replaced) => is_replaced,
         Err(error) => {
-            tables.keeps_verdict = true;
-            let state = replaced.map_or("this part has no file".into(), |mut replaced| replaced.keep_both());
-            Err(in_doubt(format!(
-                "it is not known whether all parts replaced their output ({error:#}); {state}"
+            let state = undecided.map_or("this part has no file".into(), Undecided::keep_both);
+            bail!(InDoubt(format!(
+                "it is not known whether the parts replace their output ({error:#}); {state}"
             )))
         }
+    };
+    if let Some(Err(error)) = undecided.map(|undecided| undecided.decide(is_replaced)) {
+        let others = if is_replaced { "replace" } else { "keep" };
+        bail!(InDoubt(format!(
+            "the other parts {others} their older output, but this one could not: {error:#}"
+        )));
     }
+    if !is_replaced {
+        return meeting.and(Err(anyhow!("another part gave up as the output was being replaced")));
+    }
+    // Part 0 drops the tables once all are here, so only it is sure to see that they were.
+    tables.keeps_verdict = parts.barrier().is_err();
+    Ok(())
 }

@@ -4,7 +4,7 @@
 //! Pipes, devices and files that the caller's shell has opened have no name to take, and are written directly.
 
 use std::fs::{self, File, Metadata, Permissions};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Write};
 use std::os::fd::AsFd;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
@@ -29,12 +29,15 @@ pub struct Draft {
     renaming: Option<(NamedTempFile, PathBuf)>,
 }
 
-/// New contents that are in place, and can still be taken back, unless they went to a stream.
-pub struct Replaced {
-    path: Option<PathBuf>,
+/// A file that holds only a notice, while its old and its new contents wait beside it. A stream has nothing to wait for.
+pub struct Undecided(Option<Waiting>);
+
+struct Waiting {
+    path: PathBuf,
     older: Option<TempPath>,
+    newer: TempPath,
     /// Held open, so that no other file can get its number.
-    new: File,
+    notice: File,
 }
 
 impl Destination {
@@ -99,12 +102,18 @@ impl Draft {
         Ok(self.renaming.as_ref().map_or(Ok(()), |_| self.file.sync_all())?)
     }
 
-    /// As [`publish`](Self::publish), but the old contents are kept under another name until the result is dropped.
-    pub fn publish_on_trial(self) -> Result<Replaced> {
-        let path = self.renaming.as_ref().map(|(_, path)| path.clone());
-        let older = path.as_deref().filter(|path| path.exists()).map(keep_beside).transpose()?;
-        let new = self.file.try_clone()?;
-        self.publish().map(|()| Replaced { path, older, new })
+    /// For one of several files that are replaced together. It puts a notice in the file's place, so that a process
+    /// which dies before the decision leaves nothing there that could be taken for a result of either run.
+    pub fn await_decision(self) -> Result<Undecided> {
+        self.sync()?;
+        let Some((draft, path)) = self.renaming else { return Ok(Undecided(None)) };
+        let older = path.exists().then(|| keep_beside(&path)).transpose()?;
+        let mut notice = draft_beside(&path, self.file.metadata()?.mode())?;
+        writeln!(notice, "{}", describe_waiting(older.as_deref(), draft.path()))?;
+        notice.as_file().sync_all()?;
+        let notice = notice.persist(&path)?;
+        sync_folder(&path);
+        Ok(Undecided(Some(Waiting { path, older, newer: draft.into_temp_path(), notice })))
     }
 
     /// Puts what was written in the place of the old contents.
@@ -117,30 +126,42 @@ impl Draft {
     }
 }
 
-impl Replaced {
-    /// Puts back what was there before, unless something newer has come since. The error says where that is instead.
-    pub fn undo(mut self) -> Result<()> {
-        let Some(path) = &self.path else { return Ok(()) };
-        let new = self.new.metadata()?;
-        if path.metadata().is_ok_and(|found| !is_same_file(&found, &new)) {
+impl Undecided {
+    /// Puts the new contents in place of the notice, or the old ones. If something later has come, that stays.
+    pub fn decide(self, is_replaced: bool) -> Result<()> {
+        let Some(Waiting { path, older, newer, notice }) = &self.0 else { return Ok(()) };
+        let is_overtaken = |found: Metadata| notice.metadata().is_ok_and(|own| !is_same_file(&found, &own));
+        if path.metadata().is_ok_and(is_overtaken) {
+            ensure!(!is_replaced, "something else has replaced {} meanwhile", path.display());
             return Ok(());
         }
-        let undone = match &self.older {
-            Some(older) => fs::rename(older, path),
+        let decided = match if is_replaced { Some(newer) } else { older.as_ref() } {
+            Some(contents) => fs::rename(contents, path),
             None => fs::remove_file(path),
         };
         sync_folder(path);
-        undone.with_context(|| self.keep_both())
+        decided.with_context(|| self.keep_both())
     }
 
-    /// Leaves the old contents under their other name, and says how things stand.
-    pub fn keep_both(&mut self) -> String {
-        let new = self.path.as_ref().map_or("the stream".into(), |path| path.display().to_string());
-        match self.older.take().and_then(|older| older.keep().ok()) {
-            Some(older) => format!("{new} has the new contents, and {} the old", older.display()),
-            None => format!("{new} has the new contents"),
-        }
+    /// Leaves the notice, and both contents under their other names. It returns how things stand.
+    pub fn keep_both(self) -> String {
+        let Some(Waiting { path, older, newer, .. }) = self.0 else {
+            return "the stream has the new contents".into();
+        };
+        let state = describe_waiting(older.as_deref(), &newer);
+        older.into_iter().chain([newer]).for_each(|contents| drop(contents.keep()));
+        format!("{} holds only this notice: {state}", path.display())
     }
+}
+
+fn describe_waiting(older: Option<&Path>, newer: &Path) -> String {
+    let older =
+        older.map_or("There were no old ones".into(), |it| format!("The old ones are in {}", it.display()));
+    format!(
+        "This file was being replaced together with others. Its new contents are in {}. {older}. \
+         Put here those of the same run as the other files.",
+        newer.display()
+    )
 }
 
 fn keep_beside(path: &Path) -> Result<TempPath> {

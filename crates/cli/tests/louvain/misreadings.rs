@@ -24,8 +24,30 @@ fn a_name_that_could_be_a_comment_needs_quotes() {
     }
     let (file, graph) = ("ann,c#\nc#,\"#rust\"\n\"#rust\",ann\n", "ann c#\nc# #rust\n#rust ann\n");
     assert_read_as(&scene, "", file, graph, 0, "commas");
-    for name in ["#rust", "#_rust"] {
-        assert_read_as(&scene, "", &format!("{NAMED}{name} ann\n"), NAMED, 0, "warning: line 8");
+}
+
+#[test]
+fn a_comment_that_could_be_an_edge_is_refused() {
+    let scene = Scene::new();
+    for (options, file, line) in [
+        ("", format!("{NAMED}#rust ann\n"), 8),
+        ("", format!("%_rust gus 2\n{NAMED}"), 1),
+        ("", format!("{BOWTIE}#rust 3\n"), 8),
+        ("", "#rust,ann\n#go,bob\n".into(), 1),
+        (" --columns 2,3", "a,1,2\n#b,2,3\n".into(), 2),
+    ] {
+        scene.write("graph", &file);
+        let refusal = format!("graph, line {line}: this may be a comment or an edge");
+        fail(scene.start(&format!("louvain graph --workers 1{options}")), &refusal);
+    }
+    for (comment, graph) in [
+        ("# rust ann", NAMED),
+        ("#source target", NAMED),
+        ("#made by hand", NAMED),
+        ("#my graph", BOWTIE),
+        ("#1 5", BOWTIE),
+    ] {
+        assert_read_as(&scene, "", &format!("{comment}\n{graph}"), graph, 0, "the first edge");
     }
 }
 
@@ -54,5 +76,14 @@ fn a_file_that_is_cut_within_its_last_line_is_not_taken_for_whole() {
     let scene = Scene::new();
     scene.write("graph", &matrix("coordinate real general", "3 3 2", "1 2 1.0e-03\n2 3 1.0"));
     fail(scene.start("louvain graph --workers 1"), "graph, line 5: the line has no ending");
+    for (file, line) in
+        [(&NAMED[..NAMED.len() - 2], 7), ("1 12\n2 1", 2), ("1 2 0.25\n2 3 0.", 2), ("1 2\n2 3 4\n3 1 ", 3)]
+    {
+        scene.write("graph", file);
+        fail(
+            scene.start("louvain graph --workers 1"),
+            &format!("graph, line {line}: the line has no ending"),
+        );
+    }
     assert_read_as(&scene, "", BOWTIE.trim_end(), BOWTIE, 0, "warning: line 7 has no ending");
 }

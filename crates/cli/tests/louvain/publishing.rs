@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::Write;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 
 use farline_workers::output::Destination;
 use rustix::process::Signal;
@@ -13,18 +13,36 @@ fn arguments(part: usize) -> String {
     format!("--run test --parts 3 --part {part} --out out{part}")
 }
 
-#[test]
-fn a_part_whose_disk_is_full_leaves_every_older_file() {
-    let scene = Scene::new();
-    scene.write("shim.c", include_str!("full_disk.c"));
+/// Starts three parts that have older files. `shim` is C that takes the place of calls in part 1.
+fn start_with_fault(scene: &Scene, shim: &str) -> [Child; 3] {
+    scene.write("shim.c", shim);
     let compile = ["-shared", "-fPIC", "-o", "shim.so", "shim.c"];
     common::succeed(Command::new("cc").args(compile).current_dir(scene.sandbox.path("")));
-    let parts = [0, 1, 2].map(|part| {
+    [0, 1, 2].map(|part| {
         scene.write(&format!("out{part}"), "old");
         let mut command = scene.sandbox.farline(&format!("louvain --workers 1 {}", arguments(part)));
         command.envs((part == 1).then(|| ("LD_PRELOAD", scene.sandbox.path("shim.so"))));
         command.env("FARLINE_CLUSTER", scene.cluster.name()).stderr(Stdio::piped()).spawn().unwrap()
-    });
+    })
+}
+
+#[test]
+fn a_part_that_is_killed_as_it_publishes_leaves_no_communities_beside_the_older_ones() {
+    let scene = Scene::new();
+    let [first, mut killed, last] = start_with_fault(&scene, include_str!("killed_after_rename.c"));
+    assert_eq!(killed.wait().unwrap().code(), None);
+    [first, last].into_iter().for_each(|part| fail(part, ""));
+    assert_eq!([scene.read("out0"), scene.read("out2")], ["old"; 2]);
+    let notice = scene.read("out1");
+    assert!(notice.starts_with("This file was being replaced"), "{} lines", notice.lines().count());
+    let older = notice.split(' ').find(|word| word.contains(".farline-older-")).unwrap();
+    assert_eq!(fs::read_to_string(older.trim_end_matches('.')).unwrap(), "old");
+}
+
+#[test]
+fn a_part_whose_disk_is_full_leaves_every_older_file() {
+    let scene = Scene::new();
+    let parts = start_with_fault(&scene, include_str!("full_disk.c"));
     parts.into_iter().zip(["", "No space left", ""]).for_each(|(part, reason)| fail(part, reason));
     assert_eq!([0, 1, 2].map(|part| scene.read(&format!("out{part}"))), ["old"; 3]);
     assert_eq!((scene.sandbox.files().len(), scene.tables().len()), (5, 0));
@@ -46,15 +64,17 @@ fn a_part_that_cannot_rename_its_file_has_the_others_put_theirs_back() {
 }
 
 #[test]
-fn an_older_file_is_not_put_back_over_that_of_a_later_run() {
+fn a_part_that_stalled_puts_no_file_over_that_of_a_later_run() {
     let sandbox = Sandbox::new();
     let path = sandbox.path("out");
     fs::write(&path, "oldest").unwrap();
     let draft = || Destination::check(&path).unwrap().draft().unwrap();
-    let failed = draft().publish_on_trial().unwrap();
-    let later = draft();
-    later.file().write_all(b"later").unwrap();
-    later.publish().unwrap();
-    failed.undo().unwrap();
-    assert_eq!((fs::read_to_string(&path).unwrap(), sandbox.files().len()), ("later".into(), 1));
+    for is_replaced in [false, true] {
+        let stalled = draft().await_decision().unwrap();
+        let later = draft();
+        later.file().write_all(b"later").unwrap();
+        later.publish().unwrap();
+        assert_eq!(stalled.decide(is_replaced).is_err(), is_replaced);
+        assert_eq!((fs::read_to_string(&path).unwrap(), sandbox.files().len()), ("later".into(), 1));
+    }
 }

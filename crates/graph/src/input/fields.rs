@@ -70,6 +70,11 @@ impl<'a> Fields<'a> {
         Ok(())
     }
 
+    /// Whether nothing follows the last field, not even a closing quote.
+    pub fn ends_in_a_field(self) -> bool {
+        self.ranges.last().is_some_and(|last| last.end == self.text.len())
+    }
+
     pub fn iter(self) -> impl Iterator<Item = &'a [u8]> {
         self.ranges.iter().map(move |range| &self.text[range.clone()])
     }

@@ -29,7 +29,7 @@ pub fn judge(first: Fields, rest: &Rows, is_share: bool) -> Result<Role> {
     let ends = rest.ends(first)?;
     let weight = rest.columns().weight.and_then(|column| first.get(column)).filter(|word| !word.is_empty());
     let has_number = ends.into_iter().chain(weight).any(is_number);
-    let are_column_names = !has_number && ends.iter().all(|end| is_among(end, END_NAMES));
+    let are_column_names = !has_number && are_column_names(ends);
 
     let Some((fewest, most)) = rest.widths else {
         // An export writes its header even in a share that has no rows.
@@ -67,6 +67,10 @@ pub fn judge(first: Fields, rest: &Rows, is_share: bool) -> Result<Role> {
         }
         _ => Ok(Role::Header),
     }
+}
+
+pub fn are_column_names(ends: [&[u8]; 2]) -> bool {
+    ends.iter().all(|end| is_among(end, END_NAMES))
 }
 
 /// There a row lists one vertex's neighbours, so that each edge is in two fields.

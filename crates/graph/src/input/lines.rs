@@ -3,11 +3,12 @@
 use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use flate2::bufread::MultiGzDecoder;
 
-use super::fields::is_comment_mark;
-use super::foreign;
+use super::comments::Comments;
+use super::{Layout, foreign};
+use crate::edge_list::EdgeList;
 use crate::group::Check;
 
 pub const LINE_BYTES_MAX: u64 = 1 << 20;
@@ -21,12 +22,16 @@ pub struct Lines<'a> {
     line: Vec<u8>,
     /// Of the present line, from one.
     pub number: u64,
-    /// The first comment so far that could be a row which begins with a name such as `#rust`.
-    pub doubtful_comment: Option<u64>,
+    pub comments: Comments,
 }
 
 impl<'a> Lines<'a> {
-    pub fn new(mut input: impl BufRead + 'a, path: &'a Path, check: Check<'a>) -> Result<Self> {
+    pub fn new(
+        mut input: impl BufRead + 'a,
+        path: &'a Path,
+        layout: Layout,
+        check: Check<'a>,
+    ) -> Result<Self> {
         let context = || format!("cannot read {}", path.display());
         let start = input.fill_buf().with_context(context)?;
         foreign::refuse_binary(start).with_context(context)?;
@@ -40,7 +45,7 @@ impl<'a> Lines<'a> {
             check,
             line: Vec::new(),
             number: 0,
-            doubtful_comment: None,
+            comments: Comments::new(layout),
         })
     }
 
@@ -101,11 +106,18 @@ impl<'a> Lines<'a> {
 
     /// Call this for each comment that is skipped.
     pub fn note_comment(&mut self) {
-        let mut first_word =
-            self.text().trim_ascii_start().iter().take_while(|byte| !byte.is_ascii_whitespace());
-        if first_word.any(|&byte| !is_comment_mark(byte)) {
-            self.doubtful_comment.get_or_insert(self.number);
-        }
+        self.comments
+            .note(self.line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&self.line).trim_ascii(), self.number);
+    }
+
+    /// Call this at the end of an edge list.
+    pub fn refuse_comments_like_rows(&self, list: &EdgeList) -> Result<()> {
+        let Some(line) = self.comments.like_a_row_of(list) else { return Ok(()) };
+        bail!(
+            "{}: this may be a comment or an edge; put a blank after a comment's mark, or double quotes around a \
+             name that begins with # or %",
+            self.place_of(line)
+        )
     }
 
     pub fn has_ending(&self) -> bool {

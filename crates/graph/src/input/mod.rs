@@ -6,12 +6,14 @@
 //! | --- | --- |
 //! | `lines` | from bytes, perhaps gzipped, to numbered lines |
 //! | `fields` | from a line to its fields |
+//! | `comments` | the comments that may be rows |
 //! | `rows` | an edge list |
 //! | `first_row` | whether an edge list begins with an edge, a header or counts |
 //! | `matrix_market` | a sparse matrix |
 //! | `foreign` | the formats that are recognised only to be refused |
 
 mod aside;
+mod comments;
 mod fields;
 mod first_row;
 mod foreign;
@@ -87,7 +89,7 @@ fn parse(
     is_share: bool,
     check: Check,
 ) -> Result<(EdgeList, Vec<String>)> {
-    let mut lines = Lines::new(input, path, check)?;
+    let mut lines = Lines::new(input, path, layout, check)?;
     while lines.advance()? {
         if matrix_market::is_banner(lines.text()) {
             let is_default = matches!(layout, Layout { header: None, separator: None, columns: None });
@@ -107,6 +109,7 @@ fn parse(
         }
         lines.note_comment();
     }
+    lines.refuse_comments_like_rows(&EdgeList::default())?;
     Ok(Default::default())
 }
 
@@ -132,7 +135,7 @@ mod tests {
 
     use super::*;
 
-    const TEXT: &[u8] = b"# heading\n% too\n\n18446744073709551615 ann\r\n ann\tbob 2.5 # why\nbob bob";
+    const TEXT: &[u8] = b"# heading\n% too\n\n18446744073709551615 ann\r\n ann\tbob 2.5 # why\nbob bob\n";
 
     fn parse(bytes: &[u8]) -> Result<(EdgeList, Vec<String>)> {
         super::parse(bytes, Path::new("graph.txt"), Layout::default(), false, &|| Ok(()))

@@ -8,7 +8,7 @@ use super::lines::Lines;
 use super::{Columns, Layout, foreign, parse_weight, parse_word, quote};
 use crate::edge_list::EdgeList;
 
-const USUAL_COLUMNS: Columns = Columns { ends: [0, 1], weight: Some(2) };
+pub const USUAL_COLUMNS: Columns = Columns { ends: [0, 1], weight: Some(2) };
 /// Most of the time goes in waiting for memory while names are looked up. With no parsing between
 /// the look-ups, those waits overlap.
 const BATCH_ROWS: usize = 256;
@@ -20,6 +20,8 @@ pub struct Rows {
     chosen: Option<Columns>,
     /// The fewest and the most fields in a row.
     pub widths: Option<(usize, usize)>,
+    /// The greatest [`extent`] of a row.
+    fullest: (usize, usize),
     /// In all rows together.
     pub field_count: u64,
     /// How many rows have no weight, and the line of the first.
@@ -40,12 +42,12 @@ pub fn read(lines: &mut Lines, layout: Layout, is_share: bool) -> Result<(EdgeLi
         rows.ends(first).with_context(at_first)?;
     }
 
-    let mut unended_line = (!lines.has_ending()).then_some(first_line);
+    let mut unended = (!lines.has_ending()).then(|| (first_line, first_text.clone()));
     while lines.advance_to_row()? {
         if let Err(error) = splitter.split(lines.text()).and_then(|fields| rows.add(fields, lines.number)) {
             return Err(foreign::refuse_text(lines.text()).err().unwrap_or(error).context(lines.place()));
         }
-        unended_line = (!lines.has_ending()).then_some(lines.number);
+        unended = (!lines.has_ending()).then(|| (lines.number, lines.text().to_vec()));
     }
     rows.number_batch()?;
 
@@ -58,14 +60,17 @@ pub fn read(lines: &mut Lines, layout: Layout, is_share: bool) -> Result<(EdgeLi
         rows.add(splitter.split(&first_text)?, first_line).with_context(at_first)?;
         rows.number_batch()?;
     }
+    if let Some((line, text)) = unended.as_ref().filter(|(line, _)| *line != first_line) {
+        ensure!(
+            !rows.may_be_cut(splitter.split(text)?),
+            "{}: the line has no ending, and is less full than others, so the file seems cut short; \
+             if it is whole, end that line",
+            lines.place_of(*line)
+        );
+    }
+    lines.refuse_comments_like_rows(&rows.list)?;
     let (unweighted, unweighted_line) = rows.unweighted;
     let weighted = rows.list.edges.len() - unweighted;
-    ensure!(
-        weighted == 0 || unended_line != Some(unweighted_line),
-        "{}: only the last line has no weight, and it has no ending, so the file seems cut short; \
-         if it is whole, end that line",
-        lines.place_of(unweighted_line)
-    );
 
     let weights = match rows.columns().weight {
         Some(column) if weighted > 0 => format!("weights in column {}", column + 1),
@@ -83,9 +88,9 @@ pub fn read(lines: &mut Lines, layout: Layout, is_share: bool) -> Result<(EdgeLi
         ));
     }
     notes.extend(
-        unended_line.map(|line| format!("warning: line {line} has no ending, so the file may be cut short")),
+        unended.map(|(line, _)| format!("warning: line {line} has no ending, so the file may be cut short")),
     );
-    notes.extend(lines.doubtful_comment.map(|line| {
+    notes.extend(lines.comments.first_without_blank.map(|line| {
         format!("warning: line {line} and any like it are skipped as comments; a name that begins with # or % needs quotes")
     }));
     notes.extend(odd_names(&rows.list));
@@ -130,6 +135,7 @@ impl Rows {
             "this row has {width} fields and others have {most}, so --columns may not find the same ones"
         );
         self.widths = Some((fewest.min(width), most.max(width)));
+        self.fullest = self.fullest.max(extent(fields));
         self.field_count += width as u64;
         let weight = match self.columns().weight.map(|column| fields.get(column)) {
             Some(None) if self.chosen.is_some() => {
@@ -150,6 +156,14 @@ impl Rows {
         if self.batch.len() == BATCH_ROWS { self.number_batch() } else { Ok(()) }
     }
 
+    /// Whether a row that has no ending could be the beginning of one like the others.
+    fn may_be_cut(&self, fields: Fields) -> bool {
+        match fields.ends_in_a_field() {
+            true => extent(fields) < self.fullest,
+            false => fields.len() < self.fullest.0,
+        }
+    }
+
     fn number_batch(&mut self) -> Result<()> {
         let mut start = 0;
         for ([middle, end], weight) in self.batch.drain(..) {
@@ -161,6 +175,12 @@ impl Rows {
         self.batch_names.clear();
         Ok(())
     }
+}
+
+/// How many fields a row has, and how long its last is. A cut lessens one or the other.
+#[inline(always)]
+fn extent(fields: Fields) -> (usize, usize) {
+    (fields.len(), fields.get(fields.len() - 1).map_or(0, <[u8]>::len))
 }
 
 /// Names are compared as text, which may surprise the owner of a graph of numbers.
