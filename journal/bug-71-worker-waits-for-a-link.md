@@ -59,13 +59,34 @@ While only a member that trails leads to a node, each link over it sends up to f
 **What failed.** At first the link gave way only while no RPC was unanswered, as it does for a direct one. But a client that waits keeps asking for the map, and on a slow way those RPCs overlap.
 Three runs of five still had waits of 4 to 10 s, with an answered scout standing by for over 6 s in the two that were traced. The test now leaves an RPC unanswered, and fails with that version too.
 
-## Still open: a link that loses only large packets
+## A link that lost only large packets
 
-A tester found this too. If the link between a client and one of three nodes drops only packets of over 1,000 bytes, no bridge is taken, and calls that need large packets get no answer.
-With five nodes, that member steps aside after 2.5 s. `checks/known/large-packets-lost.py` shows it.
+A tester found this too.
 
-The cause has only been read from the code. A direct standby's ping is small and is answered, and `Scouts::successor` prefers the standby to a scout. So each second the link is replaced by another that stalls.
-A link on a bridge would go back for the same reason. No fix has been tried, for lack of time. Pings of standbys and scouts, and their answers, could be padded beyond one packet.
+**How it showed.** The link between a client and one of three nodes dropped packets of over 1,000 bytes. No bridge was taken, and calls that needed large packets got no answer.
+
+**Cause.** A standby or a scout proved itself by a ping, which is small. So the direct standby was answered, and each second the link was replaced by another that stalled.
+
+**Fix.** Both now send an *echo*, which is as long as the largest packet of their route (16 KiB at most) and comes back whole. That holds for the way back from a bridge too.
+`checks/known/large-packets-lost.py` was still waiting after 12 s, and now takes 1.1 s.
+
+**Test.** `a_link_that_loses_only_large_packets_takes_a_bridge_and_stays_on_it` in `crates/transport/tests/transport/bad_ways.rs`, for each direction.
+
+**Cost.** The fabric's version is 10. A standby or a scout carries one full packet each way in place of 32 bytes, once its handshake is done.
+
+## Three faults of bridges
+
+These were leads from reading the code. Each was reproduced by the test that is named, which fails without its fix.
+
+**A frame that took over 3 s on the far side of a bridge never got through.** The bridge takes a request at once, and passes a response on only when it is whole. Meanwhile the caller got only pongs, which break no silence.
+So it gave the link up after 3 s and began again, for ever. Whoever is receiving a long frame now says so by the frame `ALIVE`, which does break a silence, and a bridge passes that on.
+The test is `a_frame_may_take_longer_than_any_silence_on_the_far_side_of_a_bridge`.
+
+**A bridge dropped a caller that was 128 MiB behind,** where an agent would have waited for it. It now stops reading one side while the other has 1 MiB unsent. That holds up nobody else, since both its links are its own.
+The test is `a_bridge_takes_in_no_more_than_its_caller_takes_from_it`.
+
+**A client's bridge could take a descriptor that is kept for nodes** ([bug 48](bug-48-descriptors.md)). Only the caller's socket was tested against the reserve, and the onward one is opened later. Both are now
+(`crates/transport/src/reserve.rs`), so a node that has no room for clients is no bridge for them. The test is `the_bridges_of_clients_leave_the_descriptors_that_are_kept_for_nodes` in `relay/bridge.rs`.
 
 ## Two leads
 

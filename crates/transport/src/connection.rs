@@ -9,6 +9,7 @@ use crate::{frame, packing};
 use farline_verbs::outbox::{HEADER_WORDS, Header};
 use farline_verbs::{BODY_WORDS_MAX, Fault};
 use rustix::event::{PollFd, PollFlags};
+use rustix::net::sockopt;
 use std::convert::Infallible;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
@@ -90,7 +91,7 @@ impl Connection {
     }
 
     /// As [`receive`](Self::receive), for the end that was called. A ping would wait behind a long frame, so
-    /// this pongs unasked, and a slow link is not taken for one that has stalled.
+    /// this says unasked that the frame is arriving, and a slow link is not taken for one that has stalled.
     pub fn receive_as_called(&mut self) -> io::Result<bool> {
         let (frames, wire_bytes) = (self.inbound.frames_taken, self.wire_bytes);
         let was_shaking_hands = self.is_shaking_hands();
@@ -101,7 +102,7 @@ impl Connection {
                 let now = Instant::now();
                 if now >= *untold_since.get_or_insert(now) + ARRIVING_INTERVAL {
                     *untold_since = Some(now);
-                    self.outbound.push_pong();
+                    self.outbound.push_alive();
                 }
             }
             arriving => *arriving = Some((frames, None)),
@@ -141,7 +142,20 @@ impl Connection {
     }
 
     pub fn interest(&self) -> PollFd<'_> {
-        PollFd::new(&self.stream, if self.blocked { PollFlags::IN | PollFlags::OUT } else { PollFlags::IN })
+        self.interest_if_reading(true)
+    }
+
+    /// A socket that has failed is found readable in any case.
+    pub fn interest_if_reading(&self, is_reading: bool) -> PollFd<'_> {
+        let mut flags = PollFlags::empty();
+        flags.set(PollFlags::IN, is_reading);
+        flags.set(PollFlags::OUT, self.blocked);
+        PollFd::new(&self.stream, flags)
+    }
+
+    /// The largest packet that this machine would send on it, as far as that is known.
+    pub fn packet_bytes(&self) -> Option<usize> {
+        sockopt::ip_mtu(&self.stream).or_else(|_| sockopt::ipv6_mtu(&self.stream)).ok().map(|it| it as usize)
     }
 }
 
@@ -334,6 +348,10 @@ impl Outbound {
 
     pub fn push_pong(&mut self) {
         self.push(frame::header(frame::PONG, 0, 0), &[]);
+    }
+
+    pub fn push_alive(&mut self) {
+        self.push(frame::header(frame::ALIVE, 0, 0), &[]);
     }
 
     /// Queues words that leave as they are. No frame may have been queued yet.

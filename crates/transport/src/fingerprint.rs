@@ -2,7 +2,7 @@
 
 use crate::connection::Connection;
 use crate::frame::{
-    self, ALIVE, BRIDGE, CHALLENGE, CLOSING, DAMAGED, PING, PONG, QUEUE_BROKEN, QueueName, RPC_RESPONSE,
+    self, ALIVE, BRIDGE, CHALLENGE, CLOSING, DAMAGED, ECHO, PING, PONG, QUEUE_BROKEN, QueueName, RPC_RESPONSE,
 };
 use crate::handshake::{HELLO_WORDS, Hello, PROOF_WORDS, Purpose};
 use crate::{Secret, VERSION};
@@ -18,6 +18,7 @@ const FINGERPRINTS: &[(u64, &str)] = &[
     (7, "542cca58e833b869"),
     (8, "02177d9613179233"),
     (9, "fa673dd988d8e58f"),
+    (10, "74e0a36285b1562f"),
 ];
 
 #[test]
@@ -63,7 +64,8 @@ fn samples() -> Vec<u8> {
         for fault in explained.into_iter().chain([Fault::KeyRejected]) {
             outbound.push_fault(frame::header(frame::RESPONSE, 1, 2), &fault);
         }
-        for kind in [RPC_RESPONSE, QUEUE_BROKEN, ALIVE, CHALLENGE, CLOSING, PING, PONG, DAMAGED, BRIDGE] {
+        for kind in [RPC_RESPONSE, QUEUE_BROKEN, ALIVE, CHALLENGE, CLOSING, PING, PONG, DAMAGED, BRIDGE, ECHO]
+        {
             outbound.push(frame::header(kind, 1, 2), &[]);
         }
         connection.send().unwrap();

@@ -16,7 +16,7 @@ pub const RPC_RESPONSE: u16 = 4;
 pub const QUEUE: u16 = 5;
 /// From a relay: `peer`'s queue of the generation in the tag is broken, and gets no more responses.
 pub const QUEUE_BROKEN: u16 = 6;
-/// From a relay: it is alive, though it has no response yet.
+/// There is no response yet, but none is due: a long frame is still on its way, or a relay is waiting itself.
 pub const ALIVE: u16 = 7;
 /// The agent's part of the handshake.
 pub const CHALLENGE: u16 = 8;
@@ -24,13 +24,15 @@ pub const CHALLENGE: u16 = 8;
 pub const CLOSING: u16 = 9;
 /// To an agent or a relay, which answers when it has taken in all that came before.
 pub const PING: u16 = 10;
-/// The link is moving. It answers a ping, or comes while a long frame is arriving.
+/// Answers a ping.
 pub const PONG: u16 = 11;
 /// To an agent or a relay: one of its frames arrived damaged, and the sender is closing the link.
 pub const DAMAGED: u16 = 12;
 /// To a relay, as a link's first frame: pass all others on to the agent whose address is the body, and back. The key is
 /// the purpose of that link, and the tag says whether the caller is a node.
 pub const BRIDGE: u16 = 13;
+/// To an agent or a relay, which sends it back as it is. Unlike a ping, it shows that a way carries data.
+pub const ECHO: u16 = 14;
 /// Either way: whole frames, packed. The tag is their number of words. Its checksum stands for theirs.
 pub const PACKED: u16 = 16;
 

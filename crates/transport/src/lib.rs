@@ -18,6 +18,7 @@ mod handshake;
 mod link;
 mod packing;
 mod relay;
+mod reserve;
 mod scouts;
 pub mod stall_detector;
 mod tls;

@@ -24,6 +24,9 @@ pub const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// Keeps one busy link from holding up the others.
 const READS_PER_TURN_MAX: usize = 16;
 
+/// More than a jumbo frame of Ethernet.
+const ECHO_BYTES_MAX: usize = 16 << 10;
+
 static SOURCE: OnceLock<Ipv4Addr> = OnceLock::new();
 
 #[derive(Debug)]
@@ -41,7 +44,8 @@ pub struct Link {
     /// Ends with any byte that moves, though a pong breaks no silence: it says nothing of the node.
     stall_detector: Option<StallDetector>,
     standby: Option<Box<Link>>,
-    has_been_ponged: bool,
+    /// Whether it has passed its [trial](Self::begin_trial).
+    has_echoed: bool,
     /// While this is set, the response to an RPC breaks no silence: the RPC may be far older than the
     /// requests, and so says nothing of the way out.
     pub awaits_requests: bool,
@@ -81,7 +85,7 @@ impl Link {
             silent_since: None,
             stall_detector: None,
             standby: None,
-            has_been_ponged: false,
+            has_echoed: false,
             awaits_requests: false,
             send_error: None,
         })
@@ -119,8 +123,30 @@ impl Link {
         self.handshake.is_none() && !self.connection.is_shaking_hands()
     }
 
-    pub fn has_been_ponged(&self) -> bool {
-        self.has_been_ponged
+    /// Has a new link show that it works, before it takes another's place. A way may lose only its large packets, so
+    /// the echo fills one in each direction.
+    pub fn begin_trial(&mut self) {
+        let bytes = self.connection.packet_bytes().map_or(ECHO_BYTES_MAX, |it| it.min(ECHO_BYTES_MAX));
+        self.outbound().push(frame::header(frame::ECHO, 0, 0), &vec![u64::MAX; bytes.div_ceil(8)]);
+        self.send();
+    }
+
+    /// As [`turn`](Self::turn), for a link that is on trial.
+    pub fn turn_on_trial(&mut self, readiness: Readiness) -> Result<(), Fault> {
+        let mut has_echoed = self.has_echoed;
+        self.turn(readiness, |header, _| {
+            has_echoed |= header.kind == frame::ECHO;
+            matches!(header.kind, frame::ECHO | frame::ALIVE)
+                .then_some(())
+                .ok_or_else(|| frame::unexpected(header))
+        })?;
+        self.has_echoed = has_echoed;
+        self.send();
+        Ok(())
+    }
+
+    pub fn has_echoed(&self) -> bool {
+        self.has_echoed
     }
 
     /// Whom its connection goes to, and for what.
@@ -130,6 +156,10 @@ impl Link {
 
     pub fn outbound(&mut self) -> &mut Outbound {
         &mut self.connection.outbound
+    }
+
+    pub fn connection(&self) -> &Connection {
+        &self.connection
     }
 
     pub fn interest(&self) -> PollFd<'_> {
@@ -231,10 +261,9 @@ impl Link {
             .connection
             .receive()
             .map_err(|error| broken(address, self.send_error.take().unwrap_or(error)))?;
-        let (mut breaks_silence, mut has_pong, awaits_requests) = (None, false, self.awaits_requests);
+        let (mut breaks_silence, awaits_requests) = (None, self.awaits_requests);
         let mut on_frame = |header: Header, body: &[u64]| {
             let is_pong = header.kind == frame::PONG;
-            has_pong |= is_pong;
             *breaks_silence.get_or_insert(false) |=
                 !(is_pong || (awaits_requests && header.kind == frame::RPC_RESPONSE));
             if is_pong { Ok(()) } else { on_frame(header, body) }
@@ -246,7 +275,6 @@ impl Link {
             // Other requests on the link may have been carried out, which only `Broken` allows for.
             other => broken(address, other),
         })?;
-        self.has_been_ponged |= has_pong;
         // Whoever has yet to prove itself gains no time by dribbling.
         if has_come && self.handshake.is_none() {
             self.silent_since.take_if(|_| breaks_silence != Some(false));
@@ -321,7 +349,7 @@ impl Link {
             Some(Step::Ping) => self.ping(),
             Some(Step::Standby) => {
                 self.standby = Link::open(self.address, &self.secret, self.purpose).ok().map(Box::new);
-                self.standby.iter_mut().for_each(|standby| standby.ping());
+                self.standby.iter_mut().for_each(|standby| standby.begin_trial());
                 self.turn_standby();
             }
             Some(Step::Replace) => {
@@ -333,7 +361,7 @@ impl Link {
 
     /// The link to go on with after this one has failed, if a standby has found the agent well.
     pub fn into_successor(self) -> Option<Link> {
-        self.standby.filter(|standby| standby.has_been_ponged).map(|standby| *standby)
+        self.standby.filter(|standby| standby.has_echoed).map(|standby| *standby)
     }
 
     /// For how long it had owed a response at `looked`, with no byte moving.
@@ -362,12 +390,11 @@ impl Link {
         self.standby.take_if(|standby| {
             let readiness =
                 wait_for([standby.interest()].into_iter(), Duration::ZERO).next().unwrap_or_default();
-            let turned = standby.turn(readiness, |header, _| Err(frame::unexpected(header)));
-            turned.map(|()| standby.send()).is_err()
+            standby.turn_on_trial(readiness).is_err()
         });
         match &self.standby {
             None => stall_detector.lose_standby(self.opened.elapsed()),
-            Some(standby) if standby.has_been_ponged => stall_detector.hear_standby(self.opened.elapsed()),
+            Some(standby) if standby.has_echoed => stall_detector.hear_standby(self.opened.elapsed()),
             Some(_) => {}
         }
     }

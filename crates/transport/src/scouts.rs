@@ -2,12 +2,11 @@
 //!
 //! A link that is down must not keep a worker from a node that others reach. So a link that has stalled, or cannot be
 //! opened, has *scouts* sent out: new links to the same agent, each over a [bridge](crate::relay::bridge) on another
-//! machine. One whose ping the agent answers takes the link's place, just as a standby does. So to its owner a change
+//! machine. One whose echo the agent sends back takes the link's place, just as a standby does. So to its owner a change
 //! of way is a broken link like any other: all that was owed fails, and each queue goes on as a new generation, which
 //! fences off whatever is still on the old way (R1).
 
 use crate::Secret;
-use crate::frame;
 use crate::handshake::Purpose;
 use crate::link::{Link, SILENCE_LIMIT, broken};
 use crate::stall_detector::{HEAD_START, REPLACE_AFTER, STANDBY_AFTER};
@@ -123,6 +122,11 @@ impl Scouts {
         link.into_successor().or_else(|| self.take(address, purpose))
     }
 
+    /// Whether this is a member on another machine that has been set aside.
+    pub fn trails(&self, address: SocketAddr) -> bool {
+        lock(&self.neighbours).contains(&(address, false))
+    }
+
     fn is_waited_for(&self, address: SocketAddr) -> bool {
         lock(&self.neighbours).contains(&(address, true))
     }
@@ -175,8 +179,7 @@ impl Scouts {
                 self.doubted.retain(|address, _| neighbours.iter().any(|(known, _)| known == address));
                 search.last_sent = looked;
                 if let Some(mut link) = search.next_link(&self.secret, &neighbours, &self.doubted) {
-                    link.ping();
-                    link.send();
+                    link.begin_trial();
                     search.scouts.push(Scout { link, sent: looked, answered: None });
                 }
             }
@@ -221,9 +224,8 @@ impl Scout {
         looked: Instant,
         doubted: &mut HashMap<SocketAddr, Instant>,
     ) -> bool {
-        let is_alive = self.link.turn(readiness, |header, _| Err(frame::unexpected(header))).is_ok();
-        self.link.send();
-        self.answered = self.answered.or_else(|| self.link.has_been_ponged().then(Instant::now));
+        let is_alive = self.link.turn_on_trial(readiness).is_ok();
+        self.answered = self.answered.or_else(|| self.link.has_echoed().then(Instant::now));
         match self.link.bridge() {
             Some(bridge) if self.link.is_established() => _ = doubted.remove(&bridge),
             Some(bridge) if !is_alive || looked >= self.sent + BRIDGED_INTERVAL => {

@@ -2,7 +2,7 @@
 //!
 //! One connection can stall while both its ends are well: its packets take a bad path, or TCP is still backing
 //! off after a loss. A link that owes a response and is quiet gets a *ping*, which an agent answers without its
-//! node's help. If that brings nothing either, a second link, the *standby*, is opened and pinged. An agent that
+//! node's help. If that brings nothing either, a second link, the *standby*, is opened and sent an echo. An agent that
 //! answers the standby is not to blame, so the standby takes the link's place. One that answers neither may only be
 //! slow or paused, and keeps its link until the [`SILENCE_LIMIT`](crate::SILENCE_LIMIT).
 
@@ -22,7 +22,7 @@ pub(crate) const HEAD_START: Duration = Duration::from_millis(200);
 pub enum Step {
     /// Send a ping on the link.
     Ping,
-    /// Open a standby, and ping that.
+    /// Open a standby, and try that.
     Standby,
     /// Give the link up as broken.
     Replace,
@@ -61,7 +61,7 @@ impl StallDetector {
         matches!(self.stage, Stage::Scouting | Stage::Outrun(_))
     }
 
-    /// The standby's ping has been answered.
+    /// The standby has been answered.
     pub fn hear_standby(&mut self, now: Duration) {
         if let Stage::Scouting = self.stage {
             self.stage = Stage::Outrun(now);

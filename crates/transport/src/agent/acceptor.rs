@@ -3,6 +3,7 @@
 use super::Shared;
 use crate::connection::{Connection, read_some, unless_blocked};
 use crate::handshake::{HANDSHAKE_LIMIT, Hello, Proof, Purpose, Replies, Reply};
+use crate::reserve::Reserve;
 use crate::tls::Tls;
 use crate::waker::{lock, wait_for};
 use crate::{Denials, Secret, frame};
@@ -10,23 +11,13 @@ use farline_verbs::Fault;
 use farline_verbs::outbox::Header;
 use rustix::event::{PollFd, PollFlags};
 use rustix::net::sockopt;
-use rustix::process::{Resource, getrlimit};
 use std::collections::VecDeque;
 use std::io;
 use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
-use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use zerocopy::IntoBytes;
 
-/// Beyond this the oldest is dropped, so that idle unauthenticated connections cannot lock anybody out.
-const UNAUTHENTICATED_MAX: u64 = 512;
-/// Nor may they hold more than one in so many of the descriptors that the process is allowed.
-const DESCRIPTORS_PER_UNAUTHENTICATED: u64 = 4;
-/// Clients must leave room for those, and half as many again for the node's own needs: the configuration store,
-/// checkpoints, and new links between nodes.
-const KEPT_PER_TWO_UNAUTHENTICATED: u64 = 3;
-const NO_ROOM: &str = "the node has no descriptors left for more clients; raise its `ulimit -n`";
 /// Few enough that a crowd of real endpoints finishes its handshakes before it is pushed out.
 const ACCEPTS_PER_TURN_MAX: usize = 16;
 /// All the workers of a large cluster may connect at once.
@@ -43,9 +34,7 @@ pub struct Acceptor {
     /// No earlier than the listener took its address.
     started: Instant,
     unauthenticated: VecDeque<Unauthenticated>,
-    unauthenticated_max: usize,
-    /// Descriptors from this number on are kept from clients.
-    first_kept_descriptor: u64,
+    reserve: Reserve,
     denials: Denials,
 }
 
@@ -54,8 +43,6 @@ struct Unauthenticated {
     connection: Connection,
     machine: IpAddr,
     accepted: Instant,
-    /// Whether it has one of the descriptors that are kept from clients.
-    is_for_nodes_only: bool,
     hello: Hello,
     /// Known once the hello is whole.
     replies: Option<Replies>,
@@ -69,11 +56,6 @@ impl Acceptor {
         listener.set_nonblocking(true)?;
         rustix::net::listen(&listener, LISTEN_BACKLOG)?;
         let advertised = shared.options.advertised.unwrap_or(listener.local_addr()?);
-        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let unauthenticated_max =
-            UNAUTHENTICATED_MAX.min(descriptors / DESCRIPTORS_PER_UNAUTHENTICATED) as usize;
-        let first_kept_descriptor =
-            descriptors - unauthenticated_max as u64 * KEPT_PER_TWO_UNAUTHENTICATED / 2;
         let (unauthenticated, denials) = Default::default();
         let started = Instant::now();
         Ok(Acceptor {
@@ -82,8 +64,7 @@ impl Acceptor {
             advertised,
             started,
             unauthenticated,
-            unauthenticated_max,
-            first_kept_descriptor,
+            reserve: Reserve::of_this_process(),
             denials,
         })
     }
@@ -112,10 +93,8 @@ impl Acceptor {
     fn accept(&mut self) -> io::Result<()> {
         for _ in 0..ACCEPTS_PER_TURN_MAX {
             let Some((stream, address)) = unless_blocked(|| self.listener.accept())? else { break };
-            // The kernel gives out the lowest free number, so all below this one are in use.
-            let is_for_nodes_only = stream.as_raw_fd() as u64 >= self.first_kept_descriptor;
-            let newcomer = Unauthenticated::new(stream, address.ip(), is_for_nodes_only)?;
-            if self.unauthenticated.len() == self.unauthenticated_max
+            let newcomer = Unauthenticated::new(stream, address.ip())?;
+            if self.unauthenticated.len() == self.reserve.unauthenticated_max
                 && let Some(oldest) = self.unauthenticated.pop_front()
             {
                 self.deny(oldest, &Fault::Broken("too many connections are shaking hands".into()));
@@ -127,8 +106,11 @@ impl Acceptor {
 
     fn turn(&mut self, mut unauthenticated: Unauthenticated, readable: bool) {
         let secret = &self.shared.options.secret;
-        let reply =
-            if readable { unauthenticated.advance(secret, self.advertised, self.started) } else { Ok(None) };
+        let reply = if readable {
+            unauthenticated.advance(secret, self.reserve, self.advertised, self.started)
+        } else {
+            Ok(None)
+        };
         match reply {
             Ok(Some(Reply::Proof)) => self.admit(unauthenticated),
             Ok(Some(Reply::Withdrawal)) => {}
@@ -169,7 +151,7 @@ impl Acceptor {
 }
 
 impl Unauthenticated {
-    fn new(stream: TcpStream, machine: IpAddr, is_for_nodes_only: bool) -> io::Result<Unauthenticated> {
+    fn new(stream: TcpStream, machine: IpAddr) -> io::Result<Unauthenticated> {
         stream.set_nonblocking(true)?;
         stream.set_nodelay(true)?;
         sockopt::set_socket_keepalive(&stream, true)?;
@@ -178,7 +160,6 @@ impl Unauthenticated {
             connection: Connection::new(stream),
             machine,
             accepted: Instant::now(),
-            is_for_nodes_only,
             hello: Hello::default(),
             replies: None,
             proof: Proof::default(),
@@ -191,6 +172,7 @@ impl Unauthenticated {
     fn advance(
         &mut self,
         secret: &Secret,
+        reserve: Reserve,
         agent: SocketAddr,
         started: Instant,
     ) -> Result<Option<Reply>, Fault> {
@@ -217,9 +199,7 @@ impl Unauthenticated {
         self.hello.check_start(self.arrived_bytes, secret)?;
         if is_whole {
             self.hello.check_tls(secret)?;
-            if self.is_for_nodes_only && !self.hello.is_from_node() {
-                return Err(Fault::Busy(NO_ROOM.into()));
-            }
+            reserve.admit(&self.connection.stream, self.hello.is_from_node())?;
             let (challenge, replies) = self.hello.challenge(secret, agent, started.elapsed());
             self.replies = Some(replies);
             self.arrived_bytes = 0;

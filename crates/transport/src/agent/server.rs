@@ -301,6 +301,7 @@ impl Worker {
                 }
                 frame::QUEUE => link.queues.switch_to(QueueName::from_header(header), &self.shared.lineages),
                 frame::PING => outbound.push(frame::header(frame::PONG, 0, 0), &[]),
+                frame::ECHO => outbound.push(header, body),
                 _ => return Err(frame::unexpected(header)),
             }
         }

@@ -348,6 +348,10 @@ impl Endpoint {
         let watched = turned.and_then(|()| {
             if is_unused { link.detect_stalls(looked) } else { link.watch(limit, owes_response, looked) }?;
             self.scouts.watch(link, true, looked)?;
+            // Only a relay on this machine is worth any patience, since it saves that machine its many links.
+            if !is_wanted && self.scouts.trails(link.address()) {
+                return Err(broken(link.address(), "its node has been set aside"));
+            }
             relay_health.look(link.quiet_for(looked), looked, || {
                 link.ping();
                 Instant::now()
@@ -386,6 +390,7 @@ impl Remote {
                 deliver(tag, frame::decode_outcome(header, body));
                 Ok(())
             }
+            frame::ALIVE => Ok(()),
             _ => Err(frame::unexpected(header)),
         });
         link.awaits_requests = is_direct && !queue.owed.is_empty();

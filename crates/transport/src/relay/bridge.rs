@@ -8,19 +8,26 @@ use super::UNSENT_BYTES_MAX;
 use crate::connection::Connection;
 use crate::handshake::Purpose;
 use crate::link::{Link, broken};
+use crate::reserve::Reserve;
 use crate::waker::Readiness;
 use crate::{Secret, frame};
 use farline_verbs::Fault;
 use farline_verbs::outbox::Header;
 use rustix::event::PollFd;
 
+/// One side is not read while the other has this much unsent. So the slower hop sets the pace, as on a direct link.
+const AHEAD_BYTES_MAX: usize = 1 << 20;
+
 /// Opens the link that a [`frame::BRIDGE`] asks for.
-pub fn open_onward(header: Header, body: &[u64], secret: &Secret) -> Result<Link, Fault> {
+pub fn open_onward(header: Header, body: &[u64], secret: &Secret, reserve: Reserve) -> Result<Link, Fault> {
     let purpose = if header.key == Purpose::Relay as u64 { Purpose::Relay } else { Purpose::Serve };
     let mut secret = secret.clone();
     // A client must not get the descriptors that the agent keeps for nodes by coming over a bridge.
     secret.is_for_node &= header.tag != 0;
-    Link::open(frame::decode_address(header, body)?, &secret, purpose)
+    let onward = Link::open(frame::decode_address(header, body)?, &secret, purpose)?;
+    // Nor those that are kept here.
+    reserve.admit(&onward.connection().stream, secret.is_for_node)?;
+    Ok(onward)
 }
 
 pub struct Bridge {
@@ -34,21 +41,25 @@ impl Bridge {
     }
 
     pub fn interests(&self) -> [PollFd<'_>; 2] {
-        [self.caller.interest(), self.onward.interest()]
+        let (caller, onward) = (&self.caller, self.onward.connection());
+        let has_room = |connection: &Connection| connection.outbound.unsent_bytes() < AHEAD_BYTES_MAX;
+        [caller.interest_if_reading(has_room(onward)), onward.interest_if_reading(has_room(caller))]
     }
 
     /// Passes on what has come from either side. An error ends the bridge. Silence does not: the caller times that.
     pub fn turn(&mut self, [from_caller, from_agent]: [Readiness; 2]) -> Result<(), Fault> {
         let Bridge { caller, onward } = self;
         let lost = |error: std::io::Error| Fault::Broken(error.to_string());
-        let mut owes_pong = from_agent.readable && onward.is_established();
+        let mut owes_word = from_agent.readable && onward.is_established();
         onward.turn(from_agent, |header, body| {
-            owes_pong = false;
+            owes_word = false;
             caller.outbound.push(header, body);
             Ok(())
         })?;
-        // What came was a pong, or a part of a long frame. Either shows that the whole way is moving.
-        if owes_pong {
+        // What came was a part of a long frame, or else a pong. The caller would have seen either on a direct link.
+        if owes_word && onward.connection().inbound.waiting_bytes() > 0 {
+            caller.outbound.push_alive();
+        } else if owes_word {
             caller.outbound.push_pong();
         }
         if from_caller.readable {
@@ -77,6 +88,8 @@ mod tests {
     use crate::handshake::Hello;
     use crate::link::WATCH_INTERVAL;
     use crate::waker::wait_for;
+    use crate::{Agent, AgentOptions, Disorder, Waker};
+    use farline_verbs::Memory;
     use std::io::Read;
     use zerocopy::IntoBytes;
 
@@ -86,7 +99,9 @@ mod tests {
         let body = frame::encode_text(&listener.local_addr().unwrap().to_string());
         for is_node in [false, true] {
             let header = frame::header(frame::BRIDGE, 0, is_node.into());
-            let mut link = open_onward(header, &body, &Secret::generate().for_node()).unwrap();
+            let mut link =
+                open_onward(header, &body, &Secret::generate().for_node(), Reserve::of_this_process())
+                    .unwrap();
             let (mut stream, mut hello) = (listener.accept().unwrap().0, Hello::default());
             link.send();
             let readiness = wait_for([link.interest()].into_iter(), WATCH_INTERVAL).next().unwrap();
@@ -94,5 +109,46 @@ mod tests {
             stream.read_exact(hello.0.as_mut_bytes()).unwrap();
             assert_eq!(hello.is_from_node(), is_node);
         }
+    }
+
+    fn try_out(link: &mut Link) -> Result<(), Fault> {
+        link.begin_trial();
+        while !link.has_echoed() {
+            let readiness = wait_for([link.interest()].into_iter(), WATCH_INTERVAL).next().unwrap();
+            link.turn_on_trial(readiness)?;
+        }
+        Ok(())
+    }
+
+    /// A caller is admitted while there is room, and asks for its bridge when there is none.
+    #[test]
+    fn the_bridges_of_clients_leave_the_descriptors_that_are_kept_for_nodes() {
+        if std::env::var_os("HAS_FEW_DESCRIPTORS").is_none() {
+            let mut limited = std::process::Command::new("prlimit");
+            limited.arg("--nofile=128").arg(std::env::current_exe().unwrap()).env("HAS_FEW_DESCRIPTORS", "1");
+            let output = limited.args(["--exact", std::thread::current().name().unwrap()]).output().unwrap();
+            let report = String::from_utf8_lossy(&output.stdout);
+            return assert!(report.contains("1 passed"), "{report}");
+        }
+        let secret = Secret::generate();
+        let options =
+            AgentOptions { secret: secret.clone(), advertised: None, threads: 1, disorder: Disorder::Mild };
+        let listen = || std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let agent = Agent::start(listen(), options, Memory::default(), Waker::new().unwrap()).unwrap();
+        let target = listen();
+        let call = || {
+            let mut link = Link::open(agent.address(), &secret, Purpose::Relay).unwrap();
+            try_out(&mut link).is_ok().then_some(link)
+        };
+        let mut callers: Vec<_> = std::iter::from_fn(call).collect();
+        // These fill the gap that the call which was turned away has left.
+        let _fillers = [(); 4].map(|()| listen());
+        let (caller, address) = (&mut callers[0], target.local_addr().unwrap().to_string());
+        caller.outbound().push(frame::header(frame::BRIDGE, 0, 0), &frame::encode_text(&address));
+        caller.send();
+        let patience = std::time::Duration::from_secs(60);
+        let readiness = wait_for([caller.interest()].into_iter(), patience).next().unwrap();
+        let fault = caller.turn_on_trial(readiness).err().map(|fault| fault.to_string());
+        assert!(fault.as_ref().is_some_and(|it| it.contains("no descriptors left")), "{fault:?}");
     }
 }

@@ -16,6 +16,7 @@ use crate::connection::Connection;
 use crate::frame::{self, QueueName};
 use crate::handshake::Purpose;
 use crate::link::{Link, SILENCE_LIMIT, WATCH_INTERVAL, broken};
+use crate::reserve::Reserve;
 use crate::scouts::Scouts;
 use crate::waker::{Mailbox, Readiness, lock, wait_for};
 use bridge::Bridge;
@@ -39,6 +40,7 @@ pub struct Relay {
     clients_adopted: u64,
     uplinks: Uplinks,
     bridges: Vec<Bridge>,
+    reserve: Reserve,
     uplink_pacer: Pacer,
     response_pacer: Pacer,
     counters: AgentCounters,
@@ -84,6 +86,7 @@ impl Relay {
             clients_adopted: 0,
             uplinks: Uplinks { scouts, open: HashMap::default(), failed: Vec::new() },
             bridges: Vec::new(),
+            reserve: Reserve::of_this_process(),
             uplink_pacer: Pacer::new(UPLINK_WRITES_PER_SECOND, Instant::now()),
             response_pacer: Pacer::new(RESPONSE_WRITES_PER_SECOND, Instant::now()),
             counters: AgentCounters::default(),
@@ -119,7 +122,7 @@ impl Relay {
             self.uplink_pacer.count_responses(outstanding - self.uplinks.outstanding(), Instant::now());
             self.break_failed_queues();
             self.clients.retain(|&id, client| {
-                let turned = client.turn(id, next(), &mut self.uplinks, &mut self.counters);
+                let turned = client.turn(id, next(), &mut self.uplinks, self.reserve, &mut self.counters);
                 goes_on(&mut client.connection, turned, &mut self.counters)
             });
             self.build_bridges();
@@ -210,7 +213,7 @@ impl Relay {
         for client in self.clients.values_mut().filter(|client| !client.connection.blocked) {
             let outbound = &mut client.connection.outbound;
             if client.outstanding > 0 && now >= client.last_told + ALIVE_INTERVAL {
-                outbound.push(frame::header(frame::ALIVE, 0, 0), &[]);
+                outbound.push_alive();
                 client.last_told = now;
             }
             if outbound.unsent_bytes() == 0 {
@@ -244,6 +247,7 @@ impl Client {
         id: ClientId,
         readiness: Readiness,
         uplinks: &mut Uplinks,
+        reserve: Reserve,
         counters: &mut AgentCounters,
     ) -> Result<(), Fault> {
         let lost = |error: std::io::Error| Fault::Broken(error.to_string());
@@ -272,10 +276,11 @@ impl Client {
                     self.queues.insert(header.peer, (QueueName::from_header(header), address));
                 }
                 (frame::BRIDGE, _) => {
-                    self.onward = Some(bridge::open_onward(header, body, uplinks.scouts.secret())?);
+                    self.onward = Some(bridge::open_onward(header, body, uplinks.scouts.secret(), reserve)?);
                     break;
                 }
                 (frame::PING, _) => self.connection.outbound.push_pong(),
+                (frame::ECHO, _) => self.connection.outbound.push(header, body),
                 _ => return Err(frame::unexpected(header)),
             }
         }
@@ -333,6 +338,9 @@ impl Uplink {
         clients: &mut HashMap<ClientId, Client>,
     ) -> Result<(), Fault> {
         self.link.turn(readiness, |header, body| {
+            if header.kind == frame::ALIVE {
+                return Ok(());
+            }
             let asker = (header.kind == frame::RESPONSE).then(|| self.askers.remove(&header.tag)).flatten();
             let (asker, Tag(tag)) = asker.ok_or_else(|| frame::unexpected(header))?;
             if let Some(client) = clients.get_mut(&asker) {

@@ -2,9 +2,11 @@
 
 mod atomicity;
 mod bad_input;
+mod bad_ways;
 mod bridges;
 mod damage;
 mod exhaustion;
+mod gate;
 mod handshake;
 mod holding;
 mod links;

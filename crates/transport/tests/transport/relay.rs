@@ -230,3 +230,20 @@ fn a_peer_that_a_borrowed_relay_cannot_reach_is_reached_directly_and_the_other_w
     proxy.cut();
     eventually("the relay is tried again", || client.flush().is_ok() && relayed() > 1);
 }
+
+#[test]
+fn a_borrowed_relay_is_not_waited_for_once_its_node_has_been_set_aside() {
+    let [former, next, node] = [(); 3].map(|()| Node::start(Disorder::Mild));
+    let (proxy, mut client) = (Proxy::start(former.address()), node.client());
+    client.endpoint.borrow_relay(proxy.address);
+    client.flush().unwrap();
+    proxy.start_capturing();
+    client.post(0).flush(REGION);
+    client.poll_until("the request has left", |_| proxy.has_captured());
+    client.endpoint.set_neighbours(vec![(proxy.address, false), (next.address(), true)]);
+    client.endpoint.borrow_relay(next.address());
+    client.poll();
+    assert_eq!(client.responses.len(), 1, "it still waits");
+    assert_fault(&client.outcome(), "set aside");
+    client.flush().unwrap();
+}
