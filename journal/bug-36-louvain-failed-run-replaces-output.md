@@ -19,5 +19,5 @@ part is lost, the files never hold the communities of two runs, and a program th
 What cannot be had is that the killed part's older file is still under its own name. One rename would have to switch all parts' files, and they may be on different machines.
 `checks/known/louvain-part-killed-after-rename.py` shows that. A part that loses the cluster at that moment leaves the notice too, says so, and exits 4.
 
-The tests are in `crates/cli/tests/louvain/publishing.rs`. No test forces the case of exit status 4. A run of several parts costs
+The tests are in `crates/cli/tests/louvain/publishing.rs`. A run of several parts costs
 one more meeting, update, read and rename, and for a moment its files hold the notice.

@@ -12,6 +12,7 @@ Found by the review of 25be620, which compared each fault test with its former s
 | `operating/documents.rs` | It repeated a command that said that a member trails, and did not check that. | It repeats it only if the cluster was not calm before, or the map has changed since. |
 | The simulator's 5 s | Outside the envelope they were required only in six ranges. | Every fixed seed must keep them, 2,100,000,032 too. `farline-simulate --strict` requires that of any run. |
 | The simulator's test of overload | It was ignored, and another ran its seeds and threw the stalls away. | It runs again on its 160 fixed seeds, with no allowance: see [bug 70](bug-70-overload-feeds-on-itself.md). |
+| The witness's run of the last two | While bug 49 was fixed, it lost its guard against missing its case, and its run in which new nodes start beside only two others. | Both are back. The guard reads the last two's logs, since the others now serve in any case. |
 | Python's salvage test | It spared an active node. | Restored with [bug 20](bug-20-only-trailing-members-survive.md). |
 
 None of these stricter forms has failed in the suite. Two do fail on seeds that are drawn anew, and so the suite leaves those out:

@@ -174,7 +174,11 @@ fn two_crashes_while_two_live_nodes_trail_lose_nothing() {
 #[test]
 fn the_death_of_the_last_two_machines_loses_nothing() {
     let (_cores, scratch) = (CORES.lock(), tempfile::tempdir().unwrap().keep());
-    for (name, remedy) in [("taken-over", &[][..]), ("given-up", &["--give-up", "--machines", "4"])] {
+    for (name, remedy) in [
+        ("taken-over", &[][..]),
+        ("restarted", &["--machines", "4"]),
+        ("given-up", &["--give-up", "--machines", "4"]),
+    ] {
         let mut command = Command::new(WITNESS);
         command.args(["local", "--books", "4", "--seconds-between-faults", "60", "--scenes", "calm"]);
         command.args(["--last-two", "gradual", "--annals-records", "100000", "--loopback"]).args(remedy);

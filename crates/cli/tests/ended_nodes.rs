@@ -23,19 +23,24 @@ fn end(pid: u32, how: Signal) {
 }
 
 #[test]
-fn an_ending_is_reported_for_a_node_of_a_cluster_and_for_one_started_by_hand() {
+fn an_ending_is_reported_for_a_node_however_it_was_started() {
     if env::var_os(IN_CHILD).is_some() {
         let (cluster, sandbox) = (cluster_with(Plan { nodes: 3, ..Plan::default() }), Sandbox::new());
         end(cluster.pids()[1], Signal::TERM);
         drop(cluster);
         succeed(&mut sandbox.farline("secret --cluster lab"));
         end(sandbox.farline("node --cluster lab").spawn().unwrap().id(), Signal::KILL);
+        succeed(&mut sandbox.farline("up --nodes 3 --cluster detached"));
+        end(common::map(sandbox.path("detached").to_str().unwrap()).members[0].pid, Signal::USR2);
         panic!("the test fails");
     }
     let output = run_again(&this_test()).env(IN_CHILD, "").output().unwrap();
     let printed = String::from_utf8_lossy(&output.stderr);
-    for words in ["had ended with signal: 15 (SIGTERM); its log ends:", "had ended with signal: 9 (SIGKILL)"]
-    {
+    for words in [
+        "had ended with signal: 15 (SIGTERM); its log ends:",
+        "had ended with signal: 9 (SIGKILL)",
+        "had ended with signal: 12 (SIGUSR2)",
+    ] {
         assert!(printed.contains(words), "no {words:?} in {printed}");
     }
 }

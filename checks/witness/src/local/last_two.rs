@@ -33,9 +33,9 @@ impl Stage<'_> {
         let (machines, sequencer) = self.draw_machines()?;
         eprintln!("{} {decline:?}: machines {machines:?}, sequencer {sequencer}", self.clock.now());
         let (away, last_two) = machines.split_at(machines.len() - 2);
-        self.with_scribe(|stage| {
+        let has_missed = self.with_scribe(|stage| {
             let (mut watcher, mut absences) = (Watcher::new(&stage.cluster.name)?, Absences::default());
-            let mut from = 0;
+            let (mut from, mut epoch) = (0, 0);
             for (index, &machine) in away.iter().enumerate() {
                 let (way, to_follow) = (stage.draw_way(&absences, false), away.len() - 1 - index);
                 from = stage.clock.now();
@@ -50,7 +50,8 @@ impl Stage<'_> {
                     !is_active(status, machine)
                         && (may_be_short || !is_member(status, machine) && status.short_shards == 0)
                 };
-                watcher.await_status(60, is_done).context("a node was not set aside and replaced in 60 s")?;
+                let status = watcher.await_status(60, is_done);
+                epoch = status.context("a node was not set aside and replaced in 60 s")?.epoch;
                 stage.rest_up_to(if is_hasty { 200 } else { 2000 });
             }
             // The signal takes a moment to reach every thread.
@@ -60,6 +61,7 @@ impl Stage<'_> {
                 stage.rest_up_to(500);
             }
             stage.kill_two(last_two, 700)?;
+            let has_missed = stage.has_taken_one_back(last_two, epoch)?;
             last_two.iter().try_for_each(|&machine| fs::remove_dir_all(stage.cluster.disk(machine)))?;
             stage.rest_up_to(4000);
             stage.bring_back(&mut absences)?;
@@ -93,11 +95,28 @@ impl Stage<'_> {
             }
             stage.hold("the last two restarted or given up", Harm::Cluster, &[], LONG_MS)?;
             stage.cluster.await_health()?;
-            Ok(())
+            Ok(has_missed)
         })?;
         let lost = self.cluster.status()?.lost_records;
         ensure!(lost.is_empty(), "records were given up: {lost:?}");
         self.annals.as_mut().context("there are no annals")?.review()?;
+        ensure!(!has_missed, "a node was taken back in time, so the last two were not the last");
         Ok(())
+    }
+
+    /// Whether one of the last two has logged, last of all, a map after `epoch` with a third active member.
+    fn has_taken_one_back(&self, last_two: &[usize], epoch: u64) -> Result<bool> {
+        for &machine in last_two {
+            let log = fs::read_to_string(self.cluster.log(Node, machine))?;
+            let (_, line) = log.rsplit_once("a map has opened epoch=").context("a node has logged no map")?;
+            let (logged, rest) = line.split_once(" members=").context("a map is logged without members")?;
+            let (members, rest) =
+                rest.split_once(" trailing=").context("a map is logged without trailing")?;
+            let trailing = rest.chars().take_while(|&it| it != '\n').filter(|&it| it == '(').count();
+            if logged.parse::<u64>()? > epoch && members.parse::<usize>()? > 2 + trailing {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }

@@ -21,7 +21,7 @@ use farline_admin::local::{LocalCluster, Plan};
 use farline_config::ClusterName;
 use farline_protocol::map::{Cause, Configuration, Map};
 use farline_transport::Disorder;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, getpid, kill_process, set_child_subreaper};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -205,6 +205,8 @@ pub struct Sandbox(TempDir);
 impl Sandbox {
     /// An empty one.
     pub fn new() -> Self {
+        // The nodes that `farline up` leaves then become this program's children, so it can say how they ended.
+        set_child_subreaper(Some(getpid())).unwrap();
         Self(tempfile::tempdir().unwrap())
     }
 

@@ -22,6 +22,7 @@ fn start_with_fault(scene: &Scene, shim: &str) -> [Child; 3] {
         scene.write(&format!("out{part}"), "old");
         let mut command = scene.sandbox.farline(&format!("louvain --workers 1 {}", arguments(part)));
         command.envs((part == 1).then(|| ("LD_PRELOAD", scene.sandbox.path("shim.so"))));
+        command.stdout(Stdio::null());
         command.env("FARLINE_CLUSTER", scene.cluster.name()).stderr(Stdio::piped()).spawn().unwrap()
     })
 }
@@ -37,6 +38,21 @@ fn a_part_that_is_killed_as_it_publishes_leaves_no_communities_beside_the_older_
     assert!(notice.starts_with("This file was being replaced"), "{} lines", notice.lines().count());
     let older = notice.split(' ').find(|word| word.contains(".farline-older-")).unwrap();
     assert_eq!(fs::read_to_string(older.trim_end_matches('.')).unwrap(), "old");
+}
+
+#[test]
+fn a_part_that_cannot_follow_the_verdict_says_where_its_communities_are() {
+    let scene = Scene::new();
+    let [first, stuck, last] = start_with_fault(&scene, include_str!("second_rename_fails.c"));
+    let stuck = stuck.wait_with_output().unwrap();
+    let said = String::from_utf8(stuck.stderr).unwrap();
+    assert_eq!(stuck.status.code(), Some(4), "{said}");
+    assert!(said.contains("the other parts replace") && said.contains(scene.read("out1").trim()), "{said}");
+    [first, last].into_iter().for_each(|part| assert!(part.wait_with_output().unwrap().status.success()));
+    let newer = said.split(' ').find(|word| word.contains(".farline-draft-")).unwrap();
+    let all =
+        scene.read("out0") + &fs::read_to_string(newer.trim_end_matches('.')).unwrap() + &scene.read("out2");
+    assert_eq!(all.lines().count(), 50_000);
 }
 
 #[test]
