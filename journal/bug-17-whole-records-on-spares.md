@@ -25,8 +25,6 @@ It now updates only some, and requires that exactly the others of the uncopied o
   The two tests `an_update_that_…` in `crates/cli/tests/failover/salvage.rs` replace it: on real processes, in both its forms, they require every updated record to read right after the salvage.
   To go on unasked would give up those older records for good, while their machines may only be cut off.
 - If a later spare of the shard crashes too, nobody can tell whether the record changed again, and it is given up. That takes three crashes among the shard's holders after the update.
-- The metadata has 8 MiB to name the rescued records. That is enough for any choice among 40 million slots, which is twenty shards of the brief's table, or for 5 million records that are one in a hundred.
-  Beyond that, salvage gives the rest up and logs an error. At the default `--log`, a spare has at most 7 million images of all its shards together.
 - A stand-in takes memory for the pages of its rescued records, even if it has no room for the shard. The images that it is handed take about as much again as they did on the spares, until the map opens.
 
 **What a review of the fix found.**

@@ -74,7 +74,7 @@ impl World {
         self.require("finishing every operation", all_idle)?;
         let map = self.config_store.holds.map().expect("it has been founded");
         self.stage.diary.add("end: records were lost", (!map.losses.is_empty()).into());
-        self.stage.diary.add("end: records were rescued from a spare", self.rescued().all().len() as u64);
+        self.stage.diary.add("end: records were rescued from a spare", self.rescued().all().count() as u64);
         let everything = self.surviving_records();
         if everything.is_empty() {
             return Ok(());

@@ -134,7 +134,16 @@ impl Survey {
         let reports = nodes.iter().map(|&address| (address, Request::Report));
         let descriptions = describers.map(|&address| (address, Request::Describe(known)));
         let mut responses = client.ask_each_within(wait, reports.chain(descriptions));
-        for response in responses.split_off(nodes.len()).into_iter().flatten() {
+        let mut descriptions = responses.split_off(nodes.len());
+        // The first after a salvage also waits for the names of the rescued records, which may be many.
+        let are_overdue = descriptions.iter().all(Result::is_err);
+        let has_only_reported = |(description, report): (&Result<_>, &Result<_>)| {
+            matches!(description, Err(Error::Unknown { .. })) && report.is_ok()
+        };
+        if are_overdue && let Some(index) = descriptions.iter().zip(&responses).position(has_only_reported) {
+            descriptions = client.ask_each_within(ACTIVE_WAIT, [(nodes[index], Request::Describe(known))]);
+        }
+        for response in descriptions.into_iter().flatten() {
             self.is_confirmed |= matches!(response, Response::Described(_) | Response::NoNews);
             if let Response::Described(news) = response
                 && self.description.as_ref().is_none_or(|known| known.version < news.version)

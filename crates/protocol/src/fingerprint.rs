@@ -62,6 +62,7 @@ const FINGERPRINTS: &[&str] = &[
     "42d9932142e003ce",
     "fc919ce6dedfa92e",
     "fc1f8aefbce7acf7",
+    "74b74a8df67409e5",
 ];
 
 #[test]

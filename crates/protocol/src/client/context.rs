@@ -4,6 +4,7 @@ use super::operation::{Counters, Done, Failure};
 use crate::Time;
 use crate::map::Map;
 use crate::model::ids::MemberIndex;
+use crate::model::rescued::Rescued;
 use crate::model::table::Place;
 use crate::wire::message::ClientMetadata;
 use crate::wire::snapshot::Snapshot;
@@ -29,6 +30,7 @@ pub mod purpose {
     pub const REQUEST_ID: u8 = 8;
     pub const COMPLAINT: u8 = 9;
     pub const CLOCK: u8 = 12;
+    pub const NAMES: u8 = 13;
 }
 
 /// The cluster as this client knows it.
@@ -100,6 +102,8 @@ pub struct Shared {
     pub trouble: String,
     /// Why the cluster cannot go on, if a node has said that it cannot. It explains more.
     pub obstacle: Option<String>,
+    /// The names that complete the descriptions which come.
+    pub rescued: Rescued,
 }
 
 impl Shared {

@@ -1,12 +1,14 @@
 //! A worker's side of the protocol.
 //!
 //! A [`ClientEngine`] takes operations, and responses from the fabric, and puts out requests and finished
-//! operations. The commit path is all inside `read` and `commit`; `rpcs` keeps the view fresh.
+//! operations. The commit path is all inside `read` and `commit`; `rpcs` keeps the view fresh, and after a salvage
+//! `names` completes it.
 
 mod commit;
 mod context;
 mod fetched;
 mod first_contact;
+mod names;
 mod operation;
 mod pauses;
 mod read;
@@ -21,7 +23,7 @@ use crate::Time;
 use crate::model::table::Place;
 use crate::model::update::Step;
 use crate::timing::EXPIRY_INTERVAL;
-use crate::wire::message::{BOOTSTRAPPED_ANEW, ClientMetadata, Request};
+use crate::wire::message::{self, BOOTSTRAPPED_ANEW, ClientMetadata, Request, Response};
 use crate::wire::snapshot::Snapshot;
 use crate::wire::tags;
 use context::{PREFETCH_AHEAD, Shared, View, purpose};
@@ -37,6 +39,7 @@ pub struct ClientEngine {
     machine: Option<String>,
     view: Option<View>,
     rpcs: rpcs::Rpcs,
+    names: names::Names,
     reader: read::Reader,
     writer: commit::Writer,
     next_expiry: Time,
@@ -59,10 +62,12 @@ impl ClientEngine {
                 is_view_stale: false,
                 trouble: String::new(),
                 obstacle: None,
+                rescued: Default::default(),
             },
             machine: None,
             view: None,
             rpcs: rpcs::Rpcs::default(),
+            names: names::Names::default(),
             reader: read::Reader::default(),
             writer: commit::Writer::default(),
             next_expiry: Time::ZERO,
@@ -182,6 +187,16 @@ impl ClientEngine {
         if label.purpose == purpose::COMPLAINT {
             return self.rpcs.on_complaint_response(label, result);
         }
+        if label.purpose == purpose::NAMES {
+            return self.names.on_response(&mut self.shared, label, result);
+        }
+        if let (purpose::DESCRIBE | purpose::ASK | purpose::JOIN, Ok(words)) = (label.purpose, &result)
+            && self.must_fetch_names(words)
+            // Whoever is asked for the view must not seem silent. It is asked again.
+            && label.purpose != purpose::DESCRIBE
+        {
+            return self.names.hold_back(tag, words);
+        }
         // Nothing waits for a member that trails, so its failing to describe the cluster explains no timeout.
         let is_aside = label.purpose == purpose::DESCRIBE
             && self.view.as_ref().is_some_and(|view| self.rpcs.went_to_trailing_member(label, view.map()));
@@ -208,6 +223,15 @@ impl ClientEngine {
         }
     }
 
+    /// Whether a response has a description that is of no use yet.
+    fn must_fetch_names(&mut self, words: &[u64]) -> bool {
+        let mut response = message::decode::<Response>(words).ok();
+        let description = response.as_mut().and_then(Response::description_mut);
+        description.is_some_and(|it| {
+            !self.rpcs.first_contact.is_foreign(it.map.cluster) && self.names.must_fetch(&mut self.shared, it)
+        })
+    }
+
     /// Does all that can be done at `now`, and returns when to be driven again at the latest.
     /// The clock must have been read after the last [`on_response`](Self::on_response): see [`crate::timing`].
     pub fn drive(&mut self, now: Time, outbox: &mut Outbox) -> Time {
@@ -215,6 +239,10 @@ impl ClientEngine {
         let was_away = self.pauses.note(self.shared.now..now);
         self.shared.now = now;
         self.shared.wake = Time::MAX;
+        self.names.drive(&mut self.shared, outbox);
+        for (tag, result) in self.names.release() {
+            self.on_response(tag, result.as_deref().map_err(Fault::clone));
+        }
         if let Some(metadata) = self.rpcs.take_learnt() {
             self.adopt(metadata, outbox);
         }

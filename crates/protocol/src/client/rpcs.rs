@@ -2,6 +2,7 @@
 
 use super::context::{Shared, View, purpose};
 use super::first_contact::FirstContact;
+use super::names::NAMES_ARE_MISSING;
 use super::operation::{Done, Failure, Token};
 use super::silences::Silences;
 use crate::Time;
@@ -116,7 +117,12 @@ fn decode(result: Result<&[u64], Fault>) -> Result<Response, String> {
 }
 
 fn heed(shared: &mut Shared, response: Result<Response, String>) -> Option<Response> {
-    match response {
+    let completed = |mut response: Response| {
+        let is_complete =
+            response.description_mut().is_none_or(|it| it.rescued.complete_from(&shared.rescued));
+        is_complete.then_some(response).ok_or_else(|| NAMES_ARE_MISSING.into())
+    };
+    match response.and_then(completed) {
         Ok(Response::NotNow(reason) | Response::Busy(reason)) | Err(reason) => {
             shared.trouble = reason;
             shared.is_view_stale = true;

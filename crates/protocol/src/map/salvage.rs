@@ -4,7 +4,7 @@ use super::arrangement::{Map, Placement};
 use super::configuration::StandIn;
 use super::loss::{Loss, Position};
 use super::survey::{Base, Survey};
-use crate::model::ids::{CutNumber, MemberIndex, ShardId};
+use crate::model::ids::{CutNumber, Epoch, MemberIndex, ShardId};
 use crate::model::metadata::Metadata;
 use crate::model::rescued::{Rescued, SlotId};
 use crate::model::table::{Place, Shape};
@@ -44,7 +44,7 @@ impl<'a> Losses<'a> {
         let (first, shard) = (loss.first_in(shape)?, loss.from.shard);
         let rescued = self.rescued.within(shape.table, first..shape.shard_range(shard).end);
         let tail = (first..).step_by(shape.slot_bytes() as usize);
-        let run = rescued.iter().zip(tail).take_while(|&(&(_, rescued), offset)| rescued == offset).count();
+        let run = rescued.zip(tail).take_while(|&((_, rescued), offset)| rescued == offset).count();
         let from = Position { shard, table: shape.table, offset: first + run as u64 * shape.slot_bytes() };
         Loss { from, ..loss }.first_in(shape)
     }
@@ -67,7 +67,7 @@ impl<'a> Losses<'a> {
         let in_shard = |(shard, first): (ShardId, u64)| {
             let end = shape.shard_range(shard).end;
             let ends_empty = shape.occupant(end - shape.slot_bytes()).1 >= shape.record_count;
-            let rescued = self.rescued.within(shape.table, first..end).len() as u64;
+            let rescued = self.rescued.within(shape.table, first..end).count() as u64;
             ((end - first) / shape.slot_bytes()).saturating_sub(rescued + u64::from(ends_empty))
         };
         self.lost_tails(shape).into_iter().map(in_shard).sum()
@@ -115,35 +115,24 @@ impl Map {
     pub(crate) fn name_rescued(
         &mut self,
         remains: &[Remains],
-        slots: &[SlotId],
+        mut slots: Vec<SlotId>,
         metadata: &Metadata,
+        epoch: Epoch,
     ) -> Rescued {
         let is_lost_now = |at: Position| remains.iter().any(|it| it.loss.covers(at));
-        let mut all = metadata.rescued.all().to_vec();
-        all.retain(|&slot| position_of(slot, metadata).is_some_and(|at| !is_lost_now(at)));
-        all.extend(slots);
-        self.forget_idle_losses(metadata, &all.iter().copied().collect());
-        let none = Rescued::default();
-        let losses = self.losses_but(&none);
-        all.retain(|&slot| {
+        let stays = |&slot: &SlotId| position_of(slot, metadata).is_some_and(|at| !is_lost_now(at));
+        slots.extend(metadata.rescued.all().filter(stays));
+        // They come in long rising runs, which this sort only has to merge.
+        slots.sort();
+        slots.dedup();
+        let all = Rescued::new(self.cluster, epoch, &slots);
+        self.forget_idle_losses(metadata, &all);
+        let losses = self.losses_but(&all);
+        slots.retain(|&slot| {
             position_of(slot, metadata)
                 .is_some_and(|at| losses.losses_of(at.shard).any(|loss| loss.covers(at)))
         });
-        let wanted = all.len();
-        // Leaving some out can lengthen the distances that remain, so even the earlier ones may not fit.
-        loop {
-            let rescued: Rescued = all.iter().copied().collect();
-            if rescued.packed_bytes() <= Rescued::PACKED_BYTES_MAX {
-                if let records @ 1.. = wanted - all.len() {
-                    tracing::error!(
-                        records,
-                        "giving up records that a spare has, since there is no room to name them"
-                    );
-                }
-                return rescued;
-            }
-            all.truncate(all.len() - all.len().div_ceil(16));
-        }
+        Rescued::new(self.cluster, epoch, &slots)
     }
 }
 
@@ -192,5 +181,36 @@ impl Survey<'_> {
         };
         let present = map.indexes().filter(|member| self.inventories[member.index()].is_some());
         present.max_by_key(room).expect("the coordinator takes part")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::map::Member;
+    use crate::model::ids::NodeId;
+    use crate::model::metadata::Event;
+    use crate::model::schema::{Schema, Type};
+    use crate::model::table::{TableEntry, TableSpec};
+
+    /// Their names take 13 MiB.
+    #[test]
+    fn eight_million_scattered_records_of_two_billion_are_all_rescued() {
+        let (address, machine) = (([10, 0, 0, 1], 7).into(), "a".into());
+        let member = Member { id: NodeId(1), address, machine, pid: 2, memory_bytes: 0, draining: false };
+        let (mut map, mut metadata) = (Map::first(1, Epoch(1), vec![member]), Metadata::new(1));
+        let (table, record_count) = (metadata.next_table, 2_000_000_000);
+        let shape = Shape { table, record_bytes: 8, shard_bits: map.shard_bits(), record_count };
+        let schema = Schema::new().plain("value", Type::U64);
+        let spec = TableSpec { name: "t".into(), schema, record_count, nonce: 0 };
+        metadata.record(&Event::Create(TableEntry { spec, shape, since: CutNumber(0) }.into()));
+        let everything = |shard| Loss { from: Position::start_of(shard), until: metadata.next_table };
+        map.losses = map.shard_ids().map(everything).collect();
+
+        let mut random = fastrand::Rng::with_seed(1);
+        let slots = Vec::from_iter((0..8_000_000).map(|run| (table, 64 * (200 * run + random.u64(..200)))));
+        let rescued = map.name_rescued(&[], slots.clone(), &metadata, Epoch(2));
+        assert_eq!(map.losses_but(&rescued).lost_count(shape), record_count - slots.len() as u64);
+        assert!(rescued.all().eq(slots));
     }
 }

@@ -76,22 +76,17 @@ impl Departed {
         }
     }
 
-    /// Forgets those that left first, until so many bytes of the budget are free.
-    pub(crate) fn leave_room(&mut self, bytes: usize) {
-        while self.bytes + bytes > BUDGET_BYTES
-            && let Some(oldest) = self.session_outcomes.values().next()
-        {
-            self.forget(oldest.writer);
-        }
-    }
-
     fn push(&mut self, packed: Packed) {
         self.forget(packed.writer);
         let position = self.session_outcomes.last_key_value().map_or(0, |(last, _)| last + 1);
         self.bytes += packed.bytes();
         self.positions.insert(packed.writer, position);
         self.session_outcomes.insert(position, packed);
-        self.leave_room(0);
+        while self.bytes > BUDGET_BYTES
+            && let Some(oldest) = self.session_outcomes.values().next()
+        {
+            self.forget(oldest.writer);
+        }
         assert_eq!(
             self.positions.len(),
             self.session_outcomes.len(),

@@ -168,8 +168,6 @@ impl Metadata {
         while let Some((&writer_id, _)) = self.sessions.first_key_value() {
             self.record(&Event::Evict(writer_id));
         }
-        // The two share what a message has room for.
-        self.departed.leave_room(self.rescued.packed_bytes());
     }
 
     /// What can be said after any number of unknown cuts that followed `known`, unless the counts are used up. Each leaps
@@ -280,8 +278,8 @@ impl Metadata {
             }
             Event::Drop(table) => {
                 self.pinned.remove(table);
-                self.rescued.forget(*table);
                 self.table_changes += u64::from(self.tables.remove(table).is_some());
+                self.rescued.forget_unless_in(self.tables.keys().copied());
             }
             &Event::Restoring(attempt, ref tables) => {
                 self.table_changes += 1;

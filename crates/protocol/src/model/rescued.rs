@@ -1,13 +1,15 @@
 //! The records that a salvage has rescued from the tails that it gave up, since some spare had them whole (C8).
 //!
-//! They are too many for the configuration store, so they are in the metadata. Every description has them too, so that a
-//! client can tell by itself whether a record is lost. They are packed: table by table, each distance from the one before
-//! in Elias's gamma code. A record then takes about one bit among close neighbours, and thirteen where one in a hundred
-//! is rescued.
+//! Every active member and every client has their names, so that each can tell by itself whether a record is lost. There
+//! may be any number of them. So the metadata and the descriptions only say which *edition* they mean, and whoever lacks
+//! that gathers it once, a few *pages* at a time.
+//!
+//! A page stays packed in memory: each distance from the record before is in Elias's gamma code. A record then takes about
+//! one bit among close neighbours, and thirteen where one in a hundred is rescued.
 
-use crate::model::ids::TableId;
+use crate::model::ids::{Epoch, TableId};
+use farline_verbs::LINE_BYTES;
 use serde::{Deserialize, Serialize};
-use serde_bytes::ByteBuf;
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,105 +17,142 @@ use std::sync::Arc;
 /// A table, and a slot's offset in its region.
 pub type SlotId = (TableId, u64);
 
-/// A set of records. It is cheap to clone and to send, since every description of the cluster has it.
-#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "ByteBuf", into = "ByteBuf")]
-pub struct Rescued {
-    /// In rising order.
-    slots: Arc<[SlotId]>,
-    packed: Arc<[u8]>,
+/// Looking for one record unpacks up to so many.
+const PAGE_RECORDS: usize = 256;
+/// That is about 200 KiB where one record in a hundred is rescued, and never 2 MiB.
+const MESSAGE_PAGES: usize = 512;
+
+/// Stands for the names that one salvage has left.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Edition {
+    /// The cluster.
+    pub cluster: u64,
+    /// The epoch that was proposed for the salvage.
+    pub epoch: Epoch,
+    /// How many pages they fill.
+    pub pages: u64,
 }
 
-impl Rescued {
-    /// The most that they may take, since the metadata must fit in one message.
-    pub const PACKED_BYTES_MAX: usize = 8 << 20;
-
-    /// What they take in a message.
-    pub fn packed_bytes(&self) -> usize {
-        self.packed.len()
-    }
-
-    /// All of them, in rising order.
-    pub fn all(&self) -> &[SlotId] {
-        &self.slots
-    }
-
-    /// Whether this is one of them.
-    pub fn contains(&self, slot: SlotId) -> bool {
-        self.slots.binary_search(&slot).is_ok()
-    }
-
-    /// Leaves out those of a table that has been dropped.
-    pub(crate) fn forget(&mut self, table: TableId) {
-        if !self.within(table, 0..u64::MAX).is_empty() {
-            *self = self.slots.iter().copied().filter(|slot| slot.0 != table).collect();
-        }
-    }
-
-    /// Those in one part of a table.
-    pub(crate) fn within(&self, table: TableId, offsets: Range<u64>) -> &[SlotId] {
-        let before = |offset| self.slots.partition_point(|&slot| slot < (table, offset));
-        &self.slots[before(offsets.start)..before(offsets.end.max(offsets.start))]
-    }
+/// The names of some records of one table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    first: SlotId,
+    /// Every distance is a multiple of this.
+    stride_bytes: u64,
+    #[serde(with = "serde_bytes")]
+    distances: Box<[u8]>,
 }
 
-impl FromIterator<SlotId> for Rescued {
-    fn from_iter<T: IntoIterator<Item = SlotId>>(slots: T) -> Rescued {
-        let mut slots = Vec::from_iter(slots);
-        slots.sort_unstable();
-        slots.dedup();
-        let mut bits = Bits::default();
-        for of_table in slots.chunk_by(|one, other| one.0 == other.0) {
-            let stride = of_table.iter().map(|&(_, offset)| offset).fold(0, common_divisor).max(1);
-            for number in [of_table[0].0.0.into(), stride - 1, of_table.len() as u64] {
-                bits.push(number);
-            }
-            let mut next = 0;
-            for &(_, offset) in of_table {
-                bits.push(offset / stride - next);
-                next = offset / stride + 1;
-            }
-        }
-        Rescued { slots: slots.into(), packed: bits.bytes.into() }
+impl Page {
+    fn new(slots: &[SlotId]) -> Page {
+        let distances = || slots.windows(2).map(|pair| pair[1].1 - pair[0].1);
+        let stride_bytes = distances().reduce(common_divisor).unwrap_or(LINE_BYTES);
+        let distances = pack(distances().map(|distance| distance / stride_bytes));
+        Page { first: slots[0], stride_bytes, distances }
     }
-}
 
-impl TryFrom<ByteBuf> for Rescued {
-    type Error = &'static str;
-
-    fn try_from(packed: ByteBuf) -> Result<Rescued, &'static str> {
-        let unpack = || {
-            let (mut bits, mut slots) = (Bits { bytes: packed.to_vec(), at: 0 }, Vec::new());
-            // The zeros that fill the last byte are no number.
-            while let Some(table) = bits.take() {
-                let (table, stride, count) =
-                    (TableId(table.try_into().ok()?), bits.take()? + 1, bits.take()?);
-                let mut next = 0u64;
-                for _ in 0..count {
-                    let row = next.checked_add(bits.take()?)?;
-                    slots.push((table, row.checked_mul(stride)?));
-                    next = row.checked_add(1)?;
-                }
-            }
-            slots.is_sorted_by(|one, other| one < other).then_some(slots)
-        };
-        let slots = (packed.len() <= Rescued::PACKED_BYTES_MAX).then(unpack).flatten();
-        Ok(Rescued {
-            slots: slots.ok_or("the rescued records are malformed")?.into(),
-            packed: packed.into_vec().into(),
+    fn slots(&self) -> impl Iterator<Item = SlotId> {
+        let mut distances = unpack(&self.distances);
+        std::iter::successors(Some(self.first), move |&(table, offset)| {
+            Some((table, offset.checked_add(distances.next()?.checked_mul(self.stride_bytes)?)?))
         })
     }
 }
 
-impl From<Rescued> for ByteBuf {
-    fn from(rescued: Rescued) -> ByteBuf {
-        ByteBuf::from(&*rescued.packed)
+/// A set of records, which is cheap to clone. A message has only its edition, so one that has been decoded is of no use
+/// until it has been [completed](Self::complete_from).
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rescued {
+    edition: Edition,
+    /// In rising order.
+    #[serde(skip)]
+    pages: Arc<Vec<Page>>,
+}
+
+impl Rescued {
+    /// The edition of a salvage in `epoch`. The `slots` must be rising.
+    pub(crate) fn new(cluster: u64, epoch: Epoch, slots: &[SlotId]) -> Rescued {
+        assert!(slots.is_sorted_by(|one, next| one < next), "the names of rescued records rise");
+        let of_tables = slots.chunk_by(|one, other| one.0 == other.0);
+        let pages = Vec::from_iter(of_tables.flat_map(|slots| slots.chunks(PAGE_RECORDS)).map(Page::new));
+        Rescued { edition: Edition { cluster, epoch, pages: pages.len() as u64 }, pages: pages.into() }
+    }
+
+    /// One that has yet to [gather](Self::gather) its pages.
+    pub(crate) fn awaiting(edition: Edition) -> Rescued {
+        Rescued { edition, pages: Arc::default() }
+    }
+
+    /// Which names these are.
+    pub fn edition(&self) -> Edition {
+        self.edition
+    }
+
+    pub(crate) fn pages_held(&self) -> u64 {
+        self.pages.len() as u64
+    }
+
+    pub(crate) fn is_complete(&self) -> bool {
+        self.pages_held() == self.edition.pages
+    }
+
+    /// Takes the pages of `other`, if that has all of this edition. Returns whether it is then complete.
+    pub(crate) fn complete_from(&mut self, other: &Rescued) -> bool {
+        if other.edition == self.edition && other.is_complete() {
+            self.clone_from(other);
+        }
+        self.is_complete()
+    }
+
+    /// The pages from the `first` on that go in one message.
+    pub(crate) fn pages_from(&self, first: u64) -> Vec<Page> {
+        self.pages.iter().skip(first as usize).take(MESSAGE_PAGES).cloned().collect()
+    }
+
+    /// Adds such pages if they are the next, and returns whether they were.
+    pub(crate) fn gather(&mut self, first: u64, pages: Vec<Page>) -> bool {
+        let fits = first == self.pages_held()
+            && (1..=self.edition.pages - first).contains(&(pages.len() as u64))
+            && pages.iter().all(|page| page.stride_bytes > 0)
+            && self.pages.last().into_iter().chain(&pages).flat_map(Page::slots).is_sorted_by(|a, b| a < b);
+        if fits {
+            Arc::make_mut(&mut self.pages).extend(pages);
+        }
+        fits
+    }
+
+    /// All of them, in rising order. Some may be of tables that have been dropped.
+    pub fn all(&self) -> impl Iterator<Item = SlotId> {
+        self.from((TableId(0), 0))
+    }
+
+    /// Whether this is one of them.
+    pub fn contains(&self, slot: SlotId) -> bool {
+        self.from(slot).next() == Some(slot)
+    }
+
+    /// Those in one part of a table.
+    pub(crate) fn within(&self, table: TableId, offsets: Range<u64>) -> impl Iterator<Item = SlotId> {
+        self.from((table, offsets.start)).take_while(move |&slot| slot < (table, offsets.end))
+    }
+
+    /// Lets them go if none is in one of these tables.
+    pub(crate) fn forget_unless_in(&mut self, mut tables: impl Iterator<Item = TableId>) {
+        if !self.pages.is_empty() && !tables.any(|table| self.within(table, 0..u64::MAX).next().is_some()) {
+            *self = Rescued::default();
+        }
+    }
+
+    fn from(&self, start: SlotId) -> impl Iterator<Item = SlotId> {
+        assert!(self.is_complete(), "nobody looks for a rescued record before all the names have come");
+        let page = self.pages.partition_point(|page| page.first <= start).saturating_sub(1);
+        self.pages[page..].iter().flat_map(Page::slots).skip_while(move |&slot| slot < start)
     }
 }
 
 impl fmt::Debug for Rescued {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{} records", self.slots.len())
+        write!(formatter, "{} pages of {:?}", self.pages.len(), self.edition)
     }
 }
 
@@ -121,59 +160,86 @@ fn common_divisor(one: u64, other: u64) -> u64 {
     if other == 0 { one } else { common_divisor(other, one % other) }
 }
 
-/// Numbers, each written as one more than itself, after a zero for each of its binary digits but the first.
-#[derive(Default)]
-struct Bits {
-    bytes: Vec<u8>,
-    /// How many bits have been written or read.
-    at: usize,
-}
-
-impl Bits {
-    fn push(&mut self, number: u64) {
-        let (number, digits) = (number + 1, (number + 1).ilog2() as usize);
-        self.at += digits;
-        self.bytes.resize((self.at + digits + 1).div_ceil(8), 0);
-        for digit in (0..=digits).rev() {
-            self.bytes[self.at / 8] |= ((number >> digit & 1) as u8) << (self.at % 8);
-            self.at += 1;
+/// Each number, which must not be zero, becomes a zero for each binary digit after its leading one, then a one, and then
+/// those digits. The lowest bit of a byte comes first.
+fn pack(numbers: impl Iterator<Item = u64>) -> Box<[u8]> {
+    let (mut bytes, mut pending, mut pending_bits) = (Vec::new(), 0u128, 0);
+    for number in numbers {
+        let digits = number.ilog2();
+        for (bits, count) in [(1 << digits, digits + 1), (number - (1 << digits), digits)] {
+            pending |= u128::from(bits) << pending_bits;
+            pending_bits += count;
+            while pending_bits >= 8 {
+                bytes.push(pending as u8);
+                (pending, pending_bits) = (pending >> 8, pending_bits - 8);
+            }
         }
     }
+    bytes.extend((pending_bits > 0).then_some(pending as u8));
+    bytes.into()
+}
 
-    fn take_bit(&mut self) -> Option<u64> {
-        let bit = self.bytes.get(self.at / 8)? >> (self.at % 8) & 1;
-        self.at += 1;
-        Some(bit.into())
-    }
-
-    fn take(&mut self) -> Option<u64> {
-        let digits = (0..u64::BITS).find(|_| self.take_bit() == Some(1))?;
-        (0..digits).try_fold(1, |number, _| Some(number << 1 | self.take_bit()?)).map(|number| number - 1)
-    }
+/// The zeros that fill the last byte are no number.
+fn unpack(bytes: &[u8]) -> impl Iterator<Item = u64> {
+    let (mut bytes, mut pending, mut pending_bits) = (bytes.iter(), 0u128, 0);
+    std::iter::from_fn(move || {
+        while pending_bits <= u128::BITS - 8
+            && let Some(&byte) = bytes.next()
+        {
+            pending |= u128::from(byte) << pending_bits;
+            pending_bits += 8;
+        }
+        let digits = pending.trailing_zeros();
+        pending_bits = pending_bits.checked_sub(2 * digits + 1)?;
+        let number = 1 << digits | (pending >> (digits + 1)) as u64 & ((1 << digits) - 1);
+        pending >>= 2 * digits + 1;
+        Some(number)
+    })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::wire::message::{decode, encode};
+    use std::collections::BTreeSet;
 
     #[test]
-    fn any_set_is_the_same_after_it_has_been_packed() {
+    fn any_set_is_the_same_after_it_has_been_packed_and_sent() {
         let mut random = fastrand::Rng::with_seed(1);
-        for count in (0..200).chain([50_000]) {
-            let rows = 1 << random.u8(..36);
-            let slot = |_| (TableId(random.u32(20..23)), 192 * random.u64(..rows));
-            let rescued: Rescued = (0..count).map(slot).collect();
-            assert_eq!(Rescued::try_from(Into::<ByteBuf>::into(rescued.clone())), Ok(rescued));
+        for count in (0..200).chain([50_000, 400_000]) {
+            let rows = 1 << if count > 200 { 20 } else { random.u8(..36) };
+            let mut slot = |_| (TableId(random.u32(20..23)), 192 * random.u64(..rows));
+            let slots: BTreeSet<_> = (0..count).map(&mut slot).collect();
+            let sent = Rescued::new(1, Epoch(2), &Vec::from_iter(slots.iter().copied()));
+            let mut taken: Rescued = decode(&encode(&sent)).unwrap();
+            while !taken.is_complete() {
+                let first = taken.pages_held();
+                let pages: Vec<Page> = decode(&encode(&sent.pages_from(first))).unwrap();
+                assert!(taken.gather(first, pages.clone()) && !taken.gather(first, pages));
+            }
+            assert!(taken.all().eq(slots.iter().copied()));
+            let mut probes = (0..500).map(slot).chain(slots.iter().copied().take(600));
+            assert!(probes.all(|slot| taken.contains(slot) == slots.contains(&slot)));
         }
     }
 
     #[test]
-    fn any_part_of_a_shard_of_two_billion_records_on_64_machines_fits() {
+    fn pages_that_do_not_rise_are_refused() {
+        let page = |offset| Page::new(&[(TableId(20), offset), (TableId(20), offset + 128)]);
+        let mut taken = Rescued::awaiting(Edition { pages: 2, ..Edition::default() });
+        assert!(!taken.gather(0, vec![page(0), page(256), page(512)]));
+        assert!(!taken.gather(0, vec![Page { stride_bytes: 0, ..page(0) }]));
+        assert!(taken.gather(0, vec![page(0)]) && !taken.gather(1, vec![page(64)]));
+    }
+
+    #[test]
+    fn any_part_of_a_shard_of_two_billion_records_on_64_machines_takes_little() {
         let mut random = fastrand::Rng::with_seed(1);
         for percent in [1, 30, 50, 70, 100] {
             let rows = (0..2_000_000).filter(|_| random.u8(..100) < percent);
-            let rescued: Rescued = rows.map(|row| (TableId(20), 128 * row)).collect();
-            assert!(rescued.packed_bytes() <= 320 << 10);
+            let rescued =
+                Rescued::new(1, Epoch(2), &Vec::from_iter(rows.map(|row| (TableId(20), 128 * row))));
+            assert!(8 * encode(&*rescued.pages).len() <= 384 << 10);
         }
     }
 }

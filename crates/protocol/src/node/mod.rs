@@ -237,7 +237,10 @@ impl Node {
             Request::FetchImages(cut) => return Ok(replica.fetch_images(shared.now, rpc, cut)),
             Request::ListImages { epoch, from, since } => replica.list_images(epoch, from, since),
             Request::TakeImages { epoch, images } => replica.take_images(epoch, images),
-            Request::TakeRescued { epoch, rescued } => replica.take_rescued(epoch, rescued),
+            Request::TakeRescued { epoch, edition, first, pages } => {
+                replica.take_rescued(epoch, edition, first, pages)
+            }
+            Request::Rescued(edition, first) => replica.list_rescued(edition, first),
             Request::Clock(cluster, epoch) => replica.tell_time(shared.now, cluster, epoch),
             Request::Log(request) => replica.serve_log(request),
             Request::Describe(known) => {

@@ -5,7 +5,7 @@ use crate::model::activity::Activity;
 use crate::model::ids::{CutNumber, Epoch, Incarnation, JobId, NodeId, OrderId, ShardId, TableId, WriterId};
 use crate::model::job::{Job, Progress, RestoreCommand, ScanCommand, StateId};
 use crate::model::metadata::{Cut, Metadata, Pin};
-use crate::model::rescued::Rescued;
+use crate::model::rescued::{Edition, Page, Rescued};
 use crate::model::session_outcome::SessionOutcome;
 use crate::model::table::{TableEntry, TableSpec};
 use crate::wire::log::{Image, LogRequest, LogResponse};
@@ -112,15 +112,21 @@ pub enum Request {
     Order(Command, MetadataVersion, Fence),
     /// From the sequencer: whether the node could reserve addresses for so many more bytes of tables.
     AddressSpace(u64),
-    /// From the coordinator of a salvage to every node that is to be active: keep these for the metadata.
+    /// From a coordinator to a node that is to be active: keep these names of rescued records for the metadata.
     TakeRescued {
         /// The epoch that has been proposed.
         epoch: Epoch,
-        /// All the records that count as rescued if it opens.
-        rescued: Rescued,
+        /// The edition that counts if it opens.
+        edition: Edition,
+        /// The number of the first of the pages.
+        first: u64,
+        /// None, if the coordinator has yet to learn how many the node has.
+        pages: Vec<Page>,
     },
     /// The sequencer of this cluster and epoch: what its clock shows. It needs no cut.
     Clock(u64, Epoch),
+    /// Any active member: some pages of the names of rescued records, from this one on.
+    Rescued(Edition, u64),
 }
 
 /// What keeps one copy of an order from happening late, or after another copy.
@@ -253,9 +259,21 @@ pub enum Response {
     Images(Vec<Image>),
     /// The sequencer's clock, in milliseconds and rounded up.
     Clock(u64),
+    /// Some pages of the names of rescued records, after the number of the first.
+    Pages(u64, Vec<Page>),
+    /// How many pages the node now has of this edition.
+    PagesHeld(Edition, u64),
 }
 
 impl Response {
+    /// The description in it, if it has one.
+    pub(crate) fn description_mut(&mut self) -> Option<&mut ClientMetadata> {
+        match self {
+            Response::Described(description) | Response::Joined { description, .. } => Some(description),
+            _ => None,
+        }
+    }
+
     /// The short form of the answer to an order, if the description in it is the one that the asker holds.
     pub fn abridged(&self, held: MetadataVersion) -> Option<Response> {
         match *self {

@@ -10,6 +10,7 @@ use crate::Time;
 use crate::map::{Ending, Inventory, Map, Opened, Remains, Succession, Survey};
 use crate::model::ids::{Epoch, MemberIndex, NodeId};
 use crate::model::metadata::{Cut, Metadata};
+use crate::model::rescued::{Edition, Rescued};
 use crate::node::context::{Shared, purpose};
 use crate::node::detector::FailureDetector;
 use crate::node::replica::Replica;
@@ -54,6 +55,27 @@ struct Participant {
     next_try: Time,
     /// Whether it could not be sealed because it had yet to hear of the last map.
     needs_news: bool,
+    /// How many pages it has of the names of rescued records, by its last word.
+    pages_held: Option<(Edition, u64)>,
+}
+
+impl Participant {
+    fn has(&self, rescued: &Rescued) -> bool {
+        self.pages_held == Some((rescued.edition(), rescued.edition().pages))
+    }
+
+    /// Whether it could take metadata that has these rescued records.
+    fn can_settle(&self, rescued: &Rescued) -> bool {
+        self.is_settled || rescued.edition().pages == 0 || self.has(rescued)
+    }
+
+    /// What brings it the next of their names, unless it has yet to respond.
+    fn tell(&self, epoch: Epoch, rescued: &Rescued) -> Option<Request> {
+        let edition = rescued.edition();
+        let first = self.pages_held.filter(|(held, _)| *held == edition).map_or(edition.pages, |it| it.1);
+        let request = || Request::TakeRescued { epoch, edition, first, pages: rescued.pages_from(first) };
+        self.serial.is_none().then(request)
+    }
 }
 
 #[derive(Debug)]
@@ -95,6 +117,7 @@ impl Proposal {
                 participant.sealed = (has_base && sealed.status.sealed == self.epoch).then_some(*sealed);
             }
             Some(Response::Done) => participant.is_settled = participant.sealed.is_some(),
+            Some(Response::PagesHeld(edition, pages)) => participant.pages_held = Some((edition, pages)),
             _ => return,
         }
         if participant.sealed.is_some() {
@@ -131,20 +154,27 @@ impl Proposal {
         }
         let nodes = || 0..chosen.len();
         let is_unsealed = |&node: &usize| reports[node].is_none();
-        // Sealing an active member stops the cuts, so the others come first: one of them may be slow to respond.
-        let outsiders: Vec<_> =
-            nodes().filter(|&node| chosen[node] && !view.is_active(node)).filter(is_unsealed).collect();
-        let unsealed = if outsiders.is_empty() {
-            nodes().filter(|&node| view.is_active(node)).filter(is_unsealed).collect()
-        } else {
-            outsiders
-        };
+        let participant = |node: usize| &self.participants[&detector.nodes[node].member.id];
         let are_all_sealed = nodes().filter(is_unsealed).all(|node| !chosen[node]);
         let (cluster, base, epoch) = (self.base.map.cluster, self.base.map.epoch, self.epoch);
         let seal = |node: usize| {
             (node, Request::Seal { node: detector.nodes[node].member.id, cluster, base, epoch })
         };
-        let mut requests: Vec<_> = unsealed.into_iter().map(seal).collect();
+        // Sealing an active member stops the cuts, so the others come first: one of them may be slow to respond, and may
+        // have to be sent the names of the rescued records.
+        let rescued = replica.metadata().map(|metadata| metadata.rescued.clone()).unwrap_or_default();
+        let is_unready = |&node: &usize| is_unsealed(&node) || !participant(node).can_settle(&rescued);
+        let outsiders: Vec<_> =
+            nodes().filter(|&node| chosen[node] && !view.is_active(node)).filter(is_unready).collect();
+        let prepare = |&node: &usize| match reports[node] {
+            None => Some(seal(node)),
+            Some(_) => Some((node, participant(node).tell(epoch, &rescued).filter(|_| !are_all_sealed)?)),
+        };
+        let mut requests: Vec<_> = if outsiders.is_empty() {
+            nodes().filter(|&node| view.is_active(node)).filter(is_unsealed).map(seal).collect()
+        } else {
+            outsiders.iter().filter_map(prepare).collect()
+        };
         let mut stage = Stage::Waiting;
         if are_all_sealed {
             if self.ending.is_none() && !view.knows_last_cut(&chosen) {
@@ -163,15 +193,16 @@ impl Proposal {
             let number = |cut: &Option<Cut>| cut.as_ref().map(|cut| cut.number);
             let mut are_all_settled = true;
             for node in nodes().filter(|&node| chosen[node]) {
-                let (participant, report) =
-                    (&self.participants[&detector.nodes[node].member.id], reports[node]);
-                let report = report.expect("all that are chosen have been sealed");
+                let participant = participant(node);
+                let report = reports[node].expect("all that are chosen have been sealed");
                 let has_metadata = view.is_active(node) && report.status.has_metadata;
                 if participant.is_settled || (has_metadata && number(&report.last) >= number(last)) {
                     continue;
                 }
                 are_all_settled = false;
-                if participant.serial.is_none() {
+                if !has_metadata && !participant.can_settle(&metadata.rescued) {
+                    requests.extend(participant.tell(epoch, &metadata.rescued).map(|it| (node, it)));
+                } else if participant.serial.is_none() {
                     let (last, metadata) = if has_metadata {
                         (last.clone(), None)
                     } else {
@@ -184,6 +215,7 @@ impl Proposal {
                 let is_last_empty = last.as_ref().is_some_and(|cut| cut.advances.is_empty());
                 let survey = Survey { last: metadata.cut, is_last_empty, ..view.survey(&chosen) };
                 let (mut salvaged, remains) = survey.salvage(metadata);
+                let mut are_all_told = true;
                 if remains.is_empty() {
                     // Some nodes may have been told of rescued records, which mean nothing without their losses.
                     if self.rescue.is_some() {
@@ -196,14 +228,21 @@ impl Proposal {
                     if rescue.remains != remains {
                         return Stage::Failed;
                     }
-                    let members =
-                        nodes().filter(|&node| chosen[node]).map(|node| &detector.nodes[node].member);
-                    if !rescue.drive(shared, (survey.map, metadata, epoch), &mut salvaged, members, outbox) {
+                    let Some(rescued) =
+                        rescue.drive(shared, (survey.map, metadata, epoch), &mut salvaged, outbox)
+                    else {
                         return Stage::Waiting;
+                    };
+                    for node in nodes().filter(|&node| chosen[node] && !participant(node).has(rescued)) {
+                        are_all_told = false;
+                        requests.extend(participant(node).tell(epoch, rescued).map(|it| (node, it)));
                     }
                 }
-                let opened = self.draw(&view, &chosen, survey, (salvaged, &remains), last.clone(), metadata);
-                stage = Stage::Drawn(Arc::new(opened));
+                if are_all_told {
+                    let opened =
+                        self.draw(&view, &chosen, survey, (salvaged, &remains), last.clone(), metadata);
+                    stage = Stage::Drawn(Arc::new(opened));
+                }
             }
         }
         for (node, request) in requests {

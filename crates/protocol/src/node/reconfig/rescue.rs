@@ -1,12 +1,12 @@
 //! The coordinator's part in a salvage that keeps what the spares have (C8).
 //!
 //! Before it draws the map, it asks all who have logged a stranded shard for their images of it, and hands those that the
-//! stand-in lacks to that. It then tells every node which records those are. So the map opens only when the
+//! stand-in lacks to that. The proposal then tells every node which records those are. So the map opens only when the
 //! stand-in has them, and nobody can begin its epoch without their names.
 
 use crate::Time;
-use crate::map::{Loss, Map, Member, Position, Remains, Survey};
-use crate::model::ids::{Epoch, MemberIndex, NodeId};
+use crate::map::{Loss, Map, Position, Remains, Survey};
+use crate::model::ids::{Epoch, MemberIndex};
 use crate::model::metadata::Metadata;
 use crate::model::rescued::{Rescued, SlotId};
 use crate::model::table::Place;
@@ -16,7 +16,6 @@ use crate::wire::log::Image;
 use crate::wire::message::{self, Request, Response};
 use crate::wire::tags::{self, Label};
 use farline_verbs::Outbox;
-use std::collections::BTreeSet;
 
 /// One member's images of one shard.
 #[derive(Debug)]
@@ -39,9 +38,6 @@ pub struct Rescue {
     taken: Vec<SlotId>,
     /// Once they have taken all: the losses that are left, and the records among those that are rescued.
     outcome: Option<(Vec<Loss>, Rescued)>,
-    /// The nodes that have been told of those, and the one that was last sent them.
-    told: BTreeSet<NodeId>,
-    telling: Option<NodeId>,
     serial: Option<u32>,
     response: Option<Response>,
     next_try: Time,
@@ -62,8 +58,6 @@ impl Rescue {
             carried: Vec::new(),
             taken: Vec::new(),
             outcome: None,
-            told: BTreeSet::new(),
-            telling: None,
             serial: None,
             response: None,
             next_try: Time::ZERO,
@@ -76,21 +70,20 @@ impl Rescue {
         }
     }
 
-    /// Returns whether the `chosen` nodes all know what has been rescued. It then leaves in the `salvaged` map only
-    /// the losses that remain. `metadata` has the last cut of `map` in it, and `epoch` has been proposed.
-    pub fn drive<'a>(
+    /// Returns the rescued records, once the stand-ins have them all. It then leaves in the `salvaged` map only the
+    /// losses that remain. `metadata` has the last cut of `map` in it, and `epoch` has been proposed.
+    pub fn drive(
         &mut self,
         shared: &mut Shared,
         (map, metadata, epoch): (&Map, &Metadata, Epoch),
         salvaged: &mut Map,
-        mut chosen: impl Iterator<Item = &'a Member>,
         outbox: &mut Outbox,
-    ) -> bool {
+    ) -> Option<&Rescued> {
         if let Some(response) = self.response.take() {
             self.take(map, metadata, response);
         }
         if self.serial.is_some() || !shared.is_due(self.next_try) {
-            return false;
+            return None;
         }
         let (address, request) = match self.errands.last() {
             Some(&Errand { remains, keeper, from }) if self.carried.is_empty() => {
@@ -103,32 +96,27 @@ impl Rescue {
             }
             None => {
                 let (losses, rescued) = self.outcome.get_or_insert_with(|| {
-                    let rescued = salvaged.name_rescued(&self.remains, &self.taken, metadata);
+                    let rescued = salvaged.name_rescued(
+                        &self.remains,
+                        std::mem::take(&mut self.taken),
+                        metadata,
+                        epoch,
+                    );
                     (salvaged.losses.clone(), rescued)
                 });
-                let Some(member) = chosen.find(|member| !self.told.contains(&member.id)) else {
-                    salvaged.losses.clone_from(losses);
-                    return true;
-                };
-                self.telling = Some(member.id);
-                (member.address, Request::TakeRescued { epoch, rescued: rescued.clone() })
+                salvaged.losses.clone_from(losses);
+                return Some(rescued);
             }
         };
         let tag = tags::tag(purpose::RESCUE, *self.serial.insert(shared.serials.take(purpose::RESCUE)), 0);
         let peer = outbox.peer(address);
         outbox.priority_rpc(peer, tag, &message::encode(&request));
         self.next_try = shared.now + RETRY_INTERVAL;
-        false
+        None
     }
 
     fn take(&mut self, map: &Map, metadata: &Metadata, response: Response) {
-        let Some(Errand { remains, from, .. }) = self.errands.last_mut() else {
-            if response == Response::Done {
-                self.told.extend(self.telling);
-                self.next_try = Time::ZERO;
-            }
-            return;
-        };
+        let Some(Errand { remains, from, .. }) = self.errands.last_mut() else { return };
         match response {
             Response::Images(mut images) if self.carried.is_empty() => {
                 match images.last().map(|image| image.at).filter(|at| at >= from) {

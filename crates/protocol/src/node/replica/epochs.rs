@@ -7,6 +7,7 @@ use super::{Membership, Replica, not_now};
 use crate::map::{Ending, Map, Opened};
 use crate::model::ids::{CutNumber, Epoch};
 use crate::model::metadata::{Cut, Metadata};
+use crate::model::rescued::Rescued;
 use crate::node::applier::Applier;
 use crate::node::context::{Role, Shared};
 use crate::node::recovery::images::Images;
@@ -95,8 +96,10 @@ impl Replica {
         if !self.is_sealed_for(epoch) {
             return not_now("a later step has come first");
         }
-        if let Some(metadata) = metadata.filter(|metadata| self.map().is_some_and(|map| metadata.suits(map)))
-        {
+        if let Some(mut metadata) = metadata.filter(|it| self.map().is_some_and(|map| it.suits(map))) {
+            if !metadata.rescued.complete_from(&self.rescued) {
+                return not_now("the node lacks the names of the rescued records");
+            }
             self.settled = Some((epoch, metadata));
             return Response::Done;
         }
@@ -140,7 +143,7 @@ impl Replica {
         if let Some(me) = me {
             self.adopt(shared, Role::new(Arc::clone(map), me, outbox), &opened.endings)?;
         }
-        (self.settled, self.rescued) = (None, None);
+        (self.settled, self.rescued) = (None, Rescued::default());
         self.sealed = self.sealed.max(map.epoch);
         self.opened = Some(opened);
         self.serve_if_ready(shared)?;
@@ -213,8 +216,8 @@ impl Replica {
         if let Some((_, settled)) = self.settled.take_if(|(proposed, _)| *proposed == epoch) {
             *metadata = settled;
         }
-        if let Some((_, rescued)) = self.rescued.take_if(|(proposed, _)| *proposed == epoch) {
-            metadata.rescued = rescued;
+        if self.rescued.edition().epoch == epoch && self.rescued.is_complete() {
+            metadata.rescued = std::mem::take(&mut self.rescued);
         }
         metadata.begin(epoch);
     }
@@ -235,7 +238,7 @@ impl Replica {
         }
         // Or it would need their addresses twice over when it joins again, as all nodes do after a restore.
         [CONTROL, INBOXES, HISTORY, OUTCOMES].into_iter().for_each(|region| self.memory.unregister(region));
-        (self.settled, self.handed, self.rescued) = (None, None, None);
+        (self.settled, self.handed, self.rescued) = (None, None, Rescued::default());
         self.floor = CutNumber(0);
     }
 }

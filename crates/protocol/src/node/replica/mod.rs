@@ -78,8 +78,8 @@ pub struct Replica {
     settled: Option<(Epoch, Metadata)>,
     /// The images with which it is to stand in for some shards in such an epoch.
     handed: Option<(Epoch, Vec<Image>)>,
-    /// The records that count as rescued from such an epoch on.
-    rescued: Option<(Epoch, Rescued)>,
+    /// The records that count as rescued in such an epoch, as far as their names have come.
+    rescued: Rescued,
     /// No shard needs its log up to this cut.
     pub floor: CutNumber,
 }
@@ -126,7 +126,7 @@ impl Replica {
             membership: None,
             settled: None,
             handed: None,
-            rescued: None,
+            rescued: Rescued::default(),
             floor,
         }
     }

@@ -4,7 +4,7 @@ use super::{Membership, Replica, not_now};
 use crate::Time;
 use crate::map::Position;
 use crate::model::ids::{CutNumber, Epoch};
-use crate::model::rescued::Rescued;
+use crate::model::rescued::{Edition, Page, Rescued};
 use crate::model::table::Place;
 use crate::node::context::RpcId;
 use crate::wire::log::Image;
@@ -46,12 +46,27 @@ impl Replica {
         Response::Done
     }
 
-    /// Keeps the names of the records that are rescued if `epoch` opens.
-    pub fn take_rescued(&mut self, epoch: Epoch, rescued: Rescued) -> Response {
-        if !self.is_sealed_for(epoch) {
+    /// Gathers the names of the records that count as rescued if `epoch` opens.
+    pub fn take_rescued(&mut self, epoch: Epoch, edition: Edition, first: u64, pages: Vec<Page>) -> Response {
+        // A salvage's own edition follows the one before, of which a page may come late.
+        let has_later = self.rescued.edition().epoch == epoch && edition.epoch != epoch;
+        if !self.is_sealed_for(epoch) || has_later {
             return not_now("a later step has come first");
         }
-        self.rescued = Some((epoch, rescued));
-        Response::Done
+        if self.rescued.edition() != edition {
+            self.rescued = Rescued::awaiting(edition);
+        }
+        if let Some(membership) = &self.membership {
+            self.rescued.complete_from(&membership.applier.metadata.rescued);
+        }
+        self.rescued.gather(first, pages);
+        Response::PagesHeld(edition, self.rescued.pages_held())
+    }
+
+    pub fn list_rescued(&self, edition: Edition, first: u64) -> Response {
+        match self.metadata().filter(|metadata| metadata.rescued.edition() == edition) {
+            Some(metadata) => Response::Pages(first, metadata.rescued.pages_from(first)),
+            None => not_now("the node has other names of rescued records"),
+        }
     }
 }

@@ -11,7 +11,7 @@ fn is_copying(message: &Message) -> bool {
 }
 
 /// Every record is at 1, the nodes `gone` have crashed, and no new replica gets anything.
-fn rebuilding(nodes: u16, records: u64, gone: &[u16]) -> (Rig, Shape) {
+pub fn rebuilding(nodes: u16, records: u64, gone: &[u16]) -> (Rig, Shape) {
     let mut rig = Rig::new(nodes);
     let table = rig.create(records);
     rig.add(table);
@@ -149,7 +149,7 @@ fn more_images_than_fit_in_a_message_are_kept_and_a_table_that_has_them_all_lose
     let spare = rig.witnesses()[2];
     crash_and_salvage(&mut rig, &[1, 2], spare);
     rig.assert_reads(table, 2);
-    assert!(rig.map().losses.is_empty() && rig.describe().rescued.all().is_empty());
+    assert!(rig.map().losses.is_empty() && rig.describe().rescued.all().next().is_none());
     rig.run_until_calm();
     rig.run_until(1000, |rig| rig.activity(spare).log_bytes == 0);
 }
@@ -256,7 +256,7 @@ fn a_second_salvage_loses_what_only_the_first_rescued_even_for_a_member_that_mis
 
     assert_eq!(rig.read_at(table, [40, 63], None), Ok(vec![3, 3]));
     let rescued = [40, 63].map(|id| (table.table, table.place(id).offset()));
-    assert!(rig.hosts.values().all(|host| host.node.rescued().is_some_and(|it| it.all() == rescued)));
+    assert!(rig.hosts.values().all(|host| host.node.rescued().is_some_and(|it| it.all().eq(rescued))));
 }
 
 /// A witness probes anyway, so none of the shard's holders is one.
