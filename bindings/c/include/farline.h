@@ -245,7 +245,7 @@ typedef uint32_t FarlineComparison;
 // The record went with its shard's last complete replica, and an operator has given it up. The message names it.
 #define FARLINE_LOST 14
 
-// The client was stopped, or not polled, for over 1.1 s while it had the update, which did not happen.
+// The client was stopped, or not polled, while it had the update, which did not happen in time.
 #define FARLINE_PAUSED 15
 
 // No operation is over.

@@ -167,7 +167,7 @@ impl Worker {
             let started = self.started.remove(&serial).expect("an operation ends once");
             let answer = answer.unwrap_or_else(|error| match error {
                 Error::TimedOut(_) => Answer::Nothing,
-                Error::Paused if self.absences.allow_paused(started.start) => Answer::Nothing,
+                Error::Paused if self.absences.allow_paused(started.start, now()) => Answer::Nothing,
                 error => Answer::Failed(error.to_string()),
             });
             endings.push(Ending { serial, started: started.end, ended: now(), was_unknown, answer });

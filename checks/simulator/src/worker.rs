@@ -304,7 +304,7 @@ impl Worker {
             (_, Done::Update(_, Err(Failure::TimedOut(_)))) if is_overdue => {
                 ("update: timed out", Reply::Nothing)
             }
-            (_, Done::Update(_, Err(Failure::Paused))) if self.was_paused_since(open.sent) => {
+            (_, Done::Update(_, Err(Failure::Paused))) if self.was_paused_since(open.sent, stage.now) => {
                 ("update: lapsed in a pause", Reply::Nothing)
             }
             (_, Done::Update(_, Err(Failure::Unknown(_)))) if is_overdue => {
@@ -340,8 +340,8 @@ impl Worker {
     }
 
     /// An engine that has only asked to sleep for too long was not paused.
-    fn was_paused_since(&self, moment: Time) -> bool {
-        self.woke > moment && self.absences.allow_paused(moment)
+    fn was_paused_since(&self, moment: Time, now: Time) -> bool {
+        self.woke > moment && self.absences.allow_paused(moment, now)
     }
 
     /// Adds what its session has counted to the diary. To be called once, at its end.

@@ -204,6 +204,17 @@ fn a_slow_failover_lets_no_update_appear_late() {
 }
 
 #[test]
+fn the_2_s_count_from_a_writers_first_stop_during_other_faults() {
+    require_runs_pass(0..48, |seed| {
+        let pause = ["260ms", "500ms", "800ms", "1050ms"][seed as usize % 4];
+        let mut script: Script =
+            include_str!("pause-and-failover.ron").replace("PAUSE", pause).parse().unwrap();
+        script.seed = seed;
+        run(&script, Detail::Quiet)
+    });
+}
+
+#[test]
 fn faults_aimed_at_rare_races_break_no_promise() {
     let summary = require_range_passes(RACING_SEEDS, 160);
     let aimed = [

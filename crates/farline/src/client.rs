@@ -24,7 +24,7 @@ const AWAITED: u64 = 1 << 63;
 /// It has no thread of its own: operations move only while one of its methods runs. A client that
 /// stays away for 800 ms with updates in flight is evicted, so that it holds nobody up. When it is next
 /// polled, it learns which of them happened. It sends the others again if it was away for at most 1.1 s in all,
-/// and otherwise they end with [`Error::Paused`].
+/// until 1.5 s after it was first away. Otherwise they end with [`Error::Paused`].
 pub struct Client {
     pub(crate) connection: Connection,
     /// Every table that this client has heard of, dropped ones too, so that errors can name them.
@@ -280,8 +280,9 @@ impl Client {
         if places.iter().map(|place| place.record_words()).sum::<usize>() > READ_WORDS_MAX {
             return Err(Error::Invalid(format!("one read returns at most {} GiB", READ_WORDS_MAX >> 27)));
         }
-        let deadline = self.lifetime(token).end;
-        self.connection.engine.read(token, deadline, &places, at.map(|at| at.0));
+        let lifetime = self.lifetime(token);
+        self.connection.attend(lifetime.start);
+        self.connection.engine.read(token, lifetime.end, &places, at.map(|at| at.0));
         self.places = places;
         Ok(())
     }
@@ -295,7 +296,7 @@ impl Client {
         update: &Update,
     ) -> Result<()> {
         let lifetime = self.lifetime(token);
-        let now = self.connection.attendance.note(lifetime.start);
+        let now = self.connection.attend(lifetime.start);
         let handover = handover.unwrap_or(now);
         if let Some(mistake) = &update.mistake {
             let field = self.live_table(mistake.table)?.describe_field(mistake.field_offset);
@@ -312,6 +313,9 @@ impl Client {
             && !self.connection.options.resend_after_pause
         {
             return Err(Error::Paused);
+        }
+        if let Some(began) = self.connection.attendance.paused_work(handover) {
+            self.connection.engine.count_as_paused(began);
         }
         self.connection.engine.update(
             token,

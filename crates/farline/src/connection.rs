@@ -5,7 +5,7 @@ use crate::handover::Attendance;
 use crate::interrupt::{INTERRUPT_INTERVAL, Interrupt};
 use crate::lookup::{Found, Lookup};
 use crate::route::Route;
-use crate::{CommitStep, Error, Result, random};
+use crate::{CommitStep, Error, Handover, Result, random};
 use farline_config::{ClusterName, host_name};
 use farline_protocol::Time;
 use farline_protocol::client::ClientEngine;
@@ -167,6 +167,13 @@ impl Connection {
     #[inline]
     pub fn roughly_now(&self) -> Time {
         self.clock.roughly_now()
+    }
+
+    /// Notes that the client runs, so that the time since it last did is all that can count as a pause.
+    #[inline]
+    pub fn attend(&mut self, now: Time) -> Handover {
+        self.engine.attend(now);
+        self.attendance.note(now)
     }
 
     pub fn is_interrupted(&mut self) -> bool {

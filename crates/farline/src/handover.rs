@@ -3,11 +3,14 @@
 
 use crate::Client;
 use farline_protocol::Time;
-use farline_protocol::timing::PAUSE_MAX;
+use farline_protocol::timing::{PAUSE_MAX, PAUSE_MIN, READY_AGE_MAX};
 use std::time::Duration;
 
 /// A transaction takes a turn for each of its reads, so pauses add up in it that are too short to delay a commit.
 const ABSENCE_MIN: Duration = Duration::from_millis(100);
+/// A commit has its line taken within four turns, and the waits for those may each be too short for a pause. Absences that
+/// leave no time for that count as a pause themselves.
+const ABSENCES_MAX: Duration = READY_AGE_MAX.saturating_sub(PAUSE_MIN.saturating_mul(4));
 
 /// The moment at which some work was taken on. See [`Client::hand_over`].
 #[derive(Clone, Copy, Debug)]
@@ -44,7 +47,12 @@ impl Attendance {
     #[inline]
     pub fn has_paused_since(&self, handover: Handover) -> bool {
         self.long_pauses > handover.long_pauses
-            || (handover.began.is_some() && self.away - handover.away > PAUSE_MAX)
+    }
+
+    /// When some work of one update began, if the absences since then come to a pause.
+    #[inline]
+    pub fn paused_work(&self, handover: Handover) -> Option<Time> {
+        handover.began.filter(|_| self.away - handover.away > ABSENCES_MAX)
     }
 }
 

@@ -45,7 +45,8 @@ impl Client {
     /// Otherwise it runs `body` again, until the deadline. An error from `body` changes nothing.
     /// All its reads and tries share one timeout, though a commit that has begun is given up to a second more.
     ///
-    /// Once its pauses add up to over 1.1 s, it commits nothing, and ends with [`Error::Paused`]. Long work in
+    /// Once its pauses add up to over 1.1 s, or the first is 1.5 s ago, it commits nothing,
+    /// and ends with [`Error::Paused`]. Long work in
     /// `body` counts, since it cannot be told from a pause. See [`Options::resend_after_pause`](crate::Options::resend_after_pause).
     pub fn transact<T>(&mut self, mut body: impl FnMut(&mut Transaction) -> Result<T>) -> Result<T> {
         let (started, mut outlived_snapshot) = (Instant::now(), false);

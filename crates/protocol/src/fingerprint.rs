@@ -63,6 +63,7 @@ const FINGERPRINTS: &[&str] = &[
     "fc919ce6dedfa92e",
     "fc1f8aefbce7acf7",
     "74b74a8df67409e5",
+    "32cbbf616c59d811",
 ];
 
 #[test]
@@ -205,7 +206,12 @@ fn layouts() -> Vec<String> {
 
     let outcomes = [Outcome::Committed, Outcome::Refused { condition: 4 }];
     let statistics = Statistics { committed: 5, refused: 6, lock_conflicts: 7, commit_microseconds: 8 };
-    let heartbeat = Heartbeat { reading: crate::Time::from_secs(9), ready_bytes: 1 << 20, count: 4 };
+    let heartbeat = Heartbeat {
+        reading: crate::Time::from_secs(9),
+        backdating: crate::Time::from_millis(300),
+        ready_bytes: 1 << 20,
+        count: 4,
+    };
     vec![
         words(&Vec::from_iter(regions.chain(offsets))),
         words(&[map.member_key(), map.reader_key(), map.writer_key(writer)].map(|key| key.0)),
@@ -213,7 +219,7 @@ fn layouts() -> Vec<String> {
         slots.concat(),
         words(outbox.frames().next().unwrap().1),
         words(&outcomes.map(|outcome| RequestOutcome { request_id: RequestId(8), outcome }.to_word())),
-        words(&statistics.ready_line(writer, batch, 3, heartbeat.to_word())),
+        words(&statistics.ready_line(writer, batch, 3, heartbeat.to_words())),
         words(&control::acknowledgement_words(batch, 3)),
         format!("{entry:?}"),
         words(&[Digest::term(&[1, 2, 3])]),

@@ -13,10 +13,10 @@
 //! That patience runs only while cuts close, and starts again with each heartbeat that arrives. So a ready line also
 //! proves its age, and one that slow cuts or a slow link have kept for over [`READY_AGE_MAX`] is not taken.
 //!
-//! So the slowest update that still happens is carried on after the longest pause, then waits for one eviction,
-//! such as that of a lock's holder, and then commits.
+//! The lines of a writer that goes on after a pause are dated back to its first stop. So whatever else its update waits
+//! for, such as a lock or a failover, it is taken within [`READY_AGE_MAX`] of that stop, or never.
 //!
-//! A fault may hold that commit up for any time. Reads then wait for it, from [`UNSEEN_MAX`] on.
+//! A fault may hold its commit up for any time. Reads then wait for it, from [`UNSEEN_MAX`] on.
 
 #![allow(missing_docs, reason = "constants that belong together share a comment")]
 
@@ -44,6 +44,9 @@ pub const PAUSE_MAX: Duration = PROMISED_SETTLING.saturating_sub(PATIENCE).satur
 
 /// A read waits for an update that is under way, if its writer may have stopped so long before the read began.
 pub const UNSEEN_MAX: Duration = PROMISED_SETTLING.saturating_sub(COMMIT_ALLOWANCE);
+
+/// An update that the sequencer has yet to take holds up no read that begins within this time.
+pub const ASSURANCE_MAX: Duration = UNSEEN_MAX.saturating_sub(READY_AGE_MAX);
 
 // Waiting.
 
@@ -169,7 +172,13 @@ const _: () = assert!(
     total_ms(&[IDLE_CUT_INTERVAL, PATIENCE, IDLE_CUT_INTERVAL, COMMIT_ALLOWANCE])
         <= PROMISED_SETTLING.as_millis()
 );
-const _: () = assert!(total_ms(&[PAUSE_MAX, PATIENCE, COMMIT_ALLOWANCE]) <= PROMISED_SETTLING.as_millis());
+// The longest pause that is carried on leaves time to join and to have a line taken, and the brief's to wait for an eviction.
+const _: () =
+    assert!(total_ms(&[PAUSE_MAX, HEARTBEAT_INTERVAL, COMMIT_ALLOWANCE]) < READY_AGE_MAX.as_millis());
+const _: () = assert!(
+    total_ms(&[Duration::from_millis(300), IDLE_CUT_INTERVAL, PATIENCE, COMMIT_ALLOWANCE])
+        < READY_AGE_MAX.as_millis()
+);
 // The brief's pause of 300 ms gets nobody evicted.
 const _: () =
     assert!(total_ms(&[Duration::from_millis(300), HEARTBEAT_INTERVAL, CUT_TIME_MAX]) < PATIENCE.as_millis());

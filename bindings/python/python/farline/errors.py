@@ -42,7 +42,7 @@ class TimedOutError(Error, TimeoutError):
 
 
 class PausedError(Error):
-    """The client was stopped, or not polled, for over 1.1 s while it had the update, which did not happen.
+    """The client was stopped, or not polled, while it had the update, which did not happen in time.
 
     Whether to send it again is the caller's choice. See `resend_after_pause` of `Client`.
     """

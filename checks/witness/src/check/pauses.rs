@@ -1,5 +1,6 @@
 //! An update may end as `Paused` only if its client had it in hand, and did not run or did not poll, for over a second in all.
-//! The briefest absences do not count towards that, and one of them must have been long.
+//! The briefest absences do not count towards that, and one of them must have been long. After a long one, the update
+//! may also end so once its 2 s from the first absence are nearly over.
 
 use super::{Report, Violation};
 use crate::recording::{ABSENCE_MIN_NS, Event, Harm, MILLISECOND_NS, Recording, Role, SECOND_NS, Span};
@@ -8,6 +9,8 @@ use crate::recording::{ABSENCE_MIN_NS, Event, Harm, MILLISECOND_NS, Recording, R
 pub const PAUSE_MIN_NS: i64 = SECOND_NS;
 /// The guide says 0.25 s, from one turn of the client to the next. It sleeps for up to 20 ms of that.
 const LONG_ABSENCE_NS: i64 = 220 * MILLISECOND_NS;
+/// The guide says 1.5 s.
+const SINCE_FIRST_NS: i64 = 1400 * MILLISECOND_NS;
 
 pub fn check(recording: &Recording, report: &mut Report) {
     for log in &recording.logs {
@@ -32,9 +35,11 @@ pub fn check(recording: &Recording, report: &mut Report) {
 }
 
 fn was_paused(update: Span, absences: &[Span]) -> bool {
-    let is_long = |absence: &Span| absence.to - absence.from > LONG_ABSENCE_NS;
+    let is_long = |absence: &Span| absence.to - absence.from.max(update.from) > LONG_ABSENCE_NS;
     let meanwhile = |absence: &&Span| absence.to > update.from && absence.from < update.to;
-    absences.iter().filter(meanwhile).any(is_long) && covered_ns(update, absences) > PAUSE_MIN_NS
+    let first = absences.iter().find(meanwhile).map_or(update.to, |absence| absence.from.max(update.from));
+    absences.iter().filter(meanwhile).any(is_long)
+        && (covered_ns(update, absences) > PAUSE_MIN_NS || update.to - first > SINCE_FIRST_NS)
 }
 
 /// How much of `span` the `absences` cover, which are sorted by their starts and may overlap.

@@ -89,6 +89,27 @@ fn a_pause_in_a_transactions_closure_counts() {
     }
 }
 
+/// None of the stops is a pause by itself, and those in its reads stay below 1.1 s.
+#[test]
+fn short_stops_in_a_transactions_reads_and_in_its_commit_add_up() {
+    let cluster = cluster(Disorder::Mild);
+    let stop = || std::thread::sleep(std::time::Duration::from_millis(200));
+    let options = farline::Options { on_commit_step: Some(Box::new(move |_| stop())), ..Default::default() };
+    let mut client = farline::Client::connect_with(cluster.name(), options).unwrap();
+    let table = client.create_table("values", &Schema::new().plain("value", Type::U64), 8).unwrap();
+    let value = table.field::<u64>("value").unwrap();
+    let result = client.transact(|transaction| {
+        for id in 0..5 {
+            transaction.get(id, value)?;
+            transaction.set(0, value, 1);
+            stop();
+        }
+        Ok(())
+    });
+    assert!(matches!(result, Err(Error::Paused)), "{result:?}");
+    assert_eq!(client.read(&table, &[0]).unwrap().get(0, value), 0);
+}
+
 #[test]
 fn a_transaction_neither_reads_nor_commits_once_its_deadline_has_passed() {
     let cluster = cluster(Disorder::Mild);

@@ -2,13 +2,18 @@
 
 use std::env;
 use std::process::{Child, Command, Stdio};
+use std::sync::mpsc;
+use std::thread;
 use std::time::{Duration, Instant};
 
-use farline::{Client, Options};
+use farline::{Client, CommitStep, Options, Schema, Type, Update};
 use farline_config::{ClusterName, SECRET_FILE_VARIABLE};
+use rustix::process::Signal;
 
 use crate::common::bench::number;
-use crate::common::{Sandbox, fail, json, map, run_again, stop, succeed, this_test, wait_until};
+use crate::common::{
+    Sandbox, calm_map, fail, json, map, run_again, signal, stop, succeed, this_test, wait_until,
+};
 use crate::crowd::Crowd;
 use crate::etcd_server::{EtcdServer, cluster_in, put_leader_first};
 use crate::rig::{Numbers, finish_load, kill, pids, share_processors, start_load, wait_until_whole};
@@ -112,6 +117,76 @@ fn no_client_waits_for_a_silent_etcd() {
     client.env(CLIENT_VARIABLE, orders);
     client.env(SECRET_FILE_VARIABLE, lab.sandbox.path(".config/farline/lab.secret"));
     assert!(succeed(&mut client).contains("1 passed"));
+}
+
+/// A node that is no witness dies as a writer sends its ready line, the writer ends too, and these members of etcd stand
+/// still for 3 s. A read may wait for the failover, but none that begins after the 2 s may miss an update that appears.
+fn lose_a_machine_and_a_writer(cluster: &str, etcd: Vec<u32>) {
+    let mut reader = Client::connect(cluster).unwrap();
+    let table = reader.create_table("values", &Schema::new().plain("value", Type::U64), 1).unwrap();
+    let (value, map) = (table.field::<u64>("value").unwrap(), calm_map(cluster));
+    let primary = map.primary(table.shape().place(0).shard());
+    let victim = map.active().find(|it| !map.witnesses().contains(it) && *it != primary).unwrap();
+    let (victim, silenced, (tell, has_struck)) =
+        (map.members[victim.index()].pid, etcd.clone(), mpsc::channel());
+    let strike = move |step| {
+        if step == CommitStep::Ready {
+            kill(&[victim]);
+            silenced.iter().for_each(|&pid| signal(pid, Signal::STOP));
+            tell.send(()).unwrap();
+        }
+    };
+    let options = Options { on_commit_step: Some(Box::new(strike)), ..Options::default() };
+    let (mut writer, mut update) = (Client::connect_with(cluster, options).unwrap(), Update::new());
+    update.set(0, value, 1);
+    writer.submit_update(0, update).unwrap();
+    while has_struck.try_recv().is_err() {
+        writer.poll(Duration::ZERO);
+        assert!(writer.next_completion().is_none(), "the update has ended before its ready line");
+    }
+    let died = Instant::now();
+    thread::sleep(Duration::from_millis(10));
+    drop(writer);
+    let waking = thread::spawn(move || {
+        thread::sleep(Duration::from_secs(3));
+        etcd.iter().for_each(|&pid| signal(pid, Signal::CONT));
+    });
+    let mut last_missed = Duration::ZERO;
+    while died.elapsed() < Duration::from_secs(6) {
+        let began = died.elapsed();
+        if reader.read(&table, &[0]).unwrap().get(0, value) == 1 {
+            println!("it appeared, and was last missed after {last_missed:?}");
+            assert!(
+                last_missed <= Duration::from_secs(2),
+                "it appeared after a read at {last_missed:?} had missed it"
+            );
+            break;
+        }
+        last_missed = began;
+        thread::sleep(Duration::from_millis(10));
+    }
+    waking.join().unwrap();
+}
+
+/// How long etcd takes to elect a leader is a matter of chance. With all its members stopped, the failover is always slow.
+#[test]
+fn no_read_misses_the_update_of_a_writer_that_died_with_a_machine_over_2_s_before() {
+    if let Ok(orders) = env::var(CLIENT_VARIABLE) {
+        let (cluster, etcd): (String, _) = serde_json::from_str(&orders).unwrap();
+        return lose_a_machine_and_a_writer(&cluster, etcd);
+    }
+    for silenced in [1, 3] {
+        let (_turn, mut etcd) = (share_processors(), EtcdServer::start_group(3));
+        put_leader_first(&mut etcd);
+        let lab = Lab::start(&etcd);
+        let orders = (&lab.name, Vec::from_iter(etcd[..silenced].iter().map(EtcdServer::pid)));
+        let mut client = run_again(&this_test());
+        client.env(CLIENT_VARIABLE, serde_json::to_string(&orders).unwrap());
+        client.env(SECRET_FILE_VARIABLE, lab.sandbox.path(".config/farline/lab.secret"));
+        let report = succeed(&mut client);
+        println!("{report}");
+        assert!(report.contains("1 passed"));
+    }
 }
 
 #[test]

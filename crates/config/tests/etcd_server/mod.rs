@@ -67,6 +67,12 @@ impl EtcdServer {
         waitpid(Some(pid), WaitOptions::UNTRACED).unwrap();
     }
 
+    /// For a test that has another process signal it.
+    #[allow(dead_code, reason = "not every test program that shares this file does")]
+    pub fn pid(&self) -> u32 {
+        self.child.id()
+    }
+
     /// Undoes [`silence`](Self::silence).
     pub fn wake(&self) {
         kill_process(Pid::from_child(&self.child), Signal::CONT).unwrap();

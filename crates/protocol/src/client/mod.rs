@@ -44,6 +44,8 @@ pub struct ClientEngine {
     writer: commit::Writer,
     next_expiry: Time,
     pauses: pauses::Pauses,
+    /// The updates that were handed over before this moment have been ended, or marked as lapsed.
+    lapsed_before: Time,
     resends_after_pause: bool,
 }
 
@@ -72,6 +74,7 @@ impl ClientEngine {
             writer: commit::Writer::default(),
             next_expiry: Time::ZERO,
             pauses: pauses::Pauses::default(),
+            lapsed_before: Time::ZERO,
             resends_after_pause: false,
         }
     }
@@ -138,11 +141,25 @@ impl ClientEngine {
     /// Carries out an update as one step. Its places must be in range.
     /// `time` runs from when the caller handed it over to its deadline.
     pub fn update(&mut self, token: Token, time: Range<Time>, steps: &[Step]) {
-        let has_lapsed = time.start < self.pauses.lapsed_before && !self.resends_after_pause;
+        let has_lapsed = time.start < self.lapsed_before;
         match self.refusal(steps.iter().map(|step| step.place)).or(has_lapsed.then_some(Failure::Paused)) {
             Some(failure) => self.shared.done.push_back(Done::Update(token, Err(failure))),
             None => self.writer.submit(token, time, steps),
         }
+    }
+
+    /// Notes that the client ran at this moment, though the engine was not driven. A pause is a gap between such moments.
+    #[inline]
+    pub fn attend(&mut self, moment: Time) {
+        if !self.resends_after_pause {
+            self.pauses.attend(moment);
+        }
+    }
+
+    /// Has what was handed over until `moment` count as having met a pause, though no one gap since was that long.
+    pub fn count_as_paused(&mut self, moment: Time) {
+        self.pauses.count_as_paused(moment + Time::from_nanos(1));
+        self.next_expiry = Time::ZERO;
     }
 
     /// Every operation is held against the one view that there is when it is taken. A view in which a table has
@@ -236,7 +253,7 @@ impl ClientEngine {
     /// The clock must have been read after the last [`on_response`](Self::on_response): see [`crate::timing`].
     pub fn drive(&mut self, now: Time, outbox: &mut Outbox) -> Time {
         assert!(now >= self.shared.now, "the clock has gone back");
-        let was_away = self.pauses.note(self.shared.now..now);
+        self.attend(now);
         self.shared.now = now;
         self.shared.wake = Time::MAX;
         self.names.drive(&mut self.shared, outbox);
@@ -254,14 +271,16 @@ impl ClientEngine {
                 self.shared.trouble = obstacle;
             }
             self.expire(now);
+            // Every gap outlasts the interval, so this comes before anything is sent after one.
+            let lapsed_before = self.pauses.lapsed_before(now);
+            if std::mem::replace(&mut self.lapsed_before, lapsed_before) < lapsed_before {
+                self.writer.lapse(&mut self.shared, lapsed_before);
+            }
         }
         let shared = &mut self.shared;
-        if was_away && !self.resends_after_pause {
-            self.writer.lapse(shared, self.pauses.lapsed_before);
-        }
         if let Some(view) = &self.view {
             self.reader.drive(shared, view, outbox, self.writer.updates());
-            self.writer.drive(shared, view, outbox);
+            self.writer.drive(shared, view, outbox, &self.pauses);
         }
         self.rpcs.drive(shared, self.view.as_ref(), outbox);
         if !(self.rpcs.is_idle() && self.reader.is_idle() && self.writer.is_idle()) {

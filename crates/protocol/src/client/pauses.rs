@@ -1,40 +1,75 @@
-//! Adds up the times for which a client was not driven. Several short pauses delay an update as one long one does.
+//! The times for which a client did not run, and what they mean for the updates that it had in hand.
+//!
+//! An update that has met a pause must appear within 2 s of its writer's first stop, or never, whatever else holds it up.
+//! So it *lapses* when those stops add up to [`PAUSE_MAX`], or when the first of them is [`READY_AGE_MAX`] ago.
 
 use crate::Time;
-use crate::timing::{GAP_MIN, PAUSE_MAX, PAUSE_MIN};
+use crate::timing::{GAP_MIN, PAUSE_MAX, PAUSE_MIN, PROMISED_SETTLING, READY_AGE_MAX};
 use std::collections::VecDeque;
 use std::ops::Range;
 
 #[derive(Debug, Default)]
 pub struct Pauses {
+    last_seen: Time,
     /// The latest gaps, oldest first, as far back as it takes for them to add up to the limit.
     latest: VecDeque<Range<Time>>,
     /// What was handed over before this moment has met a pause. Until then, shorter gaps are the caller's ordinary work.
     paused_before: Time,
-    /// What was handed over before this moment has been paused for too long.
-    pub lapsed_before: Time,
+    /// What was handed over before this moment has had gaps that add up to the limit.
+    spent_before: Time,
 }
 
 impl Pauses {
-    /// Takes the time between two turns of the engine, and returns whether that has made anything lapse.
+    /// Notes that the client runs.
     #[inline]
-    pub fn note(&mut self, gap: Range<Time>) -> bool {
-        if gap.end - gap.start <= GAP_MIN {
-            return false;
+    pub fn attend(&mut self, now: Time) {
+        let gap = self.last_seen..self.last_seen.max(now);
+        self.last_seen = gap.end;
+        if gap.end - gap.start > GAP_MIN {
+            self.note(gap);
         }
+    }
+
+    fn note(&mut self, gap: Range<Time>) {
         if gap.end - gap.start > PAUSE_MIN {
-            self.paused_before = gap.end - PAUSE_MIN;
+            self.count_as_paused(gap.end - PAUSE_MIN);
         }
         self.latest.push_back(gap);
         let mut left = PAUSE_MAX;
         for (index, gap) in self.latest.iter().enumerate().rev() {
             if gap.end - gap.start > left {
-                let lapsed_before = self.paused_before.min(gap.end - left);
+                self.spent_before = gap.end - left;
                 self.latest.drain(..index);
-                return std::mem::replace(&mut self.lapsed_before, lapsed_before) < lapsed_before;
+                return;
             }
             left -= gap.end - gap.start;
         }
-        false
+    }
+
+    /// What was handed over before `moment` has met a pause.
+    pub fn count_as_paused(&mut self, moment: Time) {
+        self.paused_before = self.paused_before.max(moment);
+    }
+
+    /// What was handed over before this moment must not be sent any more. It never goes back.
+    pub fn lapsed_before(&self, now: Time) -> Time {
+        let too_early = now.saturating_sub(READY_AGE_MAX);
+        let old_gap = self.latest.iter().rfind(|gap| gap.start < too_early);
+        let stopped_before = old_gap.map_or(Time::ZERO, |gap| too_early.min(gap.end - GAP_MIN));
+        self.paused_before.min(self.spent_before.max(stopped_before))
+    }
+
+    /// The moment from which the sequencer must count the 2 s of some updates, if their writer has stopped since the
+    /// `oldest` was handed over.
+    ///
+    /// Gaps that are too short for pauses count as well, in case the writer dies next. But one that runs on must not
+    /// lose an update by them, so it withdraws them while its lines can still be taken.
+    pub fn first_stop(&self, now: Time, oldest: impl FnOnce() -> Option<Time>) -> Option<Time> {
+        // Whatever met a pause that long ago has lapsed, so the updates need not be looked through.
+        self.latest.back().filter(|gap| now < gap.end + PROMISED_SETTLING)?;
+        let handed_over = oldest()?;
+        let gap = self.latest.iter().find(|gap| gap.end > handed_over + GAP_MIN)?;
+        let stop = gap.start.max(handed_over);
+        (handed_over < self.paused_before || now <= stop + PAUSE_MAX).then_some(stop)
     }
 }

@@ -164,6 +164,9 @@ impl Waits {
     }
 }
 
+/// The rest of a ready line's last word is the heartbeat's.
+const MICROSECONDS_MAX: u64 = (1 << 48) - 1;
+
 /// What a writer says of itself in the second half of its ready line. The counts are of one incarnation.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Statistics {
@@ -181,7 +184,7 @@ impl Statistics {
         writer: Incarnation,
         ready: BatchNumber,
         outcomes_taken: u64,
-        heartbeat: u64,
+        (heartbeat, backdating_ms): (u64, u16),
     ) -> [u64; 8] {
         let Statistics { committed, refused, lock_conflicts, commit_microseconds } = self;
         [
@@ -192,12 +195,12 @@ impl Statistics {
             committed,
             refused,
             lock_conflicts,
-            commit_microseconds,
+            u64::from(backdating_ms) << 48 | commit_microseconds.min(MICROSECONDS_MAX),
         ]
     }
 
-    pub fn from_line([.., committed, refused, lock_conflicts, commit_microseconds]: [u64; 8]) -> Statistics {
-        Statistics { committed, refused, lock_conflicts, commit_microseconds }
+    pub fn from_line([.., committed, refused, lock_conflicts, last]: [u64; 8]) -> Statistics {
+        Statistics { committed, refused, lock_conflicts, commit_microseconds: last & MICROSECONDS_MAX }
     }
 }
 

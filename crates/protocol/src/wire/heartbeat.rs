@@ -1,13 +1,18 @@
-//! The word of a ready line that shows that its writer is alive, and how long ago that was.
+//! The part of a ready line that shows that its writer is alive, and how long ago that was.
 //!
 //! ```text
-//! high to low   reading of the sequencer's clock, in ms (40) | load of the ready batches, in 16 KiB (16) | count (8)
+//! high to low     reading of the sequencer's clock, in ms (40) | load of the ready batches, in 16 KiB (16) | count (8)
+//! and beside it   backdating, in ms (16)
 //! ```
 //!
 //! A line that bears a reading was written after that moment, by the clock of the very node that judges it. So the
 //! sequencer knows how old a line can be, however long the network has held it, and no two clocks need agree.
+//!
+//! If the writer has stopped since its updates were handed over, their 2 s have begun already. The line then says how long
+//! before the reading that was, and is judged as though it had been written then.
 
 use crate::Time;
+use std::time::Duration;
 
 const LOAD_UNIT_BYTES: usize = 16 << 10;
 
@@ -15,6 +20,8 @@ const LOAD_UNIT_BYTES: usize = 16 << 10;
 pub struct Heartbeat {
     /// The latest that the writer has seen of the sequencer's clock, or zero if it has only joined.
     pub reading: Time,
+    /// How long before that reading, or before it joined, it may have first stopped with an update that is under way.
+    pub backdating: Duration,
     /// The load of its batches that are ready, and that it does not know to be in a cut.
     pub ready_bytes: usize,
     /// Makes each line differ from the one before.
@@ -22,14 +29,16 @@ pub struct Heartbeat {
 }
 
 impl Heartbeat {
-    pub fn to_word(self) -> u64 {
+    pub fn to_words(self) -> (u64, u16) {
         let load = (self.ready_bytes / LOAD_UNIT_BYTES).min(u16::MAX.into()) as u64;
-        (self.reading.as_millis() as u64) << 24 | load << 8 | u64::from(self.count)
+        let backdating_ms = self.backdating.as_micros().div_ceil(1000).try_into().unwrap_or(u16::MAX);
+        ((self.reading.as_millis() as u64) << 24 | load << 8 | u64::from(self.count), backdating_ms)
     }
 
-    pub fn from_word(word: u64) -> Heartbeat {
+    pub fn from_line([_, _, _, word, .., last]: [u64; 8]) -> Heartbeat {
         Heartbeat {
             reading: Time::from_millis(word >> 24),
+            backdating: Duration::from_millis(last >> 48),
             ready_bytes: usize::from((word >> 8) as u16) * LOAD_UNIT_BYTES,
             count: word as u8,
         }

@@ -30,6 +30,15 @@ const POLL: usize = 1;
 const POLL_LOCAL: usize = 2;
 const TELL_BY_DETOUR: usize = 3;
 
+/// What the writer has in hand.
+pub struct Work<F> {
+    pub is_under_way: bool,
+    /// Whether it waits for outcomes.
+    pub is_forwarded: bool,
+    /// Finds when it first stopped with any of the updates that the sequencer may take or has, if it did.
+    pub first_stop: F,
+}
+
 #[derive(Debug, Default)]
 pub struct Acknowledgements {
     /// Stays the same for an incarnation.
@@ -141,32 +150,31 @@ impl Acknowledgements {
             if pause < PAUSE_MIN || self.outcomes_issued > self.outcomes_taken { now } else { now + pause };
     }
 
-    /// Tells and polls as is due, and returns the step of a commit that this begins. The writer is `busy` if it
-    /// has work under way, and has `forwarded` if it waits for outcomes.
+    /// Tells and polls as is due, and returns the step of a commit that this begins.
     pub fn drive(
         &mut self,
         shared: &mut Shared,
         view: &View,
         outbox: &mut Outbox,
         session: Session,
-        busy: bool,
-        forwarded: bool,
+        Work { is_under_way, is_forwarded, first_stop }: Work<impl FnOnce() -> Option<Time>>,
     ) -> Option<CommitStep> {
         let (key, now) = (view.map().writer_key(session.incarnation), shared.now);
+        self.pulse.date_reading(now);
         assert!(self.told_ready <= self.ready, "the last ready batch never goes back");
         let newly_ready = self.ready > self.told_ready;
-        if newly_ready && self.told_ready == self.closed && !forwarded {
+        if newly_ready && self.told_ready == self.closed && !is_forwarded {
             self.waiting_since = now;
             self.plan_poll(now);
         }
         // Saying at the end that all outcomes were taken lets the metadata forget them.
-        let is_due = if busy {
+        let is_due = if is_under_way {
             shared.is_due(self.pulse.next)
         } else {
             self.outcomes_taken > self.told_outcomes_taken
         };
         if newly_ready || is_due {
-            self.tell(now, view.sequencer(), outbox, key, session);
+            self.tell(now, view.sequencer(), outbox, key, session, first_stop());
         }
         if newly_ready {
             shared.wake = shared.wake.min(self.next_poll.max(now));
@@ -176,7 +184,7 @@ impl Acknowledgements {
         if let Some(local_node) = view.local_node.filter(|_| is_waiting) {
             self.poll_locally(shared, local_node, outbox, key, session.writer_id);
         }
-        if forwarded || (is_waiting && !self.relies_on_local_node(shared)) {
+        if is_forwarded || (is_waiting && !self.relies_on_local_node(shared)) {
             self.poll(shared, view.sequencer(), outbox, key, session.writer_id);
         }
         let has_begun = (self.polling || self.polling_locally) && self.announced_wait < self.ready;
@@ -187,8 +195,16 @@ impl Acknowledgements {
     }
 
     /// Writes the ready line. With a new batch in it, a cut is waiting for it, and the relay should not.
-    fn tell(&mut self, now: Time, sequencer: Peer, outbox: &mut Outbox, key: Key, session: Session) {
-        let (heartbeat, way) = self.pulse.beat(now, self.ready_bytes);
+    fn tell(
+        &mut self,
+        now: Time,
+        sequencer: Peer,
+        outbox: &mut Outbox,
+        key: Key,
+        session: Session,
+        first_stop: Option<Time>,
+    ) {
+        let (heartbeat, way) = self.pulse.beat(now, self.ready_bytes, first_stop);
         let (sequencer, part) = match way {
             Way::Usual => (sequencer, TELL),
             Way::Detour => (outbox.direct_peer(outbox.address(sequencer)), TELL_BY_DETOUR),
@@ -201,7 +217,7 @@ impl Acknowledgements {
             session.incarnation,
             self.ready,
             self.outcomes_taken,
-            heartbeat.to_word(),
+            heartbeat.to_words(),
         );
         outbox.request(sequencer, key, tag).write(CONTROL, control::ready(session.writer_id), &line).read(
             CONTROL,

@@ -125,6 +125,11 @@ impl Batch {
         self.admitted.iter_mut().map(|update| &mut update.pending)
     }
 
+    /// When each of its updates was handed over.
+    pub fn handovers(&self) -> impl Iterator<Item = Time> {
+        self.admitted.iter().map(|update| update.pending.handed_over)
+    }
+
     pub fn is_answered(&self) -> bool {
         self.unanswered == 0
     }

@@ -21,6 +21,7 @@ pub use step::CommitStep;
 use crate::Time;
 use crate::client::context::{PREFETCH_AHEAD, Shared, View, purpose};
 use crate::client::operation::{Done, Failure, Token};
+use crate::client::pauses::Pauses;
 use crate::client::rpcs;
 use crate::model::ids::{BatchNumber, Epoch, Incarnation};
 use crate::model::limits::{BATCHES_IN_FLIGHT, share_bytes};
@@ -30,7 +31,7 @@ use crate::timing::{CLIENT_RETRY_INTERVAL, HEARTBEAT_INTERVAL, PATIENCE, VIEW_ST
 use crate::wire::inbox::Session;
 use crate::wire::message::{self, ClientMetadata, Command, Request, Response, why_no_updates};
 use crate::wire::tags::{self, Label};
-use acknowledgement::Acknowledgements;
+use acknowledgement::{Acknowledgements, Work};
 use batch::{Batch, Stage};
 use farline_verbs::rules::Rule;
 use farline_verbs::{Fault, Outbox, prefetch_all};
@@ -249,7 +250,7 @@ impl Writer {
         }
     }
 
-    pub fn drive(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox) {
+    pub fn drive(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox, pauses: &Pauses) {
         if std::mem::take(&mut self.just_joined) {
             // Dropping a table or losing records evicts every writer, so this is the only moment to look.
             self.queues.retain_unsent(|pending| {
@@ -310,16 +311,16 @@ impl Writer {
             }
         }
         let ready = self.batches.iter().filter(|batch| batch.stage == Stage::Ready);
-        self.acknowledgements.ready_bytes = ready.map(|batch| batch.load_bytes).sum();
-        let busy = !self.is_idle();
-        self.steps_begun.extend(self.acknowledgements.drive(
-            shared,
-            view,
-            outbox,
-            session,
-            busy,
-            !self.queues.forwarded.is_empty(),
-        ));
+        self.acknowledgements.ready_bytes = ready.clone().map(|batch| batch.load_bytes).sum();
+        let (now, forwarded) = (shared.now, &self.queues.forwarded);
+        let handovers =
+            ready.flat_map(Batch::handovers).chain(forwarded.values().map(|pending| pending.handed_over));
+        let work = Work {
+            is_under_way: !self.is_idle(),
+            is_forwarded: !forwarded.is_empty(),
+            first_stop: || pauses.first_stop(now, || handovers.min()),
+        };
+        self.steps_begun.extend(self.acknowledgements.drive(shared, view, outbox, session, work));
     }
 
     /// Only one batch takes locks at a time. Updates gather meanwhile, so batches grow with the load.

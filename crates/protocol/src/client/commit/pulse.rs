@@ -27,6 +27,8 @@ pub struct Pulse {
     pub detour_trip: Option<Duration>,
     last: Heartbeat,
     reading: Time,
+    /// By this moment of its own clock, the sequencer's had shown `reading`, or had let it join.
+    read_by: Option<Time>,
     /// When the last heartbeat that has come back by the detour was sent.
     overtaking: Time,
     /// For each way, when its unanswered heartbeats were sent.
@@ -39,14 +41,22 @@ impl Pulse {
         Pulse { next: now + HEARTBEAT_INTERVAL, detour_trip: self.detour_trip, ..Pulse::default() }
     }
 
+    /// To be called in each turn. A response is taken before the clock is read, and a pause may lie between the two.
+    pub fn date_reading(&mut self, now: Time) {
+        self.read_by.get_or_insert(now);
+    }
+
     /// The heartbeat to send now, and its way.
-    pub fn beat(&mut self, now: Time, ready_bytes: usize) -> (Heartbeat, Way) {
+    pub fn beat(&mut self, now: Time, ready_bytes: usize, first_stop: Option<Time>) -> (Heartbeat, Way) {
         let is_held_up =
             self.unanswered[Way::Usual as usize].front().is_some_and(|&sent| now >= sent + DETOUR_AFTER);
         let way = if is_held_up { Way::Detour } else { Way::Usual };
         self.unanswered[way as usize].push_back(now);
         self.next = now + HEARTBEAT_INTERVAL;
-        self.last = Heartbeat { reading: self.reading, ready_bytes, count: self.last.count.wrapping_add(1) };
+        let backdating =
+            first_stop.map_or(Duration::ZERO, |stop| self.read_by.unwrap_or(now).saturating_sub(stop));
+        let count = self.last.count.wrapping_add(1);
+        self.last = Heartbeat { reading: self.reading, backdating, ready_bytes, count };
         (self.last, way)
     }
 
@@ -71,7 +81,9 @@ impl Pulse {
 
     /// Takes the sequencer's clock and its count of writers.
     pub fn learn(&mut self, now: Time, clock_ms: u64, writers: u64) {
-        self.reading = self.reading.max(Time::from_millis(clock_ms));
+        if Time::from_millis(clock_ms) > self.reading {
+            (self.reading, self.read_by) = (Time::from_millis(clock_ms), None);
+        }
         self.writers = writers as usize;
         // One of the two has stood still, so the last line may have been too old.
         if !self.last.reading.is_zero() && self.reading > self.last.reading + PATIENCE {

@@ -7,7 +7,7 @@ use crate::Time;
 use crate::client::context::{Shared, View, purpose};
 use crate::client::rpcs;
 use crate::model::ids::CutNumber;
-use crate::timing::{CLIENT_RETRY_INTERVAL, UNSEEN_MAX, VIEW_STALE_AFTER};
+use crate::timing::{ASSURANCE_MAX, CLIENT_RETRY_INTERVAL, VIEW_STALE_AFTER};
 use crate::wire::layout::control;
 use crate::wire::message::{self, Request, Response};
 use crate::wire::tags::{self, Label};
@@ -52,8 +52,8 @@ impl Lateness {
     /// Takes the sequencer's words, as found by a round that `started` then.
     pub fn assure(&mut self, started: Time, closed: CutNumber, word: u64) -> Assurance {
         let until = match (control::readable_until(word), self.comparison) {
-            // Whoever updates next has yet to join.
-            (None, _) => started + UNSEEN_MAX,
+            // Whoever updates next has yet to join, but may have stopped already.
+            (None, _) => started + ASSURANCE_MAX,
             (Some(moment), Some(comparison)) => comparison.earliest(moment),
             (Some(_), None) => Time::ZERO,
         };

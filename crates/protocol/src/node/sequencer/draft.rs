@@ -15,6 +15,7 @@ use crate::wire::layout::control;
 use crate::wire::message::{BOOTSTRAPPED_ANEW, Command, Fence, Response, why_no_updates};
 use farline_verbs::rules::Rule;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// Bounds the size of a cut, together with this: an order that brings schemas or names, which may take MiBs, is its last.
 const COMMANDS_PER_CUT: usize = 256;
@@ -72,12 +73,10 @@ impl Sequencer {
                 Err(response) => shared.respond(rpc, &response),
             }
         }
-        self.settling.writers = self.writers.values().map(|watched| watched.alive_at).min();
+        self.settling.writers = self.writers.values().map(Watched::counted_from).min();
         // A writer whose line is too old has just been evicted, and its undecided updates dropped.
-        if let Some(alive_at) =
-            self.settling.unheard(shared.now).filter(|_| self.combiner.has_any_undecided())
-        {
-            self.settling.note(alive_at);
+        if self.combiner.has_any_undecided() {
+            self.settling.note_all_writers(shared.now);
         }
         // The log of earlier epochs can go only when a cut has closed in this one.
         let is_first = self.closed.is_none() && role.map.makes_cuts();
@@ -103,13 +102,13 @@ impl Sequencer {
         for (&writer_id, watched) in &mut self.writers {
             let line @ [incarnation, ready, outcomes_taken, heartbeat, ..] =
                 self.control.read_line(control::ready(writer_id));
-            let Heartbeat { reading, ready_bytes, .. } = Heartbeat::from_word(heartbeat);
+            let told @ Heartbeat { ready_bytes, .. } = Heartbeat::from_line(line);
             let is_own = incarnation == watched.incarnation.0;
             if is_own {
-                watched.alive_at = watched.alive_at.max(reading.min(now));
+                watched.hear(now, told);
             }
             // Its writer may have stopped long ago. If not, the next line will say the same, with a newer reading.
-            let is_old = now > watched.alive_at + READY_AGE_MAX;
+            let is_old = now > watched.counted_from() + READY_AGE_MAX;
             let is_news = is_own && !is_old && heartbeat != watched.heartbeat;
             if is_news {
                 (watched.heartbeat, watched.heard) = (heartbeat, self.running);
@@ -135,7 +134,7 @@ impl Sequencer {
             let batch =
                 BatchNumber(ready.clamp(session_outcome.last_batch.0, session_outcome.last_batch.0 + most));
             if batch > session_outcome.last_batch {
-                self.settling.note(watched.alive_at);
+                self.settling.note(watched.counted_from());
                 let statistics = Statistics::from_line(line);
                 totals.hear(std::mem::replace(&mut watched.statistics, statistics), statistics);
             }
@@ -328,7 +327,9 @@ impl Sequencer {
                 has_rejoined: previous.is_some(),
                 heartbeat: 0,
                 heard: self.running,
+                joined_at: shared.now,
                 alive_at: shared.now,
+                backdating: Duration::ZERO,
                 is_put_off: false,
                 outcomes_issued: 0,
                 statistics: Statistics::default(),

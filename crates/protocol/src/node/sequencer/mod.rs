@@ -26,6 +26,7 @@ use crate::model::limits::COMBINER_ID;
 use crate::model::metadata::{Cut, Event, Metadata, Pin};
 use crate::node::context::{Role, RpcId, Shared, purpose};
 use crate::timing::{CUT_TIME_MAX, RETRY_INTERVAL, SILENCE_LIMIT};
+use crate::wire::heartbeat::Heartbeat;
 use crate::wire::inbox::Session;
 use crate::wire::layout::{self, OUTCOMES, OUTCOMES_BYTES, control};
 use crate::wire::message::{self, ClientMetadata, Command, CutMessage, Fence, Request, Response};
@@ -101,12 +102,29 @@ struct Watched {
     heartbeat: u64,
     /// When the heartbeat last changed, by `Sequencer::running`.
     heard: Duration,
+    /// Its first lines have no reading, but it could write none before this moment.
+    joined_at: Time,
     /// Its lines were written after this moment, by the real clock.
     alive_at: Time,
+    /// How long before that it may have first stopped with the updates that it has under way.
+    backdating: Duration,
     /// Whether its last line has batches for which there was no room.
     is_put_off: bool,
     outcomes_issued: u64,
     statistics: Statistics,
+}
+
+impl Watched {
+    /// The moment from which the 2 s of its updates count.
+    fn counted_from(&self) -> Time {
+        self.alive_at.saturating_sub(self.backdating)
+    }
+
+    /// A line may land after a later one, which spoke for its updates too. Of two with one reading, the stricter stands.
+    fn hear(&mut self, now: Time, heartbeat: Heartbeat) {
+        let told = (heartbeat.reading.min(now).max(self.joined_at), heartbeat.backdating);
+        (self.alive_at, self.backdating) = told.max((self.alive_at, self.backdating));
+    }
 }
 
 #[derive(Debug)]
@@ -358,8 +376,9 @@ impl Sequencer {
         }
         for (rpc, owed) in owed {
             if let Owed::WriterId { session, .. } = &owed {
-                // Its first lines have no reading, but it can write none before it has this answer.
-                self.writers.entry(session.writer_id).and_modify(|watched| watched.alive_at = shared.now);
+                self.writers
+                    .entry(session.writer_id)
+                    .and_modify(|watched| (watched.joined_at, watched.alive_at) = (shared.now, shared.now));
             }
             let description = || ClientMetadata::new(&role.map, &self.metadata);
             let response = match owed {

@@ -8,10 +8,10 @@
 
 use crate::Time;
 use crate::model::ids::BatchNumber;
-use crate::timing::{READY_AGE_MAX, UNSEEN_MAX};
+use crate::timing::{ASSURANCE_MAX, READY_AGE_MAX, UNSEEN_MAX};
 use std::collections::VecDeque;
 
-/// Each time here is one after which all the writers concerned are known to have run.
+/// Each time here is one before which none of the writers concerned had stopped with an update in hand.
 #[derive(Debug, Default)]
 pub struct Settling {
     /// For all that have a session, if any does.
@@ -30,21 +30,26 @@ impl Settling {
         self.decided.retain(|&(batch, _)| batch > closed);
     }
 
-    /// Some update that may yet appear is of a writer which was last heard of at `alive_at`.
+    /// Some update that may yet appear is of a writer which had not stopped before `alive_at`.
     pub fn note(&mut self, alive_at: Time) {
         self.drafted = Some(self.drafted.map_or(alive_at, |earlier| earlier.min(alive_at)));
     }
 
-    /// For the writers whose lines could be taken at `now` or later.
-    pub fn unheard(&self, now: Time) -> Option<Time> {
-        self.writers.map(|alive_at| alive_at.max(now.saturating_sub(READY_AGE_MAX)))
+    /// The same for an update of any writer whose line is not too old.
+    pub fn note_all_writers(&mut self, now: Time) {
+        if let Some(alive_at) = self.writers {
+            self.note(alive_at.max(now.saturating_sub(READY_AGE_MAX)));
+        }
     }
 
     /// A read that begins before this may do without all that has yet to close. `None` if there is nothing of the kind,
     /// and no writer.
     pub fn readable_until(&self, now: Time) -> Option<Time> {
         let decided = self.decided.iter().map(|&(_, alive_at)| alive_at);
-        Some(decided.chain(self.drafted).chain(self.unheard(now)).min()? + UNSEEN_MAX)
+        let taken = decided.chain(self.drafted).min().map(|alive_at| alive_at + UNSEEN_MAX);
+        // Any writer may yet tell of a stop as old as a line can be, even one that has still to join.
+        let untaken = now + ASSURANCE_MAX;
+        taken.map(|until| until.min(untaken)).or(self.writers.map(|_| untaken))
     }
 
     /// Whether a cut with the combiner's batches up to `included` would be too old a state for a read that begins now.

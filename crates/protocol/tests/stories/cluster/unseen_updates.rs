@@ -18,6 +18,10 @@ fn writer_dies(rig: &mut Rig, table: Shape, strike: impl FnOnce(&mut Rig)) {
     rig.begin_adding(table, 0..4);
     rig.run_until(100, |rig| rig.wire.iter().any(stores_an_update));
     strike(rig);
+    replace_the_client(rig);
+}
+
+fn replace_the_client(rig: &mut Rig) {
     rig.client = ClientEngine::new(1);
     rig.wire.retain(|message| message.to != rig::CLIENT);
     rig.client.introduce(vec![member(2).address]);
@@ -54,6 +58,78 @@ fn a_read_waits_for_a_dead_writers_update_that_a_slow_failover_holds_up() {
         rig.run(died_ms + PROMISED_MS - rig.now_ms);
         assert_waits_for_the_update(&mut rig, table, |rig| rig.cut_off_from_store.clear());
     }
+}
+
+/// Has the client, which has just been handed an update, stand still for each of these times.
+fn stop_the_writer(rig: &mut Rig, stops_ms: &[u64]) {
+    for &stop_ms in stops_ms {
+        rig.client_turn_ms = rig.now_ms + stop_ms;
+        rig.run(stop_ms);
+    }
+    rig.client_turn_ms = 1;
+}
+
+/// With the longest stop it is evicted first. Those of 200 ms are no pauses, unless it dies next.
+#[test]
+fn the_2_s_count_from_the_first_stop_of_a_writer_that_goes_on_and_then_dies() {
+    for stops_ms in [&[300][..], &[700], &[1050], &[200, 200], &[100, 500]] {
+        for has_session in [false, true] {
+            let mut rig = Rig::new(5);
+            let table = rig.create(4);
+            rig.add(table);
+            rig.run(if has_session { 0 } else { 2000 });
+            rig.cut_off_from_store = (1..=5).collect();
+            rig.begin_adding(table, 0..4);
+            let stopped_ms = rig.now_ms;
+            stop_the_writer(&mut rig, stops_ms);
+            rig.run_until(200, |rig| rig.wire.iter().any(stores_an_update));
+            rig.freeze(5);
+            replace_the_client(&mut rig);
+            rig.assert_reads(table, 1);
+            rig.run(stopped_ms + PROMISED_MS - rig.now_ms);
+            assert_waits_for_the_update(&mut rig, table, |rig| rig.cut_off_from_store.clear());
+        }
+    }
+}
+
+/// No sequencer knows of this update, so no read could wait for it.
+#[test]
+fn a_paused_writers_update_does_not_wait_out_a_slow_failover() {
+    for (stop_ms, failover_ms, count) in [(300, 3000, 1), (300, 600, 2), (200, 3000, 2)] {
+        let mut rig = Rig::new(5);
+        let table = rig.create(4);
+        rig.add(table);
+        rig.cut_off_from_store = (1..=5).collect();
+        rig.freeze(2);
+        rig.begin_adding(table, 0..4);
+        stop_the_writer(&mut rig, &[stop_ms]);
+        rig.run(failover_ms);
+        rig.cut_off_from_store.clear();
+        rig.run_until(FAILOVER_MS, |rig| rig.client.has_done());
+        let Some(Done::Update(_, ending)) = rig.client.next_done() else { panic!("it was an update") };
+        assert_eq!(ending.err(), (count == 1).then_some(Failure::Paused));
+        rig.assert_reads(table, count);
+    }
+}
+
+/// The writer dies with its line on the way, which is young enough by its reading alone.
+#[test]
+fn a_line_is_not_taken_so_long_after_its_writers_first_stop_that_reads_were_let_pass() {
+    let mut rig = Rig::new(5);
+    let table = rig.create(4);
+    rig.add(table);
+    rig.begin_adding(table, 0..4);
+    stop_the_writer(&mut rig, &[1050]);
+    rig.hold(|message| message.from == rig::CLIENT && writers::is_ready_line(message));
+    rig.run_until(100, |rig| rig.is_holding());
+    rig.hold(|message| message.from == rig::CLIENT);
+    rig.run(600);
+    rig.wire
+        .iter_mut()
+        .filter(|message| writers::is_ready_line(message))
+        .for_each(|line| line.from = u16::MAX);
+    rig.run(100);
+    assert_eq!(rig.count_on(1, table), Some(1));
 }
 
 /// The sequencer's agent serves reads all along, and its thread could do nothing to stop them.

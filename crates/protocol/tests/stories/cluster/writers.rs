@@ -22,7 +22,7 @@ fn verbs(message: &Message) -> impl Iterator<Item = Verb<'_>> {
     outbox::parse(words).flatten()
 }
 
-fn is_ready_line(message: &Message) -> bool {
+pub fn is_ready_line(message: &Message) -> bool {
     verbs(message).any(|verb| verb.region == CONTROL && matches!(verb.action, Action::Write { .. }))
 }
 
