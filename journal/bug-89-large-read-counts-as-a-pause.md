@@ -1,11 +1,20 @@
-# Bug 89, still open: the client's own work on a very large read counts as a pause
+# Bug 89: the client's own work on a very large read counted as a pause
 
-A tester found it. It gives a false error, and changes nothing.
+A tester found it. It gave a false error, and changed nothing.
 
-**How it shows.** A transaction that fetches 4 million records or more ends as `Paused`. So do updates that are in flight while the same client reads 32 million records in one call.
+**How it showed.** A transaction that fetched 4 million records or more ended as `Paused`. So did updates that were in flight while the same client read 32 million records in one call.
 
-**Cause.** A pause is the time between two turns of the engine. Laying out such a read, and filling a transaction's map with it, each take over a second between two turns.
+**Cause.** A pause was the time between two turns of the engine. Laying out such a read, and filling a transaction's map with it, each take over a second between two turns.
 
-**What would fix it.** Around a large read, the client could subtract its thread's processor time from the gap, or do that work in pieces with a turn after each. Neither has been tried.
+**Fix.** A pause is now a gap between two moments at which the client is known to have run, and there are more of those.
 
-**Test.** `checks/known/large-read-counts-as-a-pause.py` is expected to fail.
+- Each submission is one, and so is every 1,024th record that a transaction looks up.
+- While a thread works on 65,536 records or more, a *lookout* thread notes every 5 ms that the kernel shows it running (`farline/own_work.rs`). A stop in the middle of that work stops the lookout too, so it still counts, from the right moment.
+  That covers taking and laying out a read, filling and freeing a transaction's map, the checks before a load, and Python's checking of ids and copying of records.
+
+**Tests.** `crates/cli/tests/client/long_reads.rs`.
+
+**Cost.** A thread for as long as such work lasts. Without `/proc`, or if no thread can be started, the work counts as a pause as before.
+An iterator that the caller passes to a long read counts as the library's work while it computes.
+
+**What was not taken.** To subtract the thread's processor time would still count its waits for a core, which on a busy machine are as long as the work. To do the work in pieces cannot cover a single copy, the growth of a map, or NumPy.

@@ -64,6 +64,7 @@ impl Read {
 }
 
 fn concatenate(records: &Records, range: Range<usize>) -> Vec<u8> {
+    let _work = farline::OwnWork::on(range.len());
     let record_bytes = range.clone().next().map_or(0, |first| records.bytes(first).len());
     let mut bytes = Vec::with_capacity(range.len() * record_bytes);
     range.for_each(|index| bytes.extend_from_slice(records.bytes(index)));

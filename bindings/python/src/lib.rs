@@ -8,6 +8,7 @@ mod error;
 mod flights;
 mod guarded;
 mod local;
+mod own_work;
 mod receipt;
 mod signals;
 mod steps;
@@ -24,6 +25,7 @@ mod _native {
         error::UpdateId,
         flights::{Read, UpdateArray},
         local::LocalCluster,
+        own_work::OwnWork,
         receipt::Receipt,
         table::{Field, Table},
         transaction::Transaction,

@@ -2,7 +2,7 @@
 
 use crate::process::Process;
 use crate::rpc::Rpc;
-use crate::{Client, Error, Handover, Result, Snapshot, Table, Update};
+use crate::{Client, Error, Handover, OwnWork, Result, Snapshot, Table, Update};
 use farline_protocol::client::Token;
 use std::collections::VecDeque;
 use std::io;
@@ -68,6 +68,7 @@ impl Client {
         records: impl IntoIterator<Item = (u64, &'a [u8]), IntoIter: Clone>,
     ) -> Result<()> {
         let (records, record_bytes) = (records.into_iter(), table.record_bytes());
+        let work = OwnWork::on(records.size_hint().0);
         for (id, record) in records.clone() {
             if id >= table.record_count() {
                 return Err(table.out_of_range(id));
@@ -79,6 +80,7 @@ impl Client {
                 )));
             }
         }
+        drop(work);
         self.load_checked(None, table, records)
     }
 
@@ -88,9 +90,11 @@ impl Client {
         table: &Table,
         records: impl Iterator<Item = (u64, &'a [u8])> + Clone,
     ) -> Result<()> {
+        let work = OwnWork::on(records.size_hint().0);
         self.check_not_lost(table, records.clone().map(|(id, _)| id))?;
         let step_records = LOAD_STEP_BYTES / table.record_bytes().max(64);
         let may_repeat = !records.clone().is_sorted_by(|one, next| one.0 < next.0);
+        drop(work);
         let mut is_in_doubt = false;
         let (handover, mut records) = (handover.unwrap_or_else(|| self.hand_over()), records.peekable());
         let (mut in_flight, mut loaded, mut failure) = (VecDeque::<(Token, Vec<u64>)>::new(), false, None);

@@ -1,6 +1,7 @@
 //! Reads and updates, pipelined and blocking.
 
 use crate::connection::Connection;
+use crate::own_work::{LONG_WORK_RECORDS, OwnWork};
 use crate::{
     CLUSTER_VARIABLE, Error, Handover, Options, Outcome, RecordId, Records, Result, Snapshot, Table, Update,
     UpdateId,
@@ -21,7 +22,7 @@ const AWAITED: u64 = 1 << 63;
 
 /// A connection to a cluster, for one thread.
 ///
-/// It has no thread of its own: operations move only while one of its methods runs. A client that
+/// No thread of its own does its work: operations move only while one of its methods runs. A client that
 /// stays away for 800 ms with updates in flight is evicted, so that it holds nobody up. When it is next
 /// polled, it learns which of them happened. It sends the others again if it was away for at most 1.1 s in all,
 /// until 1.5 s after it was first away. Otherwise they end with [`Error::Paused`].
@@ -275,7 +276,13 @@ impl Client {
     ) -> Result<()> {
         let mut places = std::mem::take(&mut self.places);
         places.clear();
-        places.extend(records.into_iter().map(|record| record.0));
+        let mut records = records.into_iter().map(|record| record.0);
+        places.extend(records.by_ref().take(LONG_WORK_RECORDS));
+        let is_long = places.len() == LONG_WORK_RECORDS;
+        let _work = is_long.then(OwnWork::begin);
+        if is_long {
+            places.extend(records);
+        }
         self.check_places(places.iter().copied())?;
         if places.iter().map(|place| place.record_words()).sum::<usize>() > READ_WORDS_MAX {
             return Err(Error::Invalid(format!("one read returns at most {} GiB", READ_WORDS_MAX >> 27)));
@@ -283,6 +290,7 @@ impl Client {
         let lifetime = self.lifetime(token);
         self.connection.attend(lifetime.start);
         self.connection.engine.read(token, lifetime.end, &places, at.map(|at| at.0));
+        self.connection.has_long_read |= is_long;
         self.places = places;
         Ok(())
     }

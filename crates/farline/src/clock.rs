@@ -46,6 +46,11 @@ impl<K: Kernel> Clock<K> {
         self.kernel.read(ClockId::Boottime) - self.origin
     }
 
+    /// What [`since_boot`] showed when this clock started.
+    pub fn origin(&self) -> Duration {
+        self.origin
+    }
+
     /// Up to a tick late, which is finer than deadlines are looked at.
     ///
     /// No coarse clock counts suspension, so the coarse one only says when to read the exact one again. Going to
@@ -58,6 +63,10 @@ impl<K: Kernel> Clock<K> {
         }
         self.last_tick.get().1 + self.lag
     }
+}
+
+pub(crate) fn since_boot() -> Duration {
+    Linux.read(ClockId::Boottime)
 }
 
 #[inline]

@@ -4,12 +4,14 @@ use crate::clock::Clock;
 use crate::handover::Attendance;
 use crate::interrupt::{INTERRUPT_INTERVAL, Interrupt};
 use crate::lookup::{Found, Lookup};
+use crate::own_work::{self, OwnWork};
 use crate::route::Route;
 use crate::{CommitStep, Error, Handover, Result, random};
 use farline_config::{ClusterName, host_name};
 use farline_protocol::Time;
 use farline_protocol::client::ClientEngine;
 use farline_protocol::model::ids::Epoch;
+use farline_protocol::timing::GAP_MIN;
 use farline_protocol::wire::version::PROTOCOL;
 use farline_transport::{Endpoint, Secret};
 use farline_verbs::Outbox;
@@ -78,6 +80,8 @@ pub(crate) struct Connection {
     pub config_store_failure: Option<String>,
     /// Whether the caller has yet to get its client, and so is bound to no cluster.
     pub is_connecting: bool,
+    /// Whether a read may be in flight that is long work for the engine.
+    pub has_long_read: bool,
     /// A request to the configuration store that has yet to be answered.
     lookup: Option<Lookup>,
     interrupt: Option<Interrupt>,
@@ -145,6 +149,7 @@ impl Connection {
             first_addresses: addresses,
             config_store_failure,
             is_connecting: false,
+            has_long_read: false,
             lookup,
             interrupt,
             outbox,
@@ -172,8 +177,22 @@ impl Connection {
     /// Notes that the client runs, so that the time since it last did is all that can count as a pause.
     #[inline]
     pub fn attend(&mut self, now: Time) -> Handover {
+        if now > self.attendance.last_seen + GAP_MIN {
+            self.attend_own_work(now);
+        }
         self.engine.attend(now);
         self.attendance.note(now)
+    }
+
+    /// Fills a gap that ends `now`, as far as this thread has spent it on the library's work.
+    #[cold]
+    fn attend_own_work(&mut self, now: Time) {
+        let origin = self.clock.origin();
+        own_work::sightings_after(origin + self.attendance.last_seen, |since_boot| {
+            let moment = since_boot.saturating_sub(origin).min(now);
+            self.engine.attend(moment);
+            self.attendance.note(moment);
+        });
     }
 
     pub fn is_interrupted(&mut self) -> bool {
@@ -182,6 +201,8 @@ impl Connection {
 
     /// Sends and receives until something is done, or for `wait`.
     pub fn poll(&mut self, wait: Duration) {
+        self.has_long_read = self.has_long_read && self.engine.is_reading();
+        let _work = self.has_long_read.then(OwnWork::begin);
         if self.is_interrupted() {
             return self.engine.interrupt();
         }
@@ -255,7 +276,7 @@ impl Connection {
     }
 
     fn drive(&mut self, now: Time) -> Time {
-        self.attendance.note(now);
+        self.attend(now);
         self.find_nodes_again();
         let wake = self.engine.drive(now, &mut self.outbox);
         if let Some(map) = self.engine.description().map(|description| &description.map)

@@ -25,7 +25,7 @@ pub struct Handover {
 /// When a client last ran, and how often it has been away for too long.
 #[derive(Debug, Default)]
 pub(crate) struct Attendance {
-    last_seen: Time,
+    pub last_seen: Time,
     /// The sum of its absences of over [`ABSENCE_MIN`].
     away: Duration,
     long_pauses: u64,
@@ -40,7 +40,7 @@ impl Attendance {
         if gap > ABSENCE_MIN {
             self.away += gap;
         }
-        self.last_seen = now;
+        self.last_seen = self.last_seen.max(now);
         Handover { long_pauses: self.long_pauses, began: None, away: self.away }
     }
 
@@ -60,7 +60,7 @@ impl Client {
     /// For code that takes on many updates at once, and submits them by and by, with
     /// [`submit_part`](Self::submit_part). They all count as handed over now.
     pub fn hand_over(&mut self) -> Handover {
-        self.connection.attendance.note(self.connection.now())
+        self.connection.attend(self.connection.now())
     }
 
     /// For an update that is yet to be worked out, and counts as handed over now.

@@ -2,8 +2,8 @@
 
 use crate::process::Process;
 use crate::{
-    Client, Comparison, Error, Field, FieldType, Handover, Number, Outcome, RecordId, Records, Result,
-    Snapshot, Untyped, Update, random,
+    Client, Comparison, Error, Field, FieldType, Handover, Number, Outcome, OwnWork, RecordId, Records,
+    Result, Snapshot, Untyped, Update, random,
 };
 use farline_protocol::model::update::Step;
 use std::collections::HashMap;
@@ -12,6 +12,8 @@ use zerocopy::IntoBytes;
 
 /// The least time that a commit is given, unless the timeout is shorter. One that is cut off has an unknown outcome.
 const COMMIT_TIME_MIN: Duration = Duration::from_secs(1);
+/// Millions of lookups take seconds, which are the library's work and no pause. So it shows that it runs after so many.
+const LOOKUPS_PER_ATTENDANCE: u64 = 1024;
 
 /// What the closure of [`Client::transact`] works with.
 ///
@@ -27,6 +29,8 @@ pub struct Transaction<'a> {
     /// How many of the update's steps have been sorted into `changed`.
     sorted_steps: usize,
     changed: HashMap<RecordId, Changed>,
+    /// How often it has looked for a record in `fetched`.
+    lookups: u64,
     process: Process,
     started: Instant,
 }
@@ -66,11 +70,12 @@ impl Client {
                 changes: false,
                 sorted_steps: 0,
                 changed: HashMap::new(),
+                lookups: 0,
                 process,
                 started,
             };
             let result = body(&mut transaction);
-            let Transaction { update, changes, .. } = transaction;
+            let (update, changes) = transaction.end();
             if let Err(forked) = process.refuse_child() {
                 return result.and(Err(forked));
             }
@@ -86,7 +91,7 @@ impl Client {
                 break;
             }
             std::thread::sleep(Duration::from_micros(random::draw() % (50 << losses.min(8))));
-            self.connection.attendance.note(self.connection.now());
+            self.connection.attend(self.connection.now());
         }
         Err(Error::TimedOut("other updates kept changing what the transaction read".into()))
     }
@@ -118,6 +123,13 @@ impl Client {
 }
 
 impl Transaction<'_> {
+    /// Lets go of what it has read, and returns its update, and whether that changes anything.
+    fn end(self) -> (Update, bool) {
+        let _work = OwnWork::on(self.fetched.len());
+        drop(self.fetched);
+        (self.update, self.changes)
+    }
+
     /// Reads a plain `field` of record `id`. The transaction commits only if it still has this value.
     ///
     /// No lock holds a counter still, so reading one here is an error. Use
@@ -161,7 +173,16 @@ impl Transaction<'_> {
 
     /// Fetches records in one round trip, so that reading their fields afterwards takes none.
     pub fn fetch(&mut self, records: impl IntoIterator<Item = RecordId>) -> Result<()> {
-        let ids: Vec<_> = records.into_iter().filter(|record| !self.fetched.contains_key(record)).collect();
+        let mut ids = Vec::new();
+        for record in records {
+            self.lookups += 1;
+            if self.lookups.is_multiple_of(LOOKUPS_PER_ATTENDANCE) {
+                self.client.connection.attend(self.client.connection.now());
+            }
+            if !self.fetched.contains_key(&record) {
+                ids.push(record);
+            }
+        }
         if !ids.is_empty() {
             self.process.refuse_child()?;
             let records = self.client.in_time_left(self.started, Duration::ZERO, |client| {
@@ -170,6 +191,9 @@ impl Transaction<'_> {
                 client.await_read(token)
             })?;
             self.snapshot = Some(records.snapshot());
+            // Even one more record moves all the others, if the map has no room for it.
+            let has_room = self.fetched.len() + ids.len() <= self.fetched.capacity();
+            let _work = OwnWork::on(ids.len() + if has_room { 0 } else { self.fetched.len() });
             self.fetched
                 .extend(ids.into_iter().enumerate().map(|(index, id)| (id, (records.clone(), index))));
         }

@@ -8,8 +8,8 @@ from numpy.typing import NDArray
 from .errors import Error
 
 __all__ = [
-    "Client", "Field", "LocalCluster", "Read", "Receipt", "Snapshot", "Table", "Transaction",
-    "UpdateArray", "UpdateId",
+    "Client", "Field", "LocalCluster", "OwnWork", "Read", "Receipt", "Snapshot", "Table",
+    "Transaction", "UpdateArray", "UpdateId",
 ]  # fmt: skip
 
 _Ids: TypeAlias = NDArray[np.uint64]
@@ -21,6 +21,11 @@ _Step: TypeAlias = tuple[str, Field, _Ids, _Bytes]
 class UpdateId:
     @staticmethod
     def _ended(code: int) -> UpdateId: ...
+
+@final
+class OwnWork:
+    def __new__(cls, records: int) -> OwnWork: ...
+    def end(self) -> None: ...
 
 @final
 class Receipt:

@@ -43,8 +43,12 @@ class Table:
         """A copy, so that the ids that were checked are the ids that are used."""
         what = f"ids of table {self.name!r}"
         ids = _arrays.flat(given, what)
-        _arrays.check_integers(ids, 0, self.record_count - 1, what)
-        return ids.astype(np.uint64, order="C")
+        work = _native.OwnWork(ids.size)
+        try:
+            _arrays.check_integers(ids, 0, self.record_count - 1, what)
+            return ids.astype(np.uint64, order="C")
+        finally:
+            work.end()
 
     def _records(self, given: ArrayLike) -> Array:
         """Whole records in the table's layout. Only their padding may differ from it."""

@@ -7,6 +7,7 @@ mod common;
 mod concurrency;
 mod fields;
 mod hot_conditions;
+mod long_reads;
 mod pipelining;
 mod snapshots;
 mod tables;

@@ -302,6 +302,11 @@ impl ClientEngine {
         self.writer.end_session();
     }
 
+    /// Whether it has reads that are not over.
+    pub fn is_reading(&self) -> bool {
+        !self.reader.is_idle()
+    }
+
     /// Whether it has updates that wait for a session.
     pub fn is_settling(&self) -> bool {
         self.writer.needs_session()
