@@ -16,4 +16,7 @@ To go by the wish for a new map was rejected, since a node that wants to join wh
 
 **A sibling, which a tester found.** If only the link between the sequencer and one member was down, that member never heard the sequencer's finding, and the other witnesses had none of their own. So its `/health` stayed 200.
 Those witnesses now pass on what the sequencer last said. They do not pass on each other's word, which would never end. They know the sequencer's probes by their floors, so this works once a cut has closed under the map.
-The story is the last in `crates/protocol/tests/stories/cluster/config_store.rs`. A member may report a stall for one probe longer.
+The story is in `crates/protocol/tests/stories/cluster/config_store.rs`. A member may report a stall for one probe longer.
+
+**That sibling's fix had a fault,** which was a lead from reading the code. A member kept the sequencer's finding until the sequencer said otherwise. If it trailed and the sequencer could no longer reach it, it went on saying that updates wait
+until the next map. Nothing else depends on that, so it was no hang. A finding now lapses 500 ms after it was last heard. The story is `a_member_that_trails_forgets_a_stall_of_which_the_sequencer_can_tell_it_no_more`.

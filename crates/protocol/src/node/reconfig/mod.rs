@@ -150,7 +150,7 @@ impl Reconfiguration {
             }
             // Only the sequencer sends floors. A word that came back to where it began would go round for ever.
             if probe.floors.is_some() && replica.sequencer().is_none() {
-                self.stall.sequencers_finding.clone_from(&probe.stall);
+                self.stall.hear_sequencer(shared.clock.now, probe.stall.clone());
             }
             if let Some(reason) = probe.stall {
                 self.stall.note(shared.clock.now, reason);
@@ -382,7 +382,7 @@ impl Reconfiguration {
                 .stall
                 .find(&view, shared.me.id)
                 .or_else(|| replica.sequencer()?.stall(shared.now))
-                .or_else(|| self.stall.sequencers_finding.clone());
+                .or_else(|| self.stall.sequencers_finding(now));
             stall.iter().for_each(|reason| self.stall.note(now, reason.clone()));
             let uninformed = detector
                 .nodes

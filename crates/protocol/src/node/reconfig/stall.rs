@@ -13,8 +13,8 @@ use crate::timing::{PROBATION, SILENCE_LIMIT};
 pub struct Stall {
     /// The reason, and when it was last found to hold.
     found: Option<(String, Time)>,
-    /// What the sequencer last said. The other witnesses pass it on, for a member that the sequencer cannot reach.
-    pub sequencers_finding: Option<String>,
+    /// What the sequencer last said, and when. The other witnesses pass it on, for a member that the sequencer cannot reach.
+    sequencers_finding: Option<(String, Time)>,
     since: Time,
     is_logged: bool,
     /// What has been wrong with the configuration store meanwhile.
@@ -56,6 +56,16 @@ impl Stall {
         if self.found.replace((reason, now)).is_none() {
             self.since = now;
         }
+    }
+
+    pub fn hear_sequencer(&mut self, now: Time, finding: Option<String>) {
+        self.sequencers_finding = finding.map(|reason| (reason, now));
+    }
+
+    /// It holds only while the sequencer repeats it, since the word that it is over may never come.
+    pub fn sequencers_finding(&self, now: Time) -> Option<String> {
+        let (reason, moment) = self.sequencers_finding.as_ref()?;
+        (now <= *moment + PROBATION).then(|| reason.clone())
     }
 
     pub fn note_store_trouble(&mut self, trouble: &'static str) {

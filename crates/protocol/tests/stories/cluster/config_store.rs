@@ -89,3 +89,22 @@ fn a_member_that_the_sequencer_cannot_reach_learns_that_updates_wait_for_the_sto
     rig.release();
     rig.run_until(FAILOVER_MS, |rig| (1..=5).all(|node| rig.activity(node).stall.is_none()));
 }
+
+#[test]
+fn a_member_that_trails_forgets_a_stall_of_which_the_sequencer_can_tell_it_no_more() {
+    let mut rig = Rig::new(5);
+    let table = rig.create(4);
+    rig.freeze(5);
+    rig.run_until(FAILOVER_MS, |rig| !rig.is_active(5));
+    rig.add(table);
+    rig.cut_off_from_store = (1..=5).collect();
+    rig.thaw(5);
+    rig.freeze(4);
+    rig.run_until(FAILOVER_MS, |rig| rig.activity(5).stall.is_some());
+    rig.run(500);
+    let sequencer = rig.witnesses()[0];
+    rig.hold(move |message| (message.from, message.to) == (sequencer, 5) && message.request().is_some());
+    rig.thaw(4);
+    rig.add(table);
+    rig.run_until(FAILOVER_MS, |rig| (1..=5).all(|node| rig.activity(node).stall.is_none()));
+}
