@@ -10,14 +10,13 @@ A sibling came to light during the fix: in a cluster of three machines, one link
 **Fix.** A link that is silent or refused is replaced by one over a *bridge*, which is the relay of a third machine (`crates/transport/src/scouts.rs` and `relay/bridge.rs`; [design.md](../docs/design.md#the-fabric-and-what-is-assumed-of-the-hardware)).
 A bridge carries one whole link, so RPCs, pings and a relay's uplink need nothing of their own. To the protocol a change of way is a broken link, which it had to cope with already. That is why R4 and the rejection of late writes hold across it.
 
-A client on a machine with no node now complains only after 2 s, so that its bridge comes first. With 1 s, one that missed two nodes and got them back one after the other accused each in turn, and the witness that it had told was
-set aside for missing two. The first run with bridges showed that, as did the one before them. A client whose machine once had a node counts as having none when that node refuses its call.
+Until [bug 72](bug-72-slow-client-is-believed.md) was closed, a client on a machine with no node complained after 2 s, so that its bridge comes first. With 1 s, one that missed two nodes and got them back one after the other accused each in turn, and the witness that it had told was
+set aside for missing two. The first run with bridges showed that, as did the one before them.
 
 **Tests.**
 
 - `crates/transport/tests/transport/bridges.rs`, with a write that comes late by the direct way, and one that comes late by a bridge.
 - `crates/cli/tests/failover/links.rs`, for three real nodes under load.
-- The stories `a_client_that_misses_a_member_only_until_it_has_a_bridge_has_none_set_aside` and `a_client_whose_machine_once_had_a_member_complains_too`.
 
 | The audit's scenario | Longest wait before | After |
 |---|---|---|
@@ -32,10 +31,10 @@ Each is one run, while such clients did not complain at all (see below). The fir
 **Cost.** The fabric's version is 9. A bridged link has two hops, and its bridge's relay thread carries it unpacked, beside that machine's own workers. Going back to the direct way breaks the link once more.
 A node that no outside worker can reach now stays active, and they all go round. An active member that is silent for 750 ms is sent up to four scouts a second for each link that waits for it.
 
-**Limits.** A way has one bridge at most. The simulator has no bridges. Nothing has been run on more than six machines.
+**Limits.** A way has one bridge at most. Nothing has been run on more than six machines.
 
-**What failed.** It would be simpler if such a client never complained, and that held in all these scenarios. But the simulator has no bridges, so its script `1671376336` then waited for ever, and `3000830024`, whose links are reset
-again and again, had a wait of 5 s that has not been explained. So that was taken back. Before bridges, counting a client as apart after 2 s with no member failed `the_ends_of_a_link_that_is_down_do_not_take_turns`: a node that is cut off from a witness stays out of the map for longer than that.
+**What failed.** It would be simpler if such a client never complained, and that held in all these scenarios. But the simulator had no bridges, so its script `1671376336` then waited for ever, and `3000830024`, whose links are reset
+again and again, had a wait of 5 s that has not been explained. So that was taken back, until the simulator had them. Before bridges, counting a client as apart after 2 s with no member failed `the_ends_of_a_link_that_is_down_do_not_take_turns`: a node that is cut off from a witness stays out of the map for longer than that.
 
 ## A worker stayed on a bridge that had become slow
 

@@ -201,6 +201,7 @@ impl World {
     fn run_host(&mut self, id: ProcessId) -> Result<(), Violation> {
         let host = self.hosts.get_mut(&id).expect("a process that runs is alive");
         host.run(&mut self.stage, &mut self.network)?;
+        host.node.map().into_iter().for_each(|map| self.network.introduce(&self.stage, id, map));
         if host.has_left {
             self.stage.diary.count("node: drained and gone");
             self.hosts.remove(&id);
@@ -220,8 +221,11 @@ impl World {
             worker.engine.introduce(if responses { self.config_store.holds.addresses() } else { Vec::new() });
         }
         worker.run(&mut self.stage, &mut self.workload, &mut self.history, &self.maps)?;
-        if let Some(known) = worker.engine.description().filter(|_| self.plan.uses_relays) {
-            self.network.follow_map(&mut self.stage, id, &known.map);
+        if let Some(known) = worker.engine.description() {
+            self.network.introduce(&self.stage, id, &known.map);
+            if self.plan.uses_relays {
+                self.network.follow_map(&mut self.stage, id, &known.map);
+            }
         }
         self.network.send(&mut self.stage, id, &mut worker.outbox);
         std::mem::take(&mut worker.acknowledged)

@@ -87,8 +87,6 @@ pub const IDLE_CUT_INTERVAL: Duration = Duration::from_millis(100);
 pub const EXPIRY_INTERVAL: Duration = Duration::from_millis(20);
 /// When an operation takes longer than this, the map may have changed.
 pub const VIEW_STALE_AFTER: Duration = Duration::from_millis(250);
-/// A client on a machine with no member complains only after this long. By then the transport has found a bridge, if there is one.
-pub const BRIDGE_PATIENCE: Duration = Duration::from_millis(2000);
 /// An order must be put in a cut within this time of its ticket, so that of a stopped client is in time too.
 pub const TICKET_LIFETIME: Duration = PROMISED_SETTLING.saturating_sub(COMMIT_ALLOWANCE);
 /// The least time between two tries of a call.

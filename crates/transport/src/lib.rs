@@ -32,5 +32,5 @@ pub use farline_verbs::VERSION;
 pub use handshake::Secret;
 pub use link::{SILENCE_LIMIT, WATCH_INTERVAL, set_source_address};
 pub use relay::{ALIVE_INTERVAL, pacing};
-pub use scouts::Neighbours;
+pub use scouts::{BRIDGED_INTERVAL, DIRECT_INTERVAL, Neighbours};
 pub use waker::Waker;

@@ -19,9 +19,9 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 /// Between two scouts over bridges, and before the first, which leaves that long to a standby.
-const BRIDGED_INTERVAL: Duration = Duration::from_millis(250);
+pub const BRIDGED_INTERVAL: Duration = Duration::from_millis(250);
 /// Between two scouts for the direct way. That must answer within the same time, or it would soon be left again.
-const DIRECT_INTERVAL: Duration = REPLACE_AFTER;
+pub const DIRECT_INTERVAL: Duration = REPLACE_AFTER;
 /// A search that nobody has wanted for so long is given up.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(1);
 

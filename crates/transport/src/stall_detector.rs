@@ -8,14 +8,15 @@
 
 use std::time::Duration;
 
-/// How long a link is quiet before it is pinged, and before a standby is opened.
+/// How long a link is quiet before it is pinged.
 const PING_AFTER: Duration = Duration::from_millis(300);
-pub(crate) const STANDBY_AFTER: Duration = Duration::from_millis(500);
+/// And before a standby is opened.
+pub const STANDBY_AFTER: Duration = Duration::from_millis(500);
 const STANDBY_AGAIN_AFTER: Duration = Duration::from_millis(200);
 /// TCP gets over two losses in a row within this, which costs less than repeating all that a link owes.
-pub(crate) const REPLACE_AFTER: Duration = Duration::from_secs(1);
+pub const REPLACE_AFTER: Duration = Duration::from_secs(1);
 /// An agent that wakes finds both links waiting, and may turn to the standby first.
-pub(crate) const HEAD_START: Duration = Duration::from_millis(200);
+pub const HEAD_START: Duration = Duration::from_millis(200);
 
 /// What the owner of a link is to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -151,6 +151,9 @@ impl Network {
                 }
             }
         }
+        if farewell == Farewell::Reset {
+            self.lose_bridges(stage, process);
+        }
         self.listeners.retain(|_, &mut listener| listener != process || farewell == Farewell::Reset);
         self.try_parked(stage);
     }

@@ -1,7 +1,7 @@
 //! What an endpoint does with an outbox, and with what comes back.
 
 use super::Network;
-use super::link::{Homeward, Link, LinkId, Outward, Purpose, Request};
+use super::link::{Homeward, LinkId, Outward, Purpose, Request};
 use super::queue::{Queue, QueueId};
 use crate::diary::Detail;
 use crate::stage::{Input, ProcessId, Stage};
@@ -50,8 +50,7 @@ impl Network {
 
     fn direct_link(&mut self, stage: &Stage, caller: ProcessId, peer: Peer, address: SocketAddr) -> LinkId {
         let open = self.direct_links.get(&(caller, peer)).copied().filter(|&id| !self.links[id].is_broken);
-        let id =
-            open.unwrap_or_else(|| self.links.add(Link::new(Purpose::Direct, caller, address, stage.now)));
+        let id = open.unwrap_or_else(|| self.open(stage, Purpose::Direct, caller, address));
         self.direct_links.insert((caller, peer), id);
         id
     }

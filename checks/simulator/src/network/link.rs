@@ -115,6 +115,8 @@ pub struct Link {
     pub purpose: Purpose,
     pub caller: ProcessId,
     pub address: SocketAddr,
+    /// Where its bridge listens, if it has one, and the node that was there when it was opened.
+    pub bridge: Option<(SocketAddr, Option<ProcessId>)>,
     /// The node that was listening when the first frame arrived.
     pub callee: Option<ProcessId>,
     /// Those that it has carried.
@@ -138,6 +140,9 @@ pub struct Link {
     /// Whether the next step of its stall detector is on the agenda.
     pub is_watched: bool,
     pub standby: Option<LinkId>,
+    pub scouts: Vec<LinkId>,
+    /// From when the time counts to its next direct scout, and to its next one over a bridge.
+    pub scouted: [Time; 2],
     /// How many pings it has sent, and how many of them have been answered.
     pub pings: u32,
     pub pongs: u32,
@@ -151,6 +156,7 @@ impl Link {
             purpose,
             caller,
             address,
+            bridge: None,
             callee: None,
             queues: Vec::new(),
             outward: Frames::new(),
@@ -165,6 +171,8 @@ impl Link {
             stall_detector: None,
             is_watched: false,
             standby: None,
+            scouts: Vec::new(),
+            scouted: [now; 2],
             pings: 0,
             pongs: 0,
             is_broken: false,

@@ -2,8 +2,9 @@
 //!
 //! This file moves frames. An `endpoint` puts each `queue` on a `link`, straight to the agent or by the `route`
 //! through a `relay`. `service` touches memory, `paths` knows the partitions, `damage` is what the other
-//! faults do, and `stalls` is how they are noticed.
+//! faults do, `stalls` is how they are noticed, and `bridges` go round them.
 
+mod bridges;
 mod damage;
 mod endpoint;
 mod link;
@@ -19,12 +20,13 @@ pub use link::LinkId;
 
 use super::diary::Detail;
 use super::stage::{Event, Health, Input, Machine, ProcessId, Stage};
+use bridges::Ways;
 use farline_protocol::Time;
 use farline_protocol::node::RpcId;
 use farline_verbs::Peer;
 use farline_verbs::rules::Rule;
 use foldhash::HashMap;
-use link::{Homeward, Links, Outward, Purpose, Request};
+use link::{Homeward, Link, Links, Outward, Purpose, Request};
 use paths::{Paths, machine_of};
 use queue::{Queue, QueueId};
 use relay::Relay;
@@ -65,6 +67,7 @@ pub struct Network {
     /// Of the workers that may use a relay, and of the nodes that have been used as one.
     routes: HashMap<ProcessId, Route>,
     relays: HashMap<ProcessId, Relay>,
+    ways: HashMap<ProcessId, Ways>,
     /// The latest node at each address. Where there is none, not even a reset comes back.
     listeners: HashMap<SocketAddr, ProcessId>,
     /// The link that each call came on.
@@ -88,7 +91,7 @@ impl Network {
         // What a relay has gathered travels together.
         let arrival = match link.outward.back().filter(|_| is_gathered) {
             Some(&(arrival, _)) => arrival.max(left),
-            None => left + flight(stage, link.purpose) + drag,
+            None => left + flight(stage, link.purpose) + detour(stage, link) + drag,
         };
         if link.outward.is_empty() {
             stage.schedule(arrival, Event::Link(LinkEvent::Outward(id)));
@@ -103,7 +106,7 @@ impl Network {
     fn reply(&mut self, stage: &mut Stage, id: LinkId, frame: Homeward) {
         let link = &mut self.links[id];
         let left = charge(stage, machine_of(link.address), &mut link.callee_wrote, frame.words());
-        let arrival = left + flight(stage, link.purpose);
+        let arrival = left + flight(stage, link.purpose) + detour(stage, link);
         if link.homeward.is_empty() {
             stage.schedule(arrival, Event::Link(LinkEvent::Homeward(id)));
         }
@@ -126,12 +129,12 @@ impl Network {
     }
 
     fn carry_outward(&mut self, stage: &mut Stage, id: LinkId) -> bool {
+        let is_passable = self.is_passable(stage, id, Paths::carry_requests);
         let link = &mut self.links[id];
         if link.unread_until > stage.now {
             stage.schedule(link.unread_until, Event::Link(LinkEvent::Outward(id)));
             return true;
         }
-        let is_passable = self.paths.carry_requests(stage[link.caller].machine, machine_of(link.address));
         let Some(&listener) = self.listeners.get(&link.address).filter(|_| is_passable) else {
             return link.outward.is_empty();
         };
@@ -209,7 +212,7 @@ impl Network {
 
     fn carry_homeward(&mut self, stage: &mut Stage, id: LinkId) -> bool {
         let (caller, address) = (self.links[id].caller, self.links[id].address);
-        if !self.paths.carry_responses(stage[caller].machine, machine_of(address)) {
+        if !self.is_passable(stage, id, Paths::carry_responses) {
             return self.links[id].is_broken;
         }
         let mut read = Time::MAX;
@@ -240,6 +243,12 @@ impl Network {
 fn charge(stage: &mut Stage, machine: Machine, last_message: &mut Time, words: usize) -> Time {
     let is_new = std::mem::replace(last_message, stage.now) != stage.now;
     stage.work(machine, stage.costs.of_traffic(is_new.into(), words))
+}
+
+/// What a link's bridge adds to the way of a frame.
+fn detour(stage: &mut Stage, link: &Link) -> Duration {
+    let Some((_, Some(node))) = link.bridge else { return Duration::ZERO };
+    flight(stage, link.purpose) + stage.relay_drag(node)
 }
 
 /// How long a frame is on its way.

@@ -58,15 +58,17 @@ impl Network {
             return;
         }
         relay.clients.entry(queue.link).or_insert(Client { unsent: Vec::new(), last_told: stage.now });
-        let uplink = relay.uplinks.entry(queue.address).or_insert_with(|| Uplink {
-            link: self.links.add(Link::new(Purpose::Uplink, node, queue.address, stage.now)),
+        let address = queue.address;
+        let link = relay.uplinks.get(&address).map(|uplink| uplink.link);
+        let link = link.unwrap_or_else(|| self.open(stage, Purpose::Uplink, node, address));
+        let uplink = self.relay(node).uplinks.entry(address).or_insert_with(|| Uplink {
+            link,
             unsent: Vec::new(),
             is_pressing: false,
             written: stage.now,
         });
         uplink.is_pressing |= request.is_pressing;
         uplink.unsent.push(Outward::Request(request));
-        let link = uplink.link;
         self.watch(stage, link);
         if self.queues[id].uplink.replace(link).is_none() {
             let is_shared = self.links[link].queues.iter().any(|&other| !self.queues[other].is_broken);

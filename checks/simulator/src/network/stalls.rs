@@ -72,8 +72,9 @@ impl Network {
         let owes_response = self.owes_response(id);
         let link = &mut self.links[id];
         let (caller, purpose) = (link.caller, link.purpose);
-        // A relay is also looked at while it owes nothing, since that is when its lag wears off.
-        link.is_watched = (owes_response || purpose == Purpose::ToRelay)
+        // A relay is also looked at while it owes nothing, since that is when its lag wears off. A bridged
+        // link keeps looking for the direct way.
+        link.is_watched = (owes_response || purpose == Purpose::ToRelay || link.bridge.is_some())
             && !link.is_broken
             && stage[caller].health != Health::Dead;
         link.stall_detector.take_if(|_| !owes_response);
@@ -90,7 +91,7 @@ impl Network {
         }
         let next = stage.now + WATCH_INTERVAL + stage.drag(caller);
         stage.schedule(next, Event::Link(LinkEvent::DetectStalls(id)));
-        if let Some(why) = self.judge_relay(stage, id) {
+        if let Some(why) = self.judge_relay(stage, id).or_else(|| self.scout(stage, id)) {
             self.give_up(stage, id, why);
         }
         if !self.owes_response(id) {
@@ -133,7 +134,7 @@ impl Network {
         }
     }
 
-    fn ping_standby(&mut self, stage: &mut Stage, standby: LinkId) {
+    pub(super) fn ping_standby(&mut self, stage: &mut Stage, standby: LinkId) {
         self.ping(stage, standby);
         if self.flaps(stage) {
             self.reset(stage, standby);

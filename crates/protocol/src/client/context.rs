@@ -11,7 +11,6 @@ use crate::wire::snapshot::Snapshot;
 use crate::wire::tags;
 use farline_verbs::Peer;
 use std::collections::VecDeque;
-use std::net::SocketAddr;
 
 /// Thousands of operations in flight do not fit the cache, so each pass over them asks for their memory
 /// this many ahead.
@@ -42,8 +41,6 @@ pub struct View {
     /// A direct queue to a member on this client's machine. Reads keep to `peers`, since a round whose
     /// first request came early would find an older state, and have to go back for it more often.
     pub local_node: Option<Peer>,
-    /// Where the last member was that has been seen on this client's machine. It may trail, or have left the map.
-    pub last_local_node: Option<SocketAddr>,
     pub takes_updates: bool,
     /// Whether any table has lost records.
     pub has_losses: bool,

@@ -202,7 +202,7 @@ impl ClientEngine {
     pub fn on_response(&mut self, tag: Tag, result: Result<&[u64], Fault>) {
         let label = tags::label(tag);
         if label.purpose == purpose::COMPLAINT {
-            return self.rpcs.on_complaint_response(label, result);
+            return;
         }
         if label.purpose == purpose::NAMES {
             return self.names.on_response(&mut self.shared, label, result);
@@ -346,18 +346,8 @@ impl ClientEngine {
             .map(|member| &map.members[member.index()])
             .find(|member| Some(&member.machine) == self.machine.as_ref());
         let local_node = local.map(|member| outbox.direct_peer(member.address));
-        let seen = map.members.iter().rfind(|member| Some(&member.machine) == self.machine.as_ref());
-        let last_local_node =
-            seen.map(|member| member.address).or_else(|| self.view.as_ref()?.last_local_node);
         let takes_updates = map.takes_updates();
-        let view = self.view.insert(View {
-            metadata,
-            peers,
-            local_node,
-            last_local_node,
-            takes_updates,
-            has_losses,
-        });
+        let view = self.view.insert(View { metadata, peers, local_node, takes_updates, has_losses });
         if dropped || has_losses {
             self.reader.fail_unusable(&mut self.shared, view);
         }

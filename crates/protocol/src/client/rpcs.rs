@@ -23,8 +23,6 @@ const ASKING_IN_VAIN_MAX: Duration = Duration::from_millis(1500);
 const FIRST_DESCRIBES_MAX: usize = 8;
 /// While so many wait for a pin, later ones gather.
 const PINS_MAX: usize = 4;
-/// In a tag, this marks a complaint of nobody, which only finds out whether a node is there.
-const IS_IT_THERE: usize = 1;
 
 #[derive(Debug)]
 struct PendingRpc {
@@ -82,8 +80,6 @@ impl PendingRpc {
 pub struct Rpcs {
     addresses: Vec<SocketAddr>,
     silences: Silences,
-    /// Whether the node that its machine once had refused the last call, and so has ended.
-    has_local_node_ended: bool,
     /// Those whose links broke while they owed this client the view.
     broken: BTreeSet<usize>,
     /// Which of them was last asked.
@@ -149,7 +145,6 @@ impl Rpcs {
     /// Takes the addresses of a new view. A member that stays active in its place stays as silent as it was, or a client
     /// would never complain while tables or other members keep changing.
     pub fn follow(&mut self, old: Option<&Map>, map: &Map) {
-        self.has_local_node_ended = false;
         let active = |map: &Map, index: usize| {
             map.members.get(index).filter(|_| map.is_active(MemberIndex(index as u16))).map(|it| it.id)
         };
@@ -393,45 +388,18 @@ impl Rpcs {
         }
     }
 
-    pub fn on_complaint_response(&mut self, label: Label, result: Result<&[u64], Fault>) {
-        if label.part == IS_IT_THERE {
-            self.has_local_node_ended = result.is_err_and(|fault| fault.is_refusal());
-        }
-    }
-
     /// The witnesses cannot see that a link between two other machines is down, so the local node is told.
-    /// A client on a machine with no member tells a witness, and only of one machine that no bridge has led to. If it
-    /// misses more, the fault is its own.
-    /// One beside a node that is not active tells nobody, since that may stand aside for the same link.
-    /// It only calls that node, to learn whether it has ended.
+    /// A client with no active member beside it tells nobody. Its links are not the cluster's, and the fault may be its own.
+    /// The transport takes it to the members that it misses over the others.
     fn complain(&self, shared: &Shared, view: &View, outbox: &mut Outbox) {
-        let map = view.map();
-        let active_that = |test: fn(&Silences, Time, usize) -> bool| -> Vec<MemberIndex> {
-            let found = (0..self.addresses.len()).filter(|&index| test(&self.silences, shared.now, index));
-            let addresses: Vec<_> = found.map(|index| self.addresses[index]).collect();
-            map.active().filter(|it| addresses.contains(&map.members[it.index()].address)).collect()
-        };
-        let accused = active_that(Silences::is_missed);
-        let witness = || {
-            let witness = map.witnesses().iter().find(|witness| !accused.contains(witness))?;
-            let misses_one = map.machines_of(active_that(Silences::is_in_doubt)) == 1;
-            let is_apart = view.last_local_node.is_none() || self.has_local_node_ended;
-            let has_no_bridge = !active_that(Silences::is_beyond_bridges).is_empty();
-            (is_apart && misses_one && has_no_bridge).then(|| view.peer(*witness))
-        };
-        if let Some(address) =
-            view.last_local_node.filter(|_| view.local_node.is_none() && !accused.is_empty())
-        {
-            let (peer, nothing) = (outbox.peer(address), message::encode(&Request::Unreachable(Vec::new())));
-            outbox.rpc(peer, tags::tag(purpose::COMPLAINT, 0, IS_IT_THERE), &nothing);
-        }
-        if let Some(told) = view.local_node.or_else(witness).filter(|_| !accused.is_empty()) {
-            let members = accused.iter().map(|member| map.members[member.index()].id).collect();
-            outbox.rpc(
-                told,
-                tags::tag(purpose::COMPLAINT, 0, 0),
-                &message::encode(&Request::Unreachable(members)),
-            );
+        let Some(local_node) = view.local_node else { return };
+        let missed = (0..self.addresses.len()).filter(|&index| self.silences.is_missed(shared.now, index));
+        let missed: Vec<_> = missed.map(|index| self.addresses[index]).collect();
+        let active = view.map().active().map(|member| &view.map().members[member.index()]);
+        let accused: Vec<_> = active.filter(|it| missed.contains(&it.address)).map(|it| it.id).collect();
+        if !accused.is_empty() {
+            let complaint = message::encode(&Request::Unreachable(accused));
+            outbox.rpc(local_node, tags::tag(purpose::COMPLAINT, 0, 0), &complaint);
         }
     }
 }

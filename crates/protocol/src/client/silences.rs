@@ -4,7 +4,7 @@
 //! only when another has answered a request that was sent much later. Members go by their position in the map.
 
 use crate::Time;
-use crate::timing::{BRIDGE_PATIENCE, DELAY_LIMIT, SILENCE_LIMIT};
+use crate::timing::SILENCE_LIMIT;
 
 #[derive(Clone, Copy, Debug)]
 struct Silence {
@@ -50,15 +50,5 @@ impl Silences {
         self.members[index].is_some_and(|it| {
             now >= it.since + SILENCE_LIMIT && self.answered_up_to >= it.since + SILENCE_LIMIT / 2
         })
-    }
-
-    /// Whether a member has been asked in vain for so long that no bridge leads to it either.
-    pub fn is_beyond_bridges(&self, now: Time, index: usize) -> bool {
-        self.members[index].is_some_and(|it| now >= it.since + BRIDGE_PATIENCE)
-    }
-
-    /// Whether a member may yet turn out to be missed.
-    pub fn is_in_doubt(&self, now: Time, index: usize) -> bool {
-        self.members[index].is_some_and(|it| now >= it.since + DELAY_LIMIT)
     }
 }
