@@ -1,0 +1,593 @@
+#!/usr/bin/env python3
+"""Checks the rows of promises.md that the scenarios leave out, on real processes. See README.md.
+
+    rows.py              every check
+    rows.py D38 D47      those of these rows
+
+Exit status: 0 if every promise that was checked held, 1 if one was broken, 2 if a check could not run."""
+import os, sys
+
+if os.getpid() != 1:  # Namespaces of its own keep its ports and mounts apart, and leave no process behind.
+    os.execvp("unshare", ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child", sys.executable, "-B", *sys.argv])
+import contextlib, json, operator, random, re, shutil, signal, socket, subprocess as sp, tempfile, threading, traceback, urllib.request
+from pathlib import Path
+from time import monotonic as now, sleep
+
+ROOT = Path(__file__).resolve().parents[2]
+sys.path.insert(0, str(ROOT / "checks/known"))
+import farline, numpy as np
+from farline import Update
+from lab import FARLINE, CannotRun, Lab, wait_for
+
+PAIR, CHECKS = np.dtype([("a", "i8"), ("b", "i8")]), []
+SMALL = "--memory", "1GiB", "--agent-threads", "1"
+OTHER_BUILD, C_LIBRARY = (os.environ.get(name) and os.path.abspath(os.environ[name]) for name in ["FARLINE_OTHER", "FARLINE_C_LIBRARY"])
+
+
+class Broken(Exception):
+    """A promise did not hold."""
+
+
+def check(rows):
+    return lambda body: CHECKS.append((rows, body)) or body
+
+
+def expect(held, *what):
+    if not held:
+        raise Broken(" ".join(map(str, what)))
+
+
+def raises(kind, call, *arguments):
+    try:
+        result = call(*arguments)
+    except kind as error:
+        return error
+    raise Broken(f"{kind.__name__} was due, but the call gave {str(result)[:200]}")
+
+
+def command(*arguments, program=FARLINE, **variables):
+    done = sp.run([program, *map(str, arguments)], stdout=sp.PIPE, stderr=sp.STDOUT, text=True, timeout=90, env=os.environ | variables)
+    return done.returncode, done.stdout.strip()
+
+
+@contextlib.contextmanager
+def cluster(count=3, records=1000, **options):
+    """Gives the lab, a client, and a table `t` in which record N has a = N."""
+    with Lab(count, *SMALL, **options) as lab, farline.Client(lab.cluster) as client:
+        table = client.create_table("t", PAIR, records)
+        client.load(table, 0, numbered(records))
+        yield lab, client, table
+
+
+def numbered(count):
+    records = np.zeros(count, PAIR)
+    records["a"] = np.arange(count)
+    return records
+
+
+def whole(lab):
+    def is_whole():
+        status = lab.status()
+        return sum(node["state"] == "active" and node["shards"] > 0 for node in status["nodes"]) == len(status["nodes"]) == len(lab.nodes) and not status["short_shards"] and not status["rebuilding"]
+    wait_for("the cluster is whole", is_whole, 60)
+
+
+@contextlib.contextmanager
+def workers(lab, count, step):
+    """Threads with a client each repeat `step(client, table, number)`. Gives the list of the steps' durations."""
+    over, waits, errors = threading.Event(), [], []
+
+    def work(number):
+        try:
+            with farline.Client(lab.cluster, resend_after_pause=True) as client:
+                table = client.open_table("t")
+                while not over.is_set():
+                    began = now()
+                    step(client, table, number), waits.append(now() - began), sleep(0.005)
+        except Exception as error:
+            errors.append(error)
+    threads = [threading.Thread(target=work, args=[number]) for number in range(count)]
+    [thread.start() for thread in threads]
+    try:
+        yield waits
+    finally:
+        over.set(), [thread.join() for thread in threads]
+    expect(not errors, errors[:3])
+
+
+def add_some(client, table, _):
+    client.update_each(Update().add(np.random.randint(0, table.record_count, 100), table.field("b"), 1))
+
+
+def health(lab, number):
+    try:
+        return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://127.0.0.1:{lab.ports[number][2]}/health", timeout=5).status
+    except urllib.error.HTTPError as error:
+        return error.code
+
+
+def power_cut(lab, survivors):
+    [victim.wait() for victim in lab.kill(*lab.nodes)]
+    [lab.start(number) for number in survivors], sleep(1.5)
+
+
+# Failures.
+
+@check("D21")
+def shared_machines():
+    for dead in [(0, 1), (2, 4)]:
+        with cluster(10, 50_000, machines={number: number // 2 for number in range(10)}) as (lab, client, table):
+            expect(all(len({holder // 2 for holder in holders}) == 3 for holders in lab.map().holders), "two copies are on one machine")
+            lab.kill(*(number for number in range(10) if number // 2 in dead))
+            expect((client.export(table) == numbered(50_000)).all() and client.update(Update().add(0, table.field("b"), 1)), "records were lost")
+    return "ten nodes on five machines outlived two of those, twice"
+
+
+@check("D51 D72 D74")
+def calm_and_relapse():
+    with cluster(5, 100_000) as (lab, _, _), workers(lab, 1, add_some):
+        sleep(2)
+        if lab.map().epoch != 1:
+            raise CannotRun("the cluster was not calm")
+        expect(not any(lab.metric(number, "log_bytes") for number in lab.nodes), "a calm cluster keeps a log")
+        expect(all(health(lab, number) == 200 for number in lab.nodes), "a calm node is not healthy")
+        victim = lab.map().members[2]
+        for _ in range(2):
+            lab.pause(victim), wait_for("it trails", lambda: victim in lab.map().trailing)
+            began = now()
+            sleep(0.5), lab.resume(victim), sleep(0.3)
+            answer = health(lab, victim)
+            wait_for("it is back", lambda: lab.map().is_calm)
+        trailed = now() - began
+        expect(trailed > 6.9 and answer == 503, f"it trailed for {trailed:.1f} s, and its health was {answer}")
+        lab.pause(0, 1, 2), sleep(3)
+        answers = health(lab, 3), health(lab, 4)
+        lab.resume(0, 1, 2), expect(answers == (503, 503), "with three nodes paused, health was", answers)
+    return f"a calm cluster kept no log, a member trailed for {trailed:.1f} s after a relapse, and /health was right"
+
+
+@check("D72")
+def copy_goes_on():
+    with cluster(5, 2_000_000, proxied=True) as (lab, _, _):
+        lab.network.rate[5] = 12e6
+        lab.start(5), wait_for("the copy is half done", lambda: lab.metric(5, "bytes_copied_total") > 24e6 if "opened" in lab.log(5) else 0, 40)
+        before = lab.map()
+        victim = next(number for number in before.members[1:] if number != 5)
+        lab.pause(victim), wait_for("it trails", lambda: victim in lab.map().trailing), lab.resume(victim), whole(lab)
+        copied, held = lab.metric(5, "bytes_copied_total"), lab.metric(5, "table_bytes")
+        expect(copied < 1.25 * held, f"{copied:.0f} bytes were copied for {held:.0f}")
+        return f"a new node copied {copied / held:.2f} times what it holds, through {lab.map().epoch - before.epoch} changes of map"
+
+
+@check("D68")
+def crowd():
+    with cluster(5) as (lab, client, table), workers(lab, 100, lambda client, table, _: client.snapshot_of(table)):
+        sleep(3), lab.kill(*lab.map().members[:2])
+        began = now()
+        client.update(Update().add(0, table.field("b"), 1))
+        expect((wait := now() - began) < 5, f"an update waited {wait:.1f} s")
+    return f"beside 100 clients that kept taking snapshots, two crashes cost {wait:.1f} s"
+
+
+@check("D65")
+def second_first_start():
+    lab = Lab(5, *SMALL)
+    try:
+        os.mkdir(lab.cluster, 0o700), lab.must("secret")
+        for started in [3, 4, 2]:
+            [lab.start(number) for number in range(started)], sleep(1), [victim.wait() for victim in lab.kill(*lab.nodes)]
+        [lab.start(number) for number in range(2, 7)]
+        expect(*(lambda status, text: (status == 0, text))(*lab.run("table", "create", "t", "--records", 1, "a:u8")))
+    finally:
+        lab.__exit__()
+    return "it served at the fourth try, with some founders at new addresses"
+
+
+# The client.
+
+@check("D38")
+def model_of_every_type():
+    types = "u1 u2 u4 u8 i1 i2 i4 i8 f4 f8".split()
+    record = np.dtype([(kind + name, name) for kind in "pc" for name in types], align=True)
+    tests = {"==": operator.eq, "!=": operator.ne, "<": operator.lt, "<=": operator.le, ">": operator.gt, ">=": operator.ge}
+
+    def value(kind):
+        if kind.kind == "f":
+            return kind.type(random.randint(-99, 99) / 4)
+        ends = np.iinfo(kind)
+        return kind.type(random.choice([ends.min, ends.max, 0, 1, random.randint(ends.min, ends.max)]))
+    with cluster() as (_, client, _), np.errstate(all="ignore"):
+        table, model = client.create_table("all", record, 3, counters=["c" + name for name in types]), np.zeros(3, record)
+        for _ in range(2000):
+            update, after, holds = Update(), model.copy(), True
+            for _ in range(random.randint(1, 9)):
+                id, name, draw = random.randrange(3), random.choice(record.names), random.random()
+                field, given = table.field(name), value(record[name])
+                if draw < 0.2 and name[0] == "p":
+                    test, given = random.choice(list(tests)), random.choice([given, model[name][id]])
+                    update.require(id, field, test, given)
+                    holds &= bool(tests[test](model[name][id], given))
+                elif draw < 0.5:
+                    update.set(id, field, given)
+                    after[name][id] = given
+                else:
+                    update.add(id, field, given)
+                    after[name][id] += given
+            expect(bool(client.update(update)) == holds, "an update had the wrong outcome")
+            model = after if holds else model
+            expect((client.read(table, range(3)) == model).all(), "the records differ from the model")
+    return "2,000 random updates of every numeric type agreed with a model"
+
+
+@check("D39")
+def bad_files():
+    with cluster() as (lab, client, table):
+        rows = "a,b\n" + "7,7\n" * 999
+        files = {f"{index}.csv": (rows + end).encode() for index, end in enumerate(["", "7,7\n7,7\n", "7\n", "7,7,7\n", "7,1.5\n", "7,x\n", "7,\n", "\n7,7\n", f"7,{2**63}\n"])}
+        for index, kinds in enumerate([("i8", "u8"), ("i8", "i4"), ("i8", "f8")]):
+            np.save(f"{index}.npy", np.ones(1000, list(zip("ab", kinds))))
+        for kind in ["npy", "parquet"]:
+            lab.must("export", "t", f"good.{kind}")
+            good = Path(f"good.{kind}").read_bytes()
+            files |= {f"cut{length}.{kind}": good[:length] for length in [0, 20, len(good) // 2, len(good) - 1]}
+        client.load(table, 0, before := np.full(1000, 5, PAIR))
+        for name in (names := [*files, "0.npy", "1.npy", "2.npy"]):
+            name in files and Path(name).write_bytes(files[name])
+            status, text = lab.run("load", "t", name)
+            expect(status == 1 and (client.export(table) == before).all(), name, status, text)
+    return f"{len(names)} damaged or mistyped files were refused, and changed nothing"
+
+
+@check("D36 D39")
+def files_cut_short():
+    with cluster(5, 2_000_000) as (lab, client, table):
+        export, statuses = lab.spawn("export", "t", "t.csv"), []
+        wait_for("the export has begun", lambda: any(path.stat().st_size for path in Path().iterdir()))
+        export.kill(), expect(export.wait() < 0 and not Path("t.csv").exists(), "half an export has the file's name")
+        for mark, fault in [(1, lambda: load.terminate()), (2, lambda: lab.kill(*lab.map().members[:2]))]:
+            np.save("t.npy", np.full(2_000_000, -mark, PAIR))
+            load = lab.spawn("load", "t", "t.npy")
+            wait_for("the load has begun", lambda: client.read(table, [0])["a"][0] == -mark), fault()
+            text, found = load.communicate()[0], client.export(table)
+            expect(((found["a"] == -mark) == (found["b"] == -mark)).all(), "a record is half loaded")
+            expect((found["a"] == -mark).all() if load.returncode == 0 else load.returncode == 4 and text, load.returncode, text)
+            statuses.append(load.returncode)
+    return f"a killed export left no file of its name, and loads that met a signal or two crashes had the right status: {statuses}"
+
+
+@check("D40")
+def limits():
+    with cluster(3, 140_000) as (_, client, table):
+        wide = client.create_table("wide", np.dtype([("x", "V4096")]), 4)
+        raises(farline.InvalidError, client.create_table, "wider", np.dtype([("x", "V4097")]), 4)
+        expect(client.update(Update().add(np.arange(131_072), table.field("b"), 1)), "the largest update was refused")
+        raises(farline.InvalidError, lambda: client.update(Update().add(np.arange(131_073), table.field("b"), 1)))
+        expect(client.export(table)["b"].sum() == 131_072, "the sum is wrong")
+        raises(farline.TooLargeError, client.create_table, "huge", PAIR, 10**9)
+        raises(farline.InvalidError, client.read, wide, np.zeros(2**21 + 1, "u8"))
+        [client.create_table(f"t{index}", PAIR, 1) for index in range(2, 1024)]
+        raises(farline.TooLargeError, client.create_table, "last", PAIR, 1)
+    return "the limits on a record, an update, a read, memory and the tables held"
+
+
+@check("D41")
+def exit_status():
+    with cluster() as (lab, client, table):
+        for due, line in [(0, "update t 0.a=1"), (3, "update t --if 0.a==5 0.a=2"), (2, "update --wrong"), (2, "nonsense"), (2, "get"), (1, "update none 0.a=1"),
+                          (1, "update t 0.a=9 1000.a=9"), (1, "get t 1000"), (1, "table create t --records 1 a:u8"), (1, "load t none.csv"),
+                          (1, "export t none/t.csv"), (1, "restore"), (1, "drain 127.0.0.1:1"), (1, "salvage --give-up 127.0.0.1:1"), (1, "get t 0 --cluster none")]:
+            expect((answer := lab.run(*line.split()))[0] == due, line, answer)
+        expect(client.read(table, [0])["a"][0] == 1, "a command that failed has changed a record")
+        expect(lab.spawn("update", "t", "0.a=2", stdout=open("/dev/full", "w")).wait() == 0, "a full output changed the status")
+        lab.pause(0), sleep(0.05)
+        updates = [lab.spawn("update", "t", f"{id}.b=1") for id in range(4)]
+        sleep(2), updates[0].terminate(), updates[1].terminate()
+        statuses = [update.wait() for update in updates]
+        lab.resume(0), whole(lab), sleep(1)
+        for status, changed in zip(statuses, client.read(table, range(4))["b"]):
+            expect(status == 4 or (status, changed) in [(0, 1), (1, 0)], f"status {status}, and the record is {changed}")
+    return f"15 commands and one with a full output had the right status, and so had updates that met a signal or their deadline: {statuses}"
+
+
+@check("D66")
+def printed_values():
+    record = np.dtype([("f", "f8"), ("u", "u8"), ("i", "i8"), ("g", "f4"), ("h", "i4")])
+    with cluster() as (lab, client, _):
+        given = np.frombuffer(os.urandom(2000 * 32), record).copy()
+        for name in "fg":
+            given[name][~np.isfinite(given[name])] = 1
+        client.load(client.create_table("x", record, 2000), 0, given)
+        as_json = [it["fields"] for it in json.loads(lab.must("get", "x", "0..2000", "--json"))]
+        as_text = [dict(word.split("=") for word in line.split()[1:]) for line in lab.must("get", "x", "0..2000").splitlines()]
+        for printed in as_json, as_text:
+            expect([tuple(record[name].type(row[name]) for name in record.names) for row in printed] == [tuple(row) for row in given], "a value differs")
+    return "2,000 random records were printed exactly, as text and as JSON"
+
+
+@check("D69")
+def drops():
+    with cluster() as (lab, client, table):
+        with workers(lab, 2, add_some) as waits:
+            end, count = now() + 6, 0
+            while now() < end:
+                client.drop_table(gone := client.create_table("gone", PAIR, 10)), client.drop_table(gone)
+                count += 1
+        expect(max(waits) < 5 and client.export(table)["b"].sum() == 100 * len(waits), f"the longest wait was {max(waits):.1f} s, or the sum is wrong")
+    return f"beside {count} tables that were dropped twice, writers waited at most {max(waits):.2f} s"
+
+
+@check("D73")
+def foreign_snapshot():
+    with cluster() as (_, first, _), cluster() as (_, second, table):
+        snapshot = first.snapshot()
+        second.snapshot(), [add_some(second, table, 0) for _ in range(20)]
+        error = raises(farline.Error, farline.Snapshot(second._client, snapshot._state()).read, table, [0])
+    return f"it was refused: {error}"
+
+
+def crashes_and_pauses(lab):
+    for ranks in [(0, 1), (2, 3)]:
+        sleep(1), lab.pause(paused := lab.map().members[ranks[0]]), sleep(1.5), lab.resume(paused), whole(lab)
+        lab.kill(*(dead := [lab.map().members[rank] for rank in ranks])), whole(lab), [lab.start(number) for number in dead], whole(lab)
+
+
+@check("D43")
+def python_record():
+    """Each writer counts its updates in `b` of its own record, and moves amounts of `a`. Every read must add up, and have all that was acknowledged."""
+    acknowledged = np.zeros(16, "i8")
+
+    def step(client, table, number):
+        a, b, (source, target) = table.field("a"), table.field("b"), random.sample(range(16), 2)
+        due, found = acknowledged.copy(), client.read(table, range(16))
+        expect(found["a"].sum() == 120 and (found["b"] >= due).all() and found["b"][number] == due[number], "a read was mixed or stale")
+        if number % 2:
+            client.transact(lambda it: (it.set([source, target], a, it.get([target, source], a)), it.add(number, b, 1)))
+            acknowledged[number] += 1
+        else:
+            old = found["a"][source]
+            acknowledged[number] += bool(client.update(Update().require(source, a, "==", old).set(source, a, old - 1).add(target, a, 1).add(number, b, 1)))
+    with cluster(5, 16) as (lab, client, table):
+        with workers(lab, 4, step) as waits:
+            crashes_and_pauses(lab)
+        expect((client.export(table)["b"] == acknowledged).all() and max(waits) < 5, f"the tallies differ, or a wait was long: {max(waits):.1f} s")
+    return f"{acknowledged.sum()} updates through two pauses and four crashes were right, and the longest wait was {max(waits):.1f} s"
+
+
+@check("D43")
+def python_errors():
+    with cluster() as (lab, client, table):
+        b = table.field("b")
+        for ids, values in [(0, 2**63), (0, 1.5), (1000, 1), (-1, 1), ([0, 1], [1, 2, 3]), ([0, 1], np.ma.array([1, 2], mask=[0, 1]))]:
+            raises(farline.InvalidError, lambda: client.update(Update().set(5, b, 1).set(ids, b, values)))
+        expect(not client.export(table)["b"].any(), "a bad value changed something")
+        if not (child := os.fork()):
+            try:
+                client.read(table, [0])
+            finally:
+                os._exit(sys.exc_info()[0] is not farline.ForkedError)
+        expect(os.waitpid(child, 0)[1] == 0, "a forked client did not raise")
+        signal.signal(signal.SIGINT, signal.default_int_handler), lab.pause(0), threading.Timer(0.5, os.kill, [os.getpid(), signal.SIGINT]).start()
+        began, cause = now(), raises(KeyboardInterrupt, client.update, Update().add(0, b, 1)).__cause__
+        expect(now() - began < 2 and isinstance(cause, farline.Error), "Ctrl-C took long, or had no cause")
+        lab.resume(0), whole(lab)
+        happened = isinstance(cause, farline.UnknownError) and bool(client.outcome(cause.update))
+        expect(client.read(table, [0])["b"][0] == happened, "the outcome was wrong after", repr(cause))
+    return "bad values were refused, a forked client raised, and Ctrl-C ended a call and told the truth"
+
+
+@check("D40 D44")
+def c_record():
+    if not C_LIBRARY:
+        return None
+    sp.run(["cc", "-g", ROOT / "checks/audit/src/bank.c", f"-I{ROOT}/bindings/c/include", C_LIBRARY, "-o", "bank"], check=True)
+    os.symlink(C_LIBRARY, "libfarline.so.0")
+    with cluster(5, 16) as (lab, client, table):
+        start = lambda *line: sp.Popen(line, env=lab.environment | {"LD_LIBRARY_PATH": "."}, stdout=sp.PIPE, text=True)
+        expect(start("./bank", "rules").wait() == 0, "a rule of the C client is broken")
+        banks = [start(*["valgrind", "--quiet", "--error-exitcode=9"] * (number == 0), "./bank", str(number)) for number in range(3)]
+        wait_for("all have begun", lambda: client.read(table, range(3))["b"].all(), 60), crashes_and_pauses(lab), [bank.terminate() for bank in banks]
+        tallies = [bank.communicate()[0].strip() for bank in banks]
+        expect(not any(bank.returncode for bank in banks) and tallies == list(map(str, client.read(table, range(3))["b"])), tallies)
+    return f"the updates of three programs, one under valgrind, were right through two pauses and four crashes: {tallies}"
+
+
+# Operations.
+
+@check("D46")
+def checkpoints_in_faults():
+    with cluster(5, 1_000_000) as (lab, client, table):
+        sp.run(["mount", "-t", "tmpfs", "-o", "size=1m", "none", full := f"{lab.folder}/full"], check=os.mkdir(full) is None)
+        for mark, fault in enumerate([lab.pause, lab.kill], 1):
+            client.update(Update().set(0, table.field("b"), mark))
+            victim, before = lab.map().members[0], set(Path(lab.folder).glob("data-*/checkpoint-*"))
+            checkpoint = lab.spawn("checkpoint")
+            wait_for("it has begun", lambda: set(Path(lab.folder).glob("data-*/checkpoint-*")) - before), fault(victim)
+            text = checkpoint.communicate()[0]
+            expect(checkpoint.returncode == 0, text)
+            lab.resume(victim) if victim in lab.nodes else lab.start(victim)
+            whole(lab), lab.must("checkpoint")
+        client.update(Update().set(0, table.field("b"), 3))
+        sp.run(["mount", "--move", full, f"{lab.folder}/data-4"], check=True)
+        status, text = lab.run("checkpoint")
+        expect(status != 0, "with a full disk:", text)
+        power_cut(lab, [0, 1, 2]), sp.run(["umount", f"{lab.folder}/data-4"], check=True), [shutil.rmtree(f"{lab.folder}/data-{number}") for number in (3, 4)]
+        status, text = lab.run("restore", "--nodes", 3)
+        expect(status == 0, text)
+        with farline.Client(lab.cluster) as again:
+            found = again.export(again.open_table("t"))
+        expect((found["a"] == np.arange(1_000_000)).all() and found["b"][0] == 2, "the restored records are wrong:", found[0])
+    return "checkpoints outlasted a pause and a crash of the sequencer, one failed on a full disk, and the last good one came back with two disks gone"
+
+
+@check("D47")
+def damaged_checkpoints():
+    def damage(number):
+        for path in filter(Path.is_file, Path(lab.folder).glob(f"data-{number}/checkpoint-*/**/*")):
+            data, way = bytearray(path.read_bytes()), random.random()
+            if data and way < 0.7:
+                data[random.randrange(len(data))] ^= 1 << random.randrange(8)
+            path.write_bytes(data if way < 0.7 else data[: len(data) // 2]) if way < 0.9 else path.unlink()
+
+    def records():
+        with farline.Client(lab.cluster) as client:
+            return client.export(client.open_table("t"))
+    for _ in range(3):
+        with cluster(5, 100_000) as (lab, _, _):
+            lab.must("checkpoint"), expect(lab.run("restore")[0] == 1, "a cluster that has tables was not refused")
+            lab.pause(0, 1, 2), expect(lab.run("restore")[0] == 1, "a cluster that might recover was not refused"), lab.resume(0, 1, 2)
+            power_cut(lab, range(5)), [damage(number) for number in random.sample(range(5), 2)]
+            status, text = lab.run("restore")
+            expect(status == 0 and (records() == numbered(100_000)).all(), "with two damaged disks:", text)
+            lab.must("update", "t", "0.b=1"), [damage(number) for number in range(5)]
+            status, text = lab.run("restore", "--force")
+            expect(status == 1 and records()["b"][0] == 1, "with no good copy:", status, text)
+    return "three times, it restored past two damaged disks, refused a cluster in use, and changed nothing with no good copy"
+
+
+@check("D50")
+def salvage():
+    with cluster(6, 20_000) as (lab, client, table):
+        dead = lab.map().holders[5]
+        give_up = lambda *numbers: lab.run("salvage", "--confirm-ended", "--give-up", *map(lab.address, numbers))[0]
+        expect(give_up(*dead) == 1, "a cluster that serves was salvaged")
+        lab.kill(*dead), sleep(6)
+        expect(give_up(*dead[:2]) == 1 and give_up(*dead, min(lab.nodes)) == 1, "the wrong nodes were given up")
+        expect(lab.salvage(*dead)[0] == 0, "the right nodes were refused")
+        lost = list(map(int, lab.must("table", "lost", "t").split()))
+        left = np.setdiff1d(np.arange(20_000), lost)
+        expect(lost and (client.read(table, left)["a"] == left).all(), "the records that are left are wrong")
+        [raises(farline.LostError, client.read, table, [id]) for id in lost]
+    return f"three wrong orders were refused, {len(lost)} records failed as lost, and the others were right"
+
+
+@check("D53")
+def other_build():
+    if not OTHER_BUILD:
+        return None
+    for index, (ours, theirs) in enumerate([(FARLINE, OTHER_BUILD), (OTHER_BUILD, FARLINE)]):
+        name = {"FARLINE_CLUSTER": f"{os.getcwd()}/lab{index}"}
+        command("up", "--nodes", 3, "--memory", "200MiB", program=ours, **name)
+        answers = [command(*line, program=theirs, **name) for line in [("get", "t", 0), ("node", "--machine", "x")]]
+        command("down", program=ours, **name)
+        expect(all(status == 1 and len(set(re.findall(r"protocol (\d+)", text))) == 2 for status, text in answers), answers)
+    return f"protocols {re.findall(r'protocol ([0-9]+)', answers[0][1])} refused each other both ways, as client and as node"
+
+
+@check("D55")
+def examples():
+    environment = {name: value for name, value in os.environ.items() if name != "FARLINE_CLUSTER"} | {"PATH": f"{os.getcwd()}:{os.environ['PATH']}"}
+    blocks, count = lambda page, kind: re.findall(f"```{kind}\n(.*?)```", (ROOT / page).read_text(), re.S), 0
+    os.symlink(FARLINE, "farline")
+    for page in ["README.md", "bindings/python/README.md"]:
+        expect(sp.run([sys.executable, "-c", "\n".join(blocks(page, "python"))], env=environment).returncode == 0, page)
+    for page in ["README.md", "docs/guide.md", "docs/operations.md"]:
+        steps = [step.split("\n", 1) for block in blocks(page, "console") for step in re.split(r"^\$ ", block, flags=re.M)[1:]]
+        with open("output", "w") as output:
+            sp.run(["bash", "-c", "".join(f"{line}\necho @@\n" for line, _ in steps)], cwd=tempfile.mkdtemp(dir="."), env=environment, stdout=output, stderr=output)
+        for (line, due), text in zip(steps, Path("output").read_text().split("@@\n")):
+            expect(re.search(re.escape(due.strip()).replace(r"\.\.\.", ".*"), text, re.S), page, line, text)
+            count += 1
+    return f"{count} commands printed what the documents show, and the Python examples ran"
+
+
+@check("D59 D64")
+def up_and_down():
+    os.umask(0), os.mkdir("mine"), Path("mine/notes").write_text("mine")
+    command("down", "--cluster", "mine")
+    for name in "ab":
+        expect(command("up", "--nodes", 3, "--memory", "200MiB", "--cluster", name)[0] == 0, "it did not start")
+        for line in ["table create t --records 3 a:u8", "update t 0.a=7", "checkpoint", f"export t {name}.csv"]:
+            command(*line.split(), "--cluster", name)
+    private = [path for pattern in ["a.csv", "a/*secret*", "a/register/*", "a/logs/*", "a/data/*/checkpoint-*/**/*"] for path in Path().glob(pattern) if path.is_file()]
+    others_can_read = lambda path: not sp.run(["cat", path], user=65534, group=65534, extra_groups=[], capture_output=True).returncode
+    os.umask(0o22), os.chmod(".", 0o755)
+    if not others_can_read("mine/notes"):
+        raise CannotRun("another user cannot even read a public file here")
+    expect(not (shown := list(filter(others_can_read, private))), "others can read", shown)
+    Path("a/data/notes").write_text("mine")
+    expect(command("up", "--cluster", "a")[0] == 1 and command("get", "t", 0, "--cluster", "a") == (0, "0: a=7"), "a second `up` did harm")
+    command("down", "--cluster", "a"), command("up", "--nodes", 3, "--memory", "200MiB", "--cluster", "a"), command("restore", "--cluster", "a")
+    for name in "ab":
+        expect(command("get", "t", 0, "--cluster", name) == (0, "0: a=7"), f"cluster {name} lost its record")
+        command("down", "--discard-checkpoints", "--cluster", name)
+    expect(Path("a/data/notes").exists() and Path("mine/notes").exists(), "`down` removed another file")
+    return f"they kept checkpoints, other files and another cluster, and {len(private)} files were private with a umask of 0"
+
+
+@check("D75")
+def replicas_differ():
+    mark = 0x1122334455667788
+    with cluster() as (lab, client, table):
+        client.update(Update().set(5, table.field("a"), mark)), lab.must("checkpoint"), sleep(1)
+        process, before = f"/proc/{lab.nodes[1].pid}", set(Path(lab.folder).glob("data-*/checkpoint-*"))
+        with open(f"{process}/mem", "r+b", 0) as memory, open(f"{process}/pagemap", "rb", 0) as pages:
+            for low, high in re.findall(r"^(\w+)-(\w+) rw", Path(f"{process}/maps").read_text(), re.M):
+                for start in range(int(low, 16), int(high, 16), 2**30):
+                    entries = np.frombuffer(os.pread(pages.fileno(), min(int(high, 16) - start, 2**30) // 512, start // 512), "i8")
+                    for page in start + np.flatnonzero(entries < 0) * 4096:  # those that are in memory
+                        if (at := os.pread(memory.fileno(), 4096, page).find(mark.to_bytes(8, "little"))) >= 0:
+                            os.pwrite(memory.fileno(), b"\x89", page + at)
+        status, text = lab.run("verify")
+        expect(status == 1 and lab.address(1) in text, text)
+        expect(lab.run("checkpoint")[0] != 0 and before <= set(Path(lab.folder).glob("data-*/checkpoint-*")), "a checkpoint was confirmed, or the last is gone")
+    return "after a bit was changed in a node's memory, verify named the node, a checkpoint failed, and the last one stayed"
+
+
+# Security.
+
+@check("D56 D60")
+def capture():
+    for mode, other in [("on", "off"), ("off", "on")]:
+        with socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(3)) as tap:
+            tap.setsockopt(socket.SOL_SOCKET, 33, 2**28), tap.bind(("lo", 0)), tap.setblocking(False)  # SO_RCVBUFFORCE
+            lab, seen = Lab(3, *SMALL), b""
+            lab.environment["FARLINE_TLS"] = mode
+            with lab, contextlib.suppress(BlockingIOError):
+                lab.must("table", "create", "tellingname", "--records", 4, "a:bytes8"), lab.must("update", "tellingname", f"0.a={b'telltale'.hex()}")
+                lab.must("checkpoint"), lab.start(3), whole(lab)
+                status, text = command("get", "tellingname", 0, FARLINE_CLUSTER=lab.cluster, FARLINE_TLS=other)
+                expect(status == 1 and "FARLINE_TLS" in text, text)
+                secret = next(Path(lab.cluster).glob("*secret*")).read_text().strip()
+                lab.kill(*lab.nodes)
+                while True:
+                    seen += tap.recv(2**17)
+        expect(secret.encode() not in seen and bytes.fromhex(secret) not in seen, "the secret travelled")
+        expect((b"telltale" in seen) == (b"tellingname" in seen) == (mode == "off"), f"with TLS {mode}, the capture is not as it should be")
+    return "a capture held a record and a name only without TLS, and never the secret, and mixed settings were refused"
+
+
+@check("D60")
+def etcd_by_https_only():
+    sp.run("openssl req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out ca.pem -subj /CN=audit".split(), check=True, capture_output=True)
+    name = {"FARLINE_CLUSTER": "etcd://127.0.0.1:2379/lab", "HOME": os.getcwd(), "FARLINE_ETCD_CA": "ca.pem"}
+    with socket.create_server(("127.0.0.1", 2379)) as server:
+        command("secret", **name), server.settimeout(3)
+        callers, firsts, end = [sp.Popen([FARLINE, verb], env=os.environ | name, stderr=sp.DEVNULL) for verb in ["status", "node"]], [], now() + 5
+        while now() < end:
+            with contextlib.suppress(TimeoutError), server.accept()[0] as link:
+                firsts.append(link.recv(2)), link.sendall(b"HTTP/1.1 400 Bad Request\r\n\r\n")
+        [(caller.kill(), caller.wait()) for caller in callers]
+    expect(set(firsts) == {b"\x16\x03"}, "calls began with", set(firsts))
+    return f"all {len(firsts)} calls to an etcd that answers in plain HTTP began with TLS"
+
+
+def main(wanted):
+    sp.run(["ip", "link", "set", "lo", "up"], check=True)
+    status = 0
+    for rows, body in CHECKS:
+        if wanted and not {body.__name__, *rows.split()} & wanted:
+            continue
+        with tempfile.TemporaryDirectory() as folder:
+            try:
+                os.chdir(folder)
+                verdict = f"held: {seen}" if (seen := body()) else "left out: see README.md for what it needs"
+            except Broken as why:
+                verdict, status = f"BROKEN: {why}", 1
+            except Exception:
+                verdict, status = f"could not run: {traceback.format_exc()}", status or 2
+            os.chdir("/")
+        print(f"{rows} ({body.__name__}) {verdict}", flush=True)
+    sys.exit(status)
+
+
+main(set(sys.argv[1:]))
