@@ -93,6 +93,11 @@ impl Gauge {
         self.asked.filter(|_| self.responded.is_none()).map_or(Duration::ZERO, |asked| now - asked)
     }
 
+    /// How much longer than [`SILENCE_LIMIT`] it may be silent and still be no slower than it has been.
+    pub fn leeway(&self) -> Duration {
+        OVERDUE_RATIO * (self.latest + self.jitter).min(SILENCE_LIMIT)
+    }
+
     /// How long it takes to respond, as far as is known.
     pub fn response_time(&self, now: Time) -> Duration {
         self.latest.max(self.silence(now))

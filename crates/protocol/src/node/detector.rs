@@ -49,6 +49,8 @@ pub struct Observed {
     pub verdict: Verdict,
     /// Whether it seems gone for good, so that its shards should be copied.
     pub is_lost: bool,
+    /// Whether it is silent, but for no longer than its last responses lead one to expect.
+    is_only_slow: bool,
     pub response_time: Duration,
     /// Whether its last response showed an older map, and it has not been told of this one since.
     pub needs_news: bool,
@@ -75,6 +77,7 @@ impl Observed {
             status: None,
             verdict: Verdict::Prompt,
             is_lost: false,
+            is_only_slow: false,
             response_time: Duration::ZERO,
             needs_news: false,
             late_at: None,
@@ -91,6 +94,12 @@ impl Observed {
     /// Whether another process is at its address, or none. Only the first is proof.
     pub fn seems_to_have_ended(&self) -> bool {
         self.verdict == Verdict::Ended || self.is_refusing
+    }
+
+    /// Whether no response is to be expected of it. One whose responses all take over a second is silent between any
+    /// two of them, and a change of map that needs it must not begin again each time.
+    pub fn is_missing(&self) -> bool {
+        self.verdict == Verdict::Ended || (self.verdict == Verdict::Silent && !self.is_only_slow)
     }
 
     fn is_starved(&self) -> bool {
@@ -393,6 +402,7 @@ impl FailureDetector {
                 tracing::info!(%member, ?verdict, evidence, ?taking, ?usual, is_refusing, "suspecting a member");
             }
             observed.verdict = verdict;
+            observed.is_only_slow = !is_refusing && silence < SILENCE_LIMIT + gauge.leeway();
             observed.is_lost = silence >= LOST_AFTER || (is_refusing && verdict != Verdict::Prompt);
         }
         let (members, is_gone) =

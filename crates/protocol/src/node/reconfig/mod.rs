@@ -556,8 +556,7 @@ impl Reconfiguration {
         }
         let view = View::new(shared.clock.now, detector, replica.floor);
         let missing: Vec<_> = view.missing().map(|member| member.id).collect();
-        let present: Vec<_> =
-            detector.nodes.iter().map(|observed| observed.verdict < Verdict::Silent).collect();
+        let present: Vec<_> = detector.nodes.iter().map(|observed| !observed.is_missing()).collect();
         // If only members that trail are left, any of them will do.
         let is_as_good_as_any = replica.metadata().is_some() && !view.knows_last_cut(&present);
         if !self.is_monitor || !(can_coordinate(&detector.map, shared.me.id, replica) || is_as_good_as_any) {

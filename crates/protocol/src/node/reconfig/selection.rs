@@ -75,7 +75,7 @@ impl<'a> View<'a> {
             |(other, old): (usize, &Member)| old.address == member.address && !self.has_ended(other);
         let is_blocked =
             self.standing(node).is_none() && self.map().members.iter().enumerate().any(is_in_the_way);
-        if *verdict >= Verdict::Silent || self.has_ended(node) || is_blocked {
+        if observed.is_missing() || self.has_ended(node) || is_blocked {
             return Fitness::Absent;
         }
         if self.is_active(node) {
@@ -164,15 +164,19 @@ impl<'a> View<'a> {
         // Until every prompt member has reported under this map, it is not known whose log is still needed.
         let is_unsure =
             (0..chosen.len()).any(|node| fitness[node] == Fitness::Wanted && self.statuses[node].is_none());
-        // Slowness alone never takes the cluster below three machines. A sequencer that reaches nobody does, since no cut
-        // closes in any case, and its open one holds the reads up (R13).
-        let machines = self.machines(&chosen).min(COPIES);
+        // Slowness alone never takes the cluster below three machines. Silence does, so that reads can go on. So does a
+        // sequencer that reaches nobody, since no cut closes in any case, and its open one holds the reads up (R13).
+        let is_heard = |node: usize| self.detector.nodes[node].verdict < Verdict::Silent;
+        let heard: Vec<_> = (0..chosen.len()).map(|node| chosen[node] && is_heard(node)).collect();
+        let machines = self.machines(&heard).min(COPIES);
         let machines_without =
             |node| machines.min(COPIES - usize::from(self.is_sequencer_that_reaches_nobody(node)));
         let leave_out = |chosen: &mut [bool], node: usize| {
             chosen[node] = false;
             chosen[node] = self.machines(chosen) < machines_without(node)
-                || (self.is_active(node) && (is_unsure || self.are_too_many_late(chosen, &fitness)))
+                || (self.is_active(node)
+                    && heard[node]
+                    && (is_unsure || self.are_too_many_late(chosen, &fitness)))
                 || !self.will_do(chosen);
             !chosen[node]
         };
@@ -251,7 +255,7 @@ impl<'a> View<'a> {
     /// The members that do not respond, in the map's order.
     pub fn missing(&self) -> impl Iterator<Item = &'a Member> {
         let members = self.map().members.iter().zip(&self.detector.nodes);
-        members.filter(|(_, observed)| observed.verdict >= Verdict::Silent).map(|(member, _)| member)
+        members.filter(|(_, observed)| observed.is_missing()).map(|(member, _)| member)
     }
 
     fn obstacle(&self, present: &[bool]) -> String {

@@ -1,0 +1,18 @@
+# Bug 67, the hang: no map opened if it needed a member whose responses took over a second
+
+The review of 25be620 found bug 67. Its test in `checks/known` later showed this hang, which a developer then traced.
+
+**How it showed.** A member 0.45 s away trailed, and its two partners crashed. In three runs of four, nothing was read for as long as the test went on, which was up to 235 s. The backlog was only 30 MiB.
+
+**Cause.** It was not the replay. No map opened at all: the witnesses made 16 proposals in 30 s.
+The member answered in 0.9 to 1.8 s, so each witness found it silent for a part of every probe, and the witnesses did so at different moments.
+Whenever the coordinator did, it took its proposal for blocked, and said that it was not proposing. Another witness, which had just heard the member, then overtook it.
+That began the member's seal and settling again, which take two of its responses, and so it went on for ever. Any member that could not be done without did this, if its responses took over 1 s.
+
+**Fix.** A silent member counts as *missing* only when it has also been silent for twice as long as its last response took, with its jitter (`node/detector.rs`). That is 3 s at most, and never if it refuses connections.
+Until then it ranks as any very late member does, so a proposal that needs it goes on, and so does a salvage. It still does not count towards the three machines, so reads in a small cluster do not wait for it any longer than before.
+
+**Test.** The story `a_map_opens_though_it_needs_a_member_whose_responses_all_take_over_a_second`.
+Its first form passed without the fix, because the rig's witnesses all probed at the same moment. It now puts them out of step.
+
+**Cost.** If a member that was slow then stops for good, and is needed, the error that names it comes up to 2 s later. So does a takeover from witnesses that were slow. No format changed.
