@@ -1,5 +1,7 @@
 """Each mistake gets an error that says what and where, and changes nothing."""
 
+from collections import deque
+
 import numpy as np
 import pytest
 from conftest import VERTEX, VERTICES
@@ -131,8 +133,69 @@ def test_masked_items(client, graph):
 @pytest.mark.parametrize("item", [np.ma.masked, 1.5, 5])
 def test_only_bytes_go_in_a_wide_field_of_bytes(client, graph, item):
     text = client.create_table(graph.name + "2", [("text", "S64")], 2).field("text")
-    with pytest.raises(farline.InvalidError, match="must be bytes, but item 1"):
+    with pytest.raises(
+        farline.InvalidError, match=f"but item 1 is {'masked' if item is np.ma.masked else item}"
+    ):
         farline.Update().set([0, 1], text, [b"a", item])
+
+
+def test_masked_records_in_a_list(client, graph):
+    before = client.export(graph)
+    records = list(np.ma.array(np.ones(2, VERTEX), mask=[(0, 0, 0), (0, 1, 0)]))
+    for call in [
+        lambda given: client.load(graph, 0, given),
+        lambda given: client.load_scattered(graph, range(len(given)), given),
+        lambda given: client.update(farline.Update().set_record(graph, range(len(given)), given)),
+    ]:
+        with pytest.raises(farline.InvalidError, match="field 'weight' of item 1 is masked"):
+            call(records)
+        assert np.array_equal(client.export(graph), before)
+    client.load(graph, 5, records[:1])
+    assert client.read(graph, 5).item() == (1, 1, 1)
+    with pytest.raises(farline.InvalidError, match="masked"):
+        client.load(graph, np.ma.array(1, mask=True), records[:1])
+
+
+class Column:
+    """Behaves as a column of Arrow or pandas does."""
+
+    def __init__(self, *items):
+        self.items = items
+
+    def __array__(self, dtype=None, copy=None):
+        return np.array([np.nan if item is None else item for item in self.items])
+
+    def to_pylist(self):
+        return list(self.items)
+
+
+@pytest.mark.filterwarnings("ignore:.*masked element")
+@pytest.mark.parametrize(
+    ("kind", "given"),
+    [
+        ("f8", Column(1, None)),
+        ("f8", Column(np.nan, 2**53 + 1)),
+        ("f8", [0.5, np.array(2**53 + 1)]),
+        ("f4", [0.5, np.array(2**24 + 1)]),
+        ("f8", [3.0, np.ma.array(5.0, mask=True)]),
+        ("i8", [3, np.ma.array(5, mask=True)]),
+        ("S64", deque([b"a", 5])),
+    ],
+)
+def test_an_item_that_numpy_would_change_to_suit_the_others(client, name, kind, given):
+    field = client.create_table(name, [("x", kind)], 2).field("x")
+    with pytest.raises(farline.InvalidError, match=r"item 1|no gaps"):
+        farline.Update().set([0, 1], field, given)
+
+
+def test_items_of_different_types_are_taken_if_none_changes(client, name):
+    table = client.create_table(name, [("x", "f8")], 3)
+    for given in [[1, np.nan, np.array(2**53)], Column(1, np.nan, 2**53), (np.int8(1), np.nan, 2.0**53)]:
+        client.update(farline.Update().set([0, np.uint8(1), np.array(2)], table.field("x"), given))
+        assert np.array_equal(client.export(table)["x"], [1, np.nan, 2**53], equal_nan=True)
+    real, whole = np.array((0.5,), [("x", "f8")])[()], np.array((2**53 + 1,), [("x", "i8")])[()]
+    with pytest.raises(farline.InvalidError, match="item 1"):
+        client.load(table, 0, [real, whole])
 
 
 def test_a_transaction_whose_body_would_never_run_is_refused(client):

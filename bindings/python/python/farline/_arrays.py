@@ -3,33 +3,13 @@
 NumPy would round, wrap or cut a value to make it fit. Here that is an error.
 """
 
-from collections.abc import Sequence
-from typing import Any, TypeAlias
+from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from ._given import Array, converted_items, flat
 from .errors import InvalidError
-
-Array: TypeAlias = NDArray[Any]
-
-
-def flat(given: ArrayLike, what: str) -> Array:
-    """One value, or a row of them."""
-    if isinstance(given, np.ma.MaskedArray):
-        refuse_masked(given, what)
-    array = np.asarray(given)
-    if array.ndim > 1:
-        raise InvalidError(f"{what} must have at most one dimension, not the shape {array.shape}")
-    return array
-
-
-def refuse_masked(array: Array, what: str) -> None:
-    mask: Any = np.ma.getmaskarray(array)
-    for name in mask.dtype.names or [None]:
-        if (masked := np.flatnonzero(mask if name is None else mask[name])).size:
-            where = f"item {masked[0]}" if name is None else f"field {name!r} of item {masked[0]}"
-            raise InvalidError(f"{what} must have no gaps, but {where} is masked")
 
 
 def check_integers(array: Array, low: int, high: int, what: str) -> None:
@@ -48,7 +28,8 @@ def check_integers(array: Array, low: int, high: int, what: str) -> None:
 
 
 def is_other_integer(item: object, number: int) -> bool:
-    return isinstance(item, int | np.integer) and int(item) != number
+    value = np.asarray(item).item()
+    return isinstance(value, int) and value != number
 
 
 def floats(given: ArrayLike, array: Array, dtype: np.dtype[Any], what: str) -> Array:
@@ -65,14 +46,10 @@ def floats(given: ArrayLike, array: Array, dtype: np.dtype[Any], what: str) -> A
     else:
         changed = np.False_
     wrong = np.flatnonzero(changed).tolist()
-    if array.dtype.kind == "f" and isinstance(given, Sequence):
-        # NumPy has made NaN of any masked item.
-        for at in np.flatnonzero(np.isnan(stored)).tolist():
-            if given[at] is np.ma.masked:
-                raise InvalidError(f"{what} must have no gaps, but item {at} is masked")
-        # Among floats, NumPy has rounded the integers already.
+    if array.dtype.kind == "f" and (items := converted_items(given, array)):
+        # An integer among floats is still an integer.
         large = np.flatnonzero(np.isfinite(stored) & (abs(stored) >= 2**24)).tolist()
-        wrong += [at for at in large if is_other_integer(given[at], int(stored[at]))]
+        wrong += [at for at in large if is_other_integer(items[at], int(stored[at]))]
     if wrong:
         raise InvalidError(
             f"{what} must fit in {dtype}, but item {wrong[0]} would become {stored.flat[wrong[0]]}"
@@ -90,10 +67,6 @@ def values(given: ArrayLike, dtype: np.dtype[Any], what: str, amounts: bool) -> 
     elif dtype.kind == "f":
         return floats(given, array, dtype, what)
     elif dtype.kind == "S" and array.size > 0:
-        # Among bytes, NumPy has made text of any other item.
-        for at, item in enumerate(given if isinstance(given, list | tuple) else ()):
-            if not isinstance(item, bytes | np.void):
-                raise InvalidError(f"{what} must be bytes, but item {at} is {item!r}")
         if kind == "V" and array.dtype.names is None:
             array = array.view(f"S{array.itemsize}")
         if array.dtype.kind != "S" or array.itemsize > dtype.itemsize:

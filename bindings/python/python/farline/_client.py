@@ -12,9 +12,9 @@ import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
 from . import _arrays, _native
-from ._arrays import Array
 from ._changes import carry_out
 from ._command import cluster_name
+from ._given import Array, flat
 from ._greenlets import in_turn
 from ._outcomes import COMMITTED, DID_NOT_HAPPEN, Outcome, PendingUpdates, outcome_of
 from ._reads import Reader, Snapshot
@@ -86,7 +86,7 @@ class Client(Reader):
         counters = {counters} if isinstance(counters, str) else set(counters)
         if unknown := counters - {field for field, _ in fields}:
             raise InvalidError(f"the counters {sorted(unknown)} are not fields of the dtype")
-        _arrays.check_integers(np.asarray(record_count), 0, 2**64 - 1, "counts of records")
+        _arrays.check_integers(flat(record_count, "counts of records"), 0, 2**64 - 1, "counts of records")
         declarations = [(field, kind, field in counters) for field, kind in fields]
         return carry_out(
             lambda receipt: self._client.create_table(receipt, name, declarations, record_count), Table
@@ -165,7 +165,7 @@ class Client(Reader):
 
         After a PartialError a part may have happened, and loading again does no harm.
         """
-        _arrays.check_integers(np.asarray(first_id), 0, table.record_count, "first ids")
+        _arrays.check_integers(flat(first_id, "first ids"), 0, table.record_count, "first ids")
         raw = _arrays.raw(table._records(records))
         carry_out(lambda receipt: self._client.load(receipt, table._native, first_id, raw), _nothing)
 
@@ -174,8 +174,8 @@ class Client(Reader):
         ids, records = table._ids(ids), table._records(records)
         if ids.size != records.size:
             raise InvalidError(f"there are {ids.size} ids but {records.size} records")
-        flat, raw = ids.reshape(-1), _arrays.raw(records)
-        carry_out(lambda receipt: self._client.load_scattered(receipt, table._native, flat, raw), _nothing)
+        id_row, raw = ids.reshape(-1), _arrays.raw(records)
+        carry_out(lambda receipt: self._client.load_scattered(receipt, table._native, id_row, raw), _nothing)
 
     def export(self, table: Table) -> Array:
         """The whole table from one committed state. Updates go on meanwhile."""

@@ -8,8 +8,8 @@ from typing import TYPE_CHECKING, NoReturn
 import numpy as np
 
 from . import _native
-from ._arrays import Array
 from ._changes import explain
+from ._given import Array
 from .errors import Error, IncompleteError
 
 if TYPE_CHECKING:

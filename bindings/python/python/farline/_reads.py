@@ -5,7 +5,7 @@ from __future__ import annotations
 from numpy.typing import ArrayLike
 
 from . import _native
-from ._arrays import Array
+from ._given import Array
 from ._table import Table
 from .errors import InvalidError
 

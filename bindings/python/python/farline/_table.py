@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from . import _arrays, _native
-from ._arrays import Array
+from ._given import Array, flat
 from .errors import InvalidError
 
 
@@ -42,7 +42,7 @@ class Table:
     def _ids(self, given: ArrayLike) -> NDArray[np.uint64]:
         """A copy, so that the ids that were checked are the ids that are used."""
         what = f"ids of table {self.name!r}"
-        ids = _arrays.flat(given, what)
+        ids = flat(given, what)
         work = _native.OwnWork(ids.size)
         try:
             _arrays.check_integers(ids, 0, self.record_count - 1, what)
@@ -52,7 +52,7 @@ class Table:
 
     def _records(self, given: ArrayLike) -> Array:
         """Whole records in the table's layout. Only their padding may differ from it."""
-        records = _arrays.flat(given, "records")
+        records = flat(given, "records")
         found, wanted = _arrays.declarations(records.dtype), _arrays.declarations(self.dtype)
         if found != wanted:
             raise InvalidError(f"records of table {self.name!r} have the fields {wanted}, not {found}")

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Literal, TypeAlias
 from numpy.typing import ArrayLike
 
 from . import _arrays
-from ._arrays import Array
+from ._given import Array
 from ._table import Field, Table
 from .errors import InvalidError
 

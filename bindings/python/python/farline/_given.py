@@ -1,0 +1,75 @@
+"""Makes an array of what the caller gives, without changing any item.
+
+NumPy looks for one type that suits all the items. On the way it drops masks, makes NaN of a gap, rounds
+integers and spells out numbers among bytes. So wherever it had a choice, its result is compared with them.
+"""
+
+from collections.abc import Sequence
+from typing import Any, TypeAlias
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from .errors import InvalidError
+
+Array: TypeAlias = NDArray[Any]
+
+
+def flat(given: ArrayLike, what: str) -> Array:
+    """One value, or a row of them."""
+    try:
+        array = np.asanyarray(given)
+    except (TypeError, ValueError, np.ma.MaskError) as error:
+        raise InvalidError(f"{what} must be of one type and have no gaps: {error}") from error
+    if array.ndim > 1:
+        raise InvalidError(f"{what} must have at most one dimension, not the shape {array.shape}")
+    array = unmasked(array, what)
+    for at, item in enumerate(converted_items(given, array)):
+        if not is_same(unmasked(np.asanyarray(item), what, at).item(), array.item(at)):
+            raise InvalidError(
+                f"{what} must be of one type and have no gaps, "
+                f"but item {at} is {item!r}, and would become {array.item(at)!r}"
+            )
+    return array
+
+
+def converted_items(given: Any, array: Array) -> Sequence[Any]:
+    """The items from which `array` was made, or none if they all had its type, or no field takes that."""
+    if array.ndim == 0 or array.dtype.kind not in "iufSV" or isinstance(given, np.ndarray | memoryview):
+        return ()
+    if hasattr(given, "__array__") or hasattr(given, "__array_interface__"):
+        # A column of Arrow, pandas or Polars keeps its own type unless it has gaps, which become NaN.
+        if array.dtype.kind == "f" and np.isnan(array).any():
+            for name in ["to_pylist", "to_list", "tolist"]:
+                if hasattr(given, name):
+                    return list(getattr(given, name)())
+        return ()
+    own_type = array.dtype.type
+    if own_type is np.void:
+        # All records have this one type, whatever their fields.
+        is_uniform = all(type(item) is own_type and item.dtype == array.dtype for item in given)
+    else:
+        python_type = {"i": int, "u": int, "f": float, "S": bytes}.get(array.dtype.kind)
+        is_uniform = set(map(type, given)) <= {own_type, python_type}
+    return () if is_uniform else list(given)
+
+
+def unmasked(array: Array, what: str, first_item: int = 0) -> Array:
+    if isinstance(array, np.ma.MaskedArray):
+        mask: Any = np.ma.getmaskarray(array)
+        for name in mask.dtype.names or [None]:
+            if (masked := np.flatnonzero(mask if name is None else mask[name])).size:
+                item = f"item {first_item + masked[0]}"
+                where = item if name is None else f"field {name!r} of {item}"
+                raise InvalidError(f"{what} must have no gaps, but {where} is masked")
+    return np.asarray(array)
+
+
+def is_same(one: Any, other: Any) -> bool:
+    """For Python's own values, which unlike NumPy's compare an integer with a float exactly."""
+    if isinstance(one, tuple) and isinstance(other, tuple):
+        return all(map(is_same, one, other))
+    if isinstance(one, bytes) and isinstance(other, bytes):
+        return one.rstrip(b"\0") == other.rstrip(b"\0")
+    are_numbers = all(isinstance(it, int | float | np.number) for it in (one, other))
+    return are_numbers and bool(one == other or (one != one and other != other))
