@@ -37,7 +37,7 @@ alternating runs in the test profile on a busy machine, where single runs differ
 ## Writing
 
 `--out`, `--write-graph` and chaos's `--timeline` were created, and so emptied, before the work. They now share the
-draft and rename of `export` (`crates/workers/src/output.rs`). The early check makes a draft and removes it at once,
+draft and rename of `export` (`crates/workers/src/output/mod.rs`). The early check makes a draft and removes it at once,
 so that a run that is killed while it works leaves none behind. With a rename, parts that named one file would leave
 only the last one's share, so they now find that out at the start.
 

@@ -3,6 +3,8 @@
 //! An ordinary file is written as a draft beside it, which takes its name once it is whole and synced.
 //! Pipes, devices and files that the caller's shell has opened have no name to take, and are written directly.
 
+mod access;
+
 use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, ErrorKind, Write};
 use std::os::fd::AsFd;
@@ -11,8 +13,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{PROC_SUPER_MAGIC, statfs};
+use rustix::io::Errno;
 use tempfile::{NamedTempFile, TempPath};
 use twox_hash::XxHash3_64;
+
+use access::OWNER_ONLY;
+
+/// As many as Linux follows.
+const LINKS_MAX: usize = 40;
 
 /// A place that was found to be writable, and has not been changed.
 pub struct Destination(Place);
@@ -71,20 +79,15 @@ impl Destination {
 
     /// As [`draft`](Self::draft), but a file that is new can be read only by its owner.
     pub fn private_draft(self) -> Result<Draft> {
-        self.draft_with_mode(0o600)
+        self.draft_with_mode(OWNER_ONLY)
     }
 
-    /// An older file's mode is kept.
+    /// The draft of a file that exists stays private until it replaces that.
     fn draft_with_mode(self, new_mode: u32) -> Result<Draft> {
         match self.0 {
             Place::Stream(file) => Ok(Draft { file, renaming: None }),
             Place::File(path) => {
-                let older = path.metadata().ok().map(|older| older.permissions());
-                let draft = draft_beside(&path, if older.is_some() { 0o600 } else { new_mode })?;
-                if let Some(older) = older {
-                    // Some file systems have no modes.
-                    let _ = draft.as_file().set_permissions(older);
-                }
+                let draft = draft_beside(&path, if path.exists() { OWNER_ONLY } else { new_mode })?;
                 Ok(Draft { file: draft.as_file().try_clone()?, renaming: Some((draft, path)) })
             }
         }
@@ -105,10 +108,13 @@ impl Draft {
     /// For one of several files that are replaced together. It puts a notice in the file's place, so that a process
     /// which dies before the decision leaves nothing there that could be taken for a result of either run.
     pub fn await_decision(self) -> Result<Undecided> {
-        self.sync()?;
         let Some((draft, path)) = self.renaming else { return Ok(Undecided(None)) };
+        access::copy(&path, &self.file);
+        self.file.sync_all()?;
         let older = path.exists().then(|| keep_beside(&path)).transpose()?;
-        let mut notice = draft_beside(&path, self.file.metadata()?.mode())?;
+        let mut notice = draft_beside(&path, OWNER_ONLY)?;
+        // A later run takes over who may read from the notice.
+        access::copy(draft.path(), notice.as_file());
         writeln!(notice, "{}", describe_waiting(older.as_deref(), draft.path()))?;
         notice.as_file().sync_all()?;
         let notice = notice.persist(&path)?;
@@ -119,6 +125,7 @@ impl Draft {
     /// Puts what was written in the place of the old contents.
     pub fn publish(self) -> Result<()> {
         let Some((draft, path)) = self.renaming else { return Ok(()) };
+        access::copy(&path, &self.file);
         self.file.sync_all()?;
         draft.persist(&path)?;
         sync_folder(&path);
@@ -171,8 +178,12 @@ fn keep_beside(path: &Path) -> Result<TempPath> {
         return Ok(link.into_temp_path());
     }
     // Some file systems have no hard links.
-    let copy = builder.tempfile_in(folder(path))?;
-    fs::copy(path, &copy).and_then(|_| copy.as_file().sync_all()).context("cannot keep the older file")?;
+    let mut copy = builder.tempfile_in(folder(path))?;
+    access::copy(path, copy.as_file());
+    File::open(path)
+        .and_then(|mut older| io::copy(&mut older, &mut copy))
+        .and_then(|_| copy.as_file().sync_all())
+        .context("cannot keep the older file")?;
     Ok(copy.into_temp_path())
 }
 
@@ -182,33 +193,38 @@ fn sync_folder(path: &Path) {
 }
 
 fn find(path: &Path) -> Result<Place> {
-    let open = || File::options().append(true).open(path);
-    match path.metadata() {
-        Ok(found) => {
-            if let Some(stream) = standard_stream(&found) {
-                return Ok(Place::Stream(stream));
-            }
-            // This also keeps a read-only file from being replaced.
-            let file = open()?;
-            if !found.is_file() {
-                return Ok(Place::Stream(file));
-            }
+    let (path, found) = follow_links(path)?;
+    if let Some(found) = found {
+        if let Some(stream) = standard_stream(&path.metadata()?) {
+            return Ok(Place::Stream(stream));
         }
-        Err(error) if error.kind() == ErrorKind::NotFound => {}
-        Err(error) => return Err(error.into()),
-    }
-    // A loop of links has been refused above. `canonicalize` would refuse a link to a file yet to be made.
-    let mut path = std::path::absolute(path)?;
-    while let Ok(target) = fs::read_link(&path) {
-        // Such as /dev/fd/3, whose owner would not see a new file of the same name.
-        if statfs(folder(&path))?.f_type == PROC_SUPER_MAGIC {
-            return Ok(Place::Stream(open()?));
+        // This also keeps a read-only file from being replaced.
+        let file = File::options().append(true).open(&path)?;
+        if !found.is_file() {
+            return Ok(Place::Stream(file));
         }
-        path = folder(&path).join(target);
     }
     ensure!(!path.as_os_str().as_encoded_bytes().ends_with(b"/"), "it is not a file's name");
-    draft_beside(&path, 0o600)?;
+    draft_beside(&path, OWNER_ONLY)?;
     Ok(Place::File(path))
+}
+
+/// Where `path` leads, and what is there. `canonicalize` would refuse a link to a file yet to be made.
+fn follow_links(path: &Path) -> Result<(PathBuf, Option<Metadata>)> {
+    let mut path = std::path::absolute(path)?;
+    for _ in 0..=LINKS_MAX {
+        let found = match path.symlink_metadata() {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok((path, None)),
+            found => found?,
+        };
+        access::refuse_planted(&found, folder(&path))?;
+        // A link such as /dev/fd/3 is kept, since its owner would not see a new file of the same name.
+        if !found.is_symlink() || statfs(folder(&path))?.f_type == PROC_SUPER_MAGIC {
+            return Ok((path, Some(found)));
+        }
+        path = folder(&path).join(fs::read_link(&path)?);
+    }
+    Err(io::Error::from(Errno::LOOP).into())
 }
 
 /// Standard output or error, if that is this file. Opened anew, it would be overwritten by what is printed later.
