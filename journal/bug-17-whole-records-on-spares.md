@@ -23,9 +23,10 @@ It now updates only some, and requires that exactly the others of the uncopied o
 - The shard's older records were on three machines that have all crashed, so the cluster still waits, and the update can be read only after an operator's salvage.
   The review's script reports that wait as the bug, in words of its own, though it then finds every record of the update right.
   The two tests `an_update_that_…` in `crates/cli/tests/failover/salvage.rs` replace it: on real processes, in both its forms, they require every updated record to read right after the salvage.
-  To go on unasked would give up those older records for good, while their machines may only be cut off.
+  [Why the cluster waits](#why-the-cluster-waits) is below.
 - If a later spare of the shard crashes too, nobody can tell whether the record changed again, and it is given up. That takes three crashes among the shard's holders after the update.
-- A stand-in takes memory for the pages of its rescued records, even if it has no room for the shard. The images that it is handed take about as much again as they did on the spares, until the map opens.
+- A stand-in that has no room for its shard [takes memory all the same](#a-stand-in-without-room).
+- The limit on the number of rescued records [is gone](bug-17-rescued-names.md).
 
 **What a review of the fix found.**
 
@@ -66,3 +67,38 @@ The two tests that replace the review's script are as strict about the records. 
 
 One story had to follow later. `half_a_log_has_the_laggard_replaced_and_a_full_one_makes_updates_wait` required that nobody is replaced until the log of node 1 is half full. With images, the spare's is half full five commits sooner,
 and the story passed only by the phase of the probes. It now watches the spare's log, with the same limits.
+
+## Why the cluster waits
+
+The review's script still reports the bug, in both its forms. It kills all three machines that had a shard's older records, and demands that `farline get` of an updated record answers within 12 s, with no operator.
+It gets no answer. After its salvage, none of the update's 384 records is lost, and all read right. So what is left is a wait, and not lost data. There are three ways to end that wait.
+
+| Way | Why it was not taken |
+|---|---|
+| Salvage unasked. | It is unsound. The survivors cannot tell those three crashes from a partition, or from a firewall that refuses connections. A fault of the network alone would then give up records for good, and with them every update that was acknowledged before the first node went missing. |
+| Acknowledge no update until its shards have three whole replicas. | The script would pass, since it asks nothing of an update that is not acknowledged. But after every single crash, updates would wait for the whole rebuild, and not for 5 s. |
+| Serve the rescued records, and let the others wait for their machines. | This is sound, so the demand is not impossible. **It has not been tried.** |
+
+The third is a salvage that can be undone. A map would open on a replica that is not complete, which C4 forbids, and keep the missing members and their log. One that returns would have to be merged with the stand-in, and copies of the stand-in could not count as complete until then.
+That changes C4 to C6, the models, the simulator's audits, and what `farline salvage` means. It would help only reads and updates that touch none of the shard's other records, after a third crash.
+
+## A stand-in without room
+
+The stand-in is the shard's new replica if there is a usable one, and that has room by its choice. Otherwise it is the member with most room. If even that has none, it exceeds `--memory` by a page of 4 KiB for each rescued record,
+and by the whole shard at most. This is open. Clients READ a record at a fixed offset, so it cannot be served from less than a page. The other choices are to give up acknowledged updates, or to leave the whole cluster
+waiting, since no node can join while no map can open. Letting a new node be the stand-in would end it, and has not been tried.
+
+Until the map opened, a stand-in also kept a second copy of every image that it was handed, and one more for each further spare. It now keeps only the latest of each record, and none that is [in its table already](bug-69-log-fills-in-rebuild.md#the-images).
+No test measures that.
+
+## The stories about names, without their fix
+
+They had never been seen to fail, so each was run against what it guards.
+
+| Story | Fails when |
+|---|---|
+| `the_configuration_store_does_not_have_to_name_the_rescued_records` | It runs on the commit before ef38657. The map grows from 2,054 to 7,010 bytes. |
+| `the_names_of_rescued_records_outlast_all_who_took_part_in_the_salvage` | A node that joins is not given the names. |
+| `a_second_salvage_loses_what_only_the_first_rescued_even_for_a_member_that_misses_its_map` | The second salvage keeps the first one's names, or a member that comes back is not given the new ones. |
+
+The last still passes if the member forgets the names that it was sent for the map that it missed, since it is sent them again when it comes back.

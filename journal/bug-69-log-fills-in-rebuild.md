@@ -1,6 +1,6 @@
 # Bug 69: after one crash, a full log made updates wait for over 5 s
 
-The review of 25be620 found it. **It is fixed for the edits, and open for a spare's images.**
+The review of 25be620 found it. **It is fixed wherever some node has room for the shards, and open where none has.**
 
 **How it showed.** One node crashed under a steady load. The log filled before the rebuild was over, and updates then waited until another shard had been copied, which was 7 to 15 s in a scale model.
 
@@ -22,8 +22,36 @@ One more was reported as a loss, since the simulator did not try a salvage when 
 **Cost.** The protocol's version rose. Nothing changes below half of `--log`. Above that, a member that was `lost` or `behind` copies its shards when it comes back, where it replayed them. If it has to take over, pinned snapshots of
 its changed records end as too old.
 
-**Open.** The images themselves cannot go, since they are the third copy of the updates. Each takes its slot and about 100 bytes. So the log still fills if over about 4 million different records of 96 bytes change
-on one spare, at the default `--log`, before their shards have been copied. With [no room](bug-68-no-room.md) for the copies that is only a matter of time. The test is `checks/known/images-fill-the-log.py`.
+## The images
 
-A spare that is also the shard's new replica has memory set aside for the whole shard, and could keep its images there at no cost. That has not been tried. Merely lending that memory to the log was rejected: the allocator need not give it back
-when the copy begins, and a node could then run out of memory in the middle of a rebuild.
+**How it showed.** The images cannot go, since they are the third copy of the updates. So the log still filled if about 4 million different records changed on one spare before their shards had been copied,
+though that spare had gigabytes set aside for those very records. 
+In a scale model on real processes, with four nodes, a table of 1 GiB, links of 16 Mbit/s and `--log 1MiB`, an update waited 8.9 s once 30,000 records had changed.
+With the fix, 106,000 changed, the longest update took 1.1 s, and no log was over half full. Each was run once.
+
+**Fix.** A spare that is also the shard's new replica [moves its images into the table](../docs/design.md#whole-records-on-a-spare), where a bit for each slot marks them. Nothing new has to be true for that to be safe:
+a copy has slots from different cuts anyway (C6), and vouches for no snapshot (C7). Four things had to be added.
+
+- The copy must not write a slot that it read earlier over an image.
+- The marks are kept apart for each unbroken time as the spare, since an image from an earlier time may be out of date.
+- None moves while its node is sealed. In the first draft a stand-in could then write a former spare's older image over its own, and serve that. Its author found this before it landed.
+- The memory of a shard that moves away is given back only when its images are no longer needed. No test has this case.
+
+The images move only once the log is a quarter full, so an ordinary failover runs as it did. They do not move while the table's memory is being touched for the first time, or the cuts would wait for that.
+
+A sibling: an image on the heap was counted as its slot and 96 bytes, but its place in a tree and a queue and the allocator's heading take up to about 144. That is now what is counted. It is worked out from the sizes, and was not measured.
+
+**Tests.** The stories in `crates/protocol/tests/stories/cluster/spare_in_place.rs`. Four fail if no image moves, and each of the other three fails without one of the first three points above.
+The simulator ran 3,000 new seeds, and 3,000 more on a build whose images always moved at once.
+
+**Cost.** No format changed. The marks take up to 1/512 of the shard's memory, outside any budget. With no room for the copies, a log now fills after about a fifth fewer records, since it is counted in full.
+
+## Open
+
+If no node has room for the lost shards, the images stay on the heap, and updates wait once about 4 million different records of 96 bytes have changed on one spare, at the default `--log`.
+There is then no memory left that the operator has allowed for a third copy, and to go on would acknowledge updates on two machines. The test is `checks/known/images-fill-the-log.py`: three copies of its table take 55 MiB,
+and its three survivors are allowed 51 MiB with their logs. Images without their stamps and padding would put the wait off, and for small records by much, but never end it.
+
+Two narrower cases can also fill a log. The edits of the one shard that is being copied are kept until it is whole. And the images of a member that is only `late` have no new replica to move to, until half the log has it replaced.
+
+Merely lending the table's memory to the log was rejected: the allocator need not give it back when the copy begins, and a node could then run out of memory in the middle of a rebuild.

@@ -1,6 +1,6 @@
 """Bug 69: after one crash, the images of the records that change fill a spare's log, and updates wait.
 
-The survivors have no room for the lost node's shards. That stands for a rebuild that is slower than the updates."""
+The survivors have no room for the lost node's shards, so the images cannot move into a new replica's tables."""
 import json, os, signal, subprocess
 
 from sandbox import FARLINE, conclude, farline

@@ -47,7 +47,7 @@ fn logged(node: &Node, place: Place) -> Vec<u64> {
 /// The whole record at a place, if a node has it as a spare.
 fn image(node: &Node, place: Place) -> Option<Vec<u64>> {
     let mut record = vec![0; place.record_words()];
-    slot::unpack(node.image(place)?, &mut record);
+    slot::unpack(&node.image(place)?, &mut record);
     Some(record)
 }
 

@@ -115,7 +115,7 @@ impl Node {
     }
 
     /// For those who audit it: its image of the slot at `place`, if it has one.
-    pub fn image(&self, place: Place) -> Option<&[u64]> {
+    pub fn image(&self, place: Place) -> Option<Vec<u64>> {
         self.replica.image(place)
     }
 

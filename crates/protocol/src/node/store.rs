@@ -155,18 +155,20 @@ impl Tables {
     }
 
     /// Gives back some more of the shards that have moved away. All at once would hold the cuts up.
-    /// A scan may still be reading them.
-    pub fn discard_some(&mut self, shared: &mut Shared) {
+    /// A scan may still be reading them, and a shard that `has_images` stays until those have gone.
+    pub fn discard_some(&mut self, shared: &mut Shared, has_images: impl Fn(ShardId) -> bool) {
         self.handover.take_if(|handover| handover.has_ended());
-        let Some((table, _, range)) = self.unwanted.last_mut().filter(|_| self.handover.is_none()) else {
-            return;
-        };
+        let next = self.unwanted.iter().rposition(|&(_, shard, _)| !has_images(shard));
+        let Some(next) = next.filter(|_| self.handover.is_none()) else { return };
+        let (table, _, range) = &mut self.unwanted[next];
         let end = range.end.min((range.start + 1).next_multiple_of(DISCARD_STEP_BYTES));
         if let Some(index) = find_store(&self.stores, *table) {
             self.stores[index].region.discard(range.start..end);
         }
         range.start = end;
-        self.unwanted.pop_if(|(_, _, range)| range.is_empty());
+        if range.is_empty() {
+            self.unwanted.remove(next);
+        }
         shared.wake = shared.now;
     }
 

@@ -5,11 +5,13 @@
 //! the cuts since it has had already.
 
 use super::follower::{Follower, Followers};
+use super::in_place::InPlace;
+use super::install::install;
 use crate::Time;
 use crate::map::{Base, Losses, Position};
-use crate::model::ids::{ShardId, TableId};
+use crate::model::ids::ShardId;
 use crate::model::metadata::Metadata;
-use crate::model::slot::{self, LOCK_WORD, Lock};
+use crate::model::slot;
 use crate::model::table::Place;
 use crate::node::context::{Role, Settings, Shared, purpose};
 use crate::node::store::{Store, Tables};
@@ -121,7 +123,7 @@ impl Copier {
         role: &Role,
         followers: &mut Followers,
         metadata: &Metadata,
-        tables: &Tables,
+        (tables, in_place): (&Tables, &InPlace),
         outbox: &mut Outbox,
     ) {
         // A source may be one cut ahead of this node, and a salvage could still lose that cut.
@@ -134,7 +136,7 @@ impl Copier {
         if let Some((response, shard)) = self.response.take().zip(self.run.as_ref().map(|run| run.end.shard))
         {
             if self
-                .take(shared, role.map.losses_but(&metadata.rescued), followers, tables, response)
+                .take(shared, role.map.losses_but(&metadata.rescued), followers, (tables, in_place), response)
                 .is_some()
             {
                 self.fit_chunks_to(shared.now - self.sent_at);
@@ -198,7 +200,7 @@ impl Copier {
         shared: &mut Shared,
         losses: Losses,
         followers: &mut Followers,
-        tables: &Tables,
+        (tables, in_place): (&Tables, &InPlace),
         mut response: Option<Vec<u64>>,
     ) -> Option<()> {
         let Run { end, slots_each, offsets } = self.run.take()?;
@@ -212,6 +214,10 @@ impl Copier {
         for (slot, offset) in
             slots.chunks_exact_mut(shape.slot_bytes() as usize / 8).zip(offsets.into_iter().flat_map(each))
         {
+            // C8: an image is up to date, and what was read may not be.
+            if in_place.present(end.shard).is_some_and(|term| term.has((end.table, offset))) {
+                continue;
+            }
             if let Some(stamp) = slot::stamp(slot) {
                 install(tables, store, offset, stamp, slot);
             } else if !losses.is_lost(Place { offset, table: end.table, shard: end.shard, record_bytes: 0 }) {
@@ -225,21 +231,4 @@ impl Copier {
         }
         Some(())
     }
-}
-
-/// Writes a whole slot that has come from another member.
-pub(super) fn install(tables: &Tables, store: &Store, offset: u64, stamp: u64, slot: &mut [u64]) {
-    // The lock word and the links mean something only where they came from.
-    slot[LOCK_WORD] = Lock::FREE.0;
-    slot::set_links(slot, 0);
-    let _held_until_written = offer_to_scan(tables, store.shape.table, offset, stamp);
-    store.region.write(offset, slot);
-}
-
-/// A scan that began when this node last served the shard may still need the version that is about to go.
-fn offer_to_scan(tables: &Tables, table: TableId, offset: u64, new_stamp: u64) -> Option<impl Sized> {
-    let handover = tables.handover().filter(|handover| handover.cut.0 < new_stamp)?;
-    let Store { shape, region, .. } = tables.get(table)?;
-    let old: Vec<_> = region.settled(offset, shape.slot_bytes() as usize / 8).collect();
-    handover.offer(table, offset, &old)
 }

@@ -4,22 +4,26 @@
 //! cut that changes it can be stored, and applies the cut to that. Images outlast the node's time as a spare, as its
 //! log does, and go when three complete replicas have their cuts. They are read when no serving replica is left: for a member
 //! whose log has been condensed, or else by a salvage.
+//!
+//! Each begins on the heap, and counts against the log. Where the spare is also the shard's new replica, it moves
+//! to its own slot once room runs short (`in_place`).
 
+use super::in_place::InPlace;
 use crate::map::{Floors, Position};
 use crate::model::ids::{CutNumber, ShardId};
 use crate::model::rescued::SlotId;
 use crate::model::slot;
-use crate::model::table::Place;
 use crate::node::context::Shared;
-use crate::node::store::Tables;
+use crate::node::store::{Store, Tables};
 use crate::wire::inbox;
 use crate::wire::log::{Chunk, Entry, Image};
 use std::collections::{BTreeMap, VecDeque};
 
-/// What an image costs besides its slot.
-const OVERHEAD_BYTES: u64 = 96;
-/// So many are dropped at a time. All at once would hold the cuts up.
-const DROP_STEP: usize = 4096;
+/// What an image on the heap costs besides its slot: 48 bytes in a tree that may be only half full, 24 in a queue that
+/// grows by doubling, and the allocator's 16.
+const OVERHEAD_BYTES: u64 = 144;
+/// So many are dropped or moved at a time. All at once would hold the cuts up.
+const STEP: usize = 4096;
 /// About the most that one response has.
 const RESPONSE_BYTES: u64 = 1 << 20;
 
@@ -49,13 +53,23 @@ struct OfShard {
 #[derive(Debug, Default)]
 pub struct Images {
     shards: BTreeMap<ShardId, OfShard>,
-    pub bytes: u64,
+    heap_bytes: u64,
+    pub in_place: InPlace,
 }
 
 impl Images {
+    /// What they take of the log's budget.
+    pub fn bytes(&self) -> u64 {
+        self.heap_bytes + self.in_place.bytes()
+    }
+
     /// Keeps a record's image for the next `cut`, and returns whether there is one that is up to date. That is so if it
     /// is no older than the epoch, which `began` after some cut, since this node has logged every change from then on.
     pub fn keep_for(&mut self, cut: CutNumber, began: CutNumber, at: Position) -> bool {
+        if let Some(term) = self.in_place.present_mut(at.shard).filter(|it| it.has((at.table, at.offset))) {
+            term.keep_for(cut);
+            return true;
+        }
         let held = self.shards.get_mut(&at.shard).and_then(|it| it.held.get_mut(&(at.table, at.offset)));
         let Some(held) = held.filter(|held| held.as_of >= began) else { return false };
         (held.as_of, held.needed_for) = (CutNumber(cut.0 - 1), cut);
@@ -68,13 +82,14 @@ impl Images {
         let held = Held { as_of: CutNumber(cut.0 - 1), needed_for: cut, slot: slot.into() };
         let cost_bytes = held.cost_bytes();
         if shard.held.insert(id, held).is_none() {
-            self.bytes += cost_bytes;
+            self.heap_bytes += cost_bytes;
             shard.queue.push_back((cut, id));
         }
     }
 
     /// Applies a part of the cut that has just been logged.
     pub fn apply(&mut self, tables: &Tables, shard: ShardId, chunk: &Chunk) {
+        self.in_place.present(shard).inspect(|term| term.apply(tables, chunk));
         let Some(OfShard { held, .. }) = self.shards.get_mut(&shard) else { return };
         for Entry { table, offset, edits, .. } in chunk.entries() {
             let held = held.get_mut(&(table, offset)).filter(|held| held.as_of.next() == chunk.cut);
@@ -90,39 +105,84 @@ impl Images {
     /// Marks those that nobody needs for [`drop_some`](Self::drop_some).
     pub fn trim(&mut self, floors: &Floors) {
         self.shards.iter_mut().for_each(|(&shard, it)| it.floor = floors.of(shard).max(it.floor));
+        self.in_place.trim(floors);
     }
 
     pub fn drop_some(&mut self, shared: &mut Shared) {
         let mut steps = 0;
         self.shards.retain(|_, OfShard { held, queue, floor }| {
-            while let Some((_, id)) = queue.pop_front_if(|(cut, _)| cut <= floor && steps < DROP_STEP) {
+            while let Some((_, id)) = queue.pop_front_if(|(cut, _)| cut <= floor && steps < STEP) {
                 steps += 1;
                 match held[&id].needed_for {
                     cut if cut > *floor => queue.push_back((cut, id)),
-                    _ => self.bytes -= held.remove(&id).map_or(0, |held| held.cost_bytes()),
+                    _ => self.heap_bytes -= held.remove(&id).map_or(0, |held| held.cost_bytes()),
                 }
             }
             !held.is_empty()
         });
-        if steps == DROP_STEP {
+        if steps == STEP {
             shared.wake = shared.now;
         }
     }
 
-    pub fn get(&self, place: Place) -> Option<&[u64]> {
-        Some(&self.shards.get(&place.shard)?.held.get(&(place.table, place.offset))?.slot)
+    /// Moves some of the latest into their tables. That waits until their memory has been touched, or the cuts would.
+    pub fn move_some(&mut self, shared: &mut Shared, tables: &Tables, is_room_short: bool) {
+        let mut steps = 0;
+        for (&shard, OfShard { held, queue, .. }) in self.shards.iter_mut().filter(|_| !shared.prefaulting) {
+            let Some(term) = self.in_place.present_mut(shard).filter(|it| is_room_short || !it.is_empty())
+            else {
+                continue;
+            };
+            // One that is no older than the term is up to date, since it would have been fetched again had it changed.
+            while steps < STEP
+                && let Some(&(_, id @ (table, offset))) = queue.back()
+                && let Some(image) = held.get_mut(&id).filter(|image| image.as_of >= term.after)
+                && (term.insert(tables, Position { shard, table, offset }, &mut image.slot)
+                    || tables.get(table).is_none())
+            {
+                steps += 1;
+                term.keep_for(image.needed_for);
+                self.heap_bytes -= image.cost_bytes();
+                held.remove(&id);
+                queue.pop_back();
+            }
+        }
+        if steps == STEP {
+            shared.wake = shared.now;
+        }
+    }
+
+    /// The latest image of a record.
+    pub fn get(&self, tables: &Tables, at: Position) -> Option<Image> {
+        let held = self.shards.get(&at.shard).and_then(|it| it.held.get(&(at.table, at.offset)));
+        match self.in_place.as_of(at).filter(|&as_of| held.is_none_or(|held| held.as_of <= as_of)) {
+            Some(as_of) => {
+                let Store { shape, region, .. } = tables.get(at.table)?;
+                let slot = region.settled(at.offset, shape.slot_bytes() as usize / 8).collect();
+                Some(Image { at, as_of, slot })
+            }
+            None => held.map(|held| Image { at, as_of: held.as_of, slot: held.slot.to_vec() }),
+        }
     }
 
     /// The first of a shard's images from a position on, leaving out those that are older than the cut `since`.
-    pub fn list(&self, from: Position, since: CutNumber) -> Vec<Image> {
+    pub fn list(&self, tables: &Tables, from: Position, since: CutNumber) -> Vec<Image> {
         let Position { shard, table, offset } = from;
-        let later = self.shards.get(&shard).into_iter().flat_map(|it| it.held.range((table, offset)..));
-        let mut bytes = 0;
-        let listed = later.filter(|(_, held)| held.as_of >= since).map_while(|(&(table, offset), held)| {
-            bytes += held.cost_bytes();
-            let at = Position { shard, table, offset };
-            (bytes <= RESPONSE_BYTES).then(|| Image { at, as_of: held.as_of, slot: held.slot.to_vec() })
-        });
-        listed.collect()
+        let held = self.shards.get(&shard).into_iter().flat_map(|it| it.held.range((table, offset)..));
+        let on_heap = held.filter(|(_, held)| held.as_of >= since).map(|(&id, _)| id);
+        let mut sources = vec![(Box::new(on_heap) as Box<dyn Iterator<Item = SlotId>>).peekable()];
+        for term in self.in_place.terms(shard).iter().filter(|term| term.through >= since) {
+            sources.push((Box::new(term.from((table, offset))) as Box<dyn Iterator<Item = _>>).peekable());
+        }
+        let (mut listed, mut bytes) = (Vec::new(), 0);
+        while bytes < RESPONSE_BYTES
+            && let Some(id @ (table, offset)) = sources.iter_mut().filter_map(|it| it.peek().copied()).min()
+        {
+            sources.iter_mut().for_each(|source| _ = source.next_if_eq(&id));
+            let image = self.get(tables, Position { shard, table, offset });
+            bytes += image.as_ref().map_or(0, |image| 8 * image.slot.len() as u64 + OVERHEAD_BYTES);
+            listed.extend(image);
+        }
+        listed
     }
 }

@@ -10,6 +10,7 @@ use super::images::Images;
 use crate::map::{Floors, Inventory, Position, Stretch};
 use crate::model::ids::{CutNumber, ShardId};
 use crate::node::context::Role;
+use crate::node::store::Tables;
 use crate::wire::log::{Chunk, Cursor, Piece};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -113,7 +114,7 @@ impl Log {
     /// The same as [`piece`](Self::piece) from `images`, for a follower that takes those.
     pub fn condensed_piece(
         &self,
-        images: &Images,
+        (images, tables): (&Images, &Tables),
         cursor: Cursor,
         until: CutNumber,
         room_bytes: &mut u64,
@@ -123,7 +124,7 @@ impl Log {
         let stretch = imaged.iter().find(|stretch| (stretch.after..stretch.through).contains(&after))?;
         let mut piece = Piece { chunks: Vec::new(), images: Vec::new(), end: cursor, is_all: false };
         if *room_bytes > 0 {
-            piece.images = images.list(Position { shard, table, offset }, after);
+            piece.images = images.list(tables, Position { shard, table, offset }, after);
             *room_bytes =
                 room_bytes.saturating_sub(piece.images.iter().map(|it| 8 * it.slot.len() as u64).sum());
             match piece.images.last() {

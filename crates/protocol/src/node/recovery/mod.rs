@@ -5,30 +5,34 @@
 //! applied the last cut before that map.
 //!
 //! A spare has no base. So it keeps `images` of the records that change, which it gets by `fetching`, and from which a
-//! salvage can make a base.
+//! salvage can make a base, once they have been `handed` to a stand-in. A spare that is also the new replica keeps them
+//! `in_place`.
 
 mod copying;
 pub mod fetching;
 mod follower;
+pub mod handed;
 pub mod images;
+mod in_place;
+mod install;
 pub mod log;
 mod replay;
 mod search;
 
 use crate::Time;
-use crate::map::{Base, Inventory, Position, StandIn};
+use crate::map::{Base, Inventory, StandIn};
 use crate::model::ids::{CutNumber, ShardId};
 use crate::model::metadata::Metadata;
-use crate::model::slot::{self, LOCK_WORD, Lock};
 use crate::node::applier::Applier;
 use crate::node::context::{Role, Settings, Shared, purpose};
 use crate::node::store::Tables;
-use crate::wire::log::Image;
 use crate::wire::tags::Label;
 use copying::Copier;
 use farline_verbs::Outbox;
 use farline_verbs::rules::Rule;
 use follower::{Follower, Followers};
+use handed::Handed;
+use in_place::InPlace;
 use replay::Replayer;
 use std::io;
 
@@ -102,21 +106,15 @@ impl Recovery {
         }
     }
 
-    /// C8: writes the images that a stand-in was handed into its tables. Like copied slots they are from different
-    /// cuts, so it replays the log from the earliest.
-    pub fn install(&mut self, role: &Role, tables: &Tables, mut images: Vec<Image>) {
-        images.sort_by_key(|image| image.as_of);
-        for mut image in images {
-            let Position { shard, table, offset } = image.at;
-            let follower = self.followers.get_mut(&shard).filter(|_| role.duty(shard).serves);
-            let store = tables.get(table).filter(|store| image.fits(store.shape));
-            let Some((follower, store)) = follower.zip(store) else { continue };
-            follower.applied = follower.applied.min(image.as_of);
-            // The lock word and the links mean something only where they came from.
-            image.slot[LOCK_WORD] = Lock::FREE.0;
-            slot::set_links(&mut image.slot, 0);
-            store.region.write(offset, &image.slot);
-        }
+    /// C8: gives a stand-in the images that it was handed.
+    pub fn install(&mut self, role: &Role, tables: &Tables, handed: Handed) {
+        handed.install(role, &mut self.followers, tables);
+    }
+
+    /// The shards of which it is a spare, and whose slots it may overwrite, since they vouch for no snapshot (C7).
+    pub fn shards_for_images(&self, role: &Role) -> Vec<ShardId> {
+        let new = self.followers.iter().filter(|(_, follower)| follower.since == CutNumber::END);
+        new.map(|(&shard, _)| shard).filter(|&shard| role.duty(shard).is_spare()).collect()
     }
 
     /// C4: returns whether every replica that the map has serving here has applied all the cuts before this epoch.
@@ -143,6 +141,7 @@ impl Recovery {
         role: &Role,
         is_sealed: bool,
         applier: &mut Applier,
+        in_place: &InPlace,
         outbox: &mut Outbox,
     ) -> io::Result<()> {
         if self.followers.is_empty() {
@@ -157,7 +156,7 @@ impl Recovery {
         }
         // Only an active member knows the tables as of a recent cut, which a copy must start from.
         if role.is_active && !is_sealed {
-            self.copier.drive(shared, role, &mut self.followers, metadata, tables, outbox);
+            self.copier.drive(shared, role, &mut self.followers, metadata, (tables, in_place), outbox);
         }
         self.replayer.drive(shared, role, &mut self.followers, applier, outbox)
     }

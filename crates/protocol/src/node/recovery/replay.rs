@@ -1,7 +1,7 @@
 //! Fetches the log of each follower from whoever has it, and has the applier replay it. It never skips a cut (C5).
 
-use super::copying;
 use super::follower::Followers;
+use super::install::install;
 use crate::Time;
 use crate::map::Base;
 use crate::model::ids::{CutNumber, MemberIndex, ShardId};
@@ -180,7 +180,7 @@ fn take_images(shared: &mut Shared, tables: &Tables, shard: ShardId, images: Vec
             && let Some(stamp) = slot::stamp(&image.slot)
             && stamp > store.region.load(image.at.offset + 8 * slot::STAMP_WORD as u64)
         {
-            copying::install(tables, store, image.at.offset, stamp, &mut image.slot);
+            install(tables, store, image.at.offset, stamp, &mut image.slot);
         }
     }
 }

@@ -151,7 +151,8 @@ impl Replica {
     }
 
     fn adopt(&mut self, shared: &mut Shared, role: Role, endings: &[Ending]) -> io::Result<()> {
-        let (old_role, applied, mut applier, mut log, images, mut recovery) = match self.membership.take() {
+        let (old_role, applied, mut applier, mut log, mut images, mut recovery) = match self.membership.take()
+        {
             Some(mut old) => {
                 let applied =
                     old.end_epoch(shared, endings.iter().find(|it| it.epoch == old.role.map.epoch))?;
@@ -203,7 +204,8 @@ impl Replica {
         let stand_ins = endings.last().map_or(&[][..], |ending| &ending.stand_ins);
         let past = Past { role: old_role.as_ref(), applied };
         recovery.begin(shared, &role, past, stand_ins, &applier.metadata, &mut applier.tables);
-        handed.into_iter().for_each(|(_, images)| recovery.install(&role, &applier.tables, images));
+        handed.into_iter().for_each(|(_, handed)| recovery.install(&role, &applier.tables, handed));
+        images.in_place.begin(role.map.began, &recovery.shards_for_images(&role));
         shared.time_cuts_under(&role.map);
         let closed = role.map.began;
         self.membership =

@@ -19,12 +19,13 @@ use crate::node::applier::Applier;
 use crate::node::context::{Role, RpcId, Settings, Shared, purpose};
 use crate::node::recovery::Recovery;
 use crate::node::recovery::fetching::Fetcher;
+use crate::node::recovery::handed::Handed;
 use crate::node::recovery::images::Images;
 use crate::node::recovery::log::Log;
 use crate::node::sequencer::Sequencer;
 use crate::wire::inbox;
 use crate::wire::layout::control;
-use crate::wire::log::{self, Chunk, Image, LogRequest, LogResponse};
+use crate::wire::log::{self, Chunk, LogRequest, LogResponse};
 use crate::wire::message::{ClientMetadata, Command, CutMessage, Fence, Rejection, Response, Version};
 use crate::wire::tags::Label;
 use farline_verbs::{Memory, Outbox, Region};
@@ -77,7 +78,7 @@ pub struct Replica {
     /// The metadata with which it is to begin an epoch that has been proposed.
     settled: Option<(Epoch, Metadata)>,
     /// The images with which it is to stand in for some shards in such an epoch.
-    handed: Option<(Epoch, Vec<Image>)>,
+    handed: Option<(Epoch, Handed)>,
     /// The records that count as rescued in such an epoch, as far as their names have come.
     rescued: Rescued,
     /// No shard needs its log up to this cut.
@@ -96,6 +97,7 @@ impl Membership {
             let chunks = self.applier.take_logged().map(|(shard, bytes)| (shard, Chunk { cut, bytes }));
             let chunks = Vec::from_iter(chunks);
             chunks.iter().for_each(|(shard, chunk)| self.images.apply(&self.applier.tables, *shard, chunk));
+            self.images.in_place.advance(cut);
             self.log.append(&self.role, cut, chunks.into_iter());
         }
         Ok(())
@@ -103,7 +105,7 @@ impl Membership {
 
     /// What counts against its budget for the log.
     fn log_bytes(&self) -> u64 {
-        self.log.bytes + self.images.bytes
+        self.log.bytes + self.images.bytes()
     }
 
     /// The last cut that every active member is known to have, so that not even a salvage can lose it. A cut is made
@@ -316,7 +318,7 @@ impl Replica {
         let piece = |cursor: log::Cursor, room_bytes: &mut u64| {
             let exists = cursor.shard.index() < role.map.shards.len();
             let piece = exists.then(|| log.piece(role, cursor, until, room_bytes))?;
-            piece.or_else(|| log.condensed_piece(images, cursor, until, room_bytes))
+            piece.or_else(|| log.condensed_piece((images, tables), cursor, until, room_bytes))
         };
         let fetched = request.cursors.iter().map(|&cursor| piece(cursor, &mut room_bytes));
         Response::Log(LogResponse {
@@ -334,7 +336,7 @@ impl Replica {
             *closed = floors.closed.max(*closed);
             log.trim(role, floors);
             images.trim(floors);
-            if log.bytes + images.bytes >= self.settings.log_bytes / 2 {
+            if log.bytes + images.bytes() >= self.settings.log_bytes / 2 {
                 log.condense(role, floors);
             }
             self.floor = floors.lowest();
@@ -368,6 +370,8 @@ impl Replica {
         let is_sealed = self.is_sealed();
         let Some(membership) = &mut self.membership else { return Ok(()) };
         membership.step(shared)?;
+        // Well before half, at which members are replaced for the sake of the log.
+        let is_room_short = membership.log_bytes() >= self.settings.log_bytes / 4;
         let Membership { role, applier, images, recovery, serving, .. } = membership;
         if let Some(Serving { sequencer, awaiting, fetcher, awaiting_images }) = serving {
             fetcher.drive(shared, role, &applier.tables, images, outbox);
@@ -384,8 +388,12 @@ impl Replica {
         }
         // The tables must stand still while a cut is half applied, and a cut should not wait for this.
         if !applier.is_applying() {
-            recovery.drive(shared, role, is_sealed, applier, outbox)?;
-            applier.tables.discard_some(shared);
+            recovery.drive(shared, role, is_sealed, applier, &images.in_place, outbox)?;
+            applier.tables.discard_some(shared, |shard| !images.in_place.terms(shard).is_empty());
+            // A stand-in that is being handed images goes by where its own are.
+            if !is_sealed {
+                images.move_some(shared, &applier.tables, is_room_short);
+            }
             images.drop_some(shared);
         }
         self.serve_if_ready(shared)

@@ -7,6 +7,7 @@ use crate::model::ids::{CutNumber, Epoch};
 use crate::model::rescued::{Edition, Page, Rescued};
 use crate::model::table::Place;
 use crate::node::context::RpcId;
+use crate::node::recovery::handed::Handed;
 use crate::wire::log::Image;
 use crate::wire::message::{CutMessage, Response};
 
@@ -25,24 +26,29 @@ impl Replica {
         None
     }
 
-    pub fn image(&self, place: Place) -> Option<&[u64]> {
-        self.membership.as_ref()?.images.get(place)
+    pub fn image(&self, place: Place) -> Option<Vec<u64>> {
+        let (Membership { images, applier, .. }, Place { shard, table, offset, .. }) =
+            (self.membership.as_ref()?, place);
+        Some(images.get(&applier.tables, Position { shard, table, offset })?.slot)
     }
 
     pub fn list_images(&self, epoch: Epoch, from: Position, since: CutNumber) -> Response {
         match self.membership.as_ref().filter(|_| self.is_sealed_for(epoch)) {
-            Some(membership) => Response::Images(membership.images.list(from, since)),
+            Some(Membership { images, applier, .. }) => {
+                Response::Images(images.list(&applier.tables, from, since))
+            }
             None => not_now("a later step has come first"),
         }
     }
 
     /// Keeps images for the shards that it stands in for if `epoch` opens.
     pub fn take_images(&mut self, epoch: Epoch, images: Vec<Image>) -> Response {
-        if !self.is_sealed_for(epoch) {
+        let Some(membership) = self.membership.as_ref().filter(|_| self.is_sealed_for(epoch)) else {
             return not_now("a later step has come first");
-        }
+        };
         self.handed.take_if(|(proposed, _)| *proposed != epoch);
-        self.handed.get_or_insert((epoch, Vec::new())).1.extend(images);
+        let (_, handed) = self.handed.get_or_insert_with(|| (epoch, Handed::default()));
+        images.into_iter().for_each(|image| handed.take(&membership.images.in_place, image));
         Response::Done
     }
 
