@@ -194,6 +194,16 @@ fn the_others_take_over_from_a_map_of_two() {
 }
 
 #[test]
+fn two_crashes_lose_nothing_though_the_third_witness_was_being_drained() {
+    let script: Script = include_str!("drained-witness.ron").parse().unwrap();
+    require_runs_pass(0..48, |seed| {
+        let mut script = script.clone();
+        script.seed = seed;
+        run(&script, Detail::Quiet)
+    });
+}
+
+#[test]
 fn a_slow_failover_lets_no_update_appear_late() {
     let script: Script = include_str!("slow-failover.ron").parse().unwrap();
     require_runs_pass(0..48, |seed| {

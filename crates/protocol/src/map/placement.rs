@@ -236,11 +236,11 @@ impl Map {
     }
 
     /// With no cuts, all the active members may crash and lose nothing. A replica that trails then takes over, and needs
-    /// the metadata from a member that was active when the last cut was made.
+    /// the metadata from a member that was active when the last cut was made, even one that has been drained since.
     fn may_need_metadata_of(&self, member: MemberIndex) -> bool {
         let trailing = self.standings[member.index()].trailing;
         !self.makes_cuts()
-            && trailing.is_some_and(|it| it.cause != Cause::Drained && it.after == self.began)
+            && trailing.is_some_and(|it| it.after == self.began)
             && self.shards.iter().flat_map(|it| &it.followers).any(|it| !self.is_active(it.member))
     }
 

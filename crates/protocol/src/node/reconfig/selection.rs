@@ -73,8 +73,9 @@ impl<'a> View<'a> {
         // A newcomer takes the place of an earlier process at its address, which must be seen to have ended.
         let is_in_the_way =
             |(other, old): (usize, &Member)| old.address == member.address && !self.has_ended(other);
-        let is_blocked =
-            self.standing(node).is_none() && self.map().members.iter().enumerate().any(is_in_the_way);
+        // One that has been asked to leave is about to end, and may not hear in time that a map counts on it.
+        let is_blocked = self.standing(node).is_none()
+            && (member.draining || self.map().members.iter().enumerate().any(is_in_the_way));
         if observed.is_missing() || self.has_ended(node) || is_blocked {
             return Fitness::Absent;
         }
@@ -92,10 +93,7 @@ impl<'a> View<'a> {
             || self.standing(node).and_then(|it| it.trailing).is_some_and(|it| it.cause == Cause::Lost)
             || status.inventory.copies.iter().all(|copy| copy.is_caught_up || copy.base != Base::Complete);
         // One that is to leave comes back only while its shards have nowhere to go.
-        let is_of_use = || {
-            !member.draining
-                || (self.standing(node).is_some() && self.map().is_irreplaceable(MemberIndex(node as u16)))
-        };
+        let is_of_use = || !member.draining || self.map().is_irreplaceable(MemberIndex(node as u16));
         match verdict {
             Verdict::Prompt
                 if is_level && is_of_use() && self.detector.has_served_probation(self.now, node) =>

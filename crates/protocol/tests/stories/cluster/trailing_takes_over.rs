@@ -66,6 +66,45 @@ fn a_map_of_two_keeps_the_spare_that_a_member_which_trails_would_need() {
     rig.assert_reads(table, 1);
 }
 
+/// The same, but the spare has been asked to leave, and has no shard to hand over.
+#[test]
+fn a_map_of_two_keeps_that_spare_though_it_is_being_drained() {
+    let mut rig = Rig::new(4);
+    let table = rig.create(4);
+    rig.host(3).lag_ms = 300;
+    rig.run_until(3000, |rig| !rig.is_active(3));
+    rig.add(table);
+    rig.ask(Some(4), &Request::Drain);
+    rig.run(8000);
+    assert_eq!(rig.witnesses(), [1, 2, 4]);
+    [3, 4].into_iter().for_each(|node| rig.freeze(node));
+    rig.run_until(3000, |rig| !rig.is_active(4));
+    restart(&mut rig, [1, 2]);
+    rig.host(3).lag_ms = 0;
+    [3, 4].into_iter().for_each(|node| rig.thaw(node));
+    rig.assert_reads(table, 1);
+    // Node 3 may have to serve a long probation first.
+    rig.run_until(3 * FAILOVER_MS, |rig| rig.host(4).has_exited);
+}
+
+/// It would end before it had heard of that map, which counts on it for the third copy of the metadata.
+#[test]
+fn a_node_that_is_about_to_end_is_not_made_a_witness_for_an_application_that_came_late() {
+    let mut rig = Rig::new(3);
+    rig.create(4);
+    rig.freeze(3);
+    rig.run_until(3000, |rig| !rig.is_active(3));
+    rig.hold(|message| matches!(message.request(), Some(Request::Enlist(_))));
+    rig.start(4);
+    rig.run_until(1000, |rig| rig.is_holding());
+    rig.send_stray(4, Request::Drain);
+    rig.run(10);
+    rig.hold(|message| message.to == 4 && matches!(message.request(), Some(Request::Open(_))));
+    rig.cut_off_from_store = vec![4];
+    rig.run_until(1000, |rig| rig.host(4).has_exited);
+    assert_eq!(rig.witnesses(), [1, 2]);
+}
+
 /// Node 3 cannot tell whether it has missed an update, so it can vouch for no record.
 #[test]
 fn a_salvage_goes_on_from_members_that_trail_and_serves_nothing_that_may_be_stale() {
