@@ -9,7 +9,7 @@ use crate::{frame, packing};
 use farline_verbs::outbox::{HEADER_WORDS, Header};
 use farline_verbs::{BODY_WORDS_MAX, Fault};
 use rustix::event::{PollFd, PollFlags};
-use rustix::net::sockopt;
+use rustix::net::{RecvFlags, recv, sockopt};
 use std::convert::Infallible;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
@@ -62,6 +62,10 @@ impl Connection {
             Some(tls) => tls.receive(&self.stream, &mut self.inbound)?,
         };
         self.wire_bytes += bytes as u64;
+        if bytes == 0 {
+            // Linux may queue an ICMP error and go on connecting. A read leaves that, and it would end every wait.
+            let _ = recv(&self.stream, &mut [0u8; 0], RecvFlags::ERRQUEUE | RecvFlags::DONTWAIT);
+        }
         if was_shaking_hands {
             self.send()?;
         }

@@ -12,6 +12,7 @@ mod holding;
 mod links;
 mod ordering;
 mod proxy;
+mod rejection;
 mod relay;
 mod revocation;
 mod rig;
