@@ -14,3 +14,7 @@ Found by the review of 25be620.
 
 **A flaw of that fix.** `down` left such a folder but removed the directory's mark, so the next `up` refused it. The mark now stays if only farline's own folders are left.
 The test is `a_file_that_down_has_left_among_the_logs_does_not_keep_the_next_cluster_out`.
+
+**A second flaw.** `down` kept a checkpoint and said that `up` and `restore` would bring it back, but `up` refused the directory if anyone had put a file in it.
+A tester found that. In a directory that has the mark, `up` now leaves such files alone, as `down` does. One without the mark must still be empty. The test is
+`a_checkpoint_comes_back_as_down_says_though_a_file_has_been_put_beside_it`. An older test required that refusal, and as `nor_does_a_file_beside_the_logs` it now requires that the file survives.

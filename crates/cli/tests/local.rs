@@ -116,15 +116,25 @@ fn a_file_that_down_has_left_among_the_logs_does_not_keep_the_next_cluster_out()
 }
 
 #[test]
-fn nor_does_it_once_a_file_beside_the_logs_has_been_removed() {
+fn nor_does_a_file_beside_the_logs() {
     let sandbox = Sandbox::new();
     succeed(&mut sandbox.farline("up --cluster lab --nodes 3"));
     ["lab/logs/job.log", "lab/notes"].iter().for_each(|name| fs::write(sandbox.path(name), "mine").unwrap());
     succeed(&mut sandbox.farline("down --cluster lab"));
-    fail(&mut sandbox.farline("up --cluster lab --nodes 3"), "it holds \"notes\"");
-    fs::remove_file(sandbox.path("lab/notes")).unwrap();
     succeed(&mut sandbox.farline("up --cluster lab --nodes 3"));
     succeed(&mut sandbox.farline("down --cluster lab"));
+    assert_eq!(fs::read_to_string(sandbox.path("lab/notes")).unwrap(), "mine");
+}
+
+#[test]
+fn a_checkpoint_comes_back_as_down_says_though_a_file_has_been_put_beside_it() {
+    let sandbox = Sandbox::new();
+    let run = |words: &str| drop(succeed(&mut sandbox.farline(&format!("{words} --cluster lab"))));
+    ["up --nodes 3", "table create kept --records 1 value:u64", "checkpoint"].into_iter().for_each(run);
+    fs::write(sandbox.path("lab/notes"), "mine").unwrap();
+    ["down", "up --nodes 3", "restore", "get kept 0", "down --discard-checkpoints"].into_iter().for_each(run);
+    assert_eq!(count_files(&sandbox.path("lab")), 1);
+    assert_eq!(fs::read_to_string(sandbox.path("lab/notes")).unwrap(), "mine");
 }
 
 /// As from another container, each entry is given the name of a process that is not running here.

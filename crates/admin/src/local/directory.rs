@@ -65,7 +65,8 @@ impl ClusterDirectory {
             other => other?,
         }
         let marked = self.path.join(MARK).exists();
-        if let Some(foreign) = list(&self.path)?.iter().find(|name| !(marked && is_ours(name))) {
+        // Without the mark, a stranger's file could have one of our names, and would be removed with the cluster.
+        if !marked && let Some(foreign) = list(&self.path)?.first() {
             bail!("it holds {foreign:?}, which is not farline's; name a new or empty directory");
         }
         let running = self.running(&list(&self.path.join(PROCESSES))?)?.len();
