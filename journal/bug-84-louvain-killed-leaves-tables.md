@@ -10,4 +10,14 @@ any run that had fallen silent was rejected, since it would end a job that was o
 The test is `the_next_run_drops_the_tables_of_one_that_was_killed_but_not_of_one_that_stands_still`. A run costs one more
 connection and one more table.
 
-That a run on another machine leaves the tables is still open, and `checks/known/louvain-killed-elsewhere.py` shows it. Nothing more was tried.
+## On another machine
+
+Another machine needs a witness of the death. So part 0 now starts a small process, its watcher (`graph/watcher.rs`), in a session of its own. That holds a pipe from
+part 0, which the kernel closes when part 0 ends and never when it is suspended. If the pipe closes with no farewell, the watcher says so in the owner's table, and the
+next run on any machine drops the tables. It only reports, so that clearing up stays in one place. The test is `so_does_a_run_on_another_machine`.
+A run on a named cluster costs one more process, which sleeps and has no connection.
+
+**What is still open.** The watcher may die with the run, as when the machine loses power or a whole control group is killed, or it may fail to reach the cluster within 10 s.
+Then only a run on the same machine, in the same boot, can tell. `checks/known/louvain-killed-elsewhere.py` shows that. A machine that is off and one that is suspended send the
+same, which is nothing, so no rule can drop the tables of the first and spare the second. Two other signs were considered and not built. The nodes see a killed run's links close, but
+a suspended run's links break too when the network does. A port that part 0 listened on would refuse callers once it had gone, but so would a firewall (bug 7).

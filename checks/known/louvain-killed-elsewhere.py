@@ -1,6 +1,6 @@
-"""Bug 84: the tables of a Louvain run that was killed on one machine outlast a later run on another.
+"""Bug 84: the tables of a Louvain run that was killed together with its watcher outlast a later run on another machine.
 
-The other machine is made by changing the name of the table that says where the killed run was.
+The table that says where the killed run was is replaced by one that names another machine, and has no report from a watcher.
 """
 import json, os, signal, time
 

@@ -121,10 +121,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
         ensure!(path.exists(), "there is no file {}", path.display());
     }
 
+    let watcher = cluster.named().map(|_| Launcher::this_program(&["louvain-watcher"])).transpose()?;
     let cluster = cluster.open_or_temporary()?;
     let half_the_cores = std::thread::available_parallelism().map_or(0, |cores| cores.get() / 2);
     let options = Options {
         cluster: cluster.name().to_owned(),
+        watcher,
         run: parts.run.unwrap_or_else(|| format!("{:08x}", fastrand::u32(..))),
         source: graph.map_or(Source::Planted(planted), |path| Source::File(path, layout)),
         out,

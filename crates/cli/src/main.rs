@@ -88,6 +88,8 @@ enum Command {
     Reaper(reaper::Arguments),
     #[command(hide = true)]
     LouvainWorker,
+    #[command(hide = true)]
+    LouvainWatcher,
 }
 
 fn main() -> ExitCode {
@@ -146,6 +148,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::ChaosWorker => farline_chaos::run_worker(),
         Command::Reaper(arguments) => reaper::run(arguments),
         Command::LouvainWorker => farline_graph::run_worker(),
+        Command::LouvainWatcher => farline_graph::run_watcher(),
     };
     result.map(|()| ExitCode::SUCCESS)
 }

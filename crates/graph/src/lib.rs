@@ -6,7 +6,7 @@
 //! | file | role |
 //! | --- | --- |
 //! | `part`, `heartbeat` | the parent: input, workers, progress, output, and watching the other parts |
-//! | `publishing`, `tables` | replacing every part's output or none, and leaving no table behind |
+//! | `publishing`, `tables`, `watcher` | replacing every part's output or none, and leaving no table behind |
 //! | `input`, `edge_list`, `planted` | graphs from a file, and generated ones |
 //! | `worker` | the way up through the levels, and back down |
 //! | `moving` | sweeps of visits and moves |
@@ -30,6 +30,7 @@ mod planted;
 mod publishing;
 mod share;
 mod tables;
+mod watcher;
 mod worker;
 
 use std::path::PathBuf;
@@ -40,6 +41,7 @@ pub use input::{Columns, Layout, Separator};
 pub use part::run;
 pub use planted::Planted;
 pub use publishing::InDoubt;
+pub use watcher::run_watcher;
 pub use worker::run_worker;
 
 /// Where the graph comes from.
@@ -56,6 +58,8 @@ pub enum Source {
 pub struct Options {
     /// The cluster's name.
     pub cluster: String,
+    /// Starts a process that calls [`run_watcher`]. A cluster that ends with the run needs none.
+    pub watcher: Option<farline_workers::Launcher>,
     /// The same in all parts of a run and in no other run. It names the tables.
     pub run: String,
     /// The graph.

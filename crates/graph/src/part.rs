@@ -167,7 +167,7 @@ impl Part<'_> {
             self.has_place.set(!matches!(created, Err(farline::Error::TableExists(_))));
             ensure!(self.has_place.get(), Latecomer);
             tables.heartbeat = Some(created?);
-            Tables::claim(client, self.prefix)?;
+            tables.claim(&self.options.cluster, self.options.watcher.as_ref())?;
             Group::create(client, name, *parts, if *parts > 1 { PARTS_WINDOW_BYTES } else { 0 })?;
         }
         let started = Instant::now();

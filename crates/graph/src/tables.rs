@@ -1,16 +1,17 @@
 //! A run's tables, whose names begin with `louvain-RUN-`, and seeing that none outlives the run.
 //!
-//! One of them is only a name, `owner-MACHINE-PID`, which is part 0's. If that is killed, the next run on its
-//! machine finds it gone, and drops the rest.
+//! One of them is named `owner-MACHINE-PID`, after part 0. If that is killed, the next run finds it gone, and drops the
+//! rest. On the same machine it looks for the process, and on any other it takes the word of the [`Watcher`].
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Result;
-use farline::{Client, Schema, Table, Type};
-use farline_workers::{eprintln, owner};
+use farline::{Client, Table};
+use farline_workers::{Launcher, eprintln, owner};
 
 use crate::heartbeat::{self, Heartbeat};
+use crate::watcher::{self, Watcher};
 
 /// For each call that ends a run: time enough for a failover, without keeping a user waiting on a cluster that has gone.
 pub const ENDING_TIMEOUT: Duration = Duration::from_secs(10);
@@ -23,11 +24,18 @@ pub struct Tables {
     pub heartbeat: Option<Table>,
     /// Whether the table with the run's verdict must stay, for a part that may not have read it.
     pub keeps_verdict: bool,
+    watcher: Option<Watcher>,
 }
 
 impl Tables {
     pub fn new(client: Client, run: &str) -> Self {
-        Self { client, prefix: format!("louvain-{run}-"), heartbeat: None, keeps_verdict: false }
+        Self {
+            client,
+            prefix: format!("louvain-{run}-"),
+            heartbeat: None,
+            keeps_verdict: false,
+            watcher: None,
+        }
     }
 
     /// Drops what killed runs have left, and returns whether this run's name is still in use. Other parts may
@@ -36,8 +44,8 @@ impl Tables {
         let (machine, all) = (owner::this_machine()?, self.client.tables()?);
         for table in &all {
             if let ["louvain", run, "owner", there, pid] = table.name().split('-').collect::<Vec<_>>()[..]
-                && there == machine
-                && owner::has_gone(pid)
+                && ((there == machine && owner::has_gone(pid))
+                    || watcher::has_reported(&mut self.client, table))
                 && (is_only_part || !table.name().starts_with(&self.prefix))
             {
                 let prefix = format!("louvain-{run}-");
@@ -59,9 +67,12 @@ impl Tables {
     }
 
     /// Names this process as the run's owner.
-    pub fn claim(client: &mut Client, prefix: &str) -> Result<()> {
-        let name = format!("{prefix}owner-{}-{}", owner::this_machine()?, std::process::id());
-        client.create_table(&name, &Schema::new().plain("nothing", Type::U8), 1)?;
+    pub fn claim(&mut self, cluster: &str, watcher: Option<&Launcher>) -> Result<()> {
+        let name = format!("{}owner-{}-{}", self.prefix, owner::this_machine()?, std::process::id());
+        let (field, schema) = watcher::new_schema();
+        self.watcher =
+            watcher.map(|launcher| Watcher::start(launcher, cluster, &name, &field)).transpose()?;
+        self.client.create_table(&name, &schema, 1)?;
         Ok(())
     }
 

@@ -98,6 +98,36 @@ fn the_next_run_drops_the_tables_of_one_that_was_killed_but_not_of_one_that_stan
     assert_eq!(scene.tables(), [""; 0]);
 }
 
+/// To a run in another process namespace, this is another machine.
+#[test]
+fn so_does_a_run_on_another_machine() {
+    let elsewhere = |program: &str| {
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--pid", "--fork", program]);
+        command
+    };
+    if !elsewhere("true").status().is_ok_and(|status| status.success()) {
+        return eprintln!("skipped, since it needs a process namespace");
+    }
+    let scene = Scene::new();
+    let (mut killed, _) = scene.start_stuck("--run killed");
+    let (still, worker) = scene.start_stuck("--run still");
+    common::stop(still.id());
+    killed.kill().unwrap();
+    killed.wait().unwrap();
+    common::wait_until("a later run has dropped them", || {
+        let arguments = ["louvain", "--vertices=3000", "--workers=1", "--cluster", scene.cluster.name()];
+        common::succeed(elsewhere(FARLINE).args(arguments));
+        scene.tables().iter().all(|name| !name.starts_with("louvain-killed-"))
+    });
+    [still.id(), worker].into_iter().for_each(|pid| common::signal(pid, Signal::CONT));
+    succeed(still);
+    assert_eq!(scene.tables(), [""; 0]);
+    let is_watcher =
+        |pid| std::fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.ends_with(b"watcher\0"));
+    common::wait_until("no watcher is left", || !scene.sandbox.processes().into_iter().any(is_watcher));
+}
+
 #[test]
 fn a_part_of_a_failed_run_that_wakes_late_leaves_a_new_run_of_that_name_alone() {
     let scene = Scene::new();
