@@ -12,7 +12,7 @@ answer, or 2 s after it has stopped. A client that is still waiting may ask agai
 sequencer. So the metadata keeps the ids of the last 4,096 orders (`model/orders.rs`). If more than that came meanwhile, the call ends as `Unknown`.
 
 A tester found two gaps in the first form of this fix. An order could wait in the sequencer's queue for longer than its ticket, and now needs a new one if it has.
-A `create_table` whose first answer was lost, and whose table another client had dropped since, said that nothing had changed. It now ends as `Partial`, which has no test.
+A `create_table` whose first answer was lost, and whose table another client had dropped since, said that nothing had changed. It now ends as `Partial`.
 
 Three commands have no ticket, since a stray copy changes no table and no record: `Describe`, `Pin` and `Join`. The second pins a state
 that nobody reads, and the third begins a session that is evicted 0.8 s later. Requests to one named node, such as a drain, are never sent twice.
@@ -20,7 +20,7 @@ that nobody reads, and the third begins a session that is evicted 0.8 s later. R
 A table's name is now also checked in the client, and an error quotes only its start. A name of 30 MB used to keep the sequencer busy
 until it was set aside.
 
-**Tests.** The stories in `cluster/tickets.rs`.
+**Tests.** The stories in `cluster/tickets.rs`, and `a_creation_whose_table_is_dropped_before_it_is_answered_ends_as_partial`.
 
 **Cost.** Creating or dropping a table, starting a scan and ending a restore take one more round trip. They cannot be done over a link whose
 round trip takes more than 1.9 s, or while every cut takes that long, and end as an error at their deadline there. The metadata grows by up to 80 KiB. The protocol has a new version.

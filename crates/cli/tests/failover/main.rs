@@ -9,6 +9,7 @@ mod etcd;
 mod etcd_server;
 mod kills;
 mod links;
+mod lost_answers;
 mod rig;
 mod rolling;
 mod salvage;

@@ -4,7 +4,7 @@ use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -30,6 +30,15 @@ pub struct Throttle {
     is_on: Arc<AtomicBool>,
     delay_ms: Arc<AtomicU64>,
     latency_ms: Arc<AtomicU64>,
+    censor: Arc<OnceLock<Arc<Censor>>>,
+}
+
+/// Loses each response that holds these words, and its link with it.
+pub struct Censor {
+    words: &'static str,
+    pub has_struck: AtomicBool,
+    /// Whether it leaves alone the links that are opened from now on.
+    pub spares_new_links: AtomicBool,
 }
 
 impl Throttle {
@@ -45,6 +54,11 @@ impl Throttle {
     /// Every response takes this much longer, and as much gets through as before.
     pub fn set_latency_ms(&self, latency_ms: u64) {
         self.latency_ms.store(latency_ms, SeqCst);
+    }
+
+    pub fn censor(&self, words: &'static str) -> Arc<Censor> {
+        let censor = Censor { words, has_struck: false.into(), spares_new_links: false.into() };
+        Arc::clone(self.censor.get_or_init(|| censor.into()))
     }
 
     /// A place for a node that others reach through this throttle.
@@ -79,7 +93,14 @@ impl Throttle {
 
     fn carry(&self, mut from: &TcpStream, pieces: mpsc::SyncSender<(Instant, Vec<u8>)>) -> io::Result<()> {
         let mut buffer = vec![0; 1 << 16];
+        let is_spared = self.censor.get().is_some_and(|censor| censor.spares_new_links.load(SeqCst));
         while let length @ 1.. = from.read(&mut buffer)? {
+            if let Some(censor) = self.censor.get().filter(|_| !is_spared)
+                && buffer[..length].windows(censor.words.len()).any(|bytes| bytes == censor.words.as_bytes())
+            {
+                censor.has_struck.store(true, SeqCst);
+                break;
+            }
             thread::sleep(Duration::from_millis(self.delay_ms.load(SeqCst)));
             if self.is_on.load(SeqCst) {
                 thread::sleep(Duration::from_secs(length as u64) / BYTES_PER_SECOND);
