@@ -17,7 +17,7 @@ pub fn read(file: File, schema: &Schema, sink: Sink) -> Result<()> {
     file.read_exact_at(&mut last, file.metadata()?.len().checked_sub(1).context("it is empty")?)?;
     ensure!(last == *b"\n", "its last line has no end, so it may be truncated");
 
-    let mut reader = ReaderBuilder::new().trim(Trim::Headers).from_reader(Unbroken::new(file));
+    let mut reader = ReaderBuilder::new().trim(Trim::Headers).from_reader(WellFormed::new(file));
     let columns = Column::named(schema, reader.headers()?)?;
     let (mut row, mut piece, record_bytes) = (StringRecord::new(), Vec::new(), schema.record_bytes());
     while reader.read_record(&mut row)? {
@@ -36,25 +36,57 @@ pub fn read(file: File, schema: &Schema, sink: Sink) -> Result<()> {
     sink(&piece)
 }
 
-/// Refuses an empty line between others. The library would skip it, and so move every later row to another record.
-struct Unbroken {
+/// Refuses what the library would guess at. It would skip an empty line between others, and so move every later row to
+/// another record. It would also take `"1"2` for 12, and close a quote that the file leaves open.
+struct WellFormed {
     file: File,
     previous: u8,
     /// How many lines have ended.
     lines: u64,
     last_line_with_text: Option<u64>,
+    place: Place,
 }
 
-impl Unbroken {
-    fn new(file: File) -> Unbroken {
-        Unbroken { file, previous: 0, lines: 0, last_line_with_text: None }
+/// Where in a field the next byte is.
+#[derive(Clone, Copy, PartialEq)]
+enum Place {
+    Start,
+    Unquoted,
+    Quoted,
+    /// After a quote that ends the field, unless another follows at once.
+    AfterQuote,
+    End,
+}
+
+impl Place {
+    /// `None` if `byte` cannot stand here.
+    fn after(self, byte: u8) -> Option<Place> {
+        match (self, byte) {
+            (Place::Quoted, b'"') => Some(Place::AfterQuote),
+            (Place::Quoted, _) | (Place::Start | Place::AfterQuote, b'"') => Some(Place::Quoted),
+            (_, b',' | b'\r' | b'\n') => Some(Place::Start),
+            (Place::Start | Place::Unquoted, _) => Some(Place::Unquoted),
+            (Place::AfterQuote | Place::End, _) => byte.is_ascii_whitespace().then_some(Place::End),
+        }
     }
 }
 
-impl Read for Unbroken {
+impl WellFormed {
+    fn new(file: File) -> WellFormed {
+        WellFormed { file, previous: 0, lines: 0, last_line_with_text: None, place: Place::Start }
+    }
+}
+
+impl Read for WellFormed {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let count = self.file.read(buffer)?;
+        if count == 0 && self.place == Place::Quoted {
+            return Err(io::Error::other("its last quote is never closed, so it may be truncated"));
+        }
         for &byte in &buffer[..count] {
+            let stray =
+                || io::Error::other(format!("line {} has text after a closing quote", self.lines + 1));
+            self.place = self.place.after(byte).ok_or_else(stray)?;
             match (std::mem::replace(&mut self.previous, byte), byte) {
                 (b'\r', b'\n') => {}
                 (_, b'\r' | b'\n') => self.lines += 1,

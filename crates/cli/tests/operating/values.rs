@@ -66,6 +66,24 @@ fn an_empty_line_moves_no_row() {
     lab.run("load t t.csv");
 }
 
+#[test]
+fn a_field_whose_quotes_are_amiss_is_refused() {
+    let lab = Lab::new();
+    lab.run("table create t --records 2 x:u8 y:u8");
+    for (last, reason) in [
+        ("3,\"1\"2", "line 3 has text after"),
+        ("\"\"3,4", "line 3 has text after"),
+        ("3,\"4", "never closed"),
+    ] {
+        fs::write(lab.sandbox.path("t.csv"), format!("x,y\n1,2\n{last}\n")).unwrap();
+        fail(&mut lab.command("load t t.csv"), reason);
+    }
+    assert_eq!(lab.run("get t 0"), "0: x=0 y=0\n");
+    fs::write(lab.sandbox.path("t.csv"), "\u{feff}\"x\",\"y\"\r\n1,2\r\n\"3\" ,\"4\"\r\n").unwrap();
+    lab.run("load t t.csv");
+    assert_eq!(lab.run("get t 1"), "1: x=3 y=4\n");
+}
+
 /// The sample, which pyarrow wrote, must load. With the second byte of `word` changed, it must not.
 fn assert_damage_is_refused(sample: &[u8], field: &str, word: &[u8], reason: &str) {
     let lab = Lab::new();
