@@ -53,7 +53,7 @@ and waited for 7.5 to 15.7 s at a time. If the bridge stuttered instead, every c
 **Cost.** The change of way is one more broken link, even if the bridge trails for another reason than being slow. So an RPC that is under way then, and cannot be sent again, ends as unknown.
 While only a member that trails leads to a node, each link over it sends up to four scouts a second in vain.
 
-**Limits.** A first bridge may still be one that trails, and is then left in the same manner. A bridge that is slow but stays active, for instance because it cannot be spared, is not left.
+**Limits.** A first bridge may still be one that trails, and is then left in the same manner.
 
 **What failed.** At first the link gave way only while no RPC was unanswered, as it does for a direct one. But a client that waits keeps asking for the map, and on a slow way those RPCs overlap.
 Three runs of five still had waits of 4 to 10 s, with an answered scout standing by for over 6 s in the two that were traced. The test now leaves an RPC unanswered, and fails with that version too.
@@ -72,6 +72,26 @@ A tester found this too.
 **Test.** `a_link_that_loses_only_large_packets_takes_a_bridge_and_stays_on_it` in `crates/transport/tests/transport/bad_ways.rs`, for each direction.
 
 **Cost.** The fabric's version is 10. A standby or a scout carries one full packet each way in place of 32 bytes, once its handshake is done.
+
+## A way that was slow, but never quiet, was never left
+
+Testers found two forms of this: a bridge that is slow but stays active, and a link that drops packets of over 1,500 bytes.
+
+**How it showed.** Such a link drops only the packets that the kernel has merged, and TCP then sends their parts one at a time, each after a timeout. In the audit's new `crawling-link`, a read waited for 18.4 s.
+
+**Cause.** A way was judged only by whether any byte moved. Leaving a bridge that trails had cured one case of that, by the map's word.
+
+**Fix.** A link that owes a response for 300 ms is pinged, even if bytes move. If the pong takes 700 ms, and less than 256 KiB move meanwhile, the link *crawls* (`crates/transport/src/crawl_detector.rs`). It is left only for a scout that has
+won a *sprint*: echoes that grow to 256 KiB, all within 250 ms (`trial.rs`). The direct way has to win one too before it is used again. `crawling-link` now has a longest wait of 1.1 s.
+
+A link may be slow for a reason that all ways share, and a bridge or a socket's buffer may hide how much it moves. So a scout is dropped when its 250 ms are up, the time between an endpoint's sprints doubles up to 4 s,
+and each change of way doubles the time for which the next link may crawl (`slow_ways.rs`). Without the last, a long frame could be broken off for ever.
+
+**Tests.** The three tests of narrow links in `crates/transport/tests/transport/bad_ways.rs`. Two fail without the fix, and the third requires that a link is kept if no way is faster.
+
+**Cost.** No format changed. A sprint that is won carries up to 0.6 MB each way. Each link that has been left sends one a second down the direct way, until that wins.
+
+**Limits.** A way that delays each trip by less than 700 ms is kept, and so is any way if no bridge is fast. The simulator has no narrow links, and so does not run this.
 
 ## Three faults of bridges
 

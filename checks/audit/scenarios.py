@@ -540,6 +540,19 @@ def client_cut_beside_fault(lab):
         sleep(2), lab.whole(active=False)
 
 
+@scenario("crawling-link", "c0", standard=False)
+@scenario("crawling-link-of-members", 3, standard=False)
+def crawling_link(lab, near):
+    """One link loses the packets that the kernel has merged, so it crawls but is never down. Then another node is paused too."""
+    for far, paused in [(1, None), (2, 4), (0, 2)]:
+        order = lab.ranks()
+        ends = [near if near == "c0" else order[near], order[far]]
+        for host, other in [ends, ends[::-1]]:
+            lab.drop(host, f"ip saddr {lab.ip[other]} meta length > 1500")
+        lab.pause([order[paused]], 9) if paused else sleep(9)
+        lab.heal(), sleep(2), lab.whole(active=False)
+
+
 @scenario("bad-client-host", ballast=0, rate=8000, standard=False)
 def bad_client_host(lab):
     """A host with workers and no node is far away, loses packets, gets no answers, or keeps pausing. The others must be served."""

@@ -8,6 +8,7 @@
 mod agent;
 mod checksum;
 mod connection;
+mod crawl_detector;
 mod denials;
 mod disorder;
 mod endpoint;
@@ -20,8 +21,10 @@ mod packing;
 mod relay;
 mod reserve;
 mod scouts;
+mod slow_ways;
 pub mod stall_detector;
 mod tls;
+mod trial;
 mod waker;
 
 pub use agent::{Agent, AgentCounters, AgentOptions, Rpc};

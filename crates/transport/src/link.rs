@@ -1,9 +1,11 @@
 //! The calling end of a link: it connects, shakes hands and notices silence and stalls, and never blocks.
 
 use crate::connection::{Connection, Outbound, unless_blocked};
+use crate::crawl_detector::CrawlDetector;
 use crate::handshake::{HANDSHAKE_LIMIT, Hello, PROOF_WORDS, Purpose, Reply};
 use crate::stall_detector::{StallDetector, Step};
 use crate::tls::Tls;
+use crate::trial::Trial;
 use crate::waker::{Readiness, wait_for};
 use crate::{Secret, frame};
 use farline_verbs::Fault;
@@ -24,9 +26,6 @@ pub const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// Keeps one busy link from holding up the others.
 const READS_PER_TURN_MAX: usize = 16;
 
-/// More than a jumbo frame of Ethernet.
-const ECHO_BYTES_MAX: usize = 16 << 10;
-
 static SOURCE: OnceLock<Ipv4Addr> = OnceLock::new();
 
 #[derive(Debug)]
@@ -44,7 +43,8 @@ pub struct Link {
     /// Ends with any byte that moves, though a pong breaks no silence: it says nothing of the node.
     stall_detector: Option<StallDetector>,
     standby: Option<Box<Link>>,
-    /// Whether it has passed its [trial](Self::begin_trial).
+    crawl_detector: CrawlDetector,
+    /// Whether it has passed its [`Trial`].
     has_echoed: bool,
     /// While this is set, the response to an RPC breaks no silence: the RPC may be far older than the
     /// requests, and so says nothing of the way out.
@@ -85,6 +85,7 @@ impl Link {
             silent_since: None,
             stall_detector: None,
             standby: None,
+            crawl_detector: CrawlDetector::default(),
             has_echoed: false,
             awaits_requests: false,
             send_error: None,
@@ -123,24 +124,23 @@ impl Link {
         self.handshake.is_none() && !self.connection.is_shaking_hands()
     }
 
-    /// Has a new link show that it works, before it takes another's place. A way may lose only its large packets, so
-    /// the echo fills one in each direction.
     pub fn begin_trial(&mut self) {
-        let bytes = self.connection.packet_bytes().map_or(ECHO_BYTES_MAX, |it| it.min(ECHO_BYTES_MAX));
-        self.outbound().push(frame::header(frame::ECHO, 0, 0), &vec![u64::MAX; bytes.div_ceil(8)]);
+        Trial::begin(&mut self.connection);
         self.send();
     }
 
     /// As [`turn`](Self::turn), for a link that is on trial.
-    pub fn turn_on_trial(&mut self, readiness: Readiness) -> Result<(), Fault> {
-        let mut has_echoed = self.has_echoed;
-        self.turn(readiness, |header, _| {
-            has_echoed |= header.kind == frame::ECHO;
-            matches!(header.kind, frame::ECHO | frame::ALIVE)
-                .then_some(())
-                .ok_or_else(|| frame::unexpected(header))
+    pub fn turn_on_trial(&mut self, trial: Trial, readiness: Readiness) -> Result<(), Fault> {
+        let mut echoed_bytes = None;
+        self.turn(readiness, |header, body| {
+            match header.kind {
+                frame::ECHO => echoed_bytes = Some(size_of_val(body)),
+                frame::ALIVE => {}
+                _ => return Err(frame::unexpected(header)),
+            }
+            Ok(())
         })?;
-        self.has_echoed = has_echoed;
+        self.has_echoed |= echoed_bytes.is_some_and(|bytes| trial.go_on(&mut self.connection, bytes));
         self.send();
         Ok(())
     }
@@ -189,7 +189,11 @@ impl Link {
     /// Says whether the socket took anything.
     fn write(&mut self) -> bool {
         let written = match &mut self.handshake {
-            None => self.connection.send().map(|bytes| bytes > 0),
+            None => self
+                .connection
+                .send()
+                .inspect(|&bytes| self.crawl_detector.count(bytes))
+                .map(|bytes| bytes > 0),
             // A socket that has just connected takes so few bytes whole.
             Some(handshake) => unless_blocked(|| self.connection.stream.write(handshake.hello.0.as_bytes()))
                 .map(|bytes| bytes.is_some())
@@ -261,22 +265,27 @@ impl Link {
             .connection
             .receive()
             .map_err(|error| broken(address, self.send_error.take().unwrap_or(error)))?;
-        let (mut breaks_silence, awaits_requests) = (None, self.awaits_requests);
+        let (mut breaks_silence, mut has_pong, awaits_requests) = (None, false, self.awaits_requests);
         let mut on_frame = |header: Header, body: &[u64]| {
             let is_pong = header.kind == frame::PONG;
+            has_pong |= is_pong;
             *breaks_silence.get_or_insert(false) |=
                 !(is_pong || (awaits_requests && header.kind == frame::RPC_RESPONSE));
             if is_pong { Ok(()) } else { on_frame(header, body) }
         };
-        let has_come = self.connection.wire_bytes() > wire_bytes;
+        let come_bytes = (self.connection.wire_bytes() - wire_bytes) as usize;
         self.take_frames(&mut on_frame).map_err(|fault| match fault {
             Fault::Denied(why) => Fault::Denied(format!("{address}: {why}")),
             Fault::Broken(why) | Fault::Busy(why) => broken(address, why),
             // Other requests on the link may have been carried out, which only `Broken` allows for.
             other => broken(address, other),
         })?;
+        self.crawl_detector.count(come_bytes);
+        if has_pong {
+            self.crawl_detector.reset();
+        }
         // Whoever has yet to prove itself gains no time by dribbling.
-        if has_come && self.handshake.is_none() {
+        if come_bytes > 0 && self.handshake.is_none() {
             self.silent_since.take_if(|_| breaks_silence != Some(false));
             self.end_stall_detection();
         }
@@ -334,7 +343,11 @@ impl Link {
         self.time_silence(limit, owes_response, looked)?;
         if !owes_response {
             self.end_stall_detection();
+            self.crawl_detector.reset();
             return Ok(());
+        }
+        if self.crawl_detector.needs_ping(looked) {
+            self.ping();
         }
         self.detect_stalls(looked)
     }
@@ -371,6 +384,11 @@ impl Link {
         })
     }
 
+    /// For how long it had been [crawling](crate::crawl_detector) at `looked`.
+    pub fn crawling_for(&self, looked: Instant) -> Duration {
+        self.crawl_detector.crawling_for(looked)
+    }
+
     pub fn ping(&mut self) {
         self.connection.outbound.push(frame::header(frame::PING, 0, 0), &[]);
     }
@@ -390,7 +408,7 @@ impl Link {
         self.standby.take_if(|standby| {
             let readiness =
                 wait_for([standby.interest()].into_iter(), Duration::ZERO).next().unwrap_or_default();
-            standby.turn_on_trial(readiness).is_err()
+            standby.turn_on_trial(Trial::Packet, readiness).is_err()
         });
         match &self.standby {
             None => stall_detector.lose_standby(self.opened.elapsed()),

@@ -5,11 +5,15 @@
 //! machine. One whose echo the agent sends back takes the link's place, just as a standby does. So to its owner a change
 //! of way is a broken link like any other: all that was owed fails, and each queue goes on as a new generation, which
 //! fences off whatever is still on the old way (R1).
+//!
+//! A link that only crawls is left in the same manner, for a scout that has shown its way to be fast.
 
 use crate::Secret;
 use crate::handshake::Purpose;
 use crate::link::{Link, SILENCE_LIMIT, broken};
+use crate::slow_ways::SlowWays;
 use crate::stall_detector::{HEAD_START, REPLACE_AFTER, STANDBY_AFTER};
+use crate::trial::Trial;
 use crate::waker::{Readiness, lock};
 use farline_verbs::Fault;
 use foldhash::HashMap;
@@ -22,6 +26,8 @@ use std::time::{Duration, Instant};
 pub const BRIDGED_INTERVAL: Duration = Duration::from_millis(250);
 /// Between two scouts for the direct way. That must answer within the same time, or it would soon be left again.
 pub const DIRECT_INTERVAL: Duration = REPLACE_AFTER;
+/// A way is fast if it carries a whole sprint in this time, which takes some 3 MB a second.
+const SPRINT_LIMIT: Duration = Duration::from_millis(250);
 /// A search that nobody has wanted for so long is given up.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(1);
 
@@ -36,6 +42,7 @@ pub struct Scouts {
     searches: Vec<Search>,
     /// When each neighbour last seemed out of reach. It is tried as a bridge after those that have done so less lately.
     doubted: HashMap<SocketAddr, Instant>,
+    slow_ways: SlowWays,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +52,8 @@ enum Way {
     Bridged,
     /// For a link that works, but over a neighbour that trails.
     OverActive,
+    /// Over an active neighbour, for a link that crawls.
+    Faster,
 }
 
 type Goal = (SocketAddr, Purpose, Way);
@@ -62,13 +71,20 @@ struct Search {
 #[derive(Debug)]
 struct Scout {
     link: Link,
+    trial: Trial,
     sent: Instant,
     answered: Option<Instant>,
 }
 
 impl Scouts {
     pub fn new(secret: Secret, neighbours: Arc<Mutex<Neighbours>>) -> Scouts {
-        Scouts { secret, neighbours, searches: Vec::new(), doubted: HashMap::default() }
+        Scouts {
+            secret,
+            neighbours,
+            searches: Vec::new(),
+            doubted: HashMap::default(),
+            slow_ways: SlowWays::default(),
+        }
     }
 
     pub fn secret(&self) -> &Secret {
@@ -110,6 +126,16 @@ impl Scouts {
         {
             return Err(broken(address, "its bridge trails, while a link over an active node was answered"));
         }
+        // If it is quiet as well, the agent may have paused, and no way is faster.
+        let crawling = link.crawling_for(looked);
+        if crawling >= BRIDGED_INTERVAL && quiet < STANDBY_AFTER {
+            let is_overdue = crawling >= self.slow_ways.patience(address, looked);
+            let search = self.want((address, purpose, Way::Faster), looked);
+            if search.is_some_and(|search| search.answered().is_some()) && is_overdue {
+                self.slow_ways.leave(address, looked);
+                return Err(broken(address, "it crawls, while a link over another node is fast"));
+            }
+        }
         Ok(())
     }
 
@@ -149,7 +175,8 @@ impl Scouts {
         let has_found = |way| {
             self.searches.iter().position(|it| it.goal == (address, purpose, way) && it.answered().is_some())
         };
-        let index = [Way::Direct, Way::OverActive, Way::Bridged].into_iter().find_map(has_found)?;
+        let index =
+            [Way::Direct, Way::Faster, Way::OverActive, Way::Bridged].into_iter().find_map(has_found)?;
         let scouts = self.searches.swap_remove(index).scouts.into_iter();
         Some(scouts.filter(|scout| scout.answered.is_some()).min_by_key(|scout| scout.answered)?.link)
     }
@@ -166,21 +193,31 @@ impl Scouts {
     /// Acts on what a wait found for each of the [`interests`](Self::interests), and sends the scouts that are due.
     pub fn turn(&mut self, mut next: impl FnMut() -> Readiness, looked: Instant) {
         self.searches.retain_mut(|search| {
-            let (interval, patience) = match search.goal {
-                (.., Way::Direct) => (DIRECT_INTERVAL, DIRECT_INTERVAL),
-                (.., Way::Bridged | Way::OverActive) => (BRIDGED_INTERVAL, SILENCE_LIMIT),
+            let (address, _, way) = search.goal;
+            let (interval, trial, patience) = match way {
+                Way::Direct if self.slow_ways.has_left(address) => {
+                    (DIRECT_INTERVAL, Trial::Sprint, SPRINT_LIMIT)
+                }
+                Way::Direct => (DIRECT_INTERVAL, Trial::Packet, DIRECT_INTERVAL),
+                Way::Bridged | Way::OverActive => (BRIDGED_INTERVAL, Trial::Packet, SILENCE_LIMIT),
+                Way::Faster => (BRIDGED_INTERVAL, Trial::Sprint, SPRINT_LIMIT),
             };
             search.scouts.retain_mut(|scout| {
                 let is_alive = scout.turn(next(), looked, &mut self.doubted);
                 is_alive && (scout.answered.is_some() || looked < scout.sent + patience)
             });
-            if search.wanted >= search.last_sent + interval && search.answered().is_none() {
+            if search.wanted >= search.last_sent + interval
+                && search.answered().is_none()
+                && (way != Way::Faster || self.slow_ways.takes_sprint(looked))
+            {
                 let neighbours = lock(&self.neighbours);
-                self.doubted.retain(|address, _| neighbours.iter().any(|(known, _)| known == address));
+                let is_known = |address: &SocketAddr| neighbours.iter().any(|(known, _)| known == address);
+                self.doubted.retain(|address, _| is_known(address));
+                self.slow_ways.retain(is_known);
                 search.last_sent = looked;
                 if let Some(mut link) = search.next_link(&self.secret, &neighbours, &self.doubted) {
                     link.begin_trial();
-                    search.scouts.push(Scout { link, sent: looked, answered: None });
+                    search.scouts.push(Scout { link, trial, sent: looked, answered: None });
                 }
             }
             looked < search.wanted + FORGOTTEN_AFTER
@@ -224,7 +261,7 @@ impl Scout {
         looked: Instant,
         doubted: &mut HashMap<SocketAddr, Instant>,
     ) -> bool {
-        let is_alive = self.link.turn_on_trial(readiness).is_ok();
+        let is_alive = self.link.turn_on_trial(self.trial, readiness).is_ok();
         self.answered = self.answered.or_else(|| self.link.has_echoed().then(Instant::now));
         match self.link.bridge() {
             Some(bridge) if self.link.is_established() => _ = doubted.remove(&bridge),

@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 /// How long a link is quiet before it is pinged.
-const PING_AFTER: Duration = Duration::from_millis(300);
+pub(crate) const PING_AFTER: Duration = Duration::from_millis(300);
 /// And before a standby is opened.
 pub const STANDBY_AFTER: Duration = Duration::from_millis(500);
 const STANDBY_AGAIN_AFTER: Duration = Duration::from_millis(200);

@@ -87,6 +87,7 @@ mod tests {
     use super::*;
     use crate::handshake::Hello;
     use crate::link::WATCH_INTERVAL;
+    use crate::trial::Trial;
     use crate::waker::wait_for;
     use crate::{Agent, AgentOptions, Disorder, Waker};
     use farline_verbs::Memory;
@@ -115,7 +116,7 @@ mod tests {
         link.begin_trial();
         while !link.has_echoed() {
             let readiness = wait_for([link.interest()].into_iter(), WATCH_INTERVAL).next().unwrap();
-            link.turn_on_trial(readiness)?;
+            link.turn_on_trial(Trial::Packet, readiness)?;
         }
         Ok(())
     }
@@ -148,7 +149,7 @@ mod tests {
         caller.send();
         let patience = std::time::Duration::from_secs(60);
         let readiness = wait_for([caller.interest()].into_iter(), patience).next().unwrap();
-        let fault = caller.turn_on_trial(readiness).err().map(|fault| fault.to_string());
+        let fault = caller.turn_on_trial(Trial::Packet, readiness).err().map(|fault| fault.to_string());
         assert!(fault.as_ref().is_some_and(|it| it.contains("no descriptors left")), "{fault:?}");
     }
 }

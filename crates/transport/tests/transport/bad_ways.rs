@@ -1,7 +1,7 @@
 //! Ways that are not down, but lose some packets or are narrow.
 
 use crate::gate::{Gated, client, write_in_the_end};
-use crate::rig::{Client, Outcome, REGION, REGION_BYTES, eventually, secret};
+use crate::rig::{Client, Outcome, REGION, REGION_BYTES, assert_fault, eventually, secret};
 use std::sync::atomic::Ordering::SeqCst;
 
 const REGION_WORDS: usize = REGION_BYTES as usize / 8;
@@ -53,4 +53,44 @@ fn a_bridge_takes_in_no_more_than_its_caller_takes_from_it() {
         client.responses.drain(..).for_each(|(_, outcome)| _ = outcome.unwrap());
         answered == MEBIBYTES
     });
+}
+
+/// A whole region takes minutes at this many bytes a second.
+const NARROW: usize = 10_000;
+
+#[test]
+fn a_narrow_bridge_is_left_for_a_fast_one_though_it_is_active() {
+    let nodes = [(); 3].map(|()| Gated::start(&secret()));
+    [0, 2].iter().for_each(|&index| nodes[index].gate.refuses.store(true, SeqCst));
+    let mut client = client(&secret(), &nodes);
+    write_in_the_end(&mut client, 1);
+    nodes[1].gate.rates[1].store(NARROW, SeqCst);
+    nodes[2].gate.refuses.store(false, SeqCst);
+    eventually("a long frame has gone there and back", || write_and_read(&mut client, REGION_WORDS).is_ok());
+}
+
+#[test]
+fn a_narrow_link_is_left_for_a_fast_bridge_until_it_is_fast_itself() {
+    let nodes = [(); 2].map(|()| Gated::start(&secret()));
+    let mut client = client(&secret(), &nodes);
+    write_in_the_end(&mut client, 1);
+    // That is enough for the echo of a packet.
+    nodes[0].gate.rates[1].store(10 * NARROW, SeqCst);
+    assert_fault(&client.ask(|it| it.read(REGION, REGION_WORDS, [0; 8])), "over another node");
+    let tries = nodes[0].gate.begun.load(SeqCst);
+    eventually("the direct way has been tried twice more", || {
+        client.flush().unwrap();
+        nodes[0].gate.begun.load(SeqCst) > tries + 2
+    });
+    nodes[0].gate.rates[1].store(0, SeqCst);
+    eventually("it does without the bridge", || client.flush().is_ok() && nodes[0].bridged_links() == 0);
+}
+
+#[test]
+fn a_narrow_link_is_kept_if_every_way_is_as_narrow() {
+    let nodes = [(); 3].map(|()| Gated::start(&secret()));
+    let mut client = client(&secret(), &nodes);
+    write_in_the_end(&mut client, 1);
+    nodes.iter().for_each(|node| node.gate.rates[1].store(20 * NARROW, SeqCst));
+    client.ask(|it| it.read(REGION, REGION_WORDS, [0])).unwrap();
 }

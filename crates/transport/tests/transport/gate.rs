@@ -38,6 +38,8 @@ impl Gate {
     /// Reads what may pass next in one direction, which is nothing once the link has ended.
     fn take(&self, mut from: &TcpStream, buffer: &mut [u8], is_cut_off: bool, is_homeward: bool) -> usize {
         let rate = || self.rates[usize::from(is_cut_off)].load(SeqCst);
+        // The rate may be set while this waits.
+        let _ = from.peek(&mut [0]);
         let room = if rate() == 0 { buffer.len() } else { buffer.len().min(rate() / 50) };
         let length = from.read(&mut buffer[..room]).unwrap_or(0);
         if is_cut_off
