@@ -130,7 +130,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         agent: Agent::start(listener, agent_options, memory.clone(), waker.clone())?,
         id: me.id,
         machine: me.machine.clone(),
-        introduced_epoch: None,
+        introduced: None,
         memory_bytes: me.memory_bytes,
         metrics,
         node: Node::new(me, settings, memory),
@@ -146,19 +146,19 @@ pub fn run(options: Options) -> anyhow::Result<()> {
 
 /// Those that the node itself may reach over bridges. While a machine can be spared, one end of a link that is down
 /// steps aside instead, which is quicker and makes no cut depend on a further machine. With fewer than three, a member
-/// that trails is waited for as much as any.
-fn own_neighbours(map: &Map, machine: &str) -> Neighbours {
+/// that trails is waited for as much as any. So it is while the node is held up: the map may count machines that have
+/// crashed, or each end may have records that no other has.
+fn own_neighbours(map: &Map, machine: &str, is_held_up: bool) -> Neighbours {
     let (active, neighbours) = (map.machines_of(map.active()), map.neighbours_of(machine).into_iter());
-    neighbours
-        .map(|(address, is_active)| (address, active < COPIES || (active == COPIES && is_active)))
-        .collect()
+    let is_needed = |is_active| is_held_up || active < COPIES || (active == COPIES && is_active);
+    neighbours.map(|(address, is_active)| (address, is_needed(is_active))).collect()
 }
 
 struct Host {
     id: NodeId,
     machine: String,
-    /// The map whose members the agent has been told of.
-    introduced_epoch: Option<Epoch>,
+    /// The map whose members the agent has been told of, and whether the node was held up then.
+    introduced: Option<(Epoch, bool)>,
     node: Node,
     agent: Agent,
     endpoint: Endpoint,
@@ -187,11 +187,12 @@ impl Host {
                     return Ok(());
                 }
             }
+            let is_held_up = self.node.is_held_up();
             if let Some(map) = self.node.map()
-                && self.introduced_epoch.replace(map.epoch) != Some(map.epoch)
+                && self.introduced.replace((map.epoch, is_held_up)) != Some((map.epoch, is_held_up))
             {
                 self.agent.set_neighbours(map.neighbours_of(&self.machine));
-                self.endpoint.set_neighbours(own_neighbours(map, &self.machine));
+                self.endpoint.set_neighbours(own_neighbours(map, &self.machine, is_held_up));
             }
             let now = origin.elapsed();
             if self.metrics.as_ref().is_some_and(|metrics| metrics.is_due(now)) {

@@ -26,6 +26,9 @@ pub const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// Keeps one busy link from holding up the others.
 const READS_PER_TURN_MAX: usize = 16;
 
+/// How often a link that carries only small frames is made to [prove](Link::prove_now_and_then) that it could carry more.
+const PROOF_INTERVAL: Duration = Duration::from_secs(1);
+
 static SOURCE: OnceLock<Ipv4Addr> = OnceLock::new();
 
 #[derive(Debug)]
@@ -46,6 +49,7 @@ pub struct Link {
     crawl_detector: CrawlDetector,
     /// Whether it has passed its [`Trial`].
     has_echoed: bool,
+    proved: Option<Instant>,
     /// While this is set, the response to an RPC breaks no silence: the RPC may be far older than the
     /// requests, and so says nothing of the way out.
     pub awaits_requests: bool,
@@ -87,6 +91,7 @@ impl Link {
             standby: None,
             crawl_detector: CrawlDetector::default(),
             has_echoed: false,
+            proved: None,
             awaits_requests: false,
             send_error: None,
         })
@@ -143,6 +148,15 @@ impl Link {
         self.has_echoed |= echoed_bytes.is_some_and(|bytes| trial.go_on(&mut self.connection, bytes));
         self.send();
         Ok(())
+    }
+
+    /// Puts the echo of a full packet ahead of the next frame, if one is due. So on a way that loses such packets,
+    /// even a small frame gets no answer.
+    pub fn prove_now_and_then(&mut self) {
+        if self.proved.is_none_or(|proved| proved.elapsed() >= PROOF_INTERVAL) {
+            self.proved = Some(Instant::now());
+            Trial::begin(&mut self.connection);
+        }
     }
 
     pub fn has_echoed(&self) -> bool {
@@ -269,8 +283,9 @@ impl Link {
         let mut on_frame = |header: Header, body: &[u64]| {
             let is_pong = header.kind == frame::PONG;
             has_pong |= is_pong;
-            *breaks_silence.get_or_insert(false) |=
-                !(is_pong || (awaits_requests && header.kind == frame::RPC_RESPONSE));
+            *breaks_silence.get_or_insert(false) |= !(is_pong
+                || header.kind == frame::ECHO
+                || (awaits_requests && header.kind == frame::RPC_RESPONSE));
             if is_pong { Ok(()) } else { on_frame(header, body) }
         };
         let come_bytes = (self.connection.wire_bytes() - wire_bytes) as usize;

@@ -18,6 +18,7 @@ pub enum Trial {
 }
 
 impl Trial {
+    /// Queues an echo that fills a packet.
     pub fn begin(connection: &mut Connection) {
         let bytes = connection.packet_bytes().map_or(FIRST_ECHO_BYTES_MAX, |it| it.min(FIRST_ECHO_BYTES_MAX));
         push_echo(connection, bytes);

@@ -1,4 +1,4 @@
-//! A link is down in a cluster of three machines, which can spare neither end. The third machine carries its traffic.
+//! A link is down in a cluster that can spare neither end. A third machine carries its traffic.
 
 use std::io::{self, Read, Write};
 use std::net::{IpAddr, Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
@@ -7,11 +7,13 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
+use farline::{Outcome, Schema, Type, Update};
 use farline_admin::local::{LocalCluster, Plan, Site};
+use farline_protocol::model::ids::MemberIndex;
 
 use crate::common::{FARLINE, connect, map};
 use crate::rig::{
-    assert_replicas_agree, farline, finish_load, share_processors, start_load, wait_until_whole,
+    assert_replicas_agree, farline, finish_load, kill, share_processors, start_load, wait_until_whole,
 };
 
 /// Where the links of workers leave from.
@@ -53,13 +55,18 @@ fn site(cuts: &Cuts) -> Site {
     Site { listen: Some(listen), advertise: Some(advertise), source: Some(host), ..Site::default() }
 }
 
+fn start(nodes: usize, cuts: &Cuts) -> LocalCluster {
+    let mut cluster =
+        LocalCluster::without_nodes(Path::new(FARLINE), Plan { nodes, ..Plan::default() }).unwrap();
+    (0..nodes).for_each(|_| _ = cluster.add_node_at(site(cuts)).unwrap());
+    cluster.wait_until_serving().unwrap();
+    cluster
+}
+
 /// `choose` is given the machines, the sequencer's first. Its cuts last for longer than anything may wait.
 fn serves_through(route: &str, choose: impl Fn([IpAddr; 3]) -> Vec<(IpAddr, IpAddr)>) {
     let (_turn, cuts) = (share_processors(), Cuts::default());
-    let mut cluster =
-        LocalCluster::without_nodes(Path::new(FARLINE), Plan { nodes: 3, ..Plan::default() }).unwrap();
-    (0..3).for_each(|_| _ = cluster.add_node_at(site(&cuts)).unwrap());
-    cluster.wait_until_serving().unwrap();
+    let cluster = start(3, &cuts);
     let mut command = farline(&cluster);
     command.env("FARLINE_ROUTE", route);
     let load = start_load(command, 9);
@@ -82,4 +89,31 @@ fn workers_that_reach_only_one_node_are_served() {
 #[test]
 fn three_nodes_take_updates_while_the_link_between_two_is_down() {
     serves_through("shared", |[sequencer, second, _]| vec![(sequencer, second), (second, sequencer)]);
+}
+
+/// The map still counts five machines. Only that witness can end its epoch, and only with the member that it misses.
+#[test]
+fn the_last_witness_reaches_the_last_replica_of_a_shard_over_another_node() {
+    let (_turn, cuts) = (share_processors(), Cuts::default());
+    let cluster = start(5, &cuts);
+    let mut client = connect(&cluster);
+    let table = client.create_table("t", &Schema::new().counter("count", Type::I64), 1000).unwrap();
+    let (count, ids) = (table.field::<i64>("count").unwrap(), Vec::from_iter(0..1000));
+    let map = wait_until_whole(cluster.name(), 5);
+    let is_witness = |member: &MemberIndex| map.witnesses().contains(member);
+    let mut holders = map.shards.iter().map(|placement| &placement.holders);
+    let holders = holders.find(|holders| holders.iter().filter(|it| is_witness(it)).count() == 2).unwrap();
+    let ends = [
+        map.witnesses().iter().find(|witness| !holders.contains(witness)),
+        holders.iter().find(|holder| !is_witness(holder)),
+    ];
+    let [witness, replica] = ends.map(|end| map.members[end.unwrap().index()].address.ip());
+    *cuts.lock().unwrap() = vec![(witness, replica), (replica, witness)];
+    kill(&Vec::from_iter(holders.iter().filter(|it| is_witness(it)).map(|it| map.members[it.index()].pid)));
+
+    let mut update = Update::new();
+    ids.iter().for_each(|&id| _ = update.add(id, count, 1));
+    assert_eq!(client.update(update).unwrap(), Outcome::Committed);
+    let records = client.read(&table, &ids).unwrap();
+    assert!((0..ids.len()).all(|index| records.get(index, count) == 1));
 }

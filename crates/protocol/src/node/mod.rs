@@ -109,6 +109,11 @@ impl Node {
         self.replica.map().map(|map| &**map)
     }
 
+    /// Whether it has been waiting for other nodes for longer than a change of map takes.
+    pub fn is_held_up(&self) -> bool {
+        self.reconfig.is_held_up(self.shared.clock.now)
+    }
+
     /// For those who audit it: applies to `slot` every edit of `place` that is in its log.
     pub fn replay_logged(&self, place: Place, slot: &mut [u64]) {
         self.replica.replay_logged(place, slot);

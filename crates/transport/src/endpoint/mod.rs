@@ -270,9 +270,12 @@ impl Endpoint {
         }
         let Remote { queue, link, rpcs, .. } = &mut self.remotes[usize::from(header.peer)];
         self.rpcs_made += 1;
-        open_once(link, queue.address, &mut self.scouts)?
-            .outbound()
-            .push(Header { tag: self.rpcs_made, ..header }, body);
+        let link = open_once(link, queue.address, &mut self.scouts)?;
+        // Nodes judge each other by these, and must not keep a member that no worker can send much to.
+        if header.key == Header::PRIORITY && self.scouts.secret().is_for_node {
+            link.prove_now_and_then();
+        }
+        link.outbound().push(Header { tag: self.rpcs_made, ..header }, body);
         rpcs.insert(self.rpcs_made, Tag(header.tag));
         Ok(())
     }
@@ -390,7 +393,7 @@ impl Remote {
                 deliver(tag, frame::decode_outcome(header, body));
                 Ok(())
             }
-            frame::ALIVE => Ok(()),
+            frame::ALIVE | frame::ECHO => Ok(()),
             _ => Err(frame::unexpected(header)),
         });
         link.awaits_requests = is_direct && !queue.owed.is_empty();

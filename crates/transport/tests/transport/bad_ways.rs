@@ -2,6 +2,7 @@
 
 use crate::gate::{Gated, client, write_in_the_end};
 use crate::rig::{Client, Outcome, REGION, REGION_BYTES, assert_fault, eventually, secret};
+use farline_verbs::Tag;
 use std::sync::atomic::Ordering::SeqCst;
 
 const REGION_WORDS: usize = REGION_BYTES as usize / 8;
@@ -93,4 +94,25 @@ fn a_narrow_link_is_kept_if_every_way_is_as_narrow() {
     write_in_the_end(&mut client, 1);
     nodes.iter().for_each(|node| node.gate.rates[1].store(20 * NARROW, SeqCst));
     client.ask(|it| it.read(REGION, REGION_WORDS, [0])).unwrap();
+}
+
+#[test]
+fn a_nodes_probe_is_not_answered_over_a_way_that_loses_large_packets() {
+    for direction in 0..2 {
+        let nodes = [Gated::start(&secret())];
+        let mut client = client(&secret(), &nodes);
+        let mut probe = || {
+            let peer = client.outbox.peer(client.target);
+            client.outbox.priority_rpc(peer, Tag(0), &[]);
+            client.poll_until("the probe ends", |client| {
+                nodes[0].node.agent.next_rpc().into_iter().for_each(|rpc| rpc.respond(&[]));
+                !client.responses.is_empty()
+            });
+            client.outcome()
+        };
+        probe().unwrap();
+        nodes[0].gate.loses_large_packets[direction].store(true, SeqCst);
+        eventually("a probe fails", || probe().is_err());
+        probe().expect_err("nor does a new link pass for a sound one");
+    }
 }

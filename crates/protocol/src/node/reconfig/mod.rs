@@ -103,6 +103,11 @@ impl Reconfiguration {
         self.stall.reason()
     }
 
+    /// Whether the cluster, or this node's own work, waits for something that no map has cured.
+    pub fn is_held_up(&self, now: Time) -> bool {
+        self.obstacle.is_some() || self.stall.is_found() || now < self.probes_until
+    }
+
     pub fn config_store_holds(&mut self, configuration: Option<Configuration>) {
         self.store.on_response(configuration);
     }

@@ -72,6 +72,10 @@ impl Stall {
         self.store_trouble = self.found.as_ref().map(|_| trouble);
     }
 
+    pub fn is_found(&self) -> bool {
+        self.found.is_some()
+    }
+
     pub fn reason(&self) -> Option<String> {
         self.found.as_ref().map(|(reason, _)| reason.clone())
     }
