@@ -17,7 +17,7 @@ Found by the review of 25be620, which compared each fault test with its former s
 
 None of these stricter forms has failed in the suite. Two do fail on seeds that are drawn anew, and so the suite leaves those out:
 
-- A wait of over 5 s outside the envelope. `checks/known/waits-outside-the-envelope.ron` shows it under about one seed of traffic in three, with up to 6.8 s. It has not been traced.
+- A wait of over 5 s outside the envelope. It showed under about one seed of traffic in three, with up to 6.8 s, and [has since been traced](bug-77-waits-outside-the-envelope.md).
 - A wait of over 5 s after an overload, which is the rest of bug 70.
 
 **Not restored.**

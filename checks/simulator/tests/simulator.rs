@@ -151,6 +151,17 @@ fn the_ends_of_a_link_that_is_down_do_not_take_turns() {
     });
 }
 
+/// No map can part the two ends, since that would leave two machines. So it is for the bridges to serve the workers.
+#[test]
+fn a_link_that_is_down_among_three_machines_of_which_two_are_slow_stops_nobody() {
+    let script: Script = include_str!("three-slow-and-a-link-down.ron").parse().unwrap();
+    require_runs_pass(1..25, |seed| {
+        let mut script = script.clone();
+        script.seed = seed;
+        strictly(run(&script, Detail::Quiet))
+    });
+}
+
 #[test]
 fn a_slow_configuration_store_breaks_no_promise() {
     require_runs_pass(0..48, |seed| {

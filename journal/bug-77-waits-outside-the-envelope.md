@@ -1,0 +1,15 @@
+# Bug 77, the rest: a wait of over 5 s outside the envelope
+
+It was found when [the simulator was made strict again](bug-77-tests-that-lost-strictness.md), after the review of 25be620.
+
+**How it showed.** Of three nodes, two are slow, and the link between one of those and the third is down for 7 s. Under one seed of traffic in three, the worker beside the third node waited for as long as the link was down.
+
+**Cause.** The simulator was wrong, and not the store. No map can part the two ends of that link, since two machines take no updates. A real worker reaches the node over a bridge on the other machine
+(`cli/tests/failover/links.rs`), but the simulator had no bridges. It excuses a worker that cannot reach a *healthy* node which the cluster must keep. This node was slow, so it required what only a bridge can give.
+
+**Fix.** The simulator now has bridges for workers and relays (`checks/simulator/src/network/bridges.rs`), which came with the fix of bug 72. No excuse was added.
+A simpler model of them, written apart for this bug and then dropped, ended the wait too.
+
+**Test.** `a_link_that_is_down_among_three_machines_of_which_two_are_slow_stops_nobody` has the same script, the same 24 seeds and the same 5 s. Without bridges, 4 of the first 8 seeds waited for 5.1 to 6.8 s.
+
+**Cost.** None to the system.
