@@ -127,6 +127,11 @@ pub const STARVING_PAUSE: Duration = Duration::from_millis(400);
 pub const PROBING_AFTER_STALL: Duration = Duration::from_secs(3);
 /// After this long, its shards are copied.
 pub const LOST_AFTER: Duration = Duration::from_secs(5);
+/// A member that trails is replaced if it takes longer than this to replay the backlog that it had. If it has to take
+/// over, it replays only a part of its shards, and this leaves time for the change of map.
+pub const TRIAL: Duration = Duration::from_secs(3);
+/// Or if all its responses in that time come this much later than is usual. A takeover and an update need about nine.
+pub const TAKEOVER_TRIP_MAX: Duration = Duration::from_millis(500);
 /// A node becomes active when it has been prompt for this long.
 pub const PROBATION: Duration = Duration::from_millis(500);
 /// To be late again so soon after coming back is a relapse.
@@ -222,6 +227,11 @@ const RESUMING_MS: u128 = total_ms(&[CHANGE_ALLOWANCE, REPLAY_ALLOWANCE, VIEW_ST
 // All of it together fits in the promise, even for a side that first lets a larger one try.
 const _: () = assert!(
     NOTICING_MS + WAITING_MS + MINORITY_DELAY.as_millis() + RESUMING_MS <= PROMISED_FAILOVER.as_millis()
+);
+// A member that has passed its trial can replay all its backlog in a failover that follows two crashes.
+const _: () = assert!(
+    total_ms(&[DELAY_LIMIT, TURN, TURN, CHANGE_ALLOWANCE, TRIAL, VIEW_STALE_AFTER])
+        <= PROMISED_FAILOVER.as_millis()
 );
 // A takeover waits for objections instead, and a witness has two looks at the store in that time.
 const _: () = assert!(OBJECTION_TIME.as_millis() <= MINORITY_DELAY.as_millis());

@@ -37,7 +37,7 @@ pub fn machines<'a>(members: impl IntoIterator<Item = &'a Member>) -> usize {
 pub enum Cause {
     /// It held the others up, by being slow or by pausing. It keeps its shards.
     Late,
-    /// It fell so far behind that the log for it grew too long. Its shards are being copied elsewhere.
+    /// It could not take over in time, or the log for it grew too long. Its shards are being copied elsewhere.
     Behind,
     /// It refuses connections, or has been silent for long. Its shards are being copied elsewhere.
     Lost,

@@ -6,11 +6,12 @@
 //! A verdict costs little and may be wrong, since a member that is set aside keeps all that it has.
 
 use crate::Time;
-use crate::map::{COPIES, Cause, Map, Member, Standing, machines};
-use crate::model::ids::{MemberIndex, NodeId};
+use crate::map::{Base, COPIES, Cause, Map, Member, Standing, machines};
+use crate::model::ids::{CutNumber, MemberIndex, NodeId};
 use crate::model::limits::MEMBERS_MAX;
 use crate::node::context::{Shared, purpose};
 use crate::node::delays::{Delays, Gauge, Part};
+use crate::node::pace::{Pace, Sighting};
 use crate::node::rounds::{Probed, Rounds};
 use crate::timing::{
     COPY_READ_TIME, DELAY_LIMIT, DELAY_MEMORY, LINK_CHECK_INTERVAL, LOST_AFTER, PROBATION,
@@ -52,6 +53,7 @@ pub struct Observed {
     /// Whether it is silent, but for no longer than its last responses lead one to expect.
     is_only_slow: bool,
     pub response_time: Duration,
+    pub pace: Pace,
     /// Whether its last response showed an older map, and it has not been told of this one since.
     pub needs_news: bool,
     /// When it was last late, or stopped being active.
@@ -79,6 +81,7 @@ impl Observed {
             is_lost: false,
             is_only_slow: false,
             response_time: Duration::ZERO,
+            pace: Pace::default(),
             needs_news: false,
             late_at: None,
             probation_ends: Time::ZERO,
@@ -411,6 +414,28 @@ impl FailureDetector {
             let mut nodes = self.take_nodes();
             nodes.extract_if(members.., |(observed, _)| is_gone(observed)).for_each(drop);
             self.observe(now, nodes);
+        }
+    }
+
+    /// Times the members that trail and keep their shards. Only the sequencer can, since it knows what has `closed`.
+    /// One that has paused starts afresh when it wakes.
+    pub fn judge_paces(&mut self, shared: &Shared, closed: Option<CutNumber>) {
+        let is_overloaded = shared.strain.are_cuts_slow(shared.now);
+        let is_sequencer = self.map.index_of(shared.me.id) == Some(self.map.sequencer());
+        for (member, observed) in self.map.indexes().zip(&mut self.nodes) {
+            let is_timed =
+                is_sequencer && self.map.cause(member) == Some(Cause::Late) && !observed.is_missing();
+            let copies = observed.status.iter().flat_map(|status| &status.inventory.copies);
+            let applied = copies.filter(|copy| copy.base == Base::Complete).map(|copy| copy.applied).min();
+            let lateness = observed.response_time.saturating_sub(2 * self.usual);
+            match (applied.filter(|_| is_timed), closed) {
+                (None, _) => observed.pace = Pace::default(),
+                (Some(applied), Some(closed)) => observed
+                    .pace
+                    .note(shared.clock.now, Sighting { applied, closed, lateness, is_overloaded }),
+                // The map is changing, and the next is drawn by what has been found so far.
+                (Some(_), None) => {}
+            }
         }
     }
 

@@ -11,6 +11,7 @@ mod combiner;
 mod context;
 mod delays;
 mod detector;
+mod pace;
 mod reconfig;
 mod recovery;
 mod replica;

@@ -18,6 +18,7 @@ pub struct Strain {
     /// When the open cut was made.
     cut_made_at: Option<Time>,
     longest_cut: Duration,
+    last_cut: Duration,
     /// When a cut was last slow, or all logs were short.
     excused_at: Time,
     /// When no log was last full.
@@ -38,6 +39,7 @@ impl Strain {
 
     pub fn note_cut_closed(&mut self, now: Time) {
         let took = self.cut_made_at.take().map_or(Duration::ZERO, |made| now - made);
+        self.last_cut = took;
         self.longest_cut = self.longest_cut.max(took);
         if took >= SLOW_CUT {
             self.excused_at = now;
@@ -54,6 +56,11 @@ impl Strain {
             self.had_room_at = now;
         }
         self.is_log_overdue = now >= self.excused_at + LOST_AFTER || now >= self.had_room_at + SILENCE_LIMIT;
+    }
+
+    /// Whether the open cut is slow, or the last one was.
+    pub fn are_cuts_slow(&self, now: Time) -> bool {
+        self.last_cut >= SLOW_CUT || self.cut_made_at.is_some_and(|made| now >= made + SLOW_CUT)
     }
 
     /// Whether the writers may still be redoing what the last change of map threw away, and are getting on with it.

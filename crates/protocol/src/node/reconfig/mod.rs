@@ -375,6 +375,7 @@ impl Reconfiguration {
             return detector.rest(now);
         }
         detector.judge(shared);
+        detector.judge_paces(shared, replica.sequencer().and_then(|sequencer| sequencer.closed_in_epoch()));
         if detector.is_due(shared.now) {
             let view = View::new(now, detector, replica.floor);
             let floors = replica.sequencer().and_then(|sequencer| {

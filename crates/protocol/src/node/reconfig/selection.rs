@@ -287,8 +287,27 @@ impl<'a> View<'a> {
                 || observed.response_time < DELAY_LIMIT + 2 * self.detector.usual)
     }
 
-    /// The member for which a log that has grown too long is being kept.
+    /// A member that trails, and is to be replaced though it is not lost.
     fn hopeless(&self) -> Option<usize> {
+        self.furthest_behind_a_long_log().or_else(|| self.too_slow_to_take_over())
+    }
+
+    /// Nothing is gained by replacing such a member unless three machines do better. Where many are late, the rest would
+    /// have to take on too much.
+    fn too_slow_to_take_over(&self) -> Option<usize> {
+        let is_too_slow = |&member: &MemberIndex| {
+            self.detector.nodes[member.index()].pace.is_too_slow
+                && self.map().cause(member) == Some(Cause::Late)
+        };
+        let member = self.map().indexes().find(is_too_slow)?;
+        let well = self.map().active().filter(|it| self.fitness(it.index()) == Fitness::Wanted);
+        let late = self.map().indexes().filter(|&it| self.map().cause(it) == Some(Cause::Late));
+        (self.map().machines_of(well) >= COPIES.max(2 * self.map().machines_of(late)))
+            .then_some(member.index())
+    }
+
+    /// The member for which a log that has grown too long is being kept.
+    fn furthest_behind_a_long_log(&self) -> Option<usize> {
         let is_full = Some(self.log_percent()).filter(|&it| it >= LOG_PERCENT_OF_THE_HOPELESS)? >= 100;
         // The log may also be kept for a new replica on an active member, or on one that has yet to report.
         let applied = |node: usize| match self.statuses[node] {

@@ -33,3 +33,48 @@ fn a_map_opens_though_it_needs_a_member_whose_responses_all_take_over_a_second()
         rig.assert_reads(table, 2);
     }
 }
+
+/// Node 3 trails under a light load, with `slow_down` applied after every update. Its partners crash 8 s later.
+fn partners_crash_later(slow_down: impl Fn(&mut Rig)) {
+    let mut rig = Rig::new(6);
+    let table = rig.create(4);
+    rig.freeze(3);
+    rig.run_until(1000, |rig| !rig.is_active(3));
+    rig.thaw(3);
+    for _ in 0..80 {
+        slow_down(&mut rig);
+        rig.add(table);
+        rig.run(100);
+    }
+    slow_down(&mut rig);
+    [1, 2].into_iter().for_each(|node| rig.crash(node));
+    rig.add(table);
+    rig.assert_reads(table, 81);
+}
+
+#[test]
+fn a_member_that_responds_too_slowly_to_take_over_is_replaced_before_it_has_to() {
+    for lag_ms in [900, 1500] {
+        partners_crash_later(|rig| rig.host(3).lag_ms = lag_ms);
+    }
+}
+
+#[test]
+fn a_member_that_does_not_get_through_its_backlog_is_replaced_before_it_has_to_take_over() {
+    partners_crash_later(|rig| {
+        rig.hold(|message| message.from == 3 && matches!(message.request(), Some(Request::Log(_))))
+    });
+}
+
+#[test]
+fn a_member_that_keeps_up_from_a_distance_keeps_its_shards_even_across_a_pause() {
+    let mut rig = Rig::new(6);
+    let table = rig.create(4);
+    rig.host(3).lag_ms = 300;
+    for tenth in 0..200 {
+        rig.host(3).is_frozen = tenth % 70 >= 40;
+        rig.add(table);
+        rig.run(100);
+    }
+    assert_eq!((rig.cause(3), rig.maps.len()), (Some(Cause::Late), 2));
+}
