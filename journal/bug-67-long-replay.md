@@ -30,4 +30,31 @@ A pause does not count, and neither does a backlog under overload (bug 75). Nobo
 
 **Cost.** A machine that stays that slow for 3 s now has its shards copied to others, and gets some back when it is well. Before, that took half a log.
 
-**Open.** If both partners crash before the slow member has been replaced, everybody still waits for it. That window is about 4 s from when it is set aside, and the time of the copy. `long-replay.py --still-slow --at-once` shows it.
+## A slow member that has to take over
+
+If both partners crash before it has been replaced, it has to serve. A developer traced that case, and found that it was given more to do than it had to.
+
+- The map that brought it back gave it new replicas and made it a spare, like any other member. Late members now get only what no other can take (`map/placement.rs`).
+- It copied those replicas while everybody waited for its replay, and fetched the log of all its shards until the map had opened. From its seal on, the shards that it will serve alone now have its link to themselves (`node/recovery/mod.rs`).
+- The copies that let it step aside again were put to use only when its own followers had caught up too, which they might never do. The others no longer wait for those (`node/reconfig/selection.rs`).
+
+**Tests.** `a_member_that_is_sealed_to_take_over_asks_only_for_the_log_that_it_will_have_to_serve` and `a_slow_member_that_takes_over_is_given_nothing_else_and_soon_steps_aside_again`.
+
+**Cost.** A rebuild beside a late member may take one more change of map, and leaves that member fewer replicas until it is prompt. No format changed.
+
+## What is open
+
+If both partners crash before the slow member has been replaced, everybody still waits for it. That window is about 4 s from when it is set aside, and the time of the copy. `long-replay.py --still-slow --at-once` shows it, with waits of 11 to 14 s.
+With `LOG_MIB=20` and no `--at-once`, a fast machine reaches the crashes within that window too, and waited for 15 and 16 s.
+
+The backlog is hardly the cause any more. The test's proxy holds each piece for 0.45 s and takes the next only then, so on a link that is in use a round trip takes 1.8 s. The read needs about eight of them in turn:
+
+| Step | In one run |
+|---|---|
+| Noticing the crashes, and sealing and settling the member | 4.5 s |
+| Telling it of the map | 1.1 s |
+| Asking who has the rest of its log, and fetching that | 2.7 s |
+| The first cut, and the cuts that describe the cluster to a new client | 5.2 s |
+
+A store could do better for a record on another node, so this is not excused. But here no map opens without a replica of every shard (C4), and every cut waits for every active member (R5).
+It would take maps under which some shards are served and others are not. That changes the rules on which the right answers rest, and was not attempted.

@@ -13,3 +13,16 @@ A simpler model of them, written apart for this bug and then dropped, ended the 
 **Test.** `a_link_that_is_down_among_three_machines_of_which_two_are_slow_stops_nobody` has the same script, the same 24 seeds and the same 5 s. Without bridges, 4 of the first 8 seeds waited for 5.1 to 6.8 s.
 
 **Cost.** None to the system.
+
+## A second cause, which was the store's
+
+**How it showed.** `checks/simulator/tests/failed-once/63043.ron` failed once other fixes had changed its traffic. Before any of them, it already waited for over 5 s under 4 seeds of 60.
+Of four nodes one is cut off, and the sequencer is slow, by up to 0.6 s at each step.
+
+**Cause.** The sequencer had to stay active, since it was one of the last three machines. But it also stayed the sequencer, through two changes of map, and each cut and each client's request passes through that several times.
+
+**Fix.** A new map makes the first prompt serving replica of shard 0 the sequencer (`map/placement.rs`). No map is made only for that. The coordinator goes by its own verdicts, so a sequencer that is merely far away, and makes the map itself, still stays.
+
+**Test.** That script, under which none of the 60 seeds now waits for over 4.4 s, and the story `a_slow_sequencer_that_has_to_stay_active_leaves_the_cuts_to_another_in_the_next_map`.
+
+**Cost.** None was seen.

@@ -22,7 +22,7 @@ pub struct Succession<'a> {
     pub previous_epoch: Epoch,
     /// Its members. Those of the old map that are missing have ended, or have been given up.
     pub members: Vec<(Member, Standing)>,
-    /// Those of them that are late, but stay active because there is no doing without them.
+    /// Those of them that are late, but are active because there is no doing without them.
     pub late: Vec<NodeId>,
     /// The memory that one replica of one shard takes, over all tables.
     pub shard_bytes: u64,
@@ -64,6 +64,9 @@ impl Succession<'_> {
         map.shards = old.shard_ids().map(|shard| self.carry_over(&map, &positions, shard)).collect();
 
         let mut loads = Loads::new(&map, self.shard_bytes);
+        for member in self.late.iter().filter_map(|&node| map.index_of(node)) {
+            loads.members[member.index()].is_late = true;
+        }
         // Where room is short, it goes to the shards with the fewest replicas. A member that joins later can give
         // each of them only one more.
         let mut by_need: Vec<_> = map.shard_ids().collect();
@@ -82,7 +85,7 @@ impl Succession<'_> {
                 old.placement(shard).holders.iter().filter_map(|it| positions[it.index()]).collect();
             loads.add_spares(&mut map, shard, &former);
         }
-        map.choose_primaries();
+        map.choose_primaries(&self.late);
         self.let_the_replaced_go(&mut map);
         let is_drained =
             |it: &&Member| it.draining && map.members.iter().all(|new| new.machine != it.machine);
@@ -194,7 +197,7 @@ impl Map {
             holders.extend(followers.drain(..).map(|follower| follower.member));
             since.resize(holders.len(), CutNumber(0));
         }
-        map.choose_primaries();
+        map.choose_primaries(&[]);
         map
     }
 
@@ -248,12 +251,15 @@ impl Map {
         others.all(|other| self.members[other.index()].machine != self.members[member.index()].machine)
     }
 
-    /// The sequencer has enough to do without being changed for nothing, so shard 0 keeps its order.
-    fn choose_primaries(&mut self) {
+    /// The sequencer has enough to do without being changed for nothing, so shard 0 keeps its order, unless its
+    /// primary is among the `late`. Each cut passes through the sequencer several times.
+    fn choose_primaries(&mut self, late: &[NodeId]) {
         let mut led = vec![0; self.members.len()];
         for (shard, Placement { holders, since, .. }) in self.shards.iter_mut().enumerate() {
             let least_burdened = (0..since.len()).min_by_key(|&rank| led[holders[rank].index()]);
-            let rank = least_burdened.filter(|_| shard > 0).unwrap_or(0);
+            let first_prompt =
+                || (0..since.len()).find(|&rank| !late.contains(&self.members[holders[rank].index()].id));
+            let rank = if shard == 0 { first_prompt() } else { least_burdened }.unwrap_or(0);
             holders.swap(0, rank);
             since.swap(0, rank);
             led[holders[0].index()] += 1;
@@ -284,6 +290,8 @@ struct Load {
     incoming: usize,
     /// How many shards are posted to it.
     held: usize,
+    /// Whether it is to step aside as soon as it can, and so gets only what no other can take.
+    is_late: bool,
 }
 
 struct Loads {
@@ -373,6 +381,7 @@ impl Loads {
             (load.room > 0 && suits(member, load) && is_new()).then_some((
                 member.draining,
                 is_keeper,
+                load.is_late,
                 load.incoming,
                 load.replicas,
             ))
@@ -465,7 +474,7 @@ impl Loads {
         let (must_go, held, fair_share) = (burden(&from).0, burden(&from).1, self.fair_share);
         let others: Vec<_> = map.staying(shard).filter(|&member| member != from).collect();
         let suits = |member: &Member, load: Load| {
-            let evens = load.replicas < fair_share && load.replicas + 1 < held;
+            let evens = !load.is_late && load.replicas < fair_share && load.replicas + 1 < held;
             !member.draining && load.moves_left > 0 && (evens || must_go)
         };
         if let Some(to) = self.copier(map, shard, &others, suits) {
@@ -482,6 +491,7 @@ impl Loads {
             let burden = |member: MemberIndex, load: Load| {
                 let follows = followers.iter().any(|follower| follower.member == member);
                 Some((
+                    load.is_late,
                     Reverse(follows),
                     map.members[member.index()].draining,
                     Reverse(former.contains(&member)),

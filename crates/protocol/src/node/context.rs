@@ -3,7 +3,7 @@
 use crate::Time;
 use crate::map::{Configuration, Map, Member, Placement};
 use crate::model::activity::Totals;
-use crate::model::ids::{JobId, MemberIndex, ShardId};
+use crate::model::ids::{JobId, MemberIndex, NodeId, ShardId};
 use crate::model::job::{Job, ScanCommand};
 use crate::node::busiest::Busiest;
 use crate::node::delays::{Clock, Delays, Gauge, Part};
@@ -140,6 +140,8 @@ pub struct Shared {
     pub cluster_in_use: Option<u64>,
     /// What the failure detector goes by.
     pub clock: Clock,
+    /// The members that seemed to have stopped when it last judged them.
+    pub gone: Vec<NodeId>,
     /// On the sequencer: how long each member takes over the cuts.
     pub cut_delays: Delays,
     pub vouchers: Vouchers,

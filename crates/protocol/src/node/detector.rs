@@ -408,6 +408,8 @@ impl FailureDetector {
             observed.is_only_slow = !is_refusing && silence < SILENCE_LIMIT + gauge.leeway();
             observed.is_lost = silence >= LOST_AFTER || (is_refusing && verdict != Verdict::Prompt);
         }
+        let gone = self.nodes.iter().filter(|it| it.is_refusing || it.is_missing());
+        shared.gone = gone.map(|observed| observed.member.id).collect();
         let (members, is_gone) =
             (map.members.len(), |observed: &Observed| observed.verdict >= Verdict::Silent);
         if self.nodes[members..].iter().any(is_gone) {

@@ -66,6 +66,7 @@ impl Node {
                 prefaulting: false,
                 cluster_in_use: None,
                 clock: Default::default(),
+                gone: Vec::new(),
                 cut_delays: Default::default(),
                 vouchers: Default::default(),
                 strain: Default::default(),

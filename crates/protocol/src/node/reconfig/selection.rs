@@ -8,7 +8,7 @@ use crate::node::strain::LOG_PERCENT_OF_THE_HOPELESS;
 use crate::timing::DELAY_LIMIT;
 use crate::wire::message::Status;
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 static NOTHING: Inventory = Inventory { copies: Vec::new(), log: Vec::new(), empty_cuts: Vec::new() };
 
@@ -368,7 +368,7 @@ impl<'a> View<'a> {
     /// The `chosen` members that would trail if they could be done without.
     pub fn late(&self, chosen: &[bool]) -> Vec<NodeId> {
         let late = (0..chosen.len()).filter(|&node| {
-            chosen[node] && matches!(self.fitness(node), Fitness::LateMember | Fitness::StallingMember)
+            chosen[node] && !matches!(self.fitness(node), Fitness::Wanted | Fitness::Reserve)
         });
         late.map(|node| self.detector.nodes[node].member.id).collect()
     }
@@ -414,6 +414,15 @@ impl<'a> View<'a> {
             self.statuses[member.index()]
                 .is_some_and(|it| it.inventory.copies.iter().all(|copy| copy.is_caught_up))
         };
+        // The others' new replicas may be what lets a late member step aside, so they do not wait for its own.
+        let have_replicas_caught_up = || {
+            let followers = map.shards.iter().flat_map(|it| &it.followers).map(|it| it.member);
+            let is_prompt = |member: &MemberIndex| self.fitness(member.index()) == Fitness::Wanted;
+            let (prompt, late): (BTreeSet<_>, _) =
+                followers.filter(|&it| map.is_active(it)).partition(is_prompt);
+            let awaited = if prompt.is_empty() { late } else { prompt };
+            !awaited.is_empty() && awaited.into_iter().all(has_caught_up)
+        };
         let can_step_aside = |member: MemberIndex| map.is_drained(member) && self.floor >= map.began;
         let waits_for_room = || {
             let is_to_go = |member: MemberIndex| {
@@ -440,7 +449,7 @@ impl<'a> View<'a> {
             ),
             (&|| self.still_unsealed() != map.unsealed, "the witnesses of an earlier map have stopped"),
             (&|| map.can_relieve(&self.late(chosen), shard_bytes), "a shard has only late replicas"),
-            (&|| map.is_rebuilding() && map.active().all(has_caught_up), "replicas have caught up"),
+            (&have_replicas_caught_up, "replicas have caught up"),
             (
                 &|| {
                     any_member(&|node| {

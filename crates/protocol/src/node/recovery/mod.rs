@@ -21,7 +21,7 @@ mod search;
 
 use crate::Time;
 use crate::map::{Base, Inventory, StandIn};
-use crate::model::ids::{CutNumber, ShardId};
+use crate::model::ids::{CutNumber, MemberIndex, ShardId};
 use crate::model::metadata::Metadata;
 use crate::node::applier::Applier;
 use crate::node::context::{Role, Settings, Shared, purpose};
@@ -154,11 +154,21 @@ impl Recovery {
                 follower.copy_afresh(shard, metadata, tables);
             }
         }
+        let awaited = self.awaited(shared, role, is_sealed);
         // Only an active member knows the tables as of a recent cut, which a copy must start from.
-        if role.is_active && !is_sealed {
+        if role.is_active && !is_sealed && awaited.is_empty() {
             self.copier.drive(shared, role, &mut self.followers, metadata, (tables, in_place), outbox);
         }
-        self.replayer.drive(shared, role, &mut self.followers, applier, outbox)
+        self.replayer.drive(shared, role, &mut self.followers, &awaited, applier, outbox)
+    }
+
+    /// The followers that every operation waits for, which therefore have the link to themselves. They are those that
+    /// serve, or that will once the map for which this node has been sealed has opened.
+    fn awaited(&self, shared: &Shared, role: &Role, is_sealed: bool) -> Vec<ShardId> {
+        let is_gone = |member: &MemberIndex| shared.gone.contains(&role.map.members[member.index()].id);
+        let will_serve =
+            |shard| is_sealed && !role.is_active && role.map.placement(shard).serving().iter().all(is_gone);
+        self.followers.keys().copied().filter(|&shard| role.duty(shard).serves || will_serve(shard)).collect()
     }
 
     /// Whether some follower has long waited for its slots or its log.

@@ -5,7 +5,6 @@ use super::install::install;
 use crate::Time;
 use crate::map::Base;
 use crate::model::ids::{CutNumber, MemberIndex, ShardId};
-use crate::model::metadata::Metadata;
 use crate::model::slot;
 use crate::node::applier::Applier;
 use crate::node::context::{Role, Shared, purpose};
@@ -57,11 +56,13 @@ impl Replayer {
         }
     }
 
+    /// While any shards are `awaited`, it asks for the log of no others.
     pub fn drive(
         &mut self,
         shared: &mut Shared,
         role: &Role,
         followers: &mut Followers,
+        awaited: &[ShardId],
         applier: &mut Applier,
         outbox: &mut Outbox,
     ) -> io::Result<()> {
@@ -108,7 +109,7 @@ impl Replayer {
         if shared.is_due(self.next_round) {
             self.next_round = shared.now + RETRY_INTERVAL;
             shared.is_due(self.next_round);
-            self.ask(shared, role, followers, &applier.metadata, &applier.tables, outbox);
+            self.ask(shared, role, followers, awaited, applier, outbox);
         }
         applier.replay(shared, &fetched);
         Ok(())
@@ -119,8 +120,8 @@ impl Replayer {
         shared: &mut Shared,
         role: &Role,
         followers: &mut Followers,
-        metadata: &Metadata,
-        tables: &Tables,
+        awaited: &[ShardId],
+        Applier { metadata, tables, .. }: &Applier,
         outbox: &mut Outbox,
     ) {
         let is_overdue = |member: &mut MemberIndex| {
@@ -130,9 +131,7 @@ impl Replayer {
             !self.fetches.contains_key(member) && self.resting.get(member).is_none_or(|&it| shared.now >= it)
         };
         let mut wanted = BTreeMap::<MemberIndex, (Vec<Cursor>, Vec<Cursor>)>::new();
-        // Every operation waits for a serving replica that is catching up, so such replicas have the link to themselves.
-        let is_any_awaited = followers.keys().any(|&shard| role.duty(shard).serves);
-        let has_turn = |shard| !is_any_awaited || role.duty(shard).serves;
+        let has_turn = |shard| awaited.is_empty() || awaited.contains(&shard);
         for (&shard, follower) in
             followers.iter_mut().filter(|(shard, it)| it.base == Base::Complete && has_turn(**shard))
         {

@@ -1,6 +1,16 @@
 //! A member trails because it is slow, and is still slow when its two partners crash.
 
 use super::*;
+use farline_protocol::map::Placement;
+use farline_protocol::model::ids::MemberIndex;
+use std::sync::Arc;
+
+/// The holders of some shard, of which none is a witness.
+fn three_partners(rig: &Rig) -> [u16; 3] {
+    let numbers = rig.map().shards.iter().map(|it| Vec::from_iter(it.holders.iter().map(|it| it.0 + 1)));
+    let trio = numbers.into_iter().find(|it| it.iter().all(|node| !rig.witnesses().contains(node)));
+    trio.and_then(|it| it.try_into().ok()).expect("some shard has no witness")
+}
 
 /// It is silent between any two of its responses. The witnesses used to overtake each other's proposals for ever.
 #[test]
@@ -8,10 +18,7 @@ fn a_map_opens_though_it_needs_a_member_whose_responses_all_take_over_a_second()
     for lag_ms in [1100, 1500, 2000, 2600] {
         let mut rig = Rig::with_many_shards(7);
         let table = rig.create(1024);
-        let (map, witnesses) = (std::sync::Arc::clone(rig.map()), rig.witnesses());
-        let numbers = map.shards.iter().map(|it| Vec::from_iter(it.holders.iter().map(|it| it.0 + 1)));
-        let trio = numbers.into_iter().find(|it| it.iter().all(|node| !witnesses.contains(node)));
-        let Some(&[slow, first, second]) = trio.as_deref() else { panic!("some shard has no witness") };
+        let ([slow, first, second], witnesses) = (three_partners(&rig), rig.witnesses());
         rig.host(slow).lag_ms = lag_ms;
         rig.add(table);
         // The witnesses do not all probe it at the same moment, so one hears it while another does not.
@@ -77,4 +84,78 @@ fn a_member_that_keeps_up_from_a_distance_keeps_its_shards_even_across_a_pause()
         rig.run(100);
     }
     assert_eq!((rig.cause(3), rig.maps.len()), (Some(Cause::Late), 2));
+}
+
+/// The partners of a member that is 400 ms away have just crashed. Returns its number.
+fn crash_the_partners_at_once(rig: &mut Rig, table: Shape) -> u16 {
+    let [slow, first, second] = three_partners(rig);
+    rig.host(slow).lag_ms = 400;
+    rig.add(table);
+    rig.run(1000);
+    [first, second].into_iter().for_each(|node| rig.crash(node));
+    slow
+}
+
+#[test]
+fn a_member_that_is_sealed_to_take_over_asks_only_for_the_log_that_it_will_have_to_serve() {
+    let mut rig = Rig::with_many_shards(7);
+    let table = rig.create(1024);
+    let slow = crash_the_partners_at_once(&mut rig, table);
+    let map = Arc::clone(rig.map());
+    // It must have been sealed, and have found out who has crashed.
+    rig.hold(move |it| it.to == slow && matches!(it.request(), Some(Request::Settle { .. })));
+    rig.run(2500);
+    rig.delivered.clear();
+    rig.run(1000);
+    let asked = rig.delivered.iter().filter(|(from, _)| *from == slow).filter_map(|(_, request)| {
+        let Request::Log(log) = request else { return None };
+        Some(log.cursors.iter().chain(&log.inquiries).map(|cursor| map.placement(cursor.shard)))
+    });
+    let asked = Vec::from_iter(asked.flatten());
+    let has_crashed = |member: &MemberIndex| !rig.hosts.contains_key(&(member.0 + 1));
+    assert!(!asked.is_empty() && asked.iter().all(|it| it.serving().iter().all(has_crashed)));
+}
+
+/// Whatever else it were given would have to cross its link, and keep it active for longer.
+#[test]
+fn a_slow_member_that_takes_over_is_given_nothing_else_and_soon_steps_aside_again() {
+    let mut rig = Rig::with_many_shards(7);
+    let table = rig.create(1024);
+    let slow = crash_the_partners_at_once(&mut rig, table);
+    let before = Arc::clone(rig.map());
+    rig.run_until(FAILOVER_MS, |rig| rig.is_active(slow));
+    let (map, member) = (Arc::clone(rig.map()), MemberIndex(slow - 1));
+    assert!(map.shards_of(member).eq(before.shards_of(member)), "it has been given new replicas");
+    assert!(!map.shards.iter().any(|it: &Placement| it.spares().contains(&member)), "it is a spare");
+
+    // Its other replicas never catch up.
+    let is_for_another = move |it: &Message| match it.request() {
+        Some(Request::Log(log)) if it.from == slow => log
+            .cursors
+            .iter()
+            .chain(&log.inquiries)
+            .any(|it| !map.placement(it.shard).serving().contains(&member)),
+        _ => false,
+    };
+    rig.hold(is_for_another);
+    rig.run_until(4 * FAILOVER_MS, |rig| !rig.is_active(slow));
+    rig.assert_reads(table, 1);
+}
+
+#[test]
+fn a_slow_sequencer_that_has_to_stay_active_leaves_the_cuts_to_another_in_the_next_map() {
+    let mut rig = Rig::new(4);
+    let table = rig.create(4);
+    rig.freeze(4);
+    rig.run_until(1000, |rig| !rig.is_active(4));
+    // It runs long enough to tell that node 4 is lost, and knows by its own clock that it is late.
+    rig.run(3000);
+    rig.run_until(2 * FAILOVER_MS, |rig| {
+        rig.host(1).is_frozen = rig.now_ms % 450 >= 10;
+        rig.cause(4) != Some(Cause::Late)
+    });
+    assert!(rig.is_active(1) && rig.witnesses()[0] != 1);
+    rig.thaw(1);
+    rig.add(table);
+    rig.assert_reads(table, 1);
 }
