@@ -24,6 +24,10 @@ If the three are the witnesses, the first takes 5.05 s, and later ones up to 2.6
 - *But the first wait is farline's own.* The three are the witnesses, and probe often enough that the well members never become monitors. So a starved node coordinates the change, one step in each of its turns, and is the sequencer afterwards. The first map took about 4 s.
 - *So is the taking of turns.* The one that is kept is silent for 1 s as soon as it misses a turn. Another of the three then takes its place, and has to replay its log first.
 
-Letting a well member coordinate, and keeping a starved member while only another starved one could replace it, are the next things to try. Neither has been tried.
+**A second look.** Since [a slow member no longer counts as missing between its responses](bug-67-needed-member-always-silent.md), the one that is kept is not given up for one missed turn. In one run of the audit, the same three machines were active from the first map until the fault ended.
+The longest wait was still 14.2 s. The first map came after 6 s, in which the three starved witnesses overtook each other twice. A starved member stayed the sequencer, since it had the only serving replica of shard 0.
+
+Letting a well member coordinate would shorten that, and has not been tried. It could not bring an update within 5 s. A change of map and the update after it need the starved member about eight times in turn: to seal, to open, twice for the writer to join,
+to lock, to post, to store the cut and to apply it. It runs once in 0.9 s. A store that needed it only once or twice could serve a light load in time, so that part is not excused.
 
 **Cost.** The status has one more field. A machine that keeps pausing for 0.4 s is now set aside even if most others do the same, which leaves more work to the two that do not.
