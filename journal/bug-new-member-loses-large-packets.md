@@ -1,7 +1,7 @@
 # A member that lost all its large packets stayed active
 
-The audit's `host-loses-large-packets` showed it, when it was run after the last fixes to [bug 71](bug-71-worker-waits-for-a-link.md) and [bug 72](bug-72-slow-client-is-believed.md).
-It had held at 5dfab8e, so those may have brought it about, by taking away the complaints of outside workers. That was not traced.
+The audit's `host-loses-large-packets` showed it, and so did a tester, who traced it to the cure of [bug 72](bug-72-slow-client-is-believed.md) (63d3b755). Until then the complaints of outside workers had such a member set aside.
+A lone reader beside a healthy node waited before that too.
 
 **How it showed.** One machine of five dropped every packet of over 1,000 bytes that came to it. No map changed, and updates waited for 9.5 s, until it was mended.
 
