@@ -25,8 +25,9 @@ A pause does not count, and neither does a backlog under overload (bug 75). Nobo
 **Tests.** The stories `a_member_that_responds_too_slowly_to_take_over_is_replaced_before_it_has_to` and `a_member_that_does_not_get_through_its_backlog_is_replaced_before_it_has_to_take_over`.
 `a_member_that_keeps_up_from_a_distance_keeps_its_shards_even_across_a_pause` guards the other side.
 
-**The reproduction had to change.** It required that a member 0.45 s away still trail as `late` after 450 MiB had been logged for it. That is the very state which the fix prevents, so it could no longer set itself up.
-`checks/known/long-replay.py` now takes the member as it finds it, kills the same partners, and holds the read to the same 5 s.
+**The reproduction had to change.** It required that a member 0.45 s away still trail as `late` after 450 MiB had been logged for it. That is the very state which the fix prevents, so it can no longer set itself up, and gave no verdict in 100 s.
+`checks/known/long-replay.py` now takes the member as it finds it, kills the same partners, and holds the read to the same 5 s. Once the member has been replaced, the read takes 0.3 s.
+The audit's `long-log-slow-member` now holds unchanged, with a longest wait of 3.5 s in one run.
 
 **Cost.** A machine that stays that slow for 3 s now has its shards copied to others, and gets some back when it is well. Before, that took half a log.
 

@@ -19,10 +19,19 @@ A simpler model of them, written apart for this bug and then dropped, ended the 
 **How it showed.** `checks/simulator/tests/failed-once/63043.ron` failed once other fixes had changed its traffic. Before any of them, it already waited for over 5 s under 4 seeds of 60.
 Of four nodes one is cut off, and the sequencer is slow, by up to 0.6 s at each step.
 
-**Cause.** The sequencer had to stay active, since it was one of the last three machines. But it also stayed the sequencer, through two changes of map, and each cut and each client's request passes through that several times.
+**Cause, in part.** The sequencer had to stay active, since it was one of the last three machines. But it also stayed the sequencer, through two changes of map, and each cut and each client's request passes through that several times.
 
 **Fix.** A new map makes the first prompt serving replica of shard 0 the sequencer (`map/placement.rs`). No map is made only for that. The coordinator goes by its own verdicts, so a sequencer that is merely far away, and makes the map itself, still stays.
 
-**Test.** That script, under which none of the 60 seeds now waits for over 4.4 s, and the story `a_slow_sequencer_that_has_to_stay_active_leaves_the_cuts_to_another_in_the_next_map`.
+**Test.** That script, and the story `a_slow_sequencer_that_has_to_stay_active_leaves_the_cuts_to_another_in_the_next_map`.
 
 **Cost.** None was seen.
+
+## What is open
+
+The same faults still make an operation wait for up to 5.35 s under 3 seeds of 300. Just before that fix it was 7 of 300.
+
+    farline-simulate 100 --count 300 --strict --script checks/simulator/tests/failed-once/63043.ron
+
+In both runs that were looked at, it is a read at an old snapshot, which starts again with each map. The likely cause is that it follows a version chain on the slow member, and gives up as `SnapshotTooOld` only after six trips, however long those take.
+That has not been confirmed. Reading the chain on a prompt replica is the next thing to try.
