@@ -2,8 +2,8 @@
 //! `mod_revision`.
 //!
 //! TCP lets some damage through. So a second key has the value's CRC-32, and a third its [`parity`], with which a reader
-//! mends damage to one place in any of the three. A swap reads them back, and writes them again if they are beyond
-//! mending. Until then a reader takes the store for one that cannot be reached.
+//! mends damage to one of the other two. A swap reads those back, and writes again if they disagree. While they are
+//! beyond mending, a reader takes the store for one that cannot be reached.
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
@@ -21,8 +21,10 @@ pub(crate) struct Etcd {
     key: String,
     checksum_key: String,
     parity_key: String,
-    /// Asks for all three keys.
+    /// Asks for the value and its checksum.
     range: Value,
+    /// Asks for the parity too.
+    whole_range: Value,
 }
 
 /// What the key holds.
@@ -36,15 +38,20 @@ impl Etcd {
     pub(crate) fn new(endpoints: &[String], name: &str) -> Self {
         let [key, checksum_key, parity_key, end] = ["", ".crc", ".parity", "/"]
             .map(|suffix| BASE64_STANDARD.encode(format!("/farline/{name}/map{suffix}")));
-        let range = json!({ "key": key, "range_end": end });
-        Self { members: Members::new(endpoints), key, checksum_key, parity_key, range }
+        let [range, whole_range] = [&parity_key, &end].map(|end| json!({ "key": key, "range_end": end }));
+        Self { members: Members::new(endpoints), key, checksum_key, parity_key, range, whole_range }
     }
 
     pub(crate) fn read(&mut self) -> Result<Option<(Version, Vec<u8>)>, Error> {
         // A range is linearizable unless it asks not to be.
-        let body = self.members.ask("range", self.range.clone())?.body;
-        let Some(Held { version, value }) = self.held(&body)? else { return Ok(None) };
-        Ok(Some((version, value.ok_or_else(damaged)?)))
+        for range in [self.range.clone(), self.whole_range.clone()] {
+            let body = self.members.ask("range", range)?.body;
+            let Some(Held { version, value }) = self.held(&body)? else { return Ok(None) };
+            if let Some(value) = value {
+                return Ok(Some((version, value)));
+            }
+        }
+        Err(damaged())
     }
 
     pub(crate) fn swap(
@@ -59,9 +66,8 @@ impl Etcd {
                 // It may have been only the response that was damaged, and another swap has built on this one.
                 None => break,
             };
-            match self.held(&body["responses"][3]["response_range"])? {
+            match self.held(&body["responses"][0]["response_txn"]["responses"][3]["response_range"])? {
                 Some(Held { version, value: Some(held) }) if held == value => return Ok(Some(version)),
-                // Nobody can read a damaged value, and so nobody else will replace it.
                 Some(Held { version, value: None }) => expected = Some(version),
                 _ => break,
             }
@@ -75,9 +81,8 @@ impl Etcd {
         let expected = expected.map_or(0, |version| version.0).to_string();
         let compare =
             json!({ "key": self.key, "target": "MOD", "result": "EQUAL", "mod_revision": expected });
-        let request = json!({
-            // Twice, since one flipped bit can make a stale revision the present one.
-            "compare": [compare, compare],
+        let writing = json!({
+            "compare": [compare],
             "success": [
                 { "request_put": { "key": self.key, "value": BASE64_STANDARD.encode(value) } },
                 { "request_put": { "key": self.checksum_key, "value": checksum(value) } },
@@ -85,9 +90,11 @@ impl Etcd {
                 { "request_range": self.range },
             ],
         });
+        // It compares twice. One flipped bit can make a stale revision the present one, or have etcd skip a field.
+        let request = json!({ "compare": [compare], "success": [{ "request_txn": writing }] });
         // At most one copy succeeds, and it need not be the first to be answered.
         let Answer { mut body, mut other_copies } = self.members.ask("txn", request)?;
-        while body["succeeded"] != true {
+        while body["responses"][0]["response_txn"]["succeeded"] != true {
             match other_copies.next_answer() {
                 Some(next) => body = next,
                 None if other_copies.are_accounted_for() => return Ok(None),

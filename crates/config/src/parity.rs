@@ -1,9 +1,11 @@
 //! What is stored beside a value so that a reader can mend damage to one place in it, without its author.
 //!
 //! The value is cut into stripes, and their sum by XOR is kept. That shows how a stripe was damaged but not which,
-//! so each is tried until the checksum fits.
+//! so each is tried until the checksum fits. Where etcd has the room there is only one stripe, so the sum is a copy.
 
-const STRIPES: usize = 16;
+/// What a value and its sum may take together. etcd limits a request to 1.5 MiB.
+const BOTH_BYTES_MAX: usize = 1400 << 10;
+const STRIPE_BYTES_MIN: usize = 4096;
 
 /// The value's length, its CRC-32, and the sum of its stripes.
 pub(crate) fn of(value: &[u8]) -> Vec<u8> {
@@ -19,7 +21,7 @@ pub(crate) fn mend(mut held: Vec<u8>, parity: &[u8]) -> Option<Vec<u8>> {
     if true_sum.len() != stripe_bytes(length) {
         return None;
     }
-    // Damage to base64's padding changes the length.
+    // Damage to base64's padding changes the length, and damage to the field's name leaves it empty.
     held.resize(length, 0);
     let mut damage = sum(&held);
     add(&mut damage, true_sum);
@@ -33,7 +35,8 @@ pub(crate) fn mend(mut held: Vec<u8>, parity: &[u8]) -> Option<Vec<u8>> {
 
 /// A multiple of three, so that no character of base64 belongs to two stripes.
 fn stripe_bytes(value_bytes: usize) -> usize {
-    (value_bytes / STRIPES + 1).next_multiple_of(3)
+    let room = BOTH_BYTES_MAX.saturating_sub(value_bytes).max(STRIPE_BYTES_MIN);
+    (value_bytes + 1).min(room).next_multiple_of(3)
 }
 
 fn sum(value: &[u8]) -> Vec<u8> {
@@ -69,12 +72,13 @@ mod tests {
     }
 
     #[test]
-    fn wider_damage_is_not_taken_for_mended() {
-        let value = [5; 200];
-        for other in stripe_bytes(value.len())..value.len() {
-            let mut held = value.to_vec();
-            (held[0], held[other]) = (4, 4);
-            assert_eq!(mend(held, &of(&value)), None);
-        }
+    fn a_large_value_is_mended_in_one_stripe_and_wider_damage_is_not_taken_for_mended() {
+        let value = vec![5; 1 << 20];
+        let (mut held, parity) = (value.clone(), of(&value));
+        assert!(value.len() + parity.len() < 1500 << 10);
+        held[1 << 19] = 4;
+        assert!(mend(held.clone(), &parity) == Some(value));
+        held[0] = 4;
+        assert!(mend(held, &parity).is_none());
     }
 }

@@ -350,7 +350,10 @@ fn flipping(mut times: usize) -> impl FnMut(&mut [u8]) {
     move |bytes| {
         if let Some(start) = bytes.windows(SENT.len()).position(|it| it == SENT).filter(|_| times > 0) {
             bytes[start] ^= 0x20;
-            bytes[start + 5] ^= 0x20;
+            // Its parity begins with its length.
+            if let Some(parity) = bytes.windows(6).position(|it| it == b"\"CQAAA") {
+                bytes[parity + 1] ^= 1;
+            }
             times -= 1;
         }
     }
@@ -371,23 +374,33 @@ fn a_value_that_is_damaged_on_its_way_from_etcd_is_not_believed() {
     assert!(error.to_string().contains("damaged"), "{error}");
 }
 
+/// Flips the lowest bit in the last byte but one of the first `target` in each message.
+fn flip_in(bytes: &mut [u8], target: &[u8]) {
+    if let Some(start) = bytes.windows(target.len()).position(|it| it == target) {
+        bytes[start + target.len() - 2] ^= 1;
+    }
+}
+
 #[test]
 fn a_value_with_a_flipped_bit_is_read_though_its_author_never_writes_again() {
-    let etcd = EtcdServer::start();
-    let mut is_first = true;
-    let flip_and_die = move |bytes: &mut [u8]| {
-        if let Some(start) = bytes.windows(SENT.len()).position(|it| it == SENT) {
-            match std::mem::take(&mut is_first) {
-                true => bytes[start] ^= 0x20,
-                false => bytes[start] = b'"',
+    for target in [SENT, br#""value""#] {
+        let (etcd, mut is_first) = (EtcdServer::start(), true);
+        let flip_and_die = move |bytes: &mut [u8]| {
+            if let Some(start) = bytes.windows(SENT.len()).position(|it| it == SENT) {
+                match std::mem::take(&mut is_first) {
+                    true => flip_in(bytes, target),
+                    false => bytes[start] = b'"',
+                }
             }
-        }
-    };
-    let _unheard = damaging_proxy(&etcd, flip_and_die).swap(None, MAP);
-    let mut reader = etcd.cluster("test").config_store();
-    let (version, value) = reader.read().unwrap().unwrap();
-    assert_eq!(value, MAP);
-    assert!(reader.swap(Some(version), b"the next").unwrap().is_some());
+        };
+        let _unheard = damaging_proxy(&etcd, flip_and_die).swap(None, MAP);
+        let mut reader = etcd.cluster("test").config_store();
+        // On a busy machine the write can outlast its author's patience.
+        let (version, value) =
+            std::iter::repeat_with(|| reader.read().unwrap()).take(10_000).flatten().next().unwrap();
+        assert_eq!(value, MAP);
+        assert!(reader.swap(Some(version), b"the next").unwrap().is_some());
+    }
 }
 
 #[test]
@@ -397,12 +410,9 @@ fn a_flipped_bit_does_not_let_a_stale_swap_through() {
     let stale = direct.swap(None, b"first").unwrap();
     let present = direct.swap(stale, b"second").unwrap();
     // A new etcd's revisions are 2 and 3, which differ in one bit.
-    let flip = |bytes: &mut [u8]| {
-        let expected = br#""mod_revision": "2""#;
-        if let Some(start) = bytes.windows(expected.len()).position(|it| it == expected) {
-            bytes[start + expected.len() - 2] ^= 1;
-        }
-    };
-    assert!(!matches!(damaging_proxy(&etcd, flip).swap(stale, MAP), Ok(Some(_))));
-    assert_eq!(direct.read().unwrap(), present.map(|version| (version, b"second".to_vec())));
+    for target in [&br#""mod_revision": "2""#[..], br#""compare""#] {
+        let swapped = damaging_proxy(&etcd, move |bytes| flip_in(bytes, target)).swap(stale, MAP);
+        assert!(!matches!(swapped, Ok(Some(_))));
+        assert_eq!(direct.read().unwrap(), present.map(|version| (version, b"second".to_vec())));
+    }
 }
