@@ -30,6 +30,18 @@ impl Comments {
         }
         self.first_without_blank.get_or_insert(line);
 
+        // In a row of hashtags, the second would be taken for the start of a comment, as a mark on its own is.
+        let (original, mut text) = (text, text.to_vec());
+        for at in 1..text.len().saturating_sub(1) {
+            if is_comment_mark(text[at]) && !text[at + 1].is_ascii_whitespace() {
+                text[at] = b'_';
+            }
+        }
+        self.note_shape(&text, line);
+        self.note_shape(original, line);
+    }
+
+    fn note_shape(&mut self, text: &[u8], line: u64) {
         let (mut splitter, chosen) = (Splitter::new(self.layout.separator), self.layout.columns);
         let (Ok(fields), columns) = (splitter.split(text), chosen.unwrap_or(USUAL_COLUMNS)) else { return };
         let [Some(from), Some(to)] = columns.ends.map(|column| fields.get(column)) else { return };
