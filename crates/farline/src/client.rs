@@ -113,7 +113,8 @@ impl Client {
         Ok(Client {
             connection: Connection::open(cluster, options)?,
             known_tables: BTreeMap::new(),
-            last_serial: 0,
+            // So that the id of another client's update is never taken for one of its own.
+            last_serial: crate::rpc::draw_random() >> 2,
             in_flight: 0,
             set_aside: VecDeque::new(),
             awaited: BTreeMap::new(),

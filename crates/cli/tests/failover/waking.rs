@@ -96,3 +96,28 @@ fn an_update_that_ends_as_unknown_can_be_asked_about_later() {
         assert_eq!(numbers.read(&mut client).unwrap(), expected);
     }
 }
+
+/// A program that has connected again may put its question to the wrong client, which must not answer for another update.
+#[test]
+fn the_unknown_updates_of_two_clients_have_different_ids() {
+    let (_turn, cluster) = (share_processors(), cluster(Disorder::Harsh));
+    let numbers = Numbers::create(&mut connect(&cluster));
+    let [first, second] = [(); 2].map(|()| {
+        let (nodes, (arm, armed)) = (cluster.pids(), channel());
+        let stop_all = move |step| {
+            if step == CommitStep::Ready && armed.try_recv().is_ok() {
+                nodes.iter().for_each(|&pid| stop(pid));
+            }
+        };
+        let options = Options { on_commit_step: Some(Box::new(stop_all)), ..Options::default() };
+        let mut client = Client::connect_with(cluster.name(), options).unwrap();
+        numbers.add_one(&mut client).unwrap();
+        arm.send(()).unwrap();
+        client.set_timeout(Duration::from_secs(2));
+        let error = numbers.add_one(&mut client).unwrap_err();
+        cluster.pids().into_iter().for_each(|pid| signal(pid, Signal::CONT));
+        let Error::Unknown { update: Some(update), .. } = error else { panic!("{error:?}") };
+        update
+    });
+    assert_ne!(first, second);
+}
