@@ -104,7 +104,7 @@ impl Stage<'_> {
         Ok(())
     }
 
-    /// Whether one of the last two has logged, last of all, a map after `epoch` with a third active member.
+    /// Whether one of the last two has logged, last of all, a map from `epoch` on with a third active member.
     fn has_taken_one_back(&self, last_two: &[usize], epoch: u64) -> Result<bool> {
         for &machine in last_two {
             let log = fs::read_to_string(self.cluster.log(Node, machine))?;
@@ -113,7 +113,7 @@ impl Stage<'_> {
             let (members, rest) =
                 rest.split_once(" trailing=").context("a map is logged without trailing")?;
             let trailing = rest.chars().take_while(|&it| it != '\n').filter(|&it| it == '(').count();
-            if logged.parse::<u64>()? > epoch && members.parse::<usize>()? > 2 + trailing {
+            if logged.parse::<u64>()? >= epoch && members.parse::<usize>()? > 2 + trailing {
                 return Ok(true);
             }
         }
