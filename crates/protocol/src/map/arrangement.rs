@@ -115,6 +115,13 @@ pub struct Placement {
 }
 
 impl Placement {
+    /// The serving replica that was copied before all others, unless several were copied together.
+    pub(super) fn only_oldest(&self) -> Option<MemberIndex> {
+        let oldest = self.since.iter().min()?;
+        let mut as_old = self.holders.iter().zip(&self.since).filter(|(_, since)| *since == oldest);
+        as_old.next().filter(|_| as_old.next().is_none()).map(|(&member, _)| member)
+    }
+
     /// The replicas that apply every cut before it closes, the primary first.
     #[inline]
     pub fn serving(&self) -> &[MemberIndex] {

@@ -74,11 +74,11 @@ impl Succession<'_> {
         by_need.iter().for_each(|&shard| loads.add_copies(&mut map, shard));
         // The copies that are under way may be making room already.
         if !map.is_rebuilding() {
-            by_need.iter().for_each(|&shard| loads.make_room(&mut map, shard));
+            by_need.iter().for_each(|&shard| loads.make_room(&mut map, shard, None));
         }
         map.shard_ids().for_each(|shard| loads.relieve(&mut map, shard, &self.late));
         if map.short_shards() == 0 {
-            map.shard_ids().for_each(|shard| loads.even_out(&mut map, shard));
+            loads.move_replicas(&mut map);
         }
         for shard in map.shard_ids() {
             let former: Vec<_> =
@@ -414,9 +414,9 @@ impl Loads {
 
     /// The last room may be left on a machine that has the shard which is `short` of a replica. Another shard then moves
     /// there, from a member that can take this one in the next map. If none can, that machine has every shard that
-    /// could move, so no longer chain of moves would help.
-    fn make_room(&mut self, map: &mut Map, short: ShardId) {
-        let staying: Vec<_> = map.staying(short).collect();
+    /// could move, so no longer chain of moves would help. A shard also counts as short of the replica that is `going`.
+    fn make_room(&mut self, map: &mut Map, short: ShardId, going: Option<MemberIndex>) {
+        let staying: Vec<_> = map.staying(short).filter(|&member| Some(member) != going).collect();
         if map.machines_of(staying.iter().copied()) >= COPIES {
             return;
         }
@@ -460,21 +460,47 @@ impl Loads {
         }
     }
 
-    /// Plans to move one replica of a shard, from a member that is draining or has too much.
-    fn even_out(&mut self, map: &mut Map, shard: ShardId) {
-        let placement = map.placement(shard);
+    /// Plans moves away from the members that are draining, which get the room first, and from those that have too much.
+    fn move_replicas(&mut self, map: &mut Map) {
+        let serving = map
+            .shard_ids()
+            .flat_map(|shard| map.placement(shard).serving().iter().map(move |&it| (shard, it)));
+        let to_drain = Vec::from_iter(serving.filter(|(_, member)| map.members[member.index()].draining));
+        to_drain.iter().for_each(|&(shard, from)| self.plan_successor(map, shard, from));
+        for (shard, from) in to_drain {
+            if !map.is_rebuilding() && map.placement(shard).followers.is_empty() {
+                self.make_room(map, shard, Some(from));
+            }
+        }
+        // Some pinned snapshots can be read only on a shard's oldest replica, so that is the last to be moved.
+        for shard in map.shard_ids() {
+            let oldest = map.placement(shard).only_oldest();
+            self.even_out(map, shard, oldest);
+        }
+        if !map.is_rebuilding() {
+            map.shard_ids().for_each(|shard| self.even_out(map, shard, None));
+        }
+    }
+
+    fn even_out(&mut self, map: &mut Map, shard: ShardId, spared: Option<MemberIndex>) {
+        let serving = map.placement(shard).serving().iter().copied().filter(|&member| Some(member) != spared);
+        if let Some(from) = serving.max_by_key(|member| self.members[member.index()].replicas) {
+            self.plan_successor(map, shard, from);
+        }
+    }
+
+    /// Plans to move a replica, if its member is draining or has too much.
+    fn plan_successor(&mut self, map: &mut Map, shard: ShardId, from: MemberIndex) {
         // With a replica that trails, a successor would take that one's place.
-        if !placement.followers.is_empty() {
+        if !map.placement(shard).followers.is_empty() {
             return;
         }
-        let burden = |member: &MemberIndex| {
-            (map.members[member.index()].draining, self.members[member.index()].replicas)
-        };
-        let Some(from) = placement.serving().iter().copied().max_by_key(burden) else { return };
-        let (must_go, held, fair_share) = (burden(&from).0, burden(&from).1, self.fair_share);
+        let (must_go, held) = (map.members[from.index()].draining, self.members[from.index()].replicas);
+        let fair_share = self.fair_share;
         let others: Vec<_> = map.staying(shard).filter(|&member| member != from).collect();
         let suits = |member: &Member, load: Load| {
-            let evens = !load.is_late && load.replicas < fair_share && load.replicas + 1 < held;
+            // The fair share is rounded down, and what is left over must be spread too.
+            let evens = !load.is_late && load.replicas <= fair_share && load.replicas + 1 < held;
             !member.draining && load.moves_left > 0 && (evens || must_go)
         };
         if let Some(to) = self.copier(map, shard, &others, suits) {

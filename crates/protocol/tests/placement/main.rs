@@ -188,6 +188,18 @@ fn two_newcomers_that_join_one_by_one_make_up_for_two_lost_nodes_when_memory_is_
     assert_eq!(settle(map).short_shards(), 0);
 }
 
+/// An export that began before the crashes can go on only from a replica that has not been copied since.
+#[test]
+fn two_newcomers_in_place_of_two_lost_nodes_take_no_shards_last_original() {
+    for (cluster, nodes) in (0..10).flat_map(|cluster| [(cluster, 5), (cluster, 8)]) {
+        let first = Map::first(cluster, Epoch(1), (0..nodes).map(|number| member(number, number)).collect());
+        let rebuilt = settle(without(&first, 2, &[]));
+        let last = settle(without(&rebuilt, 0, &[member(20, 20), member(21, 21)]));
+        assert!(last.shards.iter().all(|placement| placement.since.contains(&CutNumber(0))));
+        assert!(heaviest(&last) <= heaviest(&first) + 1);
+    }
+}
+
 /// A replica may move to another node of its machine, and for a while both have it.
 #[test]
 fn two_replicas_on_one_machine_are_one_copy() {
