@@ -12,7 +12,10 @@ To remove the mark only with the first table was rejected, since creating that w
 
 **Test.** The last two in `crates/protocol/tests/stories/cluster/stillborn.rs`. Two stories in `crates/protocol/tests/stories/node.rs` now give their sequencer the store's value, as every real one has.
 
-**Cost.** The store's value has a new field, so the protocol has a new version. A new cluster serves one swap later, and waits if the store fails just then. If the machines of the first try stay silent, the nodes still wait for them.
+**Cost.** The store's value has a new field, so the protocol has a new version. A new cluster serves one swap later, and waits if the store fails just then.
 
 **A kept script has a new first step.** The start takes 25 ms longer in `2100330472.ron`, so the other end of its broken link proposed first, the slow node never became the sequencer, and a change of map that the script awaits did not come.
 No promise was broken. The script now first waits for the rest of one probe interval, and the same nodes propose the same epochs as before. Its faults, seed and limits are unchanged.
+
+**Another tester found a third form.** The first try advertised addresses that had no route. Those were silent, and not ended, so the corrected nodes waited for ever. A node that is not in an unused map now also clears it
+when a shard's holders have been silent for 5 s. A founder does not, since it would only draw the same map again. The story is `the_nodes_begin_again_if_the_founders_of_a_cluster_that_never_served_are_out_of_reach`.

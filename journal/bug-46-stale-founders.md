@@ -11,7 +11,7 @@ so that this stays true, and clears the map. The nodes that are running then enr
 
 **Test.** The last in `crates/cli/tests/restart.rs`, and `crates/protocol/tests/stories/cluster/stillborn.rs`, in which the live founders have each role in turn.
 
-**Cost.** None in an ordinary start. The second try takes a second or two longer. If the machines of the first try stay silent, the cluster still waits for them.
+**Cost.** None in an ordinary start. The second try takes a second or two longer.
 
 **A second bug, which the test found by failing once.** If the same node was the sequencer of the first map and of the second, a client that was connecting kept asking it, and was told of another cluster.
 Nothing made it ask for the map, so it never went back to the store. Such an answer now does. The story is `a_client_whose_sequencer_answers_for_another_cluster_asks_where_the_nodes_are`.

@@ -7,7 +7,7 @@ use farline::rpc::Rpc;
 use farline::{Client, Error, Result};
 use farline_protocol::map::Cause;
 use farline_protocol::model::ids::NodeId;
-use farline_protocol::model::job::{ALREADY_SCANNING, Job, NO_TABLES};
+use farline_protocol::model::job::{Job, NO_TABLES};
 use farline_protocol::timing::{LOST_AFTER, PROBE_INTERVAL, SILENCE_LIMIT};
 use farline_protocol::wire::message::Request;
 use serde::Serialize;
@@ -74,10 +74,7 @@ pub(crate) fn checkpoint(client: &mut Client, mut observe: impl FnMut(Progress))
         return Err(Error::Invalid(NO_TABLES.into()));
     }
     let listing = uncounted::list(client)?;
-    // This one would take that for a leftover, and go on without the nodes that are busy with it.
-    if listing.is_any_saving {
-        return Err(Error::Failed(ALREADY_SCANNING.into()));
-    }
+    listing.end_other_saves(client)?;
     uncounted::discard(client, &listing, &mut observe)?;
     let mut saved = scan(client, true, listing.latest(), &mut observe)?;
     let state = saved.state;

@@ -72,11 +72,16 @@ pub(crate) fn scan(
             }
         });
     // A node that misses this finishes in vain, and removes its files at the next checkpoint.
-    let abandon = Request::Job(command.job.next(), Some(Job::Abandon(command.job)));
     let unused =
         members.keys().filter(|&address| !outcome.as_ref().is_ok_and(|it| it.shares.contains_key(address)));
-    client.ask_each_within(ABANDON_WAIT, unused.map(|&address| (address, abandon.clone())));
+    abandon(client, unused.map(|&address| (address, command.job)));
     outcome
+}
+
+/// Tells each node to give up that scan, and does not wait for it to.
+pub(crate) fn abandon(client: &mut Client, scans: impl Iterator<Item = (SocketAddr, JobId)>) {
+    let order = |job: JobId| Request::Job(JobId(draw_random()), Some(Job::Abandon(job)));
+    client.ask_each_within(ABANDON_WAIT, scans.map(|(address, job)| (address, order(job))));
 }
 
 impl Scanned {

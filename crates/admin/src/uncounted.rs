@@ -8,11 +8,14 @@
 //! A checkpoint whose command was ended may also have been saved everywhere, and marked nowhere.
 
 use crate::jobs::{self, Progress};
+use crate::scan;
 use farline::rpc::Rpc;
-use farline::{Client, Result};
+use farline::{Client, Error, Result};
 use farline_protocol::map::{COPIES, Member, machines};
-use farline_protocol::model::job::{Folder, Job, JobResult, Part, StateId};
+use farline_protocol::model::ids::JobId;
+use farline_protocol::model::job::{ALREADY_SCANNING, Folder, Job, JobResult, Part, StateId};
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 
 /// A folder, with the member that has it.
 type Held = (Member, Folder);
@@ -22,8 +25,8 @@ pub(crate) struct Listing {
     folders: Vec<Held>,
     /// Whether every member has said.
     is_complete: bool,
-    /// Whether any is saving a checkpoint.
-    pub is_any_saving: bool,
+    /// Those that are saving a checkpoint, each with its scan and state.
+    saving: Vec<(SocketAddr, JobId, StateId)>,
 }
 
 /// It reads no records, so it has no progress to report.
@@ -33,12 +36,12 @@ pub(crate) fn list(client: &mut Client) -> Result<Listing> {
     let lists = members.iter().map(|member| (member.address, Job::List(Vec::new())));
     let listed = jobs::run_jobs(client, "listing", lists, &|_| true, &mut |_| {})?.finished;
     let mut listing =
-        Listing { folders: Vec::new(), is_any_saving: false, is_complete: listed.len() == map.members.len() };
+        Listing { folders: Vec::new(), saving: Vec::new(), is_complete: listed.len() == map.members.len() };
     for (address, result) in listed {
-        let JobResult::Listed { is_saving, folders, .. } = result else {
+        let JobResult::Listed { saving, folders, .. } = result else {
             return Err(jobs::unexpected(result));
         };
-        listing.is_any_saving |= is_saving;
+        listing.saving.extend(saving.map(|(job, state)| (address, job, state)));
         let member = *members.iter().find(|member| member.address == address).expect("only they were asked");
         listing.folders.extend(folders.into_iter().map(|folder| (member.clone(), folder)));
     }
@@ -46,6 +49,17 @@ pub(crate) fn list(client: &mut Client) -> Result<Listing> {
 }
 
 impl Listing {
+    /// Fails if another checkpoint is being saved, which this one would take for a leftover. But a node that was away
+    /// may still be at one that has been confirmed without it, and is told to stop.
+    pub fn end_other_saves(&self, client: &mut Client) -> Result<()> {
+        let is_over = |state| self.of(state).any(|(_, folder)| folder.confirmed);
+        if !self.saving.iter().all(|&(.., state)| is_over(state)) {
+            return Err(Error::Failed(ALREADY_SCANNING.into()));
+        }
+        scan::abandon(client, self.saving.iter().map(|&(address, job, _)| (address, job)));
+        Ok(())
+    }
+
     pub fn latest(&self) -> Option<StateId> {
         self.folders.iter().map(|(_, folder)| folder.state).max_by_key(|state| state.unix_milliseconds)
     }

@@ -64,6 +64,8 @@ const FINGERPRINTS: &[&str] = &[
     "fc1f8aefbce7acf7",
     "74b74a8df67409e5",
     "32cbbf616c59d811",
+    "2255981797edf0ad",
+    "b659a482dbee0e52",
 ];
 
 #[test]

@@ -6,7 +6,10 @@
 use farline::rpc::draw_random;
 use farline::{Error, Result};
 use farline_config::{ConfigStore, Version};
-use farline_protocol::map::{Configuration, Map};
+use farline_protocol::map::{Configuration, Founding, Map, Member};
+use farline_protocol::model::table::TableSpec;
+use farline_protocol::node::would_take_restore;
+use farline_protocol::wire::message::Response;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
@@ -44,27 +47,40 @@ pub fn call_the_roll(config_store: &mut ConfigStore, map: &Map) -> Result<Vec<So
 }
 
 /// Removes `map` from the store, unless another has been opened. A proposal does not count, since one that is
-/// blocked leads to no map.
-pub fn clear(config_store: &mut ConfigStore, map: &Map, has_changed: &mut bool) -> Result<()> {
+/// blocked leads to no map. The first map that `founders` will then draw must have room for `tables`.
+pub fn clear(
+    config_store: &mut ConfigStore,
+    map: &Map,
+    founders: &[Member],
+    tables: Option<&[TableSpec]>,
+    has_changed: &mut bool,
+) -> Result<()> {
+    let founding =
+        Founding { cluster: draw_random(), addresses: founders.iter().map(|it| it.address).collect() };
     loop {
         let (version, configuration) = read_configuration(config_store)?;
         if configuration.map().is_none_or(|stored| stored.epoch != map.epoch) {
             return Err(Error::Failed("the map has just changed, so nothing was done".into()));
         }
+        if let Some(tables) = tables {
+            would_take_restore(
+                founding.cluster,
+                configuration.proposed.next(),
+                founders.to_vec(),
+                tables.to_vec(),
+            )
+            .map_err(|rejection| Error::unexpected(Response::Rejected(rejection)))?;
+        }
         // A swap that gets no response may have been made.
         *has_changed = true;
-        if swap(
-            config_store,
-            version,
-            &Configuration { founders: Vec::new(), roll_call: None, opened: None, ..configuration },
-        )? {
+        if swap(config_store, version, &configuration.cleared(Some(founding.clone())))? {
             return Ok(());
         }
         *has_changed = false;
     }
 }
 
-/// The nodes draw the first map when as many have come as they were told to wait for.
+/// The nodes draw the first map when as many have come as they were told to wait for, and as were planned.
 pub fn await_founders(
     config_store: &mut ConfigStore,
     enough: Option<usize>,

@@ -28,6 +28,8 @@ pub enum Finding {
     Stalled {
         /// The members that are not known to have ended. Without any, no record is left in any memory.
         holders: Vec<SocketAddr>,
+        /// Whether another process answers at some member's address. If not, the refusals may all be one firewall's.
+        has_successor: bool,
         /// The nodes that a new cluster could be made of.
         answering: Vec<Member>,
         reason: String,
@@ -74,8 +76,9 @@ pub fn take(client: &mut Client, map: &Map, needs_all: bool) -> Result<Finding> 
                      so nothing was given up ({reason})"
                 )));
             }
+            let has_successor = map.members.iter().any(|member| count.answers_as(member) == Some(false));
             let answering = count.statuses.into_values().map(|status| status.member).collect();
-            return Ok(Finding::Stalled { holders, answering, reason });
+            return Ok(Finding::Stalled { holders, has_successor, answering, reason });
         }
         stall = why_not_serving(client, SERVICE_TIMEOUT)?;
         if stall.is_some() && (needs_all || !has_survivor) {

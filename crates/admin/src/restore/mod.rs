@@ -20,8 +20,8 @@ use farline_protocol::map::{COPIES, Member};
 use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::{Job, RestoreCommand, StateId};
 use farline_protocol::model::table::TableSpec;
-use farline_protocol::node::would_take_restore;
-use farline_protocol::wire::message::{Command, Response};
+use farline_protocol::timing::POLL_INTERVAL;
+use farline_protocol::wire::message::Command;
 use serde::Serialize;
 use sources::Sources;
 use std::collections::BTreeSet;
@@ -163,35 +163,50 @@ fn serving_cluster(
     let mut enough = restore.nodes;
     if let Some(map) = read_configuration(&mut config_store)?.1.map() {
         let mut client = census::open(cluster)?;
-        match census::take(&mut client, map, restore.force)? {
-            Finding::Serving => return connect(false, None, others),
-            Finding::Stalled { holders, answering, .. } if holders.is_empty() => {
-                others = addresses(&answering)
+        let started = Instant::now();
+        let (mut founders, has_survivors) = loop {
+            let Finding::Stalled { holders, has_successor, answering, reason } =
+                census::take(&mut client, map, restore.force)?
+            else {
+                return connect(false, None, others);
+            };
+            let has_survivors = !holders.is_empty();
+            if !has_survivors && (has_successor || restore.force) {
+                break (answering, false);
             }
-            Finding::Stalled { holders, reason, .. } if !restore.force => {
+            if has_survivors && !restore.force {
                 return Err(Error::Invalid(format!(
                     "the cluster is not serving, but could still recover, by itself or through `farline salvage`, \
                      since the nodes {holders:?} may still hold records; only a forced restore gives those up ({reason})"
                 )));
             }
-            Finding::Stalled { answering, .. } if answering.len() < least_nodes => {
+            if has_survivors && answering.len() < least_nodes {
                 let count = answering.len();
                 return Err(Error::Failed(format!(
                     "only {count} nodes answer, and the new cluster needs {least_nodes}, so nothing was given up"
                 )));
             }
-            Finding::Stalled { mut answering, .. } => {
-                others = addresses(&answering);
-                let sources = sources::find(&mut client, &others, wanted, &restore.from, None, observe)?;
-                answering.retain(|node| !node.draining);
-                // The survivors must not be emptied for a cluster that never forms, or has no room.
-                enough = enough.or(Some(answering.len()));
-                would_take_restore(answering, sources.tables.clone())
-                    .map_err(|rejection| Error::unexpected(Response::Rejected(rejection)))?;
-                checked = Some(sources);
+            // Nodes that have nothing of the old cluster may be strangers to it, which its firewall turns away.
+            match sources::find(&mut client, &addresses(&answering), wanted, &restore.from, None, observe) {
+                Ok(sources) => {
+                    checked = Some(sources);
+                    break (answering, has_survivors);
+                }
+                // After a power cut, the nodes may still be starting.
+                Err(Error::Failed(_))
+                    if !has_survivors && started.elapsed() < bootstrap::BOOTSTRAP_TIMEOUT =>
+                {
+                    std::thread::sleep(POLL_INTERVAL);
+                }
+                Err(error) => return Err(error),
             }
-        }
-        bootstrap::clear(&mut config_store, map, has_changed)?;
+        };
+        others = addresses(&founders);
+        founders.retain(|node| !node.draining);
+        // The survivors must not be emptied for a cluster that never forms, or has no room.
+        enough = if has_survivors { Some(founders.len()) } else { enough.map(|it| it.max(founders.len())) };
+        let tables = checked.as_ref().filter(|_| has_survivors).map(|sources| &sources.tables[..]);
+        bootstrap::clear(&mut config_store, map, &founders, tables, has_changed)?;
     }
     observe(Progress { stage: "bootstrapping", done_bytes: 0, total_bytes: 0 });
     bootstrap::await_founders(&mut config_store, enough, has_changed)?;

@@ -5,7 +5,7 @@ use crate::jobs::{self, Progress};
 use farline::rpc::Rpc;
 use farline::{Client, Error, Result};
 use farline_protocol::model::ids::ShardId;
-use farline_protocol::model::job::{Folder, Job, JobResult, Part, StateId};
+use farline_protocol::model::job::{Contents, Folder, Job, JobResult, Part, StateId};
 use farline_protocol::model::table::TableSpec;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -80,7 +80,7 @@ pub fn find(
     for (address, folder) in folders.iter().filter(|(_, folder)| folder.state == state) {
         match &folder.contents {
             Ok(contents) => {
-                known = Some(contents);
+                known = known.filter(|known: &&Contents| !known.tables.is_empty()).or(Some(contents));
                 contents
                     .shards
                     .iter()

@@ -72,6 +72,32 @@ fn survivors_are_not_given_up_for_a_checkpoint_that_the_new_cluster_has_no_room_
     end(&lab, nodes);
 }
 
+/// The room was found on all of them, and nodes that join later are given their share only roughly.
+#[test]
+fn every_node_that_a_restore_has_counted_on_founds_the_new_cluster() {
+    let lab = Lab::new(3);
+    lab.full_checkpoint();
+    let start = |number| {
+        let node = format!("node --nodes 3 --machine added-{number} --data added-{number} --memory 64MiB");
+        lab.farline(&node).stderr(Stdio::null()).spawn().unwrap()
+    };
+    let mut nodes = vec![start(0)];
+    wait_until("it has joined", || calm_map(&lab.name()).members.len() == 4);
+    let (before, map) = (lab.contents(), calm_map(&lab.name()));
+    let founders = map.members.iter().filter(|member| member.machine.starts_with("local-"));
+    founders.clone().for_each(|member| signal(member.pid, Signal::STOP));
+    founders.for_each(|member| signal(member.pid, Signal::KILL));
+    for node in 0..3 {
+        fs::rename(lab.disk(node), lab.sandbox.path(&format!("disk-{node}"))).unwrap();
+        nodes.push(restart(&lab, node, "--nodes 3"));
+    }
+    nodes.push(start(1));
+    succeed(&mut lab.farline("restore --force"));
+    assert!(lab.contents() == before);
+    assert_eq!(lab.map().shards.len(), 128, "five founders have twice the shards of three");
+    end(&lab, nodes);
+}
+
 #[test]
 fn survivors_are_not_given_up_for_a_copy_that_only_a_draining_node_has() {
     let lab = Lab::new(5);
@@ -120,6 +146,27 @@ fn a_cluster_is_not_taken_for_ended_because_it_refuses_the_machine_of_the_comman
     thread::sleep(Duration::from_secs(2));
     restore.kill().and_then(|()| restore.wait()).unwrap();
     assert!(lab.has_map(), "the map has been cleared");
+}
+
+/// As above, but three new nodes are refused too. They have no checkpoint, so nothing says that they succeed the old ones.
+#[test]
+fn a_cluster_is_not_taken_for_ended_because_it_refuses_three_strangers() {
+    let lab = Lab::new(3);
+    let mut store = lab.name().parse::<ClusterName>().unwrap().config_store();
+    wait_until("the addresses are changed", || {
+        let (version, bytes) = store.read().unwrap().unwrap();
+        let changed = String::from_utf8(bytes).unwrap().replace("127.0.0.1:", "127.0.0.9:");
+        store.swap(Some(version), changed.as_bytes()).unwrap().is_some()
+    });
+    let cluster = lab.map().cluster;
+    let start = |number| {
+        let node = format!("node --nodes 5 --machine new-{number} --data new-{number} --memory 64MiB");
+        lab.farline(&node).stderr(Stdio::null()).spawn().unwrap()
+    };
+    let nodes = Vec::from_iter((0..3).map(start));
+    fail(&mut lab.farline("restore"), "no node has a confirmed checkpoint");
+    assert_eq!(lab.map().cluster, cluster);
+    end(&lab, nodes);
 }
 
 /// A firewall for one process, which refuses two ports.

@@ -243,8 +243,8 @@ const SLOW_DISK: &str = r#"
         return mkdirat(AT_FDCWD, path, mode);
     }"#;
 
-#[test]
-fn a_checkpoint_does_not_go_on_without_a_node_that_is_still_saving_another() {
+/// Returns the file that releases the disk too.
+fn lab_with_a_slow_disk() -> (Lab, std::path::PathBuf) {
     let lab = Lab { sandbox: Sandbox::new() };
     let [source, shim, release] = ["slow.c", "slow.so", "release"].map(|name| lab.sandbox.path(name));
     std::fs::write(&source, SLOW_DISK).unwrap();
@@ -254,6 +254,35 @@ fn a_checkpoint_does_not_go_on_without_a_node_that_is_still_saving_another() {
     );
     succeed(lab.farline("up --nodes 3").env("LD_PRELOAD", shim));
     create_tables(&mut lab.client());
+    (lab, release)
+}
+
+/// The node was away when it was told to give that one up.
+#[test]
+fn a_node_that_is_still_saving_a_confirmed_checkpoint_holds_up_no_other() {
+    let (lab, _never_released) = lab_with_a_slow_disk();
+    let (before, mut client) = (calm_map(&lab.name()), lab.client());
+    let scan = ScanCommand { job: JobId(1), save: true, unix_milliseconds: 1 };
+    client.ask(None, &Request::Command(Command::Scan(scan))).unwrap();
+    let saved = |node| lab.folders(node).into_iter().find(|name| lab.file(node, name, "manifest").exists());
+    wait_until("another has saved", || (1..3).any(|node| saved(node).is_some()));
+    let (node, name) = (1..3).find_map(|node| Some((node, saved(node)?))).unwrap();
+    let confirm = Request::Job(JobId(2), Some(job::Job::Confirm { state: name.parse().unwrap(), copies: 1 }));
+    client.ask_each([(crate::trailing::member(&lab, node).address, confirm)]).pop().unwrap().unwrap();
+    wait_until("it is confirmed", || lab.file(node, &name, "confirmed").exists());
+    for address in (1..3).map(|node| crate::trailing::member(&lab, node).address) {
+        wait_until("its scan is over", || {
+            let asked = client.ask_each([(address, Request::Job(JobId(1), None))]).pop();
+            matches!(asked, Some(Ok(Response::Job(job::Progress::Over(_)))))
+        });
+    }
+    let next = lab.client().checkpoint(|_| {});
+    assert!(next.is_ok() || has_stepped_aside_since(&lab.name(), &before), "{next:?}");
+}
+
+#[test]
+fn a_checkpoint_does_not_go_on_without_a_node_that_is_still_saving_another() {
+    let (lab, release) = lab_with_a_slow_disk();
     let before = calm_map(&lab.name());
     let has_saved = |node| lab.folders(node).iter().any(|name| lab.file(node, name, "manifest").exists());
     thread::scope(|scope| {

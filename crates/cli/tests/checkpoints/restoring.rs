@@ -174,3 +174,16 @@ fn a_forced_restore_takes_in_the_survivors_of_a_cluster_that_waits() {
     wait_until("all have joined", || lab.map().members.len() == 6 && !lab.map().is_rebuilding());
     assert!(lab.contents() == before);
 }
+
+/// Every node of a local cluster looks on every disk, and each disk describes all the tables.
+#[test]
+fn the_largest_schemas_are_restored_from_many_disks() {
+    let lab = Lab::new(9);
+    let fields = (0..4096).map(|index| format!("f{index:063}"));
+    let schema = fields.fold(farline::Schema::new(), |schema, name| schema.plain(&name, farline::Type::U8));
+    let mut client = lab.client();
+    (0..15).for_each(|index| _ = client.create_table(&format!("t{index}"), &schema, 10).unwrap());
+    succeed(&mut lab.farline("checkpoint"));
+    succeed(&mut lab.farline("restore --force"));
+    assert_eq!(lab.client().tables().unwrap().len(), 17);
+}

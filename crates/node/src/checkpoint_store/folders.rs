@@ -12,7 +12,7 @@ use crate::predecessor;
 use crate::whereabouts::{Place, Whereabouts};
 use anyhow::{Context, Result, ensure};
 use farline_protocol::map::COPIES;
-use farline_protocol::model::ids::NodeId;
+use farline_protocol::model::ids::{JobId, NodeId};
 use farline_protocol::model::job::{Folder, JobResult, StateId};
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, OpenOptions};
@@ -207,12 +207,16 @@ fn real_path(directory: &Path) -> Result<PathBuf> {
 }
 
 /// What there is in the node's own directory, and in those of `others` that are on this machine.
-pub fn list(own: Option<&DataDirectory>, mut others: Vec<PathBuf>, is_saving: bool) -> Result<JobResult> {
+pub fn list(
+    own: Option<&DataDirectory>,
+    mut others: Vec<PathBuf>,
+    saving: Option<(JobId, StateId)>,
+) -> Result<JobResult> {
     others.retain(|directory| directory.is_dir());
     let own = own.map(|own| own.place.path()).filter(|directory| directory.is_dir());
     let directories: BTreeSet<_> =
         others.iter().chain(&own).map(|path| real_path(path)).collect::<Result<_>>()?;
-    let mut found = Vec::new();
+    let (mut found, mut described) = (Vec::new(), BTreeSet::new());
     for directory in directories {
         for (state, path) in folders(&directory)? {
             let manifest = Manifest::read(&path).and_then(|manifest| {
@@ -220,7 +224,13 @@ pub fn list(own: Option<&DataDirectory>, mut others: Vec<PathBuf>, is_saving: bo
                 Ok(manifest)
             });
             let restored_from = manifest.as_ref().ok().and_then(|manifest| manifest.restored_from);
-            let contents = manifest.map(|manifest| manifest.contents).map_err(|error| format!("{error:#}"));
+            let mut contents =
+                manifest.map(|manifest| manifest.contents).map_err(|error| format!("{error:#}"));
+            if let Ok(contents) = &mut contents
+                && !described.insert(state)
+            {
+                contents.tables.clear();
+            }
             let (copies, uncounted) = (marked_copies(&path), marked_uncounted(&path));
             found.push(Folder {
                 confirmed: is_confirmed(&path),
@@ -233,5 +243,5 @@ pub fn list(own: Option<&DataDirectory>, mut others: Vec<PathBuf>, is_saving: bo
             });
         }
     }
-    Ok(JobResult::Listed { is_saving, folders: found, directories: others })
+    Ok(JobResult::Listed { saving, folders: found, directories: others })
 }

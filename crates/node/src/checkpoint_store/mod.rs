@@ -13,7 +13,7 @@ pub use folders::{confirmed_checkpoints, remove_checkpoints};
 use crate::whereabouts::Whereabouts;
 use anyhow::{Context, Result, ensure};
 use farline_protocol::model::ids::JobId;
-use farline_protocol::model::job::{Job, JobResult, Progress, ScanCommand, UNKNOWN_JOB};
+use farline_protocol::model::job::{Job, JobResult, Progress, ScanCommand, StateId, UNKNOWN_JOB};
 use farline_protocol::node::Scan;
 use folders::DataDirectory;
 use std::collections::VecDeque;
@@ -48,7 +48,7 @@ pub struct CheckpointStore {
     /// The oldest first.
     jobs: VecDeque<(JobId, Arc<Tracker>)>,
     /// The last scan that began to save.
-    last_save: Option<JobId>,
+    last_save: Option<(JobId, StateId)>,
 }
 
 fn required(data: Option<Arc<DataDirectory>>) -> Result<Arc<DataDirectory>> {
@@ -63,8 +63,8 @@ impl CheckpointStore {
 
     pub fn scan(&mut self, command: ScanCommand, scan: Result<Box<Scan>, String>) {
         let data = self.data.clone();
-        if command.save && scan.is_ok() {
-            self.last_save = Some(command.job);
+        if let Some(scan) = scan.as_ref().ok().filter(|_| command.save) {
+            self.last_save = Some((command.job, scan.state));
         }
         self.start(command.job, move |tracker| {
             let mut scan = scan.map_err(anyhow::Error::msg)?;
@@ -87,7 +87,7 @@ impl CheckpointStore {
         if let Some(job) = job {
             let (cluster, data) = (self.cluster.name().to_string(), self.data.clone());
             let walker = if let Job::Abandon(scan) = job { self.find(scan).cloned() } else { None };
-            let is_saving = self.is_saving();
+            let saving = self.saving();
             self.start(id, move |tracker| {
                 match job {
                     Job::Abandon(_) => walker.map_or(Ok(()), |walker| abandon(&walker, data))?,
@@ -97,7 +97,7 @@ impl CheckpointStore {
                     }
                     Job::Discard(state) => required(data)?.discard_even_if_confirmed(state)?,
                     Job::Withhold(state) => required(data)?.withhold(state)?,
-                    Job::List(others) => return folders::list(data.as_deref(), others, is_saving),
+                    Job::List(others) => return folders::list(data.as_deref(), others, saving),
                     Job::Check(parts) => return load::check(&parts, tracker).map(JobResult::Checked),
                     Job::Load { parts, tables } => load::load(&cluster, &parts, &tables, tracker)?,
                 }
@@ -112,9 +112,9 @@ impl CheckpointStore {
     }
 
     /// A checkpoint that was abandoned does not count, since its disk may hang for good.
-    fn is_saving(&self) -> bool {
-        let tracker = self.last_save.and_then(|job| self.find(job));
-        tracker.is_some_and(|tracker| tracker.result.get().is_none() && !tracker.abandoned.load(Relaxed))
+    fn saving(&self) -> Option<(JobId, StateId)> {
+        let tracker = self.find(self.last_save?.0)?;
+        self.last_save.filter(|_| tracker.result.get().is_none() && !tracker.abandoned.load(Relaxed))
     }
 
     fn find(&self, id: JobId) -> Option<&Arc<Tracker>> {

@@ -80,12 +80,24 @@ impl Opened {
     }
 }
 
+/// The first map that a restore has counted on: by it, the checkpoint fits. Nodes that joined later would get their
+/// shares only roughly.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Founding {
+    /// The new cluster's number.
+    pub cluster: u64,
+    /// Its founders, in their order.
+    pub addresses: Vec<SocketAddr>,
+}
+
 /// The configuration store's value.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Configuration {
     /// The nodes that wait for the first map, or that have answered a roll call.
     pub founders: Vec<Member>,
+    /// What a restore has planned, while there is no map.
+    pub founding: Option<Founding>,
     /// While the map has this epoch, nodes that are not in it add themselves to the founders. A restore asks for that,
     /// in order to find the checkpoints on their disks before it gives the map up.
     pub roll_call: Option<Epoch>,
@@ -116,8 +128,23 @@ impl Configuration {
         configuration
     }
 
-    /// Makes the founders the members of a new cluster, whose number is drawn by the caller.
-    pub fn open_first_map(&mut self, cluster: u64) {
+    /// The same with no map, so that the nodes begin again.
+    pub fn cleared(&self, founding: Option<Founding>) -> Configuration {
+        Configuration { founders: Vec::new(), founding, roll_call: None, opened: None, ..self.clone() }
+    }
+
+    /// How many founders a restore has counted on.
+    pub(crate) fn planned_founders(&self) -> usize {
+        self.founding.as_ref().map_or(0, |founding| founding.addresses.len())
+    }
+
+    /// Makes the founders the members of a new cluster, whose number is drawn by the caller unless it was planned.
+    pub fn open_first_map(&mut self, mut cluster: u64) {
+        if let Some(founding) = self.founding.take() {
+            let place = |founder: &Member| founding.addresses.iter().position(|it| *it == founder.address);
+            self.founders.sort_by_cached_key(|founder| place(founder).unwrap_or(usize::MAX));
+            cluster = founding.cluster;
+        }
         self.proposed = self.proposed.next();
         let map = Map::first(cluster, self.proposed, std::mem::take(&mut self.founders));
         self.opened = Some(Arc::new(Opened { map: Arc::new(map), endings: Vec::new() }));

@@ -16,7 +16,7 @@ mod survey;
 pub use arrangement::{
     COPIES, Cause, Follower, Keepers, Map, Member, Placement, Standing, Trailing, machines,
 };
-pub use configuration::{Configuration, Ending, Opened, StandIn};
+pub use configuration::{Configuration, Ending, Founding, Opened, StandIn};
 pub use loss::{Loss, Position};
 pub use placement::Succession;
 pub use salvage::Losses;

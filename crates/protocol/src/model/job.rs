@@ -206,8 +206,8 @@ pub enum JobResult {
     },
     /// See [`Job::List`].
     Listed {
-        /// Whether the node is saving a checkpoint, which may have no folder yet.
-        is_saving: bool,
+        /// The scan that the node is saving, and its state, which may have no folder yet.
+        saving: Option<(JobId, StateId)>,
         /// The checkpoints' folders.
         folders: Vec<Folder>,
         /// Which of the directories that were named are on this machine.
@@ -265,7 +265,7 @@ enum ContentsOrReason {
 /// What a folder holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Contents {
-    /// Every table of the checkpoint.
+    /// Every table of the checkpoint. In a node's list only the first of its folders has them, since they may be large.
     pub tables: Vec<TableSpec>,
     /// How many shards the cluster had.
     pub shard_count: u16,

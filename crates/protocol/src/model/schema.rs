@@ -121,9 +121,10 @@ impl Schema {
         if !(1..=RECORD_BYTES_MAX).contains(&bytes) {
             return Err(format!("a record of {bytes} bytes: the size must be from 1 to {RECORD_BYTES_MAX}"));
         }
-        for (index, FieldSpec { name, kind, counter }) in self.fields.iter().enumerate() {
+        let mut names = std::collections::BTreeSet::new();
+        for FieldSpec { name, kind, counter } in &self.fields {
             check_name("field", name)?;
-            if self.fields[..index].iter().any(|earlier| earlier.name == *name) {
+            if !names.insert(name) {
                 return Err(format!("field {name:?} is declared twice"));
             }
             match kind {

@@ -48,7 +48,12 @@ pub fn give_up_stillborn_map(
 ) -> io::Result<()> {
     let map = &detector.map;
     let Some(stored) = store.known.opened.as_ref().filter(|it| it.map == *map) else { return Ok(()) };
-    let has_gone = |member: &MemberIndex| detector.nodes[member.index()].seems_to_have_ended();
+    // Founders that are out of each other's reach would only draw the same map again. A newcomer may do better.
+    let is_newcomer = map.index_of(shared.me.id).is_none();
+    let has_gone = |member: &MemberIndex| {
+        let observed = &detector.nodes[member.index()];
+        observed.seems_to_have_ended() || (is_newcomer && observed.is_lost)
+    };
     // No cut closes without every member. So one that has applied at most the first, which a sequencer makes unasked,
     // needs no store to know that nothing is lost.
     let is_empty_member = stored.endings.is_empty()
@@ -57,13 +62,12 @@ pub fn give_up_stillborn_map(
         && store.can_swap(shared.now)
         && map.shards.iter().any(|placement| placement.holders.iter().all(has_gone))
     {
-        tracing::warn!("the first map is of processes that have ended, so the nodes begin again");
+        tracing::warn!("the first map is of processes that have gone, so the nodes begin again");
         if is_empty_member {
             // Whatever has become of the others, no cut can close from now on.
             replica.seal(shared, map.cluster, map.epoch, map.epoch.next())?;
         }
-        let cleared =
-            Configuration { founders: Vec::new(), roll_call: None, opened: None, ..store.known.clone() };
+        let cleared = store.known.cleared(None);
         store.swap(shared, cleared);
     }
     Ok(())
@@ -105,7 +109,7 @@ impl Bootstrap {
             return;
         }
         let mut configuration = store.known.with_founder(&shared.me);
-        if configuration.founders.len() >= self.founders {
+        if configuration.founders.len() >= self.founders.max(configuration.planned_founders()) {
             configuration.open_first_map(shared.random.u64(..));
         }
         self.is_enrolling = true;

@@ -38,11 +38,16 @@ pub fn begin(
 }
 
 /// Whether a new cluster of `founders` would take a checkpoint with these tables. It is asked before an old one is given up.
-pub fn would_take_restore(founders: Vec<Member>, tables: Vec<TableSpec>) -> Result<(), Rejection> {
+pub fn would_take_restore(
+    cluster: u64,
+    epoch: Epoch,
+    founders: Vec<Member>,
+    tables: Vec<TableSpec>,
+) -> Result<(), Rejection> {
     if machines(&founders) < COPIES {
         return Err(Rejection::Invalid(TOO_FEW_MACHINES.into()));
     }
-    let map = Map::first(0, Epoch(1), founders);
+    let map = Map::first(cluster, epoch, founders);
     let command =
         RestoreCommand { attempt: JobId(0), cluster: map.cluster, table_changes: 0, force: false, tables };
     admit(&map, &Metadata::new(map.cluster), &command).map(drop)

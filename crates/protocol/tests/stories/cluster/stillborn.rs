@@ -48,6 +48,17 @@ fn the_nodes_begin_again_if_no_founder_is_left_of_a_cluster_that_never_served() 
 }
 
 #[test]
+fn the_nodes_begin_again_if_the_founders_of_a_cluster_that_never_served_are_out_of_reach() {
+    let mut rig = founded_behind_a_firewall();
+    let first = rig.map().cluster;
+    (1..=5).for_each(|node| rig.freeze(node));
+    rig.release();
+    (6..=10).for_each(|node| rig.start(node));
+    rig.run_until(4 * FAILOVER_MS, |rig| !rig.configuration.is_unused);
+    assert_ne!(rig.map().cluster, first);
+}
+
+#[test]
 fn a_cluster_serves_only_once_the_store_says_so_and_then_never_begins_again() {
     let mut rig = founded_behind_a_firewall();
     rig.cut_off_from_store = (1..=5).collect();
