@@ -34,7 +34,7 @@ pub struct ConfigStore(Backend);
 #[derive(Debug)]
 enum Backend {
     Directory(directory::Directory),
-    Etcd(etcd::Etcd),
+    Etcd(Box<etcd::Etcd>),
 }
 
 impl ConfigStore {

@@ -27,7 +27,7 @@ impl ClusterName {
     pub fn config_store(&self) -> ConfigStore {
         ConfigStore(match self {
             Self::Directory(path) => Backend::Directory(Directory::new(path)),
-            Self::Etcd { endpoints, name } => Backend::Etcd(Etcd::new(endpoints, name)),
+            Self::Etcd { endpoints, name } => Backend::Etcd(Box::new(Etcd::new(endpoints, name))),
         })
     }
 
