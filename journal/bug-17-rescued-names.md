@@ -23,3 +23,5 @@ The unit test that one shard's names fit in 320 KiB now allows 384 KiB, since ea
 A client decodes each answer to a call twice. Reads and commits make no such calls.
 
 **What was considered.** A mark in each lost slot needs no names at all. But an addition to a counter looks at no slot before it has committed, so its writer has to know beforehand.
+
+**What is left.** A client asks for one message of pages at a time. A tester found that with 3 million names, connecting took 14 s at a round trip of 0.4 s, and timed out at one of 1.2 s. Asking for several at once has not been tried.

@@ -66,8 +66,7 @@ impl Images {
     /// Keeps a record's image for the next `cut`, and returns whether there is one that is up to date. That is so if it
     /// is no older than the epoch, which `began` after some cut, since this node has logged every change from then on.
     pub fn keep_for(&mut self, cut: CutNumber, began: CutNumber, at: Position) -> bool {
-        if let Some(term) = self.in_place.present_mut(at.shard).filter(|it| it.has((at.table, at.offset))) {
-            term.keep_for(cut);
+        if self.keep_in_place_for(cut, at) {
             return true;
         }
         let held = self.shards.get_mut(&at.shard).and_then(|it| it.held.get_mut(&(at.table, at.offset)));
@@ -76,8 +75,18 @@ impl Images {
         true
     }
 
+    fn keep_in_place_for(&mut self, cut: CutNumber, at: Position) -> bool {
+        let term = self.in_place.present_mut(at.shard).filter(|it| it.has((at.table, at.offset)));
+        term.map(|term| term.keep_for(cut)).is_some()
+    }
+
     /// Takes a record's slot as it is just before `cut`.
     pub fn insert(&mut self, cut: CutNumber, at: Position, slot: &[u64]) {
+        // An image from an earlier epoch may have moved to the table while this was being fetched. It is as good, and a
+        // second one on the heap would miss the later cuts.
+        if self.keep_in_place_for(cut, at) {
+            return;
+        }
         let (shard, id) = (self.shards.entry(at.shard).or_default(), (at.table, at.offset));
         let held = Held { as_of: CutNumber(cut.0 - 1), needed_for: cut, slot: slot.into() };
         let cost_bytes = held.cost_bytes();

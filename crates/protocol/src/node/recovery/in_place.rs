@@ -82,8 +82,11 @@ impl Term {
         let Some(store) = tables.get(at.table) else { return false };
         let marks = self.marks.entry(at.table).or_insert_with(|| Marks::new(store.shape, at.shard));
         let Some((word, bit)) = marks.locate(at.offset) else { return false };
-        marks.words[word] |= bit;
-        install(tables, store, at.offset, slot[STAMP_WORD], slot);
+        // An image that is here already has had every cut, so nothing can be newer.
+        if marks.words[word] & bit == 0 {
+            marks.words[word] |= bit;
+            install(tables, store, at.offset, slot[STAMP_WORD], slot);
+        }
         true
     }
 

@@ -159,3 +159,28 @@ fn none_moves_while_a_stand_in_is_being_handed_them() {
     rig.release();
     assert_eq!(rig.read_at(table, [39, 40], None), Ok(vec![2, 3]));
 }
+
+#[test]
+fn one_that_moves_while_it_is_being_fetched_again_is_not_kept_twice() {
+    let (mut rig, table, spare) = waiting_for_the_copy(4);
+    rig.host(spare).node.set_prefaulting(true);
+    add_to(&mut rig, table, [40]);
+    add_to(&mut rig, table, [41]);
+    rig.start_as(5, |member| member.memory_bytes = 0);
+    rig.run_until(2000, |rig| rig.is_active(5));
+    rig.hold(|message| is_copying(message) || message.is_fetch());
+    rig.begin_adding(table, [40]);
+    rig.run_until(1000, |rig| rig.wire.iter().any(|it| it.from == spare && it.is_fetch()));
+    rig.host(spare).node.set_prefaulting(false);
+    rig.run(1);
+    rig.host(spare).node.set_prefaulting(true);
+    rig.hold(is_copying);
+    rig.await_commit();
+    add_to(&mut rig, table, [41]);
+    add_to(&mut rig, table, [40]);
+    rig.host(spare).node.set_prefaulting(false);
+    rig.run(1);
+    add_to(&mut rig, table, [40]);
+    crash_and_salvage(&mut rig, &[1, 2, 3], spare);
+    assert_eq!(rig.read_at(table, [40], None), Ok(vec![5]));
+}
