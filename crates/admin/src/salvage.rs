@@ -161,13 +161,13 @@ pub fn salvage(cluster: &str, given_up: &[SocketAddr], fate: Fate) -> Result<()>
         )));
     }
     let (Survey { mut client, map, missing, coordinator, .. }, started) = (survey, Instant::now());
-    let command = request(&map, &coordinator, Some(missing));
+    let command = request(&map, &coordinator, Some(missing.clone()));
     loop {
         // Whatever it answers, only the configuration store can say whether a map has opened.
         client.ask_each([command.clone()]);
         std::thread::sleep(ORDER_INTERVAL);
         let reason = match opened_map(&client) {
-            Ok(opened) if opened.epoch > map.epoch => return Ok(()),
+            Ok(opened) if opened.epoch > map.epoch => return judge(&map, &opened, &missing),
             Ok(_) => format!("{} has opened no new map, and its log may say why", coordinator.address),
             Err(error) => error.to_string(),
         };
@@ -175,4 +175,17 @@ pub fn salvage(cluster: &str, given_up: &[SocketAddr], fate: Fate) -> Result<()>
             return Err(Error::Unknown { reason, update: None });
         }
     }
+}
+
+/// Whether a `new` map is what the salvage was to bring about. Any other change of map voids the command.
+fn judge(old: &Map, new: &Map, given_up: &[NodeId]) -> Result<()> {
+    let listed = new.members.iter().filter(|member| given_up.contains(&member.id));
+    let listed: Vec<_> = listed.map(|member| member.address).collect();
+    // One that was given up may have joined again since, with nothing.
+    if listed.is_empty() || new.losses.iter().any(|loss| !old.losses.contains(loss)) {
+        return Ok(());
+    }
+    Err(Error::Failed(format!(
+        "the map has changed meanwhile, and {listed:?} are members of the new one: see whether a salvage is still needed"
+    )))
 }

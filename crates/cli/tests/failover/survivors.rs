@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use farline::Client;
-use farline_admin::Admin;
 use farline_admin::local::{LocalCluster, Plan};
+use farline_admin::{Admin, Fate};
 use farline_protocol::map::{Cause, Map, Member};
 use farline_protocol::model::ids::ShardId;
 use rustix::process::Signal;
@@ -181,6 +181,30 @@ fn when_the_last_two_members_die_for_good_a_salvage_loses_nothing() {
         fail(farline(cluster).arg("restore"), "only a forced restore");
         salvage_everything(cluster, gone);
     });
+}
+
+/// The two are only paused, so the command waits for their responses, and a node joins meanwhile.
+#[test]
+fn a_salvage_does_not_take_a_map_that_another_change_has_opened_for_its_own() {
+    let (_turn, mut cluster) = (share_processors(), cluster_with(Plan { nodes: 3, ..Plan::default() }));
+    updated_tally(&mut patient_client(&cluster), 10_000);
+    let (name, members) = (cluster.name().to_owned(), map(cluster.name()).members);
+    let (sleeper, gone) = members.split_first().unwrap();
+    stop(sleeper.pid);
+    wait_until("two machines are left", || !map(&name).makes_cuts());
+    gone.iter().for_each(|member| stop(member.pid));
+    signal(sleeper.pid, Signal::CONT);
+    wait_until("it has taken over", || !map(&name).unsealed.is_empty());
+    wait_until_missed(&cluster, 2);
+
+    let addresses = Vec::from_iter(gone.iter().map(|member| member.address));
+    let salvaged = std::thread::scope(|scope| {
+        let salvage = scope.spawn(|| farline_admin::salvage(&name, &addresses, Fate::Ended));
+        cluster.add_node().unwrap();
+        salvage.join().unwrap()
+    });
+    assert_eq!(salvaged.is_ok(), map(&name).unsealed.is_empty(), "{salvaged:?}");
+    kill(&Vec::from_iter(gone.iter().map(|member| member.pid)));
 }
 
 #[test]
