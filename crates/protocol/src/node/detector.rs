@@ -253,6 +253,10 @@ impl FailureDetector {
             Ok(Some(Response::Status(status)))
                 if status.member.id == observed.member.id || !Rule::R12.holds() =>
             {
+                // Its address may only have led to another process for a while.
+                if observed.verdict == Verdict::Ended {
+                    observed.verdict = Verdict::Silent;
+                }
                 self.probes.gauges[index].respond(shared.clock.now);
                 self.rounds.on_answer(&mut observed.probed, observed.member.id == shared.me.id);
                 observed.needs_news = status.map.is_none_or(|(_, epoch)| epoch < self.map.epoch);
@@ -459,7 +463,7 @@ impl FailureDetector {
                 observed.probed.has_answered() && observed.status.as_ref().is_some_and(|it| it.map == map);
             let is_due =
                 is_monitor || !is_reached || self.rounds.since_probe(&observed.probed) >= LINK_CHECK_INTERVAL;
-            if is_due && observed.probe.is_none() && observed.verdict != Verdict::Ended {
+            if is_due && observed.probe.is_none() {
                 self.rounds.on_probe(&mut observed.probed);
                 let serial = *observed.probe.insert(shared.serials.take(purpose::PROBE));
                 let peer = outbox.peer(observed.member.address);

@@ -105,6 +105,25 @@ fn a_node_that_is_about_to_end_is_not_made_a_witness_for_an_application_that_cam
     assert_eq!(rig.witnesses(), [1, 2]);
 }
 
+/// Node 3 has the last replica, and only node 4 can draw the map in which it takes over.
+#[test]
+fn a_member_is_heard_again_after_another_process_has_answered_at_its_address() {
+    let mut rig = Rig::new(4);
+    let table = rig.create(4);
+    rig.freeze(3);
+    rig.add(table);
+    [1, 2].into_iter().for_each(|node| rig.crash(node));
+    rig.run(2000);
+    rig.break_links(3);
+    let away = rig.hosts.remove(&3).expect("it is running");
+    rig.start(3);
+    rig.run(500);
+    rig.crash(3);
+    rig.hosts.insert(3, away);
+    rig.thaw(3);
+    rig.assert_reads(table, 1);
+}
+
 /// Node 3 cannot tell whether it has missed an update, so it can vouch for no record.
 #[test]
 fn a_salvage_goes_on_from_members_that_trail_and_serves_nothing_that_may_be_stale() {
