@@ -28,6 +28,7 @@ The simulator, chaos and the witness all allowed 5 s or more during other faults
 
 **The fix caused a hang, which a tester and seed 32,000,591 found.** In a cluster of three whose sequencer could call nobody, the open cut held every read up for good. No member steps aside below three machines, which used to keep the reads.
 A sequencer that reaches no other member now does, and the two others serve reads. The story is `reads_go_on_in_a_cluster_of_three_whose_sequencer_cannot_call_anybody`.
+That was one case of [a wider fault](bug-new-severed-links.md).
 
 ## The 2 s count from the first stop
 

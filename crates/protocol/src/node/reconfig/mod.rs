@@ -10,6 +10,7 @@ mod bootstrap;
 mod proposal;
 mod rescue;
 mod selection;
+mod severance;
 mod stall;
 mod store;
 mod takeover;
@@ -438,7 +439,7 @@ impl Reconfiguration {
         }
         self.wanting_since = reason.map(|_| self.wanting_since.unwrap_or(now));
         if let (Ok(chosen), Some(reason), Some(since)) = (&choice, reason, self.wanting_since)
-            && turn(&view, chosen, shared.me.id, replica).is_some_and(|turn| now >= since + turn)
+            && turn(&view, chosen, shared.me.id, replica, &self.stall).is_some_and(|turn| now >= since + turn)
             && !is_behind
             && !self.yields_to_a_rival(shared, &view, chosen, replica)
         {
@@ -602,7 +603,7 @@ fn can_coordinate(map: &Map, me: NodeId, replica: &Replica) -> bool {
 }
 
 /// How long this monitor leaves a change to the others, or `None` if it is not for it to make.
-fn turn(view: &View, chosen: &[bool], me: NodeId, replica: &Replica) -> Option<Duration> {
+fn turn(view: &View, chosen: &[bool], me: NodeId, replica: &Replica, stall: &Stall) -> Option<Duration> {
     let (map, me) =
         (view.map(), view.map().index_of(me).filter(|_| can_coordinate(view.map(), me, replica))?);
     // What only another witness has seen may be the fault of that witness, or of one link.
@@ -620,6 +621,11 @@ fn turn(view: &View, chosen: &[bool], me: NodeId, replica: &Replica) -> Option<D
     let (ours, theirs) = (view.machines(chosen), map.machines_of(map.active().filter(is_left_out)));
     let is_minority =
         (theirs > ours || (theirs == ours && ours < COPIES)) && !view.must_await_objection(chosen);
+    // A sequencer that still calls this node, and is content, may be silent only to its calls. That is not worth the updates.
+    let stops_cuts = map.makes_cuts() && ours < COPIES;
+    if stops_cuts && view.alone_misses_the_sequencer(me, chosen) && stall.is_sequencer_content(view.now) {
+        return None;
+    }
     Some(TURN * turns as u32 + if is_minority { MINORITY_DELAY } else { Duration::ZERO })
 }
 

@@ -163,15 +163,14 @@ impl<'a> View<'a> {
         let is_unsure =
             (0..chosen.len()).any(|node| fitness[node] == Fitness::Wanted && self.statuses[node].is_none());
         // Slowness alone never takes the cluster below three machines. Silence does, so that reads can go on. So does a
-        // sequencer that reaches nobody, since no cut closes in any case, and its open one holds the reads up (R13).
+        // link that is down, if no cut can close without it.
         let is_heard = |node: usize| self.detector.nodes[node].verdict < Verdict::Silent;
         let heard: Vec<_> = (0..chosen.len()).map(|node| chosen[node] && is_heard(node)).collect();
         let machines = self.machines(&heard).min(COPIES);
-        let machines_without =
-            |node| machines.min(COPIES - usize::from(self.is_sequencer_that_reaches_nobody(node)));
         let leave_out = |chosen: &mut [bool], node: usize| {
             chosen[node] = false;
-            chosen[node] = self.machines(chosen) < machines_without(node)
+            let left = self.machines(chosen);
+            chosen[node] = (left < machines && (left < COPIES - 1 || !self.is_severed(node, chosen)))
                 || (self.is_active(node)
                     && heard[node]
                     && (is_unsure || self.are_too_many_late(chosen, &fitness)))
@@ -197,14 +196,6 @@ impl<'a> View<'a> {
             }
         }
         Ok(chosen)
-    }
-
-    fn is_sequencer_that_reaches_nobody(&self, node: usize) -> bool {
-        let (map, sequencer) = (self.map(), self.map().sequencer());
-        let is_missed = |other| self.detector.broken_links.contains(&(sequencer, other));
-        node == sequencer.index()
-            && map.makes_cuts()
-            && map.active().all(|it| it == sequencer || is_missed(it))
     }
 
     /// The members that `node` says it cannot reach, if they are all on one machine.

@@ -1,4 +1,4 @@
-//! Whether cuts have stopped closing, and why. It is for operators: nothing in the protocol depends on it.
+//! Whether cuts have stopped closing, and why. It is for operators, and for a monitor that cannot call the sequencer.
 //!
 //! A member with nothing to apply cannot tell that from a quiet time, so the witnesses tell it as they probe.
 
@@ -14,7 +14,7 @@ pub struct Stall {
     /// The reason, and when it was last found to hold.
     found: Option<(String, Time)>,
     /// What the sequencer last said, and when. The other witnesses pass it on, for a member that the sequencer cannot reach.
-    sequencers_finding: Option<(String, Time)>,
+    sequencers_word: Option<(Option<String>, Time)>,
     since: Time,
     is_logged: bool,
     /// What has been wrong with the configuration store meanwhile.
@@ -59,13 +59,22 @@ impl Stall {
     }
 
     pub fn hear_sequencer(&mut self, now: Time, finding: Option<String>) {
-        self.sequencers_finding = finding.map(|reason| (reason, now));
+        self.sequencers_word = Some((finding, now));
     }
 
     /// It holds only while the sequencer repeats it, since the word that it is over may never come.
+    fn sequencers_word(&self, now: Time) -> Option<&Option<String>> {
+        let (finding, moment) = self.sequencers_word.as_ref()?;
+        (now <= *moment + PROBATION).then_some(finding)
+    }
+
     pub fn sequencers_finding(&self, now: Time) -> Option<String> {
-        let (reason, moment) = self.sequencers_finding.as_ref()?;
-        (now <= *moment + PROBATION).then(|| reason.clone())
+        self.sequencers_word(now)?.clone()
+    }
+
+    /// Whether the sequencer has just said that nothing holds it up.
+    pub fn is_sequencer_content(&self, now: Time) -> bool {
+        self.sequencers_word(now).is_some_and(Option::is_none)
     }
 
     pub fn note_store_trouble(&mut self, trouble: &'static str) {
