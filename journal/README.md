@@ -77,6 +77,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [Bug 14: `farline down` removed some of the user's own files](bug-14-down-removes-other-files.md)
 - [Bug 15: huge pages made tables take several times `--memory`](bug-15-huge-pages.md)
 - [Bug 16: a burst of updates took far more memory than the reserve](bug-16-memory-of-a-burst.md)
+- [Bug 17, second part: a salvage gave up rescued records whose names took over 8 MiB](bug-17-rescued-names.md)
 - [Bug 17: an update that a spare held did not survive the crash of its other holders](bug-17-whole-records-on-spares.md)
 - [Bug 18: a spare's log was lost with it, and `short_shards` returned to 0](bug-18-lost-spare.md)
 - [Bug 19: a member that had missed a large cut could never take over](bug-19-missed-large-cut.md)
@@ -129,8 +130,10 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [Bug 65: during a slow failover, readers saw the old value for over 2 s, and then a dead writer's update](bug-65-slow-failover.md)
 - [Bug 66: a thread that held the GIL made other threads' updates end as `Paused`](bug-66-python-gil-pauses-others.md)
 - [Bug 67: everything waits while a member replays its backlog](bug-67-long-replay.md)
+- [Bug 67, the hang: no map opened if it needed a member whose responses took over a second](bug-67-needed-member-always-silent.md)
 - [Bug 68: with the documented memory, two crashes stopped updates for good](bug-68-no-room.md)
 - [Bug 69: after one crash, a full log made updates wait for over 5 s](bug-69-log-fills-in-rebuild.md)
+- [The fix of bug 69 could move a stale image over a newer one](bug-69-stale-image-moved.md)
 - [Bug 70: overload stretched a failover, and long waits went on after it had ended](bug-70-overload-feeds-on-itself.md)
 - [Bug 71: a worker waited for as long as a link was down](bug-71-worker-waits-for-a-link.md)
 - [Bug 72: one slow or half cut-off client had healthy members set aside](bug-72-slow-client-is-believed.md)
@@ -139,6 +142,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [Bug 75: overload alone had a healthy member replaced](bug-75-overload-replaces-a-member.md)
 - [Bug 76: tests that failed now and then](bug-76-tests-that-fail-by-chance.md)
 - [Bug 77: fault tests that had become less strict](bug-77-tests-that-lost-strictness.md)
+- [Bug 77, the rest: a wait of over 5 s outside the envelope](bug-77-waits-outside-the-envelope.md)
 - [Bug 78: other clients' long reads used up a pinned snapshot](bug-78-long-reads-use-up-a-snapshot.md)
 - [Bug 79: a pinned read failed because another read shared its round](bug-79-pinned-read-and-its-neighbour.md)
 - [Bug 80: no checkpoint could be taken after etcd had lost its data](bug-80-no-checkpoint-without-etcd.md)
@@ -150,9 +154,9 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [Bug 86: a load that a signal cut short said nothing](bug-86-load-cut-short-in-silence.md)
 - [Bug 87: a `LocalCluster` outlived its owner if that had forked workers](bug-87-local-cluster-outlives-owner.md)
 - [Bug 88: statements in the documents that were false](bug-88-false-statements.md)
-- [Bug 89, still open: the client's own work on a very large read counts as a pause](bug-89-large-read-counts-as-a-pause.md)
+- [Bug 89: the client's own work on a very large read counted as a pause](bug-89-large-read-counts-as-a-pause.md)
 - [Bug 90, still open: with most machines far away, updates wait for over 5 s](bug-90-slow-members-beside-spares.md)
-- [Bug 91, still open: a worker waits for 1 s for a paused node that has been set aside](bug-91-paused-relay-is-left-late.md)
+- [Bug 91: a worker waited for 1 s for a paused node that had been set aside](bug-91-paused-relay-is-left-late.md)
 - [A disk that hung could cost a node 96 MiB for each checkpoint](bug-old-versions-on-a-hung-disk.md)
 - [A forced restore gave the survivors up for files on a node that was about to end](bug-restore-from-a-draining-node.md)
 - [A restore that had changed nothing ended with exit status 4](bug-restore-that-waits-for-room.md)
@@ -162,35 +166,51 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 **Found while those were being fixed**
 
 - [A node that joined again needed its addresses twice over](bug-new-addresses-twice-over.md)
+- [A client could answer for another client's update](bug-new-another-clients-update-id.md)
 - [A caught panic in an export's sink left its reads to be taken for completions](bug-new-caught-panic-in-an-export.md)
 - [`farline chaos` copied logs to a name that other users could foresee](bug-new-chaos-logs-in-tmp.md)
 - [A checkpoint that was saving during a forced restore removed the one that was restored](bug-new-checkpoint-outlasts-a-restore.md)
 - [A checkpoint removed the files of one that was still being saved, and both failed](bug-new-checkpoint-removes-one-being-saved.md)
 - [Two checkpoints with the same cut removed each other](bug-new-checkpoints-remove-each-other.md)
 - [A new node was never filled on links of 1 Gbit/s or less](bug-new-copy-makes-its-member-late.md)
+- [`load` guessed at a CSV field whose quotes were amiss](bug-new-csv-quotes.md)
 - [A node followed a data directory that had been put aside](bug-new-data-directory-put-aside.md)
 - [`farline down` on a copy of a directory killed the running original](bug-new-down-on-a-copy.md)
+- [A spare that was being drained left with the last copy of the metadata](bug-new-drained-witness.md)
 - [New bug: a client that kept dropping tables starved a large update](bug-new-drops-starve-updates.md)
+- [A member was never asked again once another process had answered at its address](bug-new-ended-for-good.md)
 - [A forced restore emptied the survivors, and then found that the checkpoint did not fit](bug-new-forced-restore-does-not-fit.md)
 - [A fork in a transaction's closure let both processes go on with the call](bug-new-fork-in-a-callback.md)
 - [Python crashed when two greenlets switched inside their transactions' closures](bug-new-greenlets-in-transactions.md)
+- [A cluster that had grown could not restore its own checkpoint, and a forced restore emptied the survivors first](bug-new-grown-cluster-cannot-restore.md)
 - [A terminal that closed ended all the nodes that were started from it](bug-new-hangup-ends-all-nodes.md)
 - [A pinned snapshot was read wrongly from a member that had begun to take images](bug-new-images-under-an-old-snapshot.md)
+- [A checkpoint with large schemas could not be restored](bug-new-large-schemas-do-not-restore.md)
+- [A node that had been away refused the next checkpoint](bug-new-leftover-save-blocks-a-checkpoint.md)
 - [`farline load` went on after a long pause, if that fell while it read its file](bug-new-load-command-outlasts-a-pause.md)
 - [One record's log entry, or one cut, could outgrow a frame](bug-new-log-entry-outgrows-a-frame.md)
+- [Python stored a masked record that came in a list](bug-new-masked-records-in-a-list.md)
+- [A member that lost all its large packets stayed active](bug-new-member-loses-large-packets.md)
 - [Moving a local cluster's directory ended all its nodes](bug-new-moved-directory.md)
 - [Beside a node in a crash loop, a spare that could not reach its sources held up every update](bug-new-new-maps-hide-a-broken-link.md)
+- [Nodes took no bridge while the map had more than three machines, though neither end could be spared](bug-new-nodes-take-no-bridge.md)
 - [Two overlapping checkpoints left a marked one that lacked shards](bug-new-overlap-guts-a-checkpoint.md)
 - [`export` wrote an invalid Parquet file for a field of over 64 bytes](bug-new-parquet-statistics.md)
 - [A checkpoint ended every node if the path of its data directory was not UTF-8](bug-new-path-that-is-no-text.md)
+- [An export failed when two crashed nodes were started again](bug-new-rebalancing-ends-an-export.md)
+- [A link that a firewall rejected kept a core busy](bug-new-rejected-link-spins.md)
 - [`load_scattered` could keep the earlier of two records with one id](bug-new-repeated-id-in-a-load.md)
 - [Restore looked only at the disks of the first nodes to enrol](bug-new-restore-sees-only-founders.md)
+- [A salvage that had done nothing reported success](bug-new-salvage-false-success.md)
 - [A salvage from a node that trails let the next checkpoint replace the only good one](bug-new-salvage-forgets-tables.md)
 - [A cluster that was salvaged before it had served could later clear its own map](bug-new-salvaged-cluster-seems-unused.md)
+- [With the documented memory, the second of two drains never ended](bug-new-second-drain-never-ends.md)
+- [A link that was down among the last three machines stopped all reads, or changed the map for ever](bug-new-severed-links.md)
 - [A worker on the shared route waited for ever when a link between two members was down](bug-new-shared-route-waits-for-ever.md)
 - [An export with a slow sink failed as too old, though its snapshot was alive](bug-new-slow-sink-fails-an-export.md)
 - [A `farline up` that was overtaken removed the next cluster at its path](bug-new-stale-up-removes-new-cluster.md)
 - [New bug: a load that had given up landed over a later update](bug-new-stopped-load-lands-later.md)
+- [Another user could read an export](bug-new-stranger-reads-a-draft.md)
 - [A worker never complained of a dead link while tables kept changing](bug-new-table-changes-silence-complaints.md)
 - [A table that was created during a restore could fail it](bug-new-table-created-during-a-restore.md)
 - [A transaction could outlast its timeout many times over](bug-new-transaction-outlasts-its-timeout.md)

@@ -85,7 +85,7 @@ That changes C4 to C6, the models, the simulator's audits, and what `farline sal
 ## A stand-in without room
 
 The stand-in is the shard's new replica if there is a usable one, and that has room by its choice. Otherwise it is the member with most room. If even that has none, it exceeds `--memory` by a page of 4 KiB for each rescued record,
-and by the whole shard at most. This is open. Clients READ a record at a fixed offset, so it cannot be served from less than a page. The other choices are to give up acknowledged updates, or to leave the whole cluster
+and by the whole shard at most. This is open, and `checks/known/stand-in-exceeds-memory.py` shows it. Clients READ a record at a fixed offset, so it cannot be served from less than a page. The other choices are to give up acknowledged updates, or to leave the whole cluster
 waiting, since no node can join while no map can open. Letting a new node be the stand-in would end it, and has not been tried.
 
 Until the map opened, a stand-in also kept a second copy of every image that it was handed, and one more for each further spare. It now keeps only the latest of each record, and none that is [in its table already](bug-69-log-fills-in-rebuild.md#the-images).

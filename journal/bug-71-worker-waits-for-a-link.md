@@ -67,7 +67,7 @@ A tester found this too.
 **Cause.** A standby or a scout proved itself by a ping, which is small. So the direct standby was answered, and each second the link was replaced by another that stalled.
 
 **Fix.** Both now send an *echo*, which is as long as the largest packet of their route (16 KiB at most) and comes back whole. That holds for the way back from a bridge too.
-`checks/known/large-packets-lost.py` was still waiting after 12 s, and now takes 1.1 s.
+The script that showed it was still waiting after 12 s, and now takes 1.1 s.
 
 **Test.** `a_link_that_loses_only_large_packets_takes_a_bridge_and_stays_on_it` in `crates/transport/tests/transport/bad_ways.rs`, for each direction.
 
