@@ -22,12 +22,36 @@ and takes the place of `overload_costs_only_time`, which ran the same 160 seeds 
 **Measured.** Of the first 800 seeds, 10 failed and 21 had a wait of over 4 s. Now 1 fails, and no other has such a wait. Of 800 that were not used in this work, none fails, and the longest wait is 4.0 s. Of 300 more, run after other fixes had been merged, 6,000,020,179 fails. It has not been traced.
 On real processes and three cores, the audit's `overload-ends` held, and `overload-kill-two` had a longest wait of 5.01 s before shares could shrink, and of 4.41 s after. That is one run each, so there is little to spare.
 
-**Open.** Some backlogs are simply about 5 s of work: seven workers with 400 operations each, on three machines that take over a millisecond for a record. Only refusing operations at the client would bound that, and the API has no such error.
-In seed 6,000,000,566 the sequencer crashes while the others have queues of 0.7 s, and each of the steps of the change waits in them. The review's script with a log of 1 KiB still has waits of up to 4.95 s.
-
 **Cost.** A member that is only slow, one that comes back, and the end of a rebuild may each wait up to 4 s after a change of map, if cuts are slow. With cuts of 5 ms it is 80 ms.
 The mean of the longest waits in 300 seeds with several slow members rose from 0.92 to 1.03 s. A client that has waited for 1 s learns of a new map up to 75 ms later. Beside a member that makes
 every cut take over 200 ms, writers have a sixteenth of their shares. The protocol's version rose. Nothing was measured on many machines.
 
 **What failed.** Having the writers say in their heartbeats that they are behind gained nothing over timing the cuts. Nor did eight rounds of reads in place of 64, or forwarding an old update only after it has missed a lock.
 Putting changes off in the very first map kept a slow member for too long, which a story showed.
+
+## Waiting fed on itself too
+
+**How it showed.** Of the seeds from 6,000,000,000 on, 11 of the first 3,000 still failed. In most, a single cut stayed open for 2 to 7 s.
+
+**Causes.** We counted each machine's queue, and the requests and bytes of each kind, for every half second of those seeds.
+
+| What the counts showed | What was changed |
+|---|---|
+| Once a cut was overdue, reads waited for it (R13) by fetching all their records again and again. That kept a machine busy, which made the cut slower still. No operation ended for seconds, at full load. | Such reads are kept aside, and one READ of three words watches the sequencer for them all (`client/read/vigil.rs`). So are reads whose older versions a cut has overwritten. |
+| The combiner polled every lock that it wanted 50 times a second, with its slot, though locks change hands in cuts. | The polls thin out until a cut closes. |
+| Rounds that needed a dead member were repeated, and the other members served their parts for nothing. | Only the reads that need that member wait, until it answers a READ of one word or the map changes (`client/read/outages.rs`). |
+| Reads at a pinned snapshot fetched a hot record once each. | They share it, as other reads do. |
+| Each change of map halved the writers' windows, down to a few dozen updates, so the backlog took many slow cuts. | A change of map shrinks a window no further than a long queue does. |
+
+**Tests.** The stories in `cluster/waiting_reads.rs`, `changes_of_map_shrink_a_window_less_far_than_evictions_do`, and the simulator's `what_waits_for_a_slow_cut_does_not_keep_it_from_ending`.
+
+**Measured.** MEASURED
+
+**Cost.** A read that has waited for a cut, or for a member, takes one more round trip once the wait is over. A lock that a writer hands to the combiner without a cut may be noticed later, by as long as the open cut has taken. Nothing was measured on many machines.
+
+**Open.** In the seeds that still fail, the busiest machine does useful work for the first 2 to 3 s after the overload: up to 2,800 operations are waiting, and a kilobyte costs it over a millisecond. The updates then need several more cuts
+of 0.3 to 0.5 s each, often after another change of map. Seed 6,000,002,412 is such a case, and 6,000,000,566 passes with only 0.05 s to spare. A backlog of over 5 s of work cannot be served in 5 s by any store, and the client takes whatever it is given.
+To refuse operations would bound that, but callers would have to handle a new error. What might still gain a second is to keep the reads' queues short, so that the updates' cuts go on beside them. The 80 new seeds stay among the tests that are expected to fail.
+
+**What failed.** Each of these was tried on 21 to 45 of the hardest seeds, with two or three variations of their timing, and none gained clearly more than the noise: asking for the map or for acknowledgements less often, fewer rounds of reads while trips are slow,
+no hurried trips, keeping the combiner's locks for longer, sending wide or younger updates straight to the combiner, and putting off more changes of map.

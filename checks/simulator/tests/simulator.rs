@@ -274,12 +274,18 @@ fn crashes_beyond_two_cost_no_update_that_one_of_its_holders_has_outlived() {
     require_all_happened(&summary, ["end: records were lost", "end: records were rescued from a spare"]);
 }
 
-/// About one seed in a thousand still waits for over 5 s, which is a known bug. So this test's 80 new seeds are drawn
+/// Now and then a seed still waits for over 5 s, which is a known bug. So this test's 80 new seeds are drawn
 /// in `checks/known`.
 #[test]
 fn overload_breaks_no_promise_and_service_returns_after_it() {
     let summary = require_all_pass(OVERLOADED_SEEDS.take(160));
     require_all_happened(&summary, ["fault: overload", "capacity: work waits for over 100 ms"]);
+}
+
+/// In each, reads that waited for a cut, and the combiner's polls, kept a machine too busy to finish that cut.
+#[test]
+fn what_waits_for_a_slow_cut_does_not_keep_it_from_ending() {
+    require_all_pass([621, 974, 1217, 2587].map(|index| OVERLOADED_SEEDS.start + index).into_iter());
 }
 
 #[test]

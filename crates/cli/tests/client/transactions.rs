@@ -99,7 +99,7 @@ fn short_stops_in_a_transactions_reads_and_in_its_commit_add_up() {
     let table = client.create_table("values", &Schema::new().plain("value", Type::U64), 8).unwrap();
     let value = table.field::<u64>("value").unwrap();
     let result = client.transact(|transaction| {
-        for id in 0..5 {
+        for id in 0..4 {
             transaction.get(id, value)?;
             transaction.set(0, value, 1);
             stop();

@@ -30,6 +30,8 @@ pub mod purpose {
     pub const COMPLAINT: u8 = 9;
     pub const CLOCK: u8 = 12;
     pub const NAMES: u8 = 13;
+    pub const VIGIL: u8 = 14;
+    pub const OUTAGE: u8 = 15;
 }
 
 /// The cluster as this client knows it.

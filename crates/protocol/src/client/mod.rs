@@ -225,7 +225,7 @@ impl ClientEngine {
         }
         match label.purpose {
             purpose::DESCRIBE | purpose::ASK => self.rpcs.on_response(&mut self.shared, label, result),
-            purpose::ROUND | purpose::PIN | purpose::CLOCK => {
+            purpose::ROUND | purpose::PIN | purpose::CLOCK | purpose::VIGIL | purpose::OUTAGE => {
                 self.reader.on_response(&mut self.shared, label, result)
             }
             purpose::JOIN => {

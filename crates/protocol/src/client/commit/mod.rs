@@ -208,6 +208,7 @@ impl Writer {
         else {
             return None;
         };
+        self.window.note_loss(shared.now, self.under_way_bytes(), metadata.map.epoch > self.epoch);
         self.settle(shared, session_outcome);
         self.session = Some(Session { writer_id, incarnation });
         self.first_of_epoch = first_of_epoch;
@@ -225,7 +226,6 @@ impl Writer {
     fn settle(&mut self, shared: &mut Shared, session_outcome: Option<SessionOutcome>) {
         let was_under_way = !self.batches.is_empty() || !self.queues.forwarded.is_empty();
         shared.counters.evictions += u64::from(was_under_way);
-        self.window.note_loss(shared.now, self.under_way_bytes());
         if session_outcome.is_none() && was_under_way {
             shared.trouble = "this client was away for so long that the cluster has forgotten it".into();
         }

@@ -57,14 +57,32 @@ impl Window {
     }
 
     /// A session has ended with this much under way. Sent again at the same size, it might end the next one too.
-    pub fn note_loss(&mut self, now: Time, lost_bytes: usize) {
-        if lost_bytes > LEAST_WINDOW_BYTES {
-            self.halve(now, lost_bytes, LEAST_WINDOW_BYTES);
+    ///
+    /// No modest window ends an epoch. Shrunk any further, it would only take more cuts for the backlog that a change of
+    /// map leaves, just when cuts are slow.
+    pub fn note_loss(&mut self, now: Time, lost_bytes: usize, has_epoch_ended: bool) {
+        let least_bytes = if has_epoch_ended { MODEST_WINDOW_BYTES } else { LEAST_WINDOW_BYTES };
+        if lost_bytes > least_bytes {
+            self.halve(now, lost_bytes, least_bytes.min(self.bytes));
         }
     }
 
     fn halve(&mut self, now: Time, used_bytes: usize, least_bytes: usize) {
         self.bytes = (self.bytes().min(used_bytes) / 2).max(least_bytes);
         self.shrunk = now;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn changes_of_map_shrink_a_window_less_far_than_evictions_do() {
+        for (has_epoch_ended, least_bytes) in [(true, MODEST_WINDOW_BYTES), (false, LEAST_WINDOW_BYTES)] {
+            let mut window = Window::default();
+            (0..20).for_each(|_| window.note_loss(Time::ZERO, window.bytes(), has_epoch_ended));
+            assert_eq!(window.bytes(), least_bytes);
+        }
     }
 }

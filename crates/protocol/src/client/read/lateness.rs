@@ -42,6 +42,8 @@ impl Comparison {
 pub struct Lateness {
     /// The best so far. A round that begins now finds a state that is no older.
     pub until: Time,
+    /// The latest moment that this epoch's sequencer has been seen to publish, by its own clock.
+    published: Option<Time>,
     comparison: Option<Comparison>,
     /// The RPC that is under way, and when it was sent.
     question: Option<(u32, Time)>,
@@ -51,6 +53,7 @@ pub struct Lateness {
 impl Lateness {
     /// Takes the sequencer's words, as found by a round that `started` then.
     pub fn assure(&mut self, started: Time, closed: CutNumber, word: u64) -> Assurance {
+        self.published = self.published.max(control::readable_until(word));
         let until = match (control::readable_until(word), self.comparison) {
             // Whoever updates next has yet to join, but may have stopped already.
             (None, _) => started + ASSURANCE_MAX,
@@ -79,15 +82,12 @@ impl Lateness {
         }
     }
 
-    /// Returns whether it has learnt something.
-    pub fn on_response(&mut self, shared: &mut Shared, label: Label, result: Result<&[u64], Fault>) -> bool {
-        let Some((_, asked)) = self.question.take_if(|(serial, _)| *serial == label.serial) else {
-            return false;
-        };
-        let Some(Response::Clock(milliseconds)) = rpcs::parse(shared, result) else { return false };
+    pub fn on_response(&mut self, shared: &mut Shared, label: Label, result: Result<&[u64], Fault>) {
+        let Some((_, asked)) = self.question.take_if(|(serial, _)| *serial == label.serial) else { return };
+        let Some(Response::Clock(milliseconds)) = rpcs::parse(shared, result) else { return };
         let shown = Time::from_millis(milliseconds);
-        let is_better = self.comparison.is_none_or(|old| old.earliest(shown) <= asked);
-        self.comparison = self.comparison.filter(|_| !is_better).or(Some(Comparison { asked, shown }));
-        is_better
+        let better_one = self.comparison.filter(|old| old.earliest(shown) > asked);
+        let comparison = *self.comparison.insert(better_one.unwrap_or(Comparison { asked, shown }));
+        self.until = self.until.max(self.published.map_or(Time::ZERO, |moment| comparison.earliest(moment)));
     }
 }

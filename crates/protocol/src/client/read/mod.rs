@@ -1,13 +1,16 @@
 //! Reads. All that are waiting go in one round, which fetches each record once and never waits for a
 //! writer. This file queues the reads, `pace` holds a backlog of them back, and `round` fetches them.
-//! `lateness` has them wait for an update that a fault has held up for too long.
+//! `lateness` has them wait for an update that a fault has held up for too long, and `vigil` keeps them meanwhile.
+//! `outages` keeps those that need a member which does not serve.
 
 mod added;
 mod lateness;
+mod outages;
 mod pace;
 mod policy;
 mod request;
 mod round;
+mod vigil;
 
 use super::context::{Shared, View, purpose};
 use super::fetched::Buffer;
@@ -24,17 +27,19 @@ use crate::wire::tags::{self, Label};
 use added::Added;
 use farline_verbs::{Fault, Outbox};
 use lateness::{Assurance, Lateness};
+use outages::Outages;
 use pace::Pace;
 use policy::{
-    ALL_ROUNDS_IN_FLIGHT, CALM_AFTER_PAUSE, FAILING_PER_PAUSE, FAILING_ROUNDS_IN_FLIGHT, LONG_READ_WORDS,
-    LONG_TRIP, PAUSE_AFTER_FAULT, PAUSE_AFTER_FAULT_MAX, PAUSE_FOR_A_CUT_MAX, ROUND_RECORDS,
-    ROUNDS_IN_FLIGHT, SHORT_READ_RECORDS, SPARE_BUFFER_WORDS_MAX, SPARE_BUFFERS_MAX, STALLED_TRIP,
+    ALL_ROUNDS_IN_FLIGHT, CALM_AFTER_PAUSE, FAILING_ROUNDS_IN_FLIGHT, LONG_READ_WORDS, LONG_TRIP,
+    ROUND_RECORDS, ROUNDS_IN_FLIGHT, SHORT_READ_RECORDS, SPARE_BUFFER_WORDS_MAX, SPARE_BUFFERS_MAX,
+    STALLED_TRIP, pause_after,
 };
 use request::Read;
 use round::{Progress, Round};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::sync::Arc;
+use vigil::Vigil;
 
 /// Reads that wait for the sequencer to pin a snapshot for them.
 #[derive(Debug)]
@@ -74,6 +79,8 @@ pub struct Reader {
     rounds_withheld: usize,
     pace: Pace,
     lateness: Lateness,
+    vigil: Vigil,
+    outages: Outages,
     /// Whether a read of a chosen state has come since the engine was last driven.
     has_undated: bool,
     /// No read's deadline is earlier, so until then a long queue need not be looked through.
@@ -108,7 +115,11 @@ impl Reader {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.waiting.is_empty() && self.rounds.is_empty() && self.pinning.is_empty()
+        self.waiting.is_empty()
+            && self.rounds.is_empty()
+            && self.pinning.is_empty()
+            && self.vigil.is_empty()
+            && self.outages.is_empty()
     }
 
     pub fn expire(&mut self, shared: &mut Shared) {
@@ -138,6 +149,8 @@ impl Reader {
             failure(read).map(|failure| shared.done.push_back(Done::Read(read.token, Err(failure)))).is_none()
         };
         self.waiting.retain(&mut survives);
+        self.vigil.retain(&mut survives);
+        self.outages.retain(&mut survives);
         self.pinning.iter_mut().for_each(|pinning| pinning.reads.retain(&mut survives));
         self.pinning.retain(|pinning| !pinning.reads.is_empty());
         self.rounds.iter_mut().for_each(|round| round.reads.retain(|(read, _)| survives(read)));
@@ -150,6 +163,7 @@ impl Reader {
         }
         self.waiting.extend(self.pinning.extract_if(.., |it| it.is_shared).flat_map(|it| it.reads));
         self.pinning.iter_mut().for_each(|pinning| pinning.rpc = None);
+        self.waiting.extend(self.vigil.end().chain(self.outages.end()));
         self.lateness.restart();
         // The node at fault may have been dropped, so this pause ends, and the next is short again.
         self.paused_until = Time::ZERO;
@@ -160,20 +174,26 @@ impl Reader {
         if now > self.paused_until + CALM_AFTER_PAUSE {
             self.failing_since = now;
         }
-        let pause = (now - self.failing_since) / FAILING_PER_PAUSE;
-        self.paused_until = now + pause.clamp(PAUSE_AFTER_FAULT, PAUSE_AFTER_FAULT_MAX);
+        self.paused_until = now + pause_after(now - self.failing_since);
         let allowed = ((ALL_ROUNDS_IN_FLIGHT - self.rounds_withheld) / 2).max(FAILING_ROUNDS_IN_FLIGHT);
         self.rounds_withheld = ALL_ROUNDS_IN_FLIGHT - allowed;
     }
 
-    /// R13: these reads wait for a newer state, unless one has been heard of already.
-    fn try_again(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox, reads: Vec<Read>) {
-        if reads.iter().any(|read| read.began >= Some(self.lateness.until)) {
+    /// R13: while reads wait for a newer state, one that comes after them would fetch its records in vain too.
+    fn keep_vigil(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox) {
+        if self.vigil.is_empty() {
+            return;
+        }
+        self.vigil.release(shared.now, &self.lateness, &mut self.waiting);
+        if self.vigil.has_late_reads() {
+            let is_new = |read: &mut Read| read.at.is_none() && read.began.is_none();
+            while let Some(read) = self.waiting.pop_front_if(is_new) {
+                self.vigil.keep_late(shared.now, read);
+            }
             shared.trouble = "reads wait for updates that have been under way for 2 s".into();
             self.lateness.compare_clocks(shared, view, outbox);
-            self.pause_after_fault(shared.now);
         }
-        reads.into_iter().rev().for_each(|read| self.waiting.push_front(read));
+        self.vigil.watch(shared, view, outbox);
     }
 
     fn queue_again(&mut self, round: &mut Round) {
@@ -186,9 +206,11 @@ impl Reader {
                 round.on_response(shared, &mut self.lateness, label.part, result);
             }
         } else if label.purpose == purpose::CLOCK {
-            if self.lateness.on_response(shared, label, result) {
-                self.paused_until = self.paused_until.min(shared.now);
-            }
+            self.lateness.on_response(shared, label, result);
+        } else if label.purpose == purpose::OUTAGE {
+            self.outages.on_response(label, result.is_ok(), &mut self.waiting);
+        } else if label.purpose == purpose::VIGIL {
+            self.vigil.on_response(shared.now, &mut self.lateness, label, result);
         } else if let Some(index) = self.pinning.iter().position(|pinning| pinning.rpc == Some(label.serial))
         {
             self.pinning[index].rpc = None;
@@ -208,16 +230,16 @@ impl Reader {
         let mut index = 0;
         while let Some(round) = self.rounds.get_mut(index) {
             let progress = round.advance(shared, view, outbox);
-            let put_off = std::mem::take(&mut round.put_off);
-            self.try_again(shared, view, outbox, put_off);
+            round.put_off.drain(..).for_each(|read| self.vigil.keep_late(shared.now, read));
             match progress {
                 Progress::UnderWay => index += 1,
                 end => {
                     let round = self.rounds.remove(index);
-                    self.finish(shared, round, end);
+                    self.finish(shared, view, round, end);
                 }
             }
         }
+        self.keep_vigil(shared, view, outbox);
         if view.map().reads_ask_store() {
             self.share_a_pin();
         }
@@ -230,6 +252,9 @@ impl Reader {
             }
         }
         while !self.waiting.is_empty() && self.may_start_round(shared) && shared.is_due(self.paused_until) {
+            if self.outages.keep_from(view.map(), &mut self.waiting) {
+                continue;
+            }
             if self.waiting[0].at.is_some_and(|at| at.epoch > view.map().epoch) {
                 // Another client took the snapshot, under a map that this one has yet to learn.
                 shared.is_view_stale = true;
@@ -240,9 +265,10 @@ impl Reader {
             self.pace.note_round(shared.now, round.reads.len());
             match round.advance(shared, view, outbox) {
                 Progress::UnderWay => self.rounds.push(round),
-                end => self.finish(shared, round, end),
+                end => self.finish(shared, view, round, end),
             }
         }
+        self.outages.watch(shared, view, outbox);
     }
 
     /// C9: has the sequencer find the state for all waiting reads of the latest, since it asks the configuration store.
@@ -313,7 +339,7 @@ impl Reader {
         round
     }
 
-    fn finish(&mut self, shared: &mut Shared, mut round: Round, end: Progress) {
+    fn finish(&mut self, shared: &mut Shared, view: &View, mut round: Round, end: Progress) {
         match end {
             Progress::Complete(snapshot) => {
                 self.closed = self.closed.max(snapshot.cut);
@@ -335,15 +361,15 @@ impl Reader {
                     } else if read.at.is_some() || read.places.len() > SHORT_READ_RECORDS {
                         self.pinning.push(Pinning::of(read));
                     } else {
-                        // Trying again at once would take time from the very cut that it waits for.
-                        let pause = (2 * (shared.now - round.started)).min(PAUSE_FOR_A_CUT_MAX);
-                        self.paused_until = self.paused_until.max(shared.now + pause);
-                        self.waiting.push_back(read);
+                        self.vigil.keep_overtaken(shared.now, read, round.state);
                     }
                 }
             }
-            Progress::Broken | Progress::UnderWay => {
+            Progress::UnderWay => unreachable!("a round is finished only when it is over"),
+            Progress::Broken(member) => {
                 self.queue_again(&mut round);
+                self.outages.note(shared.now, member);
+                self.outages.keep_from(view.map(), &mut self.waiting);
                 self.pause_after_fault(shared.now);
             }
         }

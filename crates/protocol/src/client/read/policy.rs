@@ -24,12 +24,18 @@ pub const STALLED_TRIP: Duration = Duration::from_millis(150);
 pub const PAUSE_AFTER_FAULT: Duration = Duration::from_millis(5);
 /// A round that fails leaves its other requests under way. Repeated at full pace for seconds, they would bury
 /// the nodes that are well. So the pause is this share of the time for which rounds have been failing.
-pub const FAILING_PER_PAUSE: u32 = 16;
-pub const PAUSE_AFTER_FAULT_MAX: Duration = Duration::from_millis(100);
+const FAILING_PER_PAUSE: u32 = 16;
+const PAUSE_AFTER_FAULT_MAX: Duration = Duration::from_millis(100);
+
+/// The pause before the next try, when tries have been in vain for so long.
+pub fn pause_after(in_vain: Duration) -> Duration {
+    (in_vain / FAILING_PER_PAUSE).clamp(PAUSE_AFTER_FAULT, PAUSE_AFTER_FAULT_MAX)
+}
+
 /// Each round that fails also halves how many may be in flight, down to this. Each that succeeds allows one more.
 pub const FAILING_ROUNDS_IN_FLIGHT: usize = 2;
-/// The longest that reads leave the nodes alone, so that these can finish a cut which has overwritten what they need.
-pub const PAUSE_FOR_A_CUT_MAX: Duration = Duration::from_millis(500);
+/// The longest that a read waits for the end of a cut which has overwritten what it needs, before it tries again.
+pub const WAIT_FOR_A_CUT_MAX: Duration = Duration::from_secs(1);
 /// Rounds have stopped failing once none has for this long after a pause. One that succeeds does not show
 /// it, since it may not have needed the node at fault.
 pub const CALM_AFTER_PAUSE: Duration = Duration::from_millis(100);

@@ -2,6 +2,8 @@
 
 use crate::Time;
 use crate::client::operation::Token;
+use crate::map::Map;
+use crate::model::ids::MemberIndex;
 use crate::model::metadata::Pin;
 use crate::model::table::Place;
 use crate::wire::snapshot::Snapshot;
@@ -29,6 +31,16 @@ impl Read {
     /// Reads may share a round if they agree in this.
     pub fn kind(&self) -> (Option<Snapshot>, bool) {
         (self.at, self.is_pinned)
+    }
+
+    /// Whether a round must ask this member for it.
+    pub fn needs(&self, map: &Map, member: MemberIndex) -> bool {
+        let source = |place: &Place| {
+            let pinned = self.at.filter(|at| at.pinned.is_some_and(|pin| pin.covers(place.table)));
+            pinned.and_then(|at| map.replica_since(place.shard, at.cut)).unwrap_or(map.primary(place.shard))
+        };
+        (self.at.is_none() && map.witnesses().contains(&member))
+            || self.places.iter().any(|it| source(it) == member)
     }
 
     pub fn pin(&self) -> Pin {

@@ -39,8 +39,8 @@ pub enum Progress {
     Complete(Snapshot),
     /// An older version that it needs has been overwritten.
     TooOld,
-    /// A request failed.
-    Broken,
+    /// A request to this member failed.
+    Broken(MemberIndex),
 }
 
 /// A record that may need another trip.
@@ -82,7 +82,7 @@ pub struct Round {
     /// The state that was asked for. Otherwise the first trip finds one.
     at: Option<Snapshot>,
     /// The state, or during a first trip that finds it, a bound from above.
-    state: CutNumber,
+    pub state: CutNumber,
     /// The state is known to be no earlier than this.
     floor: CutNumber,
     /// R13: what was known when it began, and what the sequencer has said since.
@@ -170,19 +170,14 @@ impl Round {
         }
         self.buffer.entries.extend(read.places.iter().map(|&place| Entry::new(place)));
         let places = read.places.iter().zip(first as u32..);
-        if self.at.is_some_and(|at| at.pinned.is_some()) {
-            places.for_each(|(&place, entry)| self.add_pinned(map, place, entry));
-        } else if read.places.len() > Added::CELLS {
-            // It would overrun the cells, and pay for each lookup with few finds.
-            places.for_each(|(&place, entry)| {
-                self.fanout.push(map.primary(place.shard), place, place.offset, entry)
-            });
-        } else {
-            for (&place, entry) in places {
-                match added.find_or_note(place, entry) {
-                    Some(first) => self.repeats.push((entry, first)),
-                    None => self.fanout.push(map.primary(place.shard), place, place.offset, entry),
-                }
+        // A longer read would overrun the cells, and pay for each lookup with few finds.
+        let looks_for_repeats = read.places.len() <= Added::CELLS;
+        let is_pinned = self.at.is_some_and(|at| at.pinned.is_some());
+        for (&place, entry) in places {
+            match looks_for_repeats.then(|| added.find_or_note(place, entry)).flatten() {
+                Some(first) => self.repeats.push((entry, first)),
+                None if is_pinned => self.add_pinned(map, place, entry),
+                None => self.fanout.push(map.primary(place.shard), place, place.offset, entry),
             }
         }
         true
@@ -353,7 +348,7 @@ impl Round {
                 return;
             }
             Err(_) => {
-                self.end = Some(Progress::Broken);
+                self.end = Some(Progress::Broken(self.member(index)));
                 return;
             }
         };

@@ -19,8 +19,10 @@ use std::time::Duration;
 
 /// A lock that is being shared is kept for this long after its last commit.
 const LINGER: Duration = Duration::from_millis(50);
-/// Locks change hands in cuts, so a poll without one is only a precaution against a failed request.
+/// Locks nearly always change hands in cuts, so a poll without one is mostly a precaution against a failed request.
+/// Unless one has failed, such polls thin out. Each fetches the slots, which takes time from a cut that is slow already.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const DOUBLINGS_MAX: u32 = 6;
 /// The most locks that one batch frees, beside its updates.
 const FREED_PER_BATCH: usize = 1 << 14;
 /// The most of their slots that one round of CASes fetches. Probes and cuts wait behind that, on the links and
@@ -74,6 +76,8 @@ pub struct Holdings {
     leaving: VecDeque<(BatchNumber, HoldingIndex)>,
     /// When to poll every lock that is sought. A cut that closes makes that now.
     next_poll: Time,
+    /// How often it has polled since a cut closed.
+    polls: u32,
     /// A request has failed, so nothing is sent before the next poll.
     failed: bool,
     /// The round of CASes that is under way.
@@ -97,6 +101,7 @@ impl Holdings {
             idle: BinaryHeap::new(),
             leaving: VecDeque::new(),
             next_poll: Time::ZERO,
+            polls: 0,
             failed: false,
             serial: None,
             unanswered: 0,
@@ -221,7 +226,7 @@ impl Holdings {
     }
 
     pub fn cut_closed(&mut self, last_batch: BatchNumber) {
-        self.next_poll = Time::ZERO;
+        (self.next_poll, self.polls) = (Time::ZERO, 0);
         while let Some((_, index)) = self.leaving.pop_front_if(|(batch, _)| *batch <= last_batch) {
             let holding = &mut self.all[index.0 as usize];
             assert_eq!(holding.state, State::Leaving, "a lock that is being freed is not used meanwhile");
@@ -311,7 +316,8 @@ impl Holdings {
         self.sought.rotate_left(looked_at);
         if look_again {
             self.failed = false;
-            self.next_poll = shared.now + POLL_INTERVAL;
+            self.next_poll = shared.now + POLL_INTERVAL * (1 << self.polls.min(DOUBLINGS_MAX));
+            self.polls += 1;
         }
         let serial = *self.serial.insert(shared.serials.take(purpose::LOCK));
         self.unanswered = self.fanout.parts().len();
@@ -331,14 +337,15 @@ impl Holdings {
     }
 
     /// Returns whether a lock was won.
-    pub fn on_response(&mut self, label: Label, words: Option<&[u64]>) -> bool {
+    pub fn on_response(&mut self, now: Time, label: Label, words: Option<&[u64]>) -> bool {
         if Some(label.serial) != self.serial {
             return false;
         }
         assert!(self.unanswered > 0, "a round of CASes got more responses than it made requests");
         self.unanswered -= 1;
         let Some(words) = words else {
-            self.failed = true;
+            (self.failed, self.polls) = (true, 0);
+            self.next_poll = self.next_poll.min(now + POLL_INTERVAL);
             return false;
         };
         let fanout = std::mem::take(&mut self.fanout);

@@ -135,7 +135,7 @@ impl Combiner {
 
     pub fn on_response(&mut self, shared: &Shared, label: Label, words: Option<&[u64]>) {
         if label.purpose == purpose::LOCK {
-            self.backlog.lock_won |= self.holdings.on_response(label, words);
+            self.backlog.lock_won |= self.holdings.on_response(shared.now, label, words);
         } else if let Some(batch) = self.posting.iter_mut().find(|batch| batch.serial == label.serial) {
             assert!(batch.unanswered > 0, "a batch got more responses than it made requests");
             batch.unanswered -= 1;

@@ -7,7 +7,7 @@ use farline_protocol::client::{ClientEngine, Done, Token};
 const PROMISED_MS: u64 = 2000;
 
 /// Whether this has a witness store a cut with an update.
-fn stores_an_update(message: &Message) -> bool {
+pub fn stores_an_update(message: &Message) -> bool {
     matches!(message.request(), Some(Request::Store(it)) if !it.cut.advances.is_empty())
 }
 
@@ -21,7 +21,7 @@ fn writer_dies(rig: &mut Rig, table: Shape, strike: impl FnOnce(&mut Rig)) {
     replace_the_client(rig);
 }
 
-fn replace_the_client(rig: &mut Rig) {
+pub fn replace_the_client(rig: &mut Rig) {
     rig.client = ClientEngine::new(1);
     rig.wire.retain(|message| message.to != rig::CLIENT);
     rig.client.introduce(vec![member(2).address]);
@@ -120,6 +120,7 @@ fn a_line_is_not_taken_so_long_after_its_writers_first_stop_that_reads_were_let_
     rig.add(table);
     rig.begin_adding(table, 0..4);
     stop_the_writer(&mut rig, &[1050]);
+    rig.run_until(100, |rig| rig.client.counters().evictions > 0);
     rig.hold(|message| message.from == rig::CLIENT && writers::is_ready_line(message));
     rig.run_until(100, |rig| rig.is_holding());
     rig.hold(|message| message.from == rig::CLIENT);
