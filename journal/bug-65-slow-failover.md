@@ -52,8 +52,9 @@ They do count if a pause follows at any time before the update is taken, or if t
 **Tests.** Three stories in `cluster/unseen_updates.rs`, the simulator's `the_2_s_count_from_a_writers_first_stop_during_other_faults`, and `short_stops_in_a_transactions_reads_and_in_its_commit_add_up`.
 In every run, the simulator now holds the 2 s from each stop of over 0.25 s, and from each of over 30 ms that such a stop follows within a second, whatever else is wrong.
 
-**Checks that had to change.** The simulator, chaos, the witness and the audit allowed `Paused` only after 1 s of stops in all. An update that is held up after a shorter pause must now end that way, so they also allow it
+**Checks that had to change.** The simulator, chaos and the witness allowed `Paused` only after 1 s of stops in all. An update that is held up after a shorter pause must now end that way, so they also allow it
 1.4 s after the first stop, if one stop was a pause. Two of the witness's planted faults, and one case in the test of `Absences`, now end by 1.4 s, so that they are still faults.
+The audit's rule is as it was, since the cluster has no fault while its short pauses strike.
 
 **Cost.** After a pause of 0.25 to 1.1 s, an update ends as `Paused` if a failover, a stopped writer's lock or its own queue holds it up until 1.5 s after the first stop. It used to commit, too late. The same goes for a
 transaction that takes over 1.5 s after its closure has computed for over 0.25 s. Reads wait once the sequencer's thread has stood still for 0.4 s, where that was 0.4 to 1.8 s. The protocol has a new version.
