@@ -43,14 +43,20 @@ Putting changes off in the very first map kept a slow member for too long, which
 | Reads at a pinned snapshot fetched a hot record once each. | They share it, as other reads do. |
 | Each change of map halved the writers' windows, down to a few dozen updates, so the backlog took many slow cuts. | A change of map shrinks a window no further than a long queue does. |
 
+Two of the fixed runs then failed, since their timing had shifted. Each showed a cause of its own.
+
+- A read at an old snapshot was given six trips however overdue it was, and six more under each new map. With trips of 0.5 s, seed 6,000,000,064 waited for over 5 s. An overdue read now ends as `SnapshotTooOld` after three slow trips.
+  The story is `an_overdue_read_gives_a_version_chain_up_after_a_few_slow_trips`.
+- A member that was still working off reads was replaced once the log had been full for 1 s. If cuts were slow as the log filled, it now has 2 s, for which updates wait. The test is `a_full_log_is_borne_for_longer_if_cuts_were_slow_as_it_filled`.
+
 **Tests.** The stories in `cluster/waiting_reads.rs`, `changes_of_map_shrink_a_window_less_far_than_evictions_do`, and the simulator's `what_waits_for_a_slow_cut_does_not_keep_it_from_ending`.
 
-**Measured.** MEASURED
+**Measured.** With the changes of the table, none of 2,500 seeds that had not been used in this work failed, and 2 had a wait of over 4 s. Before, 18 of 3,000 had. Of the 11 that had failed, 1 still did.
 
 **Cost.** A read that has waited for a cut, or for a member, takes one more round trip once the wait is over. A lock that a writer hands to the combiner without a cut may be noticed later, by as long as the open cut has taken. Nothing was measured on many machines.
 
 **Open.** In the seeds that still fail, the busiest machine does useful work for the first 2 to 3 s after the overload: up to 2,800 operations are waiting, and a kilobyte costs it over a millisecond. The updates then need several more cuts
-of 0.3 to 0.5 s each, often after another change of map. Seed 6,000,002,412 is such a case, and 6,000,000,566 passes with only 0.05 s to spare. A backlog of over 5 s of work cannot be served in 5 s by any store, and the client takes whatever it is given.
+of 0.3 to 0.5 s each, often after another change of map. Seeds 6,000,000,566 and 6,000,002,412 are such cases: each passes or fails with small changes of timing. A backlog of over 5 s of work cannot be served in 5 s by any store, and the client takes whatever it is given.
 To refuse operations would bound that, but callers would have to handle a new error. What might still gain a second is to keep the reads' queues short, so that the updates' cuts go on beside them. The 80 new seeds stay among the tests that are expected to fail.
 
 **What failed.** Each of these was tried on 21 to 45 of the hardest seeds, with two or three variations of their timing, and none gained clearly more than the noise: asking for the map or for acknowledgements less often, fewer rounds of reads while trips are slow,

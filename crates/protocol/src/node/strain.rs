@@ -21,6 +21,8 @@ pub struct Strain {
     last_cut: Duration,
     /// When a cut was last slow, or all logs were short.
     excused_at: Time,
+    /// When a cut was last slow.
+    slow_at: Option<Time>,
     /// When no log was last full.
     had_room_at: Time,
     /// Whether a long log has outlasted what overload explains, so that even a member that responds is replaced for it.
@@ -42,7 +44,7 @@ impl Strain {
         self.last_cut = took;
         self.longest_cut = self.longest_cut.max(took);
         if took >= SLOW_CUT {
-            self.excused_at = now;
+            (self.excused_at, self.slow_at) = (now, Some(now));
         }
     }
 
@@ -55,7 +57,10 @@ impl Strain {
         if percent < 100 {
             self.had_room_at = now;
         }
-        self.is_log_overdue = now >= self.excused_at + LOST_AFTER || now >= self.had_room_at + SILENCE_LIMIT;
+        // A member that trails slows no cut. If those were slow as the log filled, it still has reads to work off.
+        let was_overloaded = self.slow_at.is_some_and(|slow| slow + SILENCE_LIMIT > self.had_room_at);
+        let patience = if was_overloaded { 2 * SILENCE_LIMIT } else { SILENCE_LIMIT };
+        self.is_log_overdue = now >= self.excused_at + LOST_AFTER || now >= self.had_room_at + patience;
     }
 
     /// Whether the open cut is slow, or the last one was.
@@ -68,5 +73,24 @@ impl Strain {
         let open = self.cut_made_at.map_or(Duration::ZERO, |made| now - made);
         let needed = (CUTS_TO_SETTLE * self.longest_cut.max(open)).min(SETTLING_MAX);
         self.changed_at.is_some_and(|changed| now < changed + needed) && open < SILENCE_LIMIT
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_log_is_borne_for_longer_if_cuts_were_slow_as_it_filled() {
+        for (cut_ms, patience_ms) in [(5, 1000), (200, 2000)] {
+            let (mut strain, at) = (Strain::default(), Time::from_millis);
+            strain.note_cut_made(at(0));
+            strain.note_cut_closed(at(cut_ms));
+            strain.note_log(at(300), 10);
+            for (full_ms, is_overdue) in [(patience_ms - 1, false), (patience_ms, true)] {
+                strain.note_log(at(300 + full_ms), 100);
+                assert_eq!(strain.is_log_overdue, is_overdue);
+            }
+        }
     }
 }

@@ -43,5 +43,8 @@ pub const CALM_AFTER_PAUSE: Duration = Duration::from_millis(100);
 /// Keeps a long read from filling the agents' queues ahead of everybody else.
 pub const UNANSWERED_WORDS_MAX: usize = 1 << 19;
 pub const UNTIMED_TRIPS: u32 = 6;
+/// Under overload those alone would take seconds. So a read that is overdue ends after so many trips of this length.
+pub const SLOW_TRIPS_MAX: u32 = 3;
+pub const SLOW_TRIP: Duration = Duration::from_millis(250);
 /// A hurried trip grows with every response, up to so many requests.
 pub const HURRIED_PARTS_MAX: usize = 1024;

@@ -7,7 +7,7 @@ use super::added::Added;
 use super::lateness::{Assurance, Lateness};
 use super::policy::{
     ALL_ROUNDS_IN_FLIGHT, HURRIED_PARTS_MAX, LONG_TRIP, PAUSE_AFTER_FAULT, ROUND_RECORDS, ROUNDS_IN_FLIGHT,
-    SHORT_READ_RECORDS, STALLED_TRIP, UNANSWERED_WORDS_MAX, UNTIMED_TRIPS,
+    SHORT_READ_RECORDS, SLOW_TRIP, SLOW_TRIPS_MAX, STALLED_TRIP, UNANSWERED_WORDS_MAX, UNTIMED_TRIPS,
 };
 use super::request::Read;
 use crate::Time;
@@ -92,6 +92,8 @@ pub struct Round {
     /// How many trips it has made, and when the last untimed one ended.
     trips: u32,
     timed_from: Time,
+    /// How many of the untimed ones were slow.
+    slow_trips: u32,
     /// Its items are entries until the round is prepared, and then starts in the buffer.
     fanout: Fanout,
     /// Each entry whose record an earlier one fetches, and that one.
@@ -134,7 +136,7 @@ impl Round {
         self.buffer.entries.clear();
         self.unsettled.clear();
         self.without_versions.clear();
-        self.trips = 0;
+        (self.trips, self.slow_trips, self.timed_from) = (0, 0, shared.now);
         self.laps = 0;
         self.begin_trip(shared);
     }
@@ -477,8 +479,13 @@ impl Round {
             self.deliver_settled(shared, snapshot);
         }
         if self.trips <= UNTIMED_TRIPS {
+            self.slow_trips += u32::from(shared.now > self.timed_from + SLOW_TRIP);
             self.timed_from = shared.now;
-        } else if shared.now > self.timed_from + VERSION_CHAIN_MAX || self.is_overdue(shared.now) {
+        }
+        let has_had_its_trips = self.trips > UNTIMED_TRIPS || self.slow_trips >= SLOW_TRIPS_MAX;
+        if shared.now > self.timed_from + VERSION_CHAIN_MAX
+            || (has_had_its_trips && self.is_overdue(shared.now))
+        {
             self.end = Some(Progress::TooOld);
             return;
         }

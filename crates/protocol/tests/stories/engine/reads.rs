@@ -118,6 +118,19 @@ fn a_read_that_keeps_failing_is_repeated_ever_more_slowly_until_the_trouble_ends
 }
 
 #[test]
+fn an_overdue_read_gives_a_version_chain_up_after_a_few_slow_trips() {
+    let mut client = Client::connect(map(1, &[1, 2, 3], 3));
+    client.begin_read_at(CLUSTER, 1);
+    let mut stamp = 200;
+    while client.now < Time::from_millis(5000) {
+        client.now += Time::from_millis(1000);
+        client.run_with(1, |verb| if verb.region == CONTROL { vec![0] } else { stamped(stamp) });
+        stamp -= 1;
+    }
+    assert!(matches!(client.engine.next_done(), Some(Done::Read(_, Err(Failure::SnapshotTooOld)))));
+}
+
+#[test]
 fn the_wait_behind_a_stalled_link_counts_against_a_long_version_chain_and_not_against_a_short_one() {
     for versions in [3, 100] {
         let mut client = Client::connect(map(1, &[1, 2, 3], 3));
