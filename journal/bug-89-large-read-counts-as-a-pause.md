@@ -18,3 +18,6 @@ A tester found it. It gave a false error, and changed nothing.
 An iterator that the caller passes to a long read counts as the library's work while it computes.
 
 **What was not taken.** To subtract the thread's processor time would still count its waits for a core, which on a busy machine are as long as the work. To do the work in pieces cannot cover a single copy, the growth of a map, or NumPy.
+
+**A tester found that it still showed in Python** with a list or a range of millions of ids, since those were converted before the library's own work was taken to begin. The conversion of ids, values and records now counts as such work.
+The test is `test_converting_many_ids_is_no_pause`. It costs each Python call a few microseconds.

@@ -14,3 +14,5 @@ as a column of Arrow or pandas does, is compared only if that holds a NaN, which
 `test_items_of_different_types_are_taken_if_none_changes`. `test_only_bytes_go_in_a_wide_field_of_bytes` expects the new words of the error.
 
 **Cost.** NumPy's arrays cost nothing more. A list costs one more pass over its types, and one of mixed types a few microseconds for each item.
+
+**A tester found one more.** Arrow fills the gaps of a dictionary column with another item, so `[7, 9, None]` was stored as `[7, 9, 9]`. A column that counts gaps of its own is now compared item by item too. The test has a case for it.

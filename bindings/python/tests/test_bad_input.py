@@ -117,6 +117,15 @@ def test_a_transaction_reads_all_of_a_fields_bytes(client, name):
     assert client.transact(lambda transaction: transaction.get(0, key)) == b"\1\2\0\0"
 
 
+class DictionaryColumn(Column):
+    """Arrow fills its gaps with one of the other items."""
+
+    null_count = 1
+
+    def __array__(self, dtype=None, copy=None):
+        return np.array([self.items[0] if item is None else item for item in self.items])
+
+
 @pytest.mark.filterwarnings("ignore:.*masked element")
 def test_masked_items(client, graph):
     records = np.ma.array(np.ones(2, VERTEX), mask=[(0, 0, 0), (0, 1, 0)])
@@ -174,6 +183,7 @@ class Column:
     ("kind", "given"),
     [
         ("f8", Column(1, None)),
+        ("i8", DictionaryColumn(7, None)),
         ("f8", Column(np.nan, 2**53 + 1)),
         ("f8", [0.5, np.array(2**53 + 1)]),
         ("f4", [0.5, np.array(2**24 + 1)]),
@@ -204,3 +214,15 @@ def test_a_transaction_whose_body_would_never_run_is_refused(client):
 
     with pytest.raises(farline.InvalidError, match="plain function"):
         client.transact(body)
+
+
+def test_converting_many_ids_is_no_pause(client):
+    table = client.create_table("few", np.dtype([("value", "i8")]), 1)
+
+    def body(transaction):
+        # They are refused, but only once they have been converted.
+        with pytest.raises(farline.InvalidError):
+            transaction.fetch(table, range(30_000_000))
+        transaction.set(0, table.field("value"), 1)
+
+    client.transact(body)

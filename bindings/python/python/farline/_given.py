@@ -39,7 +39,9 @@ def converted_items(given: Any, array: Array) -> Sequence[Any]:
         return ()
     if hasattr(given, "__array__") or hasattr(given, "__array_interface__"):
         # A column of Arrow, pandas or Polars keeps its own type unless it has gaps, which become NaN.
-        if array.dtype.kind == "f" and np.isnan(array).any():
+        # But Arrow fills those of a dictionary with some other item.
+        gaps = getattr(given, "null_count", 0)
+        if (isinstance(gaps, int) and gaps > 0) or (array.dtype.kind == "f" and np.isnan(array).any()):
             for name in ["to_pylist", "to_list", "tolist"]:
                 if hasattr(given, name):
                     return list(getattr(given, name)())

@@ -42,17 +42,16 @@ class Table:
     def _ids(self, given: ArrayLike) -> NDArray[np.uint64]:
         """A copy, so that the ids that were checked are the ids that are used."""
         what = f"ids of table {self.name!r}"
-        ids = flat(given, what)
-        work = _native.OwnWork(ids.size)
-        try:
+        with _arrays.own_work(given):
+            ids = flat(given, what)
+        with _arrays.own_work(ids):
             _arrays.check_integers(ids, 0, self.record_count - 1, what)
             return ids.astype(np.uint64, order="C")
-        finally:
-            work.end()
 
     def _records(self, given: ArrayLike) -> Array:
         """Whole records in the table's layout. Only their padding may differ from it."""
-        records = flat(given, "records")
+        with _arrays.own_work(given):
+            records = flat(given, "records")
         found, wanted = _arrays.declarations(records.dtype), _arrays.declarations(self.dtype)
         if found != wanted:
             raise InvalidError(f"records of table {self.name!r} have the fields {wanted}, not {found}")
