@@ -3,7 +3,7 @@
 
 use crate::Client;
 use farline_protocol::Time;
-use farline_protocol::timing::{PAUSE_MAX, PAUSE_MIN, READY_AGE_MAX};
+use farline_protocol::timing::{PAUSE_MAX, PAUSE_MIN, PROMISED_SETTLING, READY_AGE_MAX};
 use std::time::Duration;
 
 /// A transaction takes a turn for each of its reads, so pauses add up in it that are too short to delay a commit.
@@ -15,20 +15,23 @@ const ABSENCES_MAX: Duration = READY_AGE_MAX.saturating_sub(PAUSE_MIN.saturating
 /// The moment at which some work was taken on. See [`Client::hand_over`].
 #[derive(Clone, Copy, Debug)]
 pub struct Handover {
-    long_pauses: u64,
+    at: Time,
     /// For work that comes to one update: when it began. Short pauses add up from then. For work of many updates, which
-    /// may take hours, they add up only for each.
+    /// may take hours, they add up for each, and for the whole if they begin within 2 s.
     pub(crate) began: Option<Time>,
     away: Duration,
 }
 
-/// When a client last ran, and how often it has been away for too long.
+/// When a client last ran, and when it was last away for too long.
 #[derive(Debug, Default)]
 pub(crate) struct Attendance {
     pub last_seen: Time,
     /// The sum of its absences of over [`ABSENCE_MIN`].
     away: Duration,
-    long_pauses: u64,
+    /// The latest pauses, which began within 2 s of each other: when each did, and its length.
+    pauses: Vec<(Time, Duration)>,
+    /// The latest moment from which such pauses have come to more than [`PAUSE_MAX`].
+    paused_from: Option<Time>,
 }
 
 impl Attendance {
@@ -36,17 +39,31 @@ impl Attendance {
     #[inline]
     pub fn note(&mut self, now: Time) -> Handover {
         let gap = now.saturating_sub(self.last_seen);
-        self.long_pauses += u64::from(gap > PAUSE_MAX);
+        if gap > PAUSE_MIN {
+            self.note_pause(self.last_seen, gap);
+        }
         if gap > ABSENCE_MIN {
             self.away += gap;
         }
         self.last_seen = self.last_seen.max(now);
-        Handover { long_pauses: self.long_pauses, began: None, away: self.away }
+        Handover { at: self.last_seen, began: None, away: self.away }
+    }
+
+    #[cold]
+    fn note_pause(&mut self, start: Time, length: Duration) {
+        self.pauses.retain(|&(earlier, _)| start < earlier + PROMISED_SETTLING);
+        self.pauses.push((start, length));
+        let mut sum = Duration::ZERO;
+        let first = self.pauses.iter().rev().find(|&&(_, length)| {
+            sum += length;
+            sum > PAUSE_MAX
+        });
+        self.paused_from = self.paused_from.max(first.map(|&(start, _)| start));
     }
 
     #[inline]
     pub fn has_paused_since(&self, handover: Handover) -> bool {
-        self.long_pauses > handover.long_pauses
+        self.paused_from >= Some(handover.at)
     }
 
     /// When some work of one update began, if the absences since then come to a pause.
@@ -66,5 +83,35 @@ impl Client {
     /// For an update that is yet to be worked out, and counts as handed over now.
     pub(crate) fn hand_over_one(&mut self) -> Handover {
         Handover { began: Some(self.connection.now()), ..self.hand_over() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether work is ended by these pauses, each a start and a length in milliseconds. It is handed over at 10 s.
+    fn is_ended_by(pauses: &[(u64, u64)]) -> bool {
+        let (mut attendance, mut handover) = (Attendance::default(), None);
+        let is_away = |now: &u64| pauses.iter().any(|&(start, length)| start < *now && *now < start + length);
+        for now in (0..60_000).step_by(10).filter(|now| !is_away(now)) {
+            let moment = attendance.note(Time::from_millis(now));
+            handover = handover.or((now >= 10_000).then_some(moment));
+        }
+        attendance.has_paused_since(handover.unwrap())
+    }
+
+    #[test]
+    fn pauses_in_quick_succession_end_work_of_many_updates() {
+        assert!(is_ended_by(&[(11_000, 1300)]));
+        assert!(is_ended_by(&[(11_000, 900), (11_950, 900)]));
+        assert!(is_ended_by(&[(11_000, 400), (11_700, 400), (12_400, 400)]));
+    }
+
+    #[test]
+    fn pauses_that_are_far_apart_or_came_before_do_not() {
+        assert!(!is_ended_by(&[(11_000, 900), (20_000, 900), (30_000, 900)]));
+        assert!(!is_ended_by(&[(9_000, 1000), (10_100, 900)]));
+        assert!(!is_ended_by(&[(5_000, 5000)]));
     }
 }
