@@ -207,6 +207,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [With the documented memory, the second of two drains never ended](bug-new-second-drain-never-ends.md)
 - [A link that was down among the last three machines stopped all reads, or changed the map for ever](bug-new-severed-links.md)
 - [A worker on the shared route waited for ever when a link between two members was down](bug-new-shared-route-waits-for-ever.md)
+- [Several short stops did not end a load](bug-new-short-stops-do-not-end-a-load.md)
 - [An export with a slow sink failed as too old, though its snapshot was alive](bug-new-slow-sink-fails-an-export.md)
 - [A `farline up` that was overtaken removed the next cluster at its path](bug-new-stale-up-removes-new-cluster.md)
 - [New bug: a load that had given up landed over a later update](bug-new-stopped-load-lands-later.md)

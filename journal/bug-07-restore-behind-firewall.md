@@ -16,7 +16,7 @@ Found by the review of 25be620.
 The command now asks the active members first, and refuses if one knows of nothing that holds the cluster up. The test is `a_forced_restore_that_misses_the_sequencer_leaves_the_cluster_its_map`.
 
 **A tester showed that three new nodes were enough to lose everything.** A firewall that rejected them and the command alike passed for the end of every member. Unless some node answers at a
-member's address, a plain restore now clears the map only once it has found a whole checkpoint, which strangers do not have. The test is `a_cluster_is_not_taken_for_ended_because_it_refuses_three_strangers`.
+member's address, a restore now clears the map only once it has found a whole checkpoint, which strangers do not have. My first fix left `--force` out of that, as another tester showed. The test is `a_cluster_is_not_taken_for_ended_because_it_refuses_three_strangers`.
 If there is no checkpoint, the command now takes 30 s to say so, since nodes may still be starting, and leaves the map.
 
 **Still open.** If those strangers can also read a checkpoint, as on a shared disk, the healthy cluster's map is still cleared. `checks/known/restore-behind-a-firewall.py` shows it. Only the configuration store

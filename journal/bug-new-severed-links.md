@@ -33,3 +33,5 @@ And to believe the sequencer though the third machine missed it too kept one tha
 
 **What is left.** With three or more of the six one-way links down, some sets still change the map for as long as that lasts, such as a ring in which each node misses the next. No choice of three could take updates in a ring, and reads go on in all of them for a client that reaches every node.
 If nobody can call the sequencer, and the two others cannot call each other either, each takes the fault for its own, and the sequencer stays.
+
+Those two cases are from the stories and from reading, where nodes take no bridges. On real processes behind proxies, one run of each showed neither: in a ring the map stood still, and with such a sequencer a read took 2.2 s.

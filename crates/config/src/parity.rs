@@ -72,6 +72,19 @@ mod tests {
     }
 
     #[test]
+    fn a_character_of_base64_is_mended_wherever_the_stripes_of_a_large_value_meet() {
+        for length in [1 << 20, (1 << 20) + 1, (1 << 20) + 2] {
+            let (value, stripe) = (vec![5; length], stripe_bytes(length));
+            let (text, parity) = (BASE64_STANDARD.encode(&value).into_bytes(), of(&value));
+            for at in [stripe, 2 * stripe].into_iter().flat_map(|end| end * 4 / 3 - 2..end * 4 / 3 + 2) {
+                let mut text = text.clone();
+                text[at] = b'/';
+                assert!(mend(BASE64_STANDARD.decode(text).unwrap(), &parity).as_ref() == Some(&value));
+            }
+        }
+    }
+
+    #[test]
     fn a_large_value_is_mended_in_one_stripe_and_wider_damage_is_not_taken_for_mended() {
         let value = vec![5; 1 << 20];
         let (mut held, parity) = (value.clone(), of(&value));

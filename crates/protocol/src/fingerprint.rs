@@ -66,6 +66,7 @@ const FINGERPRINTS: &[&str] = &[
     "32cbbf616c59d811",
     "2255981797edf0ad",
     "b659a482dbee0e52",
+    "0e833ff8e7edad13",
 ];
 
 #[test]

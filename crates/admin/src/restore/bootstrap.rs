@@ -7,6 +7,7 @@ use farline::rpc::draw_random;
 use farline::{Error, Result};
 use farline_config::{ConfigStore, Version};
 use farline_protocol::map::{Configuration, Founding, Map, Member};
+use farline_protocol::model::ids::Epoch;
 use farline_protocol::model::table::TableSpec;
 use farline_protocol::node::would_take_restore;
 use farline_protocol::wire::message::Response;
@@ -46,34 +47,36 @@ pub fn call_the_roll(config_store: &mut ConfigStore, map: &Map) -> Result<Vec<So
     Ok(Vec::new())
 }
 
+/// The first map in which `founders` have room for `tables`. More founders get more shards, and a table takes a slot in
+/// each. So if they have no room that way, they keep as many as the `old` map had.
+pub fn plan(old: &Map, epoch: Epoch, founders: &[Member], tables: &[TableSpec]) -> Result<Founding> {
+    let with_shards = |shards| {
+        let addresses = founders.iter().map(|founder| founder.address).collect();
+        let founding = Founding { cluster: draw_random(), shards, addresses };
+        would_take_restore(&founding.draw(epoch, founders.to_vec()), tables.to_vec()).map(|()| founding)
+    };
+    with_shards(Map::usual_shards(founders.len()))
+        .or_else(|_| with_shards(old.shards.len() as u16))
+        .map_err(|rejection| Error::unexpected(Response::Rejected(rejection)))
+}
+
 /// Removes `map` from the store, unless another has been opened. A proposal does not count, since one that is
-/// blocked leads to no map. The first map that `founders` will then draw must have room for `tables`.
+/// blocked leads to no map. `plan` is given the epoch of the next first map.
 pub fn clear(
     config_store: &mut ConfigStore,
     map: &Map,
-    founders: &[Member],
-    tables: Option<&[TableSpec]>,
+    plan: impl Fn(Epoch) -> Result<Option<Founding>>,
     has_changed: &mut bool,
 ) -> Result<()> {
-    let founding =
-        Founding { cluster: draw_random(), addresses: founders.iter().map(|it| it.address).collect() };
     loop {
         let (version, configuration) = read_configuration(config_store)?;
         if configuration.map().is_none_or(|stored| stored.epoch != map.epoch) {
             return Err(Error::Failed("the map has just changed, so nothing was done".into()));
         }
-        if let Some(tables) = tables {
-            would_take_restore(
-                founding.cluster,
-                configuration.proposed.next(),
-                founders.to_vec(),
-                tables.to_vec(),
-            )
-            .map_err(|rejection| Error::unexpected(Response::Rejected(rejection)))?;
-        }
+        let founding = plan(configuration.proposed.next())?;
         // A swap that gets no response may have been made.
         *has_changed = true;
-        if swap(config_store, version, &configuration.cleared(Some(founding.clone())))? {
+        if swap(config_store, version, &configuration.cleared(founding))? {
             return Ok(());
         }
         *has_changed = false;

@@ -171,9 +171,6 @@ fn serving_cluster(
                 return connect(false, None, others);
             };
             let has_survivors = !holders.is_empty();
-            if !has_survivors && (has_successor || restore.force) {
-                break (answering, false);
-            }
             if has_survivors && !restore.force {
                 return Err(Error::Invalid(format!(
                     "the cluster is not serving, but could still recover, by itself or through `farline salvage`, \
@@ -186,13 +183,15 @@ fn serving_cluster(
                     "only {count} nodes answer, and the new cluster needs {least_nodes}, so nothing was given up"
                 )));
             }
-            // Nodes that have nothing of the old cluster may be strangers to it, which its firewall turns away.
             match sources::find(&mut client, &addresses(&answering), wanted, &restore.from, None, observe) {
                 Ok(sources) => {
                     checked = Some(sources);
                     break (answering, has_survivors);
                 }
-                // After a power cut, the nodes may still be starting.
+                // Nothing is left to give up.
+                Err(_) if !has_survivors && has_successor => break (answering, false),
+                // Nodes that have nothing of the old cluster may be strangers to it, which its firewall turns away.
+                // But after a power cut, others may still be starting.
                 Err(Error::Failed(_))
                     if !has_survivors && started.elapsed() < bootstrap::BOOTSTRAP_TIMEOUT =>
                 {
@@ -203,10 +202,14 @@ fn serving_cluster(
         };
         others = addresses(&founders);
         founders.retain(|node| !node.draining);
-        // The survivors must not be emptied for a cluster that never forms, or has no room.
+        // The survivors must not be emptied for a cluster that never forms.
         enough = if has_survivors { Some(founders.len()) } else { enough.map(|it| it.max(founders.len())) };
-        let tables = checked.as_ref().filter(|_| has_survivors).map(|sources| &sources.tables[..]);
-        bootstrap::clear(&mut config_store, map, &founders, tables, has_changed)?;
+        let plan = |epoch| {
+            let planned = checked.as_ref().map(|it| bootstrap::plan(map, epoch, &founders, &it.tables));
+            // Nor for one that has no room. After a power cut, more nodes may come.
+            planned.transpose().or_else(|error| if has_survivors { Err(error) } else { Ok(None) })
+        };
+        bootstrap::clear(&mut config_store, map, plan, has_changed)?;
     }
     observe(Progress { stage: "bootstrapping", done_bytes: 0, total_bytes: 0 });
     bootstrap::await_founders(&mut config_store, enough, has_changed)?;

@@ -9,12 +9,12 @@ use farline::rpc::Rpc;
 use farline::{Options, Schema, Type};
 use farline_admin::Restore;
 use farline_config::ClusterName;
-use farline_protocol::map::Member;
+use farline_protocol::map::{Configuration, Member};
 use farline_protocol::model::ids::{MemberIndex, ShardId};
 use farline_protocol::wire::message::{Request, Response};
 use rustix::process::Signal;
 
-use crate::common::{calm_map, fail, signal, succeed, wait_until};
+use crate::common::{Sandbox, calm_map, fail, signal, succeed, wait_until};
 use crate::lab::Lab;
 use crate::restoring::restart;
 
@@ -98,6 +98,35 @@ fn every_node_that_a_restore_has_counted_on_founds_the_new_cluster() {
     end(&lab, nodes);
 }
 
+/// Each of these tables has one slot in every shard, so five founders' 128 shards would take twice the memory.
+#[test]
+fn a_restore_keeps_the_old_number_of_shards_if_more_would_not_fit() {
+    let lab = Lab { sandbox: Sandbox::new() };
+    lab.up(3);
+    let (mut client, schema) = (lab.client(), Schema::new().plain("bytes", Type::Bytes(4000)));
+    (0..20).for_each(|number| _ = client.create_table(&format!("t{number}"), &schema, 1).unwrap());
+    lab.full_checkpoint();
+    lab.cut_power();
+    for node in 0..3 {
+        fs::rename(lab.disk(node), lab.sandbox.path(&format!("disk-{node}"))).unwrap();
+    }
+    let nodes = Vec::from_iter((0..5).map(|node| restart(&lab, node, "--nodes 5 --memory 6MiB")));
+    // A node that has yet to start would not be counted on.
+    wait_until("all five have answered a roll call", || {
+        let mut store = lab.name().parse::<ClusterName>().unwrap().config_store();
+        let (version, bytes) = store.read().unwrap().unwrap();
+        let mut configuration = Configuration::from_stored(&bytes).unwrap();
+        if configuration.roll_call.is_none() {
+            configuration.roll_call = configuration.map().map(|map| map.epoch);
+            store.swap(Some(version), &configuration.to_stored()).unwrap();
+        }
+        configuration.founders.len() == 5
+    });
+    succeed(&mut lab.farline("restore"));
+    assert_eq!(lab.map().shards.len(), 64);
+    end(&lab, nodes);
+}
+
 #[test]
 fn survivors_are_not_given_up_for_a_copy_that_only_a_draining_node_has() {
     let lab = Lab::new(5);
@@ -164,7 +193,10 @@ fn a_cluster_is_not_taken_for_ended_because_it_refuses_three_strangers() {
         lab.farline(&node).stderr(Stdio::null()).spawn().unwrap()
     };
     let nodes = Vec::from_iter((0..3).map(start));
-    fail(&mut lab.farline("restore"), "no node has a confirmed checkpoint");
+    thread::scope(|scope| {
+        scope.spawn(|| fail(&mut lab.farline("restore --force"), "no node has a confirmed checkpoint"));
+        fail(&mut lab.farline("restore"), "no node has a confirmed checkpoint");
+    });
     assert_eq!(lab.map().cluster, cluster);
     end(&lab, nodes);
 }

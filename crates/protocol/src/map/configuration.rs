@@ -86,8 +86,19 @@ impl Opened {
 pub struct Founding {
     /// The new cluster's number.
     pub cluster: u64,
+    /// How many shards it has.
+    pub shards: u16,
     /// Its founders, in their order.
     pub addresses: Vec<SocketAddr>,
+}
+
+impl Founding {
+    /// The map, with any founders that were not planned at its end.
+    pub fn draw(&self, epoch: Epoch, mut founders: Vec<Member>) -> Map {
+        let place = |founder: &Member| self.addresses.iter().position(|it| *it == founder.address);
+        founders.sort_by_cached_key(|founder| place(founder).unwrap_or(usize::MAX));
+        Map::first_with_shards(self.cluster, epoch, self.shards, founders)
+    }
 }
 
 /// The configuration store's value.
@@ -139,14 +150,13 @@ impl Configuration {
     }
 
     /// Makes the founders the members of a new cluster, whose number is drawn by the caller unless it was planned.
-    pub fn open_first_map(&mut self, mut cluster: u64) {
-        if let Some(founding) = self.founding.take() {
-            let place = |founder: &Member| founding.addresses.iter().position(|it| *it == founder.address);
-            self.founders.sort_by_cached_key(|founder| place(founder).unwrap_or(usize::MAX));
-            cluster = founding.cluster;
-        }
+    pub fn open_first_map(&mut self, cluster: u64) {
         self.proposed = self.proposed.next();
-        let map = Map::first(cluster, self.proposed, std::mem::take(&mut self.founders));
+        let founders = std::mem::take(&mut self.founders);
+        let map = match self.founding.take() {
+            Some(founding) => founding.draw(self.proposed, founders),
+            None => Map::first(cluster, self.proposed, founders),
+        };
         self.opened = Some(Arc::new(Opened { map: Arc::new(map), endings: Vec::new() }));
         self.is_unused = true;
     }

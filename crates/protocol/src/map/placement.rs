@@ -175,8 +175,16 @@ impl Succession<'_> {
 impl Map {
     /// The first map of a cluster.
     pub fn first(cluster: u64, epoch: Epoch, members: Vec<Member>) -> Map {
-        // Enough shards that a lost node's share spreads evenly over the others.
-        let shards = vec![Placement::default(); (16 * members.len()).next_power_of_two().clamp(64, 4096)];
+        Map::first_with_shards(cluster, epoch, Map::usual_shards(members.len()), members)
+    }
+
+    /// Enough that a lost node's share spreads evenly over the others.
+    pub fn usual_shards(founders: usize) -> u16 {
+        (16 * founders).next_power_of_two().clamp(64, 4096) as u16
+    }
+
+    pub(crate) fn first_with_shards(cluster: u64, epoch: Epoch, shards: u16, members: Vec<Member>) -> Map {
+        let shards = vec![Placement::default(); shards.into()];
         let standings = vec![Standing::default(); members.len()];
         let mut map = Map {
             cluster,

@@ -100,7 +100,9 @@ impl Bootstrap {
     /// The store holds no map.
     pub fn enrol(&mut self, shared: &mut Shared, store: &mut ConfigStore) {
         let has_just_tried = std::mem::take(&mut self.is_enrolling);
-        if store.known.founders.iter().any(|founder| founder.id == shared.me.id) {
+        // A restore does not count on a node that is about to leave, so that must take no founder's place.
+        let is_unwanted = shared.me.draining && store.known.founding.is_some();
+        if is_unwanted || store.known.founders.iter().any(|founder| founder.id == shared.me.id) {
             return;
         }
         let rivals = self.crowd().saturating_sub(store.known.founders.len());

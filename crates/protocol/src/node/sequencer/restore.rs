@@ -4,8 +4,8 @@
 //! is tested here, against the metadata of the very cut that would carry it out.
 
 use super::tables;
-use crate::map::{COPIES, Map, Member, machines};
-use crate::model::ids::{Epoch, JobId, TableId};
+use crate::map::{COPIES, Map, machines};
+use crate::model::ids::{JobId, TableId};
 use crate::model::job::RestoreCommand;
 use crate::model::metadata::{Event, Metadata};
 use crate::model::table::{TableEntry, TableSpec};
@@ -37,20 +37,14 @@ pub fn begin(
     Err(Rejection::Invalid(refusal))
 }
 
-/// Whether a new cluster of `founders` would take a checkpoint with these tables. It is asked before an old one is given up.
-pub fn would_take_restore(
-    cluster: u64,
-    epoch: Epoch,
-    founders: Vec<Member>,
-    tables: Vec<TableSpec>,
-) -> Result<(), Rejection> {
-    if machines(&founders) < COPIES {
+/// Whether a new cluster with this first map would take a checkpoint with these tables. It is asked before an old one is given up.
+pub fn would_take_restore(map: &Map, tables: Vec<TableSpec>) -> Result<(), Rejection> {
+    if machines(&map.members) < COPIES {
         return Err(Rejection::Invalid(TOO_FEW_MACHINES.into()));
     }
-    let map = Map::first(cluster, epoch, founders);
     let command =
         RestoreCommand { attempt: JobId(0), cluster: map.cluster, table_changes: 0, force: false, tables };
-    admit(&map, &Metadata::new(map.cluster), &command).map(drop)
+    admit(map, &Metadata::new(map.cluster), &command).map(drop)
 }
 
 /// The new tables, if there is room for them once the old ones have gone.
