@@ -102,3 +102,9 @@ They had never been seen to fail, so each was run against what it guards.
 | `a_second_salvage_loses_what_only_the_first_rescued_even_for_a_member_that_misses_its_map` | The second salvage keeps the first one's names, or a member that comes back is not given the new ones. |
 
 The last still passes if the member forgets the names that it was sent for the map that it missed, since it is sent them again when it comes back.
+
+## The simulator's count of copies after a salvage
+
+Seed 8,200,004,888 at 9224849 reported an update that was acknowledged on two machines. A trace showed it whole on two replicas and a spare at 16.0 s. Then a later spare and both replicas crashed, and a salvage gave the record up,
+as it must when it cannot tell whether the record changed again. The writer heard its outcome only after that, when the spare had dropped its image, and the audit looked only then. It already counted the memory of nodes that had died.
+It now also remembers the images that the spares have when a salvage opens its map.

@@ -26,6 +26,14 @@ pub struct Store {
     region: Arc<Region>,
 }
 
+/// A whole record that a spare had when a salvage gave records up.
+#[derive(Debug)]
+pub struct GivenUp {
+    node: ProcessId,
+    place: Place,
+    record: Vec<u64>,
+}
+
 /// The stamp and the record at a place.
 fn held(region: &Region, place: Place) -> (Option<u64>, Vec<u64>) {
     let mut record = vec![0; place.record_words()];
@@ -71,6 +79,15 @@ impl World {
                 let region = self.table_region(node, table).filter(is_new);
                 self.stores.extend(region.map(|region| Store { node, table, region }));
             }
+        }
+    }
+
+    /// The spares are about to drop their images, though an update in them may be acknowledged only afterwards.
+    fn remember_images(&mut self) {
+        let tables = &self.workload.tables;
+        for (&node, host) in &self.hosts {
+            let given_up = |place| Some(GivenUp { node, place, record: image(&host.node, place)? });
+            self.given_up.extend(tables.records().map(|record| tables.place(record)).filter_map(given_up));
         }
     }
 
@@ -122,8 +139,9 @@ impl World {
                     || (has_it(&logged(&host.node, place)) && has_served(host))
             });
             let machine = |node: ProcessId| self.stage[node].machine;
-            let machines: BTreeSet<_> =
-                in_table.map(|store| store.node).chain(elsewhere.map(|host| host.id)).map(machine).collect();
+            let given_up = self.given_up.iter().filter(|it| it.place == place && has_it(&it.record));
+            let nodes = in_table.map(|store| store.node).chain(elsewhere.map(|host| host.id));
+            let machines: BTreeSet<_> = nodes.chain(given_up.map(|it| it.node)).map(machine).collect();
             // One epoch took the update, so the holders of different epochs do not add up.
             let make_up_for_it = |unseen: Vec<ProcessId>| {
                 (&machines | &unseen.into_iter().map(machine).collect()).len() >= COPIES
@@ -164,6 +182,9 @@ impl World {
         self.maps.push((self.stage.now, Arc::clone(new)));
         self.note_whether_whole(new);
         let Some(old) = before.map() else { return Ok(()) };
+        if new.losses != old.losses {
+            self.remember_images();
+        }
         for member in old.active().map(|member| &old.members[member.index()]) {
             if self.watch.links_failed || self.watch.hurt.contains(&machine_of(member.address)) {
                 continue;

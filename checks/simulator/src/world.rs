@@ -1,7 +1,7 @@
 //! All the processes of a run, and the loop that gives each its turn.
 
 use super::Violation;
-use super::audit::Store;
+use super::audit::{GivenUp, Store};
 use super::config_store::ConfigStore;
 use super::diary::{Detail, Diary};
 use super::dice::Dice;
@@ -45,6 +45,7 @@ pub struct World {
     lives: Vec<(NodeId, ProcessId)>,
     /// Every region in which a node has held a table.
     pub stores: Vec<Store>,
+    pub given_up: Vec<GivenUp>,
     /// Every map that has opened, and when.
     pub maps: Vec<(Time, Arc<Map>)>,
     /// Every address that a node has had, by the number that the script gives it.
@@ -83,6 +84,7 @@ impl World {
             dead_hosts: Vec::new(),
             lives: Vec::new(),
             stores: Vec::new(),
+            given_up: Vec::new(),
             maps: Vec::new(),
             addresses: Vec::new(),
             history: History::default(),
