@@ -177,6 +177,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [A node followed a data directory that had been put aside](bug-new-data-directory-put-aside.md)
 - [`farline down` on a copy of a directory killed the running original](bug-new-down-on-a-copy.md)
 - [A spare that was being drained left with the last copy of the metadata](bug-new-drained-witness.md)
+- [A drop waited for as long as maps kept coming](bug-new-drop-starves-while-maps-change.md)
 - [New bug: a client that kept dropping tables starved a large update](bug-new-drops-starve-updates.md)
 - [A member was never asked again once another process had answered at its address](bug-new-ended-for-good.md)
 - [A forced restore emptied the survivors, and then found that the checkpoint did not fit](bug-new-forced-restore-does-not-fit.md)

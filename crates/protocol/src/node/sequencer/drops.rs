@@ -22,7 +22,8 @@ impl Watched {
 impl Sequencer {
     /// Drops all of `tables`, or else none yet, and returns which.
     pub(super) fn drop_tables(&mut self, shared: &mut Shared, cut: &mut Cut, tables: Vec<TableId>) -> bool {
-        if self.dropping == Dropping::Nothing {
+        // An epoch's first drop does not yield, or it would begin to wait anew for as long as maps kept coming.
+        if self.dropping == Dropping::Nothing && self.has_dropped {
             let (before, until) = (self.metadata.next_incarnation, shared.now + DROP_DELAY_MAX);
             self.dropping = Dropping::Yielding { before, until };
         }
@@ -46,7 +47,7 @@ impl Sequencer {
         }
         // The other drops share this eviction.
         self.commands.make_contiguous().sort_by_key(|(_, command, _)| !drops(command));
-        self.dropping = Dropping::Nothing;
+        (self.dropping, self.has_dropped) = (Dropping::Nothing, true);
         true
     }
 

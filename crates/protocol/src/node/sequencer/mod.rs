@@ -144,6 +144,7 @@ pub struct Sequencer {
     room: Room,
     settling: Settling,
     dropping: Dropping,
+    has_dropped: bool,
     evictions: Evictions,
     /// R8: the writers whose locks stand. One leaves only when the cut that evicts it has closed.
     standing: BTreeSet<Incarnation>,
@@ -183,6 +184,7 @@ impl Sequencer {
             room: Room::new(role.map.active().count()),
             settling: Settling::default(),
             dropping: Dropping::Nothing,
+            has_dropped: false,
             evictions: Evictions::default(),
             standing: BTreeSet::new(),
             running: Duration::ZERO,

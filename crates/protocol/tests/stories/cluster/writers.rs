@@ -172,3 +172,19 @@ fn an_update_that_takes_longer_than_the_gap_between_two_drops_commits() {
     let Response::Described(description) = rig.command(Command::Describe) else { panic!("it describes") };
     assert_eq!(description.tables.len(), 1 + scratch.len(), "the drops that waited have happened");
 }
+
+/// Every map has the writers join again. A drop that yielded to them each time would wait for as long as maps kept coming.
+#[test]
+fn a_drop_does_not_wait_for_writers_that_only_a_new_map_has_made_join_again() {
+    let mut rig = Rig::new(3);
+    let [table, scratch] = [(); 2].map(|()| rig.create(1));
+    rig.add(table);
+    rig.hold(|message| message.from == CLIENT && verbs(message).any(|verb| verb.region == INBOXES));
+    rig.begin_adding(table, [0]);
+    rig.start(4);
+    rig.run_until(FAILOVER_MS, |rig| rig.is_active(4) && !rig.map().is_rebuilding());
+    rig.run(100);
+    let began_ms = rig.now_ms;
+    rig.command(Command::Drop(scratch.table));
+    assert!(rig.now_ms - began_ms < 300, "it took {} ms", rig.now_ms - began_ms);
+}
