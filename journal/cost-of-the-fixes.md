@@ -13,3 +13,6 @@ So a calm cluster is about 15% slower, both by the medians and by the best runs.
 
 **Formats.** The versions of the fabric and of the protocol have both risen, so all nodes and clients must be of the new build. etcd has [a second key](bug-50-etcd-bit.md), with a checksum.
 Checkpoints of 25be620 restore as they are, into a cluster that is started under a new name.
+
+**The fixes from 8b71b02 to 3eca7e6** cost a calm cluster nothing that the same benchmark shows. In five runs of each on a quiet host, the median of its reads was 22.6 million records a second before and 22.8 million after,
+and that of the slowest 1% of moves 12.9 ms and 12.6 ms. The protocol's version rose from 32 to 37 and the fabric's from 9 to 10, and etcd has a third key.
