@@ -17,7 +17,7 @@ from .errors import InvalidError
 
 @contextmanager
 def own_work(given: object) -> Iterator[None]:
-    """Keeps the converting of much data from counting as a pause. Other types may be the caller's code."""
+    """Keeps the converting of much data from counting as a pause. Other types run the caller's code."""
     if isinstance(given, np.ndarray):
         count = given.size
     elif isinstance(given, range):
