@@ -117,15 +117,6 @@ def test_a_transaction_reads_all_of_a_fields_bytes(client, name):
     assert client.transact(lambda transaction: transaction.get(0, key)) == b"\1\2\0\0"
 
 
-class DictionaryColumn(Column):
-    """Arrow fills its gaps with one of the other items."""
-
-    null_count = 1
-
-    def __array__(self, dtype=None, copy=None):
-        return np.array([self.items[0] if item is None else item for item in self.items])
-
-
 @pytest.mark.filterwarnings("ignore:.*masked element")
 def test_masked_items(client, graph):
     records = np.ma.array(np.ones(2, VERTEX), mask=[(0, 0, 0), (0, 1, 0)])
@@ -176,6 +167,15 @@ class Column:
 
     def to_pylist(self):
         return list(self.items)
+
+
+class DictionaryColumn(Column):
+    """Arrow fills its gaps with one of the other items."""
+
+    null_count = 1
+
+    def __array__(self, dtype=None, copy=None):
+        return np.array([self.items[0] if item is None else item for item in self.items])
 
 
 @pytest.mark.filterwarnings("ignore:.*masked element")
