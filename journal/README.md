@@ -175,6 +175,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [A new node was never filled on links of 1 Gbit/s or less](bug-new-copy-makes-its-member-late.md)
 - [`load` guessed at a CSV field whose quotes were amiss](bug-new-csv-quotes.md)
 - [A node followed a data directory that had been put aside](bug-new-data-directory-put-aside.md)
+- [The word of a sequencer that had been replaced let a late read through](bug-new-deposed-sequencers-assurance.md)
 - [`farline down` on a copy of a directory killed the running original](bug-new-down-on-a-copy.md)
 - [A spare that was being drained left with the last copy of the metadata](bug-new-drained-witness.md)
 - [A drop waited for as long as maps kept coming](bug-new-drop-starves-while-maps-change.md)

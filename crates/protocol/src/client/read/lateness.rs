@@ -40,7 +40,7 @@ impl Comparison {
 
 #[derive(Debug, Default)]
 pub struct Lateness {
-    /// The best so far. A round that begins now finds a state that is no older.
+    /// The best so far in this epoch. A round that begins now finds a state that is no older.
     pub until: Time,
     /// The latest moment that this epoch's sequencer has been seen to publish, by its own clock.
     published: Option<Time>,
@@ -64,9 +64,9 @@ impl Lateness {
         Assurance { closed, until }
     }
 
-    /// Forgets the clock of a sequencer whose epoch has ended.
+    /// Forgets the clock of a sequencer whose epoch has ended, and its word, which it may have given after that.
     pub fn restart(&mut self) {
-        *self = Lateness { until: self.until, ..Lateness::default() };
+        *self = Lateness::default();
     }
 
     /// A read has had to wait. The cause may be that the clocks were compared long ago, over a slow trip, or never.

@@ -174,3 +174,27 @@ fn reads_go_on_in_a_cluster_of_three_whose_sequencer_cannot_call_anybody() {
     rig.run(20_000);
     assert!(rig.witnesses()[0] != 1 && rig.maps.len() <= maps + 2);
 }
+
+/// It knows of no writer, and so assures the client that any state will do. That holds for its own epoch only.
+#[test]
+fn the_word_of_a_sequencer_that_has_been_replaced_lets_no_read_through() {
+    let mut rig = Rig::new(6);
+    let table = rig.create(4);
+    rig.assert_reads(table, 0);
+    let idle = std::mem::replace(&mut rig.client, ClientEngine::new(2));
+    let is_cut = |message: &Message| {
+        (message.from == 1 || message.to == 1) && ![message.from, message.to].contains(&rig::CLIENT)
+    };
+    rig.cut_off_from_store = vec![1];
+    rig.hold(is_cut);
+    rig.run_until(FAILOVER_MS, |rig| !rig.is_active(1));
+    replace_the_client(&mut rig);
+    let witnesses = rig.witnesses();
+    let victim = (2..=6).rfind(|node| !witnesses.contains(node)).expect("some are no witnesses");
+    writer_dies(&mut rig, table, |rig| rig.freeze(victim));
+    rig.cut_off_from_store.push(6);
+    rig.run(PROMISED_MS);
+    rig.wire.retain(|message| message.to != rig::CLIENT);
+    rig.client = idle;
+    assert_waits_for_the_update(&mut rig, table, |rig| rig.cut_off_from_store = vec![1]);
+}
