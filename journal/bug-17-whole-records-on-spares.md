@@ -107,4 +107,4 @@ The last still passes if the member forgets the names that it was sent for the m
 
 Seed 8,200,004,888 at 9224849 reported an update that was acknowledged on two machines. A trace showed it whole on two replicas and a spare at 16.0 s. Then a later spare and both replicas crashed, and a salvage gave the record up,
 as it must when it cannot tell whether the record changed again. The writer heard its outcome only after that, when the spare had dropped its image, and the audit looked only then. It already counted the memory of nodes that had died.
-It now also remembers the images that the spares have when a salvage opens its map.
+It now also remembers the images that the spares have of the shards that a salvage gives up. A tester judged that right, and had it narrowed to those shards.

@@ -69,3 +69,5 @@ The corrected test is `no_read_misses_the_update_of_a_writer_that_died_with_a_ma
 To pass the test as it stands, a read would have to return the update while no map can change, from a cut that a silent member has not applied. The update cannot be called off, since the witnesses have stored it.
 We worked out on paper what it would take to show such a cut once all reads of the state before it wait. The silent member may only be paused, and its agent would then serve the old records: to reads at the new snapshot, and to writers, who refuse
 an update on one version that they find. Each would be a stale answer unless those paths were guarded too. Reads of that member's own shards would wait in any case. That is a risk to right answers for no promise, so it was not built.
+
+**A tester checked the replacement of `writer_that_dies`.** It measures the right thing, and failed three times of three without R13. But it is not yet as strict: it puts no limit on the read that waits, and has no run in which etcd is left alone.

@@ -27,3 +27,6 @@ The two scripts that failed at the first attempt, `1671376336` and `3000830024`,
 The second used to require the opposite. The two stories of a client that must complain, though tables change or it is polled seldom, now put that client beside a member, and keep their limits.
 
 **Cost.** A member that no outside worker can reach stays active for as long as that lasts, and they all go round. No format changed.
+
+**A tester checked the changed stories.** The one about a client whose links are all slow could no longer fail, since its client had no member beside it. It now has one, and fails without the guard in `silences.rs`.
+The one about a client that misses two members now shows only what the story before it does.

@@ -82,12 +82,13 @@ impl World {
         }
     }
 
-    /// The spares are about to drop their images, though an update in them may be acknowledged only afterwards.
-    fn remember_images(&mut self) {
+    /// The spares are about to drop their images of a salvaged shard, though an update in them may be acknowledged only afterwards.
+    fn remember_images(&mut self, shard: ShardId) {
         let tables = &self.workload.tables;
         for (&node, host) in &self.hosts {
             let given_up = |place| Some(GivenUp { node, place, record: image(&host.node, place)? });
-            self.given_up.extend(tables.records().map(|record| tables.place(record)).filter_map(given_up));
+            let places = tables.records().map(|record| tables.place(record));
+            self.given_up.extend(places.filter(|place| place.shard() == shard).filter_map(given_up));
         }
     }
 
@@ -182,8 +183,8 @@ impl World {
         self.maps.push((self.stage.now, Arc::clone(new)));
         self.note_whether_whole(new);
         let Some(old) = before.map() else { return Ok(()) };
-        if new.losses != old.losses {
-            self.remember_images();
+        for loss in new.losses.iter().filter(|loss| !old.losses.contains(loss)) {
+            self.remember_images(loss.from.shard);
         }
         for member in old.active().map(|member| &old.members[member.index()]) {
             if self.watch.links_failed || self.watch.hurt.contains(&machine_of(member.address)) {

@@ -90,6 +90,7 @@ fn a_client_that_misses_two_members_has_none_set_aside() {
 #[test]
 fn a_client_whose_links_are_all_slow_has_no_member_set_aside() {
     let mut rig = Rig::new(5);
+    put_client_beside(&mut rig, 5);
     let table = rig.create(4);
     rig.client_lag_ms = 1500;
     for _ in 0..4 {
