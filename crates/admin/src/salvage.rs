@@ -5,7 +5,7 @@ use farline::rpc::{self, Rpc};
 use farline::{Client, Error, Options, Result};
 use farline_protocol::map::{Map, Member};
 use farline_protocol::model::ids::{MemberIndex, NodeId, ShardId};
-use farline_protocol::wire::message::{ClientMetadata, Request, Response};
+use farline_protocol::wire::message::{ClientMetadata, MAP_IS_CHANGING, Rejection, Request, Response};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -51,7 +51,6 @@ pub enum Fate {
 
 /// What the members of the last opened map agree on.
 struct Survey {
-    client: Client,
     map: Map,
     missing: Vec<NodeId>,
     stranded: Vec<ShardId>,
@@ -60,9 +59,21 @@ struct Survey {
 }
 
 impl Survey {
-    fn take(cluster: &str) -> Result<Survey> {
-        let mut client = rpc::open(cluster, Options::default())?;
-        let map = opened_map(&client)?;
+    /// A cluster that needs a salvage may still change its map, to take a node in or as replicas catch up.
+    fn take(client: &mut Client, deadline: Instant) -> Result<Survey> {
+        loop {
+            if let Some(survey) = Survey::take_unless_changing(client)? {
+                return Ok(survey);
+            }
+            if Instant::now() >= deadline {
+                return Err(Error::Failed(format!("{MAP_IS_CHANGING} all the time: try again")));
+            }
+            std::thread::sleep(ORDER_INTERVAL);
+        }
+    }
+
+    fn take_unless_changing(client: &mut Client) -> Result<Option<Survey>> {
+        let map = opened_map(client)?;
         let responses = client.ask_each(map.members.iter().map(|member| request(&map, member, None)));
         let (mut missing, mut opinions) = (Vec::new(), Vec::new());
         for (member, response) in map.members.iter().zip(responses) {
@@ -70,6 +81,9 @@ impl Survey {
                 Ok(Response::Missing { members, stranded }) => opinions.push((member, members, stranded)),
                 // It is there, but does not watch the others.
                 Ok(Response::NoNews) => {}
+                Ok(Response::Rejected(Rejection::Invalid(reason))) if reason == MAP_IS_CHANGING => {
+                    return Ok(None);
+                }
                 Ok(other) => {
                     let (address, reason) = (member.address, Error::unexpected(other));
                     return Err(Error::Invalid(format!(
@@ -92,7 +106,31 @@ impl Survey {
                 "{address} and this machine do not miss the same members: mend the network, or try again"
             )));
         }
-        Ok(Survey { client, map, missing, stranded, coordinator })
+        Ok(Some(Survey { map, missing, stranded, coordinator }))
+    }
+
+    /// Whether a salvage would give up only what it would have when `first` was taken.
+    fn is_within(&self, first: &Survey) -> bool {
+        BTreeSet::from_iter(&self.missing) == BTreeSet::from_iter(&first.missing)
+            && self.stranded.iter().all(|shard| first.stranded.contains(shard))
+    }
+
+    /// Orders the salvage until a map opens, and returns that.
+    fn order(&self, client: &mut Client) -> Result<Map> {
+        let (Survey { map, missing, coordinator, .. }, started) = (self, Instant::now());
+        loop {
+            // Whatever it answers, only the configuration store can say whether a map has opened.
+            client.ask_each([request(map, coordinator, Some(missing.clone()))]);
+            std::thread::sleep(ORDER_INTERVAL);
+            let reason = match opened_map(client) {
+                Ok(opened) if opened.epoch > map.epoch => return Ok(opened),
+                Ok(_) => format!("{} has opened no new map, and its log may say why", coordinator.address),
+                Err(error) => error.to_string(),
+            };
+            if started.elapsed() >= client.timeout() {
+                return Err(Error::Unknown { reason, update: None });
+            }
+        }
     }
 
     fn shortfall(&self) -> Shortfall {
@@ -136,7 +174,9 @@ pub(crate) fn lost_records(description: &ClientMetadata) -> BTreeMap<String, u64
 /// What [`salvage`] would give up. It changes nothing, and fails unless the cluster is
 /// waiting for a complete replica of some shard.
 pub fn shortfall(cluster: &str) -> Result<Shortfall> {
-    Ok(Survey::take(cluster)?.shortfall())
+    let mut client = rpc::open(cluster, Options::default())?;
+    let deadline = Instant::now() + client.timeout();
+    Ok(Survey::take(&mut client, deadline)?.shortfall())
 }
 
 /// Has the cluster go on without the members `given_up`, which must be those that it is waiting for.
@@ -148,33 +188,34 @@ pub fn shortfall(cluster: &str) -> Result<Shortfall> {
 /// If those members [could go on serving](Shortfall::missing_may_serve), it is refused unless their `fate`
 /// is [`Fate::Ended`]. Should that be untrue, clients beside them may read stale records.
 pub fn salvage(cluster: &str, given_up: &[SocketAddr], fate: Fate) -> Result<()> {
-    let survey = Survey::take(cluster)?;
-    let Shortfall { missing: addresses, missing_may_serve, .. } = survey.shortfall();
+    let mut client = rpc::open(cluster, Options::default())?;
+    let deadline = Instant::now() + client.timeout();
+    let mut survey = Survey::take(&mut client, deadline)?;
+    loop {
+        check_consent(survey.shortfall(), given_up, fate)?;
+        let opened = survey.order(&mut client)?;
+        let Err(overtaken) = judge(&survey.map, &opened, &survey.missing) else { return Ok(()) };
+        // The operator's word still holds if the same nodes are missing, and no more is at stake.
+        survey = match Survey::take(&mut client, deadline) {
+            Ok(next) if next.is_within(&survey) && Instant::now() < deadline => next,
+            _ => return Err(overtaken),
+        };
+    }
+}
+
+/// This cannot go out of date: a node obeys the command only under the surveyed map, and for these very members.
+fn check_consent(shortfall: Shortfall, given_up: &[SocketAddr], fate: Fate) -> Result<()> {
+    let Shortfall { missing: addresses, missing_may_serve, .. } = shortfall;
     if BTreeSet::from_iter(given_up) != BTreeSet::from_iter(&addresses) {
         return Err(Error::Invalid(format!("the missing members are {addresses:?}, and not {given_up:?}")));
     }
-    // This cannot go out of date: a node obeys the command only under this map, and for these very members.
     if missing_may_serve && fate != Fate::Ended {
         return Err(Error::Invalid(format!(
             "{addresses:?} hold every replica of shard 0, so they may serve old records if they are only cut \
              off or paused: make sure that they have ended, and say so (--confirm-ended, or Fate::Ended)"
         )));
     }
-    let (Survey { mut client, map, missing, coordinator, .. }, started) = (survey, Instant::now());
-    let command = request(&map, &coordinator, Some(missing.clone()));
-    loop {
-        // Whatever it answers, only the configuration store can say whether a map has opened.
-        client.ask_each([command.clone()]);
-        std::thread::sleep(ORDER_INTERVAL);
-        let reason = match opened_map(&client) {
-            Ok(opened) if opened.epoch > map.epoch => return judge(&map, &opened, &missing),
-            Ok(_) => format!("{} has opened no new map, and its log may say why", coordinator.address),
-            Err(error) => error.to_string(),
-        };
-        if started.elapsed() >= client.timeout() {
-            return Err(Error::Unknown { reason, update: None });
-        }
-    }
+    Ok(())
 }
 
 /// Whether a `new` map is what the salvage was to bring about. Any other change of map voids the command.

@@ -203,8 +203,30 @@ fn a_salvage_does_not_take_a_map_that_another_change_has_opened_for_its_own() {
         cluster.add_node().unwrap();
         salvage.join().unwrap()
     });
-    assert_eq!(salvaged.is_ok(), map(&name).unsealed.is_empty(), "{salvaged:?}");
+    assert!(salvaged.is_ok() && map(&name).unsealed.is_empty(), "{salvaged:?}");
     kill(&Vec::from_iter(gone.iter().map(|member| member.pid)));
+}
+
+/// An operator starts new nodes and then asks, so the question meets the maps that take them in.
+#[test]
+fn a_change_of_map_is_no_reason_to_say_that_there_is_nothing_to_salvage() {
+    let (_turn, mut cluster) = (share_processors(), cluster_with(Plan { nodes: 3, ..Plan::default() }));
+    updated_tally(&mut patient_client(&cluster), 10_000);
+    let (name, sleeper) = (cluster.name().to_owned(), pids(&map(cluster.name()))[0]);
+    lose_the_last_two(&cluster, sleeper);
+    signal(sleeper, Signal::CONT);
+    wait_until("it has taken over", || !map(&name).unsealed.is_empty());
+    wait_until_missed(&cluster, 2);
+
+    std::thread::scope(|scope| {
+        let growth = scope.spawn(|| {
+            (0..3).for_each(|_| _ = cluster.add_node().unwrap());
+            wait_until("they have joined", || map(&name).active().count() == 4);
+        });
+        while !growth.is_finished() {
+            assert_eq!(farline_admin::shortfall(&name).unwrap().missing.len(), 2);
+        }
+    });
 }
 
 #[test]

@@ -21,6 +21,8 @@ pub(crate) const TOO_FEW_MACHINES: &str =
 const UNSEALED_WITNESSES: &str =
     "updates wait for nodes that may still serve reads under an earlier map; see `farline salvage`";
 pub(crate) const BOOTSTRAPPED_ANEW: &str = "the cluster has been founded anew since this client connected";
+/// Why a node cannot say yet what a salvage would give up. The question is worth asking again.
+pub const MAP_IS_CHANGING: &str = "the map is changing";
 
 /// Why a map takes no updates.
 pub(crate) fn why_no_updates(map: &Map) -> String {

@@ -26,7 +26,7 @@ use crate::node::strain::Strain;
 use crate::timing::{
     FAREWELL, MINORITY_DELAY, OBJECTION_TIME, POLL_INTERVAL, PROBING_AFTER_STALL, SILENCE_LIMIT, TICK, TURN,
 };
-use crate::wire::message::{self, Probe, Rejection, Request, Response, Status};
+use crate::wire::message::{self, MAP_IS_CHANGING, Probe, Rejection, Request, Response, Status};
 use crate::wire::tags::{self, Label};
 use bootstrap::Bootstrap;
 use farline_verbs::{Fault, Outbox};
@@ -555,7 +555,7 @@ impl Reconfiguration {
     ) -> Response {
         let refuse = |reason: &str| Response::Rejected(Rejection::Invalid(reason.into()));
         let Some(detector) = self.detector.as_ref().filter(|detector| detector.map.epoch == epoch) else {
-            return refuse("the map is changing");
+            return refuse(MAP_IS_CHANGING);
         };
         let is_waiting = self.obstacle.is_some() || !detector.map.unsealed.is_empty();
         if !is_waiting && !self.proposal.as_ref().is_some_and(Proposal::is_salvage) {
@@ -571,7 +571,7 @@ impl Reconfiguration {
         }
         // A member that has just woken has yet to say what it has, and its records would be reported as lost.
         if (0..detector.map.members.len()).any(|node| present[node] && view.statuses[node].is_none()) {
-            return refuse("the map is changing");
+            return refuse(MAP_IS_CHANGING);
         }
         let stranded = view.survey(&present).stranded().collect();
         if given_up.as_ref() == Some(&missing) && !self.proposal.as_ref().is_some_and(Proposal::is_salvage) {
