@@ -8,7 +8,7 @@ fix took a mark between blanks for a comment, and a tester showed that this cut 
 `#rust` was a vertex after a comma and a comment at the start of a line, so its edges vanished. Such a name now needs quotes. If
 it only ever comes first, it is a comment by the format's own rule. That at first drew only a warning. Now a comment that has the shape of a row, and no
 blank after its mark, is refused (`crates/graph/src/input/comments.rs`). Column names such as `#source target` are let through, and so are, in a graph of
-numbers, prose and rows that were taken out, such as `#1 5`. A tester found that `#rust #go` got through, since the second name was taken for a comment of its own.
+numbers, prose and rows that were taken out, such as `#1 5`. A tester found that `#rust #go` got through, since the second name was taken for a comment of its own. Another found that `#rust #go #note` still did, since all later marks were then taken for names. Each of them is now tried as the start of a comment.
 
 A file's only row was always an edge, even `source,target`. Now usual column names are a header, and in a part's share other words
 are refused until `--header` or `--no-header` settles them.

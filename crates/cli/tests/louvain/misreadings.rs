@@ -32,6 +32,8 @@ fn a_comment_that_could_be_an_edge_is_refused() {
     for (options, file, line) in [
         ("", format!("{NAMED}#rust ann\n"), 8),
         ("", format!("{NAMED}#rust #go\n"), 8),
+        ("", format!("{NAMED}#rust #go #note\n"), 8),
+        ("", format!("{NAMED}#rust #go 2 #seen twice\n"), 8),
         ("", format!("%_rust gus 2\n{NAMED}"), 1),
         ("", format!("{BOWTIE}#rust 3\n"), 8),
         ("", "#rust,ann\n#go,bob\n".into(), 1),

@@ -3,7 +3,7 @@
 use super::fields::{Splitter, is_comment_mark};
 use super::first_row::are_column_names;
 use super::rows::USUAL_COLUMNS;
-use super::{Layout, parse_weight, parse_word};
+use super::{Columns, Layout, parse_weight, parse_word};
 use crate::edge_list::EdgeList;
 
 /// The lines of the first comments of some kinds.
@@ -30,15 +30,19 @@ impl Comments {
         }
         self.first_without_blank.get_or_insert(line);
 
-        // In a row of hashtags, the second would be taken for the start of a comment, as a mark on its own is.
-        let (original, mut text) = (text, text.to_vec());
-        for at in 1..text.len().saturating_sub(1) {
-            if is_comment_mark(text[at]) && !text[at + 1].is_ascii_whitespace() {
-                text[at] = b'_';
-            }
+        // In a row of hashtags, any later one may be a name or the start of a comment, so each reading is tried.
+        let starts_hashtag = |&at: &usize| {
+            let follows_a_field = text[at - 1].is_ascii_whitespace() || b",;".contains(&text[at - 1]);
+            follows_a_field && is_comment_mark(text[at]) && !text[at + 1].is_ascii_whitespace()
+        };
+        let Columns { ends: [from, to], weight, .. } = self.layout.columns.unwrap_or(USUAL_COLUMNS);
+        let columns = 1 + from.max(to).max(weight.unwrap_or(0));
+        let mut reading = text.to_vec();
+        self.note_shape(&reading, line);
+        for at in (1..text.len() - 1).filter(starts_hashtag).take(columns) {
+            reading[at] = b'_';
+            self.note_shape(&reading, line);
         }
-        self.note_shape(&text, line);
-        self.note_shape(original, line);
     }
 
     fn note_shape(&mut self, text: &[u8], line: u64) {
