@@ -67,6 +67,7 @@ const FINGERPRINTS: &[&str] = &[
     "2255981797edf0ad",
     "b659a482dbee0e52",
     "0e833ff8e7edad13",
+    "0518d456fac4fdf1",
 ];
 
 #[test]

@@ -76,7 +76,8 @@ pub fn clear(
         let founding = plan(configuration.proposed.next())?;
         // A swap that gets no response may have been made.
         *has_changed = true;
-        if swap(config_store, version, &configuration.cleared(founding))? {
+        let cleared = Configuration { is_for_restore: true, ..configuration.cleared(founding) };
+        if swap(config_store, version, &cleared)? {
             return Ok(());
         }
         *has_changed = false;
@@ -97,6 +98,7 @@ pub fn await_founders(
             return Ok(());
         } else if enough.is_some_and(|enough| count >= enough) {
             configuration.open_first_map(draw_random());
+            configuration.is_for_restore = true;
             *has_changed = true;
             swap(config_store, version, &configuration)?;
         } else if started.elapsed() > BOOTSTRAP_TIMEOUT {

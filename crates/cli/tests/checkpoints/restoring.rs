@@ -187,3 +187,33 @@ fn the_largest_schemas_are_restored_from_many_disks() {
     succeed(&mut lab.farline("restore --force"));
     assert_eq!(lab.client().tables().unwrap().len(), 17);
 }
+
+/// The cluster that such a restore leaves has no tables. A job that made its own would compute from zeros.
+#[test]
+fn a_restore_that_stops_once_it_has_cleared_the_map_lets_no_table_be_created() {
+    for gives_up in [false, true] {
+        let lab = Lab::new(3);
+        lab.full_checkpoint();
+        let (before, old_map) = (lab.contents(), lab.map());
+        lab.cut_power();
+        (0..3)
+            .for_each(|node| fs::rename(lab.disk(node), lab.sandbox.path(&format!("copy-{node}"))).unwrap());
+        let listen = |node: usize| format!("--nodes 3 --listen {}", old_map.members[node].address);
+        let nodes = [0, 1, 2].map(|node| restart(&lab, node, &listen(node)));
+        fail_midway(&mut lab.farline("restore"), "no node has a confirmed checkpoint");
+
+        let create = || lab.farline("table create fresh --records 10 v:u64");
+        fail(&mut create(), "during a restore");
+        fail(&mut lab.farline("checkpoint"), "restore");
+        if gives_up {
+            let mut client = lab.client();
+            client.tables().unwrap().iter().for_each(|table| client.drop_table(table).unwrap());
+        } else {
+            succeed(&mut lab.farline("restore --from copy-0 copy-1 copy-2"));
+            assert!(lab.contents() == before);
+        }
+        succeed(&mut create());
+        lab.cut_power();
+        nodes.into_iter().for_each(|mut node| _ = node.wait());
+    }
+}

@@ -123,6 +123,8 @@ pub struct Configuration {
     /// Whether the cluster of that map has never served. It creates no table before it has recorded otherwise, so
     /// a swap that clears such a map loses nothing.
     pub is_unused: bool,
+    /// Whether the cluster is founded for a restore. Its first tables must then be the restore's.
+    pub is_for_restore: bool,
 }
 
 impl Configuration {

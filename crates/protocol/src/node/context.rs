@@ -138,6 +138,8 @@ pub struct Shared {
     pub prefaulting: bool,
     /// The cluster that the configuration store was last seen to record as in use.
     pub cluster_in_use: Option<u64>,
+    /// Whether it recorded, too, that that cluster was founded for a restore.
+    pub is_for_restore: bool,
     /// What the failure detector goes by.
     pub clock: Clock,
     /// The members that seemed to have stopped when it last judged them.

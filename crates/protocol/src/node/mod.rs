@@ -65,6 +65,7 @@ impl Node {
                 held_versions: BTreeMap::new(),
                 prefaulting: false,
                 cluster_in_use: None,
+                is_for_restore: false,
                 clock: Default::default(),
                 gone: Vec::new(),
                 cut_delays: Default::default(),

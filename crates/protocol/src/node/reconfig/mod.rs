@@ -304,8 +304,9 @@ impl Reconfiguration {
         outbox: &mut Outbox,
         intent: Option<(Epoch, Vec<NodeId>)>,
     ) -> io::Result<()> {
-        let Configuration { proposed, coordinator, is_unused, .. } = self.store.known;
+        let Configuration { proposed, coordinator, is_unused, is_for_restore, .. } = self.store.known;
         shared.cluster_in_use = self.store.known.map().filter(|_| !is_unused).map(|map| map.cluster);
+        shared.is_for_restore = is_for_restore;
         let Some(opened) = self.store.known.opened.clone() else {
             // An operator who clears the store, to restore a checkpoint, brings every node back here. But the
             // response may also have been overtaken by the first map.

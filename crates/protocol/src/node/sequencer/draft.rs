@@ -235,6 +235,12 @@ impl Sequencer {
                 }
                 return Ok(Some(Owed::Snapshot(pin)));
             }
+            // The restore has yet to begin, or has stopped. The order is refused in the next cut.
+            Command::Create(_) if shared.is_for_restore && self.metadata.table_changes == 0 => {
+                let events = restore::stand_in(&role.map, &self.metadata).map_err(Response::Rejected)?;
+                events.into_iter().for_each(|event| self.record(cut, event));
+                return Ok(None);
+            }
             Command::Create(ref spec) => {
                 if let Some(entry) =
                     tables::admit(&role.map, &self.metadata, spec.clone()).map_err(Response::Rejected)?

@@ -8,9 +8,13 @@ use crate::map::{COPIES, Map, machines};
 use crate::model::ids::{JobId, TableId};
 use crate::model::job::RestoreCommand;
 use crate::model::metadata::{Event, Metadata};
+use crate::model::schema::{Schema, Type};
 use crate::model::table::{TableEntry, TableSpec};
 use crate::wire::message::{BOOTSTRAPPED_ANEW, Rejection, TOO_FEW_MACHINES};
 use std::sync::Arc;
+
+/// The attempt of a restore that has founded the cluster, and given no order yet.
+const AWAITED: JobId = JobId(0);
 
 /// What follows the drop of every table in the cut that begins a restore, or `None` if it has begun already.
 pub fn begin(
@@ -27,7 +31,7 @@ pub fn begin(
         BOOTSTRAPPED_ANEW.into()
     } else if let Some(entry) = live.filter(|_| !command.force) {
         RestoreCommand::refusal(&entry.spec.name)
-    } else if last.is_some_and(|last| last.began > command.table_changes) {
+    } else if last.is_some_and(|last| last.attempt != AWAITED && last.began > command.table_changes) {
         "another restore has begun since this one did".into()
     } else {
         let entries = admit(map, metadata, command)?;
@@ -37,13 +41,23 @@ pub fn begin(
     Err(Rejection::Invalid(refusal))
 }
 
+/// What begins a restore of one small table, in place of the one that a new cluster awaits. As after any restore that
+/// was cut short, no table is then created until an operator has run it again, or dropped that table.
+pub fn stand_in(map: &Map, metadata: &Metadata) -> Result<Vec<Event>, Rejection> {
+    let schema = Schema::new().plain("awaited", Type::U8);
+    let tables = vec![TableSpec { name: "awaited".into(), schema, record_count: 1, nonce: 0 }];
+    let command =
+        RestoreCommand { attempt: AWAITED, cluster: map.cluster, table_changes: 0, force: false, tables };
+    Ok(begin(map, metadata, &command)?.unwrap_or_default())
+}
+
 /// Whether a new cluster with this first map would take a checkpoint with these tables. It is asked before an old one is given up.
 pub fn would_take_restore(map: &Map, tables: Vec<TableSpec>) -> Result<(), Rejection> {
     if machines(&map.members) < COPIES {
         return Err(Rejection::Invalid(TOO_FEW_MACHINES.into()));
     }
     let command =
-        RestoreCommand { attempt: JobId(0), cluster: map.cluster, table_changes: 0, force: false, tables };
+        RestoreCommand { attempt: AWAITED, cluster: map.cluster, table_changes: 0, force: false, tables };
     admit(map, &Metadata::new(map.cluster), &command).map(drop)
 }
 
