@@ -46,12 +46,27 @@ The simulator ran 3,000 new seeds, and 3,000 more on a build whose images always
 
 **Cost.** No format changed. The marks take up to 1/512 of the shard's memory, outside any budget. With no room for the copies, a log now fills after about a fifth fewer records, since it is counted in full.
 
+## The shard that is being copied
+
+**How it showed.** Reading the code showed it, and then a story: one shard took 11 s to copy under steady updates, with a log of 200 kB, and updates waited for the rest of the copy. A drain did the same, with no fault at all.
+
+**Cause.** A copy replayed nothing until it had every slot. So all the edits of its shard since it began had to be kept, and those cannot be condensed.
+
+**Fix.** After each 0.5 s a copy rests for an *interlude*, in which it replays the log onto the slots that it has, and passes over the others (`node/recovery/copying.rs`). Those come later from a replica that has applied the same cuts, which the copy checked
+already. This is C6 as the Spin model `copying.pml` has always had it. The code does the two by turns, since a slot that is read before a cut and installed after that cut's replay would miss it. For the same reason no interlude begins while
+torn slots are being read again, and what has come of an unfinished cut is asked for again in the next. An interlude whose log does not come for 1 s is given up, so that it holds no copy up for good.
+
+**Tests.** The stories in `crates/protocol/tests/stories/cluster/long_copies.rs`. All three fail without the fix, since an update waits. The simulator passed 3,000 new seeds on a build that had an interlude after every READ.
+
+**Cost.** No format changed. A copy under updates stands still for about two round trips and 20 ms in each 0.5 s, besides the replay, which it had to do anyway. That is reckoned, and was not measured. If half a second's changes fill a log,
+updates still wait until the next interlude.
+
 ## Open
 
 If no node has room for the lost shards, the images stay on the heap, and updates wait once about 4 million different records of 96 bytes have changed on one spare, at the default `--log`.
 There is then no memory left that the operator has allowed for a third copy, and to go on would acknowledge updates on two machines. The test is `checks/known/images-fill-the-log.py`: three copies of its table take 55 MiB,
 and its three survivors are allowed 51 MiB with their logs. Images without their stamps and padding would put the wait off, and for small records by much, but never end it.
 
-Two narrower cases can also fill a log. The edits of the one shard that is being copied are kept until it is whole. And the images of a member that is only `late` have no new replica to move to, until half the log has it replaced.
+A narrower case can also fill a log: the images of a member that is only `late` have no new replica to move to, until half the log has it replaced.
 
 Merely lending the table's memory to the log was rejected: the allocator need not give it back when the copy begins, and a node could then run out of memory in the middle of a rebuild.

@@ -22,6 +22,15 @@ pub enum Base {
     },
 }
 
+impl Base {
+    /// Whether the log applies to this slot, since no copy of it is still to come.
+    #[inline]
+    pub(crate) fn has(self, table: TableId, offset: u64) -> bool {
+        let Base::Partial { reached, new_tables } = self else { return true };
+        table >= new_tables || (table, offset) < (reached.table, reached.offset)
+    }
+}
+
 /// A replica that is not in step with the cuts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CopyReport {
@@ -233,8 +242,7 @@ impl<'a> Survey<'a> {
         }
     }
 
-    /// How far all the followers of a shard have come that are not being replaced. A copy that has yet to begin moves
-    /// along with the cuts.
+    /// How far all the followers of a shard have come that are not being replaced. A copy moves along with the cuts.
     fn edits_floor(&self, shard: ShardId, closed: CutNumber) -> CutNumber {
         let followers = self.map.placement(shard).followers.iter().map(|follower| follower.member);
         let awaited =

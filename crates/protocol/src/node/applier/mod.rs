@@ -10,6 +10,7 @@ mod lane;
 mod plan;
 mod replay;
 
+use crate::map::Base;
 use crate::model::ids::{BatchNumber, CutNumber, Incarnation, ShardId};
 use crate::model::limits::BATCHES_IN_FLIGHT;
 use crate::model::metadata::{Advance, Cut, Event, Metadata};
@@ -264,8 +265,9 @@ impl Applier {
     }
 
     /// Applies parts of the log to the followers of their shards.
-    pub fn replay(&mut self, shared: &mut Shared, fetched: &[(ShardId, Vec<Chunk>)]) {
-        let bytes: usize = fetched.iter().flat_map(|(_, chunks)| chunks).map(|chunk| chunk.bytes.len()).sum();
+    pub fn replay(&mut self, shared: &mut Shared, fetched: &[(ShardId, Base, Vec<Chunk>)]) {
+        let bytes: usize =
+            fetched.iter().flat_map(|(.., chunks)| chunks).map(|chunk| chunk.bytes.len()).sum();
         if bytes == 0 {
             return;
         }

@@ -6,6 +6,7 @@
 
 use super::history::History;
 use super::plan::lane_of;
+use crate::map::Base;
 use crate::model::ids::ShardId;
 use crate::model::slot::{self, LOCK_WORD, Lock, STAMP_WORD};
 use crate::node::store::{Store, Tables};
@@ -19,17 +20,21 @@ const PREFETCH_BURST: usize = 32;
 /// Applies one lane's share of `fetched`, in order.
 pub fn replay(
     tables: &Tables,
-    fetched: &[(ShardId, Vec<Chunk>)],
+    fetched: &[(ShardId, Base, Vec<Chunk>)],
     lane: u64,
     lanes: u64,
     history: &mut History,
 ) {
-    let chunks = fetched.iter().flat_map(|(shard, chunks)| chunks.iter().map(move |chunk| (*shard, chunk)));
-    let mut entries = chunks.flat_map(|(shard, chunk)| {
+    let chunks = fetched
+        .iter()
+        .flat_map(|(shard, base, chunks)| chunks.iter().map(move |chunk| (*shard, *base, chunk)));
+    let mut entries = chunks.flat_map(|(shard, base, chunk)| {
         chunk.entries().filter(|entry| lane_of(entry.offset, lanes) == lane).filter_map(move |entry| {
             // The table may have been dropped since.
             let store = tables.get(entry.table).filter(|store| store.shape.contains(shard, entry.offset))?;
-            entry.offset.is_multiple_of(LINE_BYTES).then_some((store, chunk, entry))
+            // C6: a slot that has yet to be copied will come with this cut in it.
+            let applies = entry.offset.is_multiple_of(LINE_BYTES) && base.has(entry.table, entry.offset);
+            applies.then_some((store, chunk, entry))
         })
     });
     let (mut burst, mut slot) = (Vec::with_capacity(PREFETCH_BURST), Vec::new());

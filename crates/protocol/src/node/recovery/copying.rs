@@ -1,15 +1,17 @@
 //! Copies a new replica's base from the serving ones, by one-sided READs behind the traffic.
 //!
-//! C6: the copy starts at a cut, and takes slots only from a replica that has applied that cut. Nothing is
-//! replayed until every slot is here, and replay then starts from that cut. Each slot's stamp says which of
-//! the cuts since it has had already.
+//! C6: the slots that a copy has are at least as new as some cut, and it takes more only from a replica that has
+//! applied that cut. Replay starts from there. Each slot's stamp says which of the cuts since it has had already.
+//!
+//! The log since that cut must be kept, and a long copy would fill it. So the copy rests now and then for an
+//! *interlude*, in which the log is replayed onto the slots that it has.
 
 use super::follower::{Follower, Followers};
 use super::in_place::InPlace;
 use super::install::install;
 use crate::Time;
 use crate::map::{Base, Losses, Position};
-use crate::model::ids::ShardId;
+use crate::model::ids::{CutNumber, ShardId};
 use crate::model::metadata::Metadata;
 use crate::model::slot;
 use crate::model::table::Place;
@@ -26,6 +28,8 @@ use std::time::Duration;
 const CHUNK_BYTES: u64 = 512 << 10;
 /// A cut may have to wait behind that READ, for a spare's images. So on a slow link it shrinks, down to this.
 const CHUNK_BYTES_MIN: u64 = 64 << 10;
+/// How long a copy runs between two interludes. With a full log, updates wait for the next.
+const INTERLUDE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The consecutive slots that are being copied.
 #[derive(Debug)]
@@ -48,6 +52,7 @@ pub struct Copier {
     /// How it ended, until that has been acted on.
     response: Option<Option<Vec<u64>>>,
     next_try: Time,
+    next_interlude: Time,
     /// Each failure moves on to another serving replica.
     failures: usize,
     /// Since when it has asked for the present shard in vain, and how many failures there had been by then.
@@ -68,6 +73,7 @@ impl Copier {
             serial: None,
             response: None,
             next_try: Time::ZERO,
+            next_interlude: Time::ZERO,
             failures: 0,
             waiting_since,
             postponed,
@@ -159,6 +165,10 @@ impl Copier {
         if self.serial.is_some() || shared.prefaulting || !shared.is_due(self.next_try) {
             return;
         }
+        // The slots of a run that is half done are not yet counted as copied, and would miss what is replayed.
+        if self.run.is_none() && self.rests(shared.now, followers, metadata.cut) {
+            return;
+        }
         self.run = self.run.take().or_else(|| self.next_run(role, followers, tables));
         let Some(Run { end, slots_each, offsets }) = &self.run else { return self.restart() };
         self.waiting_since.get_or_insert((shared.now, self.failures));
@@ -176,6 +186,22 @@ impl Copier {
         let mut request = outbox.request(role.peer(source), role.map.member_key(), tag);
         request.read(CONTROL, 1, [control::APPLIED]).fence();
         request.read(layout::table_region(end.table), words, offsets.iter().copied());
+    }
+
+    /// Begins the interludes if they are due, and returns whether any goes on.
+    fn rests(&mut self, now: Time, followers: &mut Followers, cut: CutNumber) -> bool {
+        let (mut was_resting, mut rests) = (false, false);
+        for follower in followers.values_mut().filter(|follower| follower.base != Base::Complete) {
+            was_resting |= follower.replays();
+            rests |= follower.pursue_interlude(now);
+        }
+        if was_resting {
+            self.next_interlude = now + INTERLUDE_INTERVAL;
+        } else if now >= self.next_interlude {
+            self.next_interlude = now + INTERLUDE_INTERVAL;
+            followers.values_mut().for_each(|follower| rests |= follower.begin_interlude(cut));
+        }
+        rests
     }
 
     /// A copy that has begun needs its log kept, so it is finished before another begins.

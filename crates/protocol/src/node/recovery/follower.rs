@@ -23,6 +23,8 @@ pub struct Follower {
     /// If it is copying over a complete base, every record is still at least as new as this cut. Should the serving
     /// replicas crash meanwhile, a spare's images may bring that up to date.
     pub old_base: Option<CutNumber>,
+    /// If its copy is resting, the cut up to which the slots that it has are being brought meanwhile.
+    pub interlude: Option<CutNumber>,
     pub search: Search,
 }
 
@@ -33,6 +35,7 @@ impl Follower {
             applied,
             since: CutNumber::END,
             old_base: None,
+            interlude: None,
             search: Search::default(),
         }
     }
@@ -55,24 +58,40 @@ impl Follower {
 
     #[must_use]
     pub fn in_new_epoch(self) -> Follower {
-        Follower { search: Search::default(), ..self }
+        Follower { interlude: None, search: Search::default(), ..self }
     }
 
     pub fn has_yet_to_begin(&self) -> bool {
         matches!(self.base, Base::Partial { reached, .. } if reached == Position::start_of(reached.shard))
     }
 
-    /// What it would ask of `member`. Nothing is replayed onto a base that is still being copied (C6).
+    /// Whether it takes the log now.
+    pub fn replays(&self) -> bool {
+        self.base == Base::Complete || self.interlude.is_some()
+    }
+
+    /// Has a copy that is under way replay the log up to `cut`. It must take no slots until that is over.
+    /// Returns whether there is anything to replay.
+    pub fn begin_interlude(&mut self, cut: CutNumber) -> bool {
+        let is_behind = self.base != Base::Complete && !self.has_yet_to_begin() && self.applied < cut;
+        self.interlude = is_behind.then_some(cut);
+        is_behind
+    }
+
+    /// Ends its interlude if that has reached its cut, or if the log does not come. Returns whether it goes on.
+    pub fn pursue_interlude(&mut self, now: Time) -> bool {
+        if self.interlude.take_if(|cut| self.applied >= *cut || self.search.is_stalled(now)).is_some() {
+            // What it has had of a further cut has passed over the slots that are copied next.
+            self.search = Search::default();
+        }
+        self.interlude.is_some()
+    }
+
+    /// What it would ask of `member`.
     pub fn cursor(&self, shard: ShardId, member: MemberIndex) -> Option<Cursor> {
         let (chunks, bytes) = self.search.sent_by(member);
         let next_image = self.search.next_image_from(member);
-        (self.base == Base::Complete).then_some(Cursor {
-            shard,
-            after: self.applied,
-            chunks,
-            bytes,
-            next_image,
-        })
+        self.replays().then_some(Cursor { shard, after: self.applied, chunks, bytes, next_image })
     }
 
     /// Takes the piece that follows its cursor at `member`, and returns the chunks that are now whole.
@@ -111,6 +130,7 @@ impl Follower {
 
     pub fn report(&self, shard: ShardId) -> CopyReport {
         let Follower { base, applied, since, old_base, .. } = *self;
-        CopyReport { shard, base, applied, since, is_caught_up: self.search.is_caught_up(), old_base }
+        let is_caught_up = base == Base::Complete && self.search.is_caught_up();
+        CopyReport { shard, base, applied, since, is_caught_up, old_base }
     }
 }

@@ -3,7 +3,6 @@
 use super::follower::Followers;
 use super::install::install;
 use crate::Time;
-use crate::map::Base;
 use crate::model::ids::{CutNumber, MemberIndex, ShardId};
 use crate::model::slot;
 use crate::node::applier::Applier;
@@ -98,7 +97,7 @@ impl Replayer {
                             follower.since = CutNumber::END;
                         }
                         has_more |= !is_all && (end != cursor || follower.search.source.is_none());
-                        fetched.push((shard, follower.take(shared.now, member, piece)));
+                        fetched.push((shard, follower.base, follower.take(shared.now, member, piece)));
                     }
                 }
             }
@@ -132,8 +131,7 @@ impl Replayer {
         };
         let mut wanted = BTreeMap::<MemberIndex, (Vec<Cursor>, Vec<Cursor>)>::new();
         let has_turn = |shard| awaited.is_empty() || awaited.contains(&shard);
-        for (&shard, follower) in
-            followers.iter_mut().filter(|(shard, it)| it.base == Base::Complete && has_turn(**shard))
+        for (&shard, follower) in followers.iter_mut().filter(|(shard, it)| it.replays() && has_turn(**shard))
         {
             follower.search.on_asking(shared.now);
             // Its response is still welcome, and makes it the source again unless another comes first.

@@ -1,0 +1,84 @@
+//! A copy that takes long replays the log as it goes, so the changes to its shard do not fill the log (C6).
+
+use super::whole_records::crash_and_salvage;
+use super::*;
+
+/// With the lag of node 4, they take over 10 s to copy.
+const RECORDS: u64 = 4000;
+const PER_UPDATE: u64 = 200;
+const LOG_BYTES: u64 = 200_000;
+
+/// The updates so far, and what they add up to in each record.
+struct Traffic {
+    table: Shape,
+    counts: Vec<u64>,
+    updates: u64,
+}
+
+impl Traffic {
+    /// Each update is spread over the table, so it has slots that have been copied and slots that have not.
+    fn update(&mut self, rig: &mut Rig) {
+        let stride = RECORDS / PER_UPDATE;
+        let ids = (self.updates % stride..RECORDS).step_by(stride as usize);
+        ids.clone().for_each(|id| self.counts[id as usize] += 1);
+        self.updates += 1;
+        rig.begin_adding(self.table, ids);
+        rig.run_until(2000, |rig| rig.client.has_done());
+        rig.await_commit();
+    }
+
+    /// Goes on until node 4 has no more than so much left to copy.
+    fn until_left(&mut self, rig: &mut Rig, bytes: u64) {
+        while rig.activity(4).rebuild_left_bytes > bytes {
+            self.update(rig);
+        }
+    }
+}
+
+/// Node 4 has begun to copy the shard, since `leave` has taken node 3 from it.
+fn copying(leave: fn(&mut Rig)) -> (Rig, Traffic) {
+    let mut rig = Rig::with_settings(4, Settings { log_bytes: LOG_BYTES, ..small_steps() });
+    let table = rig.create(RECORDS);
+    leave(&mut rig);
+    rig.run_until(2000, |rig| rig.activity(4).rebuild_left_bytes > 0);
+    rig.host(4).lag_ms = 20;
+    (rig, Traffic { table, counts: vec![0; RECORDS as usize], updates: 0 })
+}
+
+#[test]
+fn updates_go_on_though_the_changes_during_one_copy_are_more_than_the_log_holds() {
+    let ways: [fn(&mut Rig); 2] = [|rig| rig.crash(3), |rig| _ = rig.ask(Some(3), &Request::Drain)];
+    for leave in ways {
+        let (mut rig, mut traffic) = copying(leave);
+        traffic.until_left(&mut rig, 0);
+        rig.host(4).lag_ms = 0;
+        rig.run_until(FAILOVER_MS, |rig| rig.serving().contains(&4) && !rig.serving().contains(&3));
+        rig.run(100);
+        assert_eq!(rig.activity(4).totals.bytes_copied, traffic.table.shard_bytes());
+        assert!(rig.activity(4).totals.bytes_replayed > 2 * LOG_BYTES);
+        [1, 2].into_iter().for_each(|node| rig.crash(node));
+        assert_eq!(rig.read_at(traffic.table, 0..RECORDS, None), Ok(traffic.counts));
+    }
+}
+
+#[test]
+fn a_table_that_is_created_meanwhile_misses_nothing() {
+    let (mut rig, mut traffic) = copying(|rig| rig.crash(3));
+    traffic.until_left(&mut rig, traffic.table.shard_bytes() / 4 * 3);
+    let new = rig.create(16);
+    rig.add(new);
+    traffic.until_left(&mut rig, 0);
+    rig.host(4).lag_ms = 0;
+    rig.run_until_calm();
+    assert_eq!(rig.count_on(4, new), Some(1));
+}
+
+#[test]
+fn a_salvage_in_the_middle_keeps_every_update() {
+    let (mut rig, mut traffic) = copying(|rig| rig.crash(3));
+    traffic.until_left(&mut rig, traffic.table.shard_bytes() / 2);
+    rig.host(4).lag_ms = 0;
+    rig.hold(|message| message.copied_offset().is_some());
+    crash_and_salvage(&mut rig, &[1, 2], 4);
+    assert_eq!(rig.read_at(traffic.table, 0..RECORDS, None), Ok(traffic.counts));
+}
