@@ -13,7 +13,7 @@ use farline_protocol::client::ClientEngine;
 use farline_protocol::model::ids::Epoch;
 use farline_protocol::timing::GAP_MIN;
 use farline_protocol::wire::version::PROTOCOL;
-use farline_transport::{Endpoint, Secret};
+use farline_transport::{Endpoint, Ferry, Secret};
 use farline_verbs::Outbox;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -84,6 +84,7 @@ pub(crate) struct Connection {
     pub has_long_read: bool,
     /// A request to the configuration store that has yet to be answered.
     lookup: Option<Lookup>,
+    ferry: Ferry,
     interrupt: Option<Interrupt>,
     outbox: Outbox,
     clock: Clock,
@@ -139,6 +140,7 @@ impl Connection {
             }
         };
         engine.introduce(addresses.clone());
+        let ferry = Ferry::new(secret.clone());
         let (endpoint, outbox) = (Endpoint::new(secret), Outbox::default());
         Ok(Connection {
             engine,
@@ -151,6 +153,7 @@ impl Connection {
             is_connecting: false,
             has_long_read: false,
             lookup,
+            ferry,
             interrupt,
             outbox,
             clock,
@@ -279,6 +282,7 @@ impl Connection {
         self.attend(now);
         self.find_nodes_again();
         let wake = self.engine.drive(now, &mut self.outbox);
+        self.engine.nodes_that_miss_each_other().inspect(|nodes| self.ferry.offer(nodes));
         if let Some(map) = self.engine.description().map(|description| &description.map)
             && self.routed_epoch.replace(map.epoch) != Some(map.epoch)
         {

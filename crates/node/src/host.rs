@@ -126,8 +126,10 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     endpoint.set_waker(waker.clone());
     settings.applier_lanes = threads.min(LANES_MAX);
     settings.thread_pool = Some(Arc::new(Threads::start(settings.applier_lanes)?));
+    let agent = Agent::start(listener, agent_options, memory.clone(), waker.clone())?;
+    endpoint.take_ferries_at(&agent);
     let host = Host {
-        agent: Agent::start(listener, agent_options, memory.clone(), waker.clone())?,
+        agent,
         id: me.id,
         machine: me.machine.clone(),
         introduced: None,

@@ -138,6 +138,8 @@ pub enum Purpose {
     Serve = 1,
     /// To forward requests to other agents.
     Relay = 2,
+    /// To keep the connection, for a link of its node that finds no other way.
+    Ferry = 3,
 }
 
 /// The first words on a link.
@@ -174,9 +176,14 @@ impl Hello {
         }
     }
 
+    /// Whether the link is to have TLS at an agent with this secret. A ferry's offer only ever carries another link.
+    pub fn needs_tls(&self, secret: &Secret) -> bool {
+        secret.uses_tls && self.purpose() != Purpose::Ferry
+    }
+
     /// Neither end ever falls back to the other's choice.
     pub fn check_tls(&self, secret: &Secret) -> Result<(), Fault> {
-        let (with, without) = match (self.0[2] & TLS_FLAG != 0, secret.uses_tls) {
+        let (with, without) = match (self.0[2] & TLS_FLAG != 0, self.needs_tls(secret)) {
             (true, false) => ("endpoint", "agent"),
             (false, true) => ("agent", "endpoint"),
             _ => return Ok(()),
@@ -191,7 +198,8 @@ impl Hello {
     }
 
     pub fn purpose(&self) -> Purpose {
-        if self.0[2] as u8 == Purpose::Relay as u8 { Purpose::Relay } else { Purpose::Serve }
+        let is_named = |&purpose: &Purpose| purpose as u8 == self.0[2] as u8;
+        [Purpose::Relay, Purpose::Ferry].into_iter().find(is_named).unwrap_or(Purpose::Serve)
     }
 
     /// Where the count of the link's frames starts: those from the endpoint, and those from the agent.

@@ -3,7 +3,7 @@
 //! A node starts an [`Agent`] on its [`Memory`]. Others fill an [`Outbox`], and an [`Endpoint`]
 //! carries it out. All that one endpoint sends to one agent is a *queue*. A queue travels on a
 //! *link* of its own, or shares one with the other endpoints of its machine through a *relay*. A link that is down
-//! goes round by a *bridge* on another machine.
+//! goes round by a *bridge* on another machine, or between two nodes by a client's [`Ferry`].
 
 mod agent;
 mod checksum;
@@ -12,6 +12,7 @@ mod crawl_detector;
 mod denials;
 mod disorder;
 mod endpoint;
+mod ferry;
 #[cfg(test)]
 mod fingerprint;
 mod frame;
@@ -32,6 +33,7 @@ pub use denials::Denials;
 pub use disorder::Disorder;
 pub use endpoint::{Endpoint, FORMER_RELAY_SILENCE_LIMIT, RELAY_RETRY_AFTER, RelayHealth};
 pub use farline_verbs::VERSION;
+pub use ferry::Ferry;
 pub use handshake::Secret;
 pub use link::{SILENCE_LIMIT, WATCH_INTERVAL, set_source_address};
 pub use relay::{ALIVE_INTERVAL, pacing};

@@ -36,6 +36,8 @@ pub struct Link {
     address: SocketAddr,
     /// The agent over which it goes, if it is not direct. The connection and the handshake are with that one.
     bridge: Option<SocketAddr>,
+    /// Whether its connection goes by a client's [ferry](crate::ferry). The handshake is with the agent all the same.
+    is_ferried: bool,
     secret: Secret,
     purpose: Purpose,
     opened: Instant,
@@ -75,14 +77,24 @@ impl Link {
     /// Starts to connect. Frames can be queued at once.
     pub fn open(address: SocketAddr, secret: &Secret, purpose: Purpose) -> Result<Link, Fault> {
         let handshake = Handshake::new(purpose, secret);
-        let mut connection = Connection::new(connect(address)?);
+        Ok(Link::on(connect(address)?, handshake, address, secret))
+    }
+
+    /// The same on a connection that a ferry is taking to `address`.
+    pub fn open_ferried(stream: TcpStream, address: SocketAddr, secret: &Secret, purpose: Purpose) -> Link {
+        Link { is_ferried: true, ..Link::on(stream, Handshake::new(purpose, secret), address, secret) }
+    }
+
+    fn on(stream: TcpStream, handshake: Handshake, address: SocketAddr, secret: &Secret) -> Link {
+        let mut connection = Connection::new(stream);
         // The proof goes here, to leave in the same write as the first frames.
         connection.outbound.push_preamble(&[0; PROOF_WORDS]);
-        Ok(Link {
+        Link {
             address,
             bridge: None,
+            is_ferried: false,
             secret: secret.clone(),
-            purpose,
+            purpose: handshake.hello.purpose(),
             opened: Instant::now(),
             connection,
             handshake: Some(handshake),
@@ -94,7 +106,7 @@ impl Link {
             proved: None,
             awaits_requests: false,
             send_error: None,
-        })
+        }
     }
 
     /// The same over the relay at `bridge`.
@@ -118,6 +130,14 @@ impl Link {
 
     pub fn bridge(&self) -> Option<SocketAddr> {
         self.bridge
+    }
+
+    pub fn is_ferried(&self) -> bool {
+        self.is_ferried
+    }
+
+    pub fn into_stream(self) -> TcpStream {
+        self.connection.stream
     }
 
     pub fn purpose(&self) -> Purpose {
@@ -249,7 +269,7 @@ impl Link {
         let (called, purpose) = self.called();
         self.handshake = Some(Handshake::new(purpose, &self.secret));
         self.connection.stream = connect(called)?;
-        self.connection.blocked = false;
+        (self.connection.blocked, self.is_ferried) = (false, false);
         self.connection.take_wire_bytes();
         (self.connection.inbound, self.silent_since, self.send_error) = Default::default();
         self.end_stall_detection();
@@ -461,7 +481,7 @@ fn connect_from(source: Ipv4Addr, address: SocketAddr) -> io::Result<TcpStream> 
     }
 }
 
-fn connect(address: SocketAddr) -> Result<TcpStream, Fault> {
+pub fn connect(address: SocketAddr) -> Result<TcpStream, Fault> {
     let connecting = match SOURCE.get() {
         Some(&source) => connect_from(source, address),
         None => mio::net::TcpStream::connect(address).map(TcpStream::from),

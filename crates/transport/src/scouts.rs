@@ -7,8 +7,11 @@
 //! fences off whatever is still on the old way (R1).
 //!
 //! A link that only crawls is left in the same manner, for a scout that has shown its way to be fast.
+//!
+//! Where no bridge leads to the agent either, a node's scouts go by the [ferries](crate::ferry) that clients offer it.
 
 use crate::Secret;
+use crate::ferry::Offers;
 use crate::handshake::Purpose;
 use crate::link::{Link, SILENCE_LIMIT, broken};
 use crate::slow_ways::SlowWays;
@@ -26,6 +29,8 @@ use std::time::{Duration, Instant};
 pub const BRIDGED_INTERVAL: Duration = Duration::from_millis(250);
 /// Between two scouts for the direct way. That must answer within the same time, or it would soon be left again.
 pub const DIRECT_INTERVAL: Duration = REPLACE_AFTER;
+/// Between two scouts by ferry, and before the first. A client may end at any time, so the bridges have their turn first.
+const FERRIED_INTERVAL: Duration = Duration::from_millis(500);
 /// A way is fast if it carries a whole sprint in this time, which takes some 3 MB a second.
 const SPRINT_LIMIT: Duration = Duration::from_millis(250);
 /// A search that nobody has wanted for so long is given up.
@@ -39,6 +44,7 @@ pub type Neighbours = Vec<(SocketAddr, bool)>;
 pub struct Scouts {
     secret: Secret,
     pub neighbours: Arc<Mutex<Neighbours>>,
+    pub offers: Offers,
     searches: Vec<Search>,
     /// When each neighbour last seemed out of reach. It is tried as a bridge after those that have done so less lately.
     doubted: HashMap<SocketAddr, Instant>,
@@ -63,6 +69,7 @@ struct Search {
     goal: Goal,
     wanted: Instant,
     last_sent: Instant,
+    last_ferried: Instant,
     scouts: Vec<Scout>,
     /// The bridges that have had their turn.
     tried: Vec<SocketAddr>,
@@ -81,6 +88,7 @@ impl Scouts {
         Scouts {
             secret,
             neighbours,
+            offers: Offers::default(),
             searches: Vec::new(),
             doubted: HashMap::default(),
             slow_ways: SlowWays::default(),
@@ -111,7 +119,7 @@ impl Scouts {
                 return Err(broken(address, "stalled, while a link over another node was answered"));
             }
         }
-        if link.bridge().is_some()
+        if (link.bridge().is_some() || link.is_ferried())
             && let Some(search) = self.want((address, purpose, Way::Direct), looked)
             && may_be_broken
             && search.answered().is_some()
@@ -164,7 +172,15 @@ impl Scouts {
         }
         self.doubted.insert(address, now);
         let index = self.searches.iter().position(|search| search.goal == goal).unwrap_or_else(|| {
-            self.searches.push(Search { goal, wanted: now, last_sent: now, scouts: vec![], tried: vec![] });
+            let (scouts, tried) = Default::default();
+            self.searches.push(Search {
+                goal,
+                wanted: now,
+                last_sent: now,
+                last_ferried: now,
+                scouts,
+                tried,
+            });
             self.searches.len() - 1
         });
         self.searches[index].wanted = now;
@@ -178,7 +194,8 @@ impl Scouts {
         let index =
             [Way::Direct, Way::Faster, Way::OverActive, Way::Bridged].into_iter().find_map(has_found)?;
         let scouts = self.searches.swap_remove(index).scouts.into_iter();
-        Some(scouts.filter(|scout| scout.answered.is_some()).min_by_key(|scout| scout.answered)?.link)
+        let answered = scouts.filter(|scout| scout.answered.is_some());
+        Some(answered.min_by_key(|scout| (scout.link.is_ferried(), scout.answered))?.link)
     }
 
     /// Whether [`turn`](Self::turn) has anything to do.
@@ -222,6 +239,25 @@ impl Scouts {
             }
             looked < search.wanted + FORGOTTEN_AFTER
         });
+        self.send_by_ferry(looked);
+    }
+
+    /// Offers come one at a time, so the search that has waited longest has the next.
+    fn send_by_ferry(&mut self, looked: Instant) {
+        let is_due = |search: &&mut Search| {
+            search.goal.2 == Way::Bridged
+                && search.wanted >= search.last_ferried + FERRIED_INTERVAL
+                && search.answered().is_none()
+        };
+        while let Some(search) = self.searches.iter_mut().filter(is_due).min_by_key(|it| it.last_ferried)
+            && let (address, purpose, _) = search.goal
+            && let Some(stream) = self.offers.take(address)
+        {
+            let mut link = Link::open_ferried(stream, address, &self.secret, purpose);
+            link.begin_trial();
+            search.last_ferried = looked;
+            search.scouts.push(Scout { link, trial: Trial::Packet, sent: looked, answered: None });
+        }
     }
 }
 

@@ -117,3 +117,38 @@ fn the_last_witness_reaches_the_last_replica_of_a_shard_over_another_node() {
     let records = client.read(&table, &ids).unwrap();
     assert!((0..ids.len()).all(|index| records.get(index, count) == 1));
 }
+
+/// No bridge leads to that member, and only it has the shard. The first client has its view already, and the second is
+/// new. The links that the first has carried end with it.
+#[test]
+fn clients_carry_the_links_of_a_last_replica_that_reaches_no_other_node() {
+    let (_turn, cuts) = (share_processors(), Cuts::default());
+    let cluster = start(5, &cuts);
+    let mut client = connect(&cluster);
+    let table = client.create_table("t", &Schema::new().counter("count", Type::I64), 1000).unwrap();
+    let (count, ids) = (table.field::<i64>("count").unwrap(), Vec::from_iter(0..1000));
+    let add = |client: &mut farline::Client| {
+        let mut update = Update::new();
+        ids.iter().for_each(|&id| _ = update.add(id, count, 1));
+        assert_eq!(client.update(update).unwrap(), Outcome::Committed);
+    };
+    add(&mut client);
+    let map = wait_until_whole(cluster.name(), 5);
+    let is_witness = |member: &&MemberIndex| map.witnesses().contains(member);
+    let mut holders = map.shards.iter().map(|placement| &placement.holders);
+    let holders = holders.find(|holders| holders.iter().filter(is_witness).count() == 2).unwrap();
+    let machine = |member: MemberIndex| map.members[member.index()].address.ip();
+    let lonely = machine(*holders.iter().find(|holder| !is_witness(holder)).unwrap());
+    let others = map.indexes().filter(|member| !holders.contains(member)).map(machine);
+    *cuts.lock().unwrap() = others.flat_map(|other| [(lonely, other), (other, lonely)]).collect();
+    kill(&Vec::from_iter(holders.iter().filter(is_witness).map(|it| map.members[it.index()].pid)));
+
+    for expected in [1, 2] {
+        let records = client.read(&table, &ids).unwrap();
+        assert!((0..ids.len()).all(|index| records.get(index, count) == expected));
+        add(&mut client);
+        drop(client);
+        thread::sleep(Duration::from_secs(2));
+        client = connect(&cluster);
+    }
+}

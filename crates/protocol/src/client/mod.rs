@@ -121,6 +121,12 @@ impl ClientEngine {
         self.rpcs.is_lost()
     }
 
+    /// All the nodes, if it has long been waiting because some of them miss others, which this client may well reach.
+    pub fn nodes_that_miss_each_other(&self) -> Option<&[SocketAddr]> {
+        let lacks_machines = !self.writer.is_idle() && self.view.as_ref().is_some_and(|it| !it.takes_updates);
+        self.rpcs.long_asked(self.shared.now).filter(|_| self.shared.obstacle.is_some() || lacks_machines)
+    }
+
     /// The cluster, as last described.
     pub fn description(&self) -> Option<&ClientMetadata> {
         self.view.as_ref().map(|view| &view.metadata)

@@ -169,6 +169,13 @@ impl Rpcs {
         trailing.any(|member| self.addresses.get(label.part) == Some(&map.members[member.index()].address))
     }
 
+    /// The nodes, if it has kept asking them for the view for longer than an ordinary failover takes.
+    pub fn long_asked(&self, now: Time) -> Option<&[SocketAddr]> {
+        let is_long =
+            now >= self.asking_since + SILENCE_LIMIT && now <= self.next_describe + VIEW_STALE_AFTER;
+        is_long.then_some(&self.addresses)
+    }
+
     pub fn is_lost(&self) -> bool {
         self.asked_in_vain >= ASKING_IN_VAIN_MAX
     }

@@ -128,6 +128,7 @@ impl Acceptor {
         lock(&self.shared.counters).links_accepted += 1;
         match hello.purpose() {
             Purpose::Relay => self.shared.relay_mailbox.send(connection),
+            Purpose::Ferry => self.shared.offers.add(connection.stream),
             Purpose::Serve => {
                 let idlest = self.shared.servers.iter().min_by_key(|server| server.load());
                 idlest.expect("an agent has a serving thread").adopt(connection);
@@ -190,7 +191,7 @@ impl Unauthenticated {
         let is_whole = self.arrived_bytes == awaited.len();
         if let Some(replies) = &self.replies {
             let reply = is_whole.then(|| replies.recognise(&self.proof)).transpose()?;
-            if reply == Some(Reply::Proof) && secret.uses_tls {
+            if reply == Some(Reply::Proof) && self.hello.needs_tls(secret) {
                 self.connection.tls = Some(Box::new(Tls::for_agent(secret, agent)));
                 return Ok(None);
             }

@@ -18,6 +18,7 @@ pub use counters::AgentCounters;
 pub use rpc::Rpc;
 
 use crate::connection::Connection;
+use crate::ferry::Offers;
 use crate::relay::Relay;
 use crate::scouts::{Neighbours, Scouts};
 use crate::waker::{Mailbox, lock};
@@ -64,6 +65,7 @@ struct Shared {
     servers: Vec<Arc<ServerHandle>>,
     relay_mailbox: Mailbox<Connection>,
     neighbours: Arc<Mutex<Neighbours>>,
+    offers: Offers,
     /// Those of the acceptor and the relay. Each serving thread has its own.
     counters: Mutex<AgentCounters>,
     stop_accepting: Waker,
@@ -88,6 +90,7 @@ impl Agent {
             rpcs: Mutex::default(),
             relay_mailbox: Mailbox::new()?,
             neighbours: Arc::default(),
+            offers: Offers::default(),
             counters: Mutex::default(),
             stop_accepting: Waker::new()?,
         });
@@ -120,6 +123,10 @@ impl Agent {
     /// Lets its relay reach one of these over another, when the uplink to it is down.
     pub fn set_neighbours(&self, neighbours: Neighbours) {
         *lock(&self.shared.neighbours) = neighbours;
+    }
+
+    pub(crate) fn offers(&self) -> Offers {
+        self.shared.offers.clone()
     }
 
     /// The oldest RPC that the node has not yet taken, of those with priority if there are any.

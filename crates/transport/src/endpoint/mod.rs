@@ -9,7 +9,7 @@ use crate::handshake::{Purpose, random_words};
 use crate::link::{Link, SILENCE_LIMIT, WATCH_INTERVAL, broken};
 use crate::scouts::{Neighbours, Scouts};
 use crate::waker::{Readiness, lock, wait_for};
-use crate::{Secret, Waker, frame};
+use crate::{Agent, Secret, Waker, frame};
 use farline_verbs::outbox::Header;
 use farline_verbs::{BODY_WORDS_MAX, Fault, Outbox, Tag};
 use foldhash::HashMap;
@@ -99,6 +99,11 @@ impl Endpoint {
     /// Lets it reach one of these over another, when its link to that one is down.
     pub fn set_neighbours(&mut self, neighbours: Neighbours) {
         *lock(&self.scouts.neighbours) = neighbours;
+    }
+
+    /// Lets it reach those over the [ferries](crate::Ferry) that call at `agent`, too.
+    pub fn take_ferries_at(&mut self, agent: &Agent) {
+        self.scouts.offers = agent.offers();
     }
 
     /// Sends requests through the agent at `relay`, to share its links. RPCs still go direct, and so

@@ -1,0 +1,24 @@
+# Bug 92: nothing was served while a shard's last replica reached no other node
+
+A tester found it.
+
+**How it showed.** Of five nodes, one was cut off from two others, and the remaining two crashed. Clients reached all three survivors, but no read ended until a link was mended.
+
+**Cause.** The next map needed that node for its records, and one of the others for the last cut and the log. Only a node could be a [bridge](bug-71-worker-waits-for-a-link.md), and none reached both sides. The clients did, but nobody can call a client.
+
+**Fix.** A client that waits carries the nodes' links, as a [ferry](../docs/design.md#the-fabric-and-what-is-assumed-of-the-hardware) (`crates/transport/src/ferry.rs`). It calls each member, and a node that finds no other way uses that connection for a link of its own.
+The ferry only passes bytes on, and the two nodes shake hands with each other. So the protocol has no new message and no new rule, and a ferry can do nothing that a network could not.
+
+A client offers this once it has asked for the map for 1 s, if a node says that no map can open, or if it has updates and the map takes none. So updates are served too, and also where one of three machines misses both the others.
+The tester's script now has its read after 1.5 s.
+
+**Tests.** `clients_carry_the_links_of_a_last_replica_that_reaches_no_other_node` in `crates/cli/tests/failover/links.rs` takes the place of that script. It has reads and updates, of a client that was there before and of new ones.
+The test in `ferry.rs` has TLS, long frames, an address that is no member's, and a ferry that ends. The simulator has no ferries.
+
+**Cost.** The fabric's version is 11. A client that waits in this way has one more thread, and one more connection to each member, also where the missing nodes are really dead. It then calls each of those once a second.
+The thread ends 5 s after the wait, unless it carries a link. While it does, the cluster goes at the pace of that client's link. When the client ends or is paused, that is a partition like any other, and the next client waits for 1 to 3 s.
+
+**What was not taken.** Clients could have carried single RPCs. But copies, a spare's images and the combiner use one-sided requests, whose order and flushes hold only on one queue, so that would have served reads at best.
+Nor can a client read such a shard by itself, from the replica and a spare's log: nothing then shows that no later map has opened.
+
+**Limits.** One client must reach both nodes. A ferry is not combined with a bridge or with another ferry.
