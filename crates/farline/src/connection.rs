@@ -31,6 +31,9 @@ const LOOKUP_INTERVAL: Duration = Duration::from_millis(20);
 /// How long past its deadline or an interruption a load waits for its last steps to be settled.
 const SETTLING_PATIENCE: Duration = Duration::from_millis(250);
 
+/// A client that waits for something runs more often than this, so any more is taken for a stop.
+const STOP_MIN: Duration = Duration::from_secs(2);
+
 /// How to connect.
 pub struct Options {
     /// How long any call may take. The default is 30 seconds.
@@ -44,6 +47,11 @@ pub struct Options {
     /// Whether an update is sent again after a long pause, where it would end with [`Error::Paused`]. It still
     /// happens at most once, but may do so any time before its deadline. The default is `false`.
     pub resend_after_pause: bool,
+    // It lets a job that was suspended go on. It is off because a caller may rely on a deadline by the clock, after which
+    // nothing is sent again. It has no gain to measure (journal/bug-new-suspended-run-fails.md).
+    /// Whether a time of over 2 s for which the client does not run is left out of the timeouts of the reads and updates
+    /// that are under way. The default is `false`.
+    pub timeout_skips_stops: bool,
     // It lets a test stop a writer at an exact step (journal/paused-writers.md). It is unset because it runs inside
     // each commit, at a cost that was not measured. Set it only to trace or to test.
     /// For tracing and fault tests: called as each step of a commit is about to be sent.
@@ -62,6 +70,7 @@ impl Default for Options {
             timeout: Duration::from_secs(30),
             route: Route::default(),
             resend_after_pause: false,
+            timeout_skips_stops: false,
             on_commit_step: None,
             is_interrupted: None,
         }
@@ -182,6 +191,9 @@ impl Connection {
     pub fn attend(&mut self, now: Time) -> Handover {
         if now > self.attendance.last_seen + GAP_MIN {
             self.attend_own_work(now);
+            if self.options.timeout_skips_stops {
+                self.engine.postpone_deadlines(now.saturating_sub(self.attendance.last_seen + STOP_MIN));
+            }
         }
         self.engine.attend(now);
         self.attendance.note(now)

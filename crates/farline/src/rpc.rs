@@ -62,6 +62,7 @@ pub trait Rpc {
 
 impl Rpc for Client {
     fn ask(&mut self, node: Option<SocketAddr>, request: &Request) -> Result<Response> {
+        self.connection.attend(self.connection.now());
         let (token, deadline) = (self.awaited_token(), self.connection.deadline());
         self.connection.engine.ask(token, deadline, node, request);
         self.await_response(token)
@@ -72,6 +73,7 @@ impl Rpc for Client {
         wait: Duration,
         requests: impl IntoIterator<Item = (SocketAddr, Request)>,
     ) -> Vec<Result<Response>> {
+        self.connection.attend(self.connection.now());
         let deadline = self.connection.deadline().min(self.connection.now() + wait);
         let ask = |(address, request)| {
             let token = self.awaited_token();

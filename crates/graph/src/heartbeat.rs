@@ -18,6 +18,27 @@ pub const PATIENCE: Duration = Duration::from_secs(30);
 /// How long a part may stay silent once another process has come for its place.
 const PATIENCE_WHEN_CHALLENGED: Duration = Duration::from_secs(3);
 
+/// A longer time between two looks may be this process's own stop, and the whole run's.
+const LOOK_MAX: Duration = Duration::from_secs(2);
+
+/// Measures a wait for other parts, less the time for which this one was suspended.
+pub struct Stopwatch {
+    looked: Instant,
+    elapsed: Duration,
+}
+
+impl Stopwatch {
+    pub fn start() -> Self {
+        Self { looked: Instant::now(), elapsed: Duration::ZERO }
+    }
+
+    pub fn look(&mut self) -> Duration {
+        let now = Instant::now();
+        self.elapsed += (now - std::mem::replace(&mut self.looked, now)).min(LOOK_MAX);
+        self.elapsed
+    }
+}
+
 /// The states of a part's place.
 const FREE: u64 = 0;
 const TAKEN: u64 = 1;
@@ -109,21 +130,22 @@ pub fn table_name(prefix: &str) -> String {
 fn beat(mut client: Client, table: &Table, part: usize, owner: &Weak<OnceLock<anyhow::Error>>) -> Result<()> {
     let (beats, place) = (table.field::<u64>("beats")?, table.field::<u64>("place")?);
     let parts: Vec<u64> = (0..table.record_count()).collect();
-    let mut heard = vec![(0, Instant::now()); parts.len()];
+    let mut heard = Vec::from_iter(parts.iter().map(|_| (0, Stopwatch::start())));
     while owner.strong_count() > 0 {
         let mut update = Update::new();
         update.add(part as u64, beats, 1).set(part as u64, place, TAKEN);
         let _unconditional = client.update(update)?;
         let records = client.read(table, &parts)?;
-        for (other, (count, when)) in heard.iter_mut().enumerate() {
+        for (other, (count, silence)) in heard.iter_mut().enumerate() {
             if records.get(other, beats) != *count {
-                (*count, *when) = (records.get(other, beats), Instant::now());
+                (*count, *silence) = (records.get(other, beats), Stopwatch::start());
             }
+            let silence = silence.look();
             ensure!(
-                records.get(other, place) != CHALLENGED || when.elapsed() < PATIENCE_WHEN_CHALLENGED,
+                records.get(other, place) != CHALLENGED || silence < PATIENCE_WHEN_CHALLENGED,
                 "part {other} was lost and started again, but cannot rejoin; start every part again"
             );
-            ensure!(when.elapsed() < PATIENCE, "part {other} has been silent for {PATIENCE:?}");
+            ensure!(silence < PATIENCE, "part {other} has been silent for {PATIENCE:?}");
         }
         client.poll(BEAT);
     }

@@ -15,7 +15,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 use crate::edge_list::{Name, Numbered};
 use crate::group::{Check, Group};
-use crate::heartbeat::{Heartbeat, Latecomer, PATIENCE};
+use crate::heartbeat::{Heartbeat, Latecomer, PATIENCE, Stopwatch};
 use crate::level::Level;
 use crate::publishing::{self, CANNOT_WRITE, InDoubt};
 use crate::tables::{ENDING_TIMEOUT, Tables};
@@ -170,10 +170,10 @@ impl Part<'_> {
             tables.claim(&self.options.cluster, self.options.watcher.as_ref())?;
             Group::create(client, name, *parts, if *parts > 1 { PARTS_WINDOW_BYTES } else { 0 })?;
         }
-        let started = Instant::now();
+        let mut wait = Stopwatch::start();
         while !Group::exists(client, name)? {
             check()?;
-            ensure!(started.elapsed() < PATIENCE, "part 0 did not start within {PATIENCE:?}");
+            ensure!(wait.look() < PATIENCE, "part 0 did not start within {PATIENCE:?}");
             std::thread::sleep(TICK);
         }
         let heartbeat = tables.heartbeat.clone().map_or_else(|| Heartbeat::open(client, self.prefix), Ok)?;

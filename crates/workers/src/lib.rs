@@ -17,7 +17,11 @@ use farline::{Client, Options};
 
 /// A client for programs that want every update to happen in the end, however long one of their processes was paused.
 pub fn connect(cluster: &str) -> farline::Result<Client> {
-    Client::connect_with(cluster, Options { resend_after_pause: true, ..Options::default() })
+    Client::connect_with(cluster, persistent())
+}
+
+fn persistent() -> Options {
+    Options { resend_after_pause: true, timeout_skips_stops: true, ..Options::default() }
 }
 
 /// As [`connect`], but once `interrupted` is set, its calls have only `grace` left. A call that is under way on a
@@ -31,7 +35,5 @@ pub fn connect_until(
     let is_over = move || {
         interrupted.load(Ordering::Relaxed) && noticed.get_or_insert_with(Instant::now).elapsed() >= grace
     };
-    let options =
-        Options { resend_after_pause: true, is_interrupted: Some(Box::new(is_over)), ..Options::default() };
-    Client::connect_with(cluster, options)
+    Client::connect_with(cluster, Options { is_interrupted: Some(Box::new(is_over)), ..persistent() })
 }

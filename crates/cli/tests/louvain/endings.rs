@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::Write;
 use std::process::{Command, Stdio};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 
@@ -72,6 +72,25 @@ fn a_run_under_nohup_outlives_a_hangup() {
     common::wait_until("the workers have started", || common::children(&child).len() == 2);
     common::signal(child.id(), Signal::HUP);
     succeed(child);
+}
+
+/// As by Ctrl-Z, or a batch system. It lasts longer than a call's timeout, and than a part may stay silent.
+#[test]
+fn a_run_that_is_suspended_goes_on() {
+    let scene = Scene::new();
+    let first = scene.start("louvain --workers 2 --run test --parts 2 --part 0");
+    let (second, _) = scene.start_stuck("--run test --parts 2 --part 1");
+    let run = Vec::from_iter(
+        [&first, &second].into_iter().flat_map(|part| common::children(part).into_iter().chain([part.id()])),
+    );
+    // So every process has a call under way.
+    scene.cluster.pids().into_iter().for_each(common::stop);
+    std::thread::sleep(Duration::from_millis(600));
+    run.iter().copied().for_each(common::stop);
+    scene.cluster.pids().into_iter().for_each(|pid| common::signal(pid, Signal::CONT));
+    std::thread::sleep(Duration::from_secs(32));
+    run.into_iter().for_each(|pid| common::signal(pid, Signal::CONT));
+    [first, second].into_iter().for_each(|part| drop(succeed(part)));
 }
 
 #[test]

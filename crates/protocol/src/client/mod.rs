@@ -47,6 +47,8 @@ pub struct ClientEngine {
     /// The updates that were handed over before this moment have been ended, or marked as lapsed.
     lapsed_before: Time,
     resends_after_pause: bool,
+    /// The time that has not counted against deadlines. Each is kept less what this was when it was set.
+    excused: Time,
 }
 
 impl ClientEngine {
@@ -76,6 +78,7 @@ impl ClientEngine {
             pauses: pauses::Pauses::default(),
             lapsed_before: Time::ZERO,
             resends_after_pause: false,
+            excused: Time::ZERO,
         }
     }
 
@@ -140,7 +143,7 @@ impl ClientEngine {
         }
         match self.refusal(places.iter().copied()) {
             Some(failure) => self.shared.done.push_back(Done::Read(token, Err(failure))),
-            None => self.reader.submit(token, deadline, places, at),
+            None => self.reader.submit(token, deadline.saturating_sub(self.excused), places, at),
         }
     }
 
@@ -150,7 +153,7 @@ impl ClientEngine {
         let has_lapsed = time.start < self.lapsed_before;
         match self.refusal(steps.iter().map(|step| step.place)).or(has_lapsed.then_some(Failure::Paused)) {
             Some(failure) => self.shared.done.push_back(Done::Update(token, Err(failure))),
-            None => self.writer.submit(token, time, steps),
+            None => self.writer.submit(token, time.start..time.end.saturating_sub(self.excused), steps),
         }
     }
 
@@ -160,6 +163,11 @@ impl ClientEngine {
         if !self.resends_after_pause {
             self.pauses.attend(moment);
         }
+    }
+
+    /// Moves the deadline of every operation that is under way.
+    pub fn postpone_deadlines(&mut self, by: Time) {
+        self.excused += by;
     }
 
     /// Has what was handed over until `moment` count as having met a pause, though no one gap since was that long.
@@ -177,7 +185,7 @@ impl ClientEngine {
 
     /// Asks one node until it takes the RPC, or with no address the sequencer, until it answers.
     pub fn ask(&mut self, token: Token, deadline: Time, node: Option<SocketAddr>, request: &Request) {
-        self.rpcs.submit(token, deadline, node, request);
+        self.rpcs.submit(token, deadline.saturating_sub(self.excused), node, request);
     }
 
     /// The next operation that is over.
@@ -276,7 +284,7 @@ impl ClientEngine {
             } else if let Some(obstacle) = self.writer.obstacle() {
                 self.shared.trouble = obstacle;
             }
-            self.expire(now);
+            self.expire(now.saturating_sub(self.excused));
             // Every gap outlasts the interval, so this comes before anything is sent after one.
             let lapsed_before = self.pauses.lapsed_before(now);
             if std::mem::replace(&mut self.lapsed_before, lapsed_before) < lapsed_before {
