@@ -26,14 +26,25 @@ pub struct Client {
 }
 
 impl Client {
+    fn in_turn<R: Send>(
+        &self,
+        python: Python<'_>,
+        work: impl FnOnce(&mut Flights) -> PyResult<R> + Send,
+    ) -> PyResult<R> {
+        listening(python, || {
+            self.flights.with_queueing(python, |flights, queueing| {
+                flights.client.take_turn_after(queueing);
+                work(flights)
+            })
+        })
+    }
+
     fn fly<R: Send>(
         &self,
         python: Python<'_>,
         work: impl FnOnce(&mut Flights) -> Result<R> + Send,
     ) -> PyResult<R> {
-        listening(python, || {
-            self.flights.with(python, |flights| self.interruption.end(work(flights).map_err(exception)))
-        })
+        self.in_turn(python, |flights| self.interruption.end(work(flights).map_err(exception)))
     }
 
     fn call<R: Send>(
@@ -52,7 +63,7 @@ impl Client {
         work: impl FnOnce(&mut farline::Client) -> Result<R> + Send,
     ) -> PyResult<()> {
         let run = |flights: &mut Flights| Ok((work(&mut flights.client), self.interruption.take()));
-        let (result, raised) = listening(python, || self.flights.with(python, run))?;
+        let (result, raised) = self.in_turn(python, run)?;
         let _once = receipt.0.set(match result {
             Ok(value) => Ok(value.into_py_any(python)?),
             Err(Error::Io(own)) => return Err(own.into()),

@@ -3,6 +3,7 @@
 use crate::callback::{attach, call_back};
 use crate::error::{ForkedError, InvalidError};
 use crate::signals;
+use farline::Queueing;
 use parking_lot::{Mutex, ReentrantMutex};
 use pyo3::prelude::*;
 use std::cell::RefCell;
@@ -31,8 +32,17 @@ impl<T: Send> Guarded<T> {
         python: Python<'_>,
         work: impl FnOnce(&mut T) -> PyResult<R> + Send,
     ) -> PyResult<R> {
+        self.with_queueing(python, |value, _| work(value))
+    }
+
+    /// The same, and `work` learns how the wait for its turn went.
+    pub fn with_queueing<R: Send>(
+        &self,
+        python: Python<'_>,
+        work: impl FnOnce(&mut T, Queueing) -> PyResult<R> + Send,
+    ) -> PyResult<R> {
         let closed = || InvalidError::new_err(format!("the {} is closed", self.noun));
-        self.take_turn(python, |value| work(value.as_mut().ok_or_else(closed)?))
+        self.take_turn(python, |value, queueing| work(value.as_mut().ok_or_else(closed)?, queueing))
     }
 
     /// In a forked child this does nothing, so that leaving a `with` block there harms nobody.
@@ -40,7 +50,7 @@ impl<T: Send> Guarded<T> {
         if self.is_inherited() {
             return Ok(());
         }
-        self.take_turn(python, |value| {
+        self.take_turn(python, |value, _| {
             if let Some(value) = value.take() {
                 wind_up(value);
             }
@@ -51,7 +61,7 @@ impl<T: Send> Guarded<T> {
     fn take_turn<R: Send>(
         &self,
         python: Python<'_>,
-        work: impl FnOnce(&mut Option<T>) -> PyResult<R> + Send,
+        work: impl FnOnce(&mut Option<T>, Queueing) -> PyResult<R> + Send,
     ) -> PyResult<R> {
         let Guarded { noun, pid, value } = self;
         if self.is_inherited() {
@@ -61,10 +71,15 @@ impl<T: Send> Guarded<T> {
         }
         let nested = |_| InvalidError::new_err(format!("the {noun} cannot be used inside its own call"));
         python.detach(|| {
+            let mut queueing = Queueing::begin();
             loop {
-                match value.try_lock_for(SIGNAL_INTERVAL) {
-                    Some(turn) => return work(&mut *turn.try_borrow_mut().map_err(nested)?),
-                    None => call_back(|python| python.check_signals())?,
+                let turn = value.try_lock_for(SIGNAL_INTERVAL);
+                queueing.note();
+                match turn {
+                    Some(turn) => return work(&mut *turn.try_borrow_mut().map_err(nested)?, queueing),
+                    // Otherwise it keeps clear of the GIL, since a wait for that would look like a stop.
+                    None if signals::may_have_come() => call_back(|python| python.check_signals())?,
+                    None => {}
                 }
             }
         })

@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 from pathlib import Path
 
 import pytest
@@ -127,3 +128,38 @@ def test_a_signal_ends_a_load_whose_file_does_not_answer(cluster, graph, tmp_pat
             assert load.wait(20) == 1
     finally:
         signal.signal(signal.SIGIO, handler)
+
+
+@pytest.mark.parametrize("call", ["update", "update_each"])
+def test_a_stop_ends_an_update_whose_thread_waits_for_its_turn_at_the_client(cluster, client, graph, call):
+    program = """
+import os, signal, sys, threading, time, farline
+client = farline.Client(sys.argv[1])
+graph = client.open_table(sys.argv[2])
+def write():
+    try:
+        getattr(client, sys.argv[3])(farline.Update().set([0], graph.field("label"), 1))
+    except (farline.PausedError, farline.IncompleteError):
+        print("paused")
+writer = threading.Thread(target=write)
+def sink(first_id, piece):
+    if first_id == 0:
+        writer.start()
+        time.sleep(2)
+        if sys.argv[4] == "stops":
+            os.kill(os.getpid(), signal.SIGSTOP)
+client.export_to(graph, sink)
+writer.join()
+"""
+    command = [sys.executable, "-c", program, os.fspath(cluster), graph.name, call]
+    with subprocess.Popen([*command, "stops"], stdout=subprocess.PIPE, text=True) as writer:
+        wait_until(lambda: set(thread_states(writer.pid)) == {"T"})
+        time.sleep(2)
+        assert client.update(farline.Update().set(0, graph.field("label"), 2))
+        writer.send_signal(signal.SIGCONT)
+        assert writer.communicate()[0] == "paused\n"
+    assert client.read(graph, 0)["label"] == 2
+
+    # The wait itself is no pause, though the other thread leaves the client alone meanwhile.
+    assert subprocess.run([*command, "runs"], capture_output=True, text=True, check=True).stdout == ""
+    assert client.read(graph, 0)["label"] == 1

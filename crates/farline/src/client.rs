@@ -306,6 +306,7 @@ impl Client {
     ) -> Result<()> {
         let lifetime = self.lifetime(token);
         let now = self.connection.attend(lifetime.start);
+        let began = handover.map_or(self.connection.stop_in_queue(), |handover| handover.began);
         let handover = handover.unwrap_or(now);
         if let Some(mistake) = &update.mistake {
             let field = self.live_table(mistake.table)?.describe_field(mistake.field_offset);
@@ -326,11 +327,7 @@ impl Client {
         if let Some(began) = self.connection.attendance.paused_work(handover) {
             self.connection.engine.count_as_paused(began);
         }
-        self.connection.engine.update(
-            token,
-            handover.began.unwrap_or(lifetime.start)..lifetime.end,
-            &update.steps,
-        );
+        self.connection.engine.update(token, began.unwrap_or(lifetime.start)..lifetime.end, &update.steps);
         Ok(())
     }
 

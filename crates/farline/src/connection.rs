@@ -1,7 +1,7 @@
 //! Runs an engine on real sockets and a real clock.
 
 use crate::clock::Clock;
-use crate::handover::Attendance;
+use crate::handover::{Attendance, Queueing};
 use crate::interrupt::{INTERRUPT_INTERVAL, Interrupt};
 use crate::lookup::{Found, Lookup};
 use crate::own_work::{self, OwnWork};
@@ -83,6 +83,8 @@ pub(crate) struct Connection {
     pub options: Options,
     pub name: ClusterName,
     pub attendance: Attendance,
+    /// How the present call has waited for its turn.
+    pub queueing: Queueing,
     /// Where the nodes were said to be when this was opened.
     pub first_addresses: Vec<SocketAddr>,
     /// Why the nodes were looked for where they had last been seen, if they were.
@@ -156,6 +158,7 @@ impl Connection {
             endpoint,
             options,
             name,
+            queueing: Queueing::default(),
             attendance: Attendance::default(),
             first_addresses: addresses,
             config_store_failure,
@@ -197,6 +200,12 @@ impl Connection {
         }
         self.engine.attend(now);
         self.attendance.note(now)
+    }
+
+    /// When the present call was first stopped, if that was before it reached this client.
+    #[inline]
+    pub fn stop_in_queue(&self) -> Option<Time> {
+        self.queueing.first_stop(self.clock.origin())
     }
 
     /// Fills a gap that ends `now`, as far as this thread has spent it on the library's work.

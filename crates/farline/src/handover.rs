@@ -1,7 +1,7 @@
 //! Work that is handed over once and sent as many updates, such as a load. A long pause ends all of it: the
 //! session ends the updates that it has, and the count kept here stops the others from being sent.
 
-use crate::Client;
+use crate::{Client, clock};
 use farline_protocol::Time;
 use farline_protocol::timing::{PAUSE_MAX, PAUSE_MIN, PROMISED_SETTLING, READY_AGE_MAX};
 use std::time::Duration;
@@ -20,6 +20,37 @@ pub struct Handover {
     /// may take hours, they add up for each, and for the whole if they begin within 2 s.
     pub(crate) began: Option<Time>,
     away: Duration,
+}
+
+/// For the bindings: a thread's wait for its turn at a client that it shares. The wait is no pause, but a stop in it is.
+#[doc(hidden)]
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Queueing {
+    /// This and the next are since the machine's boot.
+    last_seen: Duration,
+    first_stop: Option<Duration>,
+    stopped_for: Duration,
+}
+
+impl Queueing {
+    /// The wait begins now.
+    pub fn begin() -> Queueing {
+        Queueing { last_seen: clock::since_boot(), ..Queueing::default() }
+    }
+
+    /// Notes that the thread runs. It must do so many times a second.
+    pub fn note(&mut self) {
+        let before = std::mem::replace(&mut self.last_seen, clock::since_boot());
+        if self.last_seen > before + PAUSE_MIN {
+            self.first_stop.get_or_insert(before);
+            self.stopped_for += self.last_seen - before;
+        }
+    }
+
+    /// By a clock that started at `origin`.
+    pub(crate) fn first_stop(&self, origin: Duration) -> Option<Time> {
+        self.first_stop.map(|stop| stop.saturating_sub(origin))
+    }
 }
 
 /// When a client last ran, and when it was last away for too long.
@@ -74,15 +105,30 @@ impl Attendance {
 }
 
 impl Client {
+    /// For the bindings: says how the next call has waited. If it met a stop, its work counts as handed over before that.
+    #[doc(hidden)]
+    pub fn take_turn_after(&mut self, queueing: Queueing) {
+        self.connection.queueing = queueing;
+    }
+
     /// For code that takes on many updates at once, and submits them by and by, with
     /// [`submit_part`](Self::submit_part). They all count as handed over now.
     pub fn hand_over(&mut self) -> Handover {
-        self.connection.attend(self.connection.now())
+        let now = self.connection.attend(self.connection.now());
+        // The client has seen such a stop too, but perhaps as part of an absence that began before the call.
+        if self.connection.queueing.stopped_for > PAUSE_MAX {
+            Handover { at: Time::ZERO, ..now }
+        } else {
+            now
+        }
     }
 
     /// For an update that is yet to be worked out, and counts as handed over now.
     pub(crate) fn hand_over_one(&mut self) -> Handover {
-        Handover { began: Some(self.connection.now()), ..self.hand_over() }
+        Handover {
+            began: Some(self.connection.stop_in_queue().unwrap_or(self.connection.now())),
+            ..self.hand_over()
+        }
     }
 }
 

@@ -56,7 +56,7 @@ pub use farline_protocol::client::CommitStep;
 pub use farline_protocol::model::schema::{FieldSpec, Schema, Type};
 pub use farline_protocol::model::update::{Comparison, Outcome};
 pub use field::{Bytes, Field, FieldType, Number, Untyped};
-pub use handover::Handover;
+pub use handover::{Handover, Queueing};
 pub use own_work::OwnWork;
 pub use records::Records;
 pub use route::{ROUTE_VARIABLE, Route};
