@@ -135,6 +135,7 @@ pub unsafe extern "C" fn farline_connect_with(
             timeout: duration("timeout_seconds", wanted.timeout_seconds)?,
             route: chosen("route", &[Route::Auto, Route::Direct, Route::Shared], wanted.route)?,
             resend_after_pause: wanted.resend_after_pause,
+            timeout_skips_stops: false,
             on_commit_step: wanted
                 .on_commit_step
                 .map(|call| Box::new(move |step: farline::CommitStep| call(context(), step as u32)) as _),
