@@ -19,5 +19,23 @@ The command now asks the active members first, and refuses if one knows of nothi
 member's address, a restore now clears the map only once it has found a whole checkpoint, which strangers do not have. My first fix left `--force` out of that, as another tester showed. The test is `a_cluster_is_not_taken_for_ended_because_it_refuses_three_strangers`.
 If there is no checkpoint, the command now takes 30 s to say so, since nodes may still be starting, and leaves the map.
 
-**Still open.** If those strangers can also read a checkpoint, as on a shared disk, the healthy cluster's map is still cleared. `checks/known/restore-behind-a-firewall.py` shows it. Only the configuration store
-passes such a firewall, so the members would have to read it while all is well, and answer a roll call there. That has not been tried yet.
+## Strangers that can read a checkpoint
+
+If those strangers could also read a checkpoint, as on a shared disk, the healthy cluster's map was still cleared. The fixes above had only asked for more refusals, and one firewall can give any number.
+
+**Fix.** A refusal is no longer proof of anything. A member has ended only if another process answers at its address, or if its own machine says so (`crates/admin/src/restore/endings.rs`).
+
+- A cluster in a directory has a list of its processes, whose entries are locked while they run.
+- In etcd there is none. So each node holds a socket that is named after its id, which the kernel frees only when the process ends (`crates/config/src/presence.rs`).
+  The command looks for it if the member's address is one of its own machine's.
+
+**Tests.** The two `refusals_do_not_pass_…` in `crates/cli/tests/checkpoints/firewalls.rs`. They take the place of the script in `checks/known`, and are stricter, since the members are paused as well.
+In the test of the three strangers, the plain restore is now refused sooner, for the members' sake, and the test expects those words.
+
+**Cost.** A restore now takes `--force` if a machine other than the command's is up, but has no node at its old address. That was so already if the machine was off. A node has one more socket. No format changed.
+
+**Not taken.** The members could have answered a roll call in the configuration store, which both sides of the firewall reach. But one that is paused, or that the firewall cuts off from the store too, gives no answer and still has its records.
+That would again have taken the lack of a sign for proof.
+
+**Other places that go by refusals.** The failure detector does, to copy a member's shards sooner, but the member leaves the map only once they are copied. Nodes clear a first map whose members refuse them, but only one that has never served.
+A salvage gives up only the members that an operator names, and asks for `--confirm-ended` whether they refuse or are silent.

@@ -11,12 +11,14 @@ mod members;
 mod name;
 mod parity;
 mod place;
+mod presence;
 mod secret;
 mod tls;
 
 pub use error::Error;
 pub use name::ClusterName;
 pub use place::{PLACE_FILE, is_copy, record_place};
+pub use presence::Presence;
 pub use secret::SECRET_FILE_VARIABLE;
 pub use tls::TLS_VARIABLE;
 

@@ -9,7 +9,7 @@ use crate::trailing_log::TrailingLog;
 use crate::whereabouts::Whereabouts;
 use crate::{fail_stop, machine, predecessor};
 use anyhow::{Context, ensure};
-use farline_config::{ClusterName, host_name};
+use farline_config::{ClusterName, Presence, host_name};
 use farline_protocol::map::{COPIES, Map, Member};
 use farline_protocol::model::ids::{Epoch, NodeId};
 use farline_protocol::model::limits::MEMBERS_MAX;
@@ -107,6 +107,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         draining: false,
         memory_bytes: options.memory_bytes.unwrap_or_else(|| machine::memory_for_tables_bytes(&settings, 1)),
     };
+    let _presence = Presence::show(me.id.0).context("cannot show this machine that the node runs")?;
     let mut metrics = options.metrics.map(Metrics::start).transpose()?;
     if let Some(metrics) = metrics.as_mut().filter(|metrics| metrics.address.ip().is_unspecified()) {
         metrics.address.set_ip(address.ip());

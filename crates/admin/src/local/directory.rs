@@ -127,6 +127,14 @@ impl ClusterDirectory {
             .is_some_and(|process| self.path.join(PROCESSES).join(process.to_string()).exists())
     }
 
+    /// Whether a node with this process id may be running, here or out of sight. In any doubt, it may.
+    pub(crate) fn may_have_node(&self, pid: u32) -> bool {
+        let (folder, prefix) = (self.path.join(PROCESSES), format!("{pid}."));
+        let Ok(mut entries) = list(&folder) else { return true };
+        entries.retain(|entry| entry.starts_with(&prefix));
+        !self.running(&entries).is_ok_and(|running| running.is_empty())
+    }
+
     /// Copies the nodes' logs to a new temporary folder whose name begins with `prefix`, and returns that. Other users
     /// can neither foresee its name nor enter it.
     pub fn keep_logs(&self, prefix: &str) -> Result<PathBuf> {

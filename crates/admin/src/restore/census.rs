@@ -1,12 +1,14 @@
 //! Finds out whether a cluster serves, and if it does not, which of its members may still hold records.
 //!
-//! A member has ended if another process answers at its address. Silence proves nothing, since it may be paused or cut
-//! off. Nor does a refusal that only this machine meets, which may be a firewall's: the nodes must be refused too,
-//! and be enough for a new cluster.
+//! A member has ended if another process answers at its address, or if its own machine says so (`endings`). Silence
+//! proves nothing, since it may be paused or cut off. Nor does a refusal, which may be a firewall's, however many meet it.
+//! That only shows that it is of no use to wait.
 
 use super::bootstrap::{self, BOOTSTRAP_TIMEOUT};
+use super::endings;
 use farline::rpc::{self, Rpc};
 use farline::{Client, Error, Options, Result, Route};
+use farline_config::ClusterName;
 use farline_protocol::map::{COPIES, Map, Member};
 use farline_protocol::model::ids::{Epoch, MemberIndex};
 use farline_protocol::timing::{POLL_INTERVAL, PROBE_INTERVAL, PROMISED_FAILOVER, SILENCE_LIMIT};
@@ -28,7 +30,7 @@ pub enum Finding {
     Stalled {
         /// The members that are not known to have ended. Without any, no record is left in any memory.
         holders: Vec<SocketAddr>,
-        /// Whether another process answers at some member's address. If not, the refusals may all be one firewall's.
+        /// Whether another process answers at some member's address, so that the nodes are coming back.
         has_successor: bool,
         /// The nodes that a new cluster could be made of.
         answering: Vec<Member>,
@@ -48,14 +50,14 @@ pub fn open(cluster: &str) -> Result<Client> {
 }
 
 /// `needs_all` says whether the nodes outside `map` must be found even if some member is alive.
-pub fn take(client: &mut Client, map: &Map, needs_all: bool) -> Result<Finding> {
+pub fn take(client: &mut Client, cluster: &ClusterName, map: &Map, needs_all: bool) -> Result<Finding> {
     let (started, mut config_store) = (Instant::now(), client.config_store());
     let (mut outsiders, mut answering, mut changed) = (Vec::new(), Vec::new(), started);
     // A cluster that serves is not kept waiting for the members that trail.
     let mut stall = why_not_serving(client, POLL_INTERVAL)?;
     while let Some(reason) = stall {
         let count = Count::take(client, map, &outsiders)?;
-        let holders = map.members.iter().filter(|member| !count.has_ended(member));
+        let holders = map.members.iter().filter(|member| !count.has_ended(cluster, member));
         let holders: Vec<_> = holders.map(|member| member.address).collect();
         if !count.statuses.keys().eq(&answering) {
             (answering, changed) = (count.statuses.keys().copied().collect(), Instant::now());
@@ -63,13 +65,15 @@ pub fn take(client: &mut Client, map: &Map, needs_all: bool) -> Result<Finding> 
         let has_survivor = map.members.iter().any(|member| count.answers_as(member) == Some(true));
         let is_settled =
             has_survivor && count.has_lost_a_shard(map) && (!needs_all || changed.elapsed() > QUIET);
+        let has_been_replaced = map.members.iter().all(|member| count.is_missed_by_all(member))
+            && (holders.is_empty() || changed.elapsed() > QUIET);
         // After a power cut, the nodes may still be starting.
         let patience = if map.members.iter().all(|member| count.seems_gone(member)) {
             BOOTSTRAP_TIMEOUT
         } else {
             RECOVERY_TIMEOUT
         };
-        if holders.is_empty() || is_settled || (started.elapsed() > patience && changed.elapsed() > QUIET) {
+        if has_been_replaced || is_settled || (started.elapsed() > patience && changed.elapsed() > QUIET) {
             if let Some(member) = member_that_serves(client, map).filter(|_| needs_all) {
                 return Err(Error::Failed(format!(
                     "node {member} says that the cluster is serving, but this machine cannot reach enough of it, \
@@ -201,10 +205,16 @@ impl Count {
         self.answers_as(member).map_or(self.refused.contains(&member.address), |is_itself| !is_itself)
     }
 
-    fn has_ended(&self, member: &Member) -> bool {
+    /// Whether it has a successor, or else refuses enough nodes for a new cluster as it does this machine.
+    fn is_missed_by_all(&self, member: &Member) -> bool {
         let all_are_refused = self.statuses.len() >= COPIES
             && self.statuses.values().all(|it| it.refusing.contains(&member.id));
         self.seems_gone(member) && (self.answers_as(member).is_some() || all_are_refused)
+    }
+
+    fn has_ended(&self, cluster: &ClusterName, member: &Member) -> bool {
+        self.is_missed_by_all(member)
+            && (self.answers_as(member).is_some() || endings::is_proven(cluster, member))
     }
 
     /// Whether it is of no use to wait for the cluster to recover by itself.

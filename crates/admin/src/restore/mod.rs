@@ -7,6 +7,7 @@
 
 mod bootstrap;
 mod census;
+mod endings;
 mod sources;
 
 pub(crate) use bootstrap::read_configuration;
@@ -166,7 +167,7 @@ fn serving_cluster(
         let started = Instant::now();
         let (mut founders, has_survivors) = loop {
             let Finding::Stalled { holders, has_successor, answering, reason } =
-                census::take(&mut client, map, restore.force)?
+                census::take(&mut client, &name, map, restore.force)?
             else {
                 return connect(false, None, others);
             };
@@ -174,7 +175,8 @@ fn serving_cluster(
             if has_survivors && !restore.force {
                 return Err(Error::Invalid(format!(
                     "the cluster is not serving, but could still recover, by itself or through `farline salvage`, \
-                     since the nodes {holders:?} may still hold records; only a forced restore gives those up ({reason})"
+                     since the nodes {holders:?} may still hold records, even if they refuse connections; \
+                     only a forced restore gives those up ({reason})"
                 )));
             }
             if has_survivors && answering.len() < least_nodes {
@@ -190,8 +192,7 @@ fn serving_cluster(
                 }
                 // Nothing is left to give up.
                 Err(_) if !has_survivors && has_successor => break (answering, false),
-                // Nodes that have nothing of the old cluster may be strangers to it, which its firewall turns away.
-                // But after a power cut, others may still be starting.
+                // After a power cut, the nodes that have the checkpoint may still be starting.
                 Err(Error::Failed(_))
                     if !has_survivors && started.elapsed() < bootstrap::BOOTSTRAP_TIMEOUT =>
                 {

@@ -177,7 +177,7 @@ fn a_cluster_is_not_taken_for_ended_because_it_refuses_the_machine_of_the_comman
     assert!(lab.has_map(), "the map has been cleared");
 }
 
-/// As above, but three new nodes are refused too. They have no checkpoint, so nothing says that they succeed the old ones.
+/// As above, but three new nodes are refused too. They have no checkpoint, so even force gives nothing up.
 #[test]
 fn a_cluster_is_not_taken_for_ended_because_it_refuses_three_strangers() {
     let lab = Lab::new(3);
@@ -195,7 +195,7 @@ fn a_cluster_is_not_taken_for_ended_because_it_refuses_three_strangers() {
     let nodes = Vec::from_iter((0..3).map(start));
     thread::scope(|scope| {
         scope.spawn(|| fail(&mut lab.farline("restore --force"), "no node has a confirmed checkpoint"));
-        fail(&mut lab.farline("restore"), "no node has a confirmed checkpoint");
+        fail(&mut lab.farline("restore"), "may still hold records");
     });
     assert_eq!(lab.map().cluster, cluster);
     end(&lab, nodes);

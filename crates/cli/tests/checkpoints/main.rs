@@ -2,6 +2,9 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+#[path = "../../../config/tests/etcd_server/mod.rs"]
+mod etcd_server;
+mod firewalls;
 mod giving_up;
 mod lab;
 mod melee;

@@ -1,0 +1,100 @@
+//! Restores from behind a firewall that rejects the command and three new nodes, which can read a checkpoint.
+//!
+//! In place of the firewall, the configuration store names addresses at which nothing listens.
+
+use std::process::{Child, Command, Stdio};
+
+use farline_config::ClusterName;
+use rustix::process::Signal;
+
+use crate::common::{Sandbox, calm_map, fail, map, signal, stop, succeed, wait_until};
+use crate::etcd_server::EtcdServer;
+
+/// A healthy cluster with a checkpoint and a later update, and the strangers.
+struct Scene {
+    name: String,
+    sandbox: Sandbox,
+    members: Vec<u32>,
+    nodes: Vec<Child>,
+}
+
+impl Scene {
+    fn in_directory() -> Scene {
+        let sandbox = Sandbox::new();
+        std::fs::create_dir(sandbox.path("lab")).unwrap();
+        Scene::start(sandbox.path("lab").to_str().unwrap().to_owned(), sandbox)
+    }
+
+    fn in_etcd(etcd: &EtcdServer) -> Scene {
+        Scene::start(etcd.cluster("lab").to_string(), Sandbox::new())
+    }
+
+    fn start(name: String, sandbox: Sandbox) -> Scene {
+        let mut scene = Scene { name, sandbox, members: Vec::new(), nodes: Vec::new() };
+        succeed(&mut scene.farline("secret"));
+        scene.start_nodes("old");
+        succeed(&mut scene.farline("table create t --records 1 x:u64"));
+        scene.members = calm_map(&scene.name).members.iter().map(|member| member.pid).collect();
+        succeed(&mut scene.farline("checkpoint"));
+        succeed(&mut scene.farline("update t 0.x=42"));
+        scene
+    }
+
+    fn farline(&self, arguments: &str) -> Command {
+        let mut command = self.sandbox.farline(arguments);
+        command.env("FARLINE_CLUSTER", &self.name);
+        command
+    }
+
+    fn start_nodes(&mut self, group: &str) {
+        for number in 0..3 {
+            let place = format!("--machine {group}-{number} --data {group}-{number}");
+            let mut node = self.farline(&format!("node --nodes 3 --agent-threads 1 --memory 64MiB {place}"));
+            self.nodes.push(node.stderr(Stdio::null()).spawn().unwrap());
+        }
+    }
+
+    fn raise_firewall(&mut self) {
+        let mut store = self.name.parse::<ClusterName>().unwrap().config_store();
+        wait_until("the addresses are changed", || {
+            let (version, bytes) = store.read().unwrap().unwrap();
+            let changed = String::from_utf8(bytes).unwrap().replace("127.0.0.1:", "127.0.0.9:");
+            store.swap(Some(version), changed.as_bytes()).unwrap().is_some()
+        });
+        self.start_nodes("new");
+    }
+
+    fn restore(&self) -> Command {
+        self.farline("restore --from old-0 old-1 old-2")
+    }
+
+    /// A paused member can give no sign of life, and so stands for one that is cut off from the store as well.
+    fn assert_that_only_their_end_lets_a_restore_go_ahead(&mut self) {
+        self.members.iter().copied().for_each(stop);
+        self.raise_firewall();
+        let before = map(&self.name);
+        fail(&mut self.restore(), "may still hold records");
+        assert_eq!(map(&self.name), before);
+
+        self.members.iter().for_each(|&pid| signal(pid, Signal::KILL));
+        self.nodes[..3].iter_mut().for_each(|node| _ = node.wait());
+        succeed(&mut self.restore());
+        assert_eq!(succeed(&mut self.farline("get t 0")).trim(), "0: x=0");
+    }
+}
+
+impl Drop for Scene {
+    fn drop(&mut self) {
+        self.nodes.iter_mut().for_each(|node| _ = node.kill().and_then(|()| node.wait()));
+    }
+}
+
+#[test]
+fn refusals_do_not_pass_for_the_end_of_a_cluster_in_a_directory() {
+    Scene::in_directory().assert_that_only_their_end_lets_a_restore_go_ahead();
+}
+
+#[test]
+fn refusals_do_not_pass_for_the_end_of_a_cluster_in_etcd() {
+    Scene::in_etcd(&EtcdServer::start()).assert_that_only_their_end_lets_a_restore_go_ahead();
+}

@@ -1,0 +1,75 @@
+//! Lets the kernel of a node's own machine say that the node has ended.
+//!
+//! From anywhere else that cannot be told: a paused node is silent, and a firewall refuses connections just as a closed
+//! port does. So a node holds a socket that is named after it, and has no file. The kernel frees that name when the
+//! process ends, and at no other time. Like an address, it belongs to one network namespace.
+
+use std::io::{self, ErrorKind};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{self, UnixDatagram};
+
+use crate::ClusterName;
+
+/// Shows that a node runs, for as long as it is kept.
+#[derive(Debug)]
+pub struct Presence {
+    _socket: UnixDatagram,
+}
+
+impl Presence {
+    /// For the node with this id, which must not have told anybody of itself yet.
+    pub fn show(node: u64) -> io::Result<Presence> {
+        Ok(Presence { _socket: UnixDatagram::bind_addr(&socket_name(node)?)? })
+    }
+}
+
+impl ClusterName {
+    /// Whether the node with this id and address ran on this machine, and no longer does.
+    pub fn has_ended_here(&self, node: u64, address: SocketAddr) -> bool {
+        let knock = || UnixDatagram::unbound()?.connect_addr(&socket_name(node)?);
+        self.is_this_machine(address) && knock().is_err_and(|it| it.kind() == ErrorKind::ConnectionRefused)
+    }
+
+    /// Every machine has the loopback addresses. They mean this one only if the store is known by them too.
+    fn is_this_machine(&self, address: SocketAddr) -> bool {
+        if !address.ip().is_loopback() {
+            return source_for(address).is_ok_and(|source| source == address.ip());
+        }
+        let is_loopback = |endpoint: &String| {
+            endpoint.to_socket_addrs().is_ok_and(|mut all| all.all(|it| it.ip().is_loopback()))
+        };
+        matches!(self, Self::Etcd { endpoints, .. } if endpoints.iter().all(is_loopback))
+    }
+}
+
+fn socket_name(node: u64) -> io::Result<net::SocketAddr> {
+    net::SocketAddr::from_abstract_name(format!("farline-node-{node:016x}"))
+}
+
+/// Where a packet to `address` would leave from. None is sent.
+fn source_for(address: SocketAddr) -> io::Result<IpAddr> {
+    let socket = UdpSocket::bind(if address.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" })?;
+    socket.connect(address)?;
+    Ok(socket.local_addr()?.ip())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn has_ended(store: &str, node: u64, address: &str) -> bool {
+        store.parse::<ClusterName>().unwrap().has_ended_here(node, address.parse().unwrap())
+    }
+
+    #[test]
+    fn only_its_own_machine_can_tell_that_a_node_has_ended() {
+        let node = getrandom::u64().unwrap();
+        let presence = Presence::show(node).unwrap();
+        assert!(!has_ended("etcd://127.0.0.1:1/lab", node, "127.0.0.1:7400"));
+        drop(presence);
+        assert!(has_ended("etcd://127.0.0.1:1/lab", node, "127.0.0.1:7400"));
+        assert!(!has_ended("etcd://127.0.0.1:1/lab", node, "203.0.113.77:7400"));
+        assert!(!has_ended("etcd://203.0.113.77:1/lab", node, "127.0.0.1:7400"));
+    }
+}
