@@ -39,3 +39,18 @@ That would again have taken the lack of a sign for proof.
 
 **Other places that go by refusals.** The failure detector does, to copy a member's shards sooner, but the member leaves the map only once they are copied. Nodes clear a first map whose members refuse them, but only one that has never served.
 A salvage gives up only the members that an operator names, and asks for `--confirm-ended` whether they refuse or are silent.
+
+## A forced restore that cannot reach the old cluster
+
+A tester cut five nodes off, started five others, and forced a restore. The old cluster went on serving its workers the old records, and acknowledged updates that the new one never had.
+It still did so 20 s after the link had been mended, since a healthy cluster never read the store.
+
+**Fix.** No read or update succeeds without all the witnesses, so one of them that stops is enough. Witnesses that are all paused, or cut off from the store too, hear from nobody. To stop those would take a lease from the store, and a cluster is promised to serve without that.
+
+- So if no witness answers or is known to have ended, even a forced restore is refused, until the operator states with `--confirm-ended` that they have ended. A salvage has the same rule. The C and Python libraries have no such option, so there it takes the command.
+- In case that statement is wrong, each witness has a *lookout* (`crates/node/src/lookout.rs`), which reads the store once a second. If the cluster has been given up, it has the node read the store too, and the node then drops everything.
+  The lookout has its own thread and connection, and is outside the state machine, so it cannot hold up a swap as polling once did (bug 41).
+
+**Test.** `a_cluster_that_a_forced_restore_cannot_reach_is_spared_or_else_stops_serving`, in the same file. `a_forced_restore_takes_in_the_survivors_of_a_cluster_that_waits` pauses all three witnesses, and so now gives the new option.
+
+**Cost.** A node has one more thread, and a healthy cluster reads the store three times a second, whatever its size. The operator has one more statement to make, when all three of those machines are gone.

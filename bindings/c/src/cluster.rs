@@ -124,6 +124,7 @@ pub unsafe extern "C" fn farline_restore(
             from: from.iter().map(|&path| text("from[]", path).map(Into::into)).collect::<Result<_>>()?,
             nodes: (nodes > 0).then_some(nodes),
             force,
+            confirm_ended: false,
         };
         farline_admin::restore(text("cluster", cluster)?, &restore, observer(observe, context))
     })

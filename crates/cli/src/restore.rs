@@ -34,10 +34,17 @@ pub struct Arguments {
     /// Give up what the cluster holds, even if it is serving or could still recover
     #[arg(long)]
     force: bool,
+    // It is off because no program can tell an ended node from one that is cut off, and a false statement allows
+    // stale reads. Give it after seeing that they have ended. It has no gain to measure
+    // (journal/bug-07-restore-behind-firewall.md).
+    /// State that the nodes which are out of reach have ended, and are not just cut off or paused. It is required
+    /// if they hold every replica of shard 0, since they could then go on serving the old records
+    #[arg(long, requires = "force")]
+    confirm_ended: bool,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { reporting, checkpoint, mut from, nodes, force } = arguments;
+    let Arguments { reporting, checkpoint, mut from, nodes, force, confirm_ended } = arguments;
     let (cluster, started) = (reporting.cluster.required()?, Instant::now());
     if let ClusterName::Directory(path) = cluster {
         // It may have had more nodes before.
@@ -46,7 +53,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     exit::explain_any_signal(
         "the tables may have been given up already, and if so the restore must be run again",
     )?;
-    let restore = Restore { checkpoint, from, nodes, force };
+    let restore = Restore { checkpoint, from, nodes, force, confirm_ended };
     let restored = farline_admin::restore(&cluster.to_string(), &restore, progress::observer())?;
     restored.damage.iter().for_each(|damage| eprintln!("farline: another copy was used: {damage}"));
     reporting.print(&restored, |restored| {

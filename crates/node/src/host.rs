@@ -2,6 +2,7 @@
 
 use crate::checkpoint_store::CheckpointStore;
 use crate::config_client::ConfigClient;
+use crate::lookout::Lookout;
 use crate::metrics::Metrics;
 use crate::prefaulter::Prefaulter;
 use crate::thread_pool::Threads;
@@ -136,6 +137,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         introduced: None,
         memory_bytes: me.memory_bytes,
         metrics,
+        lookout: Lookout::start(me.id, cluster.clone(), waker.clone())?,
         node: Node::new(me, settings, memory),
         config_client: ConfigClient::start(cluster, waker)?,
         prefaulter: Prefaulter::start()?,
@@ -166,6 +168,7 @@ struct Host {
     agent: Agent,
     endpoint: Endpoint,
     config_client: ConfigClient,
+    lookout: Lookout,
     prefaulter: Prefaulter,
     checkpoint_store: CheckpointStore,
     metrics: Option<Metrics>,
@@ -185,6 +188,9 @@ impl Host {
             }
             self.node.set_prefaulting(self.prefaulter.untouched_bytes() > 0);
             let wake = self.node.drive(origin.elapsed(), &mut outbox)?;
+            if self.lookout.calls(self.node.map()) {
+                self.node.read_config_store();
+            }
             while let Some(effect) = self.node.next_effect() {
                 if self.carry_out(effect).is_break() {
                     return Ok(());

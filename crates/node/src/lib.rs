@@ -7,6 +7,7 @@ mod config_client;
 mod fail_stop;
 mod host;
 mod log_queue;
+mod lookout;
 mod metrics;
 mod predecessor;
 mod prefaulter;

@@ -30,6 +30,8 @@ pub enum Finding {
     Stalled {
         /// The members that are not known to have ended. Without any, no record is left in any memory.
         holders: Vec<SocketAddr>,
+        /// Those of them that could serve on beside a new cluster, since no witness of their map can be stopped.
+        unstoppable: Vec<SocketAddr>,
         /// Whether another process answers at some member's address, so that the nodes are coming back.
         has_successor: bool,
         /// The nodes that a new cluster could be made of.
@@ -81,8 +83,9 @@ pub fn take(client: &mut Client, cluster: &ClusterName, map: &Map, needs_all: bo
                 )));
             }
             let has_successor = map.members.iter().any(|member| count.answers_as(member) == Some(false));
+            let unstoppable = count.unstoppable(cluster, map);
             let answering = count.statuses.into_values().map(|status| status.member).collect();
-            return Ok(Finding::Stalled { holders, has_successor, answering, reason });
+            return Ok(Finding::Stalled { holders, unstoppable, has_successor, answering, reason });
         }
         stall = why_not_serving(client, SERVICE_TIMEOUT)?;
         if stall.is_some() && (needs_all || !has_survivor) {
@@ -215,6 +218,16 @@ impl Count {
     fn has_ended(&self, cluster: &ClusterName, member: &Member) -> bool {
         self.is_missed_by_all(member)
             && (self.answers_as(member).is_some() || endings::is_proven(cluster, member))
+    }
+
+    /// The witnesses of `map`, or of one that it has taken over from, if none of them answers or is known to have ended.
+    fn unstoppable(&self, cluster: &ClusterName, map: &Map) -> Vec<SocketAddr> {
+        let earlier = map.unsealed.iter().map(|ids| ids.iter().filter_map(|&id| map.index_of(id)).collect());
+        let groups = earlier.chain([map.witnesses().to_vec()]);
+        let is_unseen =
+            |member: &&Member| self.answers_as(member).is_none() && !endings::is_proven(cluster, member);
+        let members = groups.map(|group| Vec::from_iter(group.iter().map(|it| &map.members[it.index()])));
+        members.filter(|group| group.iter().all(is_unseen)).flatten().map(|member| member.address).collect()
     }
 
     /// Whether it is of no use to wait for the cluster to recover by itself.

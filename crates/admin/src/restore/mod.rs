@@ -41,6 +41,9 @@ pub struct Restore {
     pub nodes: Option<usize>,
     /// Give up what the cluster holds, even if it is serving or could still recover.
     pub force: bool,
+    /// States that the members which are out of reach have ended. A forced restore needs that if they hold every replica
+    /// of shard 0. Should it be untrue, clients beside them may go on with the old records.
+    pub confirm_ended: bool,
 }
 
 /// What has been restored.
@@ -166,7 +169,7 @@ fn serving_cluster(
         let mut client = census::open(cluster)?;
         let started = Instant::now();
         let (mut founders, has_survivors) = loop {
-            let Finding::Stalled { holders, has_successor, answering, reason } =
+            let Finding::Stalled { holders, unstoppable, has_successor, answering, reason } =
                 census::take(&mut client, &name, map, restore.force)?
             else {
                 return connect(false, None, others);
@@ -186,6 +189,12 @@ fn serving_cluster(
                 )));
             }
             match sources::find(&mut client, &addresses(&answering), wanted, &restore.from, None, observe) {
+                Ok(_) if !unstoppable.is_empty() && !restore.confirm_ended => {
+                    return Err(Error::Invalid(format!(
+                        "{unstoppable:?} hold every replica of shard 0, so they may go on serving the old records if they \
+                         are only cut off or paused: make sure that they have ended, and say so (--confirm-ended)"
+                    )));
+                }
                 Ok(sources) => {
                     checked = Some(sources);
                     break (answering, has_survivors);

@@ -3,7 +3,9 @@
 //! In place of the firewall, the configuration store names addresses at which nothing listens.
 
 use std::process::{Child, Command, Stdio};
+use std::time::Duration;
 
+use farline::Client;
 use farline_config::ClusterName;
 use rustix::process::Signal;
 
@@ -97,4 +99,20 @@ fn refusals_do_not_pass_for_the_end_of_a_cluster_in_a_directory() {
 #[test]
 fn refusals_do_not_pass_for_the_end_of_a_cluster_in_etcd() {
     Scene::in_etcd(&EtcdServer::start()).assert_that_only_their_end_lets_a_restore_go_ahead();
+}
+
+#[test]
+fn a_cluster_that_a_forced_restore_cannot_reach_is_spared_or_else_stops_serving() {
+    let mut scene = Scene::in_directory();
+    let mut client = Client::connect(&scene.name).unwrap();
+    let table = client.open_table("t").unwrap();
+    assert_eq!(client.read(&table, &[0]).unwrap().bytes(0)[0], 42);
+    scene.raise_firewall();
+    fail(scene.restore().arg("--force"), "--confirm-ended");
+    assert!(client.read(&table, &[0]).is_ok());
+
+    succeed(scene.restore().args(["--force", "--confirm-ended"]));
+    client.set_timeout(Duration::from_secs(2));
+    wait_until("the old cluster has stopped", || client.read(&table, &[0]).is_err());
+    assert_eq!(succeed(&mut scene.farline("get t 0")).trim(), "0: x=0");
 }

@@ -92,6 +92,11 @@ impl Node {
         self.reconfig.config_store_holds(configuration);
     }
 
+    /// Has it ask what the configuration store holds, unless it is doing so or has just done so.
+    pub fn read_config_store(&mut self) {
+        self.reconfig.read_config_store(&mut self.shared);
+    }
+
     /// Says whether the host is still busy with an [`Effect::Prefault`].
     pub fn set_prefaulting(&mut self, prefaulting: bool) {
         self.shared.prefaulting = prefaulting;

@@ -4,7 +4,7 @@
 //! *monitor* asks `selection` who should be active. If that takes a new map it waits for its turn, proposes the
 //! next epoch in the configuration `store`, and takes the `proposal` through its steps, which in a salvage include a
 //! `rescue`. `bootstrap` draws the first map, and `takeover` is about following one whose witnesses are all gone.
-//! A healthy cluster uses the store only for changes, and so serves without it.
+//! A healthy cluster needs the store only for changes, and so serves without it.
 
 mod bootstrap;
 mod proposal;
@@ -111,6 +111,10 @@ impl Reconfiguration {
 
     pub fn config_store_holds(&mut self, configuration: Option<Configuration>) {
         self.store.on_response(configuration);
+    }
+
+    pub fn read_config_store(&mut self, shared: &mut Shared) {
+        self.store.poll(shared, POLL_INTERVAL);
     }
 
     pub fn on_response(&mut self, shared: &Shared, label: Label, response: Result<Option<Response>, Fault>) {
