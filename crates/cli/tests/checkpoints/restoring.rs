@@ -217,3 +217,21 @@ fn a_restore_that_stops_once_it_has_cleared_the_map_lets_no_table_be_created() {
         nodes.into_iter().for_each(|mut node| _ = node.wait());
     }
 }
+
+#[test]
+fn a_restore_outlasts_a_pause_of_the_nodes_that_load() {
+    let lab = Lab::new(3);
+    lab.full_checkpoint();
+    let (before, pids, mut has_paused) = (lab.contents(), lab.sandbox.processes(), false);
+    let forced = Restore { force: true, ..Restore::default() };
+    let restored = farline_admin::restore(&lab.name(), &forced, |progress| {
+        if progress.stage == "loading" && progress.done_bytes > 0 && !std::mem::replace(&mut has_paused, true)
+        {
+            pids.iter().copied().for_each(stop);
+            std::thread::sleep(Duration::from_secs(3));
+            pids.iter().for_each(|&pid| signal(pid, Signal::CONT));
+        }
+    });
+    restored.unwrap();
+    assert!(lab.contents() == before);
+}

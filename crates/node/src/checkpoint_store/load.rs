@@ -3,7 +3,7 @@
 use super::Tracker;
 use super::format::{self, Block, Manifest, RECORDS};
 use anyhow::{Context, Result, ensure};
-use farline::Client;
+use farline::{Client, Options};
 use farline_protocol::model::ids::ShardId;
 use farline_protocol::model::job::Part;
 use rustix::fs::{Advice, fadvise};
@@ -78,7 +78,9 @@ pub fn check(parts: &[Part], tracker: &Tracker) -> Result<Vec<(ShardId, String)>
 pub fn load(cluster: &str, parts: &[Part], names: &[String], tracker: &Tracker) -> Result<()> {
     let (wanted, next) = (wanted(parts, tracker)?, AtomicUsize::new(0));
     let work = || -> Result<()> {
-        let mut client = Client::connect(cluster)?;
+        // A busy machine may keep a loader waiting, and nobody acts on the absence of its updates.
+        let mut client =
+            Client::connect_with(cluster, Options { resend_after_pause: true, ..Options::default() })?;
         let known = client.tables()?;
         let tables: Vec<_> =
             names.iter().map(|name| known.iter().find(|table| table.name() == name)).collect();
