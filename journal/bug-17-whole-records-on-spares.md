@@ -25,7 +25,7 @@ It now updates only some, and requires that exactly the others of the uncopied o
   The two tests `an_update_that_…` in `crates/cli/tests/failover/salvage.rs` replace it: on real processes, in both its forms, they require every updated record to read right after the salvage.
   [Why the cluster waits](#why-the-cluster-waits) is below.
 - If a later spare of the shard crashes too, nobody can tell whether the record changed again, and it is given up. That takes three crashes among the shard's holders after the update.
-- A stand-in that has no room for its shard [takes memory all the same](#a-stand-in-without-room).
+- A stand-in that had no room for its shard [no longer takes memory all the same](#a-stand-in-without-room).
 - The limit on the number of rescued records [is gone](bug-17-rescued-names.md).
 
 **What a review of the fix found.**
@@ -84,9 +84,17 @@ That changes C4 to C6, the models, the simulator's audits, and what `farline sal
 
 ## A stand-in without room
 
-The stand-in is the shard's new replica if there is a usable one, and that has room by its choice. Otherwise it is the member with most room. If even that has none, it exceeds `--memory` by a page of 4 KiB for each rescued record,
-and by the whole shard at most. This is open, and `checks/known/stand-in-exceeds-memory.py` shows it. Clients READ a record at a fixed offset, so it cannot be served from less than a page. The other choices are to give up acknowledged updates, or to leave the whole cluster
-waiting, since no node can join while no map can open. Letting a new node be the stand-in would end it, and has not been tried.
+The stand-in is the shard's new replica if there is a usable one, and that has room by its choice. Otherwise it is the member with most room. If even that had none, it exceeded `--memory` by a page of 4 KiB for each rescued record,
+and by the whole shard at most. Clients READ a record at a fixed offset, so it cannot be served from less than a page. The cause was that no node could join while no map could open, so there was no more room to be had.
+
+**Fix.** A node that waits to join can now be the stand-in, and is chosen if no member has room (`map/salvage.rs`). The coordinator counts the pages of the images as it gathers them (`node/reconfig/footprint.rs`).
+If they do not fit on their stand-in, it hands over no more, and the salvage is refused with nothing given up. The command says how much memory a new node needs.
+
+**Tests.** The story `a_salvage_waits_for_a_new_node_if_no_member_has_room_for_the_rescued_records`, and `a_new_node_stands_in_if_no_member_has_room_for_the_rescued_records` on real processes.
+They take the place of a script in `checks/known`, which did not show the bug that it named. It rescued no record, and multiplied the shards that the map gave a node by their size. But a shard whose records are all lost takes no memory, as the first story in `tight_memory.rs` requires.
+The story `a_salvage_keeps_the_newest_image_across_stretches_that_have_been_condensed` rested on the bug, since its stand-in had a memory of zero. It now starts a node after the crashes, and requires the same records.
+
+**Cost.** A full cluster waits until the operator has started a node. No format changed. The count assumes pages of 4 KiB, so where they are larger, a stand-in can still take more than was counted.
 
 Until the map opened, a stand-in also kept a second copy of every image that it was handed, and one more for each further spare. It now keeps only the latest of each record, and none that is [in its table already](bug-69-log-fills-in-rebuild.md#the-images).
 No test measures that.

@@ -119,8 +119,11 @@ impl Survey {
     fn order(&self, client: &mut Client) -> Result<Map> {
         let (Survey { map, missing, coordinator, .. }, started) = (self, Instant::now());
         loop {
-            // Whatever it answers, only the configuration store can say whether a map has opened.
-            client.ask_each([request(map, coordinator, Some(missing.clone()))]);
+            // Unless it has given the salvage up, only the configuration store can say whether a map has opened.
+            let response = client.ask_each([request(map, coordinator, Some(missing.clone()))]).pop();
+            if let Some(Ok(Response::Rejected(Rejection::TooLarge(reason)))) = response {
+                return Err(Error::Failed(reason));
+            }
             std::thread::sleep(ORDER_INTERVAL);
             let reason = match opened_map(client) {
                 Ok(opened) if opened.epoch > map.epoch => return Ok(opened),

@@ -203,6 +203,41 @@ fn an_update_that_one_replica_and_two_spares_hold_survives_the_one() {
     crash_the_replicas_around_an_update(2);
 }
 
+/// Five nodes are full, so the shards of the first to crash get spares, and hardly any a new replica.
+#[test]
+fn a_new_node_stands_in_if_no_member_has_room_for_the_rescued_records() {
+    const UPDATES: u64 = 2048;
+    // Each has 77 at first, of 128 shards of 128 KiB.
+    const SHARDS_EACH: usize = 80;
+    let plan = Plan { memory_bytes: Some(SHARDS_EACH as u64 * (128 << 10)), ..Plan::default() };
+    let (_turn, mut cluster) = (share_processors(), cluster_with(plan));
+    let dead = wait_until_whole(cluster.name(), 5).members[..3].to_vec();
+    let mut client = patient_client(&cluster);
+    let mut tally = Tally::create(&mut client, LARGE / 8);
+    kill(&[dead[0].pid]);
+    wait_until("the others are full", || {
+        let map = map(cluster.name());
+        let is_full = |member| map.shards_of(member).count() == SHARDS_EACH;
+        map.active().filter(|&member| is_full(member)).count() == 4 && !map.is_rebuilding()
+    });
+    (0..UPDATES).for_each(|number| tally.submit(&mut client, number));
+    assert_eq!(tally.settle(&mut client, UPDATES as usize), 0);
+    kill(&[dead[1].pid, dead[2].pid]);
+    wait_until_missed(&cluster, 3);
+
+    let before = map(cluster.name());
+    fail(order_to_give_up(&cluster, &dead).arg("--confirm-ended"), "no node has room");
+    assert_eq!(map(cluster.name()), before);
+    cluster.add_node().unwrap();
+    wait_until("the new node has applied, and the salvage goes through", || {
+        order_to_give_up(&cluster, &dead).arg("--confirm-ended").output().unwrap().status.success()
+    });
+    let after = map(cluster.name());
+    assert!(after.indexes().all(|member| after.shards_of(member).count() <= SHARDS_EACH), "{after:?}");
+    let lost = tally.check(&mut client);
+    assert!((0..UPDATES).flat_map(|number| tally.pair(number)).all(|id| !lost.contains(&id)));
+}
+
 #[test]
 fn a_partial_replica_keeps_what_it_has_and_the_rest_stays_lost_through_rebuilds_and_failovers() {
     let (_turn, mut scene) = (share_processors(), Rebuilding::catch(4));

@@ -1,10 +1,10 @@
 //! The map with which the cluster goes on after an operator has given records up, and which records those are.
 
-use super::arrangement::{Map, Placement};
+use super::arrangement::{Map, Member, Placement, Standing};
 use super::configuration::StandIn;
 use super::loss::{Loss, Position};
 use super::survey::{Base, Survey};
-use crate::model::ids::{CutNumber, Epoch, MemberIndex, ShardId};
+use crate::model::ids::{CutNumber, Epoch, MemberIndex, NodeId, ShardId};
 use crate::model::metadata::Metadata;
 use crate::model::rescued::{Rescued, SlotId};
 use crate::model::table::{Place, Shape};
@@ -16,6 +16,8 @@ use std::collections::BTreeMap;
 pub struct Remains {
     /// Who stands in for a serving replica.
     pub member: MemberIndex,
+    /// Its id, since the place of a newcomer may be another's the next time.
+    pub node: NodeId,
     /// With what.
     pub stand_in: StandIn,
     /// What that lacks.
@@ -145,8 +147,8 @@ fn position_of((table, offset): SlotId, metadata: &Metadata) -> Option<Position>
 
 impl Survey<'_> {
     /// The map as it would be if each stranded shard had a stand-in for a serving replica, with all that this may
-    /// lack recorded as lost. `metadata` has the last cut in it.
-    pub(crate) fn salvage(&self, metadata: &Metadata) -> (Map, Vec<Remains>) {
+    /// lack recorded as lost. `metadata` has the last cut in it. Those `newcomers` that stand in are added to its members.
+    pub(crate) fn salvage(&self, metadata: &Metadata, newcomers: &[&Member]) -> (Map, Vec<Remains>) {
         let (mut map, mut remains) = (self.map.clone(), Vec::new());
         for shard in self.stranded() {
             let lacks = |member| {
@@ -160,7 +162,8 @@ impl Survey<'_> {
                     Some((loss, member)) => (loss, member, StandIn::PartialCopy),
                     None => {
                         let everything = Loss { from: Position::start_of(shard), until: metadata.next_table };
-                        (everything, self.roomiest(&map, shard, metadata.shard_bytes()), StandIn::Empty)
+                        let roomiest = self.roomiest(&mut map, newcomers, shard, metadata.shard_bytes());
+                        (everything, roomiest, StandIn::Empty)
                     }
                 };
             let Placement { mut followers, keepers, .. } = self.map.placement(shard).clone();
@@ -168,27 +171,42 @@ impl Survey<'_> {
             let (holders, since) = ([member][..].into(), [self.last][..].into());
             map.shards[shard.index()] = Placement { holders, since, followers, leaving: None, keepers };
             map.losses.push(loss);
-            remains.push(Remains { member, stand_in, loss, logged_after: self.logged_after(shard) });
+            let node = map.members[member.index()].id;
+            remains.push(Remains { member, node, stand_in, loss, logged_after: self.logged_after(shard) });
         }
         map.losses.sort_unstable();
         (map, remains)
     }
 
-    fn roomiest(&self, map: &Map, shard: ShardId, shard_bytes: u64) -> MemberIndex {
+    /// No node can join while no map can open. So if no member has room, a newcomer with more is made one here.
+    fn roomiest(
+        &self,
+        map: &mut Map,
+        newcomers: &[&Member],
+        shard: ShardId,
+        shard_bytes: u64,
+    ) -> MemberIndex {
         let room = |&member: &MemberIndex| {
             let others = map.shards_of(member).filter(|&other| other != shard).count();
             i128::from(map.members[member.index()].memory_bytes) - i128::from(shard_bytes) * others as i128
         };
-        let present = map.indexes().filter(|member| self.inventories[member.index()].is_some());
-        present.max_by_key(room).expect("the coordinator takes part")
+        let present =
+            map.indexes().filter(|member| self.inventories.get(member.index()).is_none_or(Option::is_some));
+        let member = present.max_by_key(room).expect("the coordinator takes part");
+        let outside = newcomers.iter().filter(|it| map.index_of(it.id).is_none());
+        let is_better = |it: &&&Member| room(&member) < i128::from(shard_bytes.min(it.memory_bytes));
+        let Some(&newcomer) = outside.max_by_key(|it| it.memory_bytes).filter(is_better) else {
+            return member;
+        };
+        map.members.push(newcomer.clone());
+        map.standings.push(Standing::default());
+        MemberIndex(map.members.len() as u16 - 1)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::map::Member;
-    use crate::model::ids::NodeId;
     use crate::model::metadata::Event;
     use crate::model::schema::{Schema, Type};
     use crate::model::table::{TableEntry, TableSpec};

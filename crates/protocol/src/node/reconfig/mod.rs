@@ -7,6 +7,7 @@
 //! A healthy cluster needs the store only for changes, and so serves without it.
 
 mod bootstrap;
+mod footprint;
 mod proposal;
 mod rescue;
 mod selection;
@@ -559,6 +560,12 @@ impl Reconfiguration {
         given_up: Option<Vec<NodeId>>,
     ) -> Response {
         let refuse = |reason: &str| Response::Rejected(Rejection::Invalid(reason.into()));
+        if let Some(reason) =
+            self.proposal.as_ref().and_then(Proposal::shortage).filter(|_| given_up.is_some())
+        {
+            self.end_proposal();
+            return Response::Rejected(Rejection::TooLarge(reason));
+        }
         let Some(detector) = self.detector.as_ref().filter(|detector| detector.map.epoch == epoch) else {
             return refuse(MAP_IS_CHANGING);
         };

@@ -102,6 +102,11 @@ impl Proposal {
         !self.given_up.is_empty()
     }
 
+    /// Why this salvage cannot keep the records that the spares have.
+    pub fn shortage(&self) -> Option<String> {
+        self.rescue.as_ref()?.shortage.clone()
+    }
+
     pub fn on_response(&mut self, label: Label, response: Option<Response>) {
         if label.purpose == purpose::RESCUE {
             return self.rescue.as_mut().map_or((), |rescue| rescue.on_response(label, response));
@@ -214,7 +219,9 @@ impl Proposal {
             if are_all_settled {
                 let is_last_empty = last.as_ref().is_some_and(|cut| cut.advances.is_empty());
                 let survey = Survey { last: metadata.cut, is_last_empty, ..view.survey(&chosen) };
-                let (mut salvaged, remains) = survey.salvage(metadata);
+                let newcomers = (survey.map.members.len()..chosen.len()).filter(|&node| chosen[node]);
+                let newcomers = Vec::from_iter(newcomers.map(|node| &detector.nodes[node].member));
+                let (mut salvaged, remains) = survey.salvage(metadata, &newcomers);
                 let mut are_all_told = true;
                 if remains.is_empty() {
                     // Some nodes may have been told of rescued records, which mean nothing without their losses.
@@ -231,7 +238,7 @@ impl Proposal {
                     let Some(rescued) =
                         rescue.drive(shared, (survey.map, metadata, epoch), &mut salvaged, outbox)
                     else {
-                        return Stage::Waiting;
+                        return rescue.shortage.clone().map_or(Stage::Waiting, Stage::Blocked);
                     };
                     for node in nodes().filter(|&node| chosen[node] && !participant(node).has(rescued)) {
                         are_all_told = false;
@@ -292,7 +299,9 @@ impl Proposal {
                 .retain(|copy| !(stands_in(copy.shard) && salvaged.primary(copy.shard) == member));
             Some(inventory)
         };
-        let inventories: Vec<_> = salvaged.indexes().zip(&survey.inventories).map(revised).collect();
+        let mut inventories: Vec<_> = salvaged.indexes().zip(&survey.inventories).map(revised).collect();
+        // The rest are newcomers that stand in.
+        inventories.resize(salvaged.members.len(), Some(Inventory::default()));
         let mut succession = Succession {
             epoch: self.epoch,
             survey: Survey {

@@ -4,6 +4,7 @@
 //! stand-in lacks to that. The proposal then tells every node which records those are. So the map opens only when the
 //! stand-in has them, and nobody can begin its epoch without their names.
 
+use super::footprint::Footprint;
 use crate::Time;
 use crate::map::{Loss, Map, Position, Remains, Survey};
 use crate::model::ids::{Epoch, MemberIndex};
@@ -36,6 +37,9 @@ pub struct Rescue {
     carried: Vec<Image>,
     /// What the stand-ins have taken.
     taken: Vec<SlotId>,
+    footprint: Footprint,
+    /// Why it cannot go on, if a stand-in has no room for what is to be carried to it.
+    pub shortage: Option<String>,
     /// Once they have taken all: the losses that are left, and the records among those that are rescued.
     outcome: Option<(Vec<Loss>, Rescued)>,
     serial: Option<u32>,
@@ -57,6 +61,8 @@ impl Rescue {
             remains,
             carried: Vec::new(),
             taken: Vec::new(),
+            footprint: Footprint::default(),
+            shortage: None,
             outcome: None,
             serial: None,
             response: None,
@@ -91,8 +97,13 @@ impl Rescue {
                 (map.members[keeper.index()].address, request)
             }
             Some(Errand { remains, .. }) => {
+                let (member, maps) = (remains.member, (map, &*salvaged));
+                self.shortage = self.footprint.shortage(member, &self.remains, maps, metadata.shard_bytes());
+                if self.shortage.is_some() {
+                    return None;
+                }
                 let request = Request::TakeImages { epoch, images: self.carried.clone() };
-                (map.members[remains.member.index()].address, request)
+                (salvaged.members[remains.member.index()].address, request)
             }
             None => {
                 let (losses, rescued) = self.outcome.get_or_insert_with(|| {
@@ -135,6 +146,7 @@ impl Rescue {
                         && remains.loss.covers(at)
                         && !map.losses_but(&metadata.rescued).is_lost(place)
                 });
+                images.iter().for_each(|image| self.footprint.add(image));
                 self.carried = images;
             }
             Response::Done => {

@@ -19,8 +19,10 @@ pub struct Handed {
 }
 
 impl Handed {
-    pub fn take(&mut self, in_place: &InPlace, image: Image) {
-        if let Some(as_of) = in_place.as_of(image.at).filter(|&as_of| as_of >= image.as_of) {
+    /// A node that is no member yet has nothing `in_place`.
+    pub fn take(&mut self, in_place: Option<&InPlace>, image: Image) {
+        if let Some(as_of) = in_place.and_then(|it| it.as_of(image.at)).filter(|&as_of| as_of >= image.as_of)
+        {
             let earliest = self.earliest_in_place.entry(image.at.shard).or_insert(as_of);
             *earliest = as_of.min(*earliest);
         } else if self.images.get(&image.at).is_none_or(|had| had.as_of < image.as_of) {

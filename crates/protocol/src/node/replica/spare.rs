@@ -43,12 +43,13 @@ impl Replica {
 
     /// Keeps images for the shards that it stands in for if `epoch` opens.
     pub fn take_images(&mut self, epoch: Epoch, images: Vec<Image>) -> Response {
-        let Some(membership) = self.membership.as_ref().filter(|_| self.is_sealed_for(epoch)) else {
+        if !self.is_sealed_for(epoch) {
             return not_now("a later step has come first");
-        };
+        }
+        let in_place = self.membership.as_ref().map(|membership| &membership.images.in_place);
         self.handed.take_if(|(proposed, _)| *proposed != epoch);
         let (_, handed) = self.handed.get_or_insert_with(|| (epoch, Handed::default()));
-        images.into_iter().for_each(|image| handed.take(&membership.images.in_place, image));
+        images.into_iter().for_each(|image| handed.take(in_place, image));
         Response::Done
     }
 

@@ -98,7 +98,10 @@ fn a_salvage_keeps_the_newest_image_across_stretches_that_have_been_condensed() 
     update_often(&mut rig, table, &[3, 41, 63]);
     let spare = rig.witnesses()[2];
     rig.thaw(former);
-    crash_and_salvage(&mut rig, &[1, 2, 3], spare);
+    [1, 2, 3].into_iter().for_each(|node| rig.crash(node));
+    // No member has room to stand in.
+    rig.start(7);
+    crash_and_salvage(&mut rig, &[], spare);
     assert_only_these_are_left(&mut rig, table, &CHANGED, 2 * UPDATES + 1);
 }
 

@@ -2,7 +2,7 @@
 
 use super::whole_records::{add_to, assert_only_these_are_left, crash_and_salvage};
 use super::*;
-use farline_protocol::wire::message::Command;
+use farline_protocol::wire::message::{Command, Rejection};
 
 const LOG_BYTES: u64 = 40_000;
 
@@ -26,6 +26,39 @@ fn updates_go_on_and_survive_the_crash_of_both_replicas() {
     crash_and_salvage(&mut rig, &[1, 2], 4);
     assert_only_these_are_left(&mut rig, large, &[3, 40], 3);
     assert_eq!(rig.host(4).prefaulted_bytes, 0, "the stand-in has no room for the lost records");
+}
+
+/// As above, but node 4 has no room even for the two pages of the records that it has images of.
+#[test]
+fn a_salvage_waits_for_a_new_node_if_no_member_has_room_for_the_rescued_records() {
+    let mut rig = Rig::new(3);
+    let table = rig.create(1 << 10);
+    rig.add(table);
+    rig.start_as(4, |member| member.memory_bytes = 4096);
+    rig.run_until(2000, |rig| rig.is_active(4));
+    rig.crash(3);
+    rig.run_until(2000, |rig| rig.cause(3) == Some(Cause::Lost));
+    (0..2).for_each(|_| add_to(&mut rig, table, [3, 900]));
+    [1, 2].into_iter().for_each(|node| rig.crash(node));
+    rig.run(3000);
+
+    let (node, epoch) = (rig.host(4).id, rig.map().epoch);
+    let given_up = Some(rig.map().members.iter().map(|it| it.id).filter(|&id| id != node).collect());
+    let order = Request::Salvage { node, epoch, given_up };
+    rig.ask(Some(4), &order);
+    rig.run(1000);
+    assert_eq!(rig.map().epoch, epoch, "node 4 has taken more than its memory");
+    assert!(matches!(rig.ask(Some(4), &order), Response::Rejected(Rejection::TooLarge(_))));
+
+    rig.start(5);
+    crash_and_salvage(&mut rig, &[], 4);
+    assert_eq!(rig.serving(), [5]);
+    assert_only_these_are_left(&mut rig, table, &[3, 900], 3);
+    [6, 7].into_iter().for_each(|node| rig.start(node));
+    rig.run_until(FAILOVER_MS, |rig| rig.map().short_shards() == 0);
+    add_to(&mut rig, table, [3, 900]);
+    rig.crash(5);
+    assert_only_these_are_left(&mut rig, table, &[3, 900], 4);
 }
 
 #[test]
