@@ -21,3 +21,6 @@ A run on a named cluster costs one more process, which sleeps and has no connect
 Then only a run on the same machine, in the same boot, can tell. `checks/known/louvain-killed-elsewhere.py` shows that. A machine that is off and one that is suspended send the
 same, which is nothing, so no rule can drop the tables of the first and spare the second. Two other signs were considered and not built. The nodes see a killed run's links close, but
 a suspended run's links break too when the network does. A port that part 0 listened on would refuse callers once it had gone, but so would a firewall (bug 7).
+
+A later look found no safe rule either. A run could take a machine's new boot for the end of the runs of its earlier ones. But that needs a name for the machine that outlasts a boot, and cloned machines and containers share
+both the host name and `/etc/machine-id`, so it could drop the tables of a live run on a twin. The run's heartbeat is of no use, since a suspended run stops beating too.
