@@ -45,7 +45,7 @@ impl Etcd {
     pub(crate) fn read(&mut self) -> Result<Option<(Version, Vec<u8>)>, Error> {
         // A range is linearizable unless it asks not to be.
         for range in [self.range.clone(), self.whole_range.clone()] {
-            let body = self.members.ask("range", range)?.body;
+            let body = self.members.ask("range", range, None)?.body;
             let Some(Held { version, value }) = self.held(&body)? else { return Ok(None) };
             if let Some(value) = value {
                 return Ok(Some((version, value)));
@@ -93,7 +93,8 @@ impl Etcd {
         // It compares twice. One flipped bit can make a stale revision the present one, or have etcd skip a field.
         let request = json!({ "compare": [compare], "success": [{ "request_txn": writing }] });
         // At most one copy succeeds, and it need not be the first to be answered.
-        let Answer { mut body, mut other_copies } = self.members.ask("txn", request)?;
+        let scout = json!({ "key": self.key, "count_only": true });
+        let Answer { mut body, mut other_copies } = self.members.ask("txn", request, Some(scout))?;
         while body["responses"][0]["response_txn"]["succeeded"] != true {
             match other_copies.next_answer() {
                 Some(next) => body = next,

@@ -3,6 +3,10 @@
 //! A failover has five seconds in all, and the machines that failed may have held members. So nobody waits
 //! for a silent member: the next is asked as well, a moment later. The members are asked round after round,
 //! since one that passed a request to a dead leader never answers it, but answers a copy sent after the election.
+//!
+//! Each copy of a swap has the whole map in it, and the leader sends that to every member. If it is slow, copies would come
+//! faster than they drain. So while one is in doubt, a small read goes round in their place, as a *scout*. The next copy
+//! follows only a scout that has come back, and so has waited behind the last one.
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
@@ -51,6 +55,8 @@ pub(crate) struct OtherCopies {
 
 struct Reply {
     member: usize,
+    /// When it was sent, if it was a scout.
+    scouted_at: Option<Instant>,
     result: Result<Value, Failure>,
 }
 
@@ -72,30 +78,52 @@ impl Members {
         Self { http, uses_tls, endpoints: endpoints.to_vec(), next: 0, timeouts: BTreeMap::new() }
     }
 
-    /// Gives up when every member has failed, or time is up.
-    pub(crate) fn ask(&mut self, call: &'static str, request: Value) -> Result<Answer, Error> {
+    /// Gives up when every member has failed, or time is up. A request that is costly to repeat has a `scout`.
+    pub(crate) fn ask(
+        &mut self,
+        call: &'static str,
+        request: Value,
+        scout: Option<Value>,
+    ) -> Result<Answer, Error> {
         let uses_tls = self.uses_tls.clone().map_err(Error::Tls)?;
         let scheme = if uses_tls { "https" } else { "http" };
-        let (request, (reply_to, replies)) = (Arc::new(request), channel());
-        let stagger = ROUND / self.endpoints.len().max(1) as u32;
+        let (request, scout) = (Arc::new(request), scout.map(Arc::new));
+        let ((reply_to, replies), stagger) = (channel(), ROUND / self.endpoints.len().max(1) as u32);
         let (mut failures, mut in_doubt) = (vec![None; self.endpoints.len()], 0);
         let (began, timeout) = (Instant::now(), self.timeouts.get(call).copied().unwrap_or(TIMEOUT));
+        let (mut last_copy, mut is_way_clear, mut next_turn) = (began, false, began);
         while failures.contains(&None) && began.elapsed() < timeout {
-            let url = format!("{scheme}://{}/v3/kv/{call}", self.endpoints[self.next]);
-            self.send_copy(url, Arc::clone(&request), timeout, reply_to.clone())?;
-            self.next = (self.next + 1) % self.endpoints.len();
-            in_doubt += 1;
-            let Ok(Reply { member, result }) = replies.recv_timeout(stagger) else { continue };
-            match result {
-                Ok(body) => {
+            let now = Instant::now();
+            if now >= next_turn {
+                let scout = scout.as_ref().filter(|_| in_doubt > 0 && !is_way_clear);
+                let (path, body) = scout.map_or((call, &request), |scout| ("range", scout));
+                let url = format!("{scheme}://{}/v3/kv/{path}", self.endpoints[self.next]);
+                self.send(url, Arc::clone(body), scout.map(|_| now), timeout, reply_to.clone())?;
+                if scout.is_none() {
+                    (last_copy, is_way_clear, in_doubt) = (now, false, in_doubt + 1);
+                }
+                (self.next, next_turn) = ((self.next + 1) % self.endpoints.len(), now + stagger);
+            }
+            let Ok(Reply { member, scouted_at, result }) = replies.recv_timeout(next_turn - now) else {
+                continue;
+            };
+            match (result, scouted_at) {
+                (Ok(body), None) => {
                     self.next = member;
                     self.timeouts.insert(call, (2 * began.elapsed()).clamp(TIMEOUT, TIMEOUT_MAX));
                     let other_copies = OtherCopies { replies, in_doubt: in_doubt - 1, patience: stagger };
                     return Ok(Answer { body, other_copies });
                 }
-                Err(failure) => {
-                    in_doubt -= usize::from(failure.was_never_sent);
+                // The last copy's own answer may be just behind.
+                (Ok(_), Some(sent)) if sent > last_copy && !is_way_clear => {
+                    (self.next, is_way_clear) = (member, true);
+                    next_turn = Instant::now() + sent.elapsed().min(stagger);
+                }
+                (Ok(_), Some(_)) => {}
+                (Err(failure), _) => {
+                    in_doubt -= usize::from(failure.was_never_sent && scouted_at.is_none());
                     failures[member] = Some(failure.reason);
+                    next_turn = if is_way_clear { next_turn } else { now };
                 }
             }
         }
@@ -107,10 +135,11 @@ impl Members {
         Err(Error::Etcd(format!("{} ({})", failures.join("; "), tls::hint(uses_tls))))
     }
 
-    fn send_copy(
+    fn send(
         &self,
         url: String,
         request: Arc<Value>,
+        scouted_at: Option<Instant>,
         timeout: Duration,
         reply_to: Sender<Reply>,
     ) -> Result<(), Error> {
@@ -126,7 +155,7 @@ impl Members {
                     Err(Failure { reason: error.to_string(), was_never_sent: was_never_sent(&error) })
                 }
             };
-            let _asker_may_be_gone = reply_to.send(Reply { member, result });
+            let _asker_may_be_gone = reply_to.send(Reply { member, scouted_at, result });
         };
         let spawned = thread::Builder::new().name("etcd".into()).spawn(send);
         spawned.map(drop).map_err(|error| Error::Etcd(format!("cannot start a thread to ask it: {error}")))
@@ -137,7 +166,9 @@ impl OtherCopies {
     /// The next response that one of them gets, unless none is in doubt or that takes long.
     pub(crate) fn next_answer(&mut self) -> Option<Value> {
         while self.in_doubt > 0 {
-            match self.replies.recv_timeout(self.patience).ok()?.result {
+            let Reply { scouted_at, result, .. } = self.replies.recv_timeout(self.patience).ok()?;
+            match result {
+                _ if scouted_at.is_some() => {}
                 Ok(body) => {
                     self.in_doubt -= 1;
                     return Some(body);

@@ -5,7 +5,7 @@ mod etcd_server;
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::process::{Child, Command, Stdio};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
@@ -225,7 +225,7 @@ fn a_swap_gets_past_two_silent_members_and_through_an_election() {
     assert_eq!(other.swap(before, b"stale").unwrap(), None);
 }
 
-/// Takes the next connection, and the request that comes on it.
+/// Takes the next connection, and the request that comes on it. That is made to ask for no other to follow there.
 fn take_request(listener: &TcpListener) -> (TcpStream, Vec<u8>) {
     let (mut client, mut request) = (listener.accept().unwrap().0, Vec::new());
     let count = |request: &[u8], brace: u8| request.iter().filter(|&&byte| byte == brace).count();
@@ -234,7 +234,13 @@ fn take_request(listener: &TcpListener) -> (TcpStream, Vec<u8>) {
         client.read_exact(&mut byte).unwrap();
         request.extend(byte);
     }
+    let headers = request.iter().position(|&byte| byte == b'\n').unwrap() + 1;
+    request.splice(headers..headers, *b"connection: close\r\n");
     (client, request)
+}
+
+fn is_swap(request: &[u8]) -> bool {
+    String::from_utf8_lossy(request).contains("/txn")
 }
 
 /// Passes a request on, and returns once its response has begun.
@@ -252,7 +258,14 @@ fn a_swap_that_is_sent_again_and_loses_to_itself_still_succeeds() {
     let swap = thread::spawn(move || name.config_store().swap(None, b"map"));
     let (first, request) = take_request(&proxy);
     let won = pass_on(&request, &etcd);
-    let (second, request) = take_request(&proxy);
+    let (second, request) = loop {
+        let (mut client, request) = take_request(&proxy);
+        if is_swap(&request) {
+            break (client, request);
+        }
+        let mut upstream = pass_on(&request, &etcd);
+        thread::spawn(move || io::copy(&mut upstream, &mut client));
+    };
     let lost = pass_on(&request, &etcd);
     for (mut upstream, mut client) in [(lost, second), (won, first)] {
         thread::spawn(move || io::copy(&mut upstream, &mut client));
@@ -315,6 +328,35 @@ fn an_etcd_that_takes_longer_than_the_first_limit_is_given_more_time() {
         config_store.swap(version, b"map").ok()?
     };
     assert!((0..6).any(|_| swap().is_some()));
+}
+
+/// Each copy of a swap has the whole map in it, and etcd's leader sends that to every member.
+#[test]
+fn a_leader_with_a_narrow_link_is_not_jammed_with_copies_of_a_swap() {
+    let (etcd, (queue, link)) = (Arc::new(EtcdServer::start()), mpsc::channel());
+    let endpoints = [(); 5].map(|()| {
+        let (proxy, queue) = (TcpListener::bind("127.0.0.1:0").unwrap(), queue.clone());
+        let endpoint = proxy.local_addr().unwrap().to_string();
+        thread::spawn(move || while queue.send(take_request(&proxy)).is_ok() {});
+        endpoint
+    });
+    // One request at a time gets through, and a swap takes 0.4 s.
+    let (server, (count, swaps)) = (Arc::downgrade(&etcd), mpsc::channel());
+    thread::spawn(move || {
+        for (mut client, request) in link {
+            if is_swap(&request) {
+                count.send(()).unwrap();
+                thread::sleep(Duration::from_millis(400));
+            }
+            let Some(etcd) = server.upgrade() else { return };
+            let mut upstream = pass_on(&request, &etcd);
+            thread::spawn(move || io::copy(&mut upstream, &mut client));
+        }
+    });
+    let name: ClusterName = format!("etcd://{}/test", endpoints.join(",")).parse().unwrap();
+    let version = name.config_store().swap(None, b"map").unwrap().unwrap();
+    assert_eq!(name.config_store().read().unwrap(), Some((version, b"map".to_vec())));
+    assert!(swaps.try_iter().count() <= 2);
 }
 
 /// Starts a proxy for `etcd` that has `damage` see each request, and then each response.

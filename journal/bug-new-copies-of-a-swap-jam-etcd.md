@@ -1,0 +1,15 @@
+# Copies of a swap jammed a slow leader of etcd
+
+Found by a tester of the core. It is a sibling of bug 41.
+
+**How it showed.** Five machines each ran a node and a member of etcd. The outgoing link of the one that led etcd fell to 2 Mbit/s, and a client on another machine waited for 11 to 16 s.
+
+**Cause.** A request that was not answered went to the next member every 100 ms, so that a dead member would cost little. But each copy of a swap carries the map twice, and the leader sends it to every member, even if its comparison then fails. One swap took 0.35 s on that link, so the copies came faster than they drained.
+
+**Fix.** While a copy of a swap is in doubt, a small read goes round in its place. The next copy goes only to a member that has answered such a read, which has then waited behind the last copy. The tester's script then waited for 4.3, 4.2 and 3.1 s, and for 4.8 s in its form with a delay of 0.4 s.
+
+**Test.** `a_leader_with_a_narrow_link_is_not_jammed_with_copies_of_a_swap` in `crates/config/tests/store.rs` failed before the fix. The proxy of `a_swap_that_is_sent_again_and_loses_to_itself_still_succeeds` now passes those reads on, and what the test demands is the same.
+
+**Cost.** A swap that meets a dead member of etcd takes about two reads longer.
+
+**What is left.** A change of map needs two swaps, so a leader of etcd that is slower still makes it take longer still. Nothing but etcd can move that leadership.
