@@ -208,6 +208,12 @@ def test_items_of_different_types_are_taken_if_none_changes(client, name):
         client.load(table, 0, [real, whole])
 
 
+def test_a_list_may_hold_both_small_and_the_largest_unsigned_numbers(client, name):
+    table, given = client.create_table(name, [("hash", "u8")], 3), [2**64 - 1, 2**63, 1]
+    assert client.update(farline.Update().set([0, 1, 2], table.field("hash"), given))
+    assert client.export(table)["hash"].tolist() == given
+
+
 def test_a_transaction_whose_body_would_never_run_is_refused(client):
     async def body(_):
         pass

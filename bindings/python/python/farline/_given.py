@@ -19,6 +19,9 @@ def flat(given: ArrayLike, what: str) -> Array:
     """One value, or a row of them."""
     try:
         array = np.asanyarray(given)
+        # Of Python's integers on both sides of 2**63, NumPy makes floats.
+        if array.dtype.kind == "f" and isinstance(given, list | tuple) and are_unsigned(given):
+            array = np.array(given, np.uint64)
     except (TypeError, ValueError, np.ma.MaskError) as error:
         raise InvalidError(f"{what} must be of one type and have no gaps: {error}") from error
     if array.ndim > 1:
@@ -31,6 +34,10 @@ def flat(given: ArrayLike, what: str) -> Array:
                 f"but item {at} is {item!r}, and would become {array.item(at)!r}"
             )
     return array
+
+
+def are_unsigned(items: Sequence[Any]) -> bool:
+    return len(items) > 0 and all(type(item) is int and item >= 0 for item in items)
 
 
 def converted_items(given: Any, array: Array) -> Sequence[Any]:
