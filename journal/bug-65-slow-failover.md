@@ -47,17 +47,33 @@ A writer that is paused for 300 ms and lives on had its update appear whenever a
 - A transaction's gaps of over 0.1 s count as a pause once they add up to 0.5 s (`farline/handover.rs`).
 
 **What is no pause.** A writer that is never away for over 0.25 s at a time, and runs on, waits for a failover like any other. Every busy machine has such gaps, and no client could get an update through a failover or a long queue if they counted.
-They do count if a pause follows at any time before the update is taken, or if the writer dies within 1.1 s. A pause that a hypervisor hides from the writer's clock is still seen only by the sequencer.
+They do count if a pause follows, or the writer dies, within 1.1 s. A pause that a hypervisor hides from the writer's clock is still seen only by the sequencer.
 
 **Tests.** Three stories in `cluster/unseen_updates.rs`, the simulator's `the_2_s_count_from_a_writers_first_stop_during_other_faults`, and `short_stops_in_a_transactions_reads_and_in_its_commit_add_up`.
 In every run, the simulator now holds the 2 s from each stop of over 0.25 s, and from each of over 30 ms that such a stop follows within a second, whatever else is wrong.
 
 **Checks that had to change.** The simulator, chaos and the witness allowed `Paused` only after 1 s of stops in all. An update that is held up after a shorter pause must now end that way, so they also allow it
-1.4 s after the first stop, if one stop was a pause. Two of the witness's planted faults, and one case in the test of `Absences`, now end by 1.4 s, so that they are still faults.
+1.4 s after the first stop, if one stop was a pause. At first they allowed that even with no other fault, which was [put right](#what-a-short-pause-costs).
 The audit's rule is as it was, since the cluster has no fault while its short pauses strike.
 
 **Cost.** After a pause of 0.25 to 1.1 s, an update ends as `Paused` if a failover, a stopped writer's lock or its own queue holds it up until 1.5 s after the first stop. It used to commit, too late. The same goes for a
 transaction that takes over 1.5 s after its closure has computed for over 0.25 s. Reads wait once the sequencer's thread has stood still for 0.4 s, where that was 0.4 to 1.8 s. The protocol has a new version.
+
+## What a short pause costs
+
+The guide used to say that pauses of up to 1.1 s cost only time (D29 in the audit's list). A review of the fix above found that it had weakened that, and its checks, by more than it had to.
+
+**The checks.** The simulator, chaos and the witness again allow `Paused` only after 1 s of stops, unless the cluster or another writer had a fault while the update was under way.
+The witness's two planted faults that had been shortened, and the case of `Absences` with 20 gaps, are as they were before.
+
+**What was given back.** Any gap of over 30 ms was taken for the first stop, however long before the pause it came. So an update that had waited 2 s for a failover, with one hiccup at the start, was lost to a pause of 0.3 s at once.
+That served nobody, since the writer had withdrawn the hiccup after 1.1 s. A hiccup is now the first stop only if a pause follows within that time. The story is `a_hiccup_long_before_a_short_pause_does_not_end_an_update`.
+
+**What cannot be.** Let a writer pause for 0.3 s, and a failover or its own queue keep the update from the sequencer for 3 s. It cannot appear within 2 s of the stop, and no read can wait for an update that no node knows of.
+So it must never appear, and the pause has cost more than time. The brief's promise outranks the guide's.
+
+That leaves the updates that could be taken between 1.5 s and 2 s. Readers need that half second. While a line may yet be taken *t* after its writer's stop, the sequencer can vouch for its state only for the next 1.9 s less *t*.
+That is 0.4 s now, and has to cover the 0.1 s between the cuts of an idle cluster and the 0.2 s for which a member may be late without being set aside. So the limit could rise by 0.1 s at most, and only by leaving a healthy cluster's reads no margin. It was left as it is.
 
 ## One of the review's reproductions measures something else
 
@@ -70,4 +86,5 @@ To pass the test as it stands, a read would have to return the update while no m
 We worked out on paper what it would take to show such a cut once all reads of the state before it wait. The silent member may only be paused, and its agent would then serve the old records: to reads at the new snapshot, and to writers, who refuse
 an update on one version that they find. Each would be a stale answer unless those paths were guarded too. Reads of that member's own shards would wait in any case. That is a risk to right answers for no promise, so it was not built.
 
-**A tester checked the replacement of `writer_that_dies`.** It measures the right thing, and failed three times of three without R13. But it is not yet as strict: it puts no limit on the read that waits, and has no run in which etcd is left alone.
+**A tester checked the replacement of `writer_that_dies`.** It measures the right thing, and failed three times of three without R13. But it put no limit on the read that waits, and had no run in which etcd is left alone.
+Each read is now held to 5 s. In a further run etcd is left alone, and the first read that finds the update must end within 2 s, as in the review's control.

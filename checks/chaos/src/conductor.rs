@@ -43,6 +43,8 @@ struct Worker {
     is_cut_off: bool,
     /// When it was last woken or reconnected.
     recovered: Time,
+    /// Until when it may have kept others waiting for a lock, by being paused or killed.
+    obstructs_until: Time,
     in_flight: HashMap<u64, (Time, Purpose)>,
     unsent: Vec<(u64, Job)>,
 }
@@ -172,6 +174,7 @@ impl Conductor {
             start + SETTLED_WITHIN + Duration::from_secs(1),
         );
         self.workers[worker].health = health;
+        self.workers[worker].obstructs_until = wakes.min(start + SETTLED_WITHIN);
     }
 
     fn patrol(&mut self) -> Result<()> {
@@ -255,10 +258,21 @@ impl Conductor {
         self.report.count(&ending);
         let verdict = self.waits.judge(wait, excused_until);
         self.judge(verdict.map_err(|why| format!("on machine {index}, {why}")));
+        if ending.was_held_up && ending.started > self.last_fault_beside(index) {
+            self.judge(Err(format!(
+                "on machine {index}, a short pause ended an update that no fault held up"
+            )));
+        }
         match self.pages.end(purpose, ending) {
             Ok(next) => next.into_iter().for_each(|job| self.queue(index, job)),
             Err(why) => self.judge(Err(why)),
         }
+    }
+
+    /// Until when anything was wrong but the stops of this worker.
+    fn last_fault_beside(&self, index: usize) -> Time {
+        let others = self.workers.iter().enumerate().filter(|&(other, _)| other != index);
+        others.map(|(_, worker)| worker.obstructs_until).fold(self.waits.troubled_until, Time::max)
     }
 
     fn fault(&mut self, kind: &'static str, victims: String) {

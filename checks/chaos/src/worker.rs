@@ -61,6 +61,8 @@ pub struct Ending {
     pub ended: Time,
     /// Whether the answer came from asking later.
     pub was_unknown: bool,
+    /// Whether it ended as `Paused` after pauses so short that a fault must have held it up too.
+    pub was_held_up: bool,
     pub answer: Answer,
 }
 
@@ -165,12 +167,22 @@ impl Worker {
         let mut endings = Vec::new();
         let mut end = |serial, was_unknown, answer: Result<Answer, Error>| {
             let started = self.started.remove(&serial).expect("an operation ends once");
+            let was_held_up = matches!(answer, Err(Error::Paused))
+                && !self.absences.allow_paused(started.start)
+                && self.absences.allow_paused_if_held_up(started.start, now());
             let answer = answer.unwrap_or_else(|error| match error {
                 Error::TimedOut(_) => Answer::Nothing,
-                Error::Paused if self.absences.allow_paused(started.start, now()) => Answer::Nothing,
+                Error::Paused if was_held_up || self.absences.allow_paused(started.start) => Answer::Nothing,
                 error => Answer::Failed(error.to_string()),
             });
-            endings.push(Ending { serial, started: started.end, ended: now(), was_unknown, answer });
+            endings.push(Ending {
+                serial,
+                started: started.end,
+                ended: now(),
+                was_unknown,
+                was_held_up,
+                answer,
+            });
         };
         while let Some(completion) = self.client.next_completion() {
             let (serial, result) = match completion {

@@ -10,8 +10,8 @@ const ABSENCE_MIN: Duration = Duration::from_millis(30);
 const HARMLESS_EACH: Duration = Duration::from_millis(250);
 /// So must those that add up to this. The guide says 1.1 s, and the rest allows for measuring from outside.
 const HARMLESS_IN_ALL: Duration = Duration::from_secs(1);
-/// After a long one, the 2 s are running. An update that is still under way so long after its first absence may be given up.
-/// The guide says 1.5 s.
+/// After a long one, the 2 s are running. An update that a fault holds up for so long after its first absence may be
+/// given up. The guide says 1.5 s.
 const HARMLESS_SINCE_FIRST: Duration = Duration::from_millis(1400);
 
 /// The times between a client's turns.
@@ -24,13 +24,22 @@ impl Absences {
         self.0.extend((gap.end - gap.start > ABSENCE_MIN).then_some(gap));
     }
 
-    /// Whether an update that was `handed_over` then may end as `Paused` at `now`.
-    pub fn allow_paused(&self, handed_over: Time, now: Time) -> bool {
-        let since = || self.0.iter().rev().take_while(|gap| gap.end > handed_over);
-        let lengths = || since().map(|gap| gap.end - gap.start.max(handed_over));
-        let first = since().last().map_or(now, |gap| gap.start.max(handed_over));
-        lengths().any(|length| length > HARMLESS_EACH)
-            && (lengths().sum::<Duration>() > HARMLESS_IN_ALL || now > first + HARMLESS_SINCE_FIRST)
+    /// Whether an update that was `handed_over` then may end as `Paused` now, though nothing else is wrong.
+    pub fn allow_paused(&self, handed_over: Time) -> bool {
+        let lengths = || self.since(handed_over).map(|gap| gap.end - gap.start);
+        lengths().any(|length| length > HARMLESS_EACH) && lengths().sum::<Duration>() > HARMLESS_IN_ALL
+    }
+
+    /// Whether it may end so at `now` if a fault has held it up, since its 2 s are nearly over. The caller must know of
+    /// such a fault.
+    pub fn allow_paused_if_held_up(&self, handed_over: Time, now: Time) -> bool {
+        self.since(handed_over).any(|gap| gap.end - gap.start > HARMLESS_EACH)
+            && self.since(handed_over).any(|gap| now > gap.start + HARMLESS_SINCE_FIRST)
+    }
+
+    fn since(&self, moment: Time) -> impl Iterator<Item = Range<Time>> {
+        let later = self.0.iter().rev().take_while(move |gap| gap.end > moment);
+        later.map(move |gap| gap.start.max(moment)..gap.end)
     }
 }
 
@@ -38,29 +47,36 @@ impl Absences {
 mod tests {
     use super::*;
 
+    const HANDED_OVER: Time = Time::from_secs(9);
+
     fn allow_paused(lengths_ms: &[u64]) -> bool {
-        allow_paused_later(lengths_ms, 0)
+        in_a_row(lengths_ms).0.allow_paused(HANDED_OVER)
     }
 
     fn allow_paused_later(lengths_ms: &[u64], later_ms: u64) -> bool {
-        let (mut absences, mut now) = (Absences::default(), Time::from_secs(9));
+        let (absences, end) = in_a_row(lengths_ms);
+        absences.allow_paused_if_held_up(HANDED_OVER, end + Duration::from_millis(later_ms))
+    }
+
+    fn in_a_row(lengths_ms: &[u64]) -> (Absences, Time) {
+        let (mut absences, mut now) = (Absences::default(), HANDED_OVER);
         absences.note(Time::ZERO..now);
         for &length in lengths_ms {
             let end = now + Duration::from_millis(length);
             absences.note(std::mem::replace(&mut now, end)..end);
         }
-        absences.allow_paused(Time::from_secs(9), now + Duration::from_millis(later_ms))
+        (absences, now)
     }
 
     #[test]
     fn only_absences_that_are_long_singly_and_in_all_allow_an_update_to_end_as_paused() {
         assert!(allow_paused(&[1200]) && allow_paused(&[300, 200, 200, 200, 200]));
         assert!(!allow_paused(&[]) && !allow_paused(&[500, 500]) && !allow_paused(&[240; 20]));
-        assert!(!allow_paused(&[&[900][..], &[30; 15]].concat()));
+        assert!(!allow_paused(&[&[900][..], &[30; 20]].concat()));
     }
 
     #[test]
-    fn so_does_a_long_absence_whose_2_s_are_nearly_over() {
+    fn so_does_a_long_absence_if_a_fault_holds_the_update_up_until_its_2_s_are_nearly_over() {
         assert!(allow_paused_later(&[300], 1200) && allow_paused_later(&[100, 300], 1100));
         assert!(!allow_paused_later(&[300], 1000) && !allow_paused_later(&[240; 20], 5000));
     }

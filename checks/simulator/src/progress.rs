@@ -98,6 +98,18 @@ impl Watch {
         self.troubled.get(first).is_none_or(|&moment| moment > span.end)
     }
 
+    /// A short pause must cost a `worker` only time, unless something else was wrong during its update's `life`.
+    pub fn require_a_fault(&self, worker: ProcessId, life: Range<Time>) -> Result<(), Violation> {
+        let is_troubled = self.troubled.last().is_some_and(|&moment| moment + PATROL_INTERVAL >= life.start);
+        let may_hold_a_lock = |(other, during): &(ProcessId, Range<Time>)| {
+            *other != worker && life.start < during.end.min(during.start + SETTLED_WITHIN)
+        };
+        if is_troubled || self.stops.iter().any(may_hold_a_lock) {
+            return Ok(());
+        }
+        Err(format!("{worker:?} has lost an update to a short pause, and no fault held it up in {life:?}"))
+    }
+
     fn time(&mut self, stage: &Stage, id: ProcessId, open: &Open) -> Result<(), Violation> {
         let (now, woke, excused) = (stage.now, stage[id].woke, &self.excused[&id]);
         if open.deadline.is_some_and(|deadline| deadline.max(woke) + DEADLINE_SLACK < now) {

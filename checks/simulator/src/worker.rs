@@ -71,6 +71,8 @@ pub struct Worker {
     pub steps_begun: Vec<CommitStep>,
     /// The updates that were acknowledged in its last turn.
     pub acknowledged: Vec<OperationId>,
+    /// When those updates were sent that ended as `Paused` in its last turn, and may only if a fault has held them up.
+    pub held_up: Vec<Time>,
     habits: Habits,
     last_serial: u64,
     last_turn: Time,
@@ -103,6 +105,7 @@ impl Worker {
             next_trickle: Some(stage.now),
             steps_begun: Vec::new(),
             acknowledged: Vec::new(),
+            held_up: Vec::new(),
             habits,
             last_serial: 0,
             last_turn: stage.now,
@@ -305,6 +308,7 @@ impl Worker {
                 ("update: timed out", Reply::Nothing)
             }
             (_, Done::Update(_, Err(Failure::Paused))) if self.was_paused_since(open.sent, stage.now) => {
+                self.held_up.extend((!self.absences.allow_paused(open.sent)).then_some(open.sent));
                 ("update: lapsed in a pause", Reply::Nothing)
             }
             (_, Done::Update(_, Err(Failure::Unknown(_)))) if is_overdue => {
@@ -341,7 +345,8 @@ impl Worker {
 
     /// An engine that has only asked to sleep for too long was not paused.
     fn was_paused_since(&self, moment: Time, now: Time) -> bool {
-        self.woke > moment && self.absences.allow_paused(moment, now)
+        self.woke > moment
+            && (self.absences.allow_paused(moment) || self.absences.allow_paused_if_held_up(moment, now))
     }
 
     /// Adds what its session has counted to the diary. To be called once, at its end.

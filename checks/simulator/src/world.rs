@@ -223,6 +223,7 @@ impl World {
             worker.engine.introduce(if responses { self.config_store.holds.addresses() } else { Vec::new() });
         }
         worker.run(&mut self.stage, &mut self.workload, &mut self.history, &self.maps)?;
+        worker.held_up.drain(..).try_for_each(|sent| self.watch.require_a_fault(id, sent..self.stage.now))?;
         if let Some(known) = worker.engine.description() {
             self.network.introduce(&self.stage, id, &known.map);
             if self.plan.uses_relays {

@@ -48,24 +48,22 @@ const PLANTS: [(&str, Violation, Doctor); 31] = [
     }),
     ("two nodes acknowledged an update", Violation::TooFewCopies, commit_on_two),
     ("an update ended as `Paused` with no pause", Violation::WronglyPaused, |recording| {
-        end_as_paused(recording, &[], 3000)
+        end_as_paused(recording, &[])
     }),
     ("an update ended as `Paused` after two short pauses", Violation::WronglyPaused, |recording| {
-        end_as_paused(recording, &[(0, 500), (100, 500), (900, 1400)], 1400)
+        end_as_paused(recording, &[(0, 500), (100, 500), (1000, 1500)])
     }),
     (
         "an update ended as `Paused` after many pauses, all of them short",
         Violation::WronglyPaused,
-        |recording| {
-            end_as_paused(recording, &Vec::from_iter((0..10).map(|it| (300 * it, 300 * it + 200))), 3000)
-        },
+        |recording| end_as_paused(recording, &Vec::from_iter((0..10).map(|it| (300 * it, 300 * it + 200)))),
     ),
     ("an update ended as `Paused` for pauses too brief to count", Violation::WronglyPaused, |recording| {
-        let brief = (30..46).map(|it| (30 * it + 10, 30 * it + 30));
-        end_as_paused(recording, &Vec::from_iter(brief.chain([(0, 900)])), 1400)
+        let brief = (50..100).map(|it| (30 * it, 30 * it + 20));
+        end_as_paused(recording, &Vec::from_iter(brief.chain([(0, 900)])))
     }),
     ("an update ended as `Paused` for a pause that came before it", Violation::WronglyPaused, |recording| {
-        end_as_paused(recording, &[(-3000, 100)], 3000)
+        end_as_paused(recording, &[(-3000, 100)])
     }),
     ("a call gave an undocumented error", Violation::Unexpected, fail_oddly),
     ("a slow node or a stalled connection kept an update for 5.1 s", Violation::Stalled, |recording| {
@@ -436,12 +434,13 @@ fn add_limit(recording: &mut Recording) -> Option<Span> {
     Some(span)
 }
 
-/// Long after the run. The pauses and the `end` are in milliseconds from the update's start.
-fn end_as_paused(recording: &mut Recording, pauses: &[(i64, i64)], end: i64) -> Option<()> {
+/// After 3 s, long after the run, where no real fault holds it up. The pauses are in milliseconds from the update's start.
+fn end_as_paused(recording: &mut Recording, pauses: &[(i64, i64)]) -> Option<()> {
     let start = audit(recording)?.span.to + 100 * SECOND_NS;
+    recording.faults.retain(|fault| fault.span.to < FOREVER || matches!(fault.harm, Harm::Writer(_)));
     let span = |(from, to)| Span { from: start + from * MILLISECOND_NS, to: start + to * MILLISECOND_NS };
     pauses.iter().try_for_each(|&pause| add_event(recording, Event::Frozen(span(pause))))?;
-    add_event(recording, Event::Paused(span((0, end))))
+    add_event(recording, Event::Paused(span((0, 3000))))
 }
 
 fn salvage(recording: &mut Recording) -> Option<&mut Salvage> {

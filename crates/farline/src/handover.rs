@@ -59,9 +59,9 @@ pub(crate) struct Attendance {
     pub last_seen: Time,
     /// The sum of its absences of over [`ABSENCE_MIN`].
     away: Duration,
-    /// The latest pauses, which began within 2 s of each other: when each did, and its length.
-    pauses: Vec<(Time, Duration)>,
-    /// The latest moment from which such pauses have come to more than [`PAUSE_MAX`].
+    /// The latest of those, which began within 2 s of each other: when each did, and its length.
+    absences: Vec<(Time, Duration)>,
+    /// The latest moment from which such absences have come to more than [`PAUSE_MAX`], with a pause among them.
     paused_from: Option<Time>,
 }
 
@@ -70,24 +70,23 @@ impl Attendance {
     #[inline]
     pub fn note(&mut self, now: Time) -> Handover {
         let gap = now.saturating_sub(self.last_seen);
-        if gap > PAUSE_MIN {
-            self.note_pause(self.last_seen, gap);
-        }
         if gap > ABSENCE_MIN {
-            self.away += gap;
+            self.note_absence(self.last_seen, gap);
         }
         self.last_seen = self.last_seen.max(now);
         Handover { at: self.last_seen, began: None, away: self.away }
     }
 
     #[cold]
-    fn note_pause(&mut self, start: Time, length: Duration) {
-        self.pauses.retain(|&(earlier, _)| start < earlier + PROMISED_SETTLING);
-        self.pauses.push((start, length));
-        let mut sum = Duration::ZERO;
-        let first = self.pauses.iter().rev().find(|&&(_, length)| {
+    fn note_absence(&mut self, start: Time, length: Duration) {
+        self.away += length;
+        self.absences.retain(|&(earlier, _)| start < earlier + PROMISED_SETTLING);
+        self.absences.push((start, length));
+        let (mut sum, mut has_pause) = (Duration::ZERO, false);
+        let first = self.absences.iter().rev().find(|&&(_, length)| {
             sum += length;
-            sum > PAUSE_MAX
+            has_pause |= length > PAUSE_MIN;
+            has_pause && sum > PAUSE_MAX
         });
         self.paused_from = self.paused_from.max(first.map(|&(start, _)| start));
     }
@@ -152,6 +151,19 @@ mod tests {
         assert!(is_ended_by(&[(11_000, 1300)]));
         assert!(is_ended_by(&[(11_000, 900), (11_950, 900)]));
         assert!(is_ended_by(&[(11_000, 400), (11_700, 400), (12_400, 400)]));
+    }
+
+    fn stutter(from: u64, count: u64) -> Vec<(u64, u64)> {
+        (0..count).map(|index| (from + 250 * index, 240)).collect()
+    }
+
+    #[test]
+    fn so_do_shorter_stops_beside_a_pause_but_not_by_themselves() {
+        assert!(is_ended_by(&[vec![(11_000, 900)], stutter(11_910, 20)].concat()));
+        assert!(is_ended_by(&[stutter(11_000, 4), vec![(12_000, 300)]].concat()));
+        assert!(!is_ended_by(&stutter(11_000, 100)));
+        assert!(!is_ended_by(&[vec![(11_000, 900)], stutter(14_000, 20)].concat()));
+        assert!(!is_ended_by(&[vec![(9_000, 900)], stutter(10_010, 20)].concat()));
     }
 
     #[test]

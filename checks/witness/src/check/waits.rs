@@ -7,7 +7,7 @@ use crate::recording::{
 };
 
 pub const WRITER_BOUND_NS: i64 = 2 * SECOND_NS;
-const FAILOVER_BOUND_NS: i64 = 5 * SECOND_NS;
+pub const FAILOVER_BOUND_NS: i64 = 5 * SECOND_NS;
 
 /// From 2 s after a writer stopped until it wakes, its lane must stand still, and show every earlier update
 /// that will ever commit. No other fault is an excuse.

@@ -120,7 +120,7 @@ fn no_client_waits_for_a_silent_etcd() {
 }
 
 /// A node that is no witness dies as a writer sends its ready line, the writer ends too, and these members of etcd stand
-/// still for 3 s. A read may wait for the failover, but none that begins after the 2 s may miss an update that appears.
+/// still for 3 s. A read may wait 5 s for the failover, but none that begins after the 2 s may miss an update that appears.
 fn lose_a_machine_and_a_writer(cluster: &str, etcd: Vec<u32>) {
     let mut reader = Client::connect(cluster).unwrap();
     let table = reader.create_table("values", &Schema::new().plain("value", Type::U64), 1).unwrap();
@@ -147,6 +147,7 @@ fn lose_a_machine_and_a_writer(cluster: &str, etcd: Vec<u32>) {
     let died = Instant::now();
     thread::sleep(Duration::from_millis(10));
     drop(writer);
+    let is_etcd_silenced = !etcd.is_empty();
     let waking = thread::spawn(move || {
         thread::sleep(Duration::from_secs(3));
         etcd.iter().for_each(|&pid| signal(pid, Signal::CONT));
@@ -154,11 +155,18 @@ fn lose_a_machine_and_a_writer(cluster: &str, etcd: Vec<u32>) {
     let mut last_missed = Duration::ZERO;
     while died.elapsed() < Duration::from_secs(6) {
         let began = died.elapsed();
-        if reader.read(&table, &[0]).unwrap().get(0, value) == 1 {
+        let has_appeared = reader.read(&table, &[0]).unwrap().get(0, value) == 1;
+        let ended = died.elapsed();
+        assert!(ended - began <= Duration::from_secs(5), "a read waited from {began:?} until {ended:?}");
+        if has_appeared {
             println!("it appeared, and was last missed after {last_missed:?}");
             assert!(
                 last_missed <= Duration::from_secs(2),
                 "it appeared after a read at {last_missed:?} had missed it"
+            );
+            assert!(
+                is_etcd_silenced || ended <= Duration::from_secs(2),
+                "it was first seen after {ended:?}, though etcd was well"
             );
             break;
         }
@@ -169,13 +177,14 @@ fn lose_a_machine_and_a_writer(cluster: &str, etcd: Vec<u32>) {
 }
 
 /// How long etcd takes to elect a leader is a matter of chance. With all its members stopped, the failover is always slow.
+/// With none stopped, no read may wait beyond the 2 s either.
 #[test]
 fn no_read_misses_the_update_of_a_writer_that_died_with_a_machine_over_2_s_before() {
     if let Ok(orders) = env::var(CLIENT_VARIABLE) {
         let (cluster, etcd): (String, _) = serde_json::from_str(&orders).unwrap();
         return lose_a_machine_and_a_writer(&cluster, etcd);
     }
-    for silenced in [1, 3] {
+    for silenced in [0, 1, 3] {
         let (_turn, mut etcd) = (share_processors(), EtcdServer::start_group(3));
         put_leader_first(&mut etcd);
         let lab = Lab::start(&etcd);

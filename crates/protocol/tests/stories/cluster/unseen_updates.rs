@@ -112,6 +112,27 @@ fn a_paused_writers_update_does_not_wait_out_a_slow_failover() {
     }
 }
 
+/// A hiccup that no pause follows soon is withdrawn, so the 2 s count from the pause alone.
+#[test]
+fn a_hiccup_long_before_a_short_pause_does_not_end_an_update() {
+    for (between_ms, count) in [(2000, 2), (1000, 1)] {
+        let mut rig = Rig::new(5);
+        let table = rig.create(4);
+        rig.add(table);
+        rig.cut_off_from_store = (1..=5).collect();
+        rig.freeze(2);
+        rig.begin_adding(table, 0..4);
+        stop_the_writer(&mut rig, &[50]);
+        rig.run(between_ms);
+        stop_the_writer(&mut rig, &[500]);
+        rig.cut_off_from_store.clear();
+        rig.run_until(FAILOVER_MS, |rig| rig.client.has_done());
+        let Some(Done::Update(_, ending)) = rig.client.next_done() else { panic!("it was an update") };
+        assert_eq!(ending.err(), (count == 1).then_some(Failure::Paused));
+        rig.assert_reads(table, count);
+    }
+}
+
 /// The writer dies with its line on the way, which is young enough by its reading alone.
 #[test]
 fn a_line_is_not_taken_so_long_after_its_writers_first_stop_that_reads_were_let_pass() {
