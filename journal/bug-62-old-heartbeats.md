@@ -7,7 +7,7 @@ cuts were slow, and a writer's ready line was taken when it woke from a pause of
 
 **Fix.** The response to each ready line brings the sequencer's clock, and the next line bears that reading (`wire/heartbeat.rs`). A line whose reading
 is over 1.5 s old is passed over. If the combiner has updates of that writer to decide, the writer is evicted at once. A writer that is alive loses nothing, since its next line says the same with a newer reading.
-The age is by the sequencer's clock, so a line is also kept out after a pause that a hypervisor hides from the writer. But such a writer does not know that it was paused, and sends its update again.
+The age is by the sequencer's clock, so a line is also kept out after a pause that a hypervisor hides from the writer. But such a writer did not know that it was paused, and sent its update again: see [bug 93](bug-93-hidden-pause.md).
 
 **Test.** The story `a_dead_writers_update_does_not_appear_late_behind_its_heartbeats`.
 

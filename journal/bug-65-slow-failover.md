@@ -47,7 +47,7 @@ A writer that is paused for 300 ms and lives on had its update appear whenever a
 - A transaction's gaps of over 0.1 s count as a pause once they add up to 0.5 s (`farline/handover.rs`).
 
 **What is no pause.** A writer that is never away for over 0.25 s at a time, and runs on, waits for a failover like any other. Every busy machine has such gaps, and no client could get an update through a failover or a long queue if they counted.
-They do count if a pause follows, or the writer dies, within 1.1 s. A pause that a hypervisor hides from the writer's clock is still seen only by the sequencer.
+They do count if a pause follows, or the writer dies, within 1.1 s. A pause that a hypervisor hides from the writer's clock is [bug 93](bug-93-hidden-pause.md).
 
 **Tests.** Three stories in `cluster/unseen_updates.rs`, the simulator's `the_2_s_count_from_a_writers_first_stop_during_other_faults`, and `short_stops_in_a_transactions_reads_and_in_its_commit_add_up`.
 In every run, the simulator now holds the 2 s from each stop of over 0.25 s, and from each of over 30 ms that such a stop follows within a second, whatever else is wrong.

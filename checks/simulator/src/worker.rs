@@ -171,7 +171,10 @@ impl Worker {
             wake = Time::ZERO;
         }
         self.has_chosen_to_sleep = wake > stage.clock(self.id) + millis(30);
-        let trickle = self.next_trickle.filter(|_| is_connected).map(|moment| moment - stage[self.id].born);
+        let trickle = self
+            .next_trickle
+            .filter(|_| is_connected)
+            .map(|moment| moment.saturating_sub(stage[self.id].born));
         stage.set_alarm(self.id, wake.min(trickle.unwrap_or(Time::MAX)));
         Ok(())
     }

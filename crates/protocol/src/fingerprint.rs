@@ -68,6 +68,7 @@ const FINGERPRINTS: &[&str] = &[
     "b659a482dbee0e52",
     "0e833ff8e7edad13",
     "0518d456fac4fdf1",
+    "d35bb6eb62fde8e0",
 ];
 
 #[test]

@@ -48,6 +48,9 @@ pub const UNSEEN_MAX: Duration = PROMISED_SETTLING.saturating_sub(COMMIT_ALLOWAN
 /// An update that the sequencer has yet to take holds up no read that begins within this time.
 pub const ASSURANCE_MAX: Duration = UNSEEN_MAX.saturating_sub(READY_AGE_MAX);
 
+/// Two clocks differ by at most one part in so many. That is twice what NTP may make of one.
+pub const DRIFT_ONE_IN: u32 = 1000;
+
 // Waiting.
 
 /// The longest that [`retry_interval`] grows to.

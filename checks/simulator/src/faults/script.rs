@@ -186,6 +186,8 @@ pub enum Fault {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Stop {
     Pause,
+    /// Its clock stands still too. No script that is drawn has this, since bug 93 is open.
+    HiddenPause,
     Kill,
 }
 

@@ -63,7 +63,10 @@ impl World {
         }
         let until = self.stage.now + lasts.0;
         match stop {
-            Stop::Pause => {
+            Stop::Pause | Stop::HiddenPause => {
+                if stop == Stop::HiddenPause {
+                    self.stage[worker].born += lasts.0;
+                }
                 self.note("fault: worker paused");
                 self.stage[worker].health = Health::Paused;
                 self.network.interrupt(&mut self.stage, worker, until);

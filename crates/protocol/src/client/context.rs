@@ -28,6 +28,7 @@ pub mod purpose {
     /// Not in any tag, but counted in the same way.
     pub const REQUEST_ID: u8 = 8;
     pub const COMPLAINT: u8 = 9;
+    pub const HIDDEN_PAUSE: u8 = 10;
     pub const CLOCK: u8 = 12;
     pub const NAMES: u8 = 13;
     pub const VIGIL: u8 = 14;

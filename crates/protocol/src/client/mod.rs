@@ -242,6 +242,7 @@ impl ClientEngine {
             purpose::ROUND | purpose::PIN | purpose::CLOCK | purpose::VIGIL | purpose::OUTAGE => {
                 self.reader.on_response(&mut self.shared, label, result)
             }
+            purpose::HIDDEN_PAUSE => self.writer.hidden_pauses.on_response(label, result),
             purpose::JOIN => {
                 if let Some(metadata) = self.writer.on_join_response(&mut self.shared, label, result) {
                     self.rpcs.learn(metadata);
@@ -290,6 +291,9 @@ impl ClientEngine {
             if std::mem::replace(&mut self.lapsed_before, lapsed_before) < lapsed_before {
                 self.writer.lapse(&mut self.shared, lapsed_before);
             }
+        }
+        if self.writer.hidden_pauses.find(now) && !self.resends_after_pause {
+            self.writer.lapse(&mut self.shared, Time::MAX);
         }
         let shared = &mut self.shared;
         if let Some(view) = &self.view {

@@ -217,6 +217,8 @@ pub enum Response {
         first_of_epoch: Incarnation,
         /// What became of the previous one, unless that is too long ago.
         session_outcome: Option<SessionOutcome>,
+        /// The sequencer's clock, rounded up.
+        clock_ms: u64,
     },
     /// `Joined`, with the very description that was held.
     #[allow(missing_docs)]
@@ -225,6 +227,7 @@ pub enum Response {
         incarnation: Incarnation,
         first_of_epoch: Incarnation,
         session_outcome: Option<SessionOutcome>,
+        clock_ms: u64,
     },
     /// The node's own state.
     Reported(Report),
@@ -288,11 +291,13 @@ impl Response {
                 incarnation,
                 first_of_epoch,
                 ref session_outcome,
+                clock_ms,
             } if description.metadata_version() == held => Some(Response::JoinedNoNews {
                 writer_id,
                 incarnation,
                 first_of_epoch,
                 session_outcome: session_outcome.clone(),
+                clock_ms,
             }),
             _ => None,
         }
@@ -303,13 +308,14 @@ impl Response {
     pub(crate) fn in_full(self, held: ClientMetadata) -> Response {
         match self {
             Response::NoNews => Response::Described(held),
-            Response::JoinedNoNews { writer_id, incarnation, first_of_epoch, session_outcome } => {
+            Response::JoinedNoNews { writer_id, incarnation, first_of_epoch, session_outcome, clock_ms } => {
                 Response::Joined {
                     description: held,
                     writer_id,
                     incarnation,
                     first_of_epoch,
                     session_outcome,
+                    clock_ms,
                 }
             }
             other => other,

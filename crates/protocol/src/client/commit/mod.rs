@@ -2,10 +2,12 @@
 //!
 //! This file forms batches and outlives evictions. `batch` takes the locks and decides on its copies of `lines`,
 //! `request` tells its responses apart, `hot` says which locks are not worth trying, and `window` how much may be
-//! under way. `acknowledgement` is the exchange with the sequencer, and `pulse` the heartbeats in it.
+//! under way. `acknowledgement` is the exchange with the sequencer, and `pulse` the heartbeats in it. `hidden` finds
+//! the pauses that only the sequencer's clock shows.
 
 mod acknowledgement;
 mod batch;
+mod hidden;
 mod hot;
 mod lines;
 mod policy;
@@ -35,6 +37,7 @@ use acknowledgement::{Acknowledgements, Work};
 use batch::{Batch, Stage};
 use farline_verbs::rules::Rule;
 use farline_verbs::{Fault, Outbox, prefetch_all};
+use hidden::HiddenPauses;
 use policy::{SMALL_BATCH_MAX, UNDER_WAY_PER_WAITING_MAX};
 use queues::{Pending, Queues};
 use request::BatchPart;
@@ -50,8 +53,8 @@ pub struct Writer {
     /// The epoch in which it last joined.
     epoch: Epoch,
     first_of_epoch: Incarnation,
-    /// The RPC that is under way, and the metadata that it named.
-    joining: Option<(u32, ClientMetadata)>,
+    /// The RPC that is under way, when it was sent, and the metadata that it named.
+    joining: Option<(u32, Time, ClientMetadata)>,
     next_join: Time,
     /// When it first asked for the session that it lacks.
     joining_since: Option<Time>,
@@ -63,6 +66,7 @@ pub struct Writer {
     batches: VecDeque<Batch>,
     spare_batches: Vec<Batch>,
     acknowledgements: Acknowledgements,
+    pub hidden_pauses: HiddenPauses,
     window: Window,
     steps_begun: Vec<CommitStep>,
 }
@@ -175,7 +179,8 @@ impl Writer {
         match (result, batch) {
             (Ok(words), Some(batch)) => batch.on_response(BatchPart::of(label.part), words),
             (Ok(words), None) if is_for_acknowledgements => {
-                self.acknowledgements.on_response(shared, label.part, words, &mut self.queues)
+                self.acknowledgements.on_response(shared, label.part, words, &mut self.queues);
+                self.hidden_pauses.note_reading(self.acknowledgements.pulse.reading);
             }
             (Err(Fault::Broken(_)), Some(batch)) => {
                 let survives = batch.survives_broken(BatchPart::of(label.part));
@@ -197,17 +202,20 @@ impl Writer {
         label: Label,
         result: Result<&[u64], Fault>,
     ) -> Option<ClientMetadata> {
-        let (_, held) = self.joining.take_if(|(serial, _)| *serial == label.serial)?;
+        let (_, asked, held) = self.joining.take_if(|(serial, ..)| *serial == label.serial)?;
         let Response::Joined {
             description: metadata,
             writer_id,
             incarnation,
             first_of_epoch,
             session_outcome,
+            clock_ms,
         } = rpcs::parse(shared, result)?.in_full(held)
         else {
             return None;
         };
+        let sequencer = metadata.map.members[metadata.map.sequencer().index()].id;
+        self.hidden_pauses.note_join(sequencer, asked, Time::from_millis(clock_ms));
         self.window.note_loss(shared.now, self.under_way_bytes(), metadata.map.epoch > self.epoch);
         self.settle(shared, session_outcome);
         self.session = Some(Session { writer_id, incarnation });
@@ -277,6 +285,9 @@ impl Writer {
             self.window.note_commit(batch.started, batch.load_bytes, under_way_bytes);
             batch.report(shared, &mut self.queues);
             self.spare_batches.push(batch);
+        }
+        if !self.is_idle() {
+            self.hidden_pauses.compare_clocks(shared, view, outbox);
         }
         if let Some(sent) = self.acknowledgements.pulse.queued_since() {
             self.window.note_queue(shared.now, sent, self.under_way_bytes());
@@ -399,7 +410,7 @@ impl Writer {
         if !self.is_idle() && self.joining.is_none() && shared.is_due(self.next_join) {
             let [previous, forget] = self.incarnations;
             let serial = shared.serials.take(purpose::JOIN);
-            self.joining = Some((serial, view.metadata.clone()));
+            self.joining = Some((serial, shared.now, view.metadata.clone()));
             let command = Command::Join { cluster: view.map().cluster, previous, forget };
             outbox.rpc(
                 view.sequencer(),

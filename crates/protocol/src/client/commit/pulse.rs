@@ -25,8 +25,9 @@ pub struct Pulse {
     pub writers: usize,
     /// How long the last response took, if that came by the detour.
     pub detour_trip: Option<Duration>,
+    /// The latest that it has seen of the sequencer's clock.
+    pub reading: Time,
     last: Heartbeat,
-    reading: Time,
     /// By this moment of its own clock, the sequencer's had shown `reading`, or had let it join.
     read_by: Option<Time>,
     /// When the last heartbeat that has come back by the detour was sent.

@@ -7,14 +7,11 @@ use crate::Time;
 use crate::client::context::{Shared, View, purpose};
 use crate::client::rpcs;
 use crate::model::ids::CutNumber;
-use crate::timing::{ASSURANCE_MAX, CLIENT_RETRY_INTERVAL, VIEW_STALE_AFTER};
+use crate::timing::{ASSURANCE_MAX, CLIENT_RETRY_INTERVAL, DRIFT_ONE_IN, GAP_MIN, VIEW_STALE_AFTER};
 use crate::wire::layout::control;
 use crate::wire::message::{self, Request, Response};
 use crate::wire::tags::{self, Label};
 use farline_verbs::{Fault, Outbox};
-
-/// Two clocks differ by at most one part in so many. That is twice what NTP may make of one.
-const DRIFT_ONE_IN: u32 = 1000;
 
 /// A state as of `closed`, or a later one, will do for the reads that began before `until`, by this client's clock.
 #[derive(Clone, Copy, Debug, Default)]
@@ -67,6 +64,13 @@ impl Lateness {
     /// Forgets the clock of a sequencer whose epoch has ended, and its word, which it may have given after that.
     pub fn restart(&mut self) {
         *self = Lateness::default();
+    }
+
+    /// No sequencer vouches for so long, unless this client's clock has stood still since the two were compared.
+    pub fn forget_if_outrun(&mut self, now: Time) {
+        if self.comparison.is_some() && self.until > now + ASSURANCE_MAX + GAP_MIN {
+            self.restart();
+        }
     }
 
     /// A read has had to wait. The cause may be that the clocks were compared long ago, over a slow trip, or never.

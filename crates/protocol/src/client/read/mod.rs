@@ -223,6 +223,7 @@ impl Reader {
 
     /// `updates` is how many the writer has under way or waiting, which set the pace of a backlog of reads.
     pub fn drive(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox, updates: usize) {
+        self.lateness.forget_if_outrun(shared.now);
         if std::mem::take(&mut self.has_undated) {
             let chosen = self.waiting.iter_mut().rev().filter(|read| read.chosen);
             chosen.take_while(|read| read.asked.is_none()).for_each(|read| read.asked = Some(shared.now));

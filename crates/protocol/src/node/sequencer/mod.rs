@@ -395,6 +395,7 @@ impl Sequencer {
                         incarnation,
                         first_of_epoch: self.first_of_epoch,
                         session_outcome,
+                        clock_ms: shared.now.as_millis() as u64 + 1,
                     }
                 }
             };

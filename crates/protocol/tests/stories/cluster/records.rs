@@ -103,7 +103,7 @@ impl Rig {
         let step =
             |id, word| Step { place: shape.place(id), operand: 1, span: Span::new(8 * word, 8), action };
         let steps: Vec<_> = ids.into_iter().flat_map(|id| COUNTERS.map(|word| step(id, word))).collect();
-        self.client.update(TOKEN, self.now()..Time::MAX, &steps);
+        self.client.update(TOKEN, self.client_now()..Time::MAX, &steps);
     }
 
     #[track_caller]

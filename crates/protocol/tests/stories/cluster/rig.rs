@@ -89,6 +89,8 @@ pub struct Rig {
     pub client_turn_ms: u64,
     /// How much longer everything takes that the client sends.
     pub client_lag_ms: u64,
+    /// For how long the client's clock has stood still.
+    pub client_behind_ms: u64,
     /// What is on its way, or is being held.
     pub wire: Vec<Message>,
     pub configuration: Configuration,
@@ -144,6 +146,7 @@ impl Rig {
             client: ClientEngine::new(0),
             client_turn_ms: 1,
             client_lag_ms: 0,
+            client_behind_ms: 0,
             wire: Vec::new(),
             configuration: Configuration { proposed: map.epoch, opened, ..Configuration::default() },
             cut_off_from_store: Vec::new(),
@@ -163,6 +166,10 @@ impl Rig {
 
     pub fn now(&self) -> Time {
         Time::from_millis(self.now_ms)
+    }
+
+    pub fn client_now(&self) -> Time {
+        Time::from_millis(self.now_ms - self.client_behind_ms)
     }
 
     /// Starts a new process at this number's address.
@@ -325,7 +332,7 @@ impl Rig {
             self.deliver(message);
         }
         if is_clients_turn {
-            self.client.drive(Time::from_millis(self.now_ms), &mut self.client_outbox);
+            self.client.drive(self.client_now(), &mut self.client_outbox);
         }
         self.client.steps_begun().for_each(drop);
         let mut sent = take_messages(CLIENT, &mut self.client_outbox);

@@ -160,6 +160,7 @@ impl Client {
                 incarnation: Incarnation(5),
                 first_of_epoch: FIRST_OF_EPOCH,
                 session_outcome: self.session_outcome.clone(),
+                clock_ms: self.now.as_millis() as u64,
             },
             _ => Response::Described(description),
         }

@@ -1,0 +1,102 @@
+//! A hypervisor stops the client's machine, and its clock too.
+
+use super::unseen_updates::stores_an_update;
+use super::*;
+use farline_protocol::Time;
+use farline_protocol::client::{ClientEngine, Done, Token};
+
+fn hide_a_pause(rig: &mut Rig, pause_ms: u64) {
+    rig.client_turn_ms = u64::MAX;
+    rig.run(pause_ms);
+    rig.client_turn_ms = 1;
+    rig.client_behind_ms += pause_ms;
+}
+
+fn await_failure(rig: &mut Rig) -> Option<Failure> {
+    rig.run_until(FAILOVER_MS, |rig| rig.client.has_done());
+    let Some(Done::Update(_, ending)) = rig.client.next_done() else { panic!("it was an update") };
+    ending.err()
+}
+
+#[test]
+fn an_update_is_not_sent_again_after_a_pause_that_only_the_sequencers_clock_shows() {
+    for (idle_ms, turns, pause_ms) in
+        [(0, 0, 3000), (0, 1, 3000), (0, 1, 1200), (2000, 0, 3000), (2000, 1, 3000)]
+    {
+        let mut rig = Rig::new(5);
+        let table = rig.create(4);
+        rig.add(table);
+        rig.run(idle_ms);
+        rig.begin_adding(table, 0..4);
+        rig.run(turns);
+        hide_a_pause(&mut rig, pause_ms);
+        assert_eq!(await_failure(&mut rig), Some(Failure::Paused));
+        rig.assert_reads(table, 1);
+        rig.add(table);
+        rig.assert_reads(table, 2);
+    }
+}
+
+/// Each of them is too short to get the writer evicted.
+#[test]
+fn hidden_pauses_are_found_within_one_session_too() {
+    let mut rig = Rig::new(5);
+    let table = rig.create(4);
+    rig.add(table);
+    rig.hold(|message| message.from == rig::CLIENT && message.to == 2);
+    rig.begin_adding(table, 0..4);
+    for _ in 0..4 {
+        rig.run(110);
+        hide_a_pause(&mut rig, 500);
+    }
+    rig.release();
+    assert_eq!(await_failure(&mut rig), Some(Failure::Paused));
+    rig.assert_reads(table, 1);
+}
+
+/// Over the session, the clocks might have drifted apart by more than this pause lasts.
+#[test]
+fn a_hidden_pause_is_found_after_a_long_session() {
+    let mut rig = Rig::new(3);
+    let table = rig.create(4);
+    while rig.now_ms < 700_000 {
+        rig.add(table);
+        rig.run(500);
+    }
+    rig.add(table);
+    rig.begin_adding(table, 0..4);
+    hide_a_pause(&mut rig, 940);
+    assert_eq!(await_failure(&mut rig), Some(Failure::Paused));
+}
+
+#[test]
+fn a_writer_that_resends_after_a_pause_does_so_after_a_hidden_one() {
+    let mut rig = Rig::new(5);
+    let table = rig.create(4);
+    rig.client = std::mem::replace(&mut rig.client, ClientEngine::new(1)).resending_after_pause(true);
+    rig.add(table);
+    rig.begin_adding(table, 0..4);
+    hide_a_pause(&mut rig, 3000);
+    assert_eq!(await_failure(&mut rig), None);
+}
+
+/// R13: by its old comparison of the clocks, it would take every read to have begun 10 s before it did.
+#[test]
+fn a_reader_compares_the_clocks_again_after_a_hidden_pause() {
+    let mut rig = Rig::new(5);
+    let table = rig.create(4);
+    rig.add(table);
+    rig.assert_reads(table, 1);
+    hide_a_pause(&mut rig, 10_000);
+    rig.begin_adding(table, 0..4);
+    assert_eq!(await_failure(&mut rig), Some(Failure::Paused));
+    rig.assert_reads(table, 1);
+    rig.cut_off_from_store = (1..=5).collect();
+    rig.begin_adding(table, 0..4);
+    rig.run_until(100, |rig| rig.wire.iter().any(stores_an_update));
+    rig.freeze(5);
+    rig.run(2500);
+    rig.client.read(Token { serial: 0, tag: 0 }, Time::MAX, &[table.place(0)], None);
+    rig.run(1000);
+    assert!(!rig.client.has_done(), "the read has not waited for the update");
+}
