@@ -1,4 +1,4 @@
-"""Bug 78: later pins use up a pinned snapshot, though the records that have changed since fit the history many times over."""
+"""Bug 78: later snapshots use up an earlier snapshot, though the records that have changed since fit the history many times over."""
 import os
 
 from sandbox import conclude, farline as command

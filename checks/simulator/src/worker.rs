@@ -220,6 +220,7 @@ impl Worker {
                 })
             }
             &Task::Pin(keep) => {
+                let keep = if token.serial % 2 == 0 { keep.lasting() } else { keep };
                 self.engine.ask(token, deadline, None, &Request::Command(Command::Pin(keep)));
                 // To the history it is a read of no cells, to which the reads at its snapshot are added.
                 Some(history::Request::Read)

@@ -61,8 +61,8 @@ impl TableFile {
 pub struct Tuning {
     // More lets a snapshot or an export last longer under updates (journal/older-versions.md), by how much was not
     // measured. It is unset because the room comes out of the tables'. Raise it when snapshots end as too old.
-    /// A node's room for the older versions that snapshots and exports read. It keeps a quarter as much
-    /// again for ordinary reads [default: 512MiB]
+    /// A node's room for the older versions that snapshots read. It keeps as much again for exports, and a
+    /// quarter as much for ordinary reads [default: 512MiB]
     #[arg(long, value_name = "SIZE", value_parser = parse_bytes)]
     pub history: Option<u64>,
     // More lets a member trail, or a rebuild last, for longer before updates wait (journal/trailing.md and

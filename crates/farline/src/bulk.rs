@@ -143,7 +143,7 @@ impl Client {
         table: &Table,
         mut sink: impl FnMut(u64, &[u8]) -> io::Result<()>,
     ) -> Result<()> {
-        let snapshot = self.snapshot_of(table)?;
+        let snapshot = self.pin(Some(table))?;
         self.check_not_lost(table, 0..table.record_count())?;
         self.export_ids(table, snapshot, 0..table.record_count(), |ids, records| sink(ids[0], records))
     }
@@ -155,7 +155,7 @@ impl Client {
         table: &Table,
         sink: impl FnMut(&[u64], &[u8]) -> io::Result<()>,
     ) -> Result<()> {
-        let snapshot = self.snapshot_of(table)?;
+        let snapshot = self.pin(Some(table))?;
         let (description, shape) = (self.description().clone(), table.shape());
         let ids = (0..table.record_count()).filter(|&id| !description.losses().is_lost(shape.place(id)));
         self.export_ids(table, snapshot, ids, sink)

@@ -15,16 +15,23 @@ pub struct Snapshot(pub(crate) farline_protocol::wire::snapshot::Snapshot);
 impl Client {
     /// The latest committed state, pinned. It costs about as much as one update.
     ///
-    /// It lasts until the records changed since then, fill a node's room for pinned versions. Each counts
-    /// once, and once more after each later pin of its table, by any client.
+    /// It lasts until the records changed since then fill a node's room for snapshots. Each counts
+    /// once, and once more after each later snapshot of its table, by any client. Exports, reads and transactions do not add to that.
     /// [`Records::snapshot`] is free, and shorter-lived.
     pub fn snapshot(&mut self) -> Result<Snapshot> {
-        self.keep(Pin::ALL)
+        self.keep(Pin::ALL.lasting())
     }
 
     /// As [`snapshot`](Self::snapshot), but only `table` is pinned, so changes to other tables
     /// do not use the room up.
     pub fn snapshot_of(&mut self, table: &Table) -> Result<Snapshot> {
+        self.live_table(table.shape().table)?;
+        self.keep(Pin::Table(table.shape().table).lasting())
+    }
+
+    /// A state of `table`, or else of all, for the length of one call. It uses up no snapshot.
+    pub(crate) fn pin(&mut self, table: Option<&Table>) -> Result<Snapshot> {
+        let Some(table) = table else { return self.keep(Pin::ALL) };
         self.live_table(table.shape().table)?;
         self.keep(Pin::Table(table.shape().table))
     }

@@ -58,7 +58,7 @@ impl Client {
         let process = Process::this();
         for losses in 0.. {
             let snapshot = if outlived_snapshot {
-                Some(self.in_time_left(started, Duration::ZERO, Client::snapshot)?)
+                Some(self.in_time_left(started, Duration::ZERO, |client| client.pin(None))?)
             } else {
                 None
             };

@@ -19,8 +19,10 @@ pub fn memory_for_tables_bytes(settings: &Settings, nodes: u64) -> u64 {
     let bytes =
         (system.totalram * u64::from(system.mem_unit)).min(control_group_limit_bytes().unwrap_or(u64::MAX));
     let each =
-        settings.log_bytes.saturating_add(settings.pinned_history_bytes + settings.recent_history_bytes);
-    (bytes - each.saturating_mul(nodes).saturating_add(MEMORY_RESERVE_BYTES).min(bytes / 4)) / nodes
+        settings.log_bytes.saturating_add(2 * settings.pinned_history_bytes + settings.recent_history_bytes);
+    // Under a snapshot, a slot of 64 bytes may have a link of 4 beside it.
+    let reserve = MEMORY_RESERVE_BYTES + bytes / 17;
+    (bytes - each.saturating_mul(nodes).saturating_add(reserve).min(bytes / 4)) / nodes
 }
 
 fn control_group_limit_bytes() -> Option<u64> {

@@ -9,7 +9,7 @@ use crate::model::ids::{
     BatchNumber, CutNumber, Epoch, Incarnation, MemberIndex, NodeId, RequestId, TableId, WriterId,
 };
 use crate::model::job::{Digest, Folder, Job, JobResult, Progress};
-use crate::model::metadata::{Event, Pin};
+use crate::model::metadata::{Event, LastPins, Pin};
 use crate::model::schema;
 use crate::model::session_outcome::RequestOutcome;
 use crate::model::slot::{self, Lock, Ring};
@@ -69,6 +69,7 @@ const FINGERPRINTS: &[&str] = &[
     "0e833ff8e7edad13",
     "0518d456fac4fdf1",
     "d35bb6eb62fde8e0",
+    "d88225fe88af20fc",
 ];
 
 #[test]
@@ -167,6 +168,8 @@ fn layouts() -> Vec<String> {
         control::WRITERS,
         control::horizon(Ring::Recent),
         control::horizon(Ring::Pinned),
+        control::horizon(Ring::Lasting),
+        shape.lasting_link(640).0,
         control::ready(writer_id),
         control::acknowledgement(writer_id),
     ];
@@ -205,7 +208,7 @@ fn layouts() -> Vec<String> {
         &mut entry,
         CutNumber(9),
         (shape.table, 640),
-        Some(CutNumber(2)),
+        LastPins { pinned: Some(CutNumber(2)), lasting: Some(CutNumber(1)) },
         [&[1, 2][..], &[3]].into_iter(),
     );
 

@@ -187,6 +187,22 @@ fn an_export_that_is_outrun_fails_before_it_hands_over_a_newer_record() {
 }
 
 #[test]
+fn a_snapshot_outlasts_any_number_of_exports() {
+    let cluster = forgetful_cluster();
+    let mut client = connect(&cluster);
+    let bank = Bank::open(&mut client, "accounts", 200);
+    let snapshots = [client.snapshot().unwrap(), client.snapshot_of(&bank.table).unwrap()];
+    for balance in 0..100 {
+        bank.fill(&mut client, balance);
+        client.export(&bank.table, |_, _| Ok(())).unwrap();
+    }
+    for snapshot in snapshots {
+        let records = client.read_at(snapshot, (0..200).map(|id| bank.table.record(id))).unwrap();
+        assert!((0..200).all(|index| records.get(index, bank.balance) == Bank::OPENING_BALANCE));
+    }
+}
+
+#[test]
 fn a_history_of_an_absurd_size_is_refused() {
     let sandbox = Sandbox::new();
     for size in ["1KiB", "1TiB"] {

@@ -8,6 +8,7 @@ use crate::model::orders::RecentOrders;
 use crate::model::rescued::Rescued;
 use crate::model::schema::{Schema, Type};
 use crate::model::session_outcome::{RequestOutcome, SessionOutcome};
+use crate::model::slot::Ring;
 use crate::model::table::{Shape, TableEntry, TableSpec};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -17,13 +18,17 @@ use std::sync::Arc;
 /// record is lost, so it shows among the losses, and no checkpoint replaces an earlier one until it has been dropped.
 pub const UNKNOWN_TABLES: &str = "unknown-tables-lost-in-salvage";
 
-/// Which tables a snapshot's older versions are kept for.
+/// Which tables a snapshot's older versions are kept for, and in which ring.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Pin {
     /// Only this one.
     Table(TableId),
     /// All with a lower id: those that existed at the time.
     Before(TableId),
+    /// As `Table`, for a snapshot that a program has asked for, and may keep for any time.
+    LastingTable(TableId),
+    /// As `Before`, for such a snapshot.
+    LastingBefore(TableId),
 }
 
 impl Pin {
@@ -33,10 +38,45 @@ impl Pin {
     /// Whether `table` is among them.
     pub fn covers(self, table: TableId) -> bool {
         match self {
-            Pin::Table(pinned) => table == pinned,
-            Pin::Before(next) => table < next,
+            Pin::Table(pinned) | Pin::LastingTable(pinned) => table == pinned,
+            Pin::Before(next) | Pin::LastingBefore(next) => table < next,
         }
     }
+
+    /// The same tables, in the ring that exports, long reads and transactions leave alone.
+    #[must_use]
+    pub fn lasting(self) -> Pin {
+        match self {
+            Pin::Table(table) => Pin::LastingTable(table),
+            Pin::Before(next) => Pin::LastingBefore(next),
+            lasting => lasting,
+        }
+    }
+
+    /// Without the tables from `next` on, which do not exist yet.
+    pub(crate) fn narrowed(self, next: TableId) -> Pin {
+        match self {
+            Pin::Before(end) => Pin::Before(end.min(next)),
+            Pin::LastingBefore(end) => Pin::LastingBefore(end.min(next)),
+            one => one,
+        }
+    }
+
+    pub(crate) fn ring(self) -> Ring {
+        match self {
+            Pin::Table(_) | Pin::Before(_) => Ring::Pinned,
+            Pin::LastingTable(_) | Pin::LastingBefore(_) => Ring::Lasting,
+        }
+    }
+}
+
+/// The last cuts after which a table's state was pinned, for each of the two rings that keep such states.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastPins {
+    /// For [`Ring::Pinned`].
+    pub pinned: Option<CutNumber>,
+    /// For [`Ring::Lasting`].
+    pub lasting: Option<CutNumber>,
 }
 
 /// A change to the metadata. It takes effect after the batches of its cut.
@@ -125,8 +165,8 @@ pub struct Metadata {
     pub restored_from: Option<StateId>,
     /// The last restore that has begun.
     pub last_restore: Option<Box<Restoration>>,
-    /// For each table, the last cut after which its state was pinned.
-    pub pinned: BTreeMap<TableId, CutNumber>,
+    /// For each table, when its state was last pinned.
+    pub pinned: BTreeMap<TableId, LastPins>,
     /// The last scan that was asked for. Its client may ask again after a change of map.
     pub last_scan: Option<JobId>,
     /// The orders that were carried out last.
@@ -238,7 +278,8 @@ impl Metadata {
 
     /// Pins the state after its last cut.
     pub fn pin_all(&mut self) {
-        self.pinned = self.tables.keys().map(|&table| (table, self.cut)).collect();
+        let pins = LastPins { pinned: Some(self.cut), lasting: Some(self.cut) };
+        self.pinned = self.tables.keys().map(|&table| (table, pins)).collect();
     }
 
     /// Records the whole of the next cut.
@@ -299,8 +340,10 @@ impl Metadata {
                 self.table_changes += 1;
             }
             Event::Pin(pin) => {
-                let covered = self.tables.keys().filter(|&&table| pin.covers(table));
-                self.pinned.extend(covered.map(|&table| (table, self.cut.next())));
+                for &table in self.tables.keys().filter(|&&table| pin.covers(table)) {
+                    let LastPins { pinned, lasting } = self.pinned.entry(table).or_default();
+                    *(if pin.ring() == Ring::Lasting { lasting } else { pinned }) = Some(self.cut.next());
+                }
             }
             Event::Scan(command) => self.last_scan = Some(command.job),
             Event::Ordered(order) => self.orders.insert(self.cut.next(), *order),

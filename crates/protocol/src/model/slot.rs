@@ -74,7 +74,7 @@ fn links_word(slot: &[u64]) -> usize {
     if slot.len() == LINE_WORDS { LINE_WORDS - 1 } else { LINE_WORDS + 1 }
 }
 
-/// The word that links a slot to its older versions, with half for each [`Ring`].
+/// The word that links a slot to its older versions, with half for the recent [`Ring`] and half for the pinned.
 #[inline]
 pub fn links(slot: &[u64]) -> u64 {
     slot[links_word(slot)]
@@ -86,30 +86,38 @@ pub fn set_links(slot: &mut [u64], links: u64) {
     slot[links_word(slot)] = links;
 }
 
-/// The two rings of older versions that a primary keeps.
+/// The rings of older versions that a primary keeps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ring {
     /// Every version, for a short while.
     Recent,
-    /// The versions of pinned snapshots.
+    /// The versions of the states that exports, long reads and transactions have pinned.
     Pinned,
+    /// Those of the snapshots that programs have asked for. A slot has no room for a third link, so the first lies
+    /// behind the table's slots. The versions in this ring link to each other by the pinned ring's half.
+    Lasting,
 }
 
 impl Ring {
     /// How far a link reaches.
     pub const BYTES_MAX: u64 = LINE_BYTES << 32;
 
+    #[inline]
+    fn shift(self) -> u32 {
+        if self == Ring::Recent { 0 } else { 32 }
+    }
+
     /// Where in the node's history this ring's half of `links` points.
     #[inline]
     pub fn offset_in(self, links: u64) -> u64 {
-        u64::from((links >> (32 * self as u32)) as u32) * LINE_BYTES
+        u64::from((links >> self.shift()) as u32) * LINE_BYTES
     }
 
     /// `links`, with this ring's half pointing at `offset`.
     #[inline]
     pub fn linked_to(self, links: u64, offset: u64) -> u64 {
         assert!(offset < Ring::BYTES_MAX, "an older version lies beyond the reach of a link");
-        let shift = 32 * self as u32;
+        let shift = self.shift();
         links & !(0xFFFF_FFFF << shift) | (offset / LINE_BYTES) << shift
     }
 }

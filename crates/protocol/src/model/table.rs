@@ -7,8 +7,12 @@
 use crate::model::ids::{CutNumber, ShardId, TableId};
 use crate::model::schema::Schema;
 use crate::model::slot;
+use farline_verbs::LINE_BYTES;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
+
+/// Half a word, as each of the links in a slot.
+const LINK_BYTES: u64 = 4;
 
 /// What a user asks for when creating a table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,9 +72,29 @@ impl Shape {
         slots.saturating_mul(self.slot_bytes())
     }
 
-    /// The size of the table's region.
+    /// The size of the table's slots, with which its region begins.
     pub fn region_bytes(self) -> u64 {
         self.shard_bytes().saturating_mul(1 << self.shard_bits)
+    }
+
+    /// The size of the whole region: the slots, and then a link into the lasting ring for each.
+    pub fn reserved_bytes(self) -> u64 {
+        self.region_bytes().saturating_add(self.region_bytes() / self.slot_bytes() * LINK_BYTES)
+    }
+
+    /// Where in the region the slot at `offset` has its link into the lasting ring: the word, and the lowest bit in it.
+    #[inline]
+    pub(crate) fn lasting_link(self, offset: u64) -> (u64, u32) {
+        let link = self.region_bytes() + offset / self.slot_bytes() * LINK_BYTES;
+        (link / 8 * 8, 8 * (link % 8) as u32)
+    }
+
+    /// The lines that hold such links of this shard alone.
+    pub(crate) fn lasting_links(self, shard: ShardId) -> Range<u64> {
+        let slots = self.shard_range(shard);
+        let start = (self.lasting_link(slots.start).0 + LINK_BYTES).next_multiple_of(LINE_BYTES);
+        let end = self.lasting_link(slots.end).0 / LINE_BYTES * LINE_BYTES;
+        start.min(end)..end
     }
 
     /// Where a shard lies in the table's region.
@@ -132,6 +156,12 @@ pub struct Place {
 }
 
 impl Place {
+    /// The lowest bit of its link into the lasting ring, in the word that [`Shape::lasting_link`] names.
+    #[inline]
+    pub(crate) fn lasting_link_shift(self) -> u32 {
+        32 * (self.offset / (8 * slot::words(self.record_words()) as u64) % 2) as u32
+    }
+
     /// The record's table.
     #[inline]
     pub fn table(self) -> TableId {

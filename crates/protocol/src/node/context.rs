@@ -86,9 +86,9 @@ pub struct Settings {
 
 impl Settings {
     /// The sizes that the ring of kept versions may have.
-    pub const HISTORY_BYTES: RangeInclusive<u64> = 256 << 10..=128 << 30;
+    pub const HISTORY_BYTES: RangeInclusive<u64> = 256 << 10..=112 << 30;
 
-    /// With this much room for kept versions, and a quarter as much again for recent ones.
+    /// With this much room in each of the two rings of pinned versions, and a quarter as much again for recent ones.
     #[must_use]
     pub fn with_history(self, bytes: u64) -> Settings {
         Settings { pinned_history_bytes: bytes, recent_history_bytes: bytes / 4, ..self }

@@ -1,8 +1,8 @@
 //! The tables' memory on one node, and the snapshot scan that may be going over it.
 
-use crate::model::ids::{CutNumber, ShardId, TableId};
+use crate::model::ids::{ShardId, TableId};
 use crate::model::job::{ALREADY_SCANNING, DISCARDED, NO_TABLES, RESTORING, ScanCommand, StateId};
-use crate::model::metadata::Metadata;
+use crate::model::metadata::{LastPins, Metadata};
 use crate::model::table::Shape;
 use crate::node::context::{Effect, Role, Shared};
 use crate::node::scan::{HANDED_BYTES_MAX, Handover, Scan};
@@ -23,8 +23,7 @@ const HUGE_SHARDS_MAX: usize = 16 << 10;
 pub struct Store {
     pub shape: Shape,
     pub region: Arc<Region>,
-    /// The latest pinned snapshot.
-    pub pinned: Option<CutNumber>,
+    pub pinned: LastPins,
     has_huge_pages: bool,
 }
 
@@ -108,8 +107,8 @@ impl Tables {
             let huge_tables = self.stores.iter().filter(|store| store.has_huge_pages).count();
             let has_huge_pages = shape.shard_bytes() >= HUGE_SHARD_BYTES_MIN
                 && (huge_tables + 1) << shape.shard_bits <= HUGE_SHARDS_MAX;
-            let region = Arc::new(Region::sparse(shape.region_bytes())?);
-            let store = Store { shape, region, pinned: None, has_huge_pages };
+            let region = Arc::new(Region::sparse(shape.reserved_bytes())?);
+            let store = Store { shape, region, pinned: LastPins::default(), has_huge_pages };
             self.memory.register(layout::table_region(shape.table), Arc::clone(&store.region));
             role.map.shards_of(role.me).for_each(|shard| store.prefault(shared, shard));
             self.stores.insert(index, store);
@@ -132,7 +131,7 @@ impl Tables {
         let shapes: Vec<_> = metadata.tables.values().map(|entry| entry.shape).collect();
         self.follow(shared, role, metadata.table_changes, &shapes)?;
         for store in &mut self.stores {
-            store.pinned = metadata.pinned.get(&store.shape.table).copied();
+            store.pinned = metadata.pinned.get(&store.shape.table).copied().unwrap_or_default();
         }
         Ok(())
     }
@@ -149,9 +148,10 @@ impl Tables {
 
     /// Marks a shard's memory for [`discard_some`](Self::discard_some).
     pub fn give_back(&mut self, shard: ShardId) {
-        let ranges =
-            self.stores.iter().map(|store| (store.shape.table, shard, store.shape.shard_range(shard)));
-        self.unwanted.extend(ranges);
+        for Store { shape, pinned, .. } in &self.stores {
+            self.unwanted.push((shape.table, shard, shape.shard_range(shard)));
+            self.unwanted.extend(pinned.lasting.map(|_| (shape.table, shard, shape.lasting_links(shard))));
+        }
     }
 
     /// Gives back some more of the shards that have moved away. All at once would hold the cuts up.

@@ -62,6 +62,7 @@ pub mod control {
     pub const CLOCK: u64 = 40;
     /// On the sequencer, in the next word: how many writers have a session.
     pub const WRITERS: u64 = CLOCK + 8;
+    const LASTING_HORIZON: u64 = WRITERS + 8;
     const READY: u64 = LINE_BYTES;
     const ACKNOWLEDGEMENTS: u64 = READY + WRITERS_MAX as u64 * LINE_BYTES;
     /// The size of the control region.
@@ -74,7 +75,7 @@ pub mod control {
 
     /// The earliest state that can still be read through a ring.
     pub fn horizon(ring: Ring) -> u64 {
-        HORIZONS + 8 * ring as u64
+        if ring == Ring::Lasting { LASTING_HORIZON } else { HORIZONS + 8 * ring as u64 }
     }
 
     /// On the sequencer, from a writer: its incarnation, its last ready batch, the outcomes that it has

@@ -1,24 +1,27 @@
 //! A shard's log, as its holders keep it and send it to followers.
 //!
 //! ```text
-//! entry   offset of the slot (48 bits), table (32), bytes of edits (48), age of the pin (32),
-//!         then the edits as in an inbox
+//! entry   line of the slot (42 bits), bytes of edits (38), age of the pin (24), age of the lasting pin (24),
+//!         table (32), then the edits as in an inbox
 //! ```
 //!
 //! A record has one entry for each cut that changed it. So replay can tell by a slot's stamp alone whether
 //! it has had an entry, and the entries of one cut may be replayed in any order, or twice.
 //!
-//! The age is how many cuts earlier the table was last pinned, or zero if it never was. A follower has no other way
+//! An age is how many cuts earlier the table was last pinned, or zero if it never was. A follower has no other way
 //! of knowing that, since it does not see the cuts' events.
 
 use crate::map::Position;
 use crate::model::ids::{CutNumber, Epoch, ShardId, TableId};
+use crate::model::metadata::LastPins;
 use crate::model::rescued::SlotId;
 use crate::model::table::Shape;
+use farline_verbs::LINE_BYTES;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
 const HEADING_BYTES: usize = 20;
+const AGE_MAX: u64 = (1 << 24) - 1;
 
 /// Some entries of one cut of one shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,8 +112,8 @@ impl Image {
 pub(crate) struct Entry {
     pub table: TableId,
     pub offset: u64,
-    /// The table's latest pinned snapshot before that cut.
-    pub pinned: Option<CutNumber>,
+    /// The table's latest pinned snapshots before that cut.
+    pub pinned: LastPins,
     /// Where its edits are in the chunk.
     pub edits: Range<usize>,
 }
@@ -121,17 +124,21 @@ pub(crate) fn push_entry<'a>(
     bytes: &mut Vec<u8>,
     cut: CutNumber,
     (table, offset): (TableId, u64),
-    pinned: Option<CutNumber>,
+    pins: LastPins,
     runs: impl Iterator<Item = &'a [u8]>,
 ) {
     // A pin that is too old to name passes for a later one, which saves more versions and never fewer.
-    let age = pinned.map_or(0, |pinned| cut.0.saturating_sub(pinned.0).clamp(1, u32::MAX.into()) as u32);
-    bytes.extend((u128::from(offset) | u128::from(table.0) << 48).to_le_bytes());
-    bytes.extend(age.to_le_bytes());
+    let age = |pin: Option<CutNumber>| {
+        u128::from(pin.map_or(0, |pin| cut.0.saturating_sub(pin.0).clamp(1, AGE_MAX)))
+    };
+    bytes.extend([0; 16]);
+    bytes.extend(table.0.to_le_bytes());
     let start = bytes.len();
     runs.for_each(|run| bytes.extend_from_slice(run));
-    let length = (bytes.len() - start) as u64;
-    bytes[start - 10..start - 4].copy_from_slice(&length.to_le_bytes()[..6]);
+    let length = (bytes.len() - start) as u128;
+    let heading =
+        u128::from(offset / LINE_BYTES) | length << 42 | age(pins.pinned) << 80 | age(pins.lasting) << 104;
+    bytes[start - HEADING_BYTES..][..16].copy_from_slice(&heading.to_le_bytes());
 }
 
 impl Chunk {
@@ -141,11 +148,13 @@ impl Chunk {
         let mut start = 0;
         std::iter::from_fn(move || {
             let (heading, rest) = self.bytes.get(start..)?.split_first_chunk()?;
-            let (heading, age) = (u128::from_le_bytes(*heading), u32::from_le_bytes(*rest.first_chunk()?));
-            let edits = start + HEADING_BYTES..start + HEADING_BYTES + (heading >> 80) as usize;
+            let (heading, table) = (u128::from_le_bytes(*heading), u32::from_le_bytes(*rest.first_chunk()?));
+            let field = |lowest: u32, bits: u32| (heading >> lowest) as u64 & ((1 << bits) - 1);
+            let edits = start + HEADING_BYTES..start + HEADING_BYTES + field(42, 38) as usize;
             start = edits.end;
-            let pinned = (age > 0).then(|| CutNumber(self.cut.0.saturating_sub(age.into())));
-            let (table, offset) = (TableId((heading >> 48) as u32), heading as u64 & ((1 << 48) - 1));
+            let pin = |age: u64| (age > 0).then(|| CutNumber(self.cut.0.saturating_sub(age)));
+            let pinned = LastPins { pinned: pin(field(80, 24)), lasting: pin(field(104, 24)) };
+            let (table, offset) = (TableId(table), field(0, 42) * LINE_BYTES);
             (edits.end <= self.bytes.len()).then_some(Entry { table, offset, pinned, edits })
         })
     }

@@ -66,7 +66,8 @@ impl HiddenPauses {
         if let Some(fresh @ (asked, _)) = self.fresh.take() {
             // A pause could hide in the time that a slow trip took.
             let is_prompt = now < asked + HEARTBEAT_INTERVAL;
-            let is_better = |&(earlier, _): &(Time, Time)| !is_prompt && now < earlier + 2 * COMPARISON_LIFETIME;
+            let is_better =
+                |&(earlier, _): &(Time, Time)| !is_prompt && now < earlier + 2 * COMPARISON_LIFETIME;
             self.comparison = self.comparison.filter(is_better).or(Some(fresh));
             self.next_question = now + if is_prompt { COMPARISON_LIFETIME } else { QUESTION_INTERVAL };
         }

@@ -16,6 +16,7 @@ use crate::client::fetched::{Buffer, Entry, Fetched};
 use crate::client::operation::Done;
 use crate::map::Map;
 use crate::model::ids::{CutNumber, MemberIndex, TableId};
+use crate::model::metadata::Pin;
 use crate::model::slot::{self, Ring};
 use crate::model::table::Place;
 use crate::timing::{SNAPSHOT_WAIT_MAX, VERSION_CHAIN_MAX, retry_interval};
@@ -187,7 +188,7 @@ impl Round {
 
     /// C7: a replica that was copied after the snapshot lacks its versions, so another is read.
     fn add_pinned(&mut self, map: &Map, place: Place, entry: u32) {
-        let is_choosy = self.ring(place) == Ring::Pinned && Rule::C7.holds();
+        let is_choosy = self.ring(place) != Ring::Recent && Rule::C7.holds();
         let member = if is_choosy {
             map.replica_since(place.shard, self.state)
         } else {
@@ -266,11 +267,8 @@ impl Round {
     }
 
     fn ring(&self, place: Place) -> Ring {
-        if self.at.and_then(|at| at.pinned).is_some_and(|pinned| pinned.covers(place.table)) {
-            Ring::Pinned
-        } else {
-            Ring::Recent
-        }
+        let pin = self.at.and_then(|at| at.pinned);
+        pin.filter(|pin| pin.covers(place.table)).map_or(Ring::Recent, Pin::ring)
     }
 
     pub fn advance(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox) -> Progress {
@@ -319,7 +317,14 @@ impl Round {
             request.read(HISTORY, part.slot_words, offsets).fence();
             request.read(CONTROL, 1, [control::horizon(self.ring(part.place))]);
         } else {
-            request.read(layout::table_region(part.place.table), part.slot_words, offsets);
+            let region = layout::table_region(part.place.table);
+            request.read(region, part.slot_words, offsets.clone());
+            if self.ring(part.place) == Ring::Lasting
+                && let Some(table) = view.metadata.table(part.place.table)
+            {
+                // Read afterwards, each link is at least as new as its slot.
+                request.fence().read(region, 1, offsets.map(|offset| table.shape.lasting_link(offset).0));
+            }
         }
     }
 
@@ -374,8 +379,15 @@ impl Round {
             return;
         }
         let record_words = part.place.record_words();
-        for ((&start, &offset), slot) in
-            part.items.iter().zip(&part.offsets).zip(words.chunks_exact(part.slot_words))
+        let (slots, lasting_links) = words.split_at(words.len().min(part.slot_words * part.items.len()));
+        let has_links_apart = !is_back && self.ring(part.place) == Ring::Lasting;
+        if has_links_apart && lasting_links.len() < part.items.len() {
+            // The table has been dropped.
+            self.end = Some(Progress::TooOld);
+            return;
+        }
+        for (item, ((&start, &offset), slot)) in
+            part.items.iter().zip(&part.offsets).zip(slots.chunks_exact(part.slot_words)).enumerate()
         {
             let stamp = slot::stamp(slot);
             slot::unpack(slot, &mut self.buffer.words[start as usize..][..record_words]);
@@ -386,11 +398,16 @@ impl Round {
                 }
                 shared.counters.torn_reads += u64::from(stamp.is_none());
                 let place = Place { offset, ..part.place };
+                let links = if has_links_apart {
+                    lasting_links[item] >> place.lasting_link_shift() << 32
+                } else {
+                    slot::links(slot)
+                };
                 self.unsettled.push(Unsettled {
                     place,
                     member: part.member,
                     start,
-                    seen: stamp.map(|stamp| (stamp, slot::links(slot))),
+                    seen: stamp.map(|stamp| (stamp, links)),
                 });
             }
         }

@@ -1,16 +1,19 @@
-//! Older versions of records, in two rings that readers fetch from one-sidedly.
+//! Older versions of records, in three rings that readers fetch from one-sidedly.
 //!
 //! Every version that a primary replaces goes in the recent ring, which serves reads that take milliseconds.
 //! A version that belongs to a pinned snapshot goes in the pinned ring as well, on every replica. That ring takes each record
 //! at most once for each such state, so it lasts far longer, and the way back through it is short.
+//! The lasting ring does the same for the snapshots that programs ask for, so that exports do not use those up.
 //!
 //! A reader of state *s* only follows links that were made in cuts after *s*. So one word for each
 //! ring, its *horizon*, tells it whether they still hold: the ring has overwritten nothing that was
 //! saved after that cut.
 
 use crate::model::ids::CutNumber;
-use crate::model::slot::{self, Ring};
+use crate::model::metadata::LastPins;
+use crate::model::slot::{self, Ring, STAMP_WORD};
 use crate::node::context::{Effect, Settings, Shared};
+use crate::node::store::Store;
 use crate::wire::layout::{HISTORY, control};
 use farline_verbs::{LINE_BYTES, Memory, Region};
 use std::io;
@@ -41,6 +44,7 @@ pub struct History {
     control: Arc<Region>,
     recent: Writing,
     pinned: Writing,
+    lasting: Writing,
 }
 
 impl Writing {
@@ -94,7 +98,7 @@ impl Writing {
 }
 
 impl History {
-    /// Each lane of the applier gets an equal part of both rings.
+    /// Each lane of the applier gets an equal part of each ring.
     pub fn for_lanes(
         memory: &Memory,
         control: &Arc<Region>,
@@ -106,13 +110,14 @@ impl History {
             end = writing.end();
             writing
         };
-        let both = |_| {
+        let all = |_| {
             (
                 part(Ring::Recent, settings.recent_history_bytes),
                 part(Ring::Pinned, settings.pinned_history_bytes),
+                part(Ring::Lasting, settings.pinned_history_bytes),
             )
         };
-        let parts: Vec<_> = (0..lanes).map(both).collect();
+        let parts: Vec<_> = (0..lanes).map(all).collect();
         if end > Ring::BYTES_MAX {
             return Err(io::Error::other(format!(
                 "a node keeps at most {} GiB of older versions",
@@ -122,11 +127,12 @@ impl History {
         // With a segment to spare, so that a link that has gone stale still leads inside the region.
         let region = Arc::new(Region::new(end + SEGMENT_BYTES_MIN)?);
         memory.register(HISTORY, Arc::clone(&region));
-        let history = |(recent, pinned)| History {
+        let history = |(recent, pinned, lasting)| History {
             region: Arc::clone(&region),
             control: Arc::clone(control),
             recent,
             pinned,
+            lasting,
         };
         Ok(parts.into_iter().map(history).collect())
     }
@@ -136,22 +142,47 @@ impl History {
         self.recent.raise_horizon(&self.control, cut);
     }
 
-    /// Saves the version in `slot`, which `cut` is about to replace, and links `slot` to it.
+    /// Saves the version in `slot`, which `cut` is about to replace, and links the record at `offset` to it. A pinned
+    /// snapshot must outlast the primary, so every replica saves those. Any other read can start again.
     #[inline]
-    pub fn save(&mut self, slot: &mut [u64], is_recent: bool, is_pinned: bool, cut: CutNumber) {
-        let mut links = slot::links(slot);
+    pub fn save(
+        &mut self,
+        (store, offset): (&Store, u64),
+        slot: &mut [u64],
+        is_recent: bool,
+        pins: LastPins,
+        cut: CutNumber,
+    ) {
+        let (mut links, stamp) = (slot::links(slot), slot[STAMP_WORD]);
+        let belongs_to = |pin: Option<CutNumber>| pin.is_some_and(|pin| stamp <= pin.0);
         if is_recent {
             links = Ring::Recent.linked_to(links, self.recent.save(&self.region, &self.control, slot, cut));
         }
-        if is_pinned {
+        if belongs_to(pins.pinned) {
             links = Ring::Pinned.linked_to(links, self.pinned.save(&self.region, &self.control, slot, cut));
+        }
+        if belongs_to(pins.lasting) {
+            self.save_lasting(store, offset, slot, cut);
         }
         slot::set_links(slot, links);
     }
 
+    /// The link is written before the slot, and read after it. So whoever finds a slot too new finds the way back.
+    fn save_lasting(&mut self, store: &Store, offset: u64, slot: &mut [u64], cut: CutNumber) {
+        let (word, shift) = store.shape.lasting_link(offset);
+        slot::set_links(slot, store.region.load(word) >> shift << 32);
+        let saved = self.lasting.save(&self.region, &self.control, slot, cut);
+        let link = Ring::Lasting.linked_to(0, saved) >> 32;
+        // Other lanes change the other links in that line.
+        store.region.change_line(word, |line| {
+            let both = &mut line[(word % LINE_BYTES / 8) as usize];
+            *both = *both & !(0xFFFF_FFFF << shift) | link << shift;
+        });
+    }
+
     /// A ring costs memory only as it comes into use, and the applier should not be the one to wait.
     pub fn prefault_ahead(&mut self, shared: &mut Shared) {
-        for writing in [&mut self.recent, &mut self.pinned] {
+        for writing in [&mut self.recent, &mut self.pinned, &mut self.lasting] {
             let well_begun = writing.head - writing.start > writing.segment_bytes / 8;
             let wanted = if well_begun { (4 * writing.segment + 4).min(writing.last_cuts.len()) } else { 0 };
             if wanted > writing.touched {

@@ -3,7 +3,7 @@
 use super::history::History;
 use super::plan::{CutWork, Plan};
 use crate::model::ids::{Incarnation, ShardId};
-use crate::model::slot::{self, LOCK_WORD, Lock, STAMP_WORD};
+use crate::model::slot::{self, LOCK_WORD, Lock};
 use crate::node::store::Store;
 use crate::wire::{inbox, log};
 
@@ -66,7 +66,7 @@ impl Lane {
     #[inline]
     fn apply(&mut self, work: &CutWork, index: usize) {
         let (record, map) = (&self.plan.records()[index], &work.role.map);
-        let (Store { shape, region, pinned, .. }, duty) =
+        let (store @ Store { shape, region, pinned, .. }, duty) =
             (&work.stores[usize::from(record.store)], work.role.duty(record.shard));
         if duty.logs && record.has_edits() {
             self.logged.resize_with(map.shards.len(), Vec::new);
@@ -99,11 +99,7 @@ impl Lane {
         region.read_settled(record.offset, slot);
         let _held_until_written =
             work.handover.and_then(|handover| handover.offer(shape.table, record.offset, slot));
-        // A pinned snapshot must outlast the primary. Any other read can start again.
-        let is_pinned = pinned.is_some_and(|pinned| slot[STAMP_WORD] <= pinned.0);
-        if duty.leads || is_pinned {
-            self.history.save(slot, duty.leads, is_pinned, work.cut);
-        }
+        self.history.save((store, record.offset), slot, duty.leads, *pinned, work.cut);
         for edits in self.plan.edits(record) {
             inbox::apply_edits(self.plan.bytes(), edits, record_words, slot);
         }

@@ -1,7 +1,7 @@
 //! Applies fetched parts of the log to the followers' slots.
 //!
-//! C7: each entry names the pinned snapshot that its cut had to spare, so replay saves the same versions in the
-//! pinned ring as a serving replica did. Nobody reads a follower, so it saves no recent ones, and its shards need not
+//! C7: each entry names the pinned snapshots that its cut had to spare, so replay saves the same versions of
+//! them as a serving replica did. Nobody reads a follower, so it saves no recent ones, and its shards need not
 //! be at the same cut.
 
 use super::history::History;
@@ -12,7 +12,6 @@ use crate::model::slot::{self, LOCK_WORD, Lock, STAMP_WORD};
 use crate::node::store::{Store, Tables};
 use crate::wire::inbox;
 use crate::wire::log::{Chunk, Entry};
-use farline_verbs::LINE_BYTES;
 
 /// So many slots are prefetched together, so that their misses in the cache overlap.
 const PREFETCH_BURST: usize = 32;
@@ -33,8 +32,7 @@ pub fn replay(
             // The table may have been dropped since.
             let store = tables.get(entry.table).filter(|store| store.shape.contains(shard, entry.offset))?;
             // C6: a slot that has yet to be copied will come with this cut in it.
-            let applies = entry.offset.is_multiple_of(LINE_BYTES) && base.has(entry.table, entry.offset);
-            applies.then_some((store, chunk, entry))
+            base.has(entry.table, entry.offset).then_some((store, chunk, entry))
         })
     });
     let (mut burst, mut slot) = (Vec::with_capacity(PREFETCH_BURST), Vec::new());
@@ -44,16 +42,16 @@ pub fn replay(
             return;
         }
         burst.iter().for_each(|(store, _, entry)| store.prefetch_to_change(entry.offset));
-        for (Store { shape, region, .. }, chunk, Entry { table, offset, pinned, edits }) in burst.drain(..) {
+        for (store @ Store { shape, region, .. }, chunk, Entry { table, offset, pinned, edits }) in
+            burst.drain(..)
+        {
             slot.resize(slot::words(shape.record_words()), 0);
             region.read_settled(offset, &mut slot);
             if slot[STAMP_WORD] >= chunk.cut.0 {
                 continue;
             }
             let _held_until_written = tables.handover().and_then(|it| it.offer(table, offset, &slot));
-            if pinned.is_some_and(|pinned| slot[STAMP_WORD] <= pinned.0) {
-                history.save(&mut slot, false, true, chunk.cut);
-            }
+            history.save((store, offset), &mut slot, false, pinned, chunk.cut);
             inbox::apply_edits(&chunk.bytes, edits, shape.record_words(), &mut slot);
             slot::set_stamp(&mut slot, chunk.cut.0);
             region.write_around(offset, slot.as_chunks().0, LOCK_WORD, |_| Lock::FREE.0);

@@ -38,7 +38,7 @@ impl AddressSpace {
         metadata: &Metadata,
         bytes: u64,
     ) -> Result<bool, Rejection> {
-        let reserved_bytes: u64 = metadata.tables.values().map(|entry| entry.shape.region_bytes()).sum();
+        let reserved_bytes: u64 = metadata.tables.values().map(|entry| entry.shape.reserved_bytes()).sum();
         if bytes < UNASKED_BYTES - reserved_bytes % UNASKED_BYTES {
             return Ok(true);
         }

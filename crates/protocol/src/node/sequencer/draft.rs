@@ -5,7 +5,7 @@ use crate::Time;
 use crate::model::activity::{Eviction, Statistics, Totals};
 use crate::model::ids::{BatchNumber, Incarnation, WriterId};
 use crate::model::limits::{BATCHES_IN_FLIGHT, COMBINER_ID, WRITERS_MAX};
-use crate::model::metadata::{Advance, Cut, Event, Pin};
+use crate::model::metadata::{Advance, Cut, Event};
 use crate::model::update::Outcome;
 use crate::node::context::{Role, Shared};
 use crate::timing::{IDLE_CUT_INTERVAL, PATIENCE, READY_AGE_MAX};
@@ -228,7 +228,7 @@ impl Sequencer {
                 return Ok(None);
             }
             Command::Pin(pin) => {
-                let pin = if pin == Pin::ALL { Pin::Before(self.metadata.next_table) } else { pin };
+                let pin = pin.narrowed(self.metadata.next_table);
                 // An epoch that makes no cuts has pinned its one state already.
                 if role.map.makes_cuts() {
                     self.record(cut, Event::Pin(pin));
@@ -245,7 +245,7 @@ impl Sequencer {
                 if let Some(entry) =
                     tables::admit(&role.map, &self.metadata, spec.clone()).map_err(Response::Rejected)?
                 {
-                    if !self.has_addresses_for(shared, role, entry.shape.region_bytes())? {
+                    if !self.has_addresses_for(shared, role, entry.shape.reserved_bytes())? {
                         return Ok(None);
                     }
                     self.record(cut, Event::Create(Arc::new(entry)));
@@ -266,7 +266,7 @@ impl Sequencer {
                 if let Some(events) = begun {
                     // The old tables' addresses do not count as free, since nodes give them back only later.
                     let created = events.iter().map(|event| match event {
-                        Event::Create(entry) => entry.shape.region_bytes(),
+                        Event::Create(entry) => entry.shape.reserved_bytes(),
                         _ => 0,
                     });
                     if !self.has_addresses_for(shared, role, created.sum())?

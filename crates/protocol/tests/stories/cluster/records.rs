@@ -91,7 +91,7 @@ impl Rig {
 
     #[track_caller]
     pub fn pin(&mut self) -> Snapshot {
-        match self.command(Command::Pin(Pin::ALL)) {
+        match self.command(Command::Pin(Pin::ALL.lasting())) {
             Response::Pinned(snapshot) => snapshot,
             other => panic!("the response is {other:?}"),
         }

@@ -152,3 +152,26 @@ fn a_pinned_snapshot_outlasts_the_long_reads_of_others() {
     }
     assert_eq!(rig.read_at(table, [0], snapshot), Ok(vec![0]));
 }
+
+/// Each turn saves a sixth of what a ring holds.
+#[test]
+fn a_snapshot_outlasts_the_pins_of_exports_and_an_export_outlasts_snapshots() {
+    use farline_protocol::model::metadata::Pin;
+    for (first, later) in [(Pin::ALL.lasting(), Pin::ALL), (Pin::ALL, Pin::ALL.lasting())] {
+        let mut rig = Rig::new(3);
+        let table = rig.create(40_000);
+        let pin = |rig: &mut Rig, pin| match rig.command(Command::Pin(pin)) {
+            Response::Pinned(snapshot) => Some(snapshot),
+            other => panic!("the response is {other:?}"),
+        };
+        let mut snapshots = Vec::new();
+        for turn in 0..12 {
+            snapshots.push(pin(&mut rig, if turn < 2 { first } else { later }));
+            rig.add(table);
+        }
+        for turn in [0, 1, 10, 11] {
+            assert_eq!(rig.read_at(table, 0..40_000, snapshots[turn]), Ok(vec![turn as u64; 40_000]));
+        }
+        assert_eq!(rig.read_at(table, [0], snapshots[2]), Err(Failure::SnapshotTooOld));
+    }
+}

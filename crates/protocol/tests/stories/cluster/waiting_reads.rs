@@ -17,7 +17,12 @@ fn slots_asked(rig: &mut Rig, milliseconds: u64, nodes: &[u16]) -> usize {
     let slots = |message: &Message| {
         let Body::Verbs(_, words) = &message.body else { return 0 };
         let verbs = outbox::parse(words).flatten().filter(|verb| verb.region.0 >= FIRST_TABLE.0);
-        verbs.map(|verb| if let Action::Read { offsets, .. } = verb.action { offsets.len() } else { 0 }).sum()
+        // A single word is a link, and no slot.
+        verbs
+            .map(
+                |verb| if let Action::Read { words: 2.., offsets } = verb.action { offsets.len() } else { 0 },
+            )
+            .sum()
     };
     let mut count = 0;
     for _ in 0..milliseconds {
