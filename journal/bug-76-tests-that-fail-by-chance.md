@@ -22,3 +22,6 @@ Found by the review of 25be620, whose fresh clone failed `scripts/check`.
 as it is to an ordinary user, the test's own spinners delayed the measuring thread, which would have excused every run. That thread's waits for its core are now left out in that case.
 The same check found the newer tests in `client/transactions.rs` and the transport's `stalls.rs` as strict as their former selves. In `client/callbacks.rs`, the case of an interrupted load was silently replaced by the other case
 if connecting took 200 ms. It now always runs.
+
+**A rare branch that the fixed seeds reached by luck.** The simulator's 1,000 fixed seeds had to make some coordinator give its proposal up. They did so twice, and not at all once the fixes of bugs 78 and 93 had changed the sizes of some messages.
+The requirement has moved to `a_coordinator_that_a_rival_has_sealed_gives_its_proposal_up`, whose script reaches that branch in 45 runs of 48, under the same checks. No seed was changed.

@@ -235,6 +235,17 @@ fn the_2_s_count_from_a_writers_first_stop_during_other_faults() {
     });
 }
 
+/// Drawn seeds reach this about twice in a thousand, so any change of the traffic could make the fixed ones miss it.
+#[test]
+fn a_coordinator_that_a_rival_has_sealed_gives_its_proposal_up() {
+    let summary = require_runs_pass(0..48, |seed| {
+        let mut script: Script = include_str!("overtaken-coordinator.ron").parse().unwrap();
+        script.seed = seed;
+        strictly(run(&script, Detail::Quiet))
+    });
+    require_all_happened(&summary, ["logged: giving the proposal up"]);
+}
+
 #[test]
 fn faults_aimed_at_rare_races_break_no_promise() {
     let summary = require_range_passes(RACING_SEEDS, 160);
