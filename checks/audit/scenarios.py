@@ -373,6 +373,15 @@ def writers(lab):
     return last_checks
 
 
+@scenario("short-pause-in-failover", etcds=5, ballast=0, rate=8000, exports=False, hasty=False, standard=False)
+def short_pause_in_failover(lab):
+    """Workers pause for 0.4 s as the machines of the sequencer and of etcd's leader lose power. That breaks D29 (bug 94)."""
+    for _ in range(4):
+        hosts = list(dict.fromkeys([lab.etcd_leader(), *lab.ranks()]))[:2]
+        lab.power_off(*hosts), lab.pause_clients("c0-", 0.4), sleep(3)
+        lab.whole(3), lab.power_on(*hosts), lab.whole()
+
+
 @scenario("writer-short-pauses")
 def short_pauses(lab):
     """A writer is stopped for 0.7 s at each of three steps of one commit. Another is stopped for 1 s, six times."""
@@ -568,7 +577,6 @@ def bad_client_host(lab):
         lab.cut(lab.members, ["c0"], False), sleep(7), mend("no answers")
         for _ in range(12):
             lab.pause_clients("c0-", 0.7), sleep(0.01)
-        lab.short_pauses = {client: [(began, began + SECOND * 7 // 10) for began in times] for client, times in lab.stops.items()}
         lab.stops.clear(), mend("pauses of 0.7 s")
 
 
