@@ -25,3 +25,5 @@ if connecting took 200 ms. It now always runs.
 
 **A rare branch that the fixed seeds reached by luck.** The simulator's 1,000 fixed seeds had to make some coordinator give its proposal up. They did so twice, and not at all once the fixes of bugs 78 and 93 had changed the sizes of some messages.
 The requirement has moved to `a_coordinator_that_a_rival_has_sealed_gives_its_proposal_up`, whose script reaches that branch in 45 runs of 48, under the same checks. No seed was changed.
+
+**A power cut that was not over.** The checkpoint tests took a killed node for gone once it had one thread and no environment. On a loaded machine that thread may still be ending, and `farline up` then refused the directory as in use, once. They now wait until only its exit status is left.

@@ -148,8 +148,11 @@ impl Lab {
         // Its threads outlast its environment, by which the sandbox finds it.
         let has_threads =
             |pid| fs::read_dir(format!("/proc/{pid}/task")).is_ok_and(|tasks| tasks.count() > 1);
+        // So does the last of them, for as long as it takes to free the memory.
+        let is_ending =
+            |pid| fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|it| !it.contains("State:\tZ"));
         wait_until("every node has ended", || {
-            !pids.iter().any(has_threads) && self.sandbox.processes().is_empty()
+            !pids.iter().any(|pid| has_threads(pid) || is_ending(pid)) && self.sandbox.processes().is_empty()
         });
     }
 
