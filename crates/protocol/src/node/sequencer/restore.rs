@@ -79,10 +79,14 @@ fn admit(
     // The limits are on all tables together, and to test them a thousand times would hold up the cuts.
     if let Some(index) = (0..entries.len()).max_by_key(|&index| entries[index].shape.shard_bytes()) {
         emptied.tables.remove(&entries[index].shape.table);
-        tables::admit(map, &emptied, command.tables[index].clone()).map_err(|rejection| match rejection {
-            Rejection::TooLarge(reason) => Rejection::TooLarge(format!("cannot restore {reason}")),
-            other => other,
-        })?;
+        let (before, spec, after) =
+            (&command.tables[..index], &command.tables[index], &command.tables[index + 1..]);
+        tables::check_limits(before.iter().chain(after), spec)
+            .and_then(|()| tables::check_memory(map, &emptied, &spec.name, entries[index].shape))
+            .map_err(|rejection| match rejection {
+                Rejection::TooLarge(reason) => Rejection::TooLarge(format!("cannot restore {reason}")),
+                other => other,
+            })?;
     }
     Ok(entries)
 }

@@ -12,8 +12,12 @@ use crate::wire::message::{self, Rejection};
 const TABLES_MAX: usize = 1024;
 /// A description or a metadata that outgrew a frame would stop every client and every newcomer.
 const SPECS_WORDS_MAX: usize = farline_verbs::BODY_WORDS_MAX / 8;
-const _: () =
-    assert!(8 * SPECS_WORDS_MAX + departed::BUDGET_BYTES + (1 << 20) <= 8 * farline_verbs::BODY_WORDS_MAX);
+/// What a table takes besides: its id, shape and cut, and the passing name that it has in a restore.
+const ENTRY_BYTES_MAX: usize = 128;
+const _: () = assert!(
+    8 * SPECS_WORDS_MAX + TABLES_MAX * ENTRY_BYTES_MAX + departed::BUDGET_BYTES + (1 << 20)
+        <= 8 * farline_verbs::BODY_WORDS_MAX
+);
 
 /// The table to create, or `None` if this very order has created it already.
 pub fn admit(map: &Map, metadata: &Metadata, spec: TableSpec) -> Result<Option<TableEntry>, Rejection> {
@@ -28,18 +32,35 @@ pub fn admit(map: &Map, metadata: &Metadata, spec: TableSpec) -> Result<Option<T
             "table {name:?} cannot be created during a restore; if that was cut short, run it again or drop its tables"
         )));
     }
-    if metadata.tables.len() >= TABLES_MAX {
+    check_limits(metadata.tables.values().map(|entry| &entry.spec), &spec)?;
+    let entry = next_entry(map, metadata, spec)?;
+    check_memory(map, metadata, &entry.spec.name, entry.shape)?;
+    Ok(Some(entry))
+}
+
+/// Whether any cluster may have a table beside `others`. This counts only what a checkpoint holds of them, so
+/// that the tables which one cluster has taken pass in every other.
+pub fn check_limits<'a>(
+    others: impl Iterator<Item = &'a TableSpec>,
+    spec: &'a TableSpec,
+) -> Result<(), Rejection> {
+    let (specs, name) = (Vec::from_iter(others.chain([spec])), &spec.name);
+    if specs.len() > TABLES_MAX {
         return Err(Rejection::TooLarge(format!(
             "table {name:?}: the cluster has {TABLES_MAX} tables already"
         )));
     }
-    if message::encode(&(&metadata.tables, &spec)).len() > SPECS_WORDS_MAX {
+    if message::encode(&specs).len() > SPECS_WORDS_MAX {
         return Err(Rejection::TooLarge(format!(
             "table {name:?}: the schemas of all tables together may take {} MiB",
             SPECS_WORDS_MAX >> 17
         )));
     }
-    let entry @ TableEntry { shape, .. } = next_entry(map, metadata, spec.clone())?;
+    Ok(())
+}
+
+/// Whether every member has room for one more table.
+pub fn check_memory(map: &Map, metadata: &Metadata, name: &str, shape: Shape) -> Result<(), Rejection> {
     let shard_bytes_in_use = metadata.shard_bytes();
     for (index, member) in map.indexes().zip(&map.members) {
         let shards = map.shards_of(index).count() as u64;
@@ -54,7 +75,7 @@ pub fn admit(map: &Map, metadata: &Metadata, spec: TableSpec) -> Result<Option<T
             )));
         }
     }
-    Ok(Some(entry))
+    Ok(())
 }
 
 /// Whether a table makes sense in any cluster.
@@ -105,9 +126,11 @@ pub fn admit_names(metadata: &Metadata, names: &[(TableId, String)]) -> Result<(
 mod tests {
     use super::*;
     use crate::map::Placement;
-    use crate::model::ids::Epoch;
+    use crate::model::ids::{Epoch, JobId};
+    use crate::model::job::RestoreCommand;
     use crate::model::metadata::Event;
     use crate::model::schema::{NAME_BYTES_MAX, Schema, Type};
+    use crate::node::sequencer::restore;
     use farline_verbs::BODY_WORDS_MAX;
 
     fn map() -> Map {
@@ -149,5 +172,34 @@ mod tests {
             admit(&map, &metadata, spec).map(|entry| metadata.record(&create(entry))).err()
         });
         assert!(matches!(rejection, Some(Rejection::TooLarge(_))));
+    }
+
+    /// The restored tables have longer names at first, and their ids and cuts may take more bytes.
+    #[test]
+    fn tables_that_reach_the_limits_to_the_byte_can_be_restored() {
+        let (map, mut metadata, mut tables) = (map(), Metadata::new(7), Vec::new());
+        let long_name = |field: usize| format!("{field:0NAME_BYTES_MAX$}");
+        let wide = |fields| (0..fields).fold(Schema::new(), |all, it| all.plain(long_name(it), Type::U8));
+        let narrow = |bytes| Schema::new().plain("v".repeat(bytes), Type::U8);
+        let schemas = [4096, 512, 64, 8, 1].map(wide).into_iter().chain((1..=64).rev().map(narrow));
+        for schema in schemas {
+            let spec = |nonce| TableSpec {
+                name: format!("t{nonce}"),
+                schema: schema.clone(),
+                record_count: 1,
+                nonce,
+            };
+            while let Ok(Some(entry)) = admit(&map, &metadata, spec(tables.len() as u64)) {
+                tables.push(entry.spec.clone());
+                metadata.record(&Event::Create(entry.into()));
+            }
+        }
+        let mut other = Metadata::new(7);
+        other.next_table = TableId(1 << 30);
+        let mut command =
+            RestoreCommand { attempt: JobId(1), cluster: 7, table_changes: 0, force: true, tables };
+        assert_eq!(restore::begin(&map, &other, &command).err(), None);
+        command.tables.push(TableSpec { name: "more".into(), schema: wide(1), record_count: 1, nonce: 0 });
+        assert!(matches!(restore::begin(&map, &other, &command), Err(Rejection::TooLarge(_))));
     }
 }
