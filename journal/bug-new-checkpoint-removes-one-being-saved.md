@@ -9,4 +9,4 @@ then went on without the slowest node, and took the place of the earlier one wit
 
 **Tests.** `a_checkpoint_that_begins_while_another_is_saving_leaves_one_confirmed` and the next, in `crates/cli/tests/checkpoints/overlapping.rs`.
 
-**Cost.** The list has a new field, so the protocol has a new version. If a disk hangs in a checkpoint whose command is then killed, none can be taken until the disk answers or its node is stopped.
+**Cost.** The list has a new field, so the protocol has a new version. If a disk hangs in a checkpoint whose command is then killed, none can be taken [for a minute](bug-new-hung-disk-blocks-checkpoints.md).

@@ -5,7 +5,7 @@ use farline::{Client, Error, Result};
 use farline_protocol::map::Map;
 use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::{self, ALREADY_SCANNING, Job, JobResult, UNKNOWN_JOB};
-use farline_protocol::timing::SILENCE_LIMIT;
+use farline_protocol::timing::{SILENCE_LIMIT, STANDSTILL_MAX};
 use farline_protocol::wire::message::{Request, Response};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -13,9 +13,8 @@ use std::time::{Duration, Instant};
 
 /// How long a node that is needed, or that the map calls active, may leave all requests unanswered.
 const PATIENCE: Duration = Duration::from_secs(10);
-/// How long a job may go without progress, at least and at most. Between those it is twice the client's timeout.
+/// How long a job may go without progress, at least. Up to [`STANDSTILL_MAX`] it is twice the client's timeout.
 const STANDSTILL_MIN: Duration = Duration::from_secs(10);
-const STANDSTILL_MAX: Duration = Duration::from_secs(60);
 const PAUSE_MAX: Duration = Duration::from_millis(200);
 
 /// How far a checkpoint, a verification or a restore has come.

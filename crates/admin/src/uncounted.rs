@@ -14,6 +14,7 @@ use farline::{Client, Error, Result};
 use farline_protocol::map::{COPIES, Member, machines};
 use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::{ALREADY_SCANNING, Folder, Job, JobResult, Part, StateId};
+use farline_protocol::timing::STANDSTILL_MAX;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
@@ -53,8 +54,13 @@ impl Listing {
     /// may still be at one that has been confirmed without it, and is told to stop.
     pub fn end_other_saves(&self, client: &mut Client) -> Result<()> {
         let is_over = |state| self.of(state).any(|(_, folder)| folder.confirmed);
-        if !self.saving.iter().all(|&(.., state)| is_over(state)) {
-            return Err(Error::Failed(ALREADY_SCANNING.into()));
+        let busy = self.saving.iter().filter(|&&(.., state)| !is_over(state));
+        let busy: Vec<_> = busy.map(|&(address, ..)| address).collect();
+        if !busy.is_empty() {
+            return Err(Error::Failed(format!(
+                "{ALREADY_SCANNING}: the nodes {busy:?} are still saving, and give up if a disk makes no progress \
+                 for {STANDSTILL_MAX:?}"
+            )));
         }
         scan::abandon(client, self.saving.iter().map(|&(address, job, _)| (address, job)));
         Ok(())

@@ -130,6 +130,8 @@ pub const STARVING_PAUSE: Duration = Duration::from_millis(400);
 pub const PROBING_AFTER_STALL: Duration = Duration::from_secs(3);
 /// After this long, its shards are copied.
 pub const LOST_AFTER: Duration = Duration::from_secs(5);
+/// The longest that a job may go without progress, before its disk is taken to have stopped.
+pub const STANDSTILL_MAX: Duration = Duration::from_secs(60);
 /// A member that trails is replaced if it takes longer than this to replay the backlog that it had. If it has to take
 /// over, it replays only a part of its shards, and this leaves time for the change of map.
 pub const TRIAL: Duration = Duration::from_secs(3);

@@ -2,12 +2,14 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
+use std::time::Instant;
 
 use farline::rpc::Rpc;
 use farline::{Error, Schema, Type};
 use farline_admin::{Admin, Checkpoint, Progress, Restore, restore};
 use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::{self, ScanCommand};
+use farline_protocol::timing::STANDSTILL_MAX;
 use farline_protocol::wire::message::{Command, Request, Response};
 
 use crate::common::{
@@ -278,6 +280,23 @@ fn a_node_that_is_still_saving_a_confirmed_checkpoint_holds_up_no_other() {
     }
     let next = lab.client().checkpoint(|_| {});
     assert!(next.is_ok() || has_stepped_aside_since(&lab.name(), &before), "{next:?}");
+}
+
+/// This takes a minute, which is how long a disk is given.
+#[test]
+fn a_hung_disk_holds_up_checkpoints_only_for_a_while_after_their_command_has_ended() {
+    let (lab, _never_released) = lab_with_a_slow_disk();
+    let (before, mut client) = (calm_map(&lab.name()), lab.client());
+    let (hung, started) = (crate::trailing::member(&lab, 0).address, Instant::now());
+    interrupt("saving", |observe| lab.client().checkpoint(observe));
+    let early = client.checkpoint(|_| {});
+    let is_named = early.as_ref().is_err_and(|error| error.to_string().contains(&hung.to_string()));
+    let has_excuse = || has_stepped_aside_since(&lab.name(), &before) || started.elapsed() > STANDSTILL_MAX;
+    assert!(is_named || has_excuse(), "{early:?}");
+    thread::sleep(STANDSTILL_MAX);
+    wait_until("a checkpoint goes on without that node", || {
+        client.checkpoint(|_| {}).is_ok_and(|checkpoint| checkpoint.absent.contains(&hung))
+    });
 }
 
 #[test]

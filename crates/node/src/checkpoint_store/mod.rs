@@ -15,12 +15,14 @@ use anyhow::{Context, Result, ensure};
 use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::{Job, JobResult, Progress, ScanCommand, StateId, UNKNOWN_JOB};
 use farline_protocol::node::Scan;
+use farline_protocol::timing::STANDSTILL_MAX;
 use folders::DataDirectory;
 use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::time::Instant;
 
 /// The most jobs that run, or are remembered.
 const JOBS_MAX: usize = 64;
@@ -28,6 +30,8 @@ const JOBS_MAX: usize = 64;
 /// What a job's thread shares with the node's.
 #[derive(Default)]
 struct Tracker {
+    /// When it began, or last made progress.
+    moved: Mutex<Option<Instant>>,
     done_bytes: AtomicU64,
     total_bytes: AtomicU64,
     abandoned: AtomicBool,
@@ -37,8 +41,21 @@ struct Tracker {
 impl Tracker {
     fn advance(&self, done_bytes: u64) -> Result<()> {
         self.done_bytes.fetch_add(done_bytes, Relaxed);
+        self.note_movement();
         ensure!(!self.abandoned.load(Relaxed), "it was abandoned");
         Ok(())
+    }
+
+    fn note_movement(&self) {
+        *self.moved.lock().unwrap_or_else(PoisonError::into_inner) = Some(Instant::now());
+    }
+
+    /// Its command would have done so by now, but may have been ended.
+    fn abandon_if_stuck(&self, now: Instant) {
+        let moved = *self.moved.lock().unwrap_or_else(PoisonError::into_inner);
+        if moved.is_some_and(|moved| now.saturating_duration_since(moved) > STANDSTILL_MAX) {
+            self.abandoned.store(true, Relaxed);
+        }
     }
 }
 
@@ -87,7 +104,7 @@ impl CheckpointStore {
         if let Some(job) = job {
             let (cluster, data) = (self.cluster.name().to_string(), self.data.clone());
             let walker = if let Job::Abandon(scan) = job { self.find(scan).cloned() } else { None };
-            let saving = self.saving();
+            let saving = self.saving(Instant::now());
             self.start(id, move |tracker| {
                 match job {
                     Job::Abandon(_) => walker.map_or(Ok(()), |walker| abandon(&walker, data))?,
@@ -112,8 +129,9 @@ impl CheckpointStore {
     }
 
     /// A checkpoint that was abandoned does not count, since its disk may hang for good.
-    fn saving(&self) -> Option<(JobId, StateId)> {
+    fn saving(&self, now: Instant) -> Option<(JobId, StateId)> {
         let tracker = self.find(self.last_save?.0)?;
+        tracker.abandon_if_stuck(now);
         self.last_save.filter(|_| tracker.result.get().is_none() && !tracker.abandoned.load(Relaxed))
     }
 
@@ -131,6 +149,7 @@ impl CheckpointStore {
             self.jobs.remove(oldest);
         }
         let tracker = Arc::new(Tracker::default());
+        tracker.note_movement();
         self.jobs.push_back((id, Arc::clone(&tracker)));
         let shared = Arc::clone(&tracker);
         let spawned = std::thread::Builder::new().name("checkpoint".into()).spawn(move || {
