@@ -177,6 +177,20 @@ fn a_copy_of_a_directory_is_not_the_running_cluster() {
 }
 
 #[test]
+fn down_on_a_copy_that_is_where_the_original_was_stops_none_of_its_nodes() {
+    let sandbox = Sandbox::new();
+    succeed(&mut sandbox.farline("up --cluster lab --nodes 3"));
+    fs::rename(sandbox.path("lab"), sandbox.path("moved")).unwrap();
+    wait_until("it is copied between two changes of map", || {
+        let mut copy = Command::new("cp");
+        copy.arg("-aT").args(["moved", "lab"].map(|name| sandbox.path(name))).status().unwrap().success()
+    });
+    assert!(succeed(&mut sandbox.farline("down --cluster lab")).contains("stopped 0 nodes"));
+    assert_serves(sandbox.path("moved").to_str().unwrap());
+    assert!(succeed(&mut sandbox.farline("down --cluster moved")).contains("stopped 3 nodes"));
+}
+
+#[test]
 fn down_removes_no_checkpoint_of_another_clusters_node() {
     let sandbox = Sandbox::new();
     for command in ["up --nodes 3", "table create kept --records 10 label:u64", "checkpoint"] {
