@@ -53,3 +53,44 @@ fn a_cluster_that_grows_one_by_one_leaves_its_founders_no_more_than_their_share(
         }
     }
 }
+
+/// Each machine has so many nodes, each with the least room that the rule for such clusters allows.
+fn uneven_as_documented(cluster: u64, counts: &[usize]) -> Map {
+    let machines = counts.iter().zip(0..).flat_map(|(&count, machine)| std::iter::repeat_n(machine, count));
+    let members = machines.zip(0..).map(|(machine, number)| member(number, machine));
+    let (mut map, mut left) = (Map::first(cluster, Epoch(1), members.collect()), counts.to_vec());
+    left.sort_unstable();
+    left.truncate(counts.len() - 2);
+    let shards = map.shards.len();
+    let room = |each: usize| left.iter().map(|count| shards.min(count * each)).sum::<usize>();
+    let each = (1..).find(|&each| room(each) >= COPIES * shards).expect("three machines are left");
+    assert!(heaviest(&map) <= each, "the table would be refused on {counts:?}");
+    map.members.iter_mut().for_each(|member| member.memory_bytes = each as u64 * SHARD_BYTES);
+    map
+}
+
+#[test]
+fn machines_with_different_numbers_of_nodes_can_lose_or_drain_any_two() {
+    let layouts: [&[usize]; 7] = [
+        &[2, 2, 2, 2, 1],
+        &[1, 2, 3, 1, 1, 3],
+        &[2, 2, 1, 2, 3],
+        &[4, 4, 4, 1, 1, 1],
+        &[3, 3, 3, 2, 1, 1, 1],
+        &[5, 1, 1, 1, 1],
+        &[2, 2, 2, 2, 2, 1],
+    ];
+    for (counts, cluster) in layouts.into_iter().zip(0..) {
+        let first = uneven_as_documented(cluster, counts);
+        for pair in (0..counts.len()).flat_map(|one| (0..one).map(move |other| [one, other])) {
+            let goes = |member: &Member| pair.iter().any(|machine| member.machine == machine.to_string());
+            let survivors = Vec::from_iter(roll(&first).into_iter().filter(|(member, _)| !goes(member)));
+            let crashed = follow(&first, survivors.clone(), |_, _| false).expect("a replica is left");
+            assert_eq!(settle(crashed).short_shards(), 0, "{counts:?} without {pair:?}");
+            let mut drained = first.clone();
+            drained.members.iter_mut().for_each(|member| member.draining = goes(member));
+            let drained = settle(without(&drained, 0, &[]));
+            assert_eq!(drained.members.len(), survivors.len(), "{counts:?} draining {pair:?}");
+        }
+    }
+}
