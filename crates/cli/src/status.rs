@@ -58,7 +58,7 @@ fn print_table(status: &Status) {
     );
     for (index, node) in status.nodes.iter().enumerate() {
         println!(
-            "{:<22} {:<16} {:<17} {:>8.1} ms {:>8} {:>8.1} s {:>11}  {}{}{}",
+            "{:<22} {:<16} {:<17} {:>8.1} ms {:>8} {:>8.1} s {:>11}  {}{}{}{}",
             node.address,
             node.machine,
             node.standing(),
@@ -68,6 +68,7 @@ fn print_table(status: &Status) {
             ByteSize(node.wire_bytes),
             node.metrics.map_or("-".into(), |address| format!("http://{address}/metrics")),
             if index == 0 { "  sequencer" } else { "" },
+            if node.draining { "  draining" } else { "" },
             if node.answering { "" } else { "  not answering" },
         );
     }

@@ -74,3 +74,17 @@ fn drain_returns_when_the_node_has_left_and_nothing_is_lost() {
     fail(&mut lab.farline(&format!("drain {}", sequencer.address)), "no member listens");
     fail(&mut lab.farline(&format!("drain {}", lab.map().members[0].address)), "updates need 3");
 }
+
+#[test]
+fn of_three_drains_at_once_of_five_nodes_one_is_refused() {
+    let lab = Lab::new(5);
+    let (map, name) = (crate::common::calm_map(&lab.name()), lab.name());
+    let clients =
+        [0, 1, 2].map(|index| (farline::Client::connect(&name).unwrap(), map.members[index].address));
+    let drains = clients.map(|(mut client, address)| std::thread::spawn(move || client.drain(address)));
+    let results = drains.map(|drain| drain.join().unwrap());
+    let refused = results.iter().filter(|it| matches!(it, Err(farline::Error::Invalid(_)))).count();
+    assert!(refused == 1 && results.iter().filter(|it| it.is_ok()).count() == 2, "{results:?}");
+    crate::common::wait_until("two have left", || lab.map().members.len() == 3);
+    assert!(lab.map().members.iter().all(|member| !member.draining));
+}

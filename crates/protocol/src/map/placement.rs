@@ -225,6 +225,23 @@ impl Map {
             && self.machines_of(self.active()) > COPIES
     }
 
+    /// How many machines would be left without `member`, those that are `draining`, and those that are lost.
+    pub fn machines_without(&self, member: MemberIndex, draining: impl Fn(MemberIndex) -> bool) -> usize {
+        let stays = |&it: &MemberIndex| it != member && !draining(it) && self.cause(it) != Some(Cause::Lost);
+        self.machines_of(self.indexes().filter(stays))
+    }
+
+    /// Why a node may not begin to drain, if it may not.
+    pub fn refuses_drain(&self, node: NodeId) -> Option<String> {
+        let is_draining = |member: MemberIndex| self.members[member.index()].draining;
+        let member = self.index_of(node).filter(|&member| !is_draining(member))?;
+        let (address, machines) =
+            (self.members[member.index()].address, self.machines_without(member, is_draining));
+        (machines < COPIES).then(|| {
+            format!("without {address} there would be {machines} machines, and updates need {COPIES}")
+        })
+    }
+
     /// Whether a member has been asked to leave, and has no part in any shard.
     pub(crate) fn is_drained(&self, member: MemberIndex) -> bool {
         let has_part = |placement: &Placement| {

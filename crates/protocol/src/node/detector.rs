@@ -174,7 +174,7 @@ impl FailureDetector {
                 }
                 _ => {}
             }
-            observed.member.draining |= member.draining;
+            observed.member.draining = member.draining;
             nodes.push((observed, gauge));
         }
         nodes.extend(known.into_iter().filter(|(observed, _)| cause_before(observed.member.id).is_none()));
@@ -260,12 +260,22 @@ impl FailureDetector {
                 self.probes.gauges[index].respond(shared.clock.now);
                 self.rounds.on_answer(&mut observed.probed, observed.member.id == shared.me.id);
                 observed.needs_news = status.map.is_none_or(|(_, epoch)| epoch < self.map.epoch);
-                observed.member = status.member.clone();
+                let mut member = status.member.clone();
                 observed.status = Some(status);
+                member.draining =
+                    self.nodes[index].member.draining || (member.draining && self.can_spare(index));
+                self.nodes[index].member = member;
             }
             Ok(Some(Response::Status(_))) => observed.verdict = Verdict::Ended,
             _ => {}
         }
+    }
+
+    /// Whether a node may drain beside those that do. They are taken one by one, so that no map has too many.
+    fn can_spare(&self, node: usize) -> bool {
+        let is_draining = |member: MemberIndex| self.nodes[member.index()].member.draining;
+        node >= self.map.members.len()
+            || self.map.machines_without(MemberIndex(node as u16), is_draining) >= COPIES
     }
 
     /// Forgets what it has seen, since that will be out of date when it next probes.

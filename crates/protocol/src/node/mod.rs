@@ -259,10 +259,13 @@ impl Node {
             Request::Describe(known) => {
                 self.reconfig.obstacle().map_or_else(|| replica.describe(known), Response::Blocked)
             }
-            Request::Drain => {
-                shared.me.draining = true;
-                Response::Done
-            }
+            Request::Drain => match replica.map().and_then(|map| map.refuses_drain(shared.me.id)) {
+                Some(reason) => Response::Rejected(Rejection::Invalid(reason)),
+                None => {
+                    shared.me.draining = true;
+                    Response::Done
+                }
+            },
             Request::Probe(probe) => Response::Status(self.reconfig.probed(shared, replica, probe)),
             Request::Unreachable(members) => {
                 self.reconfig.complained_of(shared, members);

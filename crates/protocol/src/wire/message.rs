@@ -41,7 +41,8 @@ pub enum Request {
     Command(Command),
     /// The same, from a client that holds this description and need not be sent it again.
     CommandHolding(Command, MetadataVersion),
-    /// Any node: hand its shards over to others, and then leave.
+    /// Any node: hand its shards over to others, and then leave. It begins once a map shows it. Until then
+    /// it may yet be refused, which asking again tells.
     Drain,
     /// Any node: how a job is going, after starting this one if the id is new.
     Job(JobId, Option<Job>),

@@ -238,6 +238,9 @@ impl Reconfiguration {
             return Ok(());
         }
         log_opening(shared, old.as_deref(), &map);
+        // A drain is only a wish until a map shows it, and those of others may have come first.
+        shared.me.draining &= map.refuses_drain(shared.me.id).is_none();
+        shared.me.draining |= map.members.iter().any(|member| member.id == shared.me.id && member.draining);
         // An application that was still on its way may have brought a drained node back.
         self.exit_at = has_left(&shared.me, &map).then(|| self.exit_at.unwrap_or(shared.now + FAREWELL));
         self.table_changes = replica.metadata().map_or(0, |metadata| metadata.table_changes);

@@ -34,3 +34,22 @@ fn a_drain_goes_on_when_a_table_is_dropped() {
     rig.command(Command::Drop(table.table));
     rig.run_until(FAILOVER_MS, |rig| rig.host(3).has_exited);
 }
+
+#[test]
+fn of_drains_that_begin_together_only_so_many_go_ahead_that_three_machines_stay() {
+    for asked in [&[1, 2, 3][..], &[3, 4, 5], &[1, 2, 3, 4, 5]] {
+        let mut rig = Rig::with_many_shards(5);
+        let table = rig.create(256);
+        rig.add(table);
+        asked.iter().for_each(|&node| rig.send_stray(node, Request::Drain));
+        rig.run(10_000);
+        let left = Vec::from_iter(asked.iter().copied().filter(|&node| !rig.host(node).has_exited));
+        assert_eq!((left.len(), rig.map().members.len()), (asked.len() - 2, 3), "{asked:?}");
+        assert!(matches!(rig.ask(Some(left[0]), &Request::Drain), Response::Rejected(_)));
+        // Those that were refused do not take it up again.
+        rig.start(6);
+        rig.run(5000);
+        assert!(rig.map().members.len() == 4 && rig.map().members.iter().all(|member| !member.draining));
+        rig.assert_reads(table, 1);
+    }
+}

@@ -91,15 +91,21 @@ fn a_drained_node_ends_only_when_three_others_have_its_shards() {
 
 #[test]
 fn a_drained_node_stays_while_no_other_machine_can_take_its_shards() {
-    let mut rig = Rig::new(3);
+    let mut rig = Rig::new(4);
     let table = rig.create(4);
+    hold_copies_from(&mut rig, table, 0);
     rig.ask(Some(2), &Request::Drain);
+    rig.run_until(1000, |rig| rig.is_holding());
+    rig.crash(4);
+    rig.release();
+    rig.run_until(1000, |rig| rig.map().members.len() == 3);
+    let maps = rig.maps.len();
     rig.run(3000);
     rig.add(table);
-    assert!(rig.serving().contains(&2) && !rig.host(2).has_exited && rig.maps.len() == 2);
-    rig.start(4);
+    assert!(rig.serving().contains(&2) && !rig.host(2).has_exited && rig.maps.len() == maps);
+    rig.start(5);
     rig.run_until(3000, |rig| rig.host(2).has_exited);
-    assert_eq!(rig.count_on(4, table), Some(1));
+    assert_eq!(rig.count_on(5, table), Some(1));
 }
 
 #[test]

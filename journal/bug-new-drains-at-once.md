@@ -1,0 +1,17 @@
+# Three drains at once of five nodes were all accepted, and none ended
+
+Found by a tester of the operator's tools.
+
+**How it showed.** One after another, two nodes leave and the third is refused. Together, all three drained for good. The text of `farline status` called them active, and no more.
+
+**Cause.** The client alone tested whether three machines would stay, against a map that showed none of the drains yet.
+
+**Fix.** A drain is only a wish until a map shows it. Whoever may propose the next map takes the wishes one by one, while three machines stay, and the maps are in one order. A node drops its wish
+when a map opens that leaves no place for it, and refuses the request under such a map. The client asks again until a map shows the drain or the node refuses. `farline status` marks the nodes that are draining.
+
+**Tests.** `of_drains_that_begin_together_only_so_many_go_ahead_that_three_machines_stay` in `crates/protocol/tests/stories/cluster/stuck_drains.rs`, and
+`of_three_drains_at_once_of_five_nodes_one_is_refused` in `crates/cli/tests/checkpoints/replicas.rs`.
+
+`a_drained_node_stays_while_no_other_machine_can_take_its_shards` drained one of three nodes, which a node now refuses as the client always did. It now drains one of four and crashes the one that is taking the shards, and checks the same as before.
+
+**Cost.** The call returns a change of map later. No format changed.
