@@ -44,6 +44,14 @@ impl Results {
     }
 }
 
+/// What follows if a job fails on an active member.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Failure {
+    /// All of it fails at once, since nothing else would draw attention to that machine's disk.
+    IsFatal,
+    IsAbsence,
+}
+
 /// A node that is still at work.
 struct Followed {
     address: SocketAddr,
@@ -67,19 +75,30 @@ pub(crate) fn run_jobs(
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Results> {
     let jobs = jobs.into_iter().map(|(address, job)| (address, Some(job)));
-    follow_jobs(client, stage, JobId(draw_random()), jobs, is_enough, observe)
+    follow_jobs(client, stage, JobId(draw_random()), jobs, Failure::IsFatal, is_enough, observe)
+}
+
+/// The same, for work that other nodes can make up for. A node on which it fails is only absent.
+pub(crate) fn try_jobs(
+    client: &mut Client,
+    stage: &'static str,
+    jobs: impl IntoIterator<Item = (SocketAddr, Job)>,
+    observe: &mut dyn FnMut(Progress),
+) -> Result<Results> {
+    let jobs = jobs.into_iter().map(|(address, job)| (address, Some(job)));
+    follow_jobs(client, stage, JobId(draw_random()), jobs, Failure::IsAbsence, &|_| true, observe)
 }
 
 /// Waits for a job on each of these nodes, where `None` is one that should have been started already.
 ///
 /// It waits for every node that answers and makes progress. It stops waiting for the silent ones once the cluster has, if the others'
-/// results are enough. It fails as soon as the job does on an active member, since nothing else would draw
-/// attention to that machine's disk.
+/// results are enough.
 pub(crate) fn follow_jobs(
     client: &mut Client,
     stage: &'static str,
     id: JobId,
     jobs: impl Iterator<Item = (SocketAddr, Option<Job>)>,
+    failure: Failure,
     is_enough: &dyn Fn(&Results) -> bool,
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Results> {
@@ -162,7 +181,10 @@ pub(crate) fn follow_jobs(
         let is_active = |address| map.as_ref().is_some_and(|map| is_active(map, address));
         for (address, reason) in failures {
             // A member that has just come back may have missed the start, or still be at a scan that went on without it.
-            if is_active(address) && ![UNKNOWN_JOB, ALREADY_SCANNING].contains(&reason.as_str()) {
+            if failure == Failure::IsFatal
+                && is_active(address)
+                && ![UNKNOWN_JOB, ALREADY_SCANNING].contains(&reason.as_str())
+            {
                 return Err(Error::Failed(describe(address, &reason)));
             }
             results.absent.push((address, describe(address, &reason)));

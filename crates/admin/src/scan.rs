@@ -4,7 +4,7 @@
 //! map: it is enough that each shard was scanned by somebody, at one and the same state.
 
 use crate::checkpoint::{Difference, Verification};
-use crate::jobs::{self, Progress, Results};
+use crate::jobs::{self, Failure, Progress, Results};
 use crate::salvage;
 use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
@@ -62,8 +62,8 @@ pub(crate) fn scan(
         Scanned::fullest(&description, &members, results).filter(|it| it.copies(|_| true) > 0)
     };
     let is_enough = |results: &Results| whole(results).is_some();
-    let outcome =
-        jobs::follow_jobs(client, stage, command.job, jobs, &is_enough, observe).and_then(|results| {
+    let outcome = jobs::follow_jobs(client, stage, command.job, jobs, Failure::IsFatal, &is_enough, observe)
+        .and_then(|results| {
             let scanned =
                 whole(&results).ok_or_else(|| results.shortage("some shards were scanned by no node"))?;
             match scanned.differences().first() {

@@ -48,7 +48,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let (cluster, started) = (reporting.cluster.required()?, Instant::now());
     if let ClusterName::Directory(path) = cluster {
         // It may have had more nodes before.
-        from.extend(ClusterDirectory::new(path).data_directories()?);
+        let mut directories = ClusterDirectory::new(path).data_directories()?;
+        // One that cannot be listed might have a newer checkpoint, which matters only if none is named.
+        directories.retain(|directory| checkpoint.is_none() || std::fs::read_dir(directory).is_ok());
+        from.extend(directories);
     }
     exit::explain_any_signal(
         "the tables may have been given up already, and if so the restore must be run again",

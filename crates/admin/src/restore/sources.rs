@@ -40,7 +40,7 @@ pub fn find(
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Sources> {
     let mut damage = BTreeSet::new();
-    let mut folders = list(client, nodes, from, &mut damage, observe)?;
+    let mut folders = list(client, nodes, from, wanted.is_some(), &mut damage, observe)?;
     let mut confirmed = confirmed(&folders);
     // The only node with its mark may have gone since, which must not lead to an older one.
     checked.iter().for_each(|checked| _ = confirmed.entry(checked.state).or_default());
@@ -107,7 +107,7 @@ pub fn find(
         }
         let checks = by_node(unchecked.drain(..).map(|shard| (shard, chosen[&shard])));
         let checks = checks.into_iter().map(|(address, parts)| (address, Job::Check(parts)));
-        let results = jobs::run_jobs(client, "checking", checks, &|_| true, observe)?;
+        let results = jobs::try_jobs(client, "checking", checks, observe)?;
         for (absent, reason) in results.absent {
             copies.values_mut().for_each(|copies| copies.retain(|&(address, _)| address != absent));
             unchecked.extend(
@@ -158,11 +158,13 @@ fn take_least_busy<'a>(
     Some(copies.swap_remove(index))
 }
 
-/// The folders that `nodes` find. One that is silent, and no active member, is noted in `damage`.
+/// The folders that `nodes` find. One that does not say is noted in `damage`. An active member may have the only mark of
+/// the newest checkpoint, so it is done without only if the checkpoint `is_named`.
 fn list(
     client: &mut Client,
     nodes: &[SocketAddr],
     from: &[PathBuf],
+    is_named: bool,
     damage: &mut BTreeSet<String>,
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Vec<(SocketAddr, Folder)>> {
@@ -172,12 +174,10 @@ fn list(
     }
     let jobs = nodes.iter().map(|&address| (address, Job::List(from.clone())));
     let (mut found, mut unseen) = (Vec::new(), from.clone());
-    let results = jobs::run_jobs(client, "listing", jobs, &|_| true, observe)?;
+    let results = jobs::try_jobs(client, "listing", jobs, observe)?;
     let is_active =
         |address| client.description_or_addresses().is_ok_and(|it| jobs::is_active(&it.map, address));
-    if results.absent.iter().any(|&(address, _)| is_active(address)) {
-        return Err(results.shortage("an active member has not said which checkpoints it has"));
-    }
+    let missed = results.absent.iter().find(|&&(address, _)| is_active(address)).cloned();
     damage.extend(results.absent.into_iter().map(|(_, reason)| reason));
     for (address, result) in results.finished {
         let JobResult::Listed { folders, directories, .. } = result else {
@@ -186,9 +186,17 @@ fn list(
         found.extend(folders.into_iter().map(|folder| (address, folder)));
         unseen.retain(|path| !directories.contains(path));
     }
-    match unseen.first() {
-        Some(path) => Err(Error::Invalid(format!("no node's machine has a directory {}", path.display()))),
-        None => Ok(found),
+    match (missed, unseen.first()) {
+        (Some((_, reason)), _) if !is_named => Err(Error::Failed(format!(
+            "an active member has not said which checkpoints it has: {reason}\n\
+             to do without it, name one with --checkpoint; the other nodes have found {}",
+            names(&confirmed(&found))
+        ))),
+        (Some((_, reason)), Some(_)) => Err(Error::Failed(reason)),
+        (None, Some(path)) => {
+            Err(Error::Invalid(format!("no node's machine has a directory {}", path.display())))
+        }
+        (_, None) => Ok(found),
     }
 }
 

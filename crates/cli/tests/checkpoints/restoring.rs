@@ -1,6 +1,8 @@
 //! What a restore refuses, what it makes up for, and how it bootstraps a cluster anew.
 
+use std::ffi::OsStr;
 use std::fs;
+use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::process::{Child, Stdio};
 use std::time::Duration;
@@ -233,5 +235,28 @@ fn a_restore_outlasts_a_pause_of_the_nodes_that_load() {
         }
     });
     restored.unwrap();
+    assert!(lab.contents() == before);
+}
+
+#[test]
+fn a_named_checkpoint_is_restored_without_a_data_directory_that_cannot_be_listed() {
+    let lab = Lab::new(3);
+    let (checkpoint, before) = (lab.full_checkpoint(), lab.contents());
+    lab.change_tables();
+    // Permissions would not stop root, but no message can carry this path.
+    let elsewhere = lab.sandbox.path("moved").with_extension(OsStr::from_bytes(b"\xff"));
+    fs::rename(lab.disk(1), &elsewhere).unwrap();
+    std::os::unix::fs::symlink(elsewhere, lab.disk(1)).unwrap();
+    let before_restore = crate::common::calm_map(&lab.name());
+    let mut forced = farline_admin::Restore { force: true, ..Default::default() };
+    let unnamed = farline_admin::restore(&lab.name(), &forced, |_| {});
+    let is_offered = unnamed.as_ref().is_err_and(|error| error.to_string().contains(&checkpoint));
+    assert!(
+        is_offered || crate::common::has_stepped_aside_since(&lab.name(), &before_restore),
+        "{unnamed:?}"
+    );
+    forced.checkpoint = Some(checkpoint);
+    let restored = farline_admin::restore(&lab.name(), &forced, |_| {}).unwrap();
+    assert!(restored.damage.iter().any(|line| line.contains("listing failed")), "{restored:?}");
     assert!(lab.contents() == before);
 }

@@ -1,0 +1,14 @@
+# One data directory that could not be listed blocked every restore
+
+Found by a tester of the operator's tools.
+
+**How it showed.** A member's data directory could not be listed. Every restore failed, though the other members had good copies of every shard.
+
+**Cause.** Any job that failed on an active member failed the whole command. That suits a checkpoint, but a restore has other copies to turn to.
+
+**Fix.** A node whose check of its files fails or hangs is passed over. So is one whose list fails, if the checkpoint is named. If none is named, the restore still refuses, and says to name one:
+that member might have the only mark of a newer checkpoint, and an older one is never taken unasked. In a local cluster, where every node looks in every directory, the command leaves out those that it cannot list, on the same condition.
+
+**Test.** `a_named_checkpoint_is_restored_without_a_data_directory_that_cannot_be_listed` in `crates/cli/tests/checkpoints/restoring.rs`.
+
+**Cost.** None.
