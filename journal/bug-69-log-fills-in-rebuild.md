@@ -61,6 +61,20 @@ torn slots are being read again, and what has come of an unfinished cut is asked
 **Cost.** No format changed. A copy under updates stands still for about two round trips and 20 ms in each 0.5 s, besides the replay, which it had to do anyway. That is reckoned, and was not measured. If half a second's changes fill a log,
 updates still wait until the next interlude.
 
+## A slow member that is drained
+
+A tester found this.
+
+**How it showed.** One machine of four was slow, and the operator drained it. The log filled, and updates waited for 6 to 9 s at a time. Without the drain it never filled.
+
+**Cause.** The log was condensed for members that are `lost` or `behind`. A drain makes such a member `draining`, and its shards are then copied elsewhere just the same, but its slow replay held the edits back.
+
+**Fix.** The edits are kept only for active members and those that are merely `late`, which is how the rest of the map's code tells who is being replaced (`edits_floor` in `map/survey.rs`).
+
+**Test.** `so_they_do_while_a_member_that_is_being_drained_gets_no_log_and_it_is_still_a_copy` in `condensed_logs.rs`.
+
+**Cost.** Above half of `--log`, a `draining` member that has to come back copies its shards where it replayed them, as a `lost` one does.
+
 ## Open
 
 If no node has room for the lost shards, the images stay on the heap, and updates wait once about 4 million different records of 96 bytes have changed on one spare, at the default `--log`.

@@ -245,8 +245,8 @@ impl<'a> Survey<'a> {
     /// How far all the followers of a shard have come that are not being replaced. A copy moves along with the cuts.
     fn edits_floor(&self, shard: ShardId, closed: CutNumber) -> CutNumber {
         let followers = self.map.placement(shard).followers.iter().map(|follower| follower.member);
-        let awaited =
-            followers.filter(|&it| !matches!(self.map.cause(it), Some(Cause::Lost | Cause::Behind)));
+        // Whatever else a member trails for, its shards are being copied elsewhere.
+        let awaited = followers.filter(|&it| self.map.cause(it).is_none_or(|cause| cause == Cause::Late));
         awaited
             .map(|it| self.copy(it, shard).map_or(CutNumber(0), |copy| copy.applied))
             .fold(closed, Ord::min)

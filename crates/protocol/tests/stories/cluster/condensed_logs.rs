@@ -53,6 +53,26 @@ fn updates_go_on_while_their_shards_wait_for_their_turn_to_be_copied() {
 }
 
 #[test]
+fn so_they_do_while_a_member_that_is_being_drained_gets_no_log_and_it_is_still_a_copy() {
+    let mut rig = Rig::with_many_shards_and(4, Settings { log_bytes: 200_000, ..small_steps() });
+    let table = rig.create(256);
+    rig.hold(|message| {
+        let is_replay = message.from == 4 && matches!(message.request(), Some(Request::Log(_)));
+        is_replay || message.copied_offset().is_some()
+    });
+    rig.host(4).lag_ms = 150;
+    rig.run_until(FAILOVER_MS, |rig| rig.cause(4) == Some(Cause::Late));
+    rig.ask(Some(4), &Request::Drain);
+    rig.run_until(FAILOVER_MS, |rig| rig.cause(4) == Some(Cause::Draining));
+    (0..UPDATES).for_each(|_| rig.add(table));
+    assert_eq!(rig.cause(4), Some(Cause::Draining));
+    [1, 2].into_iter().for_each(|node| rig.crash(node));
+    rig.host(4).lag_ms = 0;
+    rig.release();
+    rig.assert_reads(table, UPDATES);
+}
+
+#[test]
 fn a_lost_member_takes_over_from_the_images_of_every_spare_and_vouches_for_no_snapshot() {
     let (mut rig, table) = lost_for_long(6);
     update_often(&mut rig, table, &[3, 40]);
