@@ -61,3 +61,35 @@ To refuse operations would bound that, but callers would have to handle a new er
 
 **What failed.** Each of these was tried on 21 to 45 of the hardest seeds, with two or three variations of their timing, and none gained clearly more than the noise: asking for the map or for acknowledgements less often, fewer rounds of reads while trips are slow,
 no hurried trips, keeping the combiner's locks for longer, sending wide or younger updates straight to the combiner, and putting off more changes of map.
+
+## A third attempt, which changed nothing
+
+**How rare it is.** Of 5,000 new seeds (3,000 from 6,100,000,000 and 2,000 from 6,200,000,000) none failed, but four had a wait of over 4 s, and one of those took 4.95 s. Seeds 6,000,000,566 and 6,000,002,412 now pass, with 5.00 and 4.85 s, by chance.
+The second of them failed a few commits earlier. So 80 new seeds may still fail about one run of the suite in a hundred, and they stay among the tests that are expected to fail.
+
+**A case that shows it.** The faults of seed 6,100,001,186 fail under 12 of 100 seeds of traffic. They are in `checks/known/backlog-on-one-machine.ron`. Four workers share a machine that moves 1.4 MB a second, and have some 1,600 operations open when two nodes have crashed.
+
+**Causes.** We counted the requests and bytes of each kind, for every quarter second of six slow runs. No one cause stands out.
+
+- The workers' machine is busy with reads throughout. A round takes several trips of 0.4 to 0.9 s, and begins again at each of the two or three maps that follow the crashes, and when the workers leave their late relay.
+- Meanwhile a cut takes 0.5 to 1 s, and an update that goes to the combiner needs about five, with those for joining.
+- During a rebuild every answer to a probe lists the member's replicas and log, in 1 to 2 kB. Probes were up to half of all bytes.
+- A dropped table evicts every writer, which shrinks its window, so the backlog takes more cuts.
+
+That a new sequencer is not throttled until its first probes are answered plays no part here. It is throttled only for a full log, and these seeds have the default of 1 GiB.
+
+**What failed.** Each was tried on the faults of six hard seeds, under 20 or 60 seeds of traffic each. The longest wait of a run was 2.4 s on average before.
+
+| Change | Mean of the longest waits | Runs over 5 s |
+|---|---|---|
+| None | 2.36 s | 9 of 360 |
+| Fewer reads in flight while trips are slow, in three sizes. Small rounds share fewer records, so there is more to fetch. | 2.9 to 4.1 s | 14 to 53 of 120 |
+| Fewer rounds in flight while trips are slow | 2.64 s | 9 of 120 |
+| An active member does not ask for the log while it has the last cut | 2.47 s | 8 of 120 |
+| A new map counts as settling from the start, by the members' response times, and also while a cut is open for 1 to 2 s | 2.35 s | 9 of 360 |
+| The lists in the answers to probes cost a fifth, as if only changes were sent. This was only simulated. | 2.14 s | 13 of 360 |
+| Evictions shrink a window no further than changes of map do, and the combiner keeps its locks for 1 s | 2.23 s | 13 of 360 |
+| An overdue read of a snapshot gives up after one slow trip | 2.27 s | 6 of 360 |
+| The last four together | 1.97 s | 3 of 360 |
+
+Together they would make it rarer, but not end it, and the last two give up something else. So none was kept. What is left to try is to keep the records that a round has fetched across a change of map, and to bound what a client accepts.
