@@ -15,6 +15,11 @@ const EXPORTS_IN_FLIGHT: usize = 4;
 /// About how much an export hands to its sink at a time.
 const EXPORT_STEP_BYTES: usize = 1 << 20;
 
+/// Going through a load's records is no pause, also where their number is not known.
+fn work_on(records: &impl Iterator) -> Option<OwnWork> {
+    OwnWork::on(records.size_hint().1.unwrap_or(usize::MAX))
+}
+
 impl Client {
     /// Overwrites consecutive records from `first_id` on with `bytes`, which holds them whole.
     ///
@@ -22,23 +27,14 @@ impl Client {
     /// it may have happened, the error is [`Error::Partial`], and loading again does no harm. A long pause
     /// stops it, as it does one update: see [`Error::Paused`].
     pub fn load(&mut self, table: &Table, first_id: u64, bytes: &[u8]) -> Result<()> {
-        self.load_consecutive(None, table, first_id, bytes)
+        let handover = self.hand_over();
+        self.load_part(handover, table, first_id, bytes)
     }
 
     /// As [`load`](Self::load), for a part of a longer load. A long pause at any time since `handover` stops it.
     pub fn load_part(
         &mut self,
         handover: Handover,
-        table: &Table,
-        first_id: u64,
-        bytes: &[u8],
-    ) -> Result<()> {
-        self.load_consecutive(Some(handover), table, first_id, bytes)
-    }
-
-    fn load_consecutive(
-        &mut self,
-        handover: Option<Handover>,
         table: &Table,
         first_id: u64,
         bytes: &[u8],
@@ -67,8 +63,9 @@ impl Client {
         table: &Table,
         records: impl IntoIterator<Item = (u64, &'a [u8]), IntoIter: Clone>,
     ) -> Result<()> {
+        let handover = self.hand_over();
         let (records, record_bytes) = (records.into_iter(), table.record_bytes());
-        let work = OwnWork::on(records.size_hint().0);
+        let work = work_on(&records);
         for (id, record) in records.clone() {
             if id >= table.record_count() {
                 return Err(table.out_of_range(id));
@@ -81,22 +78,22 @@ impl Client {
             }
         }
         drop(work);
-        self.load_checked(None, table, records)
+        self.load_checked(handover, table, records)
     }
 
     fn load_checked<'a>(
         &mut self,
-        handover: Option<Handover>,
+        handover: Handover,
         table: &Table,
         records: impl Iterator<Item = (u64, &'a [u8])> + Clone,
     ) -> Result<()> {
-        let work = OwnWork::on(records.size_hint().0);
+        let work = work_on(&records);
         self.check_not_lost(table, records.clone().map(|(id, _)| id))?;
         let step_records = LOAD_STEP_BYTES / table.record_bytes().max(64);
         let may_repeat = !records.clone().is_sorted_by(|one, next| one.0 < next.0);
         drop(work);
         let mut is_in_doubt = false;
-        let (handover, mut records) = (handover.unwrap_or_else(|| self.hand_over()), records.peekable());
+        let mut records = records.peekable();
         let (mut in_flight, mut loaded, mut failure) = (VecDeque::<(Token, Vec<u64>)>::new(), false, None);
         loop {
             while failure.is_none() && in_flight.len() < LOADS_IN_FLIGHT && records.peek().is_some() {

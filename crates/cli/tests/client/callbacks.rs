@@ -1,5 +1,6 @@
 //! Loads, exports and transactions, when what the caller gives them is awkward.
 
+use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, OnceLock};
 use std::thread;
@@ -103,4 +104,24 @@ fn update_after_a_load_has_given_up(is_interrupted: bool) {
     // This waits for the lock behind whatever is left of the load.
     assert_eq!(client.update(set(0, 0)).unwrap(), Outcome::Committed);
     assert_eq!(client.read(&table, &[500]).unwrap().get(0, x), 99);
+}
+
+#[test]
+fn a_stop_while_a_load_checks_its_records_ends_it() {
+    let cluster = cluster(Disorder::Mild);
+    let mut client = connect(&cluster);
+    let table = client.create_table("t", &Schema::new().plain("x", Type::U64), 10).unwrap();
+    // They are gone through to check their sizes, and then for their order.
+    for stopping_pass in [1, 2] {
+        let passes = Cell::new(0);
+        let stop = |&id: &u64| {
+            passes.update(|passes| passes + u32::from(id == 0));
+            if id == 0 && passes.get() == stopping_pass {
+                thread::sleep(Duration::from_millis(2500));
+            }
+        };
+        let loaded = client.load_scattered(&table, (0..10).inspect(stop).map(|id| (id, &[1; 8][..])));
+        assert!(matches!(loaded, Err(farline::Error::Paused)), "{loaded:?} in pass {stopping_pass}");
+        assert_eq!(client.read(&table, &[0]).unwrap().bytes(0), [0; 8]);
+    }
 }

@@ -5,6 +5,7 @@ mod callbacks;
 #[path = "../common/mod.rs"]
 mod common;
 mod concurrency;
+mod connecting;
 mod fields;
 mod hot_conditions;
 mod long_reads;

@@ -1,0 +1,15 @@
+# A stop while a load checked its records was not counted, and connecting could take twice its timeout
+
+Both were found by a tester, by reading.
+
+**How they showed.** `load` and `load_scattered` go through their records up to three times before they send any, which takes seconds for a large load. A process that was stopped then, for however long, went on
+to overwrite the records when it woke. And `connect` waited a whole timeout for the nodes, after it had waited up to a whole timeout for the configuration store to name them.
+
+**Causes.** The load counted as handed over only after its checks. Each of the two waits had a deadline of its own.
+
+**Fixes.** A load is handed over as the call begins. Its checks were already marked as the library's own work, which is no pause. That mark now goes by the most records that an iterator may have, not the fewest,
+so that one of unknown length is covered too. The wait for the nodes gets what is left of the timeout.
+
+**Tests.** `a_stop_while_a_load_checks_its_records_ends_it` and `the_waits_for_the_map_and_for_the_nodes_share_one_timeout`, in `crates/cli/tests/client`.
+
+**Cost.** An iterator that blocks for over 1.1 s while it is being checked now ends the load as `Paused`, as it already did while it was being sent. The command `farline load` still begins to count once it has checked its file.
