@@ -1,6 +1,7 @@
 //! Splits lines into fields. A file has one kind of separator, so that none becomes part of a name,
 //! and neither a decimal comma nor a space in a name is taken for one.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
@@ -54,6 +55,20 @@ impl<'a> Fields<'a> {
         self.ranges.get(index).map(|range| &self.text[range.clone()])
     }
 
+    fn is_quoted(self, index: usize) -> bool {
+        self.text[..self.ranges[index].start].ends_with(b"\"")
+    }
+
+    /// The name that a field stands for. Within quotes, two quotes in a row are one.
+    #[inline]
+    pub fn name(self, index: usize) -> Cow<'a, [u8]> {
+        let field = &self.text[self.ranges[index].clone()];
+        if !(self.is_quoted(index) && field.contains(&b'"')) {
+            return Cow::Borrowed(field);
+        }
+        Cow::Owned(field.split_inclusive(|&byte| byte == b'"').step_by(2).flatten().copied().collect())
+    }
+
     /// Refuses a name that holds what elsewhere starts a comment. At the start of a line `#rust` would be one, so
     /// a graph that had such a vertex would lose edges unseen.
     #[inline]
@@ -63,7 +78,7 @@ impl<'a> Fields<'a> {
         let starts_comment =
             |at: usize| is_comment_mark(name[at]) && (at == 0 || name[at - 1].is_ascii_whitespace());
         ensure!(
-            !(0..name.len()).any(starts_comment) || self.text[..start].ends_with(b"\""),
+            !(0..name.len()).any(starts_comment) || self.is_quoted(index),
             "the name {} looks like a comment; put it in double quotes wherever it occurs, or a comment on a line of its own",
             quote(name)
         );
@@ -161,7 +176,7 @@ pub fn is_comment_mark(byte: u8) -> bool {
     matches!(byte, b'#' | b'%')
 }
 
-/// As in CSV, two quotes in a row do not close a field. Both stay in the name.
+/// As in CSV, two quotes in a row do not close a field.
 fn closing_quote(text: &[u8], opening: usize) -> Result<usize> {
     let mut at = opening + 1;
     loop {

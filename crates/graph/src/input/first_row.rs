@@ -26,7 +26,8 @@ pub fn judge(first: Fields, rest: &Rows, is_share: bool) -> Result<Role> {
         )
     };
     let is_number = |word: &[u8]| parse_word::<f64>(word).is_some();
-    let ends = rest.ends(first)?;
+    let names = rest.ends(first)?;
+    let ends = names.each_ref().map(|name| &name[..]);
     let weight = rest.columns().weight.and_then(|column| first.get(column)).filter(|word| !word.is_empty());
     let has_number = ends.into_iter().chain(weight).any(is_number);
     let are_column_names = !has_number && are_column_names(ends);

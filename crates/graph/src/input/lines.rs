@@ -4,15 +4,13 @@ use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use flate2::bufread::MultiGzDecoder;
 
 use super::comments::Comments;
-use super::{Layout, foreign};
+use super::{Layout, foreign, gzip};
 use crate::edge_list::EdgeList;
 use crate::group::Check;
 
 pub const LINE_BYTES_MAX: u64 = 1 << 20;
-const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 pub struct Lines<'a> {
@@ -35,8 +33,13 @@ impl<'a> Lines<'a> {
         let context = || format!("cannot read {}", path.display());
         let start = input.fill_buf().with_context(context)?;
         foreign::refuse_binary(start).with_context(context)?;
-        let input: Box<dyn Read> = match start.starts_with(&GZIP_MAGIC) {
-            true => Box::new(MultiGzDecoder::new(input)),
+        ensure!(
+            !(start.is_empty() && gzip::is_named_so(path)),
+            "{}: the file is cut short, since even an empty list has some bytes when it is gzipped",
+            path.display()
+        );
+        let input: Box<dyn Read> = match start.starts_with(&gzip::MAGIC) {
+            true => Box::new(gzip::Members::new(input)),
             false => Box::new(input),
         };
         Ok(Self {

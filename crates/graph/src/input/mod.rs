@@ -4,6 +4,7 @@
 //!
 //! | file | role |
 //! | --- | --- |
+//! | `gzip` | the members of a gzipped file |
 //! | `lines` | from bytes, perhaps gzipped, to numbered lines |
 //! | `fields` | from a line to its fields |
 //! | `comments` | the comments that may be rows |
@@ -17,6 +18,7 @@ mod comments;
 mod fields;
 mod first_row;
 mod foreign;
+mod gzip;
 mod lines;
 mod matrix_market;
 mod rows;
@@ -110,7 +112,7 @@ fn parse(
         lines.note_comment();
     }
     lines.refuse_comments_like_rows(&EdgeList::default())?;
-    Ok(Default::default())
+    Ok((EdgeList::default(), vec!["warning: it has no edges, so it may be cut short".into()]))
 }
 
 fn parse_word<T: FromStr>(word: &[u8]) -> Option<T> {
@@ -131,6 +133,7 @@ fn quote(text: &[u8]) -> String {
 mod tests {
     use std::io::Write;
 
+    use flate2::GzBuilder;
     use flate2::write::GzEncoder;
 
     use super::*;
@@ -153,6 +156,48 @@ mod tests {
         for length in 2..zipped.len() {
             assert!(parse(&zipped[..length]).is_err(), "a file cut to {length} bytes was accepted");
         }
+    }
+
+    fn member(builder: GzBuilder, text: &[u8]) -> Vec<u8> {
+        let mut encoder = builder.write(Vec::new(), flate2::Compression::fast());
+        encoder.write_all(text).unwrap();
+        encoder.finish().unwrap()
+    }
+
+    fn parse_share(bytes: &[u8], name: &str) -> Result<(EdgeList, Vec<String>)> {
+        super::parse(bytes, Path::new(name), Layout::default(), true, &|| Ok(()))
+    }
+
+    #[test]
+    fn an_empty_file_is_refused_if_its_name_says_gzip_and_is_noted_otherwise() {
+        for name in ["1.gz", "1.txt.GZ", "1.bgz"] {
+            assert!(format!("{:#}", parse_share(b"", name).unwrap_err()).contains("cut short"));
+        }
+        for (bytes, name) in [(Vec::new(), "1.txt"), (member(GzBuilder::new(), b""), "1.gz")] {
+            assert!(parse_share(&bytes, name).unwrap().1.concat().contains("warning: it has no edges"));
+        }
+    }
+
+    #[test]
+    fn of_several_gzip_members_only_a_cut_between_two_that_are_not_of_bgzip_passes() {
+        let texts = [&b"1 2\n2 3\n"[..], b"3 4\n", b""];
+        let joined = texts.map(|text| member(GzBuilder::new(), text));
+        let blocks = texts.map(|text| member(GzBuilder::new().extra(*b"BC\x02\0\0\0"), text));
+        let ends = |members: &[Vec<u8>]| Vec::from_iter((1..=3).map(|count| members[..count].concat().len()));
+        for (members, whole) in [(&joined, &ends(&joined)[..]), (&blocks, &ends(&blocks)[2..])] {
+            let bytes = members.concat();
+            let passes = |&length: &usize| parse_share(&bytes[..length], "1.gz").is_ok();
+            assert_eq!(Vec::from_iter((0..=bytes.len()).filter(passes)), whole);
+            assert_eq!(parse_share(&bytes, "1.gz").unwrap().0.edges.len(), 3);
+        }
+    }
+
+    #[test]
+    fn two_quotes_in_a_quoted_name_are_one() {
+        let (list, _) = parse(b"x,\"a\"\"b\"\na\"b,a\"\"b\n\"\"\"\"\"\",\"a\"\"b\"\n").unwrap();
+        let mut names = Vec::from_iter(list.names().map(|name| str::from_utf8(name).unwrap()));
+        names.sort();
+        assert_eq!(names, [r#""""#, r#"a""b"#, r#"a"b"#, "x"]);
     }
 
     #[test]

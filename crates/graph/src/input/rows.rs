@@ -1,5 +1,7 @@
 //! Reads an edge list: rows of two vertices and perhaps a weight.
 
+use std::borrow::Cow;
+
 use anyhow::{Context, Result, anyhow, bail, ensure};
 
 use super::fields::{Fields, Splitter};
@@ -107,7 +109,7 @@ impl Rows {
     }
 
     #[inline(always)]
-    pub fn ends<'a>(&self, fields: Fields<'a>) -> Result<[&'a [u8]; 2]> {
+    pub fn ends<'a>(&self, fields: Fields<'a>) -> Result<[Cow<'a, [u8]>; 2]> {
         ensure!(
             self.chosen.is_some() || fields.len() <= 3,
             "expected two vertices and perhaps a weight, but found {}; pick columns with --columns, allow \
@@ -118,8 +120,10 @@ impl Rows {
         let [from, to] = self.columns().ends;
         match [fields.get(from), fields.get(to)] {
             [Some([]), _] | [_, Some([])] => bail!("a vertex's name is empty in {}", quote(fields.text)),
-            [Some(first), Some(second)] => {
-                fields.refuse_comment(from).and_then(|()| fields.refuse_comment(to)).map(|()| [first, second])
+            [Some(_), Some(_)] => {
+                fields.refuse_comment(from)?;
+                fields.refuse_comment(to)?;
+                Ok([fields.name(from), fields.name(to)])
             }
             _ => bail!("expected two vertices, but found {}", quote(fields.text)),
         }
@@ -150,8 +154,8 @@ impl Rows {
             }
         };
         let middle = self.batch_names.len() + from.len();
-        self.batch_names.extend_from_slice(from);
-        self.batch_names.extend_from_slice(to);
+        self.batch_names.extend_from_slice(&from);
+        self.batch_names.extend_from_slice(&to);
         self.batch.push(([middle, self.batch_names.len()], weight));
         if self.batch.len() == BATCH_ROWS { self.number_batch() } else { Ok(()) }
     }

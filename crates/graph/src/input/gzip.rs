@@ -1,0 +1,52 @@
+//! Unpacks gzip, and refuses every cut that can be seen.
+//!
+//! A file is a series of *members*, each with its own length and checksum, and nothing counts them. So a cut just
+//! between two can be seen only in a file from `bgzip`, which ends with an empty one for that purpose.
+
+use std::io::{self, BufRead, ErrorKind, Read};
+use std::path::Path;
+
+use flate2::bufread::GzDecoder;
+
+pub const MAGIC: [u8; 2] = [0x1f, 0x8b];
+/// How the extra field of each member from `bgzip` begins.
+const BGZIP_FIELD: &[u8] = b"BC\x02\0";
+
+/// A file that was cut to nothing has only its name left.
+pub fn is_named_so(path: &Path) -> bool {
+    path.extension()
+        .is_some_and(|ending| ["gz", "bgz", "gzip"].iter().any(|it| ending.eq_ignore_ascii_case(it)))
+}
+
+pub struct Members<R> {
+    /// `None` after the last.
+    member: Option<GzDecoder<R>>,
+    /// Whether it has given nothing so far.
+    is_empty: bool,
+}
+
+impl<R: BufRead> Members<R> {
+    pub fn new(input: R) -> Self {
+        Self { member: Some(GzDecoder::new(input)), is_empty: true }
+    }
+}
+
+impl<R: BufRead> Read for Members<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while let Some(member) = &mut self.member {
+            let length = member.read(buffer)?;
+            if length > 0 || buffer.is_empty() {
+                self.is_empty &= length == 0;
+                return Ok(length);
+            }
+            let is_last = member.get_mut().fill_buf()?.is_empty();
+            let extra = member.header().and_then(|header| header.extra());
+            if is_last && !self.is_empty && extra.is_some_and(|extra| extra.starts_with(BGZIP_FIELD)) {
+                return Err(io::Error::new(ErrorKind::UnexpectedEof, "it lacks the end marker of bgzip"));
+            }
+            self.member = self.member.take().filter(|_| !is_last).map(|it| GzDecoder::new(it.into_inner()));
+            self.is_empty = true;
+        }
+        Ok(0)
+    }
+}
