@@ -1,6 +1,6 @@
 # Bug 67: everything waits while a member replays its backlog
 
-Found by the review of 25be620. **It is fixed, but for crashes in the few seconds before a slow member has been replaced.** It also hid [a hang](bug-67-needed-member-always-silent.md).
+Found by the review of 25be620. **It is fixed, but for updates after crashes in the few seconds before a very slow member has been replaced.** It also hid [a hang](bug-67-needed-member-always-silent.md).
 
 **How it showed.** A member trailed until 450 MiB had been logged for it, and two of its partners then crashed. Every operation waited for 7 to 10 s on links of 1 Gbit/s.
 
@@ -43,19 +43,37 @@ If both partners crash before it has been replaced, it has to serve. A developer
 
 **Cost.** A rebuild beside a late member may take one more change of map, and leaves that member fewer replicas until it is prompt. No format changed.
 
+## Fewer trips in a takeover
+
+If both partners crashed before the slow member had been replaced, a read of a record on another node waited for 11 to 16 s. One that was 0.22 s away was never replaced, and then cost 7 to 9 s.
+The backlog was hardly the cause. The test's proxy holds each piece and takes the next only then, so with 0.45 s a round trip takes up to 1.8 s, and the read needed about eight of them in turn.
+
+| Cause | Fix |
+|---|---|
+| A member that refused connections ranked above the slow one. So a crashed partner was waited for until it had been silent for 1 s. | It now ranks below every member that responds (`node/reconfig/selection.rs`). |
+| The slow member was sealed, then the others, and then it was sent the metadata. | Since the cuts have stopped anyway, all are sealed at once, and the metadata follows right behind its seal (`node/reconfig/proposal.rs`). |
+| It asked the new holders whether they had its log, then everybody, and then fetched it. | A shard's last replica asks the holders and the keepers for the log itself (`node/recovery/replay.rs`). |
+| A new client needs two descriptions, and each took a cut after the first. | While the first cut waits, the sequencer describes the cluster once the witnesses have shown that the epoch stands (`node/sequencer/descriptions.rs`). |
+| A member was kept if it responded within 0.5 s. | `TAKEOVER_TRIP_MAX` is 0.3 s. |
+
+With real processes, that read now takes 3.0 s. The member that is 0.22 s away is replaced, and the wait is then 0.3 s.
+
+**Tests.** They are in `protocol/tests/stories/cluster/slow_survivors.rs`.
+
+- `an_update_commits_in_time_though_a_member_that_is_600_ms_away_has_to_take_over`
+- `a_client_opens_a_table_and_reads_the_other_members_records_while_one_is_still_replaying`, and for the other side `a_sequencer_whose_first_cut_waits_describes_nothing_without_both_other_witnesses`
+- `a_member_that_responds_too_slowly_to_take_over_is_replaced_before_it_has_to`, which now has 350 and 440 ms too
+- `an_update_commits_in_time_though_a_member_with_a_long_backlog_and_a_narrow_link_has_to_take_over`. Since a slow member is replaced, `long-replay.py` no longer had anybody replay much. This story does, and checks that it did.
+
+One case of `a_member_that_is_steadily_late_trails_until_it_is_prompt_again` had a member 400 ms late, and allowed no further map. Such a member is now replaced. So that case has 280 ms, and a new story requires that one of 400 ms is not taken back.
+
+**Cost.** A machine that stays 0.3 to 0.5 s late for 3 s now has its shards copied. A last replica may be sent the first MiB of its log by several members. A description that is asked for just as an epoch begins waits for its second cut, or for 0.2 s.
+
 ## What is open
 
-If both partners crash before the slow member has been replaced, everybody still waits for it. That window is about 4 s from when it is set aside, and the time of the copy. `long-replay.py --still-slow --at-once` shows it, with waits of 11 to 14 s.
-With `LOG_MIB=20` and no `--at-once`, a fast machine reaches the crashes within that window too, and waited for 15 and 16 s.
+If both partners crash before the slow member has been replaced, an *update* still needs it about seven times in turn: to seal it, to tell it of the map, for the rest of its log, for the first cut, for the cut in which the writer joins, to post, and for its own cut.
+That fits in 5 s with round trips of 0.6 s, and not with the test's 0.9 to 1.8 s. `long-replay.py --still-slow --at-once --update` shows it. With `DELAY=0.22` it took 6.3 s in one run.
+The window is about 4 s from when the member is set aside, and the time of the copy.
 
-The backlog is hardly the cause any more. The test's proxy holds each piece for 0.45 s and takes the next only then, so on a link that is in use a round trip takes 1.8 s. The read needs about eight of them in turn:
-
-| Step | In one run |
-|---|---|
-| Noticing the crashes, and sealing and settling the member | 4.5 s |
-| Telling it of the map | 1.1 s |
-| Asking who has the rest of its log, and fetching that | 2.7 s |
-| The first cut, and the cuts that describe the cluster to a new client | 5.2 s |
-
-A store could do better for a record on another node, so this is not excused. But here no map opens without a replica of every shard (C4), and every cut waits for every active member (R5).
+No store could serve the shards that only this member has in much less, but it could serve the others, so this is not excused. Here no map opens without a replica of every shard (C4), and every cut waits for every active member (R5).
 It would take maps under which some shards are served and others are not. That changes the rules on which the right answers rest, and was not attempted.

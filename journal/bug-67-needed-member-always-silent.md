@@ -15,7 +15,7 @@ Until then it ranks as any very late member does, so a proposal that needs it go
 **Test.** The story `a_map_opens_though_it_needs_a_member_whose_responses_all_take_over_a_second`.
 Its first form passed without the fix, because the rig's witnesses all probed at the same moment. It now puts them out of step.
 
-**Cost.** If a member that was slow then stops for good, and is needed, the error that names it comes up to 2 s later. So does a takeover from witnesses that were slow. No format changed.
+**Cost.** If a member that was slow then stops for good, and is needed, the error that names it comes up to 2 s later. So did a takeover from witnesses that were slow, [until bug 90 was fixed](bug-90-slow-members-beside-spares.md#two-waits-in-a-takeover). No format changed.
 
 **A tester found more of bug 67.** A member that is 0.22 s away passes every trial, and is never replaced. When two of its partners crashed, the longest wait was over 5 s in five runs of nine, and 6.9 s at most. At 0.3 s it is replaced.
-`TAKEOVER_TRIP_MAX` allows for nine trips, and a takeover under load takes up to 16. A lower limit has not been tried. `DELAY=0.22 checks/known/long-replay.py --still-slow` is that case.
+`TAKEOVER_TRIP_MAX` allowed for nine trips, and a takeover under load took up to 16. [The limit is now lower, and the trips are fewer](bug-67-long-replay.md#fewer-trips-in-a-takeover).

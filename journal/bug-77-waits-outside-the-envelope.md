@@ -27,11 +27,29 @@ Of four nodes one is cut off, and the sequencer is slow, by up to 0.6 s at each 
 
 **Cost.** None was seen.
 
+## Three more causes
+
+**How it showed.** The same faults still made an operation wait for up to 5.35 s under 3 seeds of 300. Seed 5,000,700,031 waited for over 5 s too.
+
+**Causes.**
+
+- The slow member stayed the primary of a third of the shards, so reads followed their version chains on it, a slow trip for each version.
+- A change of map that can wait did not, if a cut had been open for 1 s. Beside a slow member the first cut of each map is, so three maps followed each other, and each started the reads again. That was left in 2 seeds of 1,500.
+- A member that had crashed counted as a slow one. So of three, the one that was slow passed for usual, and was made the sequencer. Seed 977 showed that, once other changes had altered its traffic.
+
+**Fix.** A new map makes a late member the primary only of the shards that no other serves (`map/placement.rs`). The 1 s grows by twice the slowest active member's response time (`node/strain.rs`).
+A node that refuses connections has no say in what is usual (`node/delays.rs`).
+
+**Tests.** The simulator's `a_seed_that_once_waited_outside_the_envelope_is_served_in_time` has seed 5,000,700,031, and seed 977 is among its fixed ones.
+The story `a_late_member_that_has_to_stay_active_leads_only_the_shards_that_no_other_serves` has the first cause alone.
+
+**Cost.** No map is made only to give such a member its shards to lead again. So until the next one, the others serve its share of the reads.
+
 ## What is open
 
-The same faults still make an operation wait for up to 5.35 s under 3 seeds of 300. Just before that fix it was 7 of 300.
+With these fixes the script passed under all 300 seeds. Once unrelated changes had altered its traffic, a read waited for up to 5.25 s under seeds 132 and 256.
 
     farline-simulate 100 --count 300 --strict --script checks/simulator/tests/failed-once/63043.ron
 
-In both runs that were looked at, it is a read at an old snapshot, which starts again with each map. The likely cause is that it follows a version chain on the slow member, and gives up as `SnapshotTooOld` only after six trips, however long those take.
-That has not been confirmed. Reading the chain on a prompt replica is the next thing to try.
+In both, two or three maps follow each other closely, and each needs the slow member and starts the read again. The slow witness also proposes for a change that it takes for half done, since it has yet to hear of the map that ended it.
+Whether that proposal adds to the wait has not been found out. Letting a read at a snapshot go on across a change of map has not been tried.

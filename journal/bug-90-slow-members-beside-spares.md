@@ -1,6 +1,6 @@
 # Bug 90, still open: with most machines far away, updates wait for over 5 s
 
-The check against the promises found it. Nothing is lost or wrong.
+The check against the promises found it. Nothing is lost or wrong. **It is mostly fixed:** the wait is now over 5 s in about one run of six.
 
 **How it shows.** Three machines of five are 180 ms away. Two step aside, and the third has to stay. The longest wait was over 5 s in five runs of six, and 8.2 s at most. At 25be620 it was 2.9 s, in one run.
 
@@ -21,7 +21,34 @@ A contended update needs several cuts. That fix stays, since the old bug lost da
 | After a slow trip, an update goes to the combiner at its first miss, however large its batch. | 7.3 |
 | Both | 4.7, 4.7, 6.7, 8.0 |
 
-With both, the run that was traced had no queue in the client, and a forwarded update still took 4.4 s. So the cuts themselves must be shorter. A spare could fetch a record as soon as a batch for it is in its inbox,
-since one of which it has no image cannot change without its word. That would save one round trip of the four, and has not been tried.
+With both, the run that was traced had no queue in the client, and a forwarded update still took 4.4 s. So the cuts themselves had to be shorter.
 
-**Test.** The audit's `slow-three` is expected to fail.
+## Shorter cuts
+
+| Cause | Fix |
+|---|---|
+| The far member had the only serving replica of shard 0, and so was the sequencer. Every ready line, acknowledgement and step of the combiner crossed its link. | The map names any witness as the sequencer, even a spare (`map/placement.rs`). A prompt spare makes that map itself, since to a far machine all others look far (`node/reconfig/selection.rs`). |
+| The far witness was asked to store a cut, and a trip later to apply it. | The last witness is asked to apply it as soon as the two others have stored it (`node/sequencer/head_start.rs`). |
+| A spare fetched its images only when it was told of the cut. | While its fetches are slow, it begins as soon as a batch is in its inbox (`node/recovery/foresight.rs`). |
+| Sometimes nobody stepped aside. To a far witness the two others are exactly twice as far as the near machines, which was just allowed. Cuts then took as long, with no spare at all. | Where responses hardly vary, 25 ms more than is usual are overdue (`node/delays.rs`). |
+
+A cut now takes two round trips to the far member, where it took four.
+
+**Tests.** `protocol/tests/stories/cluster/three_far_away.rs`. One of its stories compares every image with what was added, while batches follow each other closely.
+
+**Cost.** The map has one more field. A machine that is steadily more than 25 ms further away than the others may now step aside, even if that is less than twice as far. A spare whose sources are slow looks at its inboxes every 10 ms, and keeps up to 512 KiB more.
+Neither that nor the head start begins until a fetch or a cut has taken 50 ms.
+
+## Two waits in a takeover
+
+- After [the fix of bug 67's hang](bug-67-needed-member-always-silent.md), a takeover from the last two waited up to 2 s longer if they had been slow. It no longer needs them to be *missing*, only silent.
+  The story is `a_takeover_does_not_wait_longer_for_witnesses_that_were_slow_before_they_stopped`.
+- After a takeover in a small cluster, updates waited until *both* old witnesses had been restarted. But a read needs every witness of its map, so one is enough (C9).
+  The story is `updates_go_on_once_either_of_the_last_two_has_been_restarted`. `model/trailing/takeover.pml` finds no stale read with the new rule, and the simulator now requires updates after one restart.
+  Two older stories required that one restart bring no cuts. They now require that while neither has been restarted.
+
+## What is open
+
+In six runs of the audit's `slow-three` the longest waits were 3.2, 3.2, 3.4, 3.6, 3.9 and 5.8 s, so it is still expected to fail now and then.
+In the runs over 5 s that were traced, just before the last of these fixes, the far witnesses were still changing the map when the distance doubled. Each such change takes about a second, and the updates under way start again.
+A far coordinator goes by its own verdicts, and may even take a far member back. Having it ask the near members for theirs has not been tried.

@@ -43,7 +43,7 @@ hidden byte t, listed;
 #ifdef WITHOUT_C9_ALL_ENDED     /* one that is silent counts as having ended */
 #define ENDED(e) (e < opened)
 #else
-#define ENDED(e) (running[e] == 0)
+#define ENDED(e) (running[e] != witnesses[e])    /* a read needs every witness */
 #endif
 #define MAY_FOLLOW (!MAKES_CUTS || (sealed & running[opened]) != 0)
 

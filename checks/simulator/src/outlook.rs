@@ -89,7 +89,7 @@ impl World {
         let can_stop_reads = |group: Group| {
             to_stop.iter().all(|witnesses| {
                 witnesses.iter().any(|it| of_member[it.index()] & group != 0)
-                    || witnesses.iter().all(|it| successor(it) & group != 0)
+                    || witnesses.iter().any(|it| successor(it) & group != 0)
             })
         };
         let neighbours: Vec<Group> =

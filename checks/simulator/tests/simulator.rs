@@ -163,6 +163,11 @@ fn a_link_that_is_down_among_three_machines_of_which_two_are_slow_stops_nobody()
 }
 
 #[test]
+fn a_seed_that_once_waited_outside_the_envelope_is_served_in_time() {
+    require_runs_pass([5_000_700_031].into_iter(), |seed| strictly(quietly(seed)));
+}
+
+#[test]
 fn a_slow_configuration_store_breaks_no_promise() {
     require_runs_pass(0..48, |seed| {
         let lag = ["250ms", "500ms", "1300ms", "4s"][seed as usize % 4];

@@ -70,6 +70,7 @@ const FINGERPRINTS: &[&str] = &[
     "0518d456fac4fdf1",
     "d35bb6eb62fde8e0",
     "d88225fe88af20fc",
+    "b9266ccdbf3e7278",
 ];
 
 #[test]

@@ -114,6 +114,8 @@ pub const PROBE_SPACING: Duration = Duration::from_micros(1500);
 pub const LINK_CHECK_INTERVAL: Duration = Duration::from_millis(400);
 /// A response is not overdue by less than this. Waiting for a core takes about as long.
 pub const MARGIN: Duration = Duration::from_millis(3);
+/// Where responses take long but hardly vary, one is overdue when it takes this much longer than is usual.
+pub const STEADY_MARGIN: Duration = Duration::from_millis(25);
 /// A copy's READs shrink when they take longer than this. A member that is copying may respond so much later.
 pub const COPY_READ_TIME: Duration = Duration::from_millis(50);
 /// A member is late when its responses have been overdue for this long, beyond what is common.
@@ -135,8 +137,8 @@ pub const STANDSTILL_MAX: Duration = Duration::from_secs(60);
 /// A member that trails is replaced if it takes longer than this to replay the backlog that it had. If it has to take
 /// over, it replays only a part of its shards, and this leaves time for the change of map.
 pub const TRIAL: Duration = Duration::from_secs(3);
-/// Or if all its responses in that time come this much later than is usual. A takeover and an update need about nine.
-pub const TAKEOVER_TRIP_MAX: Duration = Duration::from_millis(500);
+/// Or if all its responses in that time come this much later than is usual. A takeover and an update need up to 13.
+pub const TAKEOVER_TRIP_MAX: Duration = Duration::from_millis(300);
 /// A node becomes active when it has been prompt for this long.
 pub const PROBATION: Duration = Duration::from_millis(500);
 /// To be late again so soon after coming back is a relapse.

@@ -151,7 +151,14 @@ pub fn draining(client: &mut Client, nodes: &BTreeSet<SocketAddr>) -> Vec<Socket
 }
 
 fn probe(map: (u64, Epoch)) -> Request {
-    Request::Probe(Probe { map, is_witness: false, floors: None, obstacle: None, stall: None })
+    Request::Probe(Probe {
+        map,
+        is_witness: false,
+        has_just_woken: false,
+        floors: None,
+        obstacle: None,
+        stall: None,
+    })
 }
 
 /// An active member that knows of nothing which holds the cluster up. Such a one would never notice that the map has

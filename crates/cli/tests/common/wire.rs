@@ -35,6 +35,7 @@ impl Wire {
         let probe = Probe {
             map: (map.cluster, map.epoch),
             is_witness: false,
+            has_just_woken: false,
             floors: None,
             obstacle: None,
             stall: None,

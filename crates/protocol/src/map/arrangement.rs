@@ -172,6 +172,8 @@ pub struct Map {
     /// The most machines that the cluster has had, less those that were drained since. A member that was lost has
     /// left the map, but its machine may come back at any time.
     pub most_machines: usize,
+    /// Which of the witnesses makes the cuts. It is the first, unless a spare does so for a replica that is late.
+    pub sequencer_rank: u8,
 }
 
 impl Map {
@@ -192,12 +194,12 @@ impl Map {
         self.placement(shard).holders[0]
     }
 
-    /// The member that makes the cuts: the primary of shard 0.
+    /// The member that makes the cuts. It needs no replica for that.
     pub fn sequencer(&self) -> MemberIndex {
-        self.primary(ShardId(0))
+        self.witnesses()[usize::from(self.sequencer_rank)]
     }
 
-    /// The holders of shard 0, the sequencer first. They store each cut before anybody applies it (C2), vouch for
+    /// The holders of shard 0, the sequencer among them. They store each cut before anybody applies it (C2), vouch for
     /// the epoch in every read (C3), and watch the members.
     pub fn witnesses(&self) -> &[MemberIndex] {
         &self.placement(ShardId(0)).holders

@@ -53,6 +53,7 @@ impl Succession<'_> {
             losses,
             unsealed: self.unsealed.clone(),
             most_machines: old.most_machines,
+            sequencer_rank: 0,
         };
         let position = |old: &Member| {
             // R12: a process that has restarted is another member, even at the same address.
@@ -85,6 +86,7 @@ impl Succession<'_> {
                 old.placement(shard).holders.iter().filter_map(|it| positions[it.index()]).collect();
             loads.add_spares(&mut map, shard, &former);
         }
+        map.choose_sequencer(old.members[old.sequencer().index()].id, &self.late);
         map.choose_primaries(&self.late);
         self.let_the_replaced_go(&mut map);
         let is_drained =
@@ -191,6 +193,7 @@ impl Map {
             epoch,
             began: CutNumber(0),
             most_machines: machines(&members),
+            sequencer_rank: 0,
             members,
             standings,
             shards,
@@ -276,15 +279,31 @@ impl Map {
         others.all(|other| self.members[other.index()].machine != self.members[member.index()].machine)
     }
 
-    /// The sequencer has enough to do without being changed for nothing, so shard 0 keeps its order, unless its
-    /// primary is among the `late`. Each cut passes through the sequencer several times.
+    /// The `former` sequencer has enough to do without being changed for nothing, so it stays unless it is among the
+    /// `late`. Each cut passes through the sequencer several times, so a spare that is prompt is better than that.
+    fn choose_sequencer(&mut self, former: NodeId, late: &[NodeId]) {
+        let Placement { holders, since, .. } = &mut self.shards[0];
+        let drawbacks = |&rank: &usize| {
+            let node = self.members[holders[rank].index()].id;
+            (late.contains(&node), node != former)
+        };
+        match (0..holders.len()).min_by_key(drawbacks).unwrap_or(0) {
+            rank if rank < since.len() => {
+                holders.swap(0, rank);
+                since.swap(0, rank);
+            }
+            rank => self.sequencer_rank = rank as u8,
+        }
+    }
+
+    /// Shard 0 keeps its order. Reads and locks take several trips to a primary, so the `late` lead only where they must.
     fn choose_primaries(&mut self, late: &[NodeId]) {
         let mut led = vec![0; self.members.len()];
         for (shard, Placement { holders, since, .. }) in self.shards.iter_mut().enumerate() {
-            let least_burdened = (0..since.len()).min_by_key(|&rank| led[holders[rank].index()]);
-            let first_prompt =
-                || (0..since.len()).find(|&rank| !late.contains(&self.members[holders[rank].index()].id));
-            let rank = if shard == 0 { first_prompt() } else { least_burdened }.unwrap_or(0);
+            let burden = |&rank: &usize| {
+                (late.contains(&self.members[holders[rank].index()].id), led[holders[rank].index()])
+            };
+            let rank = (0..since.len()).min_by_key(burden).filter(|_| shard > 0).unwrap_or(0);
             holders.swap(0, rank);
             since.swap(0, rank);
             led[holders[0].index()] += 1;

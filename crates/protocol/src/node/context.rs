@@ -30,6 +30,8 @@ pub mod purpose {
     pub const ADDRESS_SPACE: u8 = 10;
     pub const IMAGE: u8 = 11;
     pub const RESCUE: u8 = 12;
+    pub const FORESIGHT: u8 = 13;
+    pub const CONFIRMATION: u8 = 14;
 }
 
 /// The host's name for a call that waits for its answer.

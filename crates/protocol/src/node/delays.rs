@@ -8,7 +8,7 @@
 //! chance alone makes large sums.
 
 use crate::Time;
-use crate::timing::{DELAY_LIMIT, DELAY_MEMORY, MARGIN, SILENCE_LIMIT, STARVING_PAUSE, TICK};
+use crate::timing::{DELAY_LIMIT, DELAY_MEMORY, MARGIN, SILENCE_LIMIT, STARVING_PAUSE, STEADY_MARGIN, TICK};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -31,6 +31,8 @@ pub struct Clock {
     pub woke_at: Option<Time>,
     /// If that pause came hard upon another: until when it would have to run for this to be over.
     starved_until: Time,
+    /// The same for any long pause.
+    drowsy_until: Time,
     last_read: Time,
 }
 
@@ -41,13 +43,21 @@ impl Clock {
         let is_relapse =
             self.woke_at.is_some_and(|woke_at| self.now < woke_at + gap.min(SILENCE_LIMIT) / STARVED_RATIO);
         self.now += gap.min(2 * TICK);
-        if gap >= STARVING_PAUSE && is_relapse {
-            self.starved_until = self.now + gap.min(SILENCE_LIMIT) / STARVED_RATIO;
+        if gap >= STARVING_PAUSE {
+            self.drowsy_until = self.now + gap.min(SILENCE_LIMIT) / STARVED_RATIO;
+            if is_relapse {
+                self.starved_until = self.drowsy_until;
+            }
         }
         if gap >= DELAY_LIMIT {
             self.woke_at = Some(self.now);
         }
         self.last_read = now;
+    }
+
+    /// Whether another long pause now would show that it is starved.
+    pub fn has_just_woken(&self) -> bool {
+        self.now < self.drowsy_until
     }
 
     /// Whether this node only runs now and then.
@@ -68,6 +78,8 @@ pub struct Gauge {
     /// How much one response time differs from the one before, as RTP measures it.
     jitter: Duration,
     delay: Duration,
+    /// Nothing listens at its address. That is not slowness, and must not make a node that is slow pass for usual.
+    pub is_refusing: bool,
 }
 
 impl Gauge {
@@ -86,6 +98,11 @@ impl Gauge {
             self.latest = now - asked;
             self.responded = Some(now);
         }
+    }
+
+    /// The same, for one that was really asked earlier, and `took` so long in all.
+    pub fn respond_after(&mut self, took: Duration) {
+        self.asked.into_iter().for_each(|asked| self.respond(asked + took));
     }
 
     /// For how long it has owed a response.
@@ -148,7 +165,9 @@ impl Delays {
     /// fewer, and at least half. Healthy machines differ much under load, so the median would make too many late.
     /// Each machine counts once, with its best node.
     fn yardstick(&mut self, figure: impl Fn(&Gauge) -> Duration) -> Duration {
-        let best = |nodes: &Vec<usize>| nodes.iter().map(|&node| figure(&self.gauges[node])).min();
+        let best = |nodes: &Vec<usize>| {
+            nodes.iter().map(|&node| &self.gauges[node]).filter(|gauge| !gauge.is_refusing).map(&figure).min()
+        };
         let of_list = |machines: &Vec<Vec<usize>>| {
             self.scratch.clear();
             self.scratch.extend(machines.iter().filter_map(best));
@@ -167,7 +186,10 @@ impl Delays {
 
     /// Adds what has been overdue since the last time. It must be called before a node is asked anew.
     pub fn charge(&mut self, now: Time) {
-        let allowed = OVERDUE_RATIO * self.usual(now) + MARGIN;
+        // The ratio allows for noise. Distance has none, and to a monitor that is far away, others like it are just twice as far.
+        let unsteadiness = |it: &Gauge| JITTER_MEMORY * it.jitter + it.silence(now).saturating_sub(it.latest);
+        let (usual, noise) = (self.usual(now), self.yardstick(unsteadiness));
+        let allowed = (OVERDUE_RATIO * usual).min(usual + STEADY_MARGIN + noise) + MARGIN;
         let kept = DELAY_MEMORY.div_duration_f64(DELAY_MEMORY + (now - self.charged_at));
         self.charged_at = now;
         for (node, gauge) in self.gauges.iter_mut().enumerate() {

@@ -105,7 +105,7 @@ impl Observed {
         self.verdict == Verdict::Ended || (self.verdict == Verdict::Silent && !self.is_only_slow)
     }
 
-    fn is_starved(&self) -> bool {
+    pub fn is_starved(&self) -> bool {
         self.status.as_ref().is_some_and(|status| status.is_starved)
     }
 
@@ -239,6 +239,7 @@ impl FailureDetector {
         let observed = &mut self.nodes[index];
         observed.probe = None;
         observed.is_refusing = response.as_ref().is_err_and(Fault::is_refusal);
+        self.probes.gauges[index].is_refusing = observed.is_refusing;
         if observed.is_refusing {
             observed.probed.on_refusal();
         }
@@ -422,6 +423,8 @@ impl FailureDetector {
             observed.is_only_slow = !is_refusing && silence < SILENCE_LIMIT + gauge.leeway();
             observed.is_lost = silence >= LOST_AFTER || (is_refusing && verdict != Verdict::Prompt);
         }
+        let leeways = map.active().map(|member| self.probes.gauges[member.index()].leeway());
+        shared.strain.leeway = leeways.max().unwrap_or_default();
         let gone = self.nodes.iter().filter(|it| it.is_refusing || it.is_missing());
         shared.gone = gone.map(|observed| observed.member.id).collect();
         let (members, is_gone) =

@@ -25,6 +25,8 @@ pub struct Strain {
     slow_at: Option<Time>,
     /// When no log was last full.
     had_room_at: Time,
+    /// How much longer a cut may take for the slowest active member, and still be getting on.
+    pub leeway: Duration,
     /// Whether a long log has outlasted what overload explains, so that even a member that responds is replaced for it.
     pub is_log_overdue: bool,
 }
@@ -72,7 +74,7 @@ impl Strain {
     pub fn is_settling(&self, now: Time) -> bool {
         let open = self.cut_made_at.map_or(Duration::ZERO, |made| now - made);
         let needed = (CUTS_TO_SETTLE * self.longest_cut.max(open)).min(SETTLING_MAX);
-        self.changed_at.is_some_and(|changed| now < changed + needed) && open < SILENCE_LIMIT
+        self.changed_at.is_some_and(|changed| now < changed + needed) && open < SILENCE_LIMIT + self.leeway
     }
 }
 

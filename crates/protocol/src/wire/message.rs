@@ -342,6 +342,8 @@ pub struct Probe {
     pub map: (u64, Epoch),
     /// Whether it is a witness in that map.
     pub is_witness: bool,
+    /// Whether it has hardly run since a long pause.
+    pub has_just_woken: bool,
     /// From the sequencer: how much of the log can go.
     pub floors: Option<Floors>,
     /// Why no map can follow, if none can.

@@ -54,6 +54,7 @@ fn map(epoch: u32, members: &[u16], serving: usize) -> Arc<Map> {
         losses: Vec::new(),
         unsealed: Vec::new(),
         most_machines: members.len(),
+        sequencer_rank: 0,
     })
 }
 

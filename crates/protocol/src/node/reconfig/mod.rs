@@ -155,7 +155,10 @@ impl Reconfiguration {
 
     pub fn probed(&mut self, shared: &Shared, replica: &mut Replica, probe: Probe) -> Status {
         if probe.is_witness && replica.map().is_some_and(|map| (map.cluster, map.epoch) == probe.map) {
-            self.probed_at = shared.clock.now;
+            // Witnesses that only run now and then must not keep the members that are well from watching.
+            if !probe.has_just_woken {
+                self.probed_at = shared.clock.now;
+            }
             if !self.is_monitor {
                 self.obstacle = probe.obstacle;
             }
@@ -408,6 +411,7 @@ impl Reconfiguration {
             let probe = Probe {
                 map: (map.cluster, map.epoch),
                 is_witness,
+                has_just_woken: shared.clock.has_just_woken(),
                 floors,
                 obstacle: self.obstacle.clone(),
                 stall,
@@ -624,12 +628,19 @@ fn turn(view: &View, chosen: &[bool], me: NodeId, replica: &Replica, stall: &Sta
     // What only another witness has seen may be the fault of that witness, or of one link.
     let sequencer = map.sequencer().index();
     let ends_a_shortage = !map.makes_cuts() && view.machines(chosen) >= COPIES;
-    let is_urgent = !chosen[sequencer] || view.is_half_changed() || ends_a_shortage;
+    let is_sequencer_unfit =
+        !chosen[sequencer] || view.is_starved(map.sequencer()) || view.can_spare_take_the_cuts();
+    let is_urgent = is_sequencer_unfit || view.is_half_changed() || ends_a_shortage;
     if me.index() != sequencer && !is_urgent && !view.statuses[sequencer]?.wants_change {
         return None;
     }
-    let before_me = map.witnesses().iter().take_while(|&&witness| witness != me);
-    let turns = before_me.filter(|witness| chosen[witness.index()]).count()
+    let others = map.witnesses().iter().copied().filter(|witness| witness.index() != sequencer);
+    let before_me = [map.sequencer()].into_iter().chain(others).take_while(|&witness| witness != me);
+    let is_passed_over = |witness: MemberIndex| {
+        view.is_starved(witness)
+            || (view.can_spare_take_the_cuts() && map.shards[0].serving().contains(&witness))
+    };
+    let turns = before_me.filter(|&witness| chosen[witness.index()] && !is_passed_over(witness)).count()
         + usize::from(!map.witnesses().contains(&me));
     // The members that it cannot hear may be hearing each other, and could go on with more machines.
     let is_left_out = |member: &MemberIndex| !chosen[member.index()];
@@ -641,7 +652,11 @@ fn turn(view: &View, chosen: &[bool], me: NodeId, replica: &Replica, stall: &Sta
     if stops_cuts && view.alone_misses_the_sequencer(me, chosen) && stall.is_sequencer_content(view.now) {
         return None;
     }
-    Some(TURN * turns as u32 + if is_minority { MINORITY_DELAY } else { Duration::ZERO })
+    // A starved coordinator would take one step in each of its turns.
+    Some(
+        TURN * turns as u32
+            + if is_minority || view.is_starved(me) { MINORITY_DELAY } else { Duration::ZERO },
+    )
 }
 
 /// Any monitor may be the next coordinator, and if the witnesses are gone, any member may be a monitor.

@@ -50,7 +50,8 @@ pub enum Stage {
 struct Participant {
     sealed: Option<Sealed>,
     is_settled: bool,
-    /// The RPC that is under way.
+    /// The seal that is under way, and any other RPC.
+    sealing: Option<u32>,
     serial: Option<u32>,
     next_try: Time,
     /// Whether it could not be sealed because it had yet to hear of the last map.
@@ -111,10 +112,11 @@ impl Proposal {
         if label.purpose == purpose::RESCUE {
             return self.rescue.as_mut().map_or((), |rescue| rescue.on_response(label, response));
         }
-        let asked =
-            self.participants.iter_mut().find(|(_, participant)| participant.serial == Some(label.serial));
-        let Some((&node, participant)) = asked else { return };
-        participant.serial = None;
+        let is_asked =
+            |(_, it): &(_, &mut Participant)| [it.sealing, it.serial].contains(&Some(label.serial));
+        let Some((&node, participant)) = self.participants.iter_mut().find(is_asked) else { return };
+        participant.sealing.take_if(|serial| *serial == label.serial);
+        participant.serial.take_if(|serial| *serial == label.serial);
         match response {
             Some(Response::Sealed(sealed)) if sealed.status.member.id == node => {
                 let has_base = sealed.status.map == Some((self.base.map.cluster, self.base.map.epoch));
@@ -175,11 +177,33 @@ impl Proposal {
             None => Some(seal(node)),
             Some(_) => Some((node, participant(node).tell(epoch, &rescued).filter(|_| !are_all_sealed)?)),
         };
-        let mut requests: Vec<_> = if outsiders.is_empty() {
-            nodes().filter(|&node| view.is_active(node)).filter(is_unsealed).map(seal).collect()
-        } else {
-            outsiders.iter().filter_map(prepare).collect()
+        // But if the cuts have stopped anyway, and wait for members that are late, each trip to those counts.
+        let is_hurried =
+            view.waits_for_late(&outsiders) && rescued.edition().pages == 0 && !self.is_salvage();
+        let mut requests: Vec<_> = outsiders.iter().filter_map(prepare).collect();
+        let unsealed_active = || nodes().filter(|&node| view.is_active(node)).filter(is_unsealed);
+        if outsiders.is_empty() || is_hurried {
+            requests.extend(unsealed_active().map(seal));
+        }
+        // C2: a cut that anybody has applied is stored on every witness, and one of them is among those chosen.
+        let find_ending = || {
+            let cuts = reports.iter().flatten().filter_map(|sealed| sealed.last.as_ref());
+            let last = cuts.filter(|cut| cut.number > self.base.map.began).max_by_key(|cut| cut.number);
+            replica.metadata_after(last).map(|metadata| (last.cloned(), metadata))
         };
+        // Only active members report a cut. So the others can be sent the metadata right behind their seals.
+        if is_hurried && unsealed_active().all(|node| !chosen[node]) {
+            self.ending = self.ending.take().or_else(find_ending);
+            for &node in &outsiders {
+                let participant = self.participants.get(&detector.nodes[node].member.id);
+                if let Some((_, metadata)) = &self.ending
+                    && participant.is_some_and(|it| it.sealing.is_some() && it.serial.is_none())
+                {
+                    let metadata = Some(metadata.clone().into());
+                    requests.push((node, Request::Settle { epoch, last: None, metadata }));
+                }
+            }
+        }
         let mut stage = Stage::Waiting;
         if are_all_sealed {
             if self.ending.is_none() && !view.knows_last_cut(&chosen) {
@@ -189,10 +213,7 @@ impl Proposal {
                     .and_then(|old| old.after_unknown_cuts(self.base.map.began, self.base.map.shard_bits()));
                 self.ending = metadata.map(|metadata| (None, metadata));
             } else if self.ending.is_none() {
-                // C2: a cut that anybody has applied is stored on every witness, and one of them is among these.
-                let cuts = reports.iter().flatten().filter_map(|sealed| sealed.last.as_ref());
-                let last = cuts.filter(|cut| cut.number > self.base.map.began).max_by_key(|cut| cut.number);
-                self.ending = replica.metadata_after(last).map(|metadata| (last.cloned(), metadata));
+                self.ending = find_ending();
             }
             let Some((last, metadata)) = &self.ending else { return Stage::Failed };
             let number = |cut: &Option<Cut>| cut.as_ref().map(|cut| cut.number);
@@ -255,13 +276,15 @@ impl Proposal {
         for (node, request) in requests {
             let member = &detector.nodes[node].member;
             let participant = self.participants.entry(member.id).or_default();
-            if participant.serial.is_none() && shared.is_due(participant.next_try) {
+            let is_seal = matches!(request, Request::Seal { .. });
+            let under_way = if is_seal { &mut participant.sealing } else { &mut participant.serial };
+            if under_way.is_none() && shared.is_due(participant.next_try) {
                 announce(
                     outbox,
                     &self.base,
                     std::mem::take(&mut participant.needs_news).then_some(member.address),
                 );
-                let serial = *participant.serial.insert(shared.serials.take(purpose::PROPOSAL));
+                let serial = *under_way.insert(shared.serials.take(purpose::PROPOSAL));
                 let peer = outbox.peer(member.address);
                 outbox.priority_rpc(
                     peer,

@@ -2,7 +2,7 @@
 
 use crate::Time;
 use crate::map::{Base, COPIES, Cause, Inventory, Map, Member, Standing, Survey, Trailing, machines};
-use crate::model::ids::{CutNumber, MemberIndex, NodeId};
+use crate::model::ids::{CutNumber, MemberIndex, NodeId, ShardId};
 use crate::node::detector::{FailureDetector, Observed, Verdict};
 use crate::node::strain::LOG_PERCENT_OF_THE_HOPELESS;
 use crate::timing::DELAY_LIMIT;
@@ -16,7 +16,7 @@ static NOTHING: Inventory = Inventory { copies: Vec::new(), log: Vec::new(), emp
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Fitness {
     Wanted,
-    /// This and the next three are taken only if there is no doing without them.
+    /// This and the next four are taken only if there is no doing without them.
     LateMember,
     /// It is prompt, but has yet to serve its probation or to catch up. If it could displace a late member, then
     /// overloaded machines would take each other's places without end.
@@ -25,6 +25,8 @@ enum Fitness {
     /// time, so it is no reason to keep this one.
     StallingMember,
     LateOutsider,
+    /// It has all but surely crashed, so any member that still responds is better.
+    RefusingMember,
     Absent,
 }
 
@@ -82,6 +84,7 @@ impl<'a> View<'a> {
         if self.is_active(node) {
             return match verdict {
                 Verdict::Prompt => Fitness::Wanted,
+                _ if observed.is_lost => Fitness::RefusingMember,
                 _ if observed.has_lately_stalled(self.now) => Fitness::StallingMember,
                 _ => Fitness::LateMember,
             };
@@ -133,8 +136,10 @@ impl<'a> View<'a> {
     /// none to find, and C9 sees to the reads. A witness that responds is sealed all the same.
     fn can_end_epoch(&self, chosen: &[bool]) -> bool {
         let witnesses = || self.map().witnesses().iter().map(|witness| witness.index());
+        // One that may only be slow is worth waiting for if nothing else will do, but a takeover will.
+        let is_silent = |it: usize| self.detector.nodes[it].verdict >= Verdict::Silent || self.has_ended(it);
         witnesses().any(|witness| chosen[witness])
-            || (!self.map().makes_cuts() && witnesses().all(|it| self.fitness(it) == Fitness::Absent))
+            || (!self.map().makes_cuts() && witnesses().all(is_silent))
             || (!self.given_up.is_empty() && witnesses().all(|witness| self.has_ended(witness)))
     }
 
@@ -364,6 +369,33 @@ impl<'a> View<'a> {
         late.map(|node| self.detector.nodes[node].member.id).collect()
     }
 
+    /// Whether the cuts have stopped for a member that is gone, and the `outsiders` that are to become active are all late.
+    pub fn waits_for_late(&self, outsiders: &[usize]) -> bool {
+        let is_gone = |it: &Observed| it.is_missing() || it.seems_to_have_ended();
+        self.map().makes_cuts()
+            && !outsiders.is_empty()
+            && outsiders.iter().all(|&node| self.fitness(node) == Fitness::LateOutsider)
+            && self.map().active().any(|member| is_gone(&self.detector.nodes[member.index()]))
+    }
+
+    /// Whether the sequencer and the other replicas among the witnesses are late, and the spares are not. The sequencer may not
+    /// know: to a machine that is far away, all others are. A spare is never relieved in turn, so overload does not pass the cuts round.
+    pub fn can_spare_take_the_cuts(&self) -> bool {
+        let (map, is_prompt) =
+            (self.map(), |member: &MemberIndex| self.fitness(member.index()) == Fitness::Wanted);
+        let placement = map.placement(ShardId(0));
+        map.makes_cuts()
+            && placement.serving().contains(&map.sequencer())
+            && !placement.serving().iter().any(is_prompt)
+            && !placement.spares().is_empty()
+            && placement.spares().iter().all(is_prompt)
+    }
+
+    /// Whether a member says that it only runs now and then.
+    pub fn is_starved(&self, member: MemberIndex) -> bool {
+        self.detector.nodes[member.index()].is_starved()
+    }
+
     /// Whether some active member has been sealed, so that no cut can close.
     pub fn is_half_changed(&self) -> bool {
         let is_sealed = |status: &Status| status.sealed > self.map().epoch;
@@ -371,7 +403,7 @@ impl<'a> View<'a> {
     }
 
     /// Whether a map of the `chosen` nodes should wait until the last has settled. Until then the map changes only for
-    /// what stops the clients, or to begin a rebuild.
+    /// what stops the clients or slows their every step, or to begin a rebuild.
     fn can_wait(&self, chosen: &[bool]) -> bool {
         let is_only_late =
             |node| self.fitness(node) == Fitness::LateMember && self.detector.broken_links.is_empty();
@@ -385,6 +417,7 @@ impl<'a> View<'a> {
             && self.log_percent() < 100
             && self.hopeless().is_none()
             && !self.is_half_changed()
+            && !self.can_spare_take_the_cuts()
             && !(0..self.map().members.len()).any(is_pressing)
     }
 
@@ -424,7 +457,7 @@ impl<'a> View<'a> {
                 && map.indexes().any(|member| is_to_go(member) && map.shards_of(member).next().is_some())
         };
         let described = |node: usize| &self.detector.nodes[node].member;
-        let reasons: [(&dyn Fn() -> bool, _); 12] = [
+        let reasons: [(&dyn Fn() -> bool, _); 13] = [
             (&|| any_member(&|node| self.is_active(node) && !chosen[node]), "members are late or gone"),
             (&|| self.is_half_changed(), "the last change was left half done"),
             (&|| any_member(&|node| trails(node) && chosen[node]), "a member is coming back"),
@@ -440,6 +473,7 @@ impl<'a> View<'a> {
             ),
             (&|| self.still_unsealed() != map.unsealed, "the witnesses of an earlier map have stopped"),
             (&|| map.can_relieve(&self.late(chosen), shard_bytes), "a shard has only late replicas"),
+            (&|| self.can_spare_take_the_cuts(), "the sequencer is late"),
             (&have_replicas_caught_up, "replicas have caught up"),
             (
                 &|| {

@@ -42,8 +42,8 @@ impl Stall {
             let unsealed =
                 map.members.iter().filter(|it| map.unsealed.iter().flatten().any(|&id| id == it.id));
             format!(
-                "the nodes {:?} may still serve reads under an earlier map: bring one back, start new ones at their \
-                 addresses, or see `farline salvage`",
+                "the nodes {:?} may still serve reads under an earlier map: bring one back, start a new one at its \
+                 address, or see `farline salvage`",
                 Vec::from_iter(unsealed.map(|member| member.address))
             )
         } else {

@@ -20,13 +20,20 @@ impl View<'_> {
         !witnesses().any(|it| chosen[it]) && !witnesses().all(|it| self.has_ended(it))
     }
 
+    /// Whether another process answers at a node's address. An operator's word is only ever about all that are missing.
+    fn is_succeeded(&self, node: usize) -> bool {
+        self.detector.nodes[node].verdict == Verdict::Ended
+    }
+
     /// Those of the map's unsealed witnesses that may still serve. A read needs all the witnesses of its map, so it is
-    /// enough that one of them has been heard under a later map.
+    /// enough that one of them has been heard under a later map, or has been succeeded at its address.
     pub fn still_unsealed(&self) -> Vec<Vec<NodeId>> {
         let position = |&node: &NodeId| Some(self.map().index_of(node)?.index());
         let is_heard = |node: &NodeId| position(node).is_some_and(|it| self.statuses[it].is_some());
+        let has_stopped =
+            |node: &NodeId| is_heard(node) || position(node).is_some_and(|it| self.is_succeeded(it));
         let may_run = |node: &NodeId| position(node).is_some_and(|it| !self.has_ended(it));
-        let unheard = self.map().unsealed.iter().filter(|witnesses| !witnesses.iter().any(is_heard));
+        let unheard = self.map().unsealed.iter().filter(|witnesses| !witnesses.iter().any(has_stopped));
         let running = unheard.map(|witnesses| Vec::from_iter(witnesses.iter().copied().filter(may_run)));
         running.filter(|witnesses| !witnesses.is_empty()).collect()
     }
@@ -34,7 +41,9 @@ impl View<'_> {
     /// The unsealed witnesses of the next map, in which the `chosen` nodes are active.
     pub fn unsealed_after(&self, chosen: &[bool]) -> Vec<Vec<NodeId>> {
         let (map, mut unsealed) = (self.map(), self.still_unsealed());
-        if self.is_takeover(chosen) && !map.reads_ask_store() && Rule::C9.holds() {
+        let have_reads_stopped =
+            map.reads_ask_store() || map.witnesses().iter().any(|it| self.is_succeeded(it.index()));
+        if self.is_takeover(chosen) && !have_reads_stopped && Rule::C9.holds() {
             let running = map.witnesses().iter().filter(|witness| !self.has_ended(witness.index()));
             unsealed.push(running.map(|witness| map.members[witness.index()].id).collect());
         }

@@ -3,6 +3,7 @@
 //! Nobody stores that cut meanwhile. So the serving replicas are all at the one before, and their slots stand still.
 //! Every update waits for this, and so a second source is asked as soon as the first is slow.
 
+use super::foresight::{Foresight, imaged, read_slots};
 use super::images::Images;
 use crate::Time;
 use crate::map::Position;
@@ -12,9 +13,7 @@ use crate::model::slot;
 use crate::node::applier::Applier;
 use crate::node::context::{Role, Shared, purpose};
 use crate::node::store::Tables;
-use crate::timing::{DELAY_LIMIT, RETRY_INTERVAL};
-use crate::wire::inbox;
-use crate::wire::layout;
+use crate::timing::{DELAY_LIMIT, RETRY_INTERVAL, SLOW_CUT};
 use crate::wire::tags::{self, Label};
 use farline_verbs::{LINE_BYTES, Outbox};
 use std::collections::{BTreeMap, BTreeSet};
@@ -47,6 +46,7 @@ pub struct Fetcher {
     told_at: Time,
     missing: BTreeSet<Position>,
     sources: BTreeMap<MemberIndex, Source>,
+    foresight: Foresight,
 }
 
 impl Fetcher {
@@ -67,15 +67,12 @@ impl Fetcher {
         }
         (self.cut, self.told_at) = (cut.number, now);
         self.missing.clear();
-        applier.for_each_entry(cut, |inbox::Entry { table, shard, offset, edits, .. }| {
-            let exists = applier.tables.get(table).is_some_and(|store| store.shape.contains(shard, offset));
-            let at = Position { shard, table, offset };
-            if exists
-                && role.duty(shard).is_spare()
-                && !edits.is_empty()
-                && !images.keep_for(cut.number, role.map.began, at)
-            {
-                self.missing.insert(at);
+        applier.for_each_entry(cut, |entry| {
+            let Some(at) = imaged(role, &applier.tables, &entry) else { return };
+            match (self.foresight.take(at), images.keep_for(cut.number, role.map.began, at)) {
+                (_, true) => {}
+                (Some(slot), false) => images.insert(cut.number, at, &slot),
+                (None, false) => _ = self.missing.insert(at),
             }
         });
         true
@@ -91,6 +88,9 @@ impl Fetcher {
     }
 
     pub fn on_response(&mut self, label: Label, words: Option<&[u64]>) {
+        if label.purpose == purpose::FORESIGHT {
+            return self.foresight.on_response(label, words);
+        }
         let fetch = self.sources.get_mut(&MemberIndex(label.part as u16)).and_then(|it| it.fetch.as_mut());
         if let Some(fetch) = fetch.filter(|fetch| fetch.serial == label.serial) {
             fetch.response = Some(words.map(<[u64]>::to_vec));
@@ -101,10 +101,14 @@ impl Fetcher {
         &mut self,
         shared: &mut Shared,
         role: &Role,
-        tables: &Tables,
+        applier: &Applier,
         images: &mut Images,
         outbox: &mut Outbox,
     ) {
+        let tables = &applier.tables;
+        if !self.is_done() && shared.now >= self.told_at + SLOW_CUT {
+            self.foresight.note_slow_fetch(shared.now);
+        }
         self.sources.retain(|_, source| {
             let Some(Fetch { cut, slots, response, .. }) = source.fetch.take_if(|it| it.response.is_some())
             else {
@@ -118,6 +122,7 @@ impl Fetcher {
         if !self.is_done() {
             self.ask(shared, role, tables, outbox);
         }
+        self.foresight.drive(shared, role, applier, (images, &self.missing), outbox);
     }
 
     fn ask(&mut self, shared: &mut Shared, role: &Role, tables: &Tables, outbox: &mut Outbox) {
@@ -146,13 +151,7 @@ impl Fetcher {
         for (member, (slots, _)) in wanted.into_iter().filter(|(_, (slots, _))| !slots.is_empty()) {
             let serial = shared.serials.take(purpose::IMAGE);
             let tag = tags::tag(purpose::IMAGE, serial, member.index());
-            let mut request = outbox.request(role.peer(member), role.map.member_key(), tag);
-            for of_table in slots.chunk_by(|one, other| one.table == other.table) {
-                let table = of_table[0].table;
-                let store = tables.get(table).expect("no table is dropped while the next cut waits");
-                let words = store.shape.slot_bytes() as usize / 8;
-                request.read(layout::table_region(table), words, of_table.iter().map(|at| at.offset));
-            }
+            read_slots(outbox, role, (member, tag), tables, &slots);
             let first = Source { asked_at: shared.now, fetch: None, next_try: Time::ZERO };
             let fetch = Fetch { serial, cut: self.cut, slots, response: None };
             self.sources.entry(member).or_insert(first).fetch = Some(fetch);

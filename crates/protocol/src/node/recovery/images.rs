@@ -75,6 +75,13 @@ impl Images {
         true
     }
 
+    /// Whether [`keep_for`](Self::keep_for) would find an image.
+    pub fn is_current(&self, began: CutNumber, at: Position) -> bool {
+        let held = self.shards.get(&at.shard).and_then(|it| it.held.get(&(at.table, at.offset)));
+        held.is_some_and(|held| held.as_of >= began)
+            || self.in_place.present(at.shard).is_some_and(|term| term.has((at.table, at.offset)))
+    }
+
     fn keep_in_place_for(&mut self, cut: CutNumber, at: Position) -> bool {
         let term = self.in_place.present_mut(at.shard).filter(|it| it.has((at.table, at.offset)));
         term.map(|term| term.keep_for(cut)).is_some()

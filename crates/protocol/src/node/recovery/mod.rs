@@ -4,13 +4,14 @@
 //! `replay` of the `log` that the shard's holders keep, until a map makes it a serving replica and it has
 //! applied the last cut before that map.
 //!
-//! A spare has no base. So it keeps `images` of the records that change, which it gets by `fetching`, and from which a
+//! A spare has no base. So it keeps `images` of the records that change, which it gets by `fetching` or `foresight`, and from which a
 //! salvage can make a base, once they have been `handed` to a stand-in. A spare that is also the new replica keeps them
 //! `in_place`.
 
 mod copying;
 pub mod fetching;
 mod follower;
+mod foresight;
 pub mod handed;
 pub mod images;
 mod in_place;

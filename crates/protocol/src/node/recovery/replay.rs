@@ -141,8 +141,11 @@ impl Replayer {
                     wanted.entry(source).or_default().0.extend(follower.cursor(shard, source));
                 }
             } else {
+                // Everybody waits for a shard's last replica, and few have its log. So it does not ask first who does.
+                let is_last = role.map.placement(shard).serving() == [role.me];
                 for member in follower.search.candidates(role, shard).into_iter().filter(is_free) {
-                    wanted.entry(member).or_default().1.extend(follower.cursor(shard, member));
+                    let (cursors, inquiries) = wanted.entry(member).or_default();
+                    if is_last { cursors } else { inquiries }.extend(follower.cursor(shard, member));
                 }
             }
         }

@@ -34,7 +34,10 @@ impl Search {
     /// Those to ask while there is no source. The holders usually have it, and if one does not, anybody may.
     pub fn candidates(&self, role: &Role, shard: ShardId) -> Vec<MemberIndex> {
         if self.lacking.is_empty() {
-            return role.map.placement(shard).holders.to_vec();
+            // The holders of a shard with one replica left may all be new to it.
+            let placement = role.map.placement(shard);
+            let keepers = placement.keepers.iter().flatten().filter(|_| placement.serving() == [role.me]);
+            return Vec::from_iter(BTreeSet::from_iter(placement.holders.iter().chain(keepers).copied()));
         }
         role.map.indexes().filter(|member| !self.lacking.contains(member)).collect()
     }

@@ -357,7 +357,7 @@ impl Replica {
     pub fn on_response(&mut self, shared: &mut Shared, label: Label, words: Option<&[u64]>) {
         if let purpose::COPY | purpose::LOG = label.purpose {
             self.membership.iter_mut().for_each(|membership| membership.recovery.on_response(label, words));
-        } else if label.purpose == purpose::IMAGE {
+        } else if let purpose::IMAGE | purpose::FORESIGHT = label.purpose {
             let serving = self.membership.iter_mut().flat_map(|membership| &mut membership.serving);
             serving.for_each(|serving| serving.fetcher.on_response(label, words));
         } else if let Some(sequencer) = self.sequencer() {
@@ -374,7 +374,7 @@ impl Replica {
         let is_room_short = membership.log_bytes() >= self.settings.log_bytes / 4;
         let Membership { role, applier, images, recovery, serving, .. } = membership;
         if let Some(Serving { sequencer, awaiting, fetcher, awaiting_images }) = serving {
-            fetcher.drive(shared, role, &applier.tables, images, outbox);
+            fetcher.drive(shared, role, applier, images, outbox);
             if fetcher.is_done() {
                 awaiting_images.drain(..).for_each(|rpc| shared.respond(rpc, &Response::Done));
             }

@@ -204,6 +204,8 @@ impl Sequencer {
             return Err(Response::NotNow(NOT_YET_IN_USE.into()).into());
         }
         match *command {
+            // The first cut may wait long for a replica that is catching up, and `descriptions` need not.
+            Command::Describe if self.closed.is_none() && role.map.makes_cuts() => return Ok(None),
             Command::Describe => {}
             // Joining tells a writer the outcome of its last updates, which acknowledges them.
             Command::Create(_) | Command::Join { .. } if !role.takes_updates => {

@@ -4,11 +4,14 @@
 //! twice: first to store and plan it, and then, once the witnesses have stored it (C2), to apply it and respond.
 //! Before either, the spares get the records that it changes (C8).
 //! A cut that is too large for the configuration store is shown to them all before that.
+//! `head_start` saves a slow witness a trip, and `descriptions` answers what need not wait for a slow first cut.
 
 mod address_space;
+mod descriptions;
 mod draft;
 mod drops;
 mod evictions;
+mod head_start;
 mod restore;
 mod room;
 mod settling;
@@ -20,6 +23,7 @@ pub use restore::would_take_restore;
 use super::applier::Applier;
 use super::combiner::Combiner;
 use crate::Time;
+use crate::map::COPIES;
 use crate::model::activity::Statistics;
 use crate::model::ids::{CutNumber, Epoch, Incarnation, MemberIndex, WriterId};
 use crate::model::limits::COMBINER_ID;
@@ -38,6 +42,7 @@ use farline_verbs::rules::Rule;
 use farline_verbs::{Memory, Outbox, Region};
 use room::Room;
 use settling::Settling;
+use smallvec::SmallVec;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -76,6 +81,30 @@ struct OpenCut {
     unsent: Vec<(MemberIndex, Time)>,
     /// How many of them have yet to say that they have done it.
     undone: usize,
+    /// The witnesses that have yet to say that they have stored it.
+    storing: SmallVec<[MemberIndex; COPIES]>,
+    head_start: Option<HeadStart>,
+}
+
+/// The request to apply a cut that has gone to the last witness ahead of the others.
+#[derive(Clone, Copy, Debug)]
+struct HeadStart {
+    member: MemberIndex,
+    /// The serial of all the requests to apply this cut.
+    serial: u32,
+    asked_at: Time,
+    /// Whether it was done, and how long that took.
+    response: Option<(bool, Duration)>,
+}
+
+/// One round of READs, which the witnesses admit only while they serve in this epoch.
+#[derive(Debug, Default)]
+struct Confirmation {
+    serial: u32,
+    unanswered: usize,
+    /// The questions that had come before it began. If it fails, there are none.
+    questions: BTreeSet<RpcId>,
+    next_round: Time,
 }
 
 /// A command that waits for a cut. An order also has its fence, and the moment at which its ticket runs out.
@@ -139,6 +168,7 @@ pub struct Sequencer {
     commands: VecDeque<Waiting>,
     tickets: Tickets,
     address_space: AddressSpace,
+    confirmation: Confirmation,
     epoch: Epoch,
     writers: BTreeMap<WriterId, Watched>,
     room: Room,
@@ -179,6 +209,7 @@ impl Sequencer {
             commands: VecDeque::new(),
             tickets: Tickets::default(),
             address_space: AddressSpace::default(),
+            confirmation: Confirmation::default(),
             epoch: role.map.epoch,
             writers: BTreeMap::new(),
             room: Room::new(role.map.active().count()),
@@ -277,10 +308,18 @@ impl Sequencer {
         if label.purpose == purpose::ADDRESS_SPACE {
             return self.address_space.on_response(shared, label, words);
         }
-        let is_asked = |open: &&mut OpenCut| (open.purpose(), open.serial) == (label.purpose, label.serial);
-        let Some(open) = self.open.as_mut().filter(is_asked) else { return };
-        if let Some(Ok(Response::Done)) = words.map(message::decode) {
+        if label.purpose == purpose::CONFIRMATION {
+            return self.confirmation.on_response(label, words);
+        }
+        let Some(open) = &mut self.open else { return };
+        let is_done = || matches!(words.map(message::decode), Some(Ok(Response::Done)));
+        open.note_head_start(shared, label, is_done);
+        if (open.purpose(), open.serial) != (label.purpose, label.serial) {
+            return;
+        }
+        if is_done() {
             open.undone -= 1;
+            open.storing.retain(|member| member.index() != label.part);
             shared.cut_delays.gauges[label.part].respond(shared.clock.now);
         } else {
             open.unsent.push((MemberIndex(label.part as u16), shared.now + RETRY_INTERVAL));
@@ -330,6 +369,7 @@ impl Sequencer {
                     &open.message,
                 );
             }
+            open.give_head_start(shared, role, outbox);
             if is_new && open.phase == Phase::Store {
                 // The others can plan the cut meanwhile. Nothing depends on that, so their responses are ignored.
                 let serial = shared.serials.take(purpose);
@@ -342,6 +382,7 @@ impl Sequencer {
                 }
             }
         }
+        self.describe_meanwhile(shared, role, outbox);
         self.address_space.drive(shared, role, outbox);
         self.evictions.log_if_due(shared.now);
         self.combiner.drive(shared, role, outbox, &self.metadata, &self.standing, self.running);
@@ -444,8 +485,9 @@ impl Sequencer {
         self.metadata.cut = cut.number;
         shared.strain.note_cut_made(shared.now);
         let (serial, made, message, unsent) = (0, shared.now, Vec::new(), Vec::new());
+        let (phase, undone, storing, head_start) = (Phase::FetchImages, 0, SmallVec::new(), None);
         let mut open =
-            OpenCut { cut, serial, made, message, owed, phase: Phase::FetchImages, unsent, undone: 0 };
+            OpenCut { cut, serial, made, message, owed, phase, unsent, undone, storing, head_start };
         // C8: once a single witness has the cut, it may become the last of its epoch, and be acknowledged.
         if !role.spares.is_empty() && !open.cut.advances.is_empty() && Rule::C8.holds() {
             open.fetch_images(shared, role);
@@ -504,6 +546,7 @@ impl OpenCut {
         self.phase = Phase::Store;
         if role.map.makes_cuts() {
             self.send(shared, role, Request::Store, role.map.witnesses().iter().copied());
+            self.storing.extend(self.unsent.iter().map(|&(member, _)| member));
             assert!(applier.store(role, self.cut.clone()), "the sequencer's own cut follows from its last");
         } else if role.map.reads_ask_store() && Rule::C9.holds() {
             shared.vouchers.asked += 1;
@@ -516,6 +559,7 @@ impl OpenCut {
         self.phase = Phase::Apply;
         self.send(shared, role, Request::Apply, role.map.active());
         role.map.active().for_each(|member| shared.cut_delays.gauges[member.index()].ask(shared.clock.now));
+        self.count_head_start(shared);
         // This node has the most to do, so it should not also wait for its own agent.
         if role.map.makes_cuts() {
             applier.commit(self.cut.number);

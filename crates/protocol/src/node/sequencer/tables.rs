@@ -145,6 +145,7 @@ mod tests {
             losses: vec![],
             unsealed: Vec::new(),
             most_machines: 0,
+            sequencer_rank: 0,
         }
     }
 

@@ -28,8 +28,22 @@ fn a_frozen_member_trails_within_half_a_second_and_is_replaced_only_after_five()
 }
 
 #[test]
+fn a_member_that_is_replaced_for_being_steadily_late_is_not_taken_back_until_it_is_prompt_again() {
+    let mut rig = Rig::new(5);
+    let table = rig.create(4);
+    rig.host(3).lag_ms = 400;
+    work(&mut rig, table, 1500);
+    assert_eq!(rig.cause(3), Some(Cause::Late));
+    work(&mut rig, table, 10_000);
+    assert!(rig.maps[1..].iter().all(|(_, map)| map.active().count() == 4));
+    rig.host(3).lag_ms = 0;
+    work(&mut rig, table, 1500);
+    assert!(rig.is_active(3) && rig.ever_trailed() == [3]);
+}
+
+#[test]
 fn a_member_that_is_steadily_late_trails_until_it_is_prompt_again() {
-    for (late, lag_ms) in [(5, 20), (2, 60), (1, 60), (3, 400)] {
+    for (late, lag_ms) in [(5, 20), (2, 60), (1, 60), (3, 280)] {
         let mut rig = Rig::new(5);
         let table = rig.create(4);
         rig.host(late).lag_ms = lag_ms;

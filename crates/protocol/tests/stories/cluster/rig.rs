@@ -281,7 +281,9 @@ impl Rig {
     /// The numbers of the holders of shard 0, the sequencer first.
     pub fn witnesses(&self) -> Vec<u16> {
         let map = self.map();
-        map.witnesses().iter().map(|member| map.members[member.index()].address.port()).collect()
+        let mut witnesses = map.witnesses().to_vec();
+        witnesses.sort_by_key(|&member| member != map.sequencer());
+        witnesses.iter().map(|member| map.members[member.index()].address.port()).collect()
     }
 
     /// The numbers of all members that have trailed in any map so far.

@@ -31,7 +31,14 @@ fn a_scan_visits_each_record_once_though_its_shard_is_copied_again() {
         (rig.map().cluster, rig.map().epoch),
         Some(Floors { closed, shards: Vec::new(), condensable: Vec::new() }),
     );
-    let probe = Request::Probe(Probe { map, is_witness: true, floors, obstacle: None, stall: None });
+    let probe = Request::Probe(Probe {
+        map,
+        is_witness: true,
+        has_just_woken: false,
+        floors,
+        obstacle: None,
+        stall: None,
+    });
     [1, 2, 4].into_iter().for_each(|node| _ = rig.ask(Some(node), &probe));
     rig.thaw(3);
     rig.run_until_calm();

@@ -1,8 +1,11 @@
 //! A member trails because it is slow, and is still slow when its two partners crash.
 
 use super::*;
-use farline_protocol::map::Placement;
+use farline_protocol::map::{Map, Placement};
 use farline_protocol::model::ids::MemberIndex;
+use farline_protocol::wire::message::Command;
+use std::cell::Cell;
+use std::rc::Rc;
 use std::sync::Arc;
 
 /// The holders of some shard, of which none is a witness.
@@ -42,7 +45,7 @@ fn a_map_opens_though_it_needs_a_member_whose_responses_all_take_over_a_second()
 }
 
 /// Node 3 trails under a light load, with `slow_down` applied after every update. Its partners crash 8 s later.
-fn partners_crash_later(slow_down: impl Fn(&mut Rig)) {
+fn partners_crash_later(slow_down: impl Fn(&mut Rig)) -> Rig {
     let mut rig = Rig::new(6);
     let table = rig.create(4);
     rig.freeze(3);
@@ -57,12 +60,16 @@ fn partners_crash_later(slow_down: impl Fn(&mut Rig)) {
     [1, 2].into_iter().for_each(|node| rig.crash(node));
     rig.add(table);
     rig.assert_reads(table, 81);
+    rig
 }
 
 #[test]
 fn a_member_that_responds_too_slowly_to_take_over_is_replaced_before_it_has_to() {
-    for lag_ms in [900, 1500] {
-        partners_crash_later(|rig| rig.host(3).lag_ms = lag_ms);
+    for lag_ms in [350, 440, 900, 1500] {
+        let rig = partners_crash_later(|rig| rig.host(3).lag_ms = lag_ms);
+        let is_behind =
+            |(_, map): &(u64, Arc<Map>)| map.indexes().any(|it| map.cause(it) == Some(Cause::Behind));
+        assert!(rig.maps.iter().any(is_behind), "it was kept with {lag_ms} ms");
     }
 }
 
@@ -158,4 +165,114 @@ fn a_slow_sequencer_that_has_to_stay_active_leaves_the_cuts_to_another_in_the_ne
     rig.thaw(1);
     rig.add(table);
     rig.assert_reads(table, 1);
+}
+
+/// The crashes come before it can be replaced, and the update changes every shard.
+#[test]
+fn an_update_commits_in_time_though_a_member_that_is_600_ms_away_has_to_take_over() {
+    let mut rig = Rig::with_many_shards(7);
+    let table = rig.create(1024);
+    let [slow, first, second] = three_partners(&rig);
+    rig.host(slow).lag_ms = 600;
+    rig.add(table);
+    rig.run(1000);
+    rig.add(table);
+    [first, second].into_iter().for_each(|node| rig.crash(node));
+    let crashed_ms = rig.now_ms;
+    rig.begin_adding(table, 0..1024);
+    // It is sealed and settled in one trip.
+    rig.run_until(1000, |rig| rig.is_active(slow));
+    rig.await_commit();
+    assert!(rig.now_ms < crashed_ms + FAILOVER_MS);
+    rig.assert_reads(table, 3);
+}
+
+#[test]
+fn a_late_member_that_has_to_stay_active_leads_only_the_shards_that_no_other_serves() {
+    let mut rig = Rig::with_many_shards(4);
+    let table = rig.create(256);
+    rig.freeze(4);
+    rig.run_until(1000, |rig| !rig.is_active(4));
+    let slow = rig.witnesses()[1];
+    rig.host(slow).lag_ms = 400;
+    rig.run_until(2 * FAILOVER_MS, |rig| rig.cause(4) != Some(Cause::Late));
+    let led = rig.map().shards.iter().filter(|it| it.holders[0] == MemberIndex(slow - 1));
+    assert!(rig.is_active(slow) && led.into_iter().all(|it| it.serving().len() == 1));
+    rig.add(table);
+    rig.assert_reads(table, 1);
+}
+
+/// Its link would need over 5 s for its whole backlog. It has paused, so no trial has found that out.
+#[test]
+fn an_update_commits_in_time_though_a_member_with_a_long_backlog_and_a_narrow_link_has_to_take_over() {
+    const BYTES_PER_MS: i64 = 4000;
+    let mut rig = Rig::with_many_shards(7);
+    let table = rig.create(16_384);
+    let [slow, first, second] = three_partners(&rig);
+    rig.freeze(slow);
+    (0..150).for_each(|_| rig.add(table));
+    assert_eq!(rig.cause(slow), Some(Cause::Late));
+    let allowance = Rc::new(Cell::new(0));
+    let left = Rc::clone(&allowance);
+    rig.hold(move |message| match &message.body {
+        Body::Response(Ok(words)) if message.to == slow && words.len() > 1000 => {
+            let is_held = left.get() < 8 * words.len() as i64;
+            left.set(left.get() - if is_held { 0 } else { 8 * words.len() as i64 });
+            is_held
+        }
+        _ => false,
+    });
+    let refill = || allowance.set((allowance.get() + BYTES_PER_MS).min(2 << 20));
+    rig.thaw(slow);
+    [first, second].into_iter().for_each(|node| rig.crash(node));
+    rig.begin_adding(table, 0..16_384);
+    rig.run_until(FAILOVER_MS, |rig| {
+        refill();
+        rig.client.has_done()
+    });
+    rig.await_commit();
+    let replayed_bytes = rig.activity(slow).totals.bytes_replayed;
+    assert!(replayed_bytes > 1 << 20, "it has replayed only {replayed_bytes} bytes");
+    rig.release();
+    rig.assert_reads(table, 151);
+}
+
+/// The slow member has just been made active, and does not get the log that it needs.
+fn held_in_its_replay() -> (Rig, Shape, u16) {
+    let mut rig = Rig::with_many_shards(7);
+    let table = rig.create(1024);
+    let [slow, first, second] = three_partners(&rig);
+    rig.freeze(slow);
+    rig.add(table);
+    rig.hold(move |it| it.from == slow && matches!(it.request(), Some(Request::Log(_))));
+    rig.thaw(slow);
+    [first, second].into_iter().for_each(|node| rig.crash(node));
+    rig.run_until(FAILOVER_MS, |rig| rig.is_active(slow));
+    (rig, table, slow)
+}
+
+#[test]
+fn a_client_opens_a_table_and_reads_the_other_members_records_while_one_is_still_replaying() {
+    let (mut rig, table, slow) = held_in_its_replay();
+    assert_eq!(rig.describe().tables.len(), 1);
+    let map = Arc::clone(rig.map());
+    let elsewhere = (0..1024).filter(|&id| map.primary(table.place(id).shard()) != MemberIndex(slow - 1));
+    assert_eq!(rig.read_at(table, elsewhere.take(100), None), Ok(vec![1; 100]));
+}
+
+/// The others may have gone on without it, and changed the tables.
+#[test]
+fn a_sequencer_whose_first_cut_waits_describes_nothing_without_both_other_witnesses() {
+    for rank in [1, 2] {
+        let (mut rig, _, slow) = held_in_its_replay();
+        rig.describe();
+        let witnesses = rig.witnesses();
+        rig.hold(move |it| match it.body {
+            Body::Verbs(..) => (it.from, it.to) == (witnesses[0], witnesses[rank]),
+            _ => it.from == slow && matches!(it.request(), Some(Request::Log(_))),
+        });
+        rig.begin_asking(None, &Request::Command(Command::Describe));
+        rig.run(500);
+        assert!(!rig.client.has_done());
+    }
 }

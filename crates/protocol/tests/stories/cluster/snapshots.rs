@@ -74,7 +74,14 @@ fn a_pinned_snapshot_is_not_read_from_a_replica_that_was_copied_since() {
         let closed = rig.host(1).node.latest_cut().expect("it is a member");
         let floors = Some(Floors { closed, shards: Vec::new(), condensable: Vec::new() });
         let map = (rig.map().cluster, rig.map().epoch);
-        let probe = Request::Probe(Probe { map, is_witness: true, floors, obstacle: None, stall: None });
+        let probe = Request::Probe(Probe {
+            map,
+            is_witness: true,
+            has_just_woken: false,
+            floors,
+            obstacle: None,
+            stall: None,
+        });
         [1, 2, 4].into_iter().for_each(|node| _ = rig.ask(Some(node), &probe));
         snapshot
     });

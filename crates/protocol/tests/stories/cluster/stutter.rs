@@ -29,17 +29,16 @@ fn two_of_three_machines_that_barely_run_step_aside_for_good() {
         nodes[..3 - witnesses].copy_from_slice(&others[..3 - witnesses]);
         let places = Vec::from_iter((0..256).map(|id| table.place(id)));
         for count in 2..7 {
-            // The first waits for the change of map too. If a starved node has to make that, it is still too slow (bug 74).
-            let is_slowest = count == 2 && witnesses == 3 && period_ms > 800;
+            // The first waits for the change of map too.
             rig.begin_adding(table, 0..256);
-            let update =
-                stutter(&mut rig, &nodes, period_ms, if is_slowest { 2 * FAILOVER_MS } else { FAILOVER_MS });
+            let update = stutter(&mut rig, &nodes, period_ms, FAILOVER_MS);
             assert!(matches!(update, Done::Update(_, Ok(Outcome::Committed))), "it ended as {update:?}");
             rig.client.read(Token { serial: 0, tag: 0 }, Time::MAX, &places, None);
             let read = stutter(&mut rig, &nodes, period_ms, FAILOVER_MS);
             assert!(matches!(read, Done::Read(_, Ok(read)) if read.words(0)[0] == count));
         }
         assert_eq!((rig.maps.len(), rig.map().active().count()), (2, 3));
+        assert!(!nodes.contains(&rig.witnesses()[0]), "a starved node makes the cuts");
         nodes.into_iter().for_each(|node| rig.thaw(node));
         rig.run_until_calm();
     }

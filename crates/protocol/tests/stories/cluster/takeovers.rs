@@ -78,10 +78,9 @@ fn nothing_changes_until_the_witnesses_that_were_passed_over_are_known_to_have_s
         |rig| {
             [1, 2].into_iter().for_each(|node| rig.crash(node));
             rig.release();
-            rig.start(1);
             rig.run(3000);
             assert!(!rig.map().makes_cuts());
-            rig.start(2);
+            rig.start(1);
         },
         |rig| {
             [1, 2].into_iter().for_each(|node| rig.crash(node));
@@ -151,4 +150,32 @@ fn the_last_two_do_not_object_to_three_that_are_slow_to_take_over() {
     rig.host(5).lag_ms = 250;
     wake_apart(&mut rig);
     rig.run_until(FAILOVER_MS, |rig| rig.map().takes_updates());
+}
+
+/// A read needs both of the last two, so the other can serve none, even if it is only cut off.
+#[test]
+fn updates_go_on_once_either_of_the_last_two_has_been_restarted() {
+    for restarted in [1, 2] {
+        let (mut rig, table) = down_to_two(4);
+        rig.freeze(3 - restarted);
+        rig.crash(restarted);
+        rig.start(restarted);
+        [3, 4].into_iter().for_each(|node| rig.thaw(node));
+        rig.add(table);
+        rig.assert_reads(table, 2);
+    }
+}
+
+#[test]
+fn a_takeover_does_not_wait_longer_for_witnesses_that_were_slow_before_they_stopped() {
+    let (mut rig, table) = down_to_two(3);
+    [1, 2].into_iter().for_each(|node| rig.host(node).lag_ms = 900);
+    rig.cut_off_from_store = vec![1, 2, 3];
+    rig.thaw(3);
+    rig.run(4000);
+    [1, 2].into_iter().for_each(|node| rig.freeze(node));
+    rig.hold(|message| (1..=2).contains(&message.from));
+    rig.cut_off_from_store.clear();
+    rig.run_until(2500, |rig| rig.is_active(3));
+    rig.assert_reads(table, 1);
 }

@@ -35,11 +35,11 @@ fn a_map_of_two_machines_that_both_crash_is_followed_by_updates_once_both_have_r
     rig.thaw(3);
 
     // A node that does not respond may only be cut off, and still be serving reads.
-    [1, 4].into_iter().for_each(|node| rig.start(node));
+    [4, 5].into_iter().for_each(|node| rig.start(node));
     rig.run(6000);
     assert!(rig.maps[1..].iter().all(|(_, map)| !map.makes_cuts()) && rig.activity(3).stall.is_some());
-    rig.crash(4);
-    rig.start(2);
+    [4, 5].into_iter().for_each(|node| rig.crash(node));
+    [1, 2].into_iter().for_each(|node| rig.start(node));
     rig.assert_reads(table, 1);
     rig.add(table);
     rig.run_until_calm();

@@ -1,0 +1,71 @@
+//! Describes the cluster while the first cut of an epoch waits for a replica that is catching up.
+//!
+//! Reads of the other members' records go on meanwhile, but a client needs a description before it can read. That must be no
+//! older than its question. No table changes while a cut is open, so it is enough that the epoch still stands, and the
+//! witnesses show that as they do for a read (C3).
+
+use super::{Confirmation, Phase, Sequencer};
+use crate::model::metadata::Event;
+use crate::node::context::{Role, Shared, purpose};
+use crate::timing::{DELAY_LIMIT, RETRY_INTERVAL};
+use crate::wire::layout::{CONTROL, control};
+use crate::wire::message::{ClientMetadata, Command, Response};
+use crate::wire::tags::{self, Label};
+use farline_verbs::Outbox;
+
+impl Confirmation {
+    pub(super) fn on_response(&mut self, label: Label, words: Option<&[u64]>) {
+        if label.serial == self.serial && self.unanswered > 0 {
+            self.unanswered -= 1;
+            if words.is_none() {
+                self.questions.clear();
+            }
+        }
+    }
+}
+
+impl Sequencer {
+    pub(super) fn describe_meanwhile(&mut self, shared: &mut Shared, role: &Role, outbox: &mut Outbox) {
+        let Some(open) = self.open.as_ref().filter(|_| self.closed.is_none() && role.map.makes_cuts()) else {
+            return;
+        };
+        let concerns_only_writers =
+            |event: &Event| matches!(event, Event::Join(..) | Event::Forget(_) | Event::Pin(_));
+        let may_describe = open.phase == Phase::Apply
+            && shared.now >= open.made + DELAY_LIMIT
+            && open.cut.events.iter().all(concerns_only_writers)
+            && self.is_in_use(shared, role.map.cluster);
+        let Confirmation { serial, unanswered, questions, next_round } = &mut self.confirmation;
+        if !may_describe || *unanswered > 0 {
+            return;
+        }
+        if !questions.is_empty() {
+            let response = Response::Described(ClientMetadata::new(&role.map, &self.metadata));
+            self.commands.retain(|&(rpc, ..)| {
+                let is_answered = questions.contains(&rpc);
+                if is_answered {
+                    shared.respond(rpc, &response);
+                }
+                !is_answered
+            });
+            questions.clear();
+        }
+        if self.commands.is_empty() || !shared.is_due(*next_round) {
+            return;
+        }
+        *next_round = shared.now + RETRY_INTERVAL;
+        questions.extend(
+            self.commands.iter().filter(|(_, command, _)| *command == Command::Describe).map(|it| it.0),
+        );
+        *serial = shared.serials.take(purpose::CONFIRMATION);
+        for &witness in role.map.witnesses().iter().filter(|&&it| it != role.me && !questions.is_empty()) {
+            let tag = tags::tag(purpose::CONFIRMATION, *serial, 0);
+            outbox.request(role.peer(witness), role.map.member_key(), tag).read(
+                CONTROL,
+                1,
+                [control::APPLIED],
+            );
+            *unanswered += 1;
+        }
+    }
+}

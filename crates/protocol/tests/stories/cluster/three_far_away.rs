@@ -1,0 +1,82 @@
+//! Three machines of five are far away, the witnesses among them. Every update needs one of them.
+
+use super::*;
+
+const LAG_MS: u64 = 180;
+
+/// The cluster has had time to arrange itself. Returns the number of the far member that has stayed active.
+fn arranged() -> (Rig, Shape, u16) {
+    let mut rig = Rig::with_many_shards(5);
+    let (table, far) = (rig.create(4096), rig.witnesses());
+    far.iter().for_each(|&node| rig.host(node).lag_ms = LAG_MS);
+    rig.run(12_000);
+    let active = Vec::from_iter(far.iter().copied().filter(|&node| rig.is_active(node)));
+    assert_eq!(active.len(), 1, "two of them step aside");
+    (rig, table, active[0])
+}
+
+#[test]
+fn a_spare_that_is_near_makes_the_cuts_in_place_of_the_last_replica_that_is_far() {
+    let (mut rig, table, far) = arranged();
+    assert!(rig.serving() == [far] && rig.witnesses()[0] != far);
+    let maps = rig.maps.len();
+    (0..20).for_each(|_| rig.add(table));
+    rig.assert_reads(table, 20);
+    assert_eq!(rig.maps.len(), maps);
+    (1..=5).for_each(|node| rig.host(node).lag_ms = 0);
+    rig.run_until_calm();
+    assert_eq!(rig.serving()[0], rig.witnesses()[0]);
+}
+
+/// One is for the spares to say that they have the records, and one for the far witness to store and apply the cut.
+#[test]
+fn a_cut_takes_two_trips_to_the_far_member_though_it_changes_records_that_no_spare_has() {
+    let (mut rig, table, _) = arranged();
+    let sequencer = rig.witnesses()[0];
+    for first in (0..8).map(|it| 256 * it) {
+        rig.begin_adding(table, first..first + 256);
+        let is_sent = |it: &Message| matches!(it.request(), Some(Request::FetchImages(_)));
+        rig.run_until(FAILOVER_MS, |rig| rig.wire.iter().any(is_sent));
+        let closed = rig.activity(sequencer).totals.cuts;
+        let took_ms = rig.run_until(FAILOVER_MS, |rig| rig.activity(sequencer).totals.cuts != closed);
+        rig.await_commit();
+        // The first shows the spares that they are slow to get records.
+        assert!(first == 0 || took_ms < 5 * LAG_MS / 2, "a cut took {took_ms} ms");
+    }
+    assert_eq!(rig.read_at(table, 0..2048, None), Ok(vec![1; 2048]));
+}
+
+/// Batches follow each other closely, so a record is often fetched ahead while an earlier change to it is under way.
+#[test]
+fn what_a_spare_has_fetched_ahead_is_never_an_older_version() {
+    let (mut rig, table, _) = arranged();
+    let (mut random, mut counts, mut checked) = (fastrand::Rng::with_seed(90), [0; 512], 0);
+    for _ in 0..40 {
+        let mut under_way = 0;
+        for _ in 0..8 {
+            let first = random.u64(..480);
+            rig.begin_adding(table, first..first + 32);
+            counts[first as usize..][..32].iter_mut().for_each(|count| *count += 1);
+            under_way += 1;
+            rig.run(random.u64(..300));
+        }
+        (0..under_way).for_each(|_| rig.await_commit());
+        for (id, host) in (0..512).flat_map(|id| rig.hosts.values().map(move |host| (id, host))) {
+            if let Some(image) = host.node.image(table.place(id)) {
+                assert_eq!(image[farline_protocol::model::slot::position(0)], counts[id as usize]);
+                checked += 1;
+            }
+        }
+    }
+    assert!(checked > 1000);
+}
+
+/// To one of them the two others are exactly twice as far as those that are near.
+#[test]
+fn a_sequencer_that_is_far_away_sets_aside_the_others_that_are() {
+    let mut rig = Rig::new(5);
+    rig.create(4);
+    (1..=3).for_each(|node| rig.host(node).lag_ms = LAG_MS / 2);
+    rig.run(6000);
+    assert!(rig.witnesses()[0] > 3 && rig.map().active().count() == 3);
+}
