@@ -94,6 +94,8 @@ If they do not fit on their stand-in, it hands over no more, and the salvage is 
 They take the place of a script in `checks/known`, which did not show the bug that it named. It rescued no record, and multiplied the shards that the map gave a node by their size. But a shard whose records are all lost takes no memory, as the first story in `tight_memory.rs` requires.
 The story `a_salvage_keeps_the_newest_image_across_stretches_that_have_been_condensed` rested on the bug, since its stand-in had a memory of zero. It now starts a node after the crashes, and requires the same records.
 
+A tester found that a stand-in which had once held the shard took a huge page for each record, since the advice to the kernel outlived the shard. A node now takes that advice back with the shard, as `a_node_asks_for_no_huge_pages_for_the_shards_that_it_has_given_back` shows.
+
 **Cost.** A full cluster waits until the operator has started a node. No format changed. The count assumes pages of 4 KiB, so where they are larger, a stand-in can still take more than was counted.
 
 Until the map opened, a stand-in also kept a second copy of every image that it was handed, and one more for each further spare. It now keeps only the latest of each record, and none that is [in its table already](bug-69-log-fills-in-rebuild.md#the-images).

@@ -76,12 +76,20 @@ impl Region {
 
     /// For a [`sparse`](Self::sparse) region: allows the huge pages that lie wholly in `range`, all of which will be used.
     pub fn allow_huge_pages(&self, range: Range<u64>) {
+        self.advise(Advice::HugePage, range);
+    }
+
+    /// Takes that back.
+    pub fn forbid_huge_pages(&self, range: Range<u64>) {
+        self.advise(Advice::NoHugePage, range);
+    }
+
+    fn advise(&self, advice: Advice, range: Range<u64>) {
         let page_bytes = page_bytes();
         let (start, end) =
             (range.start.next_multiple_of(page_bytes), range.end.min(self.bytes) / page_bytes * page_bytes);
         if page_bytes <= HUGE_PAGES_UP_TO_PAGE_BYTES && start < end {
-            let _only_a_hint =
-                self.map.advise_range(Advice::HugePage, start as usize, (end - start) as usize);
+            let _only_a_hint = self.map.advise_range(advice, start as usize, (end - start) as usize);
         }
     }
 

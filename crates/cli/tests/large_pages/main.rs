@@ -9,6 +9,7 @@ use std::process::Command;
 use common::{Sandbox, export, succeed, wait_until};
 use farline::{Client, Schema, Table, Type};
 use farline_admin::Admin;
+use farline_admin::local::Plan;
 
 /// A shard is then several pages long, and ends in the middle of one.
 const RECORDS: u64 = 300_000;
@@ -65,4 +66,31 @@ fn no_node_asks_for_huge_pages() {
         let huge = mappings.lines().filter(|line| line.starts_with("VmFlags:") && line.contains(" hg"));
         assert_eq!(huge.count(), 0, "mappings that ask for huge pages");
     }
+}
+
+/// Without the shim. A stand-in in a salvage writes single records there, and each would cost a huge page.
+#[test]
+fn a_node_asks_for_no_huge_pages_for_the_shards_that_it_has_given_back() {
+    let mut cluster = common::cluster_with(Plan { nodes: 3, ..Plan::default() });
+    let mut client = common::connect(&cluster);
+    client.create_table("wide", &Schema::new().plain("all", Type::Bytes(96)), 1 << 21).unwrap();
+    let founder = cluster.pids()[0];
+    let huge_kib = || {
+        let (mut size, mut sum) = (0, 0);
+        for line in fs::read_to_string(format!("/proc/{founder}/smaps")).unwrap().lines() {
+            if let Some(rest) = line.strip_prefix("Size:") {
+                size = rest.trim_end_matches("kB").trim().parse::<u64>().unwrap();
+            } else if line.starts_with("VmFlags:") && line.contains(" hg") {
+                sum += size;
+            }
+        }
+        sum
+    };
+    let mut most = huge_kib();
+    cluster.add_node().unwrap();
+    // It gives back about a quarter of its 256 MiB. A kernel may have no huge pages at all.
+    wait_until("it asks for fewer", || {
+        most = most.max(huge_kib());
+        huge_kib() <= most.saturating_sub(32 << 10)
+    });
 }

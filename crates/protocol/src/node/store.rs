@@ -148,7 +148,11 @@ impl Tables {
 
     /// Marks a shard's memory for [`discard_some`](Self::discard_some).
     pub fn give_back(&mut self, shard: ShardId) {
-        for Store { shape, pinned, .. } in &self.stores {
+        for Store { shape, region, pinned, has_huge_pages } in &self.stores {
+            // A salvage may put single records there.
+            if *has_huge_pages {
+                region.forbid_huge_pages(shape.shard_range(shard));
+            }
             self.unwanted.push((shape.table, shard, shape.shard_range(shard)));
             self.unwanted.extend(pinned.lasting.map(|_| (shape.table, shard, shape.lasting_links(shard))));
         }
