@@ -34,6 +34,10 @@ In the test of the three strangers, the plain restore is now refused sooner, for
 
 **Cost.** A restore now takes `--force` if a machine other than the command's is up, but has no node at its old address. That was so already if the machine was off. A node has one more socket. No format changed.
 
+**A tester broke that.** The members ran in a container, and advertised ports that the command's machine forwards. Their addresses were then the command's own, and their sockets were not there, so a plain restore cleared the healthy cluster. A tunnel to etcd did the same, with no firewall.
+A member now says in the map which boot and network namespace it runs in, and the command looks for its socket only if those are its own. For the same reason a process at a member's loopback address is its successor only if it has the same machine's name, or the same namespace. The test is `nor_does_a_members_absence_from_a_machine_that_only_forwards_to_it`, which failed before.
+That adds a field to each member, so the protocol's version rose. After a reboot, a restore takes `--force` unless the nodes are started at their old addresses.
+
 **Not taken.** The members could have answered a roll call in the configuration store, which both sides of the firewall reach. But one that is paused, or that the firewall cuts off from the store too, gives no answer and still has its records.
 That would again have taken the lack of a sign for proof.
 

@@ -2,11 +2,13 @@
 //!
 //! From anywhere else that cannot be told: a paused node is silent, and a firewall refuses connections just as a closed
 //! port does. So a node holds a socket that is named after it, and has no file. The kernel frees that name when the
-//! process ends, and at no other time. Like an address, it belongs to one network namespace.
+//! process ends, and at no other time. Like an address, it belongs to one network namespace. So its absence says something
+//! only where the node is known to have run, which its address does not show: that may be a forwarded port.
 
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::os::linux::net::SocketAddrExt;
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::{self, UnixDatagram};
 
 use crate::ClusterName;
@@ -22,13 +24,25 @@ impl Presence {
     pub fn show(node: u64) -> io::Result<Presence> {
         Ok(Presence { _socket: UnixDatagram::bind_addr(&socket_name(node)?)? })
     }
+
+    /// Stands for this network namespace in this boot, or is 0. A namespace's number is reused only after all its
+    /// processes have ended.
+    pub fn network() -> u64 {
+        let boot = std::fs::read("/proc/sys/kernel/random/boot_id");
+        let (Ok(boot), Ok(namespace)) = (boot, std::fs::metadata("/proc/thread-self/ns/net")) else {
+            return 0;
+        };
+        u64::from(crc32fast::hash(&boot)) << 32 | u64::from(namespace.ino() as u32)
+    }
 }
 
 impl ClusterName {
-    /// Whether the node with this id and address ran on this machine, and no longer does.
-    pub fn has_ended_here(&self, node: u64, address: SocketAddr) -> bool {
+    /// Whether the node with this id, address and [`Presence::network`] ran on this machine, and no longer does.
+    pub fn has_ended_here(&self, node: u64, address: SocketAddr, network: u64) -> bool {
         let knock = || UnixDatagram::unbound()?.connect_addr(&socket_name(node)?);
-        self.is_this_machine(address) && knock().is_err_and(|it| it.kind() == ErrorKind::ConnectionRefused)
+        // Machines that were started from one snapshot have the same boot id, so the address must agree too.
+        let ran_here = network != 0 && network == Presence::network() && self.is_this_machine(address);
+        ran_here && knock().is_err_and(|it| it.kind() == ErrorKind::ConnectionRefused)
     }
 
     /// Every machine has the loopback addresses. They mean this one only if the store is known by them too.
@@ -59,7 +73,11 @@ mod tests {
     use super::*;
 
     fn has_ended(store: &str, node: u64, address: &str) -> bool {
-        store.parse::<ClusterName>().unwrap().has_ended_here(node, address.parse().unwrap())
+        store.parse::<ClusterName>().unwrap().has_ended_here(
+            node,
+            address.parse().unwrap(),
+            Presence::network(),
+        )
     }
 
     #[test]

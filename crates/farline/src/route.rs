@@ -62,6 +62,7 @@ mod tests {
     fn a_client_goes_through_its_own_machine_and_elsewhere_only_if_told() {
         let members = [(1, "a"), (2, "b")].map(|(port, machine)| Member {
             pid: 1,
+            network: 0,
             draining: false,
             id: NodeId(port.into()),
             address: ([127, 0, 0, 1], port).into(),

@@ -105,6 +105,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         address,
         machine: options.machine.unwrap_or_else(host_name),
         pid: std::process::id(),
+        network: Presence::network(),
         draining: false,
         memory_bytes: options.memory_bytes.unwrap_or_else(|| machine::memory_for_tables_bytes(&settings, 1)),
     };

@@ -71,6 +71,7 @@ const FINGERPRINTS: &[&str] = &[
     "d35bb6eb62fde8e0",
     "d88225fe88af20fc",
     "b9266ccdbf3e7278",
+    "e121d500f8557b3f",
 ];
 
 #[test]
@@ -136,6 +137,7 @@ fn layouts() -> Vec<String> {
         address: ([10, 0, 0, 1], 7).into(),
         machine: "a".into(),
         pid: 2,
+        network: 0,
         memory_bytes: 1 << 30,
         draining: false,
     };

@@ -223,8 +223,10 @@ impl Count {
     }
 
     fn has_ended(&self, cluster: &ClusterName, member: &Member) -> bool {
+        let is_successor = |status: &Status| endings::has_taken_the_place(&status.member, member);
         self.is_missed_by_all(member)
-            && (self.answers_as(member).is_some() || endings::is_proven(cluster, member))
+            && (self.statuses.get(&member.address).is_some_and(is_successor)
+                || endings::is_proven(cluster, member))
     }
 
     /// The witnesses of `map`, or of one that it has taken over from, if none of them answers or is known to have ended.

@@ -101,6 +101,32 @@ fn refusals_do_not_pass_for_the_end_of_a_cluster_in_etcd() {
     Scene::in_etcd(&EtcdServer::start()).assert_that_only_their_end_lets_a_restore_go_ahead();
 }
 
+/// Behind a forwarded port, or a tunnel, the members have addresses of the command's machine, which knows nothing of
+/// them. In place of such members, these have ended, and the store says that they ran elsewhere.
+#[test]
+fn nor_does_a_members_absence_from_a_machine_that_only_forwards_to_it() {
+    let etcd = EtcdServer::start();
+    let mut scene = Scene::in_etcd(&etcd);
+    scene.members.iter().copied().for_each(stop);
+    scene.nodes.iter_mut().for_each(|node| _ = node.kill().and_then(|()| node.wait()));
+    let mut store = scene.name.parse::<ClusterName>().unwrap().config_store();
+    let (version, bytes) = store.read().unwrap().unwrap();
+    let mut stored: serde_json::Value = serde_json::from_slice(&bytes).unwrap();
+    let members = stored["configuration"]["opened"]["map"]["members"].as_array_mut().unwrap();
+    members.iter_mut().for_each(|member| member["network"] = 7.into());
+    store.swap(Some(version), stored.to_string().as_bytes()).unwrap().unwrap();
+    scene.start_nodes("new");
+    fail(&mut scene.restore(), "may still hold records");
+
+    // Every machine has the loopback addresses, so a process at one of those is no successor either.
+    for (number, member) in map(&scene.name).members.iter().enumerate() {
+        let place = format!("--machine twin-{number} --data twin-{number} --listen {}", member.address);
+        let mut node = scene.farline(&format!("node --nodes 3 --agent-threads 1 --memory 64MiB {place}"));
+        scene.nodes.push(node.stderr(Stdio::null()).spawn().unwrap());
+    }
+    fail(&mut scene.restore(), "may still hold records");
+}
+
 #[test]
 fn a_cluster_that_a_forced_restore_cannot_reach_is_spared_or_else_stops_serving() {
     let mut scene = Scene::in_directory();

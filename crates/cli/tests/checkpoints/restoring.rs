@@ -235,7 +235,7 @@ fn a_restore_outlasts_a_pause_of_the_nodes_that_load() {
         }
     });
     restored.unwrap();
-    assert!(lab.contents() == before);
+    assert!(has_paused && lab.contents() == before);
 }
 
 #[test]

@@ -21,6 +21,8 @@ pub struct Member {
     pub machine: String,
     /// Its process id there.
     pub pid: u32,
+    /// Stands for the network namespace that it runs in, in one boot of its machine. It is 0 if that is unknown.
+    pub network: u64,
     /// What it may spend on tables.
     pub memory_bytes: u64,
     /// Whether it is handing its shards over, in order to leave.

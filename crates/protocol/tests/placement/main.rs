@@ -18,7 +18,15 @@ type Roll = Vec<(Member, Option<Cause>)>;
 
 fn member(number: u64, machine: u64) -> Member {
     let (address, machine) = (([127, 0, 0, 1], number as u16).into(), machine.to_string());
-    Member { id: NodeId(number), address, machine, pid: 1, memory_bytes: 1 << 40, draining: false }
+    Member {
+        id: NodeId(number),
+        address,
+        machine,
+        pid: 1,
+        network: 0,
+        memory_bytes: 1 << 40,
+        draining: false,
+    }
 }
 
 fn first(members: impl Iterator<Item = Member>) -> Map {
