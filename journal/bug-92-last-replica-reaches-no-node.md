@@ -6,14 +6,14 @@ A tester found it.
 
 **Cause.** The next map needed that node for its records, and one of the others for the last cut and the log. Only a node could be a [bridge](bug-71-worker-waits-for-a-link.md), and none reached both sides. The clients did, but nobody can call a client.
 
-**Fix.** A client that waits carries the nodes' links, as a [ferry](../docs/design.md#the-fabric-and-what-is-assumed-of-the-hardware) (`crates/transport/src/ferry.rs`). It calls each member, and a node that finds no other way uses that connection for a link of its own.
+**Fix.** A client that waits carries the nodes' links, as a [ferry](../docs/design.md#the-fabric-and-what-is-assumed-of-the-hardware) (`crates/transport/src/ferry/mod.rs`). It calls each member, and a node that finds no other way uses that connection for a link of its own.
 The ferry only passes bytes on, and the two nodes shake hands with each other. So the protocol has no new message and no new rule, and a ferry can do nothing that a network could not.
 
 A client offers this once it has asked for the map for 1 s, if a node says that no map can open, or if it has updates and the map takes none. So updates are served too, and also where one of three machines misses both the others.
 The tester's script now has its read after 1.5 s.
 
 **Tests.** `clients_carry_the_links_of_a_last_replica_that_reaches_no_other_node` in `crates/cli/tests/failover/links.rs` takes the place of that script. It has reads and updates, of a client that was there before and of new ones.
-The test in `ferry.rs` has TLS, long frames, an address that is no member's, and a ferry that ends. The simulator has no ferries.
+The test in `ferry/mod.rs` has TLS, long frames, an address that is no member's, and a ferry that ends. The simulator has no ferries.
 
 **Cost.** The fabric's version is 11. A client that waits in this way has one more thread, and one more connection to each member, also where the missing nodes are really dead. It then calls each of those once a second.
 The thread ends 5 s after the wait, unless it carries a link. While it does, the cluster goes at the pace of that client's link. When the client ends or is paused, that is a partition like any other, and the next client waits for 1 to 3 s.
@@ -22,3 +22,20 @@ The thread ends 5 s after the wait, unless it carries a link. While it does, the
 Nor can a client read such a shard by itself, from the replica and a spare's log: nothing then shows that no later map has opened.
 
 **Limits.** One client must reach both nodes. A ferry is not combined with a bridge or with another ferry.
+
+## Workers that could not help crowded out the client that could
+
+A tester found this in the first form of the fix.
+
+**How it showed.** Each survivor's machine had eight workers, which shared its dead links. The one client that reached all three waited for 4 to 10 s for a read, and for 9 to 18 s for an update.
+
+**Cause.** Every waiting client made offers, and a node could not tell them apart. It kept the latest eight, and tried one every 500 ms.
+
+**Fix.** An offer now has a *manifest* of the members with which its ferry has shaken hands in the last 2 s (`crates/transport/src/ferry/offers.rs`). A node takes only an offer that leads to the member that it seeks, and when it has too many, it drops one
+that leads only where others do. Offers are renewed every second and lapse after two, so a manifest is never old, and a paused client's offer goes. In four runs of the tester's script the read came after 1.6 to 1.9 s, and the update after 3.9 to 4.2 s.
+
+**Test.** `offers_that_lead_elsewhere_neither_push_out_the_one_that_helps_nor_are_tried_before_it`, in that file. No regular test has such a crowd on real processes.
+
+**What stays.** Relays take no ferries, so those workers themselves still wait. Their complaints set the lonely member aside once more, which is why the update takes 4.2 s where it takes 2.9 s without them.
+
+**Cost.** The fabric's version is 12. A ferry shakes hands with every member once a second, for as long as it runs.

@@ -1,7 +1,7 @@
 //! Fails when what goes on a link has changed, and the fabric's version has not.
 
 use crate::connection::Connection;
-use crate::ferry::DESTINATION_WORDS;
+use crate::ferry::{DESTINATION_WORDS, Manifest};
 use crate::frame::{
     self, ALIVE, BRIDGE, CHALLENGE, CLOSING, DAMAGED, ECHO, PING, PONG, QUEUE_BROKEN, QueueName, RPC_RESPONSE,
 };
@@ -21,6 +21,7 @@ const FINGERPRINTS: &[(u64, &str)] = &[
     (9, "fa673dd988d8e58f"),
     (10, "74e0a36285b1562f"),
     (11, "34a7981a5e3c4980"),
+    (12, "709e0cfdfdbd2ddf"),
 ];
 
 #[test]
@@ -43,6 +44,7 @@ fn samples() -> Vec<u8> {
     let purposes = [Purpose::Serve, Purpose::Relay].map(|purpose| Hello::new(purpose, &secret).0[2]);
     let mut bytes = [purposes, [HELLO_WORDS as u64, PROOF_WORDS as u64]].as_bytes().to_vec();
     bytes.extend([Purpose::Ferry as u64, DESTINATION_WORDS as u64].as_bytes());
+    bytes.extend(Manifest::encode([([127, 0, 0, 1], 5).into()].into_iter()).as_bytes());
     bytes.extend(secret.sample_proof().as_bytes());
 
     let (mut outbox, region) = (Outbox::default(), RegionId(4));

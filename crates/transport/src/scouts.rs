@@ -242,17 +242,18 @@ impl Scouts {
         self.send_by_ferry(looked);
     }
 
-    /// Offers come one at a time, so the search that has waited longest has the next.
+    /// A ferry makes one offer at a time, so the search that has waited longest has the next that leads its way.
     fn send_by_ferry(&mut self, looked: Instant) {
         let is_due = |search: &&mut Search| {
             search.goal.2 == Way::Bridged
                 && search.wanted >= search.last_ferried + FERRIED_INTERVAL
                 && search.answered().is_none()
         };
-        while let Some(search) = self.searches.iter_mut().filter(is_due).min_by_key(|it| it.last_ferried)
-            && let (address, purpose, _) = search.goal
-            && let Some(stream) = self.offers.take(address)
-        {
+        let mut due: Vec<_> = self.searches.iter_mut().filter(is_due).collect();
+        due.sort_by_key(|search| search.last_ferried);
+        for search in due {
+            let (address, purpose, _) = search.goal;
+            let Some(stream) = self.offers.take(address) else { continue };
             let mut link = Link::open_ferried(stream, address, &self.secret, purpose);
             link.begin_trial();
             search.last_ferried = looked;

@@ -2,6 +2,7 @@
 
 use super::Shared;
 use crate::connection::{Connection, read_some, unless_blocked};
+use crate::ferry::Manifest;
 use crate::handshake::{HANDSHAKE_LIMIT, Hello, Proof, Purpose, Replies, Reply};
 use crate::reserve::Reserve;
 use crate::tls::Tls;
@@ -49,6 +50,8 @@ struct Unauthenticated {
     proof: Proof,
     /// How much of the hello, or after it of the proof, is here.
     arrived_bytes: usize,
+    /// Of a ferry that has proved itself.
+    manifest: Option<Manifest>,
 }
 
 impl Acceptor {
@@ -122,13 +125,13 @@ impl Acceptor {
         }
     }
 
-    fn admit(&self, Unauthenticated { mut connection, hello, .. }: Unauthenticated) {
+    fn admit(&self, Unauthenticated { mut connection, hello, manifest, .. }: Unauthenticated) {
         // The handshake does not count as served.
         connection.take_wire_bytes();
         lock(&self.shared.counters).links_accepted += 1;
         match hello.purpose() {
             Purpose::Relay => self.shared.relay_mailbox.send(connection),
-            Purpose::Ferry => self.shared.offers.add(connection.stream),
+            Purpose::Ferry => self.shared.offers.add(connection.stream, manifest.expect("it has been read")),
             Purpose::Serve => {
                 let idlest = self.shared.servers.iter().min_by_key(|server| server.load());
                 idlest.expect("an agent has a serving thread").adopt(connection);
@@ -165,6 +168,7 @@ impl Unauthenticated {
             replies: None,
             proof: Proof::default(),
             arrived_bytes: 0,
+            manifest: None,
         })
     }
 
@@ -182,6 +186,9 @@ impl Unauthenticated {
             self.connection.receive().map_err(broken)?;
             return Ok((!self.connection.is_shaking_hands()).then_some(Reply::Proof));
         }
+        if let Some(manifest) = &mut self.manifest {
+            return Ok(manifest.receive(&self.connection.stream).map_err(broken)?.then_some(Reply::Proof));
+        }
         let awaited = match self.replies {
             None => self.hello.0.as_mut_bytes(),
             Some(_) => self.proof.as_mut_bytes(),
@@ -193,6 +200,10 @@ impl Unauthenticated {
             let reply = is_whole.then(|| replies.recognise(&self.proof)).transpose()?;
             if reply == Some(Reply::Proof) && self.hello.needs_tls(secret) {
                 self.connection.tls = Some(Box::new(Tls::for_agent(secret, agent)));
+                return Ok(None);
+            }
+            if reply == Some(Reply::Proof) && self.hello.purpose() == Purpose::Ferry {
+                self.manifest = Some(Manifest::default());
                 return Ok(None);
             }
             return Ok(reply);

@@ -1,56 +1,35 @@
 //! A ferry: a client carries the links between nodes that reach each other neither directly nor over a bridge.
 //!
-//! Nobody can call a client, so it calls each agent with an *offer*: a connection on which it has proved itself, and then
-//! waits. A node whose scouts find no way takes one, and names the agent that it seeks. The ferry calls that, and from
+//! Nobody can call a client, so it calls each agent with an *offer*: a connection on which it has proved itself and said whom
+//! it reaches. A node whose scouts find no way takes one, and names the agent that it seeks. The ferry calls that, and from
 //! then on only passes bytes both ways. The node shakes hands with that agent as on any link, TLS included. So to both
 //! of them the ferry is a stretch of network, and when it ends, a link has broken.
+
+mod offers;
+
+pub(crate) use offers::{DESTINATION_WORDS, Manifest, Offers};
 
 use crate::connection::{read_some, unless_blocked};
 use crate::handshake::Purpose;
 use crate::link::{Link, SILENCE_LIMIT, WATCH_INTERVAL, connect};
 use crate::waker::{Readiness, lock, wait_for};
 use crate::{Secret, frame};
+use offers::OFFER_LIFETIME;
 use rustix::event::{PollFd, PollFlags};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 use zerocopy::IntoBytes;
 
-/// The address that a node seeks is sent as text, padded to this length.
-pub const DESTINATION_WORDS: usize = 10;
-/// An agent keeps only the latest offers, since every client that waits may make one.
-const OFFERS_MAX: usize = 8;
-/// An agent that has not taken an offer is left alone for so long.
-const REST: Duration = Duration::from_secs(1);
+/// Each agent is called again after this time, which also shows that the ferry still reaches it.
+const RENEW_AFTER: Duration = Duration::from_secs(1);
+/// Or after this time, if those that it reaches have changed.
+const CORRECT_AFTER: Duration = Duration::from_millis(100);
 /// The first link lets a map open, under which the nodes may need others. So offers outlast the wish for so long.
 const LINGER: Duration = Duration::from_secs(5);
 const PIECE_BYTES: usize = 64 << 10;
-
-/// The offers that an agent has been made.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Offers(Arc<Mutex<VecDeque<TcpStream>>>);
-
-impl Offers {
-    pub fn add(&self, stream: TcpStream) {
-        let mut offers = lock(&self.0);
-        offers.truncate(OFFERS_MAX - 1);
-        offers.push_front(stream);
-    }
-
-    /// A connection that leads to `address`, if some ferry is still there and can reach that.
-    /// The oldest offer is taken, so a ferry that cannot has no turn before the others have had theirs.
-    pub fn take(&self, address: SocketAddr) -> Option<TcpStream> {
-        let mut destination = frame::encode_text(&address.to_string());
-        destination.resize(DESTINATION_WORDS, 0);
-        let is_waiting =
-            |stream: &TcpStream| stream.peek(&mut [0]).is_err_and(|it| it.kind() == ErrorKind::WouldBlock);
-        // A socket that has been sent so little takes these few bytes whole.
-        std::iter::from_fn(|| lock(&self.0).pop_back())
-            .find(|mut stream| is_waiting(stream) && stream.write_all(destination.as_bytes()).is_ok())
-    }
-}
 
 /// A client's ferry. It has a thread only while it is wanted or carries a link, and ends when it is dropped.
 #[derive(Debug)]
@@ -89,14 +68,18 @@ impl Ferry {
 
 /// It has a thread of its own, since a client's caller may be away for longer than a node waits.
 fn run(secret: &Secret, wish: &Weak<Mutex<Option<Wish>>>) {
-    let (mut berths, mut crossings) = (BTreeMap::new(), Vec::<Crossing>::new());
+    let (mut berths, mut crossings) = (BTreeMap::<SocketAddr, Berth>::new(), Vec::<Crossing>::new());
+    let (mut reached, mut manifest) = (Vec::new(), Manifest::encode(std::iter::empty()));
     while let Some(agents) = wanted(wish, crossings.iter().any(|crossing| crossing.has_arrived)) {
         berths.retain(|agent, _| agents.contains(agent));
+        let latest = Vec::from_iter(berths.iter().filter(|(_, it)| it.is_reached()).map(|(&agent, _)| agent));
+        if latest != reached {
+            manifest = Manifest::encode(latest.iter().copied());
+            reached = latest;
+            berths.values_mut().for_each(|berth| berth.due = berth.due.min(Instant::now() + CORRECT_AFTER));
+        }
         for &agent in &agents {
-            let berth = berths.entry(agent).or_insert_with(|| Berth::call(agent, secret));
-            if matches!(*berth, Berth::Resting(until) if until <= Instant::now()) {
-                *berth = Berth::call(agent, secret);
-            }
+            berths.entry(agent).or_insert_with(Berth::new).call_if_due(agent, secret);
         }
         let interests = crossings.iter().flat_map(Crossing::interests);
         let mut found =
@@ -104,7 +87,7 @@ fn run(secret: &Secret, wish: &Weak<Mutex<Option<Wish>>>) {
         let mut next = || found.next().unwrap_or_default();
         crossings.retain_mut(|crossing| crossing.turn([next(), next()]).is_ok());
         for berth in berths.values_mut().filter(|berth| berth.interest().is_some()) {
-            if let Some((near, agent)) = berth.turn(next()).filter(|(_, agent)| agents.contains(agent)) {
+            if let Some((near, agent)) = berth.turn(next(), &manifest).filter(|it| agents.contains(&it.1)) {
                 crossings.extend(connect(agent).ok().map(|far| Crossing::new(near, far)));
             }
         }
@@ -120,55 +103,77 @@ fn wanted(wish: &Weak<Mutex<Option<Wish>>>, is_carrying: bool) -> Option<Vec<Soc
 }
 
 /// The offer to one agent.
-enum Berth {
-    Resting(Instant),
+struct Berth {
+    stage: Stage,
+    /// When to call again, whatever has become of the last call.
+    due: Instant,
+    /// When the agent last proved itself.
+    answered: Option<Instant>,
+}
+
+enum Stage {
+    Resting,
     Calling(Box<Link>, Instant),
     /// With what has come of the destination.
     Offered(TcpStream, Vec<u8>),
 }
 
 impl Berth {
-    fn rest() -> Berth {
-        Berth::Resting(Instant::now() + REST)
+    fn new() -> Berth {
+        Berth { stage: Stage::Resting, due: Instant::now(), answered: None }
     }
 
-    fn call(agent: SocketAddr, secret: &Secret) -> Berth {
-        let Ok(mut link) = Link::open(agent, secret, Purpose::Ferry) else { return Berth::rest() };
-        link.send();
-        Berth::Calling(Box::new(link), Instant::now())
+    fn is_reached(&self) -> bool {
+        self.answered.is_some_and(|answered| answered.elapsed() < OFFER_LIFETIME)
+    }
+
+    fn call_if_due(&mut self, agent: SocketAddr, secret: &Secret) {
+        let now = Instant::now();
+        if now < self.due || matches!(self.stage, Stage::Calling(_, began) if now < began + SILENCE_LIMIT) {
+            return;
+        }
+        self.due = now + RENEW_AFTER;
+        self.stage = Link::open(agent, secret, Purpose::Ferry).map_or(Stage::Resting, |mut link| {
+            link.send();
+            Stage::Calling(Box::new(link), now)
+        });
     }
 
     fn interest(&self) -> Option<PollFd<'_>> {
-        match self {
-            Berth::Resting(_) => None,
-            Berth::Calling(link, _) => Some(link.interest()),
-            Berth::Offered(stream, _) => Some(PollFd::new(stream, PollFlags::IN)),
+        match &self.stage {
+            Stage::Resting => None,
+            Stage::Calling(link, _) => Some(link.interest()),
+            Stage::Offered(stream, _) => Some(PollFd::new(stream, PollFlags::IN)),
         }
     }
 
     /// Returns the connection and its destination, once the node has taken the offer. The next is then due at once.
-    fn turn(&mut self, readiness: Readiness) -> Option<(TcpStream, SocketAddr)> {
-        match std::mem::replace(self, Berth::rest()) {
-            Berth::Resting(_) => {}
-            Berth::Calling(mut link, began) => {
+    fn turn(&mut self, readiness: Readiness, manifest: &[u64]) -> Option<(TcpStream, SocketAddr)> {
+        match std::mem::replace(&mut self.stage, Stage::Resting) {
+            Stage::Resting => {}
+            Stage::Calling(mut link, began) => {
                 link.turn(readiness, |header, _| Err(frame::unexpected(header))).ok()?;
-                if link.is_established() {
-                    *self = Berth::Offered(link.into_stream(), Vec::new());
-                } else if began.elapsed() < SILENCE_LIMIT {
-                    *self = Berth::Calling(link, began);
+                if !link.is_established() {
+                    self.stage = Stage::Calling(link, began);
+                    return None;
                 }
+                let (mut stream, now) = (link.into_stream(), Instant::now());
+                // A new socket has room for the longest.
+                stream.write_all(manifest.as_bytes()).ok()?;
+                (self.due, self.answered) = (now + RENEW_AFTER, Some(now));
+                self.stage = Stage::Offered(stream, Vec::new());
             }
-            Berth::Offered(stream, mut text) => {
+            Stage::Offered(stream, mut text) => {
                 if readiness.readable {
                     let rest = &mut [0; 8 * DESTINATION_WORDS][text.len()..];
                     let bytes = read_some(&stream, rest).ok()?;
                     text.extend(&rest[..bytes]);
                 }
                 if text.len() == 8 * DESTINATION_WORDS {
-                    *self = Berth::Resting(Instant::now());
+                    self.due = Instant::now();
                     return Some((stream, str::from_utf8(&text).ok()?.trim_end_matches('\0').parse().ok()?));
                 }
-                *self = Berth::Offered(stream, text);
+                self.stage = Stage::Offered(stream, text);
             }
         }
         None
@@ -251,17 +256,22 @@ mod tests {
         for secret in [Secret::generate(), Secret::generate().with_tls(true)] {
             let [near, far, stranger] = [(); 3].map(|()| start(&secret));
             let ferry = Ferry::new(secret.clone());
+            let began = Instant::now();
             let cross_to = |address| loop {
+                assert!(began.elapsed() < Duration::from_secs(60), "no link is carried");
                 ferry.offer(&[near.address(), far.address()]);
                 if let Some(stream) = near.offers().take(address) {
                     let mut link = Link::open_ferried(stream, address, &secret, Purpose::Serve);
                     link.begin_trial();
-                    break run_until(&mut link, Link::has_echoed).map(|()| link);
+                    // The offer may have been renewed at that very moment.
+                    if run_until(&mut link, Link::has_echoed).is_ok() {
+                        break link;
+                    }
                 }
                 std::thread::sleep(Duration::from_millis(1));
             };
-            let mut link = cross_to(far.address()).unwrap();
-            cross_to(stranger.address()).unwrap_err();
+            let mut link = cross_to(far.address());
+            assert!(near.offers().take(stranger.address()).is_none());
             assert_eq!(stranger.counters().links_accepted, 0);
             drop(ferry);
             run_until(&mut link, |_| false).unwrap_err();
