@@ -39,3 +39,9 @@ that leads only where others do. Offers are renewed every second and lapse after
 **What stays.** Relays take no ferries, so those workers themselves still wait. Their complaints set the lonely member aside once more, which is why the update takes 4.2 s where it takes 2.9 s without them.
 
 **Cost.** The fabric's version is 12. A ferry shakes hands with every member once a second, for as long as it runs.
+
+## A ferry outlived a machine that lost power
+
+A tester found this too. The client kept its thread and its connections to that machine for good, since it left it to the nodes to time a link's silence, and the node that would have was gone.
+The kernel now ends a crossing when the machine at either end has not answered for 10 s. That costs a small packet every 5 s on a crossing that is idle.
+The test is `the_kernel_watches_both_machines_of_a_crossing`, which only looks at the sockets' options. The tester's script, which needs root, showed that the thread ends.

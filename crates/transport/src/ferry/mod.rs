@@ -16,6 +16,7 @@ use crate::waker::{Readiness, lock, wait_for};
 use crate::{Secret, frame};
 use offers::OFFER_LIFETIME;
 use rustix::event::{PollFd, PollFlags};
+use rustix::net::sockopt;
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, Write};
 use std::net::{SocketAddr, TcpStream};
@@ -29,6 +30,8 @@ const RENEW_AFTER: Duration = Duration::from_secs(1);
 const CORRECT_AFTER: Duration = Duration::from_millis(100);
 /// The first link lets a map open, under which the nodes may need others. So offers outlast the wish for so long.
 const LINGER: Duration = Duration::from_secs(5);
+/// A crossing ends when the machine at one end has not answered the kernel for so long. Its node may have gone with it.
+const MACHINE_SILENCE_LIMIT: Duration = Duration::from_secs(10);
 const PIECE_BYTES: usize = 64 << 10;
 
 /// A client's ferry. It has a thread only while it is wanted or carries a link, and ends when it is dropped.
@@ -88,7 +91,7 @@ fn run(secret: &Secret, wish: &Weak<Mutex<Option<Wish>>>) {
         crossings.retain_mut(|crossing| crossing.turn([next(), next()]).is_ok());
         for berth in berths.values_mut().filter(|berth| berth.interest().is_some()) {
             if let Some((near, agent)) = berth.turn(next(), &manifest).filter(|it| agents.contains(&it.1)) {
-                crossings.extend(connect(agent).ok().map(|far| Crossing::new(near, far)));
+                crossings.extend(connect(agent).ok().and_then(|far| Crossing::new(near, far).ok()));
             }
         }
     }
@@ -190,8 +193,14 @@ struct Crossing {
 }
 
 impl Crossing {
-    fn new(near: TcpStream, far: TcpStream) -> Crossing {
-        Crossing { ends: [near, far], unsent: Default::default(), has_arrived: false }
+    fn new(near: TcpStream, far: TcpStream) -> io::Result<Crossing> {
+        for end in [&near, &far] {
+            sockopt::set_socket_keepalive(end, true)?;
+            sockopt::set_tcp_keepidle(end, MACHINE_SILENCE_LIMIT / 2)?;
+            sockopt::set_tcp_keepintvl(end, MACHINE_SILENCE_LIMIT / 10)?;
+            sockopt::set_tcp_user_timeout(end, MACHINE_SILENCE_LIMIT.as_millis() as u32)?;
+        }
+        Ok(Crossing { ends: [near, far], unsent: Default::default(), has_arrived: false })
     }
 
     fn interests(&self) -> [PollFd<'_>; 2] {
@@ -204,7 +213,7 @@ impl Crossing {
         })
     }
 
-    /// An error ends it. Silence does not: the node times that.
+    /// An error ends it. The node times an agent's silence, and the kernel a machine's.
     fn turn(&mut self, found: [Readiness; 2]) -> io::Result<()> {
         for (from, to) in [(0, 1), (1, 0)] {
             let unsent = &mut self.unsent[to];
@@ -249,6 +258,21 @@ mod tests {
             link.turn_on_trial(Trial::Sprint, readiness)?;
         }
         Ok(())
+    }
+
+    /// To make a machine vanish takes root, so this only looks at what the kernel has been asked for.
+    #[test]
+    fn the_kernel_watches_both_machines_of_a_crossing() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let [near, far] = [(); 2].map(|()| connect(listener.local_addr().unwrap()).unwrap());
+        for end in Crossing::new(near, far).unwrap().ends {
+            assert!(sockopt::socket_keepalive(&end).unwrap());
+            assert!(sockopt::tcp_keepidle(&end).unwrap() < MACHINE_SILENCE_LIMIT);
+            assert_eq!(
+                u128::from(sockopt::tcp_user_timeout(&end).unwrap()),
+                MACHINE_SILENCE_LIMIT.as_millis()
+            );
+        }
     }
 
     #[test]
