@@ -12,6 +12,7 @@ mod name;
 mod parity;
 mod place;
 mod presence;
+mod scouting;
 mod secret;
 mod tls;
 

@@ -3,10 +3,7 @@
 //! A failover has five seconds in all, and the machines that failed may have held members. So nobody waits
 //! for a silent member: the next is asked as well, a moment later. The members are asked round after round,
 //! since one that passed a request to a dead leader never answers it, but answers a copy sent after the election.
-//!
-//! Each copy of a swap has the whole map in it, and the leader sends that to every member. If it is slow, copies would come
-//! faster than they drain. So while one is in doubt, a small read goes round in their place, as a *scout*. The next copy
-//! follows only a scout that has come back, and so has waited behind the last one.
+//! A swap is costly to repeat, so `scouting` decides when it is.
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
@@ -17,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use serde_json::Value;
 
+use crate::scouting::Scouting;
 use crate::{Error, tls};
 
 /// While none answers, every member is asked once in this time.
@@ -35,6 +33,8 @@ pub(crate) struct Members {
     endpoints: Vec<String>,
     /// The member to ask next. After a response, it is the one that gave it.
     next: usize,
+    /// The leader's term in the last response.
+    term: u64,
     /// The limit for the next request of each kind. A slow disk makes swaps slow, and leaves reads fast.
     timeouts: BTreeMap<&'static str, Duration>,
 }
@@ -75,7 +75,7 @@ impl Members {
             .tls_config(tls.ok().flatten().unwrap_or_default())
             .build()
             .into();
-        Self { http, uses_tls, endpoints: endpoints.to_vec(), next: 0, timeouts: BTreeMap::new() }
+        Self { http, uses_tls, endpoints: endpoints.to_vec(), next: 0, term: 0, timeouts: BTreeMap::new() }
     }
 
     /// Gives up when every member has failed, or time is up. A request that is costly to repeat has a `scout`.
@@ -91,39 +91,50 @@ impl Members {
         let ((reply_to, replies), stagger) = (channel(), ROUND / self.endpoints.len().max(1) as u32);
         let (mut failures, mut in_doubt) = (vec![None; self.endpoints.len()], 0);
         let (began, timeout) = (Instant::now(), self.timeouts.get(call).copied().unwrap_or(TIMEOUT));
-        let (mut last_copy, mut is_way_clear, mut next_turn) = (began, false, began);
+        let (mut scouting, mut next_turn) = (None::<Scouting>, began);
+        let send = |this: &Self, member: usize, path: &str, body: &Arc<Value>, scouted_at| {
+            let url = format!("{scheme}://{}/v3/kv/{path}", this.endpoints[member]);
+            this.send(member, url, Arc::clone(body), scouted_at, timeout, reply_to.clone())
+        };
         while failures.contains(&None) && began.elapsed() < timeout {
             let now = Instant::now();
+            let next_copy = scouting.as_ref().and_then(|it| it.next_copy);
+            if let Some((member, _)) = next_copy.filter(|&(_, due)| now >= due) {
+                (self.next, next_turn, scouting) = (member, now, None);
+            }
             if now >= next_turn {
-                let scout = scout.as_ref().filter(|_| in_doubt > 0 && !is_way_clear);
-                let (path, body) = scout.map_or((call, &request), |scout| ("range", scout));
-                let url = format!("{scheme}://{}/v3/kv/{path}", self.endpoints[self.next]);
-                self.send(url, Arc::clone(body), scout.map(|_| now), timeout, reply_to.clone())?;
-                if scout.is_none() {
-                    (last_copy, is_way_clear, in_doubt) = (now, false, in_doubt + 1);
+                if let (Some(scout), Some(scouting), 1..) = (&scout, &mut scouting, in_doubt) {
+                    let members = scouting.members_to_ask(self.next);
+                    members.into_iter().try_for_each(|it| send(self, it, "range", scout, Some(now)))?;
+                } else {
+                    send(self, self.next, call, &request, None)?;
+                    (scouting, in_doubt) = (Some(Scouting::of_copy(self.next, now, self.term)), in_doubt + 1);
                 }
                 (self.next, next_turn) = ((self.next + 1) % self.endpoints.len(), now + stagger);
             }
-            let Ok(Reply { member, scouted_at, result }) = replies.recv_timeout(next_turn - now) else {
+            let wake = next_copy.map_or(next_turn, |(_, due)| due.min(next_turn));
+            let Ok(Reply { member, scouted_at, result }) =
+                replies.recv_timeout(wake.saturating_duration_since(now))
+            else {
                 continue;
             };
-            match (result, scouted_at) {
-                (Ok(body), None) => {
+            match result {
+                Ok(body) => {
+                    let term = body["header"]["raft_term"].as_str().and_then(|text| text.parse().ok());
+                    self.term = term.unwrap_or_default();
+                    if let (Some(sent), Some(scouting)) = (scouted_at, &mut scouting) {
+                        scouting.on_return(member, sent, self.term);
+                        continue;
+                    }
                     self.next = member;
                     self.timeouts.insert(call, (2 * began.elapsed()).clamp(TIMEOUT, TIMEOUT_MAX));
                     let other_copies = OtherCopies { replies, in_doubt: in_doubt - 1, patience: stagger };
                     return Ok(Answer { body, other_copies });
                 }
-                // The last copy's own answer may be just behind.
-                (Ok(_), Some(sent)) if sent > last_copy && !is_way_clear => {
-                    (self.next, is_way_clear) = (member, true);
-                    next_turn = Instant::now() + sent.elapsed().min(stagger);
-                }
-                (Ok(_), Some(_)) => {}
-                (Err(failure), _) => {
+                Err(failure) => {
                     in_doubt -= usize::from(failure.was_never_sent && scouted_at.is_none());
-                    failures[member] = Some(failure.reason);
-                    next_turn = if is_way_clear { next_turn } else { now };
+                    scouting.iter_mut().for_each(|scouting| scouting.on_failure(member));
+                    (failures[member], next_turn) = (Some(failure.reason), now);
                 }
             }
         }
@@ -137,13 +148,14 @@ impl Members {
 
     fn send(
         &self,
+        member: usize,
         url: String,
         request: Arc<Value>,
         scouted_at: Option<Instant>,
         timeout: Duration,
         reply_to: Sender<Reply>,
     ) -> Result<(), Error> {
-        let (http, member) = (self.http.clone(), self.next);
+        let http = self.http.clone();
         let send = move || {
             let response = http.post(url).config().timeout_global(Some(timeout)).build().send_json(&*request);
             let result = match response.and_then(|mut response| response.body_mut().read_json::<Value>()) {

@@ -458,3 +458,33 @@ fn a_flipped_bit_does_not_let_a_stale_swap_through() {
         assert_eq!(direct.read().unwrap(), present.map(|version| (version, b"second".to_vec())));
     }
 }
+
+/// A read needs only heartbeats, which may overtake the swap. So its answer does not show that the swap was lost.
+#[test]
+fn a_swap_is_not_sent_again_while_the_member_that_has_it_is_in_touch_with_the_same_leader() {
+    let (etcd, (count, swaps)) = (EtcdServer::start(), mpsc::channel());
+    let endpoints = [(); 5].map(|()| {
+        let (proxy, count, server) =
+            (TcpListener::bind("127.0.0.1:0").unwrap(), count.clone(), etcd.endpoint.clone());
+        let endpoint = proxy.local_addr().unwrap().to_string();
+        thread::spawn(move || {
+            loop {
+                let ((mut client, request), count) = (take_request(&proxy), count.clone());
+                let Ok(mut upstream) = TcpStream::connect(&server) else { return };
+                thread::spawn(move || {
+                    if is_swap(&request) && count.send(()).is_ok() {
+                        thread::sleep(Duration::from_millis(900));
+                    }
+                    upstream.write_all(&request).and_then(|()| io::copy(&mut upstream, &mut client))
+                });
+            }
+        });
+        endpoint
+    });
+    let name: ClusterName = format!("etcd://{}/test", endpoints.join(",")).parse().unwrap();
+    let mut config_store = name.config_store();
+    assert_eq!(config_store.read().unwrap(), None);
+    config_store.swap(None, b"map").unwrap().unwrap();
+    // On a busy machine, that member may seem silent once or twice.
+    assert!(swaps.try_iter().count() <= 3);
+}
