@@ -7,7 +7,7 @@ Found by the review of 25be620.
 **Cause.** A cut that has been stored cannot be called off, and cannot close until the member wakes or the map changes. Reads meanwhile returned the state before it. The same went for an update that the combiner had decided and could not post.
 
 **Fix.** Rule R13: such reads wait. The sequencer knows after which moment each writer must have run, from the reading in its ready line. It takes the earliest of those for all that may yet appear: the open cut, the combiner's work, and
-lines that it could still take. It publishes that moment plus 1.9 s beside `closed` (`node/sequencer/settling.rs`). A read that began later is not given that state, and tries again (`client/read/lateness.rs`).
+lines that it could still take. It publishes that moment plus 1.9 s beside `closed` (`node/sequencer/settling.rs`). A read that began later is not given that state, and tries again (`client/lateness.rs`).
 Pins and checkpoints wait likewise for a batch of the combiner that is overdue.
 
 The moment is by the sequencer's clock. A client asks by RPC what that shows, once in an epoch, and errs on the side of waiting by the time that this took. The two clocks must run at the same rate, to a part in a thousand.

@@ -6,7 +6,7 @@ Found by a tester. It is [bug 65](bug-65-slow-failover.md) in another form.
 
 **Cause.** The client's first round went by its old map. The old sequencer knew of no writer, and so assured it that any state would do for the next 0.4 s. The round failed, but the client kept the assurance under the new map.
 
-**Fix.** An assurance ends with its epoch (`client/read/lateness.rs`).
+**Fix.** An assurance ends with its epoch (`client/lateness.rs`).
 
 **Test.** The story `the_word_of_a_sequencer_that_has_been_replaced_lets_no_read_through`.
 

@@ -8,6 +8,7 @@ mod commit;
 mod context;
 mod fetched;
 mod first_contact;
+mod lateness;
 mod names;
 mod operation;
 mod pauses;
@@ -298,7 +299,7 @@ impl ClientEngine {
         let shared = &mut self.shared;
         if let Some(view) = &self.view {
             self.reader.drive(shared, view, outbox, self.writer.updates());
-            self.writer.drive(shared, view, outbox, &self.pauses);
+            self.writer.drive(shared, view, outbox, &self.pauses, &mut self.reader.lateness);
         }
         self.rpcs.drive(shared, self.view.as_ref(), outbox);
         if !(self.rpcs.is_idle() && self.reader.is_idle() && self.writer.is_idle()) {

@@ -56,6 +56,8 @@ pub struct Acknowledgements {
     told_ready: BatchNumber,
     told_outcomes_taken: u64,
     pub pulse: Pulse,
+    /// R13: what the last response to a ready line brought, by the sequencer's clock.
+    pub readable_until: Option<Time>,
     polling: bool,
     next_poll: Time,
     polling_locally: bool,
@@ -111,7 +113,10 @@ impl Acknowledgements {
                 self.learn(shared.now, BatchNumber(closed), self.outcomes_issued);
                 self.polling_locally = false;
             }
-            (TELL | TELL_BY_DETOUR, &[clock_ms, writers]) => self.pulse.learn(shared.now, clock_ms, writers),
+            (TELL | TELL_BY_DETOUR, &[clock_ms, writers, readable_until]) => {
+                self.pulse.learn(shared.now, clock_ms, writers);
+                self.readable_until = control::readable_until(readable_until);
+            }
             _ => {}
         }
     }
@@ -219,11 +224,11 @@ impl Acknowledgements {
             self.outcomes_taken,
             heartbeat.to_words(),
         );
-        outbox.request(sequencer, key, tag).write(CONTROL, control::ready(session.writer_id), &line).read(
-            CONTROL,
-            2,
-            [control::CLOCK],
-        );
+        outbox
+            .request(sequencer, key, tag)
+            .write(CONTROL, control::ready(session.writer_id), &line)
+            .read(CONTROL, 2, [control::CLOCK])
+            .read(CONTROL, 1, [control::READABLE_UNTIL]);
     }
 
     fn relies_on_local_node(&self, shared: &mut Shared) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! Only records whose plain fields are tested or changed are locked, once for all the updates in the
 //! batch. A batch never waits for a lock. An update that misses one is refused if its condition is
-//! already false, and otherwise tries again, and after a few losses goes to the combiner.
+//! already false in a state that a read could be given (R13). Otherwise it tries again, and after a few losses goes to the combiner.
 
 use super::lines::{Lines, SLOT_WORDS_MAX};
 use super::policy::{
@@ -76,6 +76,10 @@ pub struct Batch {
     pub serial: u32,
     pub started: Time,
     pub load_bytes: usize,
+    /// R13: whether it was known, as it began, that no update which holds a lock is overdue.
+    is_assured: bool,
+    /// Whether it would have refused an update if that had been known.
+    pub lacked_assurance: bool,
     pub stage: Stage,
     /// What it puts in a lock word.
     lock: Lock,
@@ -101,11 +105,13 @@ pub struct Batch {
 }
 
 impl Batch {
-    pub fn begin(&mut self, shared: &mut Shared, number: BatchNumber) {
+    pub fn begin(&mut self, shared: &mut Shared, number: BatchNumber, assured_until: Time) {
         assert!(self.admitted.is_empty(), "a batch is reused only when all its updates have been reported");
         self.number = number;
         self.serial = shared.serials.take(purpose::BATCH);
         self.started = shared.now;
+        self.is_assured = shared.now < assured_until;
+        self.lacked_assurance = false;
         self.stage = Stage::Locking;
         self.repeats = 0;
         self.to_repeat.clear();
@@ -377,11 +383,16 @@ impl Batch {
         let steps = &update.pending.steps;
         let uses = &self.uses[update.first_use as usize..][..steps.len()];
         let wanted = |step: usize| &self.wanted[self.locks[uses[step] as usize] as usize];
-        // One false condition on one committed version is reason enough, whoever holds its lock.
-        let known = |wanted: &Wanted, span| {
-            (wanted.found == Lock::FREE || wanted.is_untorn).then(|| &self.slots[wanted.slot_start(span)..])
+        // One false condition on one committed version is reason enough. But without the lock that is a read,
+        // and may lack the update of a holder that stopped long ago.
+        let failed = |trusts_reads: bool| {
+            failed_condition(steps, |step| {
+                let wanted = wanted(step);
+                (wanted.found == Lock::FREE || (wanted.is_untorn && trusts_reads))
+                    .then(|| &self.slots[wanted.slot_start(steps[step].span)..])
+            })
         };
-        if let Some(condition) = failed_condition(steps, |step| known(wanted(step), steps[step].span)) {
+        if let Some(condition) = failed(self.is_assured) {
             update.outcome = Some(Outcome::Refused { condition });
             return false;
         }
@@ -389,6 +400,7 @@ impl Batch {
             || (0..steps.len()).filter(|&step| steps[step].needs_lock()).map(|step| wanted(step).found);
         if locks().any(|lock| lock != Lock::FREE) {
             shared.counters.lock_conflicts += 1;
+            self.lacked_assurance |= !self.is_assured && failed(true).is_some();
             let patience = match (is_a_race(steps), locks().any(Lock::involves_combiner)) {
                 _ if self.is_short_of_time(shared.now) => 0,
                 (true, _) => RACE_LOSSES_BEFORE_FORWARDING,

@@ -22,6 +22,7 @@ pub use step::CommitStep;
 
 use crate::Time;
 use crate::client::context::{PREFETCH_AHEAD, Shared, View, purpose};
+use crate::client::lateness::Lateness;
 use crate::client::operation::{Done, Failure, Token};
 use crate::client::pauses::Pauses;
 use crate::client::rpcs;
@@ -258,7 +259,14 @@ impl Writer {
         }
     }
 
-    pub fn drive(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox, pauses: &Pauses) {
+    pub fn drive(
+        &mut self,
+        shared: &mut Shared,
+        view: &View,
+        outbox: &mut Outbox,
+        pauses: &Pauses,
+        lateness: &mut Lateness,
+    ) {
         if std::mem::take(&mut self.just_joined) {
             // Dropping a table or losing records evicts every writer, so this is the only moment to look.
             self.queues.retain_unsent(|pending| {
@@ -276,6 +284,11 @@ impl Writer {
             return;
         }
         let Some(session) = self.session else { return self.join(shared, view, outbox) };
+        // Only a session that still stands is sure to be of the epoch whose clock `lateness` knows.
+        if let Some(moment) = self.acknowledgements.readable_until.take() {
+            lateness.learn(moment);
+            lateness.forget_if_outrun(shared.now);
+        }
         while let Some(mut batch) =
             self.batches.pop_front_if(|batch| batch.number <= self.acknowledgements.closed)
         {
@@ -297,7 +310,7 @@ impl Writer {
             let writers = Some(self.acknowledgements.pulse.writers).filter(|&writers| writers > 0);
             let writers = writers.unwrap_or(session.writer_id.index());
             self.window.set_share(share_bytes(view.map().active().count(), writers));
-            self.start_batch(shared, view, outbox, session, writers);
+            self.start_batch(shared, view, outbox, session, writers, lateness.until);
         }
         let mut all_posted = true;
         for batch in &mut self.batches {
@@ -305,6 +318,9 @@ impl Writer {
             if batch.stage == Stage::Locking && batch.is_answered() {
                 let conflicts = shared.counters.lock_conflicts;
                 batch.decide_and_post(shared, view, outbox, session, &mut self.queues);
+                if batch.lacked_assurance {
+                    lateness.compare_clocks(shared, view, outbox);
+                }
                 batch.free_needless_locks(view, outbox, session);
                 batch.free_stale_locks(view, outbox, session, self.first_of_epoch);
                 self.acknowledgements.statistics.lock_conflicts += shared.counters.lock_conflicts - conflicts;
@@ -357,6 +373,7 @@ impl Writer {
         outbox: &mut Outbox,
         session: Session,
         writers: usize,
+        assured_until: Time,
     ) {
         assert!(
             self.batches.len() < BATCHES_IN_FLIGHT,
@@ -368,7 +385,7 @@ impl Writer {
         );
         self.last_batch = self.last_batch.next();
         let mut batch = self.spare_batches.pop().unwrap_or_default();
-        batch.begin(shared, self.last_batch);
+        batch.begin(shared, self.last_batch, assured_until);
         let (queues, mut room, mut bytes) = (&mut self.queues, BatchRoom::default(), 0);
         let bytes_max = self.window.batch_bytes();
         let mut take = |next: &mut Pending| {

@@ -4,7 +4,6 @@
 //! `outages` keeps those that need a member which does not serve.
 
 mod added;
-mod lateness;
 mod outages;
 mod pace;
 mod policy;
@@ -14,6 +13,7 @@ mod vigil;
 
 use super::context::{Shared, View, purpose};
 use super::fetched::Buffer;
+use super::lateness::{Assurance, Lateness};
 use super::operation::{Done, Failure, Token};
 use crate::Time;
 use crate::client::rpcs;
@@ -26,7 +26,6 @@ use crate::wire::snapshot::Snapshot;
 use crate::wire::tags::{self, Label};
 use added::Added;
 use farline_verbs::{Fault, Outbox};
-use lateness::{Assurance, Lateness};
 use outages::Outages;
 use pace::Pace;
 use policy::{
@@ -78,7 +77,8 @@ pub struct Reader {
     /// By how many the rounds in flight are limited further, since rounds have failed.
     rounds_withheld: usize,
     pace: Pace,
-    lateness: Lateness,
+    /// The writer shares it.
+    pub lateness: Lateness,
     vigil: Vigil,
     outages: Outages,
     /// Whether a read of a chosen state has come since the engine was last driven.

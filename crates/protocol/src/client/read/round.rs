@@ -4,7 +4,6 @@
 //! it asks. A slot with a later stamp is followed back through its older versions to that state.
 
 use super::added::Added;
-use super::lateness::{Assurance, Lateness};
 use super::policy::{
     ALL_ROUNDS_IN_FLIGHT, HURRIED_PARTS_MAX, LONG_TRIP, PAUSE_AFTER_FAULT, ROUND_RECORDS, ROUNDS_IN_FLIGHT,
     SHORT_READ_RECORDS, SLOW_TRIP, SLOW_TRIPS_MAX, STALLED_TRIP, UNANSWERED_WORDS_MAX, UNTIMED_TRIPS,
@@ -13,6 +12,7 @@ use super::request::Read;
 use crate::Time;
 use crate::client::context::{Shared, View, purpose};
 use crate::client::fetched::{Buffer, Entry, Fetched};
+use crate::client::lateness::{Assurance, Lateness};
 use crate::client::operation::Done;
 use crate::map::Map;
 use crate::model::ids::{CutNumber, MemberIndex, TableId};

@@ -3,11 +3,11 @@
 //! A cut is slow when the machines are busy. If these reads went on fetching their records meanwhile, they would keep the
 //! machines busy, and the cut might never end. So one small READ asks for them all.
 
-use super::lateness::Lateness;
 use super::policy::{WAIT_FOR_A_CUT_MAX, pause_after};
 use super::request::Read;
 use crate::Time;
 use crate::client::context::{Shared, View, purpose};
+use crate::client::lateness::Lateness;
 use crate::model::ids::CutNumber;
 use crate::timing::VIEW_STALE_AFTER;
 use crate::wire::layout::{CONTROL, control};

@@ -87,9 +87,10 @@ impl Backlog {
         self.forwardings.is_empty() && self.blocked.is_empty()
     }
 
-    pub fn has_any_of(&self, writer: Incarnation) -> bool {
-        self.forwardings.iter().any(|forwarding| forwarding.writer.incarnation == writer)
-            || self.blocked.iter().any(|update| update.writer.incarnation == writer)
+    /// Those who have updates here, some of them many times over.
+    pub fn writers(&self) -> impl Iterator<Item = Session> {
+        let forwarders = self.forwardings.iter().map(|forwarding| forwarding.writer);
+        forwarders.chain(self.blocked.iter().map(|update| update.writer))
     }
 
     /// Whether [`decide`](Self::decide) has anything to look at.

@@ -51,6 +51,7 @@ pub struct Combiner {
     closed_batch: BatchNumber,
     /// Whether the last batch left updates over that could have run.
     is_behind: bool,
+    decides_until: Time,
 }
 
 impl Combiner {
@@ -65,6 +66,7 @@ impl Combiner {
             last_batch: BatchNumber(0),
             closed_batch: BatchNumber(0),
             is_behind: false,
+            decides_until: Time::MAX,
         }
     }
 
@@ -79,7 +81,13 @@ impl Combiner {
     }
 
     pub fn has_undecided(&self, writer: Incarnation) -> bool {
-        self.backlog.has_any_of(writer)
+        self.backlog.writers().any(|session| session.incarnation == writer)
+    }
+
+    /// R13: decides nothing from the moment at which some waiting update would be overdue. Its records may be unlocked,
+    /// so others could be told that it is missing. To be called for each cut, which has dropped those that are too old.
+    pub fn limit_decisions(&mut self, overdue_at: impl Fn(Session) -> Time) {
+        self.decides_until = self.backlog.writers().map(overdue_at).min().unwrap_or(Time::MAX);
     }
 
     pub fn has_any_undecided(&self) -> bool {
@@ -158,6 +166,7 @@ impl Combiner {
         // While one batch is being posted, updates gather for the next, unless that is full already.
         if (self.is_behind || self.posting.back().is_none_or(Posting::is_ready))
             && self.last_batch.0 - self.closed_batch.0 < BATCHES_IN_FLIGHT as u64
+            && shared.now < self.decides_until
         {
             self.start_batch(shared, role, metadata);
             self.is_behind = self.backlog.has_news();

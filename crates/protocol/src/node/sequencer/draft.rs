@@ -8,7 +8,7 @@ use crate::model::limits::{BATCHES_IN_FLIGHT, COMBINER_ID, WRITERS_MAX};
 use crate::model::metadata::{Advance, Cut, Event};
 use crate::model::update::Outcome;
 use crate::node::context::{Role, Shared};
-use crate::timing::{IDLE_CUT_INTERVAL, PATIENCE, READY_AGE_MAX};
+use crate::timing::{IDLE_CUT_INTERVAL, PATIENCE, READY_AGE_MAX, UNSEEN_MAX};
 use crate::wire::heartbeat::Heartbeat;
 use crate::wire::inbox::{Posted, Session};
 use crate::wire::layout::control;
@@ -78,11 +78,20 @@ impl Sequencer {
         if self.combiner.has_any_undecided() {
             self.settling.note_all_writers(shared.now);
         }
+        if Rule::R13.holds() {
+            self.combiner
+                .limit_decisions(|writer| self.writers[&writer.writer_id].counted_from() + UNSEEN_MAX);
+        }
         // The log of earlier epochs can go only when a cut has closed in this one.
         let is_first = self.closed.is_none() && role.map.makes_cuts();
         let has_work = is_first || !(cut.advances.is_empty() && cut.events.is_empty() && owed.is_empty());
         (has_work || (!self.writers.is_empty() && shared.is_due(self.last_closed_at + IDLE_CUT_INTERVAL)))
             .then(|| self.open(shared, role, cut, owed))
+    }
+
+    /// Whether the combiner has decided an update too long ago, and has yet to get it into this cut or an earlier one.
+    fn leaves_out_an_overdue_update(&self, now: Time) -> bool {
+        self.settling.is_overdue(now, self.metadata.sessions[&COMBINER_ID].1.last_batch)
     }
 
     fn advance(&mut self, cut: &mut Cut, advance: Advance) {
@@ -99,6 +108,8 @@ impl Sequencer {
     fn take_ready_lines(&mut self, now: Time, totals: &mut Totals, cut: &mut Cut) -> Vec<WriterId> {
         let (mut silent, mut advances, mut learnt) = (Vec::new(), Vec::new(), Vec::new());
         self.room.begin_cut(self.writers.len());
+        // R13: no lock keeps a change of a counter from overtaking the combiner's.
+        let would_overtake = self.leaves_out_an_overdue_update(now) && Rule::R13.holds();
         for (&writer_id, watched) in &mut self.writers {
             let line @ [incarnation, ready, outcomes_taken, heartbeat, ..] =
                 self.control.read_line(control::ready(writer_id));
@@ -128,8 +139,8 @@ impl Sequencer {
                 Session { writer_id, incarnation: watched.incarnation },
                 &self.metadata.sessions[&writer_id].1,
             );
-            watched.is_put_off =
-                ready > session_outcome.last_batch.0 && !self.room.take(writer_id, ready_bytes);
+            watched.is_put_off = ready > session_outcome.last_batch.0
+                && (would_overtake || !self.room.take(writer_id, ready_bytes));
             let most = if self.is_throttled || watched.is_put_off { 0 } else { BATCHES_IN_FLIGHT as u64 };
             let batch =
                 BatchNumber(ready.clamp(session_outcome.last_batch.0, session_outcome.last_batch.0 + most));
@@ -222,11 +233,7 @@ impl Sequencer {
                 return Err(Response::NotNow(BOOTSTRAPPED_ANEW.into()).into());
             }
             // R13: these read the state after this cut.
-            Command::Pin(_) | Command::Scan(_)
-                if self
-                    .settling
-                    .is_overdue(shared.now, self.metadata.sessions[&COMBINER_ID].1.last_batch) =>
-            {
+            Command::Pin(_) | Command::Scan(_) if self.leaves_out_an_overdue_update(shared.now) => {
                 return Ok(None);
             }
             Command::Pin(pin) => {

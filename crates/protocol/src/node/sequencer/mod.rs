@@ -137,7 +137,7 @@ struct Watched {
     alive_at: Time,
     /// How long before that it may have first stopped with the updates that it has under way.
     backdating: Duration,
-    /// Whether its last line has batches for which there was no room.
+    /// Whether its last line has batches for which there was no room, or that had to wait for the combiner's.
     is_put_off: bool,
     outcomes_issued: u64,
     statistics: Statistics,

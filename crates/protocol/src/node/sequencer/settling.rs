@@ -4,7 +4,7 @@
 //! its writer may be dead for over 2 s before it appears. No read may then say that it is missing.
 //!
 //! The sequencer's thread may be what is held up, so it cannot be the one to stop the reads. It publishes a moment
-//! by its own clock, and keeps putting that off. Readers compare it with when they began (`client/read/lateness.rs`).
+//! by its own clock, and keeps putting that off. Readers compare it with when they began (`client/lateness.rs`).
 
 use crate::Time;
 use crate::model::ids::BatchNumber;

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 const TOKEN: Token = Token { serial: 0, tag: 0 };
 const ADD: update::Action = update::Action::Plain(Change::AddInteger);
 
-fn verbs(message: &Message) -> impl Iterator<Item = Verb<'_>> {
+pub fn verbs(message: &Message) -> impl Iterator<Item = Verb<'_>> {
     let words = if let Body::Verbs(_, words) = &message.body { &words[..] } else { &[] };
     outbox::parse(words).flatten()
 }

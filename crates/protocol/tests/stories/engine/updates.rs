@@ -150,6 +150,10 @@ fn a_writer_that_has_missed_a_lock_on_a_slow_trip_leaves_its_small_batches_to_th
 /// both zero, while another holds the lock. The lines are fetched as zeros, with these stamps.
 fn outcome_without_the_lock(stamps: [u64; 2]) -> Option<Outcome> {
     let mut client = Client::connect(map(1, &[1, 2, 3], 3));
+    // R13: a read brings the assurance that no update is overdue.
+    client.engine.read(TOKEN, Time::MAX, &[SHAPE.place(0)], None);
+    client.run(10);
+    assert!(matches!(client.engine.next_done(), Some(Done::Read(_, Ok(_)))));
     let place = Shape { record_bytes: 96, ..SHAPE }.place(0);
     let step = |offset, action| Step { place, operand: 0, span: Span::new(offset, 8), action };
     let unequal = update::Action::Test(Comparison::Unequal, update::Collation::Bytes);

@@ -1,4 +1,5 @@
 //! R13: which reads began too late to be given a state, since it may lack an update of a writer that stopped 2 s before.
+//! A condition that is tested without its record's lock is such a read.
 //!
 //! Beside its last closed cut, the sequencer publishes until when that will do (`node/sequencer/settling.rs`). That is by
 //! its own clock, so a client asks once in each epoch what that shows. The two need only run at nearly the same rate.
@@ -59,6 +60,12 @@ impl Lateness {
         };
         self.until = self.until.max(until);
         Assurance { closed, until }
+    }
+
+    /// Takes a moment that the sequencer has published, without its state. Whatever is fetched from now on is no older.
+    pub fn learn(&mut self, moment: Time) {
+        self.published = self.published.max(Some(moment));
+        self.until = self.until.max(self.comparison.map_or(Time::ZERO, |it| it.earliest(moment)));
     }
 
     /// Forgets the clock of a sequencer whose epoch has ended, and its word, which it may have given after that.
