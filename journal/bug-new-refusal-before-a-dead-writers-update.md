@@ -26,6 +26,9 @@ The list of tables comes with a cut.
 **Tests.** `protocol/tests/stories/cluster/unseen_by_updates.rs` has a story for each of the three, and one in which refusals still need no lock. In `an_update_is_refused_on_one_version_of_a_record_but_not_on_halves_of_two`,
 the client now reads once first, so that it has the assurance. What it asserts is the same.
 
+**Why no check saw it.** The history's checker did hold refusals to the 2 s. But all its conditions were true to begin with, so none was ever refused because an update was missing. It now has `Unequal`, whose refusal
+says exactly what the cell held. The simulator sends such conditions in `slow-failover-conditions.ron`, which broke the promise with 8 of its 48 seeds before the fix. Drawn seeds and chaos do not send them yet.
+
 **Cost.** The response to a ready line has one more word. A client that has neither read nor written in the last 0.4 s, or has yet to compare its clock in this epoch, does not refuse on a record that another has locked. That update takes another try,
 or waits in the combiner for the lock, which is up to 0.8 s if the holder has stopped. While a fault holds the combiner's post up, updates wait from the same moment as reads. No message or layout has changed. The effect on throughput was not measured.
 

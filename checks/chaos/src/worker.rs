@@ -148,6 +148,7 @@ impl Worker {
                     (cell, Comparison::Equal, *pinned.entry(cell).or_insert(value))
                 }
                 Condition::AtLeast(cell, value) => (cell, Comparison::GreaterOrEqual, value),
+                Condition::Unequal(cell, value) => (cell, Comparison::Unequal, value),
             };
             let (id, field) = locate(cell);
             update.require(id, field, comparison, value);

@@ -36,6 +36,13 @@ struct Evidence {
     first_seen: HashMap<OperationId, Time>,
 }
 
+impl Evidence {
+    /// Whether an update that no read could show may have changed the cell before `moment`.
+    fn may_hide_a_change(&self, cell: Cell, moment: Time) -> bool {
+        self.cells.get(&cell).is_some_and(|seen| seen.in_doubt && seen.last_read < moment)
+    }
+}
+
 /// The assertions, in the order in which their operations started.
 pub fn gather(history: &History) -> Result<Vec<Assertion>, String> {
     let evidence = weigh(history)?;
@@ -62,10 +69,13 @@ pub fn gather(history: &History) -> Result<Vec<Assertion>, String> {
                 let condition = *conditions
                     .get(position)
                     .ok_or(format!("update {} was refused for a condition that it lacks", id.0))?;
-                // An update that no read could show may be what made the condition false.
-                let unknowable = |seen: &Seen| seen.in_doubt && seen.last_read < ended;
-                (!evidence.cells.get(&condition.cell()).is_some_and(unknowable))
-                    .then(|| Assertion { lasting: vec![(condition, false)], ..blank("refusal", ended) })
+                match condition {
+                    Condition::Unequal(cell, value) => {
+                        Some(Assertion { sightings: vec![(cell, value)], ..blank("refusal", ended) })
+                    }
+                    _ if evidence.may_hide_a_change(condition.cell(), ended) => None,
+                    _ => Some(Assertion { lasting: vec![(condition, false)], ..blank("refusal", ended) }),
+                }
             }
             (Request::Update { conditions, additions }, ending) => {
                 let first_seen = evidence.first_seen.get(&id).copied();
@@ -80,7 +90,10 @@ pub fn gather(history: &History) -> Result<Vec<Assertion>, String> {
                     for &condition in conditions {
                         match condition {
                             Condition::Equal(cell, value) => assertion.sightings.push((cell, value)),
-                            Condition::AtLeast(..) => assertion.lasting.push((condition, true)),
+                            Condition::Unequal(cell, _) if evidence.may_hide_a_change(cell, ended) => {}
+                            Condition::AtLeast(..) | Condition::Unequal(..) => {
+                                assertion.lasting.push((condition, true))
+                            }
                         }
                     }
                     assertion
@@ -153,7 +166,7 @@ fn weigh(history: &History) -> Result<Evidence, String> {
 
 impl Condition {
     pub(super) fn cell(self) -> Cell {
-        let (Condition::Equal(cell, _) | Condition::AtLeast(cell, _)) = self;
+        let (Condition::Equal(cell, _) | Condition::AtLeast(cell, _) | Condition::Unequal(cell, _)) = self;
         cell
     }
 
@@ -161,6 +174,7 @@ impl Condition {
         match self {
             Condition::Equal(_, value) => found == value,
             Condition::AtLeast(_, value) => found >= value,
+            Condition::Unequal(_, value) => found != value,
         }
     }
 }

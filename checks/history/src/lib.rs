@@ -38,6 +38,8 @@ pub enum Condition {
     Equal(Cell, u64),
     /// The cell has this value or a greater one.
     AtLeast(Cell, u64),
+    /// The cell no longer has this value. Only such a condition is refused because some update is missing.
+    Unequal(Cell, u64),
 }
 
 /// What a client sent.

@@ -186,3 +186,16 @@ fn a_stopped_writers_update_that_appears_late() {
         story.read(&[(X, 1)]);
     });
 }
+
+#[test]
+fn a_refusal_for_want_of_a_stopped_writers_update_that_then_appears() {
+    catches("began after", |story, faulty| {
+        story.send(&[], &[(X, 1)]);
+        story.history.stop(0, story.now..Time::MAX);
+        story.now += SETTLED_WITHIN;
+        let request = Request::Update { conditions: vec![Condition::Unequal(X, 0)], additions: Vec::new() };
+        let question = story.history.begin(1, story.now + Duration::from_millis(1), request);
+        story.end(question, if faulty { Refused(0) } else { Committed });
+        story.read(&[(X, 1)]);
+    });
+}

@@ -113,6 +113,9 @@ impl Tables {
             Condition::AtLeast(cell, value) => {
                 step(cell, Action::Test(Comparison::GreaterOrEqual, Collation::Unsigned), value)
             }
+            Condition::Unequal(cell, value) => {
+                step(cell, Action::Test(Comparison::Unequal, Collation::Unsigned), value)
+            }
         });
         let changes = additions.iter().enumerate().map(|(index, &(cell, bit))| {
             let is_first = additions[..index].iter().all(|earlier| earlier.0 != cell);

@@ -36,6 +36,8 @@ enum Kind {
     /// Adds to any fields, with no condition.
     Add,
     Pin,
+    /// Asks with a condition whether a field has been changed yet. Only scripts have it, so that seeds keep their runs.
+    Ask,
 }
 
 /// Each run has only some of the kinds of operation.
@@ -97,6 +99,7 @@ impl Workload {
             Kind::Transact => Task::Transact(records, snapshot.filter(|_| dice.one_in(10))),
             Kind::Count => Task::Update(Vec::new(), self.additions(dice, &records, true)),
             Kind::Add => Task::Update(Vec::new(), self.additions(dice, &records, false)),
+            Kind::Ask => self.question(dice, records[0]),
             Kind::Pin if dice.bool() => Task::Pin(Pin::ALL),
             Kind::Pin => Task::Pin(Pin::Table(dice.pick(&self.tables.shapes).table)),
         }
@@ -129,6 +132,13 @@ impl Workload {
         let counters_only = dice.bool();
         additions.extend(self.additions(dice, &others, counters_only));
         Task::Update(conditions, additions)
+    }
+
+    /// An update that is refused if some plain field of the record is still zero.
+    fn question(&self, dice: &mut Dice, record: Record) -> Task {
+        let plain =
+            Vec::from_iter(self.tables.cells(record).filter(|&cell| !self.tables.field(cell).is_counter));
+        Task::Update(vec![Condition::Unequal(dice.pick(&plain), 0)], Vec::new())
     }
 
     /// An update that needs the lock of each of these records.

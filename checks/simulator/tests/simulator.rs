@@ -230,6 +230,16 @@ fn a_slow_failover_lets_no_update_appear_late() {
 }
 
 #[test]
+fn a_slow_failover_lets_no_condition_miss_an_update_that_appears_later() {
+    let script: Script = include_str!("slow-failover-conditions.ron").parse().unwrap();
+    require_runs_pass(0..48, |seed| {
+        let mut script = script.clone();
+        script.seed = seed;
+        run(&script, Detail::Quiet)
+    });
+}
+
+#[test]
 fn the_2_s_count_from_a_writers_first_stop_during_other_faults() {
     require_runs_pass(0..48, |seed| {
         let pause = ["260ms", "500ms", "800ms", "1050ms"][seed as usize % 4];
