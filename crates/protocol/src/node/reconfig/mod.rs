@@ -452,7 +452,7 @@ impl Reconfiguration {
         }
         self.wanting_since = reason.map(|_| self.wanting_since.unwrap_or(now));
         if let (Ok(chosen), Some(reason), Some(since)) = (&choice, reason, self.wanting_since)
-            && turn(&view, chosen, shared.me.id, replica, &self.stall).is_some_and(|turn| now >= since + turn)
+            && turn(&view, chosen, shared, replica, &self.stall).is_some_and(|turn| now >= since + turn)
             && !is_behind
             && !self.yields_to_a_rival(shared, &view, chosen, replica)
         {
@@ -622,7 +622,8 @@ fn can_coordinate(map: &Map, me: NodeId, replica: &Replica) -> bool {
 }
 
 /// How long this monitor leaves a change to the others, or `None` if it is not for it to make.
-fn turn(view: &View, chosen: &[bool], me: NodeId, replica: &Replica, stall: &Stall) -> Option<Duration> {
+fn turn(view: &View, chosen: &[bool], shared: &Shared, replica: &Replica, stall: &Stall) -> Option<Duration> {
+    let me = shared.me.id;
     let (map, me) =
         (view.map(), view.map().index_of(me).filter(|_| can_coordinate(view.map(), me, replica))?);
     // What only another witness has seen may be the fault of that witness, or of one link.
@@ -640,8 +641,12 @@ fn turn(view: &View, chosen: &[bool], me: NodeId, replica: &Replica, stall: &Sta
         view.is_starved(witness)
             || (view.can_spare_take_the_cuts() && map.shards[0].serving().contains(&witness))
     };
+    // A node that keeps standing still would hold the members sealed for long. So it goes last, unless somebody has to go.
+    let has_just_woken = shared.clock.woke_at.is_some_and(|woke_at| shared.clock.now < woke_at + TURN);
+    let goes_last = has_just_woken && !is_urgent && map.active().all(|member| chosen[member.index()]);
     let turns = before_me.filter(|&witness| chosen[witness.index()] && !is_passed_over(witness)).count()
-        + usize::from(!map.witnesses().contains(&me));
+        + usize::from(!map.witnesses().contains(&me))
+        + if goes_last { COPIES } else { 0 };
     // The members that it cannot hear may be hearing each other, and could go on with more machines.
     let is_left_out = |member: &MemberIndex| !chosen[member.index()];
     let (ours, theirs) = (view.machines(chosen), map.machines_of(map.active().filter(is_left_out)));
