@@ -157,6 +157,9 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [Bug 89: the client's own work on a very large read counted as a pause](bug-89-large-read-counts-as-a-pause.md)
 - [Bug 90, still open: with most machines far away, updates wait for over 5 s](bug-90-slow-members-beside-spares.md)
 - [Bug 91: a worker waited for 1 s for a paused node that had been set aside](bug-91-paused-relay-is-left-late.md)
+- [Bug 92: nothing was served while a shard's last replica reached no other node](bug-92-last-replica-reaches-no-node.md)
+- [Bug 93: a pause that a hypervisor hides from the writer's clock](bug-93-hidden-pause.md)
+- [Bug 94: a short pause during a failover ends updates as `Paused`](bug-94-short-pause-in-a-failover.md)
 - [A disk that hung could cost a node 96 MiB for each checkpoint](bug-old-versions-on-a-hung-disk.md)
 - [A forced restore gave the survivors up for files on a node that was about to end](bug-restore-from-a-draining-node.md)
 - [A restore that had changed nothing ended with exit status 4](bug-restore-that-waits-for-room.md)
@@ -172,24 +175,32 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [A checkpoint that was saving during a forced restore removed the one that was restored](bug-new-checkpoint-outlasts-a-restore.md)
 - [A checkpoint removed the files of one that was still being saved, and both failed](bug-new-checkpoint-removes-one-being-saved.md)
 - [Two checkpoints with the same cut removed each other](bug-new-checkpoints-remove-each-other.md)
+- [Copies of a swap jammed a slow leader of etcd](bug-new-copies-of-a-swap-jam-etcd.md)
 - [A new node was never filled on links of 1 Gbit/s or less](bug-new-copy-makes-its-member-late.md)
 - [`load` guessed at a CSV field whose quotes were amiss](bug-new-csv-quotes.md)
 - [A node followed a data directory that had been put aside](bug-new-data-directory-put-aside.md)
 - [The word of a sequencer that had been replaced let a late read through](bug-new-deposed-sequencers-assurance.md)
+- [`down` on a copy stopped the original's nodes, if the copy was where the original had been](bug-new-down-on-a-copy-in-the-old-place.md)
 - [`farline down` on a copy of a directory killed the running original](bug-new-down-on-a-copy.md)
 - [A spare that was being drained left with the last copy of the metadata](bug-new-drained-witness.md)
+- [Three drains at once of five nodes were all accepted, and none ended](bug-new-drains-at-once.md)
 - [A drop waited for as long as maps kept coming](bug-new-drop-starves-while-maps-change.md)
 - [New bug: a client that kept dropping tables starved a large update](bug-new-drops-starve-updates.md)
 - [A member was never asked again once another process had answered at its address](bug-new-ended-for-good.md)
 - [A forced restore emptied the survivors, and then found that the checkpoint did not fit](bug-new-forced-restore-does-not-fit.md)
 - [A fork in a transaction's closure let both processes go on with the call](bug-new-fork-in-a-callback.md)
+- [Schemas within 1% of the limit were checkpointed, and could not be restored](bug-new-full-schemas-do-not-restore.md)
 - [Python crashed when two greenlets switched inside their transactions' closures](bug-new-greenlets-in-transactions.md)
 - [A cluster that had grown could not restore its own checkpoint, and a forced restore emptied the survivors first](bug-new-grown-cluster-cannot-restore.md)
+- [Louvain took some cut gzip files for whole, and kept doubled quotes in names](bug-new-gzip-cuts-and-quotes.md)
 - [A terminal that closed ended all the nodes that were started from it](bug-new-hangup-ends-all-nodes.md)
+- [After Ctrl-C on a checkpoint that waited for a hung disk, no checkpoint could be taken](bug-new-hung-disk-blocks-checkpoints.md)
 - [A pinned snapshot was read wrongly from a member that had begun to take images](bug-new-images-under-an-old-snapshot.md)
 - [A checkpoint with large schemas could not be restored](bug-new-large-schemas-do-not-restore.md)
+- [Python refused a list of unsigned numbers that held both small and very large ones](bug-new-large-unsigned-numbers-in-a-list.md)
 - [A node that had been away refused the next checkpoint](bug-new-leftover-save-blocks-a-checkpoint.md)
 - [`farline load` went on after a long pause, if that fell while it read its file](bug-new-load-command-outlasts-a-pause.md)
+- [A stop while a load checked its records was not counted, and connecting could take twice its timeout](bug-new-load-handed-over-late.md)
 - [One record's log entry, or one cut, could outgrow a frame](bug-new-log-entry-outgrows-a-frame.md)
 - [Python stored a masked record that came in a list](bug-new-masked-records-in-a-list.md)
 - [A member that lost all its large packets stayed active](bug-new-member-loses-large-packets.md)
@@ -202,22 +213,29 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [An export failed when two crashed nodes were started again](bug-new-rebalancing-ends-an-export.md)
 - [A link that a firewall rejected kept a core busy](bug-new-rejected-link-spins.md)
 - [`load_scattered` could keep the earlier of two records with one id](bug-new-repeated-id-in-a-load.md)
+- [A restore failed when a node that loads was kept waiting](bug-new-restore-paused-loader.md)
 - [Restore looked only at the disks of the first nodes to enrol](bug-new-restore-sees-only-founders.md)
 - [A salvage that had done nothing reported success](bug-new-salvage-false-success.md)
 - [A salvage from a node that trails let the next checkpoint replace the only good one](bug-new-salvage-forgets-tables.md)
+- [A salvage that met a change of map said that there was nothing to salvage](bug-new-salvage-meets-a-change-of-map.md)
 - [A cluster that was salvaged before it had served could later clear its own map](bug-new-salvaged-cluster-seems-unused.md)
 - [With the documented memory, the second of two drains never ended](bug-new-second-drain-never-ends.md)
 - [A link that was down among the last three machines stopped all reads, or changed the map for ever](bug-new-severed-links.md)
 - [A worker on the shared route waited for ever when a link between two members was down](bug-new-shared-route-waits-for-ever.md)
 - [Several short stops did not end a load](bug-new-short-stops-do-not-end-a-load.md)
+- [The rule for sizing was wrong for machines with different numbers of nodes](bug-new-sizing-of-uneven-machines.md)
 - [An export with a slow sink failed as too old, though its snapshot was alive](bug-new-slow-sink-fails-an-export.md)
 - [A `farline up` that was overtaken removed the next cluster at its path](bug-new-stale-up-removes-new-cluster.md)
+- [A Python update that waited for its turn outlasted a stop](bug-new-stop-while-waiting-for-a-turn.md)
 - [New bug: a load that had given up landed over a later update](bug-new-stopped-load-lands-later.md)
+- [A restore that stopped after it had cleared the map left an empty cluster that served](bug-new-stopped-restore-leaves-an-empty-cluster.md)
 - [Another user could read an export](bug-new-stranger-reads-a-draft.md)
+- [A Louvain run that was suspended for over 30 s failed as it woke](bug-new-suspended-run-fails.md)
 - [A worker never complained of a dead link while tables kept changing](bug-new-table-changes-silence-complaints.md)
 - [A table that was created during a restore could fail it](bug-new-table-created-during-a-restore.md)
 - [A transaction could outlast its timeout many times over](bug-new-transaction-outlasts-its-timeout.md)
 - [Two replicas on one machine counted as two copies](bug-new-two-copies-on-one-machine.md)
+- [One data directory that could not be listed blocked every restore](bug-new-unlistable-directory-blocks-restore.md)
 - [`farline up` ended a running cluster that it took for a copy](bug-new-up-takes-a-move-for-a-copy.md)
 
 ## Older words
