@@ -18,6 +18,7 @@ in place of 1 s. The audit's `slow-client-host` then held in its one run, and so
 ## The cure
 
 **Cause.** No rule can tell from one client's links whether the fault is a member's or its own. And since bug 71 such a client has no need to be believed: a member that is active is reached by the witnesses, and so over them.
+That was not true of [a member that takes no new connections](bug-new-node-takes-no-new-connections.md).
 
 **Fix.** A client with no active member beside it never complains. That took out its 2 s, its rule of one machine, and the call by which it found out whether its machine's node had ended.
 The simulator now has bridges for workers' links and uplinks (`checks/simulator/src/network/bridges.rs`), and its fixed seeds must take one and go direct again.

@@ -627,6 +627,21 @@ for name in HALF_FAULTS:
     scenario(f"host-loses-{name}", name, standard=False)(half_fault)
 
 
+@scenario("no-new-connections", [3], [0], [3, 4], [0, 1], standard=False)
+@scenario("no-new-connections-of-three", [2], [0], [0, 1], nodes=3, envelope=False, standard=False)
+def no_new_connections(lab, *rounds):
+    """Some hosts take no new connections for 9 s. A client starts beside another node, and one on a host with none. A third loses its links to them."""
+    for number, ranks in enumerate(rounds):
+        order = lab.ranks()
+        hosts = [order[rank] for rank in ranks]
+        for host in hosts:
+            lab.drop(host, *HALF_FAULTS["new-connections"])
+        lab.cut(["c1"], hosts)
+        for host in ["c0", next(other for other in order if other not in hosts)]:
+            lab.client(host, f"rec{number}", "record")
+        sleep(9), lab.heal(), sleep(2), lab.whole(active=False)
+
+
 @scenario("threads-stop", standard=False)
 def threads_stop(lab):
     """Only some threads of a node stop, for 7 s: of a member, and then of the sequencer."""

@@ -310,7 +310,9 @@ impl Connection {
             let machine = host_name();
             self.endpoint.set_neighbours(map.neighbours_of(&machine));
             let active: Vec<_> = map.active().map(|member| map.members[member.index()].clone()).collect();
-            let has_local_node = active.iter().any(|member| member.machine == machine);
+            let local_node = active.iter().find(|member| member.machine == machine);
+            self.endpoint.set_local_agent(local_node.map(|member| member.address));
+            let has_local_node = local_node.is_some();
             // A node that trails or is left out usually lives on, and comes back. Its machine is in trouble already,
             // and would only get worse if each client there opened links of its own.
             if has_local_node || !self.had_local_node || !self.endpoint.keep_relay_on_trial() {

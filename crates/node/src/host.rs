@@ -136,6 +136,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         id: me.id,
         machine: me.machine.clone(),
         introduced: None,
+        called_back: Vec::new(),
         memory_bytes: me.memory_bytes,
         metrics,
         lookout: Lookout::start(me.id, cluster.clone(), waker.clone())?,
@@ -165,6 +166,8 @@ struct Host {
     machine: String,
     /// The map whose members the agent has been told of, and whether the node was held up then.
     introduced: Option<(Epoch, bool)>,
+    /// The members that the agent has been told to call back.
+    called_back: Vec<SocketAddr>,
     node: Node,
     agent: Agent,
     endpoint: Endpoint,
@@ -188,6 +191,7 @@ impl Host {
                 self.node.config_store_holds(configuration);
             }
             self.node.set_prefaulting(self.prefaulter.untouched_bytes() > 0);
+            self.node.set_shut(self.agent.shut_neighbours());
             let wake = self.node.drive(origin.elapsed(), &mut outbox)?;
             if self.lookout.calls(self.node.map()) {
                 self.node.read_config_store();
@@ -203,6 +207,10 @@ impl Host {
             {
                 self.agent.set_neighbours(map.neighbours_of(&self.machine));
                 self.endpoint.set_neighbours(own_neighbours(map, &self.machine, is_held_up));
+            }
+            if self.called_back != self.node.shut_to() {
+                self.called_back = self.node.shut_to().to_vec();
+                self.agent.call_back(self.called_back.clone());
             }
             let now = origin.elapsed();
             if self.metrics.as_ref().is_some_and(|metrics| metrics.is_due(now)) {

@@ -72,6 +72,7 @@ const FINGERPRINTS: &[&str] = &[
     "d88225fe88af20fc",
     "b9266ccdbf3e7278",
     "e121d500f8557b3f",
+    "9d820c88efc7c500",
 ];
 
 #[test]

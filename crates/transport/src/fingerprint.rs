@@ -22,6 +22,7 @@ const FINGERPRINTS: &[(u64, &str)] = &[
     (10, "74e0a36285b1562f"),
     (11, "34a7981a5e3c4980"),
     (12, "709e0cfdfdbd2ddf"),
+    (13, "3e801051d2deea56"),
 ];
 
 #[test]
@@ -43,7 +44,7 @@ fn samples() -> Vec<u8> {
     let secret = Secret::from_bytes([7; 32]).with_tls(true).with_protocol(3);
     let purposes = [Purpose::Serve, Purpose::Relay].map(|purpose| Hello::new(purpose, &secret).0[2]);
     let mut bytes = [purposes, [HELLO_WORDS as u64, PROOF_WORDS as u64]].as_bytes().to_vec();
-    bytes.extend([Purpose::Ferry as u64, DESTINATION_WORDS as u64].as_bytes());
+    bytes.extend([Purpose::Ferry as u64, Purpose::CallBack as u64, DESTINATION_WORDS as u64].as_bytes());
     bytes.extend(Manifest::encode([([127, 0, 0, 1], 5).into()].into_iter()).as_bytes());
     bytes.extend(secret.sample_proof().as_bytes());
 

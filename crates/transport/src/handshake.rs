@@ -140,6 +140,8 @@ pub enum Purpose {
     Relay = 2,
     /// To keep the connection, for a link of its node that finds no other way.
     Ferry = 3,
+    /// To keep the connection, for a bridge to the caller.
+    CallBack = 4,
 }
 
 /// The first words on a link.
@@ -176,9 +178,9 @@ impl Hello {
         }
     }
 
-    /// Whether the link is to have TLS at an agent with this secret. A ferry's offer only ever carries another link.
+    /// Whether the link is to have TLS at an agent with this secret. An offer or a call back only carries another link.
     pub fn needs_tls(&self, secret: &Secret) -> bool {
-        secret.uses_tls && self.purpose() != Purpose::Ferry
+        secret.uses_tls && !matches!(self.purpose(), Purpose::Ferry | Purpose::CallBack)
     }
 
     /// Neither end ever falls back to the other's choice.
@@ -199,7 +201,10 @@ impl Hello {
 
     pub fn purpose(&self) -> Purpose {
         let is_named = |&purpose: &Purpose| purpose as u8 == self.0[2] as u8;
-        [Purpose::Relay, Purpose::Ferry].into_iter().find(is_named).unwrap_or(Purpose::Serve)
+        [Purpose::Relay, Purpose::Ferry, Purpose::CallBack]
+            .into_iter()
+            .find(is_named)
+            .unwrap_or(Purpose::Serve)
     }
 
     /// Where the count of the link's frames starts: those from the endpoint, and those from the agent.

@@ -6,6 +6,7 @@
 //! goes round by a *bridge* on another machine, or between two nodes by a client's [`Ferry`].
 
 mod agent;
+mod call_backs;
 mod checksum;
 mod connection;
 mod crawl_detector;

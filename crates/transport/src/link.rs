@@ -36,7 +36,7 @@ pub struct Link {
     address: SocketAddr,
     /// The agent over which it goes, if it is not direct. The connection and the handshake are with that one.
     bridge: Option<SocketAddr>,
-    /// Whether its connection goes by a client's [ferry](crate::ferry). The handshake is with the agent all the same.
+    /// Whether its connection goes by a client's [ferry](crate::ferry), or is a call back. The handshake is with the agent all the same.
     is_ferried: bool,
     secret: Secret,
     purpose: Purpose,
@@ -80,7 +80,7 @@ impl Link {
         Ok(Link::on(connect(address)?, handshake, address, secret))
     }
 
-    /// The same on a connection that a ferry is taking to `address`.
+    /// The same on a connection that a ferry is taking to `address`, or on which that has called back.
     pub fn open_ferried(stream: TcpStream, address: SocketAddr, secret: &Secret, purpose: Purpose) -> Link {
         Link { is_ferried: true, ..Link::on(stream, Handshake::new(purpose, secret), address, secret) }
     }
@@ -142,6 +142,11 @@ impl Link {
 
     pub fn purpose(&self) -> Purpose {
         self.purpose
+    }
+
+    /// Whether the other machine has taken the connection.
+    pub fn is_connected(&self) -> bool {
+        self.handshake.as_ref().is_none_or(|handshake| handshake.hello_sent)
     }
 
     /// Whether the agent that it has called has proved itself.
@@ -267,15 +272,29 @@ impl Link {
     /// Starts the handshake again on a new connection. No frame has left yet, so none is lost.
     fn call_again(&mut self) -> Result<(), Fault> {
         let (called, purpose) = self.called();
-        self.handshake = Some(Handshake::new(purpose, &self.secret));
-        self.connection.stream = connect(called)?;
-        (self.connection.blocked, self.is_ferried) = (false, false);
+        let handshake = Handshake::new(purpose, &self.secret);
+        self.start_again(connect(called)?, handshake, false);
+        Ok(())
+    }
+
+    /// The same on a connection that `take` may have, if its own call has had no answer yet.
+    pub fn take_call_back(&mut self, take: impl FnOnce(&Secret) -> Option<TcpStream>) {
+        if self.handshake.is_some()
+            && !self.is_ferried
+            && let Some(stream) = take(&self.secret)
+        {
+            self.start_again(stream, Handshake::new(self.purpose, &self.secret), true);
+        }
+    }
+
+    fn start_again(&mut self, stream: TcpStream, handshake: Handshake, is_ferried: bool) {
+        (self.connection.stream, self.handshake) = (stream, Some(handshake));
+        (self.connection.blocked, self.is_ferried) = (false, is_ferried);
         self.connection.take_wire_bytes();
         (self.connection.inbound, self.silent_since, self.send_error) = Default::default();
         self.end_stall_detection();
         // Its owner has sent all that it had, and may not send again.
         self.write();
-        Ok(())
     }
 
     /// The agent counts damage in both directions, since a client has no metrics.

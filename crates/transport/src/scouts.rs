@@ -44,6 +44,8 @@ pub type Neighbours = Vec<(SocketAddr, bool)>;
 pub struct Scouts {
     secret: Secret,
     pub neighbours: Arc<Mutex<Neighbours>>,
+    /// It is the last bridge to be tried. It shares this machine's links, but may have been [called back](crate::call_backs).
+    pub local_agent: Option<SocketAddr>,
     pub offers: Offers,
     searches: Vec<Search>,
     /// When each neighbour last seemed out of reach. It is tried as a bridge after those that have done so less lately.
@@ -88,6 +90,7 @@ impl Scouts {
         Scouts {
             secret,
             neighbours,
+            local_agent: None,
             offers: Offers::default(),
             searches: Vec::new(),
             doubted: HashMap::default(),
@@ -128,7 +131,7 @@ impl Scouts {
         }
         // A slow bridge never lets a link fall quiet. But the map knows of it, and nobody is to wait for it.
         // This does not wait for `may_be_broken`: on a slow way, some RPC is always unanswered.
-        if link.bridge().is_some_and(|bridge| !self.is_waited_for(bridge))
+        if link.bridge().is_some_and(|bridge| !self.is_waited_for(bridge) && Some(bridge) != self.local_agent)
             && let Some(search) = self.want((address, purpose, Way::OverActive), looked)
             && search.answered().is_some()
         {
@@ -159,6 +162,10 @@ impl Scouts {
     /// Whether this is a member on another machine that has been set aside.
     pub fn trails(&self, address: SocketAddr) -> bool {
         lock(&self.neighbours).contains(&(address, false))
+    }
+
+    pub fn is_neighbour(&self, address: SocketAddr) -> bool {
+        lock(&self.neighbours).iter().any(|&(known, _)| known == address)
     }
 
     fn is_waited_for(&self, address: SocketAddr) -> bool {
@@ -232,7 +239,9 @@ impl Scouts {
                 self.doubted.retain(|address, _| is_known(address));
                 self.slow_ways.retain(is_known);
                 search.last_sent = looked;
-                if let Some(mut link) = search.next_link(&self.secret, &neighbours, &self.doubted) {
+                if let Some(mut link) =
+                    search.next_link(&self.secret, &neighbours, self.local_agent, &self.doubted)
+                {
                     link.begin_trial();
                     search.scouts.push(Scout { link, trial, sent: looked, answered: None });
                 }
@@ -271,6 +280,7 @@ impl Search {
         &mut self,
         secret: &Secret,
         neighbours: &Neighbours,
+        local_agent: Option<SocketAddr>,
         doubted: &HashMap<SocketAddr, Instant>,
     ) -> Option<Link> {
         let (address, purpose, way) = self.goal;
@@ -279,12 +289,14 @@ impl Search {
         }
         let fit = neighbours.iter().filter(|&&(_, is_waited_for)| is_waited_for || way == Way::Bridged);
         let others = fit.map(|&(other, _)| other).filter(|&other| other != address);
+        let others = others.chain(local_agent.filter(|_| way == Way::Bridged));
         if others.clone().all(|other| self.tried.contains(&other)) {
             self.tried = self.scouts.iter().filter_map(|scout| scout.link.bridge()).collect();
         }
         // Chance spreads the clients over the bridges that are as good as each other.
         let untried = others.filter(|other| !self.tried.contains(other));
-        let bridge = untried.min_by_key(|other| (doubted.get(other), fastrand::u64(..)))?;
+        let bridge = untried
+            .min_by_key(|other| (Some(*other) == local_agent, doubted.get(other), fastrand::u64(..)))?;
         self.tried.push(bridge);
         Link::open_over(bridge, address, secret, purpose).ok()
     }

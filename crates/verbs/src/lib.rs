@@ -28,4 +28,4 @@ pub use peers::Destination;
 pub use region::{LINE_BYTES, LINE_WORDS, Line, Region, prefetch_all};
 
 /// The version of the verbs, and of the handshake and the frames in which the transport carries them.
-pub const VERSION: u64 = 12;
+pub const VERSION: u64 = 13;

@@ -22,7 +22,13 @@ const WORKERS: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 /// Pairs of a caller and a node, by their machines. Nothing that the first sends reaches the second.
 type Cuts = Arc<Mutex<Vec<(IpAddr, IpAddr)>>>;
 
+/// As the caller of a cut, this stands for all new connections. They are never answered, and those that are open go on.
+const NEWCOMERS: IpAddr = IpAddr::V4(Ipv4Addr::UNSPECIFIED);
+
 fn carry(near: &TcpStream, node: SocketAddr, cuts: &Cuts) -> io::Result<()> {
+    if cuts.lock().unwrap().contains(&(NEWCOMERS, node.ip())) {
+        return io::copy(&mut &*near, &mut io::sink()).map(drop);
+    }
     let (ends, far) = ((near.peer_addr()?.ip(), node.ip()), &TcpStream::connect(node)?);
     [near, far].iter().try_for_each(|socket| socket.set_nodelay(true))?;
     thread::scope(|scope| {
@@ -151,4 +157,42 @@ fn clients_carry_the_links_of_a_last_replica_that_reaches_no_other_node() {
         thread::sleep(Duration::from_secs(2));
         client = connect(&cluster);
     }
+}
+
+/// `choose` is given the machines, the sequencer's first. Those that it returns take no new connections from then on.
+fn a_new_client_is_served(nodes: usize, choose: impl Fn(&[IpAddr]) -> Vec<IpAddr>) {
+    let (_turn, cuts) = (share_processors(), Cuts::default());
+    let cluster = start(nodes, &cuts);
+    connect(&cluster).create_table("t", &Schema::new().counter("count", Type::I64), 1000).unwrap();
+    let map = wait_until_whole(cluster.name(), nodes);
+    let others = map.indexes().filter(|member| !map.witnesses().contains(member));
+    let ranks = map.witnesses().iter().copied().chain(others);
+    let shut = choose(&Vec::from_iter(ranks.map(|member| map.members[member.index()].address.ip())));
+    *cuts.lock().unwrap() = shut.into_iter().map(|machine| (NEWCOMERS, machine)).collect();
+
+    for expected in [1, 2] {
+        let mut client = connect(&cluster);
+        let table = client.open_table("t").unwrap();
+        let (count, ids) = (table.field::<i64>("count").unwrap(), Vec::from_iter(0..1000));
+        let mut update = Update::new();
+        ids.iter().for_each(|&id| _ = update.add(id, count, 1));
+        assert_eq!(client.update(update).unwrap(), Outcome::Committed);
+        let records = client.read(&table, &ids).unwrap();
+        assert!((0..ids.len()).all(|index| records.get(index, count) == expected));
+    }
+}
+
+#[test]
+fn a_new_client_is_served_while_a_member_takes_no_new_connections() {
+    a_new_client_is_served(5, |machines| vec![machines[4]]);
+}
+
+#[test]
+fn a_new_client_is_served_while_the_sequencer_and_a_witness_take_no_new_connections() {
+    a_new_client_is_served(5, |machines| machines[..2].to_vec());
+}
+
+#[test]
+fn a_new_client_is_served_while_two_of_three_nodes_take_no_new_connections() {
+    a_new_client_is_served(3, |machines| machines[..2].to_vec());
 }

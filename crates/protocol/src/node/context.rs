@@ -13,6 +13,7 @@ use crate::wire::message::{self, MetadataVersion, Response};
 use crate::wire::tags;
 use farline_verbs::{Outbox, Peer, Region};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
@@ -138,6 +139,8 @@ pub struct Shared {
     pub held_versions: BTreeMap<RpcId, MetadataVersion>,
     /// Whether the host is still busy with an [`Effect::Prefault`].
     pub prefaulting: bool,
+    /// Where the host finds that no new link is taken.
+    pub shut: Vec<SocketAddr>,
     /// The cluster that the configuration store was last seen to record as in use.
     pub cluster_in_use: Option<u64>,
     /// Whether it recorded, too, that that cluster was founded for a restore.

@@ -27,6 +27,8 @@ use std::time::Duration;
 
 /// A node that is not active has little to do, so it is held to a limit this many times lower.
 const IDLE_STRICTNESS: u32 = 4;
+/// A member is shut when so many machines say so. One alone may have the fault itself.
+const SHUT_TO_MACHINES: usize = 2;
 
 /// What this node makes of another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,6 +52,8 @@ pub struct Observed {
     pub verdict: Verdict,
     /// Whether it seems gone for good, so that its shards should be copied.
     pub is_lost: bool,
+    /// Whether it takes no new links, so that no new client can reach it.
+    pub is_shut: bool,
     /// Whether it is silent, but for no longer than its last responses lead one to expect.
     is_only_slow: bool,
     pub response_time: Duration,
@@ -79,6 +83,7 @@ impl Observed {
             status: None,
             verdict: Verdict::Prompt,
             is_lost: false,
+            is_shut: false,
             is_only_slow: false,
             response_time: Duration::ZERO,
             pace: Pace::default(),
@@ -136,6 +141,8 @@ pub struct FailureDetector {
     pub nodes: Vec<Observed>,
     /// Pairs of members that both respond to this node, of which the first cannot reach the second.
     pub broken_links: Vec<(MemberIndex, MemberIndex)>,
+    /// The nodes that say that this one takes no new link from them.
+    pub shut_to: Vec<SocketAddr>,
     probes: Delays,
     rounds: Rounds,
     /// How long a machine that is well takes to respond.
@@ -187,6 +194,7 @@ impl FailureDetector {
             map,
             nodes: Vec::new(),
             broken_links: Vec::new(),
+            shut_to: Vec::new(),
             probes: Delays::default(),
             rounds,
             usual,
@@ -282,6 +290,7 @@ impl FailureDetector {
     /// Forgets what it has seen, since that will be out of date when it next probes.
     pub fn rest(&mut self, now: Time) {
         if std::mem::take(&mut self.is_probing) {
+            self.shut_to.clear();
             let fresh = |(observed, _): (Observed, Gauge)| {
                 (
                     Observed { returned_at: observed.returned_at, ..Observed::new(observed.member) },
@@ -354,6 +363,20 @@ impl FailureDetector {
         self.broken_links = links;
     }
 
+    /// Probes cannot show these, since they go by links that are open already.
+    fn find_shut_members(&mut self, me: NodeId) {
+        let heard = self.nodes.iter().filter(|observed| observed.verdict < Verdict::Silent);
+        let findings =
+            heard.flat_map(|by| by.status.iter().flat_map(|it| &it.shut).map(|&node| (node, &by.member)));
+        let findings: Vec<_> = findings.collect();
+        let finders =
+            |node| findings.iter().filter(move |finding| finding.0 == node).map(|finding| finding.1);
+        self.shut_to = finders(me).map(|finder| finder.address).collect();
+        let are_shut: Vec<_> =
+            self.nodes.iter().map(|it| machines(finders(it.member.id)) >= SHUT_TO_MACHINES).collect();
+        self.nodes.iter_mut().zip(are_shut).for_each(|(observed, is_shut)| observed.is_shut = is_shut);
+    }
+
     /// When one sequencer after another is late, the fault is with the work and not with the machines. The next may
     /// then take longer over each response, though not so long that an operation would miss its 5 s.
     fn sequencer_slack(&self, now: Time) -> Duration {
@@ -374,6 +397,7 @@ impl FailureDetector {
     /// Brings the verdicts up to date.
     pub fn judge(&mut self, shared: &mut Shared) {
         self.find_broken_links(shared);
+        self.find_shut_members(shared.me.id);
         let (now, map) = (shared.clock.now, &self.map);
         let is_active = |index| map.standings.get(index).is_some_and(|it: &Standing| it.trailing.is_none());
         let has_relapsed = |index| map.standings.get(index).is_some_and(|it: &Standing| it.has_relapsed);
@@ -404,6 +428,7 @@ impl FailureDetector {
             let evidence =
                 evidence.or((blames_the_starved && observed.is_starved()).then_some("its own clock"));
             let evidence = evidence.or((observed.probed.refusing() >= DELAY_LIMIT).then_some("refusals"));
+            let evidence = evidence.or(observed.is_shut.then_some("new links"));
             let is_refusing = observed.is_refusing;
             observed.response_time = gauge.response_time(now);
             if evidence.is_some() || silence >= SILENCE_LIMIT {

@@ -42,6 +42,7 @@ use reconfig::Reconfiguration;
 use replica::Replica;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::net::SocketAddr;
 
 /// One node's state.
 #[derive(Debug)]
@@ -64,6 +65,7 @@ impl Node {
                 effects: VecDeque::new(),
                 held_versions: BTreeMap::new(),
                 prefaulting: false,
+                shut: Vec::new(),
                 cluster_in_use: None,
                 is_for_restore: false,
                 clock: Default::default(),
@@ -100,6 +102,16 @@ impl Node {
     /// Says whether the host is still busy with an [`Effect::Prefault`].
     pub fn set_prefaulting(&mut self, prefaulting: bool) {
         self.shared.prefaulting = prefaulting;
+    }
+
+    /// Says at which members' addresses the host keeps failing to open a new link.
+    pub fn set_shut(&mut self, addresses: Vec<SocketAddr>) {
+        self.shared.shut = addresses;
+    }
+
+    /// The members that say so of this node. The host is to call them, since they cannot call it.
+    pub fn shut_to(&self) -> &[SocketAddr] {
+        self.reconfig.shut_to()
     }
 
     /// The last cut that it has made or been sent.

@@ -371,6 +371,8 @@ pub struct Status {
     pub unreachable: Vec<NodeId>,
     /// The members whose addresses refuse its probes.
     pub refusing: Vec<NodeId>,
+    /// The members that take no new link from it.
+    pub shut: Vec<NodeId>,
     /// The nodes that have asked it to become members.
     pub applicants: Vec<SocketAddr>,
     /// Whether it is touching fresh memory.

@@ -1,6 +1,7 @@
 //! Accepts connections, and passes on only those that prove that they know the secret, and finish TLS if that is on.
 
 use super::Shared;
+use crate::call_backs::CallBacks;
 use crate::connection::{Connection, read_some, unless_blocked};
 use crate::ferry::Manifest;
 use crate::handshake::{HANDSHAKE_LIMIT, Hello, Proof, Purpose, Replies, Reply};
@@ -35,6 +36,7 @@ pub struct Acceptor {
     /// No earlier than the listener took its address.
     started: Instant,
     unauthenticated: VecDeque<Unauthenticated>,
+    call_backs: CallBacks,
     reserve: Reserve,
     denials: Denials,
 }
@@ -62,6 +64,7 @@ impl Acceptor {
         let (unauthenticated, denials) = Default::default();
         let started = Instant::now();
         Ok(Acceptor {
+            call_backs: CallBacks::new(shared.options.secret.clone(), advertised),
             listener,
             shared,
             advertised,
@@ -74,17 +77,25 @@ impl Acceptor {
 
     pub fn run(mut self) {
         loop {
-            let own = [self.shared.stop_accepting.interest(), PollFd::new(&self.listener, PollFlags::IN)];
+            let own =
+                [self.shared.acceptor_mailbox.waker.interest(), PollFd::new(&self.listener, PollFlags::IN)];
             let unauthenticated =
                 self.unauthenticated.iter().map(|unauthenticated| unauthenticated.connection.interest());
-            let mut found = wait_for(own.into_iter().chain(unauthenticated), EXPIRY_INTERVAL);
-            let mut next_is_readable = || found.next().unwrap_or_default().readable;
-            if next_is_readable() {
-                return;
-            }
-            let someone_knocks = next_is_readable();
+            let due = self.call_backs.next_due().map(|due| due.saturating_duration_since(Instant::now()));
+            let all = own.into_iter().chain(unauthenticated).chain(self.call_backs.interests());
+            let mut found = wait_for(all, due.unwrap_or(Duration::MAX).min(EXPIRY_INTERVAL));
+            let mut next = || found.next().unwrap_or_default();
+            let (has_mail, someone_knocks) = (next().readable, next().readable);
             for unauthenticated in std::mem::take(&mut self.unauthenticated) {
-                self.turn(unauthenticated, next_is_readable());
+                self.turn(unauthenticated, next().readable);
+            }
+            for (stream, member) in self.call_backs.turn(&mut next) {
+                // If that fails, the bridge finds its link broken.
+                let _ = self.take_in(stream, member);
+            }
+            if has_mail {
+                let Some(letters) = self.shared.acceptor_mailbox.take() else { return };
+                letters.last().inspect(|members| self.call_backs.set_members(members));
             }
             if someone_knocks && self.accept().is_err() {
                 // Most likely the process is out of descriptors, and the listener stays readable.
@@ -96,14 +107,19 @@ impl Acceptor {
     fn accept(&mut self) -> io::Result<()> {
         for _ in 0..ACCEPTS_PER_TURN_MAX {
             let Some((stream, address)) = unless_blocked(|| self.listener.accept())? else { break };
-            let newcomer = Unauthenticated::new(stream, address.ip())?;
-            if self.unauthenticated.len() == self.reserve.unauthenticated_max
-                && let Some(oldest) = self.unauthenticated.pop_front()
-            {
-                self.deny(oldest, &Fault::Broken("too many connections are shaking hands".into()));
-            }
-            self.unauthenticated.push_back(newcomer);
+            self.take_in(stream, address)?;
         }
+        Ok(())
+    }
+
+    fn take_in(&mut self, stream: TcpStream, address: SocketAddr) -> io::Result<()> {
+        let newcomer = Unauthenticated::new(stream, address.ip())?;
+        if self.unauthenticated.len() == self.reserve.unauthenticated_max
+            && let Some(oldest) = self.unauthenticated.pop_front()
+        {
+            self.deny(oldest, &Fault::Broken("too many connections are shaking hands".into()));
+        }
+        self.unauthenticated.push_back(newcomer);
         Ok(())
     }
 
@@ -132,6 +148,10 @@ impl Acceptor {
         match hello.purpose() {
             Purpose::Relay => self.shared.relay_mailbox.send(connection),
             Purpose::Ferry => self.shared.offers.add(connection.stream, manifest.expect("it has been read")),
+            Purpose::CallBack => {
+                self.shared.call_backs.add(connection.stream);
+                self.shared.relay_mailbox.waker.wake();
+            }
             Purpose::Serve => {
                 let idlest = self.shared.servers.iter().min_by_key(|server| server.load());
                 idlest.expect("an agent has a serving thread").adopt(connection);

@@ -17,9 +17,11 @@ mod server;
 pub use counters::AgentCounters;
 pub use rpc::Rpc;
 
+use crate::call_backs::Waiting;
 use crate::connection::Connection;
 use crate::ferry::Offers;
 use crate::relay::Relay;
+use crate::relay::knocks::Shut;
 use crate::scouts::{Neighbours, Scouts};
 use crate::waker::{Mailbox, lock};
 use crate::{Disorder, Secret, Waker};
@@ -66,9 +68,12 @@ struct Shared {
     relay_mailbox: Mailbox<Connection>,
     neighbours: Arc<Mutex<Neighbours>>,
     offers: Offers,
+    shut: Shut,
+    call_backs: Waiting,
     /// Those of the acceptor and the relay. Each serving thread has its own.
     counters: Mutex<AgentCounters>,
-    stop_accepting: Waker,
+    /// Each letter has all the members that are to be called back.
+    acceptor_mailbox: Mailbox<Vec<SocketAddr>>,
 }
 
 impl Agent {
@@ -91,8 +96,10 @@ impl Agent {
             relay_mailbox: Mailbox::new()?,
             neighbours: Arc::default(),
             offers: Offers::default(),
+            shut: Shut::default(),
+            call_backs: Waiting::default(),
             counters: Mutex::default(),
-            stop_accepting: Waker::new()?,
+            acceptor_mailbox: Mailbox::new()?,
         });
         // If a later step fails, dropping this stops the threads already started.
         let mut agent =
@@ -103,9 +110,12 @@ impl Agent {
         }
         let acceptor = Acceptor::new(listener, shared.clone())?;
         agent.spawn("agent-accept".into(), move || acceptor.run())?;
+        let own_address = shared.options.advertised.unwrap_or(agent.address);
         agent.spawn("agent-relay".into(), move || {
-            let scouts = Scouts::new(shared.options.secret.clone(), shared.neighbours.clone());
-            Relay::new(scouts).run(&shared.relay_mailbox, &shared.counters);
+            let mut scouts = Scouts::new(shared.options.secret.clone(), shared.neighbours.clone());
+            scouts.local_agent = Some(own_address);
+            Relay::new(scouts, shared.shut.clone(), shared.call_backs.clone())
+                .run(&shared.relay_mailbox, &shared.counters);
         })?;
         Ok(agent)
     }
@@ -123,6 +133,16 @@ impl Agent {
     /// Lets its relay reach one of these over another, when the uplink to it is down.
     pub fn set_neighbours(&self, neighbours: Neighbours) {
         *lock(&self.shared.neighbours) = neighbours;
+    }
+
+    /// Those of them to which it has been asked for a bridge, and which have taken no new link of its own since.
+    pub fn shut_neighbours(&self) -> Vec<SocketAddr> {
+        lock(&self.shared.shut).clone()
+    }
+
+    /// From now on it calls these members and no others, so that their bridges need open no link to it.
+    pub fn call_back(&self, members: Vec<SocketAddr>) {
+        self.shared.acceptor_mailbox.send(members);
     }
 
     pub(crate) fn offers(&self) -> Offers {
@@ -149,7 +169,7 @@ impl Agent {
 
 impl Drop for Agent {
     fn drop(&mut self) {
-        self.shared.stop_accepting.wake();
+        self.shared.acceptor_mailbox.close();
         self.shared.relay_mailbox.close();
         self.shared.servers.iter().for_each(|server| server.mailbox.close());
         for thread in self.threads.drain(..) {

@@ -101,6 +101,11 @@ impl Endpoint {
         *lock(&self.scouts.neighbours) = neighbours;
     }
 
+    /// Lets it reach them over this agent on its own machine, if none of them will do.
+    pub fn set_local_agent(&mut self, agent: Option<SocketAddr>) {
+        self.scouts.local_agent = agent;
+    }
+
     /// Lets it reach those over the [ferries](crate::Ferry) that call at `agent`, too.
     pub fn take_ferries_at(&mut self, agent: &Agent) {
         self.scouts.offers = agent.offers();

@@ -7,7 +7,7 @@
 
 mod offers;
 
-pub(crate) use offers::{DESTINATION_WORDS, Manifest, Offers};
+pub(crate) use offers::{DESTINATION_WORDS, Manifest, Offers, encode_destination};
 
 use crate::connection::{read_some, unless_blocked};
 use crate::handshake::Purpose;

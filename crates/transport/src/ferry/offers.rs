@@ -95,13 +95,18 @@ impl Offers {
     /// A connection that leads to `address`, if some ferry has lately reached that.
     pub fn take(&self, address: SocketAddr) -> Option<TcpStream> {
         let mut offers = Some(lock(&self.0)).filter(|offers| !offers.is_empty())?;
-        let (name, mut destination) = (name_of(address), frame::encode_text(&address.to_string()));
-        destination.resize(DESTINATION_WORDS, 0);
+        let (name, destination) = (name_of(address), encode_destination(address));
         // A socket that has been sent so little takes these few bytes whole.
         let is_taken =
             |offer: &Offer| offer.stands() && (&offer.stream).write_all(destination.as_bytes()).is_ok();
         offers.extract_if(.., |offer| offer.manifest.has(name)).find(is_taken).map(|offer| offer.stream)
     }
+}
+
+pub fn encode_destination(address: SocketAddr) -> Vec<u64> {
+    let mut words = frame::encode_text(&address.to_string());
+    words.resize(DESTINATION_WORDS, 0);
+    words
 }
 
 #[cfg(test)]

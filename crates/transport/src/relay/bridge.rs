@@ -5,6 +5,7 @@
 //! checksums and TLS.
 
 use super::UNSENT_BYTES_MAX;
+use crate::call_backs::Waiting;
 use crate::connection::Connection;
 use crate::handshake::Purpose;
 use crate::link::{Link, broken};
@@ -14,17 +15,28 @@ use crate::{Secret, frame};
 use farline_verbs::Fault;
 use farline_verbs::outbox::Header;
 use rustix::event::PollFd;
+use std::net::SocketAddr;
 
 /// One side is not read while the other has this much unsent. So the slower hop sets the pace, as on a direct link.
 const AHEAD_BYTES_MAX: usize = 1 << 20;
 
 /// Opens the link that a [`frame::BRIDGE`] asks for.
-pub fn open_onward(header: Header, body: &[u64], secret: &Secret, reserve: Reserve) -> Result<Link, Fault> {
+pub fn open_onward(
+    header: Header,
+    body: &[u64],
+    secret: &Secret,
+    reserve: Reserve,
+    call_backs: &Waiting,
+) -> Result<Link, Fault> {
     let purpose = if header.key == Purpose::Relay as u64 { Purpose::Relay } else { Purpose::Serve };
     let mut secret = secret.clone();
     // A client must not get the descriptors that the agent keeps for nodes by coming over a bridge.
     secret.is_for_node &= header.tag != 0;
-    let onward = Link::open(frame::decode_address(header, body)?, &secret, purpose)?;
+    let address = frame::decode_address(header, body)?;
+    let onward = match call_backs.take(address) {
+        Some(stream) => Link::open_ferried(stream, address, &secret, purpose),
+        None => Link::open(address, &secret, purpose)?,
+    };
     // Nor those that are kept here.
     reserve.admit(&onward.connection().stream, secret.is_for_node)?;
     Ok(onward)
@@ -38,6 +50,18 @@ pub struct Bridge {
 impl Bridge {
     pub fn new(caller: Connection, onward: Link) -> Bridge {
         Bridge { caller, onward }
+    }
+
+    pub fn destination(&self) -> SocketAddr {
+        self.onward.address()
+    }
+
+    /// A caller does not ask the same bridge again for seconds, so one that is waiting must not miss a later call.
+    pub fn take_call_back(&mut self, call_backs: &Waiting, reserve: Reserve) {
+        let address = self.destination();
+        self.onward.take_call_back(|secret| {
+            call_backs.take(address).filter(|stream| reserve.admit(stream, secret.is_for_node).is_ok())
+        });
     }
 
     pub fn interests(&self) -> [PollFd<'_>; 2] {
@@ -98,11 +122,11 @@ mod tests {
     fn a_client_does_not_pass_for_a_node_by_coming_over_one() {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let body = frame::encode_text(&listener.local_addr().unwrap().to_string());
+        let secret = Secret::generate().for_node();
         for is_node in [false, true] {
             let header = frame::header(frame::BRIDGE, 0, is_node.into());
             let mut link =
-                open_onward(header, &body, &Secret::generate().for_node(), Reserve::of_this_process())
-                    .unwrap();
+                open_onward(header, &body, &secret, Reserve::of_this_process(), &Waiting::default()).unwrap();
             let (mut stream, mut hello) = (listener.accept().unwrap().0, Hello::default());
             link.send();
             let readiness = wait_for([link.interest()].into_iter(), WATCH_INTERVAL).next().unwrap();

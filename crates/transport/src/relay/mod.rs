@@ -6,12 +6,14 @@
 //! When an uplink breaks, so does every queue on it: their
 //! endpoints are told, and whatever they sent before they heard is dropped.
 //!
-//! Its thread also runs the [bridges](bridge) that other machines have asked for.
+//! Its thread also runs the [bridges](bridge) that other machines have asked for, and [knocks] where those lead.
 
 pub mod bridge;
+pub mod knocks;
 pub mod pacing;
 
 use crate::AgentCounters;
+use crate::call_backs::Waiting;
 use crate::connection::Connection;
 use crate::frame::{self, QueueName};
 use crate::handshake::Purpose;
@@ -23,6 +25,7 @@ use bridge::Bridge;
 use farline_verbs::Fault;
 use farline_verbs::outbox::{Header, Tag};
 use foldhash::HashMap;
+use knocks::{Knocks, Shut};
 use pacing::{AMPLE_BYTES, PRESSING_GAP, Pacer, RESPONSE_WRITES_PER_SECOND, UPLINK_WRITES_PER_SECOND};
 use std::collections::hash_map::Entry;
 use std::net::SocketAddr;
@@ -40,6 +43,7 @@ pub struct Relay {
     clients_adopted: u64,
     uplinks: Uplinks,
     bridges: Vec<Bridge>,
+    knocks: Knocks,
     reserve: Reserve,
     uplink_pacer: Pacer,
     response_pacer: Pacer,
@@ -62,6 +66,7 @@ struct Client {
 
 struct Uplinks {
     scouts: Scouts,
+    call_backs: Waiting,
     open: HashMap<SocketAddr, Uplink>,
     /// Uplinks that have failed, whose clients are yet to be told.
     failed: Vec<(SocketAddr, Fault)>,
@@ -80,12 +85,13 @@ struct Uplink {
 }
 
 impl Relay {
-    pub fn new(scouts: Scouts) -> Relay {
+    pub fn new(scouts: Scouts, shut: Shut, call_backs: Waiting) -> Relay {
         Relay {
             clients: HashMap::default(),
             clients_adopted: 0,
-            uplinks: Uplinks { scouts, open: HashMap::default(), failed: Vec::new() },
+            uplinks: Uplinks { scouts, call_backs, open: HashMap::default(), failed: Vec::new() },
             bridges: Vec::new(),
+            knocks: Knocks::new(shut),
             reserve: Reserve::of_this_process(),
             uplink_pacer: Pacer::new(UPLINK_WRITES_PER_SECOND, Instant::now()),
             response_pacer: Pacer::new(RESPONSE_WRITES_PER_SECOND, Instant::now()),
@@ -102,10 +108,12 @@ impl Relay {
             let clients = self.clients.values().map(|client| client.connection.interest());
             // The maps stay as they are until they have been gone through again, so the order is the same.
             let bridges = self.bridges.iter().flat_map(Bridge::interests);
-            let all = self.uplinks.scouts.interests().chain(bridges).chain(uplinks).chain(clients);
+            let searches = self.uplinks.scouts.interests().chain(self.knocks.interests());
+            let all = searches.chain(bridges).chain(uplinks).chain(clients);
             let mut found = wait_for(all.chain([mailbox.waker.interest()]), timeout);
             let mut next = || found.next().unwrap_or_default();
             self.uplinks.scouts.turn(&mut next, looked);
+            self.knocks.turn(&mut next, looked, &self.uplinks.scouts);
             self.bridges.retain_mut(|bridge| {
                 let turned = bridge.turn([next(), next()]);
                 goes_on(&mut bridge.caller, turned, &mut self.counters)
@@ -132,6 +140,9 @@ impl Relay {
                 let Some(connections) = mailbox.take() else { return };
                 connections.into_iter().for_each(|connection| self.adopt(connection));
             }
+            self.bridges
+                .iter_mut()
+                .for_each(|bridge| bridge.take_call_back(&self.uplinks.call_backs, self.reserve));
             timeout = self.send_requests().min(self.send_responses());
             if has_mail {
                 // A client's first frames may have been read together with the end of TLS's handshake.
@@ -153,6 +164,7 @@ impl Relay {
         for mut bridge in
             askers.filter_map(|(_, client)| Some(Bridge::new(client.connection, client.onward?)))
         {
+            self.knocks.begin(bridge.destination(), Instant::now());
             // Its next frames may have come with the first.
             let turned = bridge.turn(Default::default());
             if goes_on(&mut bridge.caller, turned, &mut self.counters) {
@@ -183,7 +195,8 @@ impl Relay {
     fn send_requests(&mut self) -> Duration {
         let now = Instant::now();
         let (delay, mut writes) = (self.uplink_pacer.delay(now), 0);
-        let is_idle = self.uplinks.open.is_empty() && !self.uplinks.scouts.is_searching();
+        let is_idle =
+            self.uplinks.open.is_empty() && !self.uplinks.scouts.is_searching() && self.knocks.is_idle();
         let mut timeout = if is_idle { Duration::MAX } else { WATCH_INTERVAL };
         for uplink in self.uplinks.open.values_mut().filter(|uplink| uplink.link.can_send()) {
             let gap_left = (uplink.written + PRESSING_GAP).saturating_duration_since(now);
@@ -276,7 +289,8 @@ impl Client {
                     self.queues.insert(header.peer, (QueueName::from_header(header), address));
                 }
                 (frame::BRIDGE, _) => {
-                    self.onward = Some(bridge::open_onward(header, body, uplinks.scouts.secret(), reserve)?);
+                    let (secret, call_backs) = (uplinks.scouts.secret(), &uplinks.call_backs);
+                    self.onward = Some(bridge::open_onward(header, body, secret, reserve, call_backs)?);
                     break;
                 }
                 (frame::PING, _) => self.connection.outbound.push_pong(),
@@ -389,7 +403,10 @@ mod tests {
             AgentOptions { secret: secret.clone(), advertised: None, threads: 1, disorder: Disorder::Mild };
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let agent = Agent::start(listener, options, Memory::default(), Waker::new().unwrap()).unwrap();
-        let (mut relay, address) = (Relay::new(Scouts::new(secret, Default::default())), agent.address());
+        let (mut relay, address) = (
+            Relay::new(Scouts::new(secret, Default::default()), Shut::default(), Waiting::default()),
+            agent.address(),
+        );
         assert!(leaves(&mut relay, address, 1));
         await_responses(relay.uplinks.to(address).unwrap());
 

@@ -124,3 +124,44 @@ fn no_scout_is_sent_to_a_member_that_trails() {
     client.flush().unwrap_err();
     assert_eq!(nodes[1].node.agent.counters().links_accepted, 0);
 }
+
+#[test]
+fn a_bridge_finds_that_an_agent_takes_no_new_links_and_reaches_it_when_it_calls_back() {
+    for secret in [secret(), secret().with_tls(true)] {
+        let nodes = [(); 2].map(|()| Gated::start(&secret));
+        let [shut, bridge] = &nodes;
+        let refuse = |refuses| {
+            [&shut.gate.refuses, &shut.gate.refuses_others].iter().for_each(|it| it.store(refuses, SeqCst))
+        };
+        bridge.node.agent.set_neighbours(vec![(shut.address, true)]);
+        refuse(true);
+        let mut client = client(&secret, &nodes);
+        eventually("it is found shut", || {
+            client.flush().unwrap_err();
+            bridge.node.agent.shut_neighbours() == [shut.address]
+        });
+
+        shut.node.agent.call_back(vec![bridge.address]);
+        // These are more than the calls that are made at a time.
+        (1..=6).for_each(|word| write_in_the_end(&mut crate::gate::client(&secret, &nodes), word));
+        assert_eq!(shut.node.region.load(0), 6);
+        assert_eq!(bridge.node.agent.shut_neighbours(), [shut.address]);
+
+        refuse(false);
+        eventually("it is found open", || bridge.node.agent.shut_neighbours().is_empty());
+    }
+}
+
+#[test]
+fn the_agent_on_the_same_machine_is_a_bridge_if_no_other_is() {
+    let nodes = [(); 2].map(|()| Gated::start(&secret()));
+    let [shut, local] = &nodes;
+    [&shut.gate.refuses, &shut.gate.refuses_others].iter().for_each(|it| it.store(true, SeqCst));
+    local.node.agent.set_neighbours(vec![(shut.address, true)]);
+    shut.node.agent.call_back(vec![local.address]);
+    let (mut direct, mut relayed) = (client(&secret(), &nodes[..1]), shut.node.client_of(shut.address));
+    direct.endpoint.set_local_agent(Some(local.address));
+    write_in_the_end(&mut direct, 1);
+    relayed.endpoint.set_relay(Some(local.address));
+    write_in_the_end(&mut relayed, 2);
+}

@@ -22,6 +22,8 @@ pub struct Gate {
     pub is_shut: AtomicBool,
     /// Its new links are closed at once.
     pub refuses: AtomicBool,
+    /// So are those of all others.
+    pub refuses_others: AtomicBool,
     /// Towards the agent and back: whether a link of the machine's stalls for good at its first large packet.
     pub loses_large_packets: [AtomicBool; 2],
     /// For the links of others and for the machine's: how many bytes pass in a second each way, unless it is zero.
@@ -60,7 +62,8 @@ impl Gate {
         let mut length = NODE_FLAG.0 + 1;
         (&*near).read_exact(&mut buffer[..length])?;
         let is_cut_off = buffer[NODE_FLAG.0] & NODE_FLAG.1 != 0;
-        if is_cut_off && self.refuses.load(SeqCst) {
+        let refuses = if is_cut_off { &self.refuses } else { &self.refuses_others };
+        if refuses.load(SeqCst) {
             return Ok(());
         }
         if is_cut_off { &self.begun } else { &self.others[0] }.fetch_add(1, SeqCst);

@@ -110,6 +110,10 @@ impl Reconfiguration {
         self.obstacle.is_some() || self.stall.is_found() || now < self.probes_until
     }
 
+    pub fn shut_to(&self) -> &[SocketAddr] {
+        self.detector.as_ref().map_or(&[], |detector| &detector.shut_to)
+    }
+
     pub fn config_store_holds(&mut self, configuration: Option<Configuration>) {
         self.store.on_response(configuration);
     }
@@ -130,6 +134,7 @@ impl Reconfiguration {
     }
 
     pub fn status(&self, shared: &Shared, replica: &Replica) -> Status {
+        let members = replica.map().into_iter().flat_map(|map| &map.members);
         Status {
             member: shared.me.clone(),
             map: replica.map().map(|map| (map.cluster, map.epoch)),
@@ -143,6 +148,7 @@ impl Reconfiguration {
                 .flat_map(|detector| detector.unreachable(shared.clock.now, shared.me.id))
                 .collect(),
             refusing: self.detector.iter().flat_map(FailureDetector::refusing).collect(),
+            shut: members.filter(|it| shared.shut.contains(&it.address)).map(|it| it.id).collect(),
             applicants: self.detector.iter().flat_map(FailureDetector::applicants).collect(),
             is_prefaulting: shared.prefaulting,
             is_starved: shared.clock.is_starved(),

@@ -21,8 +21,8 @@ enum Fitness {
     /// It is prompt, but has yet to serve its probation or to catch up. If it could displace a late member, then
     /// overloaded machines would take each other's places without end.
     Reserve,
-    /// A late member whose single responses take so long that an operation could miss its 5 s. Probation only saves
-    /// time, so it is no reason to keep this one.
+    /// A late member whose single responses take so long that an operation could miss its 5 s, or that is shut.
+    /// Probation only saves time, so it is no reason to keep this one.
     StallingMember,
     LateOutsider,
     /// It has all but surely crashed, so any member that still responds is better.
@@ -85,7 +85,7 @@ impl<'a> View<'a> {
             return match verdict {
                 Verdict::Prompt => Fitness::Wanted,
                 _ if observed.is_lost => Fitness::RefusingMember,
-                _ if observed.has_lately_stalled(self.now) => Fitness::StallingMember,
+                _ if observed.is_shut || observed.has_lately_stalled(self.now) => Fitness::StallingMember,
                 _ => Fitness::LateMember,
             };
         }

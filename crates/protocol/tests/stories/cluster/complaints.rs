@@ -75,15 +75,21 @@ fn a_client_with_no_member_beside_it_has_none_set_aside_however_long_it_misses_o
     assert!(rig.ever_trailed().is_empty());
 }
 
+/// If it is beside a member and names both, the fault is more likely with that machine, whose node alone steps aside.
 #[test]
-fn a_client_that_misses_two_members_has_none_set_aside() {
-    for missed in [&[2, 3], &[1, 4], &[3, 5], &[4, 3]] {
+fn a_client_that_misses_two_members_has_neither_set_aside() {
+    for (missed, beside) in [(&[2, 3], 5), (&[1, 4], 5), (&[3, 5], 4), (&[4, 3], 2)] {
         let mut rig = Rig::new(5);
         let table = rig.create(4);
         cut_client_from(&mut rig, missed);
         begin_reading(&mut rig, table);
         rig.run(3000);
         assert!(!has_complained(&rig));
+
+        let accused = missed.map(|node| rig.host(node).id).to_vec();
+        rig.send_stray(beside, Request::Unreachable(accused));
+        rig.run(3000);
+        assert_eq!(rig.ever_trailed(), [beside]);
     }
 }
 
@@ -98,4 +104,41 @@ fn a_client_whose_links_are_all_slow_has_no_member_set_aside() {
         rig.run(5000);
     }
     assert!(!has_complained(&rig));
+}
+
+fn find_shut(rig: &mut Rig, finders: &[u16], shut: &[u16]) {
+    for &finder in finders {
+        rig.host(finder).node.set_shut(shut.iter().map(|&node| member(node).address).collect());
+    }
+}
+
+#[test]
+fn a_member_that_takes_no_new_links_from_two_others_trails_for_as_long_as_that_lasts() {
+    for shut in [1, 5] {
+        let mut rig = Rig::new(5);
+        rig.create(4);
+        find_shut(&mut rig, &[4], &[shut]);
+        rig.run(FAILOVER_MS);
+        assert!(rig.ever_trailed().is_empty(), "the fault may be with the one that says so");
+
+        find_shut(&mut rig, &[2], &[shut]);
+        rig.run_until(1000, |rig| !rig.is_active(shut));
+        let epoch = rig.map().epoch;
+        rig.run(2 * FAILOVER_MS);
+        assert_eq!((rig.map().epoch, rig.ever_trailed()), (epoch, vec![shut]));
+
+        find_shut(&mut rig, &[2, 4], &[]);
+        rig.run_until(FAILOVER_MS, |rig| rig.is_active(shut));
+    }
+}
+
+#[test]
+fn a_member_that_takes_no_new_links_stays_if_updates_need_it_and_knows_whom_to_call_back() {
+    let mut rig = Rig::new(3);
+    let table = rig.create(4);
+    find_shut(&mut rig, &[1, 2], &[3]);
+    rig.run(FAILOVER_MS);
+    rig.add(table);
+    assert!(rig.ever_trailed().is_empty());
+    assert_eq!(rig.host(3).node.shut_to(), [1, 2].map(|node| member(node).address));
 }
