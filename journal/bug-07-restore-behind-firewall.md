@@ -38,7 +38,11 @@ In the test of the three strangers, the plain restore is now refused sooner, for
 A member now says in the map which boot and network namespace it runs in, and the command looks for its socket only if those are its own. For the same reason a process at a member's loopback address is its successor only if it has the same machine's name, or the same namespace. The test is `nor_does_a_members_absence_from_a_machine_that_only_forwards_to_it`, which failed before.
 That adds a field to each member, so the protocol's version rose. After a reboot, a restore takes `--force` unless the nodes are started at their old addresses.
 
-**Not taken.** The members could have answered a roll call in the configuration store, which both sides of the firewall reach. But one that is paused, or that the firewall cuts off from the store too, gives no answer and still has its records.
+**What is left.** A further tester found that `--force` did not make that test of a successor, and so skipped `--confirm-ended`. It now does, and the same test shows it.
+But a node on a second machine still passes for a successor if it has the same address, and that is not loopback, or the same `--machine` too. It looks just like a node that was started again after a reboot. `checks/known/restore-beside-a-twin.py` shows it.
+A roll call that the witnesses' lookouts answer would catch every such cluster that is not paused. That has not been tried.
+
+**Not taken as proof.** The members could have answered a roll call in the configuration store, which both sides of the firewall reach. But one that is paused, or that the firewall cuts off from the store too, gives no answer and still has its records.
 That would again have taken the lack of a sign for proof.
 
 **Other places that go by refusals.** The failure detector does, to copy a member's shards sooner, but the member leaves the map only once they are copied. Nodes clear a first map whose members refuse them, but only one that has never served.

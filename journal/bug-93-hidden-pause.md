@@ -17,6 +17,13 @@ It now compares them again as soon as the sequencer seems to vouch for longer th
 **Cost.** The clocks do not say when the pause was. So a hidden pause of over 0.25 s costs the updates in hand, where a visible one costs only time up to 1.1 s. It also costs the first updates after a pause that struck an idle writer.
 A busy writer makes one more call in 10 s, or one a second if calls take over 0.1 s. The protocol has a new version.
 
+## Two cases that a tester found
+
+**Work went on after the writer had found the pause.** The finding ended only the updates in flight. If those had committed, a load went on and overwrote 1.8 million records after a pause of 3 s, and so did `update_each` and transactions.
+The engine now says when it last found a pause, and all work that was handed over before that ends. The story `a_hidden_pause_is_reported_to_the_work_that_has_yet_to_be_submitted` and a test in `farline/src/handover.rs` show the two halves. No regular test joins them, since hiding a pause from a real process takes root.
+
+**A slow first join left so rough a comparison that a pause fitted in it.** The writer now asks again at once, and keeps the tighter of two comparisons. The story `a_hidden_pause_is_found_after_a_slow_first_join` failed before. It costs one more call after a slow join.
+
 ## What remains
 
 - **The writer has no earlier reading.** That is so before its first session. After a long idle time its reading is of little use, since drift may hide a second in every thousand.

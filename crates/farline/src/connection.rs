@@ -303,6 +303,7 @@ impl Connection {
         self.attend(now);
         self.find_nodes_again();
         let wake = self.engine.drive(now, &mut self.outbox);
+        self.engine.hidden_pause_found_at().into_iter().for_each(|at| self.attendance.note_hidden_pause(at));
         self.engine.nodes_that_miss_each_other().inspect(|nodes| self.ferry.offer(nodes));
         if let Some(map) = self.engine.description().map(|description| &description.map)
             && self.routed_epoch.replace(map.epoch) != Some(map.epoch)

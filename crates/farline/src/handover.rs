@@ -91,6 +91,11 @@ impl Attendance {
         self.paused_from = self.paused_from.max(first.map(|&(start, _)| start));
     }
 
+    /// Such a pause may have come at any time before it was `found`.
+    pub fn note_hidden_pause(&mut self, found: Time) {
+        self.paused_from = self.paused_from.max(found.checked_sub(Duration::from_nanos(1)));
+    }
+
     #[inline]
     pub fn has_paused_since(&self, handover: Handover) -> bool {
         self.paused_from >= Some(handover.at)
@@ -144,6 +149,14 @@ mod tests {
             handover = handover.or((now >= 10_000).then_some(moment));
         }
         attendance.has_paused_since(handover.unwrap())
+    }
+
+    #[test]
+    fn a_hidden_pause_ends_the_work_that_was_handed_over_before_it_was_found() {
+        let mut attendance = Attendance::default();
+        let [before, after] = [10, 20].map(|now| attendance.note(Time::from_millis(now)));
+        attendance.note_hidden_pause(Time::from_millis(20));
+        assert!(attendance.has_paused_since(before) && !attendance.has_paused_since(after));
     }
 
     #[test]

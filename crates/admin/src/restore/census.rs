@@ -222,19 +222,20 @@ impl Count {
         self.seems_gone(member) && (self.answers_as(member).is_some() || all_are_refused)
     }
 
+    /// Whether it answers itself, or its successor does.
+    fn is_in_place(&self, member: &Member) -> bool {
+        self.statuses.get(&member.address).is_some_and(|it| endings::has_taken_the_place(&it.member, member))
+    }
+
     fn has_ended(&self, cluster: &ClusterName, member: &Member) -> bool {
-        let is_successor = |status: &Status| endings::has_taken_the_place(&status.member, member);
-        self.is_missed_by_all(member)
-            && (self.statuses.get(&member.address).is_some_and(is_successor)
-                || endings::is_proven(cluster, member))
+        self.is_missed_by_all(member) && (self.is_in_place(member) || endings::is_proven(cluster, member))
     }
 
     /// The witnesses of `map`, or of one that it has taken over from, if none of them answers or is known to have ended.
     fn unstoppable(&self, cluster: &ClusterName, map: &Map) -> Vec<SocketAddr> {
         let earlier = map.unsealed.iter().map(|ids| ids.iter().filter_map(|&id| map.index_of(id)).collect());
         let groups = earlier.chain([map.witnesses().to_vec()]);
-        let is_unseen =
-            |member: &&Member| self.answers_as(member).is_none() && !endings::is_proven(cluster, member);
+        let is_unseen = |member: &&Member| !self.is_in_place(member) && !endings::is_proven(cluster, member);
         let members = groups.map(|group| Vec::from_iter(group.iter().map(|it| &map.members[it.index()])));
         members.filter(|group| group.iter().all(is_unseen)).flatten().map(|member| member.address).collect()
     }

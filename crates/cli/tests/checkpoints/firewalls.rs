@@ -125,6 +125,7 @@ fn nor_does_a_members_absence_from_a_machine_that_only_forwards_to_it() {
         scene.nodes.push(node.stderr(Stdio::null()).spawn().unwrap());
     }
     fail(&mut scene.restore(), "may still hold records");
+    fail(scene.restore().arg("--force"), "--confirm-ended");
 }
 
 #[test]

@@ -47,6 +47,7 @@ pub struct ClientEngine {
     pauses: pauses::Pauses,
     /// The updates that were handed over before this moment have been ended, or marked as lapsed.
     lapsed_before: Time,
+    hidden_pause_found_at: Option<Time>,
     resends_after_pause: bool,
     /// The time that has not counted against deadlines. Each is kept less what this was when it was set.
     excused: Time,
@@ -78,6 +79,7 @@ impl ClientEngine {
             next_expiry: Time::ZERO,
             pauses: pauses::Pauses::default(),
             lapsed_before: Time::ZERO,
+            hidden_pause_found_at: None,
             resends_after_pause: false,
             excused: Time::ZERO,
         }
@@ -164,6 +166,11 @@ impl ClientEngine {
         if !self.resends_after_pause {
             self.pauses.attend(moment);
         }
+    }
+
+    /// When it last learnt of a pause that its clock did not show. Nothing that was handed over before may be submitted.
+    pub fn hidden_pause_found_at(&self) -> Option<Time> {
+        self.hidden_pause_found_at
     }
 
     /// Moves the deadline of every operation that is under way.
@@ -294,6 +301,7 @@ impl ClientEngine {
             }
         }
         if self.writer.hidden_pauses.find(now) && !self.resends_after_pause {
+            self.hidden_pause_found_at = Some(now);
             self.writer.lapse(&mut self.shared, Time::MAX);
         }
         let shared = &mut self.shared;

@@ -63,13 +63,21 @@ impl HiddenPauses {
         if is_found {
             self.next_question = now;
         }
-        if let Some(fresh @ (asked, _)) = self.fresh.take() {
+        if let Some(fresh @ (asked, shown)) = self.fresh.take() {
             // A pause could hide in the time that a slow trip took.
             let is_prompt = now < asked + HEARTBEAT_INTERVAL;
-            let is_better =
-                |&(earlier, _): &(Time, Time)| !is_prompt && now < earlier + 2 * COMPARISON_LIFETIME;
+            let is_better = |&(earlier, shown_earlier): &(Time, Time)| {
+                !is_prompt
+                    && now < earlier + 2 * COMPARISON_LIFETIME
+                    && shown_earlier + asked < shown + earlier
+            };
+            self.next_question = match (is_prompt, self.comparison) {
+                (true, _) => now + COMPARISON_LIFETIME,
+                (false, Some(_)) => now + QUESTION_INTERVAL,
+                // The writer may have no work left in a moment, and would keep this one.
+                (false, None) => now,
+            };
             self.comparison = self.comparison.filter(is_better).or(Some(fresh));
-            self.next_question = now + if is_prompt { COMPARISON_LIFETIME } else { QUESTION_INTERVAL };
         }
         is_found
     }

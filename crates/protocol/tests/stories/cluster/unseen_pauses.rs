@@ -37,6 +37,34 @@ fn an_update_is_not_sent_again_after_a_pause_that_only_the_sequencers_clock_show
     }
 }
 
+/// The updates in flight may all have committed, and then no failure tells the rest of a load that it must stop.
+#[test]
+fn a_hidden_pause_is_reported_to_the_work_that_has_yet_to_be_submitted() {
+    let mut rig = Rig::new(5);
+    let table = rig.create(4);
+    rig.add(table);
+    assert_eq!(rig.client.hidden_pause_found_at(), None);
+    hide_a_pause(&mut rig, 3000);
+    rig.begin_adding(table, 0..4);
+    rig.run_until(FAILOVER_MS, |rig| rig.client.hidden_pause_found_at().is_some());
+}
+
+/// The first comparison of the clocks is then so rough that the pause fits in it.
+#[test]
+fn a_hidden_pause_is_found_after_a_slow_first_join() {
+    let mut rig = Rig::new(5);
+    let table = rig.create(4);
+    rig.hold(|message| message.from == rig::CLIENT);
+    rig.begin_adding(table, 0..4);
+    rig.run(1400);
+    rig.release();
+    assert_eq!(await_failure(&mut rig), None);
+    rig.run(2000);
+    rig.begin_adding(table, 0..4);
+    hide_a_pause(&mut rig, 1300);
+    assert_eq!(await_failure(&mut rig), Some(Failure::Paused));
+}
+
 /// Each of them is too short to get the writer evicted.
 #[test]
 fn hidden_pauses_are_found_within_one_session_too() {
