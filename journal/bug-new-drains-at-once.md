@@ -15,3 +15,18 @@ when a map opens that leaves no place for it, and refuses the request under such
 `a_drained_node_stays_while_no_other_machine_can_take_its_shards` drained one of three nodes, which a node now refuses as the client always did. It now drains one of four and crashes the one that is taking the shards, and checks the same as before.
 
 **Cost.** The call returns a change of map later. No format changed.
+
+## A node that was only lost passed for one that had been drained
+
+Found by a tester who attacked this fix.
+
+**How it showed.** Of three drains at once, the node that was to be refused was paused for 9 s. Its command said "has left the cluster" with exit status 0, and the node then joined again.
+
+**Cause.** The client took a map without the node for one that had admitted the drain. It cannot simply fail on such a map, since a node with no shards may be drained between two looks.
+
+**Fix.** If no map has shown the drain, the node has left only once its address refuses connections, which that of a drained node does after 0.3 s. Until then the client waits. If the node joins again it is asked again,
+and at the timeout the command ends with exit status 4. So it does at once if another process has become a member at that address, where it used to wait for 10 s and then say that the drain went on.
+
+**Tests.** Those in `crates/admin/src/drain.rs`. The check in the command's own loop, for a node that joins again after a map has shown its drain, has no test in the repository.
+
+**Cost.** Up to 0.3 s more, if the drain was too quick to be seen. A firewall that refuses the client's connections makes a lost node look like one that has ended.

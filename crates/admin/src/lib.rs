@@ -17,6 +17,7 @@
 pub mod local;
 
 mod checkpoint;
+mod drain;
 mod jobs;
 mod restore;
 mod salvage;
@@ -65,7 +66,7 @@ impl Admin for Client {
     }
 
     fn drain(&mut self, address: SocketAddr) -> Result<()> {
-        status::drain(self, address)
+        drain::drain(self, address)
     }
 
     fn checkpoint(&mut self, observe: impl FnMut(Progress)) -> Result<Checkpoint> {

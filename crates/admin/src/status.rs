@@ -5,13 +5,13 @@ use farline::rpc::{self, Rpc};
 use farline::{Client, Error, Options, Result};
 use farline_protocol::map::{COPIES, Cause, Map, Member};
 use farline_protocol::model::ids::{MemberIndex, ShardId};
-use farline_protocol::timing::{PROBE_INTERVAL, SILENCE_LIMIT};
-use farline_protocol::wire::message::{ClientMetadata, Rejection, Report, Request, Response};
+use farline_protocol::timing::SILENCE_LIMIT;
+use farline_protocol::wire::message::{ClientMetadata, Report, Request, Response};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// Each node that is asked by a client with no description sends the whole map, so only so many are asked.
 const FIRST_DESCRIBERS_MAX: usize = 8;
@@ -225,34 +225,6 @@ fn short_shards(map: &Map, answers: impl Fn(MemberIndex) -> bool) -> usize {
             || !map.placement(shard).holders.iter().all(|&holder| answers(holder))
     };
     map.shard_ids().filter(is_short).count()
-}
-
-pub(crate) fn drain(client: &mut Client, address: SocketAddr) -> Result<()> {
-    // Whether a member can be spared must be judged by a map that is known to serve.
-    client.tables()?;
-    let map = Arc::clone(&client.description().map);
-    let Some(node) = map.members.iter().find(|member| member.address == address).map(|member| member.id)
-    else {
-        return Err(Error::Invalid(format!("no member listens at {address}")));
-    };
-    if let Some(reason) = map.refuses_drain(node) {
-        return Err(Error::Invalid(reason));
-    }
-    client.ask(Some(address), &Request::Drain)?;
-    // Others may have been asked at the same moment, and the next map decides between them.
-    let started = Instant::now();
-    while started.elapsed() < client.timeout() {
-        client.tables().map_err(Error::into_partial)?;
-        if client.description().map.members.iter().all(|member| member.id != node || member.draining) {
-            return Ok(());
-        }
-        let again = client.ask_each_within(SILENCE_LIMIT, [(address, Request::Drain)]).remove(0);
-        if let Ok(Response::Rejected(Rejection::Invalid(reason))) = again {
-            return Err(Error::Invalid(reason));
-        }
-        std::thread::sleep(PROBE_INTERVAL);
-    }
-    Err(Error::Partial(format!("{address} has been asked to drain, but no map shows that yet")))
 }
 
 fn node_status(member: &Member, cause: Option<Cause>, shards: usize, report: Option<Report>) -> NodeStatus {

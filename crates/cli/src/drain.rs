@@ -47,6 +47,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
             }
             return Ok(());
         };
+        // No map calls a drain off, so this one has joined since.
+        if !node.draining {
+            bail!(Error::Partial(format!("{address} has joined the cluster again, and is not draining")));
+        }
         most_shards = most_shards.max(node.shards as u64);
         bar.set_length(most_shards);
         bar.set_position(most_shards - node.shards as u64);
