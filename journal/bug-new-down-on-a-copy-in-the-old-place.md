@@ -11,3 +11,20 @@ Found by a tester of the operator's tools.
 **Test.** `down_on_a_copy_that_is_where_the_original_was_stops_none_of_its_nodes` in `crates/cli/tests/local.rs`.
 
 **Cost.** None. A client that names such a copy still reaches the original's nodes, since it cannot tell the copy from a directory that was mounted anew.
+
+## Two more kinds of copy
+
+Found by a tester who attacked this fix.
+
+**How it showed.** `down` still killed the original's nodes from a copy that had the same inode number on another file system, and from one made of symbolic links.
+
+**Cause.** The directory's record of its place has no device, and an entry that was a link was followed to the original's lock.
+
+**Fix.** `down` no longer asks whether the directory seems a copy. Each entry records the device and the inode of the list in which it was written. A running process counts only if those are this list's,
+or if it holds the lock on this very entry. An entry that is a symbolic link counts for nothing.
+
+**What was not taken.** Asking for the lock alone. A node that is stopped as it starts has an entry and no lock yet, and would be left behind. And once a copy had been made of hard links, `down` could not tell the original from it.
+
+**Test.** `down_stops_the_nodes_of_the_original_alone_however_it_was_copied` in `crates/cli/tests/local.rs`.
+
+**Cost.** An entry has a second line, which earlier builds ignore. A client that names a copy with the same inode number still reaches the original's nodes.

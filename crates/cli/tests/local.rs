@@ -191,6 +191,29 @@ fn down_on_a_copy_that_is_where_the_original_was_stops_none_of_its_nodes() {
 }
 
 #[test]
+fn down_stops_the_nodes_of_the_original_alone_however_it_was_copied() {
+    let sandbox = Sandbox::new();
+    succeed(&mut sandbox.farline("up --cluster lab --nodes 3"));
+    let copy = |options: &str, name: &str| {
+        wait_until("it is copied between two changes of map", || {
+            let _ = fs::remove_dir_all(sandbox.path(name));
+            let paths = ["lab", name].map(|name| sandbox.path(name));
+            Command::new("cp").arg(options).args(paths).status().unwrap().success()
+        });
+    };
+    copy("-a", "snapshot");
+    // On another file system it may have the inode that it records.
+    farline_config::record_place(&sandbox.path("snapshot")).unwrap();
+    assert!(succeed(&mut sandbox.farline("down --cluster snapshot")).contains("stopped 0 nodes"));
+    copy("-as", "symbolic");
+    assert!(succeed(&mut sandbox.farline("down --cluster symbolic")).contains("stopped 0 nodes"));
+    copy("-al", "hard");
+    fail(&mut sandbox.farline("down --cluster hard"), "it is in use");
+    assert_serves(sandbox.path("lab").to_str().unwrap());
+    assert!(succeed(&mut sandbox.farline("down --cluster lab")).contains("stopped 3 nodes"));
+}
+
+#[test]
 fn down_removes_no_checkpoint_of_another_clusters_node() {
     let sandbox = Sandbox::new();
     for command in ["up --nodes 3", "table create kept --records 10 label:u64", "checkpoint"] {

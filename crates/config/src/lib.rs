@@ -18,7 +18,7 @@ mod tls;
 
 pub use error::Error;
 pub use name::ClusterName;
-pub use place::{PLACE_FILE, is_copy, may_be_copy, record_place};
+pub use place::{PLACE_FILE, is_copy, record_place};
 pub use presence::Presence;
 pub use secret::SECRET_FILE_VARIABLE;
 pub use tls::TLS_VARIABLE;

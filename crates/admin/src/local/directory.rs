@@ -18,7 +18,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use farline_config::{ClusterName, DRAFT_PREFIX, PLACE_FILE, may_be_copy, record_place};
+use farline_config::{ClusterName, DRAFT_PREFIX, PLACE_FILE, record_place};
 use farline_protocol::model::job::StateId;
 use rustix::process::Pid;
 
@@ -249,7 +249,7 @@ impl ClusterDirectory {
     fn running(&self, entries: &[String]) -> Result<Vec<Process>> {
         let (folder, mut running) = (self.path.join(PROCESSES), Vec::new());
         for process in entries.iter().filter_map(|entry| Process::parse(entry)) {
-            match entry::judge(&folder, process, may_be_copy(&self.path))? {
+            match entry::judge(&folder, process)? {
                 Life::Gone => {}
                 Life::Running(process) => running.push(process),
                 Life::Elsewhere(host) => bail!(

@@ -1,9 +1,10 @@
 //! A node's entry in its cluster's list of processes, and what that proves.
 //!
 //! A process that cannot be seen from here may be running in another container, or on another machine that shares the
-//! directory. So an entry is named after its process, says on which host that is, and is locked while the node runs.
+//! directory. So an entry is named after its process, says on which host and in which list it was written, and is
+//! locked while the node runs.
 
-use std::fs::{File, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -38,9 +39,14 @@ impl Enrolment {
     }
 }
 
+/// No copy of a list has both its device and its inode, however it was made.
+fn identity(list: &Path) -> io::Result<String> {
+    fs::metadata(list).map(|folder| format!("{} {}", folder.dev(), folder.ino()))
+}
+
 /// Both a node and its parent write the entry, with the same words.
 pub(super) fn write(list: &Path, process: &Process) -> io::Result<File> {
-    let text = format!("{}\n", host_name());
+    let text = format!("{}\n{}\n", host_name(), identity(list)?);
     let mut file =
         File::options().write(true).create(true).truncate(false).open(list.join(process.to_string()))?;
     file.write_all(text.as_bytes())?;
@@ -53,16 +59,23 @@ pub(super) fn hold(list: &Path, process: &Process) -> io::Result<Enrolment> {
     Ok(Enrolment { list: File::open(list)?, name: process.to_string(), _lock: file })
 }
 
-/// In what seems a copy of a directory, a running process is the original's, unless it holds this very entry.
-pub(super) fn judge(list: &Path, process: Process, seems_a_copy: bool) -> io::Result<Life> {
-    let file = match File::open(list.join(process.to_string())) {
+/// A copy of a list names the original's processes. So a running one counts only if it was entered in this very list, or
+/// holds this very entry. The lock alone would miss a node that has yet to take it, and a list that hard links share.
+pub(super) fn judge(list: &Path, process: Process) -> io::Result<Life> {
+    let path = list.join(process.to_string());
+    // No node writes a link, so that is a copy of another list's entry.
+    if path.is_symlink() {
+        return Ok(Life::Gone);
+    }
+    let file = match File::open(path) {
         Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(Life::Gone),
         other => other?,
     };
     let text = io::read_to_string(&file).unwrap_or_default();
     // An entry is empty at first, and may be so again after a power cut.
     let host = text.lines().next().map_or_else(host_name, str::to_owned);
-    if process.is_running() && !seems_a_copy {
+    let was_entered_here = identity(list).is_ok_and(|here| text.lines().nth(1) == Some(&here));
+    if process.is_running() && was_entered_here {
         return Ok(Life::Running(process));
     }
     match file.try_lock_shared() {
