@@ -26,7 +26,7 @@ The applier writes it before the slot, and a reader fetches it after the slot, i
 - Taking an export's pin back when it ends. That saves nothing while the table changes during exports, and a pin that is taken back too soon gives a wrong answer, and not an error.
 - Sharing one room between the two rings. Nobody knows whether a snapshot is still wanted, so an export could never take room back from one.
 
-**Tests.** The story `a_snapshot_outlasts_the_pins_of_exports_and_an_export_outlasts_snapshots`, and `a_snapshot_outlasts_any_number_of_exports` in `crates/cli/tests/client`. The simulator takes half of its snapshots in each ring, and the other stories take theirs in the new one.
+**Tests.** The story `a_snapshot_outlasts_the_pins_of_exports_and_an_export_outlasts_snapshots`, and `a_snapshot_outlasts_any_number_of_exports` in `crates/cli/tests/client`. The simulator takes half of its snapshots in each ring, and the other stories that pin all tables are told once with each. At first they used only the new one, which left that of exports with few tests, as a tester noticed.
 The count of slots in `waiting_reads.rs` now leaves out the links.
 
 **Cost.** Where programs take snapshots, a node needs up to `--history` more, and 4 bytes for each slot of the tables that then change. The default `--memory` allows for both, and so is smaller by 512 MiB and a seventeenth of the machine's memory, though still at least three quarters of it.

@@ -74,19 +74,21 @@ fn so_they_do_while_a_member_that_is_being_drained_gets_no_log_and_it_is_still_a
 
 #[test]
 fn a_lost_member_takes_over_from_the_images_of_every_spare_and_vouches_for_no_snapshot() {
-    let (mut rig, table) = lost_for_long(6);
-    update_often(&mut rig, table, &[3, 40]);
-    let (former, snapshot) = (rig.witnesses()[2], Some(rig.pin()));
-    rig.freeze(former);
-    update_often(&mut rig, table, &[40, 41]);
-    assert!(rig.activity(1).log_bytes < LOG_BYTES);
-    [1, 2].into_iter().for_each(|node| rig.crash(node));
-    [3, former].into_iter().for_each(|node| rig.thaw(node));
-    assert_counts(&mut rig, table, |id| {
-        1 + UPDATES * [3, 40, 40, 41].iter().filter(|&&it| it == id).count() as u64
+    in_each_ring(|pin| {
+        let (mut rig, table) = lost_for_long(6);
+        update_often(&mut rig, table, &[3, 40]);
+        let (former, snapshot) = (rig.witnesses()[2], Some(rig.pin(pin)));
+        rig.freeze(former);
+        update_often(&mut rig, table, &[40, 41]);
+        assert!(rig.activity(1).log_bytes < LOG_BYTES);
+        [1, 2].into_iter().for_each(|node| rig.crash(node));
+        [3, former].into_iter().for_each(|node| rig.thaw(node));
+        assert_counts(&mut rig, table, |id| {
+            1 + UPDATES * [3, 40, 40, 41].iter().filter(|&&it| it == id).count() as u64
+        });
+        assert_eq!(rig.serving(), [3]);
+        assert_eq!(rig.read_at(table, [40], snapshot), Err(Failure::SnapshotTooOld));
     });
-    assert_eq!(rig.serving(), [3]);
-    assert_eq!(rig.read_at(table, [40], snapshot), Err(Failure::SnapshotTooOld));
 }
 
 #[test]
@@ -144,35 +146,37 @@ fn more_images_than_fit_in_a_response_come_in_several() {
 #[test]
 fn a_member_that_has_begun_to_take_images_vouches_for_no_earlier_snapshot_though_it_then_replays_the_edits() {
     const MANY: u64 = 20_000;
-    // The spare's images take over half of this, and the others' edits do not.
-    let mut rig = Rig::with_settings(3, Settings { log_bytes: 8 << 20, ..Settings::default() });
-    let table = rig.create(MANY);
-    rig.start_as(4, |member| member.memory_bytes = 0);
-    rig.run_until(2000, |rig| rig.is_active(4));
-    rig.freeze(3);
-    rig.run_until(6000, |rig| rig.cause(3) == Some(Cause::Lost));
-    rig.add(table);
-    let snapshot = Some(rig.pin());
-    rig.add(table);
-    rig.run(1000);
+    in_each_ring(|pin| {
+        // The spare's images take over half of this, and the others' edits do not.
+        let mut rig = Rig::with_settings(3, Settings { log_bytes: 8 << 20, ..Settings::default() });
+        let table = rig.create(MANY);
+        rig.start_as(4, |member| member.memory_bytes = 0);
+        rig.run_until(2000, |rig| rig.is_active(4));
+        rig.freeze(3);
+        rig.run_until(6000, |rig| rig.cause(3) == Some(Cause::Lost));
+        rig.add(table);
+        let snapshot = Some(rig.pin(pin));
+        rig.add(table);
+        rig.run(1000);
 
-    // It gets only the first of the images before the others are back.
-    [1, 2].into_iter().for_each(|node| rig.freeze(node));
-    rig.thaw(3);
-    rig.run_until(FAILOVER_MS, |rig| rig.activity(3).totals.bytes_replayed > 0);
-    rig.hold(|message| {
-        message.from == 3 && message.to == 4 && matches!(message.request(), Some(Request::Log(_)))
+        // It gets only the first of the images before the others are back.
+        [1, 2].into_iter().for_each(|node| rig.freeze(node));
+        rig.thaw(3);
+        rig.run_until(FAILOVER_MS, |rig| rig.activity(3).totals.bytes_replayed > 0);
+        rig.hold(|message| {
+            message.from == 3 && message.to == 4 && matches!(message.request(), Some(Request::Log(_)))
+        });
+        [1, 2].into_iter().for_each(|node| rig.thaw(node));
+        rig.run(15_000);
+        rig.release();
+        rig.run_until(15_000, |rig| rig.serving().len() == 3);
+
+        [1, 2].into_iter().for_each(|node| rig.crash(node));
+        let read = rig.read_at(table, 0..MANY, snapshot);
+        assert!(
+            read == Ok(vec![1; MANY as usize]) || read == Err(Failure::SnapshotTooOld),
+            "{:?}",
+            read.map(|it| it[0])
+        );
     });
-    [1, 2].into_iter().for_each(|node| rig.thaw(node));
-    rig.run(15_000);
-    rig.release();
-    rig.run_until(15_000, |rig| rig.serving().len() == 3);
-
-    [1, 2].into_iter().for_each(|node| rig.crash(node));
-    let read = rig.read_at(table, 0..MANY, snapshot);
-    assert!(
-        read == Ok(vec![1; MANY as usize]) || read == Err(Failure::SnapshotTooOld),
-        "{:?}",
-        read.map(|it| it[0])
-    );
 }

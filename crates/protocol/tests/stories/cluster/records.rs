@@ -25,6 +25,14 @@ fn count(word: impl Fn(usize) -> u64) -> u64 {
     first
 }
 
+/// Tells a story with the pin that an export takes, and again with that of a program's snapshot.
+pub fn in_each_ring(story: impl Fn(Pin)) {
+    for pin in [Pin::ALL, Pin::ALL.lasting()] {
+        eprintln!("with {pin:?}");
+        story(pin);
+    }
+}
+
 impl Rig {
     #[track_caller]
     fn await_done(&mut self) -> Done {
@@ -90,8 +98,8 @@ impl Rig {
     }
 
     #[track_caller]
-    pub fn pin(&mut self) -> Snapshot {
-        match self.command(Command::Pin(Pin::ALL.lasting())) {
+    pub fn pin(&mut self, pin: Pin) -> Snapshot {
+        match self.command(Command::Pin(pin)) {
             Response::Pinned(snapshot) => snapshot,
             other => panic!("the response is {other:?}"),
         }

@@ -18,105 +18,113 @@ fn while_trailing<T>(rig: &mut Rig, node: u16, work: impl FnOnce(&mut Rig) -> T)
 
 #[test]
 fn a_pinned_snapshot_and_a_scan_outlast_every_member_trailing_in_turn() {
-    let mut rig = Rig::with_many_shards(4);
-    let table = rig.create(256);
-    rig.add(table);
-    let snapshot = Some(rig.pin());
-    rig.command(SCAN);
-    for node in 1..=4 {
-        // Each turn is the first to change a quarter of the records, so one of their replicas has that from the log.
-        let changed = 0..64 * u64::from(node);
-        while_trailing(&mut rig, node, |rig| {
-            for _ in 0..2 {
-                rig.begin_adding(table, changed.clone());
-                rig.await_commit();
-            }
-            assert_eq!(rig.read_at(table, 0..256, snapshot), Ok(vec![1; 256]), "while {node} trails");
-        });
-        assert_eq!(rig.read_at(table, 0..256, snapshot), Ok(vec![1; 256]), "when {node} is back");
-    }
-    let mut visited: Vec<_> = (1..=4).flat_map(|node| visits(&mut rig, node)).collect();
-    visited.sort_unstable();
-    assert_eq!(visited, Vec::from_iter((0..256).flat_map(|id| [(0, id, 1); 3])));
+    in_each_ring(|pin| {
+        let mut rig = Rig::with_many_shards(4);
+        let table = rig.create(256);
+        rig.add(table);
+        let snapshot = Some(rig.pin(pin));
+        rig.command(SCAN);
+        for node in 1..=4 {
+            // Each turn is the first to change a quarter of the records, so one of their replicas has that from the log.
+            let changed = 0..64 * u64::from(node);
+            while_trailing(&mut rig, node, |rig| {
+                for _ in 0..2 {
+                    rig.begin_adding(table, changed.clone());
+                    rig.await_commit();
+                }
+                assert_eq!(rig.read_at(table, 0..256, snapshot), Ok(vec![1; 256]), "while {node} trails");
+            });
+            assert_eq!(rig.read_at(table, 0..256, snapshot), Ok(vec![1; 256]), "when {node} is back");
+        }
+        let mut visited: Vec<_> = (1..=4).flat_map(|node| visits(&mut rig, node)).collect();
+        visited.sort_unstable();
+        assert_eq!(visited, Vec::from_iter((0..256).flat_map(|id| [(0, id, 1); 3])));
+    });
 }
 
 #[test]
 fn a_member_serves_the_snapshots_that_were_pinned_while_it_trailed() {
-    let mut rig = Rig::with_many_shards(4);
-    let table = rig.create(256);
-    let snapshots = while_trailing(&mut rig, 3, |rig| {
-        [2, 4, 6].map(|count| {
-            (0..2).for_each(|_| rig.add(table));
-            (count, Some(rig.pin()))
-        })
-    });
-    rig.add(table);
+    in_each_ring(|pin| {
+        let mut rig = Rig::with_many_shards(4);
+        let table = rig.create(256);
+        let snapshots = while_trailing(&mut rig, 3, |rig| {
+            [2, 4, 6].map(|count| {
+                (0..2).for_each(|_| rig.add(table));
+                (count, Some(rig.pin(pin)))
+            })
+        });
+        rig.add(table);
 
-    // Now it has the only replica of some shards.
-    rig.crash(1);
-    rig.crash(2);
-    for (count, snapshot) in snapshots {
-        assert_eq!(rig.read_at(table, 0..256, snapshot), Ok(vec![count; 256]));
-    }
+        // Now it has the only replica of some shards.
+        rig.crash(1);
+        rig.crash(2);
+        for (count, snapshot) in snapshots {
+            assert_eq!(rig.read_at(table, 0..256, snapshot), Ok(vec![count; 256]));
+        }
+    });
 }
 
 #[test]
 fn a_pinned_snapshot_is_not_read_from_a_replica_that_was_copied_since() {
-    let mut rig = Rig::with_many_shards(4);
-    let table = rig.create(256);
-    rig.add(table);
-    let snapshot = while_trailing(&mut rig, 3, |rig| {
+    in_each_ring(|pin| {
+        let mut rig = Rig::with_many_shards(4);
+        let table = rig.create(256);
         rig.add(table);
-        let snapshot = Some(rig.pin());
-        rig.add(table);
+        let snapshot = while_trailing(&mut rig, 3, |rig| {
+            rig.add(table);
+            let snapshot = Some(rig.pin(pin));
+            rig.add(table);
 
-        // The log that node 3 needs is thrown away, so it copies its shards again. No map says so.
-        let closed = rig.host(1).node.latest_cut().expect("it is a member");
-        let floors = Some(Floors { closed, shards: Vec::new(), condensable: Vec::new() });
-        let map = (rig.map().cluster, rig.map().epoch);
-        let probe = Request::Probe(Probe {
-            map,
-            is_witness: true,
-            has_just_woken: false,
-            floors,
-            obstacle: None,
-            stall: None,
+            // The log that node 3 needs is thrown away, so it copies its shards again. No map says so.
+            let closed = rig.host(1).node.latest_cut().expect("it is a member");
+            let floors = Some(Floors { closed, shards: Vec::new(), condensable: Vec::new() });
+            let map = (rig.map().cluster, rig.map().epoch);
+            let probe = Request::Probe(Probe {
+                map,
+                is_witness: true,
+                has_just_woken: false,
+                floors,
+                obstacle: None,
+                stall: None,
+            });
+            [1, 2, 4].into_iter().for_each(|node| _ = rig.ask(Some(node), &probe));
+            snapshot
         });
-        [1, 2, 4].into_iter().for_each(|node| _ = rig.ask(Some(node), &probe));
-        snapshot
+        assert!(rig.activity(3).totals.bytes_copied > 0);
+
+        // Trailing once more does not give it what it never had.
+        while_trailing(&mut rig, 3, |rig| rig.add(table));
+        let map = rig.map();
+        assert!(map.shard_ids().any(|shard| map.members[map.primary(shard).index()] == member(3)));
+        assert_eq!(rig.read_at(table, 0..256, snapshot), Ok(vec![2; 256]));
+
+        // Now it has the only replica of some shards.
+        rig.crash(1);
+        rig.crash(2);
+        rig.assert_reads(table, 4);
+        assert_eq!(rig.read_at(table, 0..256, snapshot), Err(Failure::SnapshotTooOld));
     });
-    assert!(rig.activity(3).totals.bytes_copied > 0);
-
-    // Trailing once more does not give it what it never had.
-    while_trailing(&mut rig, 3, |rig| rig.add(table));
-    let map = rig.map();
-    assert!(map.shard_ids().any(|shard| map.members[map.primary(shard).index()] == member(3)));
-    assert_eq!(rig.read_at(table, 0..256, snapshot), Ok(vec![2; 256]));
-
-    // Now it has the only replica of some shards.
-    rig.crash(1);
-    rig.crash(2);
-    rig.assert_reads(table, 4);
-    assert_eq!(rig.read_at(table, 0..256, snapshot), Err(Failure::SnapshotTooOld));
 }
 
 #[test]
 fn a_snapshot_from_before_a_table_was_created_or_restored_is_too_old_for_it() {
-    let mut rig = Rig::new(3);
-    let old = rig.create(1);
-    let before = Some(rig.pin());
-    let new = rig.create(1);
-    let half_restored = Some(rig.pin());
-    rig.add(new);
-    assert_eq!(rig.read_at(old, [0], before), Ok(vec![0]));
-    assert_eq!(rig.read_at(new, [0], before), Err(Failure::SnapshotTooOld));
-    assert_eq!(rig.read_at(new, [0], half_restored), Ok(vec![0]));
+    in_each_ring(|pin| {
+        let mut rig = Rig::new(3);
+        let old = rig.create(1);
+        let before = Some(rig.pin(pin));
+        let new = rig.create(1);
+        let half_restored = Some(rig.pin(pin));
+        rig.add(new);
+        assert_eq!(rig.read_at(old, [0], before), Ok(vec![0]));
+        assert_eq!(rig.read_at(new, [0], before), Err(Failure::SnapshotTooOld));
+        assert_eq!(rig.read_at(new, [0], half_restored), Ok(vec![0]));
 
-    let state = "1-0000000000000007-1-1".parse().expect("it names a state");
-    rig.command(Command::Restored(state, vec![(new.table, "restored".into())]));
-    assert_eq!(rig.read_at(new, [0], half_restored), Err(Failure::SnapshotTooOld));
-    let after = Some(rig.pin());
-    assert_eq!(rig.read_at(new, [0], after), Ok(vec![1]));
+        let state = "1-0000000000000007-1-1".parse().expect("it names a state");
+        rig.command(Command::Restored(state, vec![(new.table, "restored".into())]));
+        assert_eq!(rig.read_at(new, [0], half_restored), Err(Failure::SnapshotTooOld));
+        let after = Some(rig.pin(pin));
+        assert_eq!(rig.read_at(new, [0], after), Ok(vec![1]));
+    });
 }
 
 #[test]
@@ -150,14 +158,16 @@ fn a_read_of_a_pinned_table_does_not_fail_with_a_read_of_another_at_the_same_sna
 /// The table has 5 MB, and the history holds 32 MB.
 #[test]
 fn a_pinned_snapshot_outlasts_the_long_reads_of_others() {
-    let mut rig = Rig::new(3);
-    let table = rig.create(40_000);
-    let snapshot = Some(rig.pin());
-    for _ in 0..10 {
-        rig.add(table);
-        assert!(rig.read_at(table, 0..40_000, None).is_ok());
-    }
-    assert_eq!(rig.read_at(table, [0], snapshot), Ok(vec![0]));
+    in_each_ring(|pin| {
+        let mut rig = Rig::new(3);
+        let table = rig.create(40_000);
+        let snapshot = Some(rig.pin(pin));
+        for _ in 0..10 {
+            rig.add(table);
+            assert!(rig.read_at(table, 0..40_000, None).is_ok());
+        }
+        assert_eq!(rig.read_at(table, [0], snapshot), Ok(vec![0]));
+    });
 }
 
 /// Each turn saves a sixth of what a ring holds.

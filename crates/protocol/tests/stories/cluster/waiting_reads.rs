@@ -81,13 +81,15 @@ fn a_read_that_needs_a_dead_member_leaves_the_others_alone_and_holds_no_other_re
 
 #[test]
 fn reads_at_a_pinned_snapshot_fetch_a_hot_record_once() {
-    let mut rig = Rig::new(3);
-    let table = rig.create(4);
-    let snapshot = rig.pin();
-    rig.add(table);
-    (0..10).for_each(|_| begin_reading(&mut rig, table, [2], Some(snapshot)));
-    assert_eq!(slots_asked(&mut rig, 50, &[1, 2, 3]), 1);
-    for _ in 0..10 {
-        assert!(matches!(rig.client.next_done(), Some(Done::Read(_, Ok(read))) if read.words(0)[0] == 0));
-    }
+    in_each_ring(|pin| {
+        let mut rig = Rig::new(3);
+        let table = rig.create(4);
+        let snapshot = rig.pin(pin);
+        rig.add(table);
+        (0..10).for_each(|_| begin_reading(&mut rig, table, [2], Some(snapshot)));
+        assert_eq!(slots_asked(&mut rig, 50, &[1, 2, 3]), 1);
+        for _ in 0..10 {
+            assert!(matches!(rig.client.next_done(), Some(Done::Read(_, Ok(read))) if read.words(0)[0] == 0));
+        }
+    });
 }
