@@ -175,8 +175,9 @@ fn list(
     let jobs = nodes.iter().map(|&address| (address, Job::List(from.clone())));
     let (mut found, mut unseen) = (Vec::new(), from.clone());
     let results = jobs::try_jobs(client, "listing", jobs, observe)?;
+    // Where no map serves, every node that is asked is to found the next.
     let is_active =
-        |address| client.description_or_addresses().is_ok_and(|it| jobs::is_active(&it.map, address));
+        |address| client.description_or_addresses().ok().is_none_or(|it| jobs::is_active(&it.map, address));
     let missed = results.absent.iter().find(|&&(address, _)| is_active(address)).cloned();
     damage.extend(results.absent.into_iter().map(|(_, reason)| reason));
     for (address, result) in results.finished {

@@ -62,6 +62,20 @@ fn it_takes_force_to_give_survivors_up_for_a_checkpoint_that_nodes_outside_the_m
     end(&lab, nodes);
 }
 
+/// It may hold the newest checkpoint. Permissions would not stop root, but a link to itself does.
+#[test]
+fn survivors_are_not_given_up_while_the_disk_of_one_cannot_be_read() {
+    let lab = Lab::new(5);
+    lab.full_checkpoint();
+    let (nodes, map) = (lose_a_shard(&lab, "--nodes 5"), lab.map());
+    let disk = (0..5).map(|node| lab.disk(node)).find(|disk| disk.is_dir()).unwrap();
+    let folder = disk.join("checkpoint-9999999999999-0000000000000001-1-1");
+    std::os::unix::fs::symlink(&folder, &folder).unwrap();
+    fail(&mut lab.farline("restore --force"), "has not said which checkpoints it has");
+    assert_eq!(lab.map().cluster, map.cluster);
+    end(&lab, nodes);
+}
+
 #[test]
 fn survivors_are_not_given_up_for_a_checkpoint_that_the_new_cluster_has_no_room_for() {
     let lab = Lab::new(5);

@@ -167,6 +167,14 @@ fn marked_uncounted(folder: &Path) -> Vec<NodeId> {
     mark.lines().skip(1).filter_map(|line| line.parse().ok().map(NodeId)).collect()
 }
 
+/// Fails if it cannot be told whether something is at `path`. That must not pass for absence: it may be the newest checkpoint.
+fn require_visible(path: &Path) -> Result<()> {
+    match fs::metadata(path) {
+        Err(cause) if matches!(cause.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(()),
+        found => found.map(drop).with_context(|| format!("cannot look at {}", path.display())),
+    }
+}
+
 /// The checkpoints' folders in a directory; none if it is missing, or a file.
 fn folders(directory: &Path) -> Result<Vec<(StateId, PathBuf)>> {
     let paths: io::Result<Vec<_>> =
@@ -178,7 +186,9 @@ fn folders(directory: &Path) -> Result<Vec<(StateId, PathBuf)>> {
         }
         paths => {
             let paths = paths.with_context(|| format!("cannot list {}", directory.display()))?;
-            Ok(paths.into_iter().filter_map(named).filter(|(_, path)| path.is_dir()).collect())
+            let found = Vec::from_iter(paths.into_iter().filter_map(named));
+            found.iter().try_for_each(|(_, path)| require_visible(path))?;
+            Ok(found.into_iter().filter(|(_, path)| path.is_dir()).collect())
         }
     }
 }
@@ -213,7 +223,9 @@ pub fn list(
     saving: Option<(JobId, StateId)>,
 ) -> Result<JobResult> {
     others.retain(|directory| directory.is_dir());
-    let own = own.map(|own| own.place.path()).filter(|directory| directory.is_dir());
+    let own = own.map(|own| own.place.path());
+    own.iter().try_for_each(|directory| require_visible(directory))?;
+    let own = own.filter(|directory| directory.is_dir());
     let directories: BTreeSet<_> =
         others.iter().chain(&own).map(|path| real_path(path)).collect::<Result<_>>()?;
     let (mut found, mut described) = (Vec::new(), BTreeSet::new());
