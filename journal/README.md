@@ -206,11 +206,13 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [A member that lost all its large packets stayed active](bug-new-member-loses-large-packets.md)
 - [Moving a local cluster's directory ended all its nodes](bug-new-moved-directory.md)
 - [Beside a node in a crash loop, a spare that could not reach its sources held up every update](bug-new-new-maps-hide-a-broken-link.md)
+- [A new client waited for as long as one node took no new connections](bug-new-node-takes-no-new-connections.md)
 - [Nodes took no bridge while the map had more than three machines, though neither end could be spared](bug-new-nodes-take-no-bridge.md)
 - [Two overlapping checkpoints left a marked one that lacked shards](bug-new-overlap-guts-a-checkpoint.md)
 - [`export` wrote an invalid Parquet file for a field of over 64 bytes](bug-new-parquet-statistics.md)
 - [A checkpoint ended every node if the path of its data directory was not UTF-8](bug-new-path-that-is-no-text.md)
 - [An export failed when two crashed nodes were started again](bug-new-rebalancing-ends-an-export.md)
+- [An update came before that of a writer which had died over 2 s earlier](bug-new-refusal-before-a-dead-writers-update.md)
 - [A link that a firewall rejected kept a core busy](bug-new-rejected-link-spins.md)
 - [`load_scattered` could keep the earlier of two records with one id](bug-new-repeated-id-in-a-load.md)
 - [A restore failed when a node that loads was kept waiting](bug-new-restore-paused-loader.md)
@@ -224,6 +226,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [A worker on the shared route waited for ever when a link between two members was down](bug-new-shared-route-waits-for-ever.md)
 - [Several short stops did not end a load](bug-new-short-stops-do-not-end-a-load.md)
 - [The rule for sizing was wrong for machines with different numbers of nodes](bug-new-sizing-of-uneven-machines.md)
+- [A very slow sequencer began a change of map that could wait, and a read took 5.2 s](bug-new-slow-sequencer-brings-a-member-back.md)
 - [An export with a slow sink failed as too old, though its snapshot was alive](bug-new-slow-sink-fails-an-export.md)
 - [A `farline up` that was overtaken removed the next cluster at its path](bug-new-stale-up-removes-new-cluster.md)
 - [A Python update that waited for its turn outlasted a stop](bug-new-stop-while-waiting-for-a-turn.md)

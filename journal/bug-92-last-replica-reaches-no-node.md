@@ -45,3 +45,12 @@ that leads only where others do. Offers are renewed every second and lapse after
 A tester found this too. The client kept its thread and its connections to that machine for good, since it left it to the nodes to time a link's silence, and the node that would have was gone.
 The kernel now ends a crossing when the machine at either end has not answered for 10 s. That costs a small packet every 5 s on a crossing that is idle.
 The test is `the_kernel_watches_both_machines_of_a_crossing`, which only looks at the sockets' options. The tester's script, which needs root, showed that the thread ends.
+
+## What is left
+
+This is fixed only in part. A further tester found two cases, both with the brief's eight workers on each surviving node's machine. `checks/known/ferry-beside-workers.py` shows them. Neither has been tried.
+
+- **The workers' complaints sever the last replica, though the ferry works.** They count as broken links between the nodes (`node/reconfig/severance.rs`), so only two machines stay active. Reads came within 2.3 s, but in 12 runs of 35 an update waited for over 5 s, and in four until its timeout. Letting only a node's own silence sever it should end that.
+- **Links that lose only large packets let every worker's handshake through.** So all their offers claim to reach the node, and crowd out the one that does. An update waited for 6 to 41 s in eight runs of eight.
+
+That tester also found that the ferry's test no longer reached its refusal to call strangers. `it_calls_no_stranger_though_it_is_told_to` does.

@@ -16,3 +16,6 @@ Checkpoints of 25be620 restore as they are, into a cluster that is started under
 
 **The fixes from 8b71b02 to 3eca7e6** cost a calm cluster nothing that the same benchmark shows. In five runs of each on a quiet host, the median of its reads was 22.6 million records a second before and 22.8 million after,
 and that of the slowest 1% of moves 12.9 ms and 12.6 ms. The protocol's version rose from 32 to 37 and the fabric's from 9 to 10, and etcd has a third key.
+
+**The fixes from 1342eb5 to 7970e92** cost a calm cluster nothing that it shows either. In five runs of each on a quiet host, the medians were 3.12 and 3.10 million moves a second, and 12.4 ms and 12.5 ms for the slowest 1%.
+The protocol's version rose from 37 to 43 and the fabric's from 10 to 13. A node may need [more memory for history](bug-78-long-reads-use-up-a-snapshot.md), so the default `--memory` is smaller, and a restore [asks for `--force` more often](bug-07-restore-behind-firewall.md).

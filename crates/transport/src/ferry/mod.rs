@@ -275,6 +275,26 @@ mod tests {
         }
     }
 
+    /// An offer has no TLS, so what it is told may come from anybody.
+    #[test]
+    fn it_calls_no_stranger_though_it_is_told_to() {
+        let (secret, stranger) = (Secret::generate(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        let (near, ferry, began) = (start(&secret), Ferry::new(secret.clone()), Instant::now());
+        let far = start(&secret);
+        let mut stream = loop {
+            assert!(began.elapsed() < Duration::from_secs(60), "no offer is made");
+            ferry.offer(&[near.address(), far.address()]);
+            if let Some(stream) = near.offers().seize() {
+                break stream;
+            }
+            std::thread::sleep(Duration::from_millis(1));
+        };
+        let _ = stream.write_all(offers::encode_destination(stranger.local_addr().unwrap()).as_bytes());
+        std::thread::sleep(Duration::from_millis(500));
+        stranger.set_nonblocking(true).unwrap();
+        stranger.accept().unwrap_err();
+    }
+
     #[test]
     fn it_carries_long_frames_to_the_members_alone_until_it_is_dropped() {
         for secret in [Secret::generate(), Secret::generate().with_tls(true)] {

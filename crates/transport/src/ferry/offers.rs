@@ -101,6 +101,12 @@ impl Offers {
             |offer: &Offer| offer.stands() && (&offer.stream).write_all(destination.as_bytes()).is_ok();
         offers.extract_if(.., |offer| offer.manifest.has(name)).find(is_taken).map(|offer| offer.stream)
     }
+
+    /// Any offer, as somebody on the network could take it.
+    #[cfg(test)]
+    pub fn seize(&self) -> Option<TcpStream> {
+        lock(&self.0).extract_if(.., |offer| offer.stands()).next().map(|offer| offer.stream)
+    }
 }
 
 pub fn encode_destination(address: SocketAddr) -> Vec<u64> {

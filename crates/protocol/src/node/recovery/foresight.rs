@@ -177,3 +177,22 @@ pub fn read_slots(
 fn slot_bytes(tables: &Tables, at: Position) -> u64 {
     tables.get(at.table).map_or(0, |store| store.shape.slot_bytes())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::model::ids::ShardId;
+
+    /// A cut took the record while the first request was under way, so what that brings may be from before the cut.
+    #[test]
+    fn a_slot_is_taken_only_from_the_last_request_for_it() {
+        let (at, slot) = (Position::start_of(ShardId(0)), [0; 8]);
+        for answered in [1, 2] {
+            let mut foresight = Foresight::default();
+            foresight.requests.extend([1, 2].map(|serial| (serial, vec![(at, slot.len())])));
+            foresight.records.insert(at, Foreseen { serial: 2, asked_at: Time::ZERO, bytes: 64, slot: None });
+            foresight.on_response(tags::label(tags::tag(purpose::FORESIGHT, answered, 0)), Some(&slot));
+            assert_eq!(foresight.take(at).is_some(), answered == 2);
+        }
+    }
+}

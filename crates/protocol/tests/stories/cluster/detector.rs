@@ -36,6 +36,7 @@ fn a_member_that_is_replaced_for_being_steadily_late_is_not_taken_back_until_it_
     assert_eq!(rig.cause(3), Some(Cause::Late));
     work(&mut rig, table, 10_000);
     assert!(rig.maps[1..].iter().all(|(_, map)| map.active().count() == 4));
+    assert_eq!((rig.maps.len(), rig.map().members.len()), (4, 4));
     rig.host(3).lag_ms = 0;
     work(&mut rig, table, 1500);
     assert!(rig.is_active(3) && rig.ever_trailed() == [3]);

@@ -23,7 +23,7 @@ fn if_both_its_partners_crash_a_member_that_trails_serves_with_the_spares_log() 
 }
 
 #[test]
-fn a_map_of_two_machines_that_both_crash_is_followed_by_updates_once_both_have_restarted() {
+fn a_map_of_two_machines_that_both_crash_is_followed_by_updates_once_they_have_restarted() {
     let mut rig = Rig::new(3);
     let table = rig.create(4);
     rig.add(table);
