@@ -309,7 +309,7 @@ impl Client {
         update: &Update,
     ) -> Result<()> {
         let lifetime = self.lifetime(token);
-        let now = self.connection.attend(lifetime.start);
+        let now = self.connection.hand_over(lifetime.start);
         let began = handover.map_or(self.connection.stop_in_queue(), |handover| handover.began);
         let handover = handover.unwrap_or(now);
         if let Some(mistake) = &update.mistake {

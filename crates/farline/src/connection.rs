@@ -202,6 +202,13 @@ impl Connection {
         self.attendance.note(now)
     }
 
+    /// As [`attend`](Self::attend), for the work that the present call brings.
+    #[inline]
+    pub fn hand_over(&mut self, now: Time) -> Handover {
+        let now = self.attend(now);
+        self.attendance.backdate(now, self.queueing.began(self.clock.origin()))
+    }
+
     /// When the present call was first stopped, if that was before it reached this client.
     #[inline]
     pub fn stop_in_queue(&self) -> Option<Time> {

@@ -26,7 +26,8 @@ pub struct Handover {
 #[doc(hidden)]
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Queueing {
-    /// This and the next are since the machine's boot.
+    /// This and the next two are since the machine's boot.
+    began: Option<Duration>,
     last_seen: Duration,
     first_stop: Option<Duration>,
     stopped_for: Duration,
@@ -35,7 +36,8 @@ pub struct Queueing {
 impl Queueing {
     /// The wait begins now.
     pub fn begin() -> Queueing {
-        Queueing { last_seen: clock::since_boot(), ..Queueing::default() }
+        let now = clock::since_boot();
+        Queueing { began: Some(now), last_seen: now, ..Queueing::default() }
     }
 
     /// Notes that the thread runs. It must do so many times a second.
@@ -51,6 +53,11 @@ impl Queueing {
     pub(crate) fn first_stop(&self, origin: Duration) -> Option<Time> {
         self.first_stop.map(|stop| stop.saturating_sub(origin))
     }
+
+    /// By the same clock.
+    pub(crate) fn began(&self, origin: Duration) -> Option<Time> {
+        self.began.map(|began| began.saturating_sub(origin))
+    }
 }
 
 /// When a client last ran, and when it was last away for too long.
@@ -63,6 +70,8 @@ pub(crate) struct Attendance {
     absences: Vec<(Time, Duration)>,
     /// The latest moment from which such absences have come to more than [`PAUSE_MAX`], with a pause among them.
     paused_from: Option<Time>,
+    /// When it last learnt of a pause that its clock did not show.
+    hidden_pause_found_at: Option<Time>,
 }
 
 impl Attendance {
@@ -94,6 +103,15 @@ impl Attendance {
     /// Such a pause may have come at any time before it was `found`.
     pub fn note_hidden_pause(&mut self, found: Time) {
         self.paused_from = self.paused_from.max(found.checked_sub(Duration::from_nanos(1)));
+        self.hidden_pause_found_at = Some(found);
+    }
+
+    /// The handover of a call that has its turn `now`. No clock shows it a hidden pause that another call has found
+    /// while it waited, so it then counts from when it was `queued`.
+    #[inline]
+    pub fn backdate(&self, now: Handover, queued: Option<Time>) -> Handover {
+        let queued = queued.filter(|&queued| Some(queued) < self.hidden_pause_found_at);
+        Handover { at: queued.unwrap_or(now.at), ..now }
     }
 
     #[inline]
@@ -118,7 +136,7 @@ impl Client {
     /// For code that takes on many updates at once, and submits them by and by, with
     /// [`submit_part`](Self::submit_part). They all count as handed over now.
     pub fn hand_over(&mut self) -> Handover {
-        let now = self.connection.attend(self.connection.now());
+        let now = self.connection.hand_over(self.connection.now());
         // The client has seen such a stop too, but perhaps as part of an absence that began before the call.
         if self.connection.queueing.stopped_for > PAUSE_MAX {
             Handover { at: Time::ZERO, ..now }
@@ -157,6 +175,17 @@ mod tests {
         let [before, after] = [10, 20].map(|now| attendance.note(Time::from_millis(now)));
         attendance.note_hidden_pause(Time::from_millis(20));
         assert!(attendance.has_paused_since(before) && !attendance.has_paused_since(after));
+    }
+
+    #[test]
+    fn so_it_does_a_call_that_was_waiting_for_its_turn() {
+        let mut attendance = Attendance::default();
+        attendance.note_hidden_pause(Time::from_millis(20));
+        let turn = attendance.note(Time::from_millis(30));
+        let is_ended = |queued: Option<u64>| {
+            attendance.has_paused_since(attendance.backdate(turn, queued.map(Time::from_millis)))
+        };
+        assert_eq!([Some(10), Some(25), None].map(is_ended), [true, false, false]);
     }
 
     #[test]
