@@ -24,13 +24,31 @@ The engine now says when it last found a pause, and all work that was handed ove
 
 **A slow first join left so rough a comparison that a pause fitted in it.** The writer now asks again at once, and keeps the tighter of two comparisons. The story `a_hidden_pause_is_found_after_a_slow_first_join` failed before. It costs one more call after a slow join.
 
+## A change of sequencer, and the first session
+
+**How it showed.** In the simulator's script `hidden-pause-and-failover.ron`, the sequencer crashes during the pause, and the update appeared over 2 s after the stop. It did so too if the writer had never joined before.
+
+**Cause.** The writer knew only its sequencer's clock, and only from its first join. The nodes' clocks have nothing in common.
+
+**Fix.** A client reads the clocks of all three witnesses as soon as it has a map, and a busy writer reads them again every 10 s. One of them outlives any two crashes.
+When the witnesses change, the client asks those that remain at once. It starts no batch until one has answered, for a second at most.
+
+**Tests.** That script is now part of the simulator's suite. The stories `a_hidden_pause_is_found_though_two_nodes_crash_in_it`, `…_before_the_first_session` and `…_under_a_sequencer_whose_clock_was_never_read` failed before.
+The simulator's checker did not know the cost above, that the first updates after a hidden pause end as `Paused`, and two seeds of 200 met it. It now allows that, but only until one update that was sent after the pause has had an outcome.
+
+**Cost.** A client makes three small calls when it connects and when the witnesses change. A busy writer makes three in 10 s, where it made one. The protocol has a new version, for the request `ClockOf`.
+
+## A Python call that waited for its turn
+
+A tester found this. One thread's call found a hidden pause while another thread's update was waiting for the client. That update counted as handed over when its turn came, and committed over 2 s after the stop.
+A call now counts from when it began to wait, if a hidden pause has been found since. The test `so_it_does_a_call_that_was_waiting_for_its_turn` in `farline/src/handover.rs` shows the rule. It costs nothing.
+
 ## What remains
 
-- **The writer has no earlier reading.** That is so before its first session. After a long idle time its reading is of little use, since drift may hide a second in every thousand.
-  This cannot be fixed altogether. Take a machine that is stopped just after a program has submitted an update, before anything is sent, and one that is stopped just before. No clock and no message differs, yet the first update must never appear, and the second is an ordinary one.
+- **The client's reading is old.** Drift may hide a second in every thousand, so after a long idle time a reading is of little use. And a client that is stopped in the moment when it connects has none.
+  This cannot be fixed. Take a machine that is stopped just after a program has submitted an update, before anything is sent, and one that is stopped just before. No clock and no message differs, yet the first update must never appear, and the second is an ordinary one.
   To refuse both takes an earlier reading, and after an idle hour a stop of 3 s looks like drift. A client has no thread that could keep its reading fresh.
-- **The sequencer changes between the two readings.** The nodes' clocks have nothing in common, so the writer cannot tell a pause from its wait for the failover. To end every update that meets a new sequencer would break the promise that a failover costs only time.
-  Readings of all three witnesses would close most of this gap, since one of them survives any two crashes. That was not built.
+- **No witness whose clock it has read is left**, or none answers for a second. To end every update that meets such a map would break the promise that a failover costs only time.
 - **A reader whose hidden pause ends while a cut is held up** finds no fresh word of the sequencer's to check its comparison by, and may miss that cut's updates until it closes.
 
-The simulator's script `checks/known/hidden-pause-and-failover.ron` shows the second of these, and is expected to fail. It passes with a visible pause, and without the crash.
+The story `a_hidden_pause_is_found_after_a_long_idle_time` shows the first of these, and is expected to fail.

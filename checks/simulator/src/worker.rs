@@ -73,6 +73,8 @@ pub struct Worker {
     pub acknowledged: Vec<OperationId>,
     /// When those updates were sent that ended as `Paused` in its last turn, and may only if a fault has held them up.
     pub held_up: Vec<Time>,
+    /// The end of a pause that its clock did not show, until an update that was sent after that has had an outcome.
+    pub hidden_pause_ended: Option<Time>,
     habits: Habits,
     last_serial: u64,
     last_turn: Time,
@@ -111,6 +113,7 @@ impl Worker {
             last_turn: stage.now,
             absences: Absences::default(),
             woke: Time::ZERO,
+            hidden_pause_ended: None,
             has_chosen_to_sleep: false,
         }
     }
@@ -307,13 +310,20 @@ impl Worker {
             (_, Done::Read(_, Err(Failure::TimedOut(_)))) if is_overdue => {
                 ("read: timed out", Reply::Nothing)
             }
-            (_, Done::Update(_, Ok(outcome))) if open.deadline.is_some() => decided(outcome),
+            (_, Done::Update(_, Ok(outcome))) if open.deadline.is_some() => {
+                self.hidden_pause_ended.take_if(|ended| *ended <= open.sent);
+                decided(outcome)
+            }
             (_, Done::Update(_, Err(Failure::TimedOut(_)))) if is_overdue => {
                 ("update: timed out", Reply::Nothing)
             }
             (_, Done::Update(_, Err(Failure::Paused))) if self.was_paused_since(open.sent, stage.now) => {
                 self.held_up.extend((!self.absences.allow_paused(open.sent)).then_some(open.sent));
                 ("update: lapsed in a pause", Reply::Nothing)
+            }
+            // The writer cannot tell that these came after the pause.
+            (_, Done::Update(_, Err(Failure::Paused))) if self.hidden_pause_ended.is_some() => {
+                ("update: lapsed after a hidden pause", Reply::Nothing)
             }
             (_, Done::Update(_, Err(Failure::Unknown(_)))) if is_overdue => {
                 self.open.insert(token.serial, Open { deadline: None, ..open });

@@ -250,6 +250,15 @@ fn the_2_s_count_from_a_writers_first_stop_during_other_faults() {
     });
 }
 
+#[test]
+fn a_hidden_pause_is_found_across_a_change_of_sequencer() {
+    require_runs_pass(0..200, |seed| {
+        let mut script: Script = include_str!("hidden-pause-and-failover.ron").parse().unwrap();
+        script.seed = seed;
+        run(&script, Detail::Quiet)
+    });
+}
+
 /// Drawn seeds reach this about twice in a thousand, so any change of the traffic could make the fixed ones miss it.
 #[test]
 fn a_coordinator_that_a_rival_has_sealed_gives_its_proposal_up() {

@@ -73,6 +73,7 @@ const FINGERPRINTS: &[&str] = &[
     "b9266ccdbf3e7278",
     "e121d500f8557b3f",
     "9d820c88efc7c500",
+    "539c794c1155b7e7",
 ];
 
 #[test]

@@ -66,6 +66,7 @@ impl World {
             Stop::Pause | Stop::HiddenPause => {
                 if stop == Stop::HiddenPause {
                     self.stage[worker].born += lasts.0;
+                    self.workers.get_mut(&worker).expect("it is running").hidden_pause_ended = Some(until);
                 }
                 self.note("fault: worker paused");
                 self.stage[worker].health = Health::Paused;

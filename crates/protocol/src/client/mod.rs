@@ -226,6 +226,9 @@ impl ClientEngine {
         if label.purpose == purpose::COMPLAINT {
             return;
         }
+        if label.purpose == purpose::HIDDEN_PAUSE {
+            return self.writer.hidden_pauses.on_response(label, result);
+        }
         if label.purpose == purpose::NAMES {
             return self.names.on_response(&mut self.shared, label, result);
         }
@@ -250,7 +253,6 @@ impl ClientEngine {
             purpose::ROUND | purpose::PIN | purpose::CLOCK | purpose::VIGIL | purpose::OUTAGE => {
                 self.reader.on_response(&mut self.shared, label, result)
             }
-            purpose::HIDDEN_PAUSE => self.writer.hidden_pauses.on_response(label, result),
             purpose::JOIN => {
                 if let Some(metadata) = self.writer.on_join_response(&mut self.shared, label, result) {
                     self.rpcs.learn(metadata);

@@ -267,6 +267,8 @@ impl Node {
             }
             Request::Rescued(edition, first) => replica.list_rescued(edition, first),
             Request::Clock(cluster, epoch) => replica.tell_time(shared.now, cluster, epoch),
+            Request::ClockOf(node) if node == shared.me.id => Response::clock(shared.now),
+            Request::ClockOf(_) => Response::Rejected(Rejection::Invalid("this is another node".into())),
             Request::Log(request) => replica.serve_log(request),
             Request::Describe(known) => {
                 self.reconfig.obstacle().map_or_else(|| replica.describe(known), Response::Blocked)

@@ -130,6 +130,8 @@ pub enum Request {
     Clock(u64, Epoch),
     /// Any active member: some pages of the names of rescued records, from this one on.
     Rescued(Edition, u64),
+    /// This node, whatever its part: what its clock shows.
+    ClockOf(NodeId),
 }
 
 /// What keeps one copy of an order from happening late, or after another copy.
@@ -272,6 +274,11 @@ pub enum Response {
 }
 
 impl Response {
+    /// A reading of a node's clock, rounded up.
+    pub fn clock(now: crate::Time) -> Response {
+        Response::Clock(now.as_millis() as u64 + 1)
+    }
+
     /// The description in it, if it has one.
     pub(crate) fn description_mut(&mut self) -> Option<&mut ClientMetadata> {
         match self {

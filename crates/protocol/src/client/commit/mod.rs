@@ -3,7 +3,7 @@
 //! This file forms batches and outlives evictions. `batch` takes the locks and decides on its copies of `lines`,
 //! `request` tells its responses apart, `hot` says which locks are not worth trying, and `window` how much may be
 //! under way. `acknowledgement` is the exchange with the sequencer, and `pulse` the heartbeats in it. `hidden` finds
-//! the pauses that only the sequencer's clock shows.
+//! the pauses that only the nodes' clocks show.
 
 mod acknowledgement;
 mod batch;
@@ -267,6 +267,8 @@ impl Writer {
         pauses: &Pauses,
         lateness: &mut Lateness,
     ) {
+        let is_busy = self.session.is_some() && !self.is_idle();
+        self.hidden_pauses.compare_clocks(shared, view, outbox, is_busy);
         if std::mem::take(&mut self.just_joined) {
             // Dropping a table or losing records evicts every writer, so this is the only moment to look.
             self.queues.retain_unsent(|pending| {
@@ -299,13 +301,10 @@ impl Writer {
             batch.report(shared, &mut self.queues);
             self.spare_batches.push(batch);
         }
-        if !self.is_idle() {
-            self.hidden_pauses.compare_clocks(shared, view, outbox);
-        }
         if let Some(sent) = self.acknowledgements.pulse.queued_since() {
             self.window.note_queue(shared.now, sent, self.under_way_bytes());
         }
-        if self.may_start_batch() {
+        if self.may_start_batch() && !self.hidden_pauses.is_in_doubt(shared.now) {
             // Until it has heard how many writers there are, it knows that all lower ids were taken.
             let writers = Some(self.acknowledgements.pulse.writers).filter(|&writers| writers > 0);
             let writers = writers.unwrap_or(session.writer_id.index());

@@ -232,9 +232,7 @@ impl Replica {
     /// Another process at the sequencer's address has another clock, and is no member of that map.
     pub fn tell_time(&mut self, now: Time, cluster: u64, epoch: Epoch) -> Response {
         match self.under(cluster, epoch) {
-            Some(Membership { role, .. }) if role.me == role.map.sequencer() => {
-                Response::Clock(now.as_millis() as u64 + 1)
-            }
+            Some(Membership { role, .. }) if role.me == role.map.sequencer() => Response::clock(now),
             _ => not_now("the node is not the sequencer of that epoch"),
         }
     }

@@ -37,6 +37,57 @@ fn an_update_is_not_sent_again_after_a_pause_that_only_the_sequencers_clock_show
     }
 }
 
+/// Each pair of the witnesses, and so the sequencer with either of the others.
+#[test]
+fn a_hidden_pause_is_found_though_two_nodes_crash_in_it() {
+    for (crashed, turns) in [[0, 1], [0, 2], [1, 2]].into_iter().flat_map(|pair| [(pair, 0), (pair, 1)]) {
+        let mut rig = Rig::new(7);
+        let table = rig.create(4);
+        rig.add(table);
+        rig.begin_adding(table, 0..4);
+        rig.run(turns);
+        let witnesses = rig.witnesses();
+        crashed.into_iter().for_each(|rank| rig.crash(witnesses[rank]));
+        hide_a_pause(&mut rig, 3000);
+        assert_eq!(await_failure(&mut rig), Some(Failure::Paused));
+        rig.assert_reads(table, 1);
+        rig.add(table);
+        rig.assert_reads(table, 2);
+    }
+}
+
+#[test]
+fn a_hidden_pause_is_found_before_the_first_session() {
+    let mut rig = Rig::new(5);
+    let table = rig.create(4);
+    rig.run(100);
+    rig.begin_adding(table, 0..4);
+    hide_a_pause(&mut rig, 3000);
+    assert_eq!(await_failure(&mut rig), Some(Failure::Paused));
+    rig.assert_reads(table, 0);
+}
+
+/// It lets the writer join before the one witness whose clock is known has told the time.
+#[test]
+fn a_hidden_pause_is_found_under_a_sequencer_whose_clock_was_never_read() {
+    let asks_the_time = |message: &rig::Message| matches!(message.request(), Some(Request::ClockOf(_)));
+    let mut rig = Rig::new(7);
+    let earlier = rig.witnesses();
+    let successor = earlier[1];
+    rig.hold(move |message| message.to == successor && asks_the_time(message));
+    let table = rig.create(4);
+    rig.add(table);
+    rig.begin_adding(table, 0..4);
+    rig.crash(earlier[0]);
+    hide_a_pause(&mut rig, 3000);
+    assert_eq!(rig.witnesses()[0], successor);
+    rig.hold(asks_the_time);
+    rig.run(900);
+    rig.release();
+    assert_eq!(await_failure(&mut rig), Some(Failure::Paused));
+    rig.assert_reads(table, 1);
+}
+
 /// The updates in flight may all have committed, and then no failure tells the rest of a load that it must stop.
 #[test]
 fn a_hidden_pause_is_reported_to_the_work_that_has_yet_to_be_submitted() {
@@ -127,4 +178,17 @@ fn a_reader_compares_the_clocks_again_after_a_hidden_pause() {
     rig.client.read(Token { serial: 0, tag: 0 }, Time::MAX, &[table.place(0)], None);
     rig.run(1000);
     assert!(!rig.client.has_done(), "the read has not waited for the update");
+}
+
+/// By then the clocks might have drifted apart by more than this pause lasts.
+#[test]
+#[ignore = "bug 93 is open, so checks/known runs this and expects it to fail"]
+fn a_hidden_pause_is_found_after_a_long_idle_time() {
+    let mut rig = Rig::new(3);
+    let table = rig.create(4);
+    rig.add(table);
+    rig.run(2_000_000);
+    rig.begin_adding(table, 0..4);
+    hide_a_pause(&mut rig, 2100);
+    assert_eq!(await_failure(&mut rig), Some(Failure::Paused));
 }

@@ -162,6 +162,7 @@ impl Client {
                 session_outcome: self.session_outcome.clone(),
                 clock_ms: self.now.as_millis() as u64,
             },
+            Request::ClockOf(_) => Response::clock(self.now),
             _ => Response::Described(description),
         }
     }
