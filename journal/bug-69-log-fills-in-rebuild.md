@@ -1,6 +1,6 @@
 # Bug 69: after one crash, a full log made updates wait for over 5 s
 
-The review of 25be620 found it. **It is fixed wherever some node has room for the shards, and open where none has.**
+The review of 25be620 found it. **It is fixed wherever some node has room for the shards, and open where none has.** There it now holds up [only the shards that lack room](#a-full-spare-stopped-every-shard).
 
 **How it showed.** One node crashed under a steady load. The log filled before the rebuild was over, and updates then waited until another shard had been copied, which was 7 to 15 s in a scale model.
 
@@ -75,11 +75,38 @@ A tester found this.
 
 **Cost.** Above half of `--log`, a `draining` member that has to come back copies its shards where it replayed them, as a `lost` one does.
 
+## A full spare stopped every shard
+
+A developer found this while judging what was left.
+
+**How it showed.** With no room for a lost node's shards, one spare's log filled, and every update in the cluster waited for good. That included those of shards with three replicas, which need no log.
+On 64 machines that is 95% of the shards, and the promise of 5 s excuses none of them.
+
+**Cause.** The sequencer's only answer to a full log was to take no batch. It cannot tell which shards a batch changes, and a writer's batches go in order.
+
+**Fix.** The map now [closes](../docs/design.md#the-log) the shards that would add to such images, and writers keep the updates that touch them out of their batches. The change of map takes back the batches that were waiting.
+An update that times out there now ends as `TimedOut`, with the reason, where its outcome was unknown.
+
+**Tests.** The three stories in `crates/protocol/tests/stories/cluster/closed_shards.rs`, all of which fail if no member ever says that it is full. The simulator's nodes always have room, so it does not reach this.
+
+**Cost.** The protocol's version rose. A full member may exceed `--log` by a quarter. If it fills that with the images of a member that is set aside meanwhile, those are counted apart too, up to twice `--log` in all.
+There is one more change of map when a log fills, and one when it has room. While a shard is closed, a writer looks through its waiting updates before each batch, and parked ones count among its operations in flight.
+
+**What was rejected.** A full spare could hand its shards to another member with room in its log. But the updates that it holds would then be given up if that member crashed with the two replicas, since
+[nobody could tell](bug-17-whole-records-on-spares.md#a-later-spare) whether they had been overwritten. That buys time with a risk to acknowledged updates.
+
 ## Open
 
-If no node has room for the lost shards, the images stay on the heap, and updates wait once about 4 million different records of 96 bytes have changed on one spare, at the default `--log`.
-There is then no memory left that the operator has allowed for a third copy, and to go on would acknowledge updates on two machines. The test is `checks/known/images-fill-the-log.py`: three copies of its table take 55 MiB,
-and its three survivors are allowed 51 MiB with their logs. Images without their stamps and padding would put the wait off, and for small records by much, but never end it.
+If no node has room for the lost shards, their images stay on the heap. Their updates wait once about 4 million different records of 96 bytes have changed on one spare, at the default `--log`.
+The test is `checks/known/images-fill-the-log.py`, each of whose updates touches every shard.
+
+**No store can end that wait.** Promise 2 puts each acknowledged update in the memory of three machines, and any two may crash, so each of the three needs every changed record whole. Records may hold any bytes, so they cannot be compressed.
+Once all have changed, that is three copies of the table. If the survivors are allowed less, a store must exceed its memory, acknowledge on two machines, or make some update wait.
+
+**A store could wait later, and less.** These are not excused, and have not been tried.
+
+- An image of a record of 96 bytes counts as 272. Packed, nearly three times as many would fit. The test's records have only 8 bytes, so its table would then fit whole, though three copies of its slots take 55 MiB and its survivors are allowed 51.
+- A record of a closed shard that has an image already could be changed again at no cost. But a writer does not know which records those are.
 
 A narrower case can also fill a log: the images of a member that is only `late` have no new replica to move to, until half the log has it replaced.
 

@@ -74,6 +74,7 @@ const FINGERPRINTS: &[&str] = &[
     "e121d500f8557b3f",
     "9d820c88efc7c500",
     "539c794c1155b7e7",
+    "0ea1c1d2e7f27d57",
 ];
 
 #[test]

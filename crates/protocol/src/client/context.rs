@@ -45,6 +45,7 @@ pub struct View {
     /// first request came early would find an older state, and have to go back for it more often.
     pub local_node: Option<Peer>,
     pub takes_updates: bool,
+    pub has_closed_shards: bool,
     /// Whether any table has lost records.
     pub has_losses: bool,
 }

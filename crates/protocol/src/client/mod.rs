@@ -375,8 +375,15 @@ impl ClientEngine {
             .map(|member| &map.members[member.index()])
             .find(|member| Some(&member.machine) == self.machine.as_ref());
         let local_node = local.map(|member| outbox.direct_peer(member.address));
-        let takes_updates = map.takes_updates();
-        let view = self.view.insert(View { metadata, peers, local_node, takes_updates, has_losses });
+        let (takes_updates, has_closed_shards) = (map.takes_updates(), map.has_closed_shards());
+        let view = self.view.insert(View {
+            metadata,
+            peers,
+            local_node,
+            takes_updates,
+            has_closed_shards,
+            has_losses,
+        });
         if dropped || has_losses {
             self.reader.fail_unusable(&mut self.shared, view);
         }

@@ -83,6 +83,8 @@ pub struct Standing {
     pub trailing: Option<Trailing>,
     /// Whether it last stepped aside soon after coming back.
     pub has_relapsed: bool,
+    /// Whether its log is full of images that must stay. That [closes](Map::is_closed) the shards which would add to them.
+    pub is_full: bool,
 }
 
 /// A replica that is brought up to date from the log, and that nobody reads.
@@ -281,6 +283,24 @@ impl Map {
                 let kept = placement.replicas().filter(|&member| self.cause(member) != Some(Cause::Lost));
                 self.machines_of(kept) >= COPIES
             })
+    }
+
+    /// The spares whose images of a shard can only pile up, since no room has been found for a third replica.
+    pub(crate) fn spares_without_room(&self, shard: ShardId) -> impl Iterator<Item = MemberIndex> {
+        let placement = self.placement(shard);
+        let follows = |spare| placement.followers.iter().any(|follower| follower.member == spare);
+        let spares = placement.spares().iter().copied();
+        spares.filter(move |&spare| !follows(spare) && self.staying(shard).count() < COPIES)
+    }
+
+    /// Whether the updates of a shard wait in their clients, since a third machine has no memory left for them.
+    pub fn is_closed(&self, shard: ShardId) -> bool {
+        self.spares_without_room(shard).any(|spare| self.standings[spare.index()].is_full)
+    }
+
+    /// Whether any shard is closed.
+    pub fn has_closed_shards(&self) -> bool {
+        self.standings.iter().any(|it| it.is_full) && self.shard_ids().any(|shard| self.is_closed(shard))
     }
 
     /// How many machines these members are on.

@@ -565,6 +565,7 @@ impl Loads {
                     Reverse(follows),
                     map.members[member.index()].draining,
                     Reverse(former.contains(&member)),
+                    map.standings[member.index()].is_full,
                     load.held,
                 ))
             };

@@ -33,7 +33,9 @@ use crate::model::job::{DISCARDED, Progress, RESTORING};
 use crate::model::metadata::Metadata;
 use crate::model::rescued::Rescued;
 use crate::model::table::Place;
-use crate::wire::message::{self, BOOTSTRAPPED_ANEW, Command, Rejection, Request, Response};
+use crate::wire::message::{
+    self, BOOTSTRAPPED_ANEW, Command, Rejection, Request, Response, SHARDS_ARE_CLOSED,
+};
 use crate::wire::tags;
 use busiest::Busiest;
 use context::{Shared, purpose};
@@ -160,10 +162,11 @@ impl Node {
         let list = |busiest: &mut Busiest| {
             self.replica.metadata().map_or(Vec::new(), |metadata| busiest.list(*now, metadata))
         };
+        let has_closed_shards = self.replica.map().is_some_and(|map| map.has_closed_shards());
         Activity {
             uptime_seconds: now.as_secs_f64(),
             obstacle: self.reconfig.obstacle(),
-            stall: self.reconfig.stall(),
+            stall: self.reconfig.stall().or(has_closed_shards.then(|| SHARDS_ARE_CLOSED.into())),
             observations: self.reconfig.observations(&self.replica),
             totals: totals.clone(),
             hottest: list(hottest),

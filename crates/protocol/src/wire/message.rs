@@ -21,6 +21,9 @@ pub(crate) const TOO_FEW_MACHINES: &str =
 const UNSEALED_WITNESSES: &str =
     "updates wait for nodes that may still serve reads under an earlier map; see `farline salvage`";
 pub(crate) const BOOTSTRAPPED_ANEW: &str = "the cluster has been founded anew since this client connected";
+/// Why the updates of some shards wait, while the others go on.
+pub const SHARDS_ARE_CLOSED: &str =
+    "a member's log is full, and no node has room for the shards that it is a spare of: add a node";
 /// Why a node cannot say yet what a salvage would give up. The question is worth asking again.
 pub const MAP_IS_CHANGING: &str = "the map is changing";
 
@@ -374,6 +377,8 @@ pub struct Status {
     pub has_metadata: bool,
     /// How much of its budget for the log is used, in hundredths.
     pub log_percent: u64,
+    /// Whether the map should say that its log is full of images that must stay.
+    pub is_full: bool,
     /// The members that it, or a client on its machine, cannot reach.
     pub unreachable: Vec<NodeId>,
     /// The members whose addresses refuse its probes.

@@ -94,7 +94,7 @@ fn follow_with(
         let before = old.index_of(member.id).and_then(|index| old.standings[index.index()].trailing);
         let after = before.map_or(last, |trailing| trailing.after);
         let trailing = cause.map(|cause| Trailing { cause, after, epochs: [old.epoch; 2] });
-        (member, Standing { trailing, has_relapsed: false })
+        (member, Standing { trailing, ..Standing::default() })
     };
     let succession = Succession {
         unsealed: Vec::new(),

@@ -32,7 +32,9 @@ use crate::model::session_outcome::SessionOutcome;
 use crate::model::update::{BatchRoom, Step, is_a_race, load_bytes};
 use crate::timing::{CLIENT_RETRY_INTERVAL, HEARTBEAT_INTERVAL, PATIENCE, VIEW_STALE_AFTER, retry_interval};
 use crate::wire::inbox::Session;
-use crate::wire::message::{self, ClientMetadata, Command, Request, Response, why_no_updates};
+use crate::wire::message::{
+    self, ClientMetadata, Command, Request, Response, SHARDS_ARE_CLOSED, why_no_updates,
+};
 use crate::wire::tags::{self, Label};
 use acknowledgement::{Acknowledgements, Work};
 use batch::{Batch, Stage};
@@ -163,6 +165,7 @@ impl Writer {
 
     /// A new epoch has evicted every writer that did not join in it.
     pub fn restart(&mut self, epoch: Epoch) {
+        self.queues.unpark();
         if self.epoch < epoch {
             self.session = None;
             self.joining = None;
@@ -303,6 +306,12 @@ impl Writer {
         }
         if let Some(sent) = self.acknowledgements.pulse.queued_since() {
             self.window.note_queue(shared.now, sent, self.under_way_bytes());
+        }
+        if view.has_closed_shards && self.may_start_batch() {
+            self.queues.park(view.map());
+        }
+        if !self.queues.parked.is_empty() && shared.trouble != SHARDS_ARE_CLOSED {
+            shared.trouble = SHARDS_ARE_CLOSED.into();
         }
         if self.may_start_batch() && !self.hidden_pauses.is_in_doubt(shared.now) {
             // Until it has heard how many writers there are, it knows that all lower ids were taken.

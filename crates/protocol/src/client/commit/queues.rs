@@ -5,6 +5,7 @@ use super::policy::{LATE_AFTER, LATE_UPDATES_MAX};
 use super::spare::SpareSteps;
 use crate::client::context::{Shared, purpose};
 use crate::client::operation::{Done, Failure, Token};
+use crate::map::Map;
 use crate::model::ids::RequestId;
 use crate::model::limits::{FORWARDED_MAX, FORWARDED_STEPS_MAX};
 use crate::model::session_outcome::RequestOutcome;
@@ -63,6 +64,8 @@ pub struct Queues {
     pub waiting: VecDeque<Pending>,
     /// Bound for the combiner, in order, once this writer has fewer updates with it.
     pub overflow: VecDeque<Pending>,
+    /// Of a shard that is closed. They wait for another map, and hold no other update up.
+    pub parked: VecDeque<Pending>,
     /// With the combiner.
     pub forwarded: HashMap<RequestId, Pending>,
     pub forwarded_steps: usize,
@@ -72,7 +75,7 @@ pub struct Queues {
 
 impl Queues {
     pub fn updates(&self) -> usize {
-        self.waiting.len() + self.overflow.len() + self.forwarded.len()
+        self.waiting.len() + self.overflow.len() + self.parked.len() + self.forwarded.len()
     }
 
     /// Whether the waiting updates have no time left for contesting locks with the backlogs of the other `writers`.
@@ -96,6 +99,22 @@ impl Queues {
     pub fn retain_unsent(&mut self, mut keep: impl FnMut(&Pending) -> bool) {
         self.waiting.retain(|pending| keep(pending));
         self.overflow.retain(|pending| keep(pending));
+        self.parked.retain(|pending| keep(pending));
+    }
+
+    /// Takes the updates that touch a closed shard out of the way of the others.
+    pub fn park(&mut self, map: &Map) {
+        let must_wait =
+            |pending: &Pending| pending.steps.iter().any(|step| map.is_closed(step.place.shard()));
+        for queue in [&mut self.overflow, &mut self.waiting] {
+            for pending in std::mem::take(queue) {
+                if must_wait(&pending) { &mut self.parked } else { &mut *queue }.push_back(pending);
+            }
+        }
+    }
+
+    pub fn unpark(&mut self) {
+        self.parked.drain(..).rev().for_each(|pending| self.waiting.push_front(pending));
     }
 
     pub fn may_forward(&self) -> bool {

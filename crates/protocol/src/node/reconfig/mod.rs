@@ -142,6 +142,7 @@ impl Reconfiguration {
             inventory: replica.inventory(),
             has_metadata: replica.has_metadata(),
             log_percent: replica.log_percent(),
+            is_full: replica.is_full(),
             unreachable: self
                 .detector
                 .iter()

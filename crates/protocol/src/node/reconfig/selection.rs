@@ -271,6 +271,11 @@ impl<'a> View<'a> {
         self.statuses.iter().flatten().map(|status| status.log_percent).max().unwrap_or(0)
     }
 
+    /// Whether the next map should say that a member's log is full of images.
+    fn is_full(&self, node: usize) -> bool {
+        self.statuses[node].map_or(self.map().standings[node].is_full, |status| status.is_full)
+    }
+
     fn does_sequencer_say(&self, test: fn(&Status) -> bool) -> bool {
         self.statuses[self.map().sequencer().index()].is_some_and(test)
     }
@@ -344,16 +349,19 @@ impl<'a> View<'a> {
     /// The next map's members. `set_aside` is what it says of one that begins to trail.
     pub fn members(&self, chosen: &[bool], set_aside: impl Fn(Cause) -> Trailing) -> Vec<(Member, Standing)> {
         let hopeless = self.hopeless();
-        let standing = |node: usize| match self.standing(node) {
+        let revised =
+            |node: usize| self.standing(node).map(|it| Standing { is_full: self.is_full(node), ..it });
+        let standing = |node: usize| match revised(node) {
             old if chosen[node] => Some(Standing { trailing: None, ..old.unwrap_or_default() }),
             _ if self.has_ended(node) => None,
-            Some(Standing { trailing: Some(trailing), has_relapsed }) => Some(Standing {
+            Some(old @ Standing { trailing: Some(trailing), .. }) => Some(Standing {
                 trailing: Some(Trailing { cause: self.cause(node, hopeless), ..trailing }),
-                has_relapsed,
+                ..old
             }),
-            Some(_) => Some(Standing {
+            Some(old) => Some(Standing {
                 trailing: Some(set_aside(self.cause(node, hopeless))),
                 has_relapsed: self.detector.is_relapsing(self.now, node),
+                ..old
             }),
             None => None,
         };
@@ -457,7 +465,7 @@ impl<'a> View<'a> {
                 && map.indexes().any(|member| is_to_go(member) && map.shards_of(member).next().is_some())
         };
         let described = |node: usize| &self.detector.nodes[node].member;
-        let reasons: [(&dyn Fn() -> bool, _); 13] = [
+        let reasons: [(&dyn Fn() -> bool, _); 14] = [
             (&|| any_member(&|node| self.is_active(node) && !chosen[node]), "members are late or gone"),
             (&|| self.is_half_changed(), "the last change was left half done"),
             (&|| any_member(&|node| trails(node) && chosen[node]), "a member is coming back"),
@@ -486,6 +494,10 @@ impl<'a> View<'a> {
             (
                 &|| any_member(&|node| described(node).draining != map.members[node].draining),
                 "a node is draining",
+            ),
+            (
+                &|| any_member(&|node| self.is_full(node) != map.standings[node].is_full),
+                "a log has filled with images, or has room again",
             ),
             (&|| map.active().any(can_step_aside), "a node has been drained"),
             (

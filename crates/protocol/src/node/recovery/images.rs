@@ -48,19 +48,24 @@ struct OfShard {
     /// Each of them once, with a cut before which it cannot go. Those rise, or nearly.
     queue: VecDeque<(CutNumber, SlotId)>,
     floor: CutNumber,
+    bytes: u64,
 }
 
 #[derive(Debug, Default)]
 pub struct Images {
     shards: BTreeMap<ShardId, OfShard>,
-    heap_bytes: u64,
     pub in_place: InPlace,
 }
 
 impl Images {
     /// What they take of the log's budget.
     pub fn bytes(&self) -> u64 {
-        self.heap_bytes + self.in_place.bytes()
+        self.heap_bytes(|_| true) + self.in_place.bytes()
+    }
+
+    /// What those on the heap take, of the shards that pass a `test`.
+    pub fn heap_bytes(&self, test: impl Fn(ShardId) -> bool) -> u64 {
+        self.shards.iter().filter(|&(&shard, _)| test(shard)).map(|(_, it)| it.bytes).sum()
     }
 
     /// Keeps a record's image for the next `cut`, and returns whether there is one that is up to date. That is so if it
@@ -98,7 +103,7 @@ impl Images {
         let held = Held { as_of: CutNumber(cut.0 - 1), needed_for: cut, slot: slot.into() };
         let cost_bytes = held.cost_bytes();
         if shard.held.insert(id, held).is_none() {
-            self.heap_bytes += cost_bytes;
+            shard.bytes += cost_bytes;
             shard.queue.push_back((cut, id));
         }
     }
@@ -126,12 +131,12 @@ impl Images {
 
     pub fn drop_some(&mut self, shared: &mut Shared) {
         let mut steps = 0;
-        self.shards.retain(|_, OfShard { held, queue, floor }| {
+        self.shards.retain(|_, OfShard { held, queue, floor, bytes }| {
             while let Some((_, id)) = queue.pop_front_if(|(cut, _)| cut <= floor && steps < STEP) {
                 steps += 1;
                 match held[&id].needed_for {
                     cut if cut > *floor => queue.push_back((cut, id)),
-                    _ => self.heap_bytes -= held.remove(&id).map_or(0, |held| held.cost_bytes()),
+                    _ => *bytes -= held.remove(&id).map_or(0, |held| held.cost_bytes()),
                 }
             }
             !held.is_empty()
@@ -144,7 +149,9 @@ impl Images {
     /// Moves some of the latest into their tables. That waits until their memory has been touched, or the cuts would.
     pub fn move_some(&mut self, shared: &mut Shared, tables: &Tables, is_room_short: bool) {
         let mut steps = 0;
-        for (&shard, OfShard { held, queue, .. }) in self.shards.iter_mut().filter(|_| !shared.prefaulting) {
+        for (&shard, OfShard { held, queue, bytes, .. }) in
+            self.shards.iter_mut().filter(|_| !shared.prefaulting)
+        {
             let Some(term) = self.in_place.present_mut(shard).filter(|it| is_room_short || !it.is_empty())
             else {
                 continue;
@@ -158,7 +165,7 @@ impl Images {
             {
                 steps += 1;
                 term.keep_for(image.needed_for);
-                self.heap_bytes -= image.cost_bytes();
+                *bytes -= image.cost_bytes();
                 held.remove(&id);
                 queue.pop_back();
             }

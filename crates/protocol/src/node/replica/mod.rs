@@ -4,6 +4,7 @@
 //! From a seal until the next map, and while it trails or catches up,
 //! a member admits no key. So nothing of an earlier epoch touches its memory, and no client hears from it.
 
+mod budget;
 mod epochs;
 mod spare;
 
@@ -184,13 +185,6 @@ impl Replica {
         self.membership.as_ref().is_some_and(|Membership { recovery, serving, .. }| {
             recovery.is_stalled(now) || serving.as_ref().is_some_and(|it| it.fetcher.is_stalled(now))
         })
-    }
-
-    /// How much of its budget for the log is used, in hundredths.
-    pub fn log_percent(&self) -> u64 {
-        self.membership
-            .as_ref()
-            .map_or(0, |membership| 100 * membership.log_bytes() / self.settings.log_bytes.max(1))
     }
 
     /// Those figures that follow from its place in the map.

@@ -107,11 +107,15 @@ impl Rig {
 
     /// Submits one update, which adds one to each of these records.
     pub fn begin_adding(&mut self, shape: Shape, ids: impl IntoIterator<Item = u64>) {
+        self.begin_adding_until(shape, ids, Time::MAX);
+    }
+
+    pub fn begin_adding_until(&mut self, shape: Shape, ids: impl IntoIterator<Item = u64>, deadline: Time) {
         let action = Action::Counter(Change::AddInteger);
         let step =
             |id, word| Step { place: shape.place(id), operand: 1, span: Span::new(8 * word, 8), action };
         let steps: Vec<_> = ids.into_iter().flat_map(|id| COUNTERS.map(|word| step(id, word))).collect();
-        self.client.update(TOKEN, self.client_now()..Time::MAX, &steps);
+        self.client.update(TOKEN, self.client_now()..deadline, &steps);
     }
 
     #[track_caller]

@@ -127,6 +127,12 @@ impl Rig {
         Rig::begin(Map::first(CLUSTER, Epoch(1), (1..=count).map(member).collect()), settings)
     }
 
+    /// The same, where each founder has so much memory.
+    pub fn with_many_shards_in(count: u16, settings: Settings, memory_bytes: u64) -> Rig {
+        let members = (1..=count).map(|number| Member { memory_bytes, ..member(number) });
+        Rig::begin(Map::first(CLUSTER, Epoch(1), members.collect()), settings)
+    }
+
     /// The same, but the founders that are not `alive` have ended before the map was drawn.
     pub fn with_only(count: u16, alive: &[u16]) -> Rig {
         let first = Map::first(CLUSTER, Epoch(1), (1..=count).map(member).collect());
@@ -157,8 +163,9 @@ impl Rig {
             client_outbox: Outbox::default(),
             settings: settings.with_history(32 << 20),
         };
-        let numbers = map.members.iter().map(|member| member.address.port());
-        numbers.filter(|&number| is_alive(number)).for_each(|number| rig.start(number));
+        for founder in map.members.iter().filter(|founder| is_alive(founder.address.port())) {
+            rig.start_as(founder.address.port(), |member| member.memory_bytes = founder.memory_bytes);
+        }
         rig.client.introduce(rig.configuration.addresses());
         rig.run(200);
         rig
