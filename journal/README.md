@@ -214,6 +214,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [An export failed when two crashed nodes were started again](bug-new-rebalancing-ends-an-export.md)
 - [An update came before that of a writer which had died over 2 s earlier](bug-new-refusal-before-a-dead-writers-update.md)
 - [A link that a firewall rejected kept a core busy](bug-new-rejected-link-spins.md)
+- [A member that was `behind` came back every 7 s, and so was never replaced](bug-new-relapses-undo-a-replacement.md)
 - [`load_scattered` could keep the earlier of two records with one id](bug-new-repeated-id-in-a-load.md)
 - [A restore failed when a node that loads was kept waiting](bug-new-restore-paused-loader.md)
 - [Restore looked only at the disks of the first nodes to enrol](bug-new-restore-sees-only-founders.md)

@@ -99,13 +99,26 @@ impl<'a> View<'a> {
         let is_of_use = || !member.draining || self.map().is_irreplaceable(MemberIndex(node as u16));
         match verdict {
             Verdict::Prompt
-                if is_level && is_of_use() && self.detector.has_served_probation(self.now, node) =>
+                if is_level
+                    && is_of_use()
+                    && !self.must_await_successors(node)
+                    && self.detector.has_served_probation(self.now, node) =>
             {
                 Fitness::Wanted
             }
             Verdict::Prompt => Fitness::Reserve,
             _ => Fitness::LateOutsider,
         }
+    }
+
+    /// Whether a member is being replaced although it has just had another try. If it came back, its successors' copies
+    /// would be thrown away, and after each relapse they would begin again.
+    fn must_await_successors(&self, node: usize) -> bool {
+        let (map, member) = (self.map(), MemberIndex(node as u16));
+        let has_successor = |shard| map.placement(shard).followers.iter().any(|it| map.is_active(it.member));
+        self.standing(node).is_some_and(|standing| standing.has_relapsed)
+            && map.cause(member) == Some(Cause::Behind)
+            && map.shards_of(member).any(has_successor)
     }
 
     /// What the `chosen` nodes have. One that has not said is taken to have what the map says.

@@ -299,3 +299,32 @@ fn a_monitor_blames_nobody_else_for_its_own_pause() {
         assert_eq!(rig.map().active().count(), 5);
     }
 }
+
+/// It is slow while it is active, and replays only once it is `behind`, when it looks well. Its successors need 40 s.
+#[test]
+fn a_member_that_is_behind_again_after_a_relapse_does_not_come_back_to_undo_its_successors_copies() {
+    let mut rig = Rig::with_many_shards(6);
+    let table = rig.create(256);
+    let mut cause = Some(Cause::Lost);
+    while rig.now_ms < 40_000 {
+        rig.begin_adding(table, 0..256);
+        rig.run_until(FAILOVER_MS, |rig| {
+            if std::mem::replace(&mut cause, rig.cause(3)) != rig.cause(3) {
+                let is_late = cause == Some(Cause::Late);
+                rig.host(3).lag_ms = if cause.is_none() { 400 } else { 0 };
+                rig.hold(move |it| {
+                    let is_replay = it.from == 3 && matches!(it.request(), Some(Request::Log(_)));
+                    (is_late && is_replay) || (it.from != 3 && it.copied_offset().is_some())
+                });
+            }
+            rig.client.has_done()
+        });
+        rig.await_commit();
+        rig.run(20);
+    }
+    let causes = Vec::from_iter(rig.maps.iter().map(|(_, map)| map.cause(MemberIndex(2))));
+    let one_try = [None, Some(Cause::Late), Some(Cause::Behind)];
+    assert_eq!(causes, one_try.repeat(2));
+    rig.release();
+    rig.run_until(FAILOVER_MS, |rig| rig.map().short_shards() == 0 && rig.map().members.len() == 5);
+}
