@@ -24,7 +24,7 @@ It now updates only some, and requires that exactly the others of the uncopied o
   The review's script reports that wait as the bug, in words of its own, though it then finds every record of the update right.
   The two tests `an_update_that_…` in `crates/cli/tests/failover/salvage.rs` replace it: on real processes, in both its forms, they require every updated record to read right after the salvage.
   [Why the cluster waits](#why-the-cluster-waits) is below.
-- If a later spare of the shard crashes too, nobody can tell whether the record changed again, and it is given up. That takes three crashes among the shard's holders after the update.
+- If a later spare of the shard crashes too, nobody can tell whether the record changed again, and it is given up. That takes three crashes among the shard's holders after the update, and [no store could tell](#a-later-spare).
 - A stand-in that had no room for its shard [no longer takes memory all the same](#a-stand-in-without-room).
 - The limit on the number of rescued records [is gone](bug-17-rescued-names.md).
 
@@ -81,6 +81,27 @@ It gets no answer. After its salvage, none of the update's 384 records is lost, 
 
 The third is a salvage that can be undone. A map would open on a replica that is not complete, which C4 forbids, and keep the missing members and their log. One that returns would have to be merged with the stand-in, and copies of the stand-in could not count as complete until then.
 That changes C4 to C6, the models, the simulator's audits, and what `farline salvage` means. It would help only reads and updates that touch none of the shard's other records, after a third crash.
+
+### What the promises ask of it
+
+Promise 2 says that the update survives, and it does. Its records are whole in the spare's memory for as long as the cluster waits, and a salvage gives up only records that were last changed on three machines which have all crashed.
+`an_update_during_a_rebuild_survives_the_crash_of_its_serving_replicas` requires exactly that in both forms, and the two tests on real processes require it of every updated record. What is broken is promise 5, after a third crash.
+It is not excused, since the rescued records and all other shards are within reach.
+
+Two smaller forms of the third way were worked through on paper. **Neither was built**, since each changes a rule that right answers rest on.
+
+| Form | What it still needs |
+|---|---|
+| While the cluster waits, a spare answers reads from its images, under the old map. | The spare cannot know that its last cut has closed, so a later read from members that were only cut off could find an older state (R6). Nor can it know that the witnesses have not stored a further cut, whose update could then appear long after the read had missed it (R13). Only a seal settles both, and that is a change of map. |
+| A map opens that makes no cuts, so that there is nothing to merge when a member returns. | A stand-in must serve and yet count as no replica, and be drawn anew in every later map. The missing members must keep their places. Reads, scans and checkpoints must tell a record that waits from one that is `Lost`. Updates would still wait. |
+
+## A later spare
+
+An update is on two replicas and a spare. That spare pauses, and promise 5 has another take its place. Then the two replicas and the second spare crash. Take two runs: in one the record has not changed again, and in the other
+a later update of it was acknowledged on those three. The survivors have heard the same in both. To serve the first spare's image would break promise 3 in the second run, so no store may serve it in the first.
+To tell a fourth machine of each change would only make it take one more crash. The story is `an_image_is_given_up_if_nobody_can_tell_whether_its_record_changed_later`.
+
+A spare that is well also gives way, to the shard's new replica. The argument does not show that this is needed. But a loss then takes the crash of all three present holders, as it does after any move of a replica.
 
 ## A stand-in without room
 
