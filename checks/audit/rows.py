@@ -325,6 +325,41 @@ def foreign_snapshot():
     return f"it was refused: {error}"
 
 
+@check("D80")
+def table_after_snapshot():
+    with cluster() as (_, client, _):
+        snapshot = client.snapshot()
+        raises(farline.SnapshotTooOldError, snapshot.read, client.create_table("later", PAIR, 10), [0])
+    return "a table that was created after a snapshot could not be read at it"
+
+
+@check("D81")
+def exports_beside_snapshot():
+    record, count = np.dtype([(f"x{index}", "u8") for index in range(12)]), 40_000
+    with Lab(3, *SMALL, "--history", "32MiB") as lab, farline.Client(lab.cluster) as client:
+        first = client.snapshot_of(table := client.create_table("t", record, count))
+        for turn in range(1, 21):
+            client.load(table, 0, np.full(count, turn, record)), expect((client.export(table)["x0"] == turn).all(), "an export is wrong")
+        try:
+            expect(not first.read(table, np.arange(count))["x0"].any(), "the snapshot's records are wrong")
+        except farline.SnapshotTooOldError as error:
+            raise Broken(error)
+    return "a snapshot outlasted 20 exports, with every record changed before each"
+
+
+@check("D82")
+def transaction_deadline():
+    with cluster() as (lab, client, table), farline.Client(lab.cluster) as rival:
+        def loses(transaction):
+            transaction.set(1, table.field("b"), transaction.get(0, table.field("a")) + 1)
+            rival.update(Update().add(0, table.field("a"), 1))
+        client.set_timeout(2)
+        began = now()
+        error = raises(farline.Error, client.transact, loses)
+        expect(1.9 < (took := now() - began) < 3.5 and not rival.read(table, [1])["b"][0], f"it ended after {took:.1f} s, or has changed a record:", error)
+    return f"a transaction that lost every try ended after {took:.1f} s, with a timeout of 2 s"
+
+
 def crashes_and_pauses(lab):
     for ranks in [(0, 1), (2, 3)]:
         sleep(1), lab.pause(paused := lab.map().members[ranks[0]]), sleep(1.5), lab.resume(paused), whole(lab)
@@ -444,7 +479,7 @@ def damaged_checkpoints():
     return "three times, it restored past two damaged disks, refused a cluster in use, and changed nothing with no good copy"
 
 
-@check("D50")
+@check("D50 D88")
 def salvage():
     with cluster(6, 20_000) as (lab, client, table):
         dead = lab.map().holders[5]
@@ -457,7 +492,21 @@ def salvage():
         left = np.setdiff1d(np.arange(20_000), lost)
         expect(lost and (client.read(table, left)["a"] == left).all(), "the records that are left are wrong")
         [raises(farline.LostError, client.read, table, [id]) for id in lost]
-    return f"three wrong orders were refused, {len(lost)} records failed as lost, and the others were right"
+        lab.start(dead[0]), whole(lab), lab.kill(lab.map().members[0]), whole(lab)
+        expect(list(map(int, lab.must("table", "lost", "t").split())) == lost, "a rebuild or a failover has changed which records are lost")
+        expect(lab.run("checkpoint")[0] == 1 and lab.run("export", "t", "all.npy")[0] == 1, "a checkpoint or a plain export was not refused")
+        lab.must("export", "--surviving", "t", "left.npy"), expect(np.array_equal(np.load("left.npy")[["id", "a"]].tolist(), np.c_[left, left]), "the export is wrong")
+    return f"three wrong orders were refused, {len(lost)} records failed as lost, also after a rebuild and a failover, and the others were right"
+
+
+@check("D87")
+def drains_at_once():
+    with cluster(5) as (lab, client, table):
+        drains = [lab.spawn("drain", lab.address(number)) for number in range(5)]
+        statuses, left = sorted(drain.wait(60) for drain in drains), lab.map().members
+        expect(statuses.count(0) <= 2 and statuses.count(1) >= 3 and len(left) >= 3, statuses, left)
+        expect((client.export(table) == numbered(1000)).all() and client.update(Update().add(0, table.field("b"), 1)), "records were lost")
+    return f"five drains at once ended with {statuses}, and left {len(left)} machines"
 
 
 @check("D53")

@@ -252,19 +252,40 @@ def no_room(lab):
     lab.kill(host := lab.order[2]), sleep(20), lab.note(f"log: {lab.metric(lab.order[0], 'log_bytes') / 2**20:.0f} MiB"), lab.start(host), lab.whole()
 
 
-@scenario("long-log-slow-member", False, rate=200_000, envelope=False)
-@scenario("long-log-well-member", True, rate=200_000, standard=False)
-def long_log(lab, mended):
-    """A member that runs a twentieth of the time falls far behind. Two others die. In the second form it is well again by then."""
+def longest_log_mib(lab, hosts):
+    return max(lab.metric(host, "log_bytes") for host in hosts) / 2**20
+
+
+@scenario("slow-for-long-kill-two", False, rate=200_000, envelope=False)
+@scenario("slow-for-long-well-kill-two", True, rate=200_000, standard=False)
+def slow_for_long(lab, mended):
+    """A member runs a twentieth of the time for 25 s, so it keeps up or is replaced. Two others die. In the second form it is well again by then."""
     order = lab.ranks()
     lab.stutter(order[2], 95, 5)
-    end, others = time.time() + 25, order[:2] + order[3:]
-    while (size := max(lab.metric(host, "log_bytes") for host in others) / 2**20) < 420 and time.time() < end:
+    end, others, peak = time.time() + 25, order[:2] + order[3:], 0
+    while (size := longest_log_mib(lab, others)) < 420 and time.time() < end:
+        peak = max(peak, size)
         sleep(0.3)
-    lab.note(f"= the longest log has {size:.0f} MiB")
+    lab.note(f"= the longest log has {size:.0f} MiB, and had up to {max(peak, size):.0f}")
     if mended:
         lab.wake(order[2])
     lab.kill(*order[:2]), sleep(15 - 10 * mended), lab.wake(order[2]), lab.whole(3)
+    return survives(lab, "D9")
+
+
+@scenario("long-log-slow-member", False, rate=200_000, envelope=False, standard=False)
+@scenario("long-log-well-member", True, rate=200_000, standard=False)
+def long_log(lab, mended):
+    """A member misses 4 s of a heavy load, nearly all that it may without being replaced. Two others die, and it runs a twentieth of the time, or is well."""
+    order, wait = lab.ranks(), lab.watch()
+    before = lab.metric(order[2], "bytes_replayed_total")
+    lab.stop(order[2]), sleep(4)
+    size, was_replaced = longest_log_mib(lab, order[3:]), wait(f'a map has opened.*{lab.ip[order[2]]}:7400, "(lost|behind)', 0.01)
+    lab.kill(*order[:2]), lab.wake(order[2]) if mended else lab.stutter(order[2], 95, 5)
+    sleep(15 - 10 * mended), lab.wake(order[2]), lab.whole(3)
+    replayed = (lab.metric(order[2], "bytes_replayed_total") - before) / 2**20
+    lab.expect("audit", size >= 1 and replayed >= 1 and not was_replaced,
+               f"= a log had {size:.0f} MiB at the crashes, and the member, which was {'replaced' if was_replaced else 'kept'}, replayed {replayed:.0f} MiB")
     return survives(lab, "D9")
 
 
@@ -528,8 +549,8 @@ def client_cut(lab, *rounds):
     for ranks in rounds:
         order, wait = lab.ranks(), lab.watch()
         lab.cut(["c0"], hosts := [order[rank] for rank in ranks]), sleep(3 + 3 * len(ranks)), lab.heal(), sleep(2), lab.whole(active=False)
-        blamed = set(iter(lambda: wait("this node trails", 0.05), None)) - set(hosts)
-        lab.expect("D62", not blamed, f"= with c0 cut from {hosts}, these others were set aside: {sorted(blamed) or 'none'}")
+        blamed = set(iter(lambda: wait("this node trails", 0.05), None))
+        lab.expect("D62", not blamed, f"= with c0 cut from {hosts}, these members were set aside: {sorted(blamed) or 'none'}")
     return (lambda: within(lab, "D15", 5, "that client's longest wait", clients="c0")) if len(ranks) == 1 else None
 
 
